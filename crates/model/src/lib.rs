@@ -1,0 +1,69 @@
+//! A deterministic stand-in for a language model.
+//!
+//! Every token depends on every state before it, and states live only in pages. So one foreign
+//! byte in a page changes the answer, and anyone who knows the prompt can tell.
+
+mod page;
+mod profile;
+mod reference;
+mod token;
+
+pub use page::{BadPageBytes, PAGE_TOKENS, PageLayout, pages_for};
+pub use profile::{PASS_TOKENS_MAX, Profile};
+pub use reference::Reference;
+pub use token::{Finish, Prompt, TokenId, Word};
+
+/// The model's name in the API.
+pub const NAME: &str = "baton-fake";
+
+/// The most tokens that a prompt and its answer may have together.
+pub const CONTEXT_TOKENS_MAX: usize = 262_144;
+
+/// The state before the first token.
+pub const INITIAL_STATE: u64 = 0;
+
+/// The model's only arithmetic: a bijection on 64 bits in which every bit affects every other.
+pub const fn mix(mut x: u64) -> u64 {
+    x ^= x >> 30;
+    x = x.wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    x ^= x >> 27;
+    x = x.wrapping_mul(0x94d0_49bb_1331_11eb);
+    x ^ (x >> 31)
+}
+
+/// The state of `token`, given the state of the token before it.
+pub const fn next_state(previous: u64, token: TokenId) -> u64 {
+    mix(previous.wrapping_add(0x9e37_79b9_7f4a_7c15).wrapping_add(token.0 as u64))
+}
+
+/// Which of a sequence's pages the next token looks at. `total` is the sum of all its states.
+pub const fn look_position(total: u64, tokens: usize) -> usize {
+    (mix(total) % pages_for(tokens) as u64) as usize
+}
+
+/// A word that the model chose.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sample {
+    pub word: Word,
+    /// The model would like to end the answer with this word.
+    pub stop: bool,
+}
+
+impl Sample {
+    /// `look` is the XOR of the states in the page at [`look_position`].
+    pub const fn new(total: u64, look: u64) -> Self {
+        let hash = mix(total ^ mix(look));
+        Self { word: Word::from_hash(hash), stop: hash >> 57 == 0 }
+    }
+
+    /// Why the answer ends with this word, if it does, when `tokens_left` more would be allowed.
+    pub const fn finish(self, tokens_left: u32, ignore_eos: bool) -> Option<Finish> {
+        if self.stop && !ignore_eos {
+            Some(Finish::Stop)
+        } else if tokens_left == 0 {
+            Some(Finish::Length)
+        } else {
+            None
+        }
+    }
+}

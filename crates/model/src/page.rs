@@ -1,0 +1,78 @@
+//! How states are laid out in a page.
+
+use std::{fmt, str::FromStr};
+
+use crate::mix;
+
+pub const PAGE_TOKENS: usize = 16;
+
+const PAGE_BYTES_MAX: usize = 16 << 20;
+
+pub const fn pages_for(tokens: usize) -> usize {
+    tokens.div_ceil(PAGE_TOKENS)
+}
+
+/// A page is sixteen equal slots. Each starts with a token's state, and filler derived from that
+/// state takes up the rest, so that pages can be made as heavy as a real model's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PageLayout {
+    page_bytes: usize,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("must be a multiple of 128, from 128 to {PAGE_BYTES_MAX}")]
+pub struct BadPageBytes;
+
+impl PageLayout {
+    pub fn new(page_bytes: usize) -> Result<Self, BadPageBytes> {
+        let valid = (1..=PAGE_BYTES_MAX).contains(&page_bytes) && page_bytes.is_multiple_of(128);
+        valid.then_some(Self { page_bytes }).ok_or(BadPageBytes)
+    }
+
+    pub const fn page_bytes(self) -> usize {
+        self.page_bytes
+    }
+
+    const fn slot_bytes(self) -> usize {
+        self.page_bytes / PAGE_TOKENS
+    }
+
+    pub fn write_state(self, page: &mut [u8], slot: usize, state: u64) {
+        let (words, _) = page[slot * self.slot_bytes()..][..self.slot_bytes()].as_chunks_mut();
+        words[0] = state.to_le_bytes();
+        for (word, index) in words[1..].iter_mut().zip(1..) {
+            *word = mix(state.wrapping_add(index)).to_le_bytes();
+        }
+    }
+
+    pub fn state(self, page: &[u8], slot: usize) -> u64 {
+        let bytes = page[slot * self.slot_bytes()..].first_chunk();
+        u64::from_le_bytes(*bytes.expect("a slot holds at least a state"))
+    }
+
+    /// The states in `page`, which is at `position` in a sequence of `tokens` tokens.
+    pub fn states(self, page: &[u8], position: usize, tokens: usize) -> impl Iterator<Item = u64> {
+        let held = (tokens - position * PAGE_TOKENS).min(PAGE_TOKENS);
+        (0..held).map(move |slot| self.state(page, slot))
+    }
+}
+
+impl Default for PageLayout {
+    fn default() -> Self {
+        Self { page_bytes: 256 }
+    }
+}
+
+impl FromStr for PageLayout {
+    type Err = BadPageBytes;
+
+    fn from_str(text: &str) -> Result<Self, BadPageBytes> {
+        Self::new(text.parse().map_err(|_| BadPageBytes)?)
+    }
+}
+
+impl fmt::Display for PageLayout {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.page_bytes.fmt(formatter)
+    }
+}

@@ -1,0 +1,61 @@
+//! How long a real model would compute. The fake one sleeps for that long.
+
+use std::{fmt, str::FromStr, time::Duration};
+
+/// The most new tokens in one prefill pass.
+pub const PASS_TOKENS_MAX: usize = 8192;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Profile {
+    /// About 33 ms a token at peak load.
+    #[default]
+    Quillmark,
+    /// No time at all, which leaves only the cost of serving.
+    Instant,
+}
+
+impl Profile {
+    /// What a prefill pass costs before its first chunk.
+    pub const fn pass_overhead(self) -> Duration {
+        self.nanoseconds(2_000_000)
+    }
+
+    /// What a chunk of `new` tokens, after `earlier` ones, adds to a prefill pass.
+    pub const fn chunk(self, new: usize, earlier: usize) -> Duration {
+        let (new, earlier) = (new as u64, earlier as u64);
+        self.nanoseconds(new * 6250 + (new * (2 * earlier + new)).div_ceil(20))
+    }
+
+    /// One decode step for `streams` streams that hold `tokens` tokens together.
+    pub const fn step(self, streams: usize, tokens: usize) -> Duration {
+        self.nanoseconds(20_000_000 + 60_000 * streams as u64 + (5 * tokens as u64).div_ceil(2))
+    }
+
+    const fn nanoseconds(self, quillmark: u64) -> Duration {
+        match self {
+            Self::Quillmark => Duration::from_nanos(quillmark),
+            Self::Instant => Duration::ZERO,
+        }
+    }
+}
+
+impl FromStr for Profile {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "quillmark" => Ok(Self::Quillmark),
+            "instant" => Ok(Self::Instant),
+            _ => Err("must be `quillmark` or `instant`"),
+        }
+    }
+}
+
+impl fmt::Display for Profile {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Quillmark => "quillmark",
+            Self::Instant => "instant",
+        })
+    }
+}

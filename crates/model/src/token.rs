@@ -1,0 +1,101 @@
+//! Text in, words out.
+
+use serde::{Deserialize, Serialize};
+
+/// The 32-bit FNV-1a hash of a word.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TokenId(#[serde(with = "fixed_width")] pub u32);
+
+impl TokenId {
+    pub fn of(word: &[u8]) -> Self {
+        Self(
+            word.iter().fold(0x811c_9dc5, |hash, &byte| {
+                (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193)
+            }),
+        )
+    }
+}
+
+/// Hashes are evenly spread, so a variable-length integer would only make them longer.
+mod fixed_width {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<S: Serializer>(id: &u32, serializer: S) -> Result<S::Ok, S::Error> {
+        id.to_le_bytes().serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u32, D::Error> {
+        <[u8; 4]>::deserialize(deserializer).map(u32::from_le_bytes)
+    }
+}
+
+/// Turns chat messages into tokens.
+#[derive(Default)]
+pub struct Prompt {
+    tokens: Vec<TokenId>,
+}
+
+impl Prompt {
+    /// Starts a message.
+    pub fn role(&mut self, role: &str) {
+        self.tokens.push(TokenId::of(format!("<|{role}|>").as_bytes()));
+    }
+
+    /// Adds a message's content, or one text part of it.
+    pub fn text(&mut self, text: &str) {
+        self.tokens.extend(text.split_ascii_whitespace().map(|word| TokenId::of(word.as_bytes())));
+    }
+
+    /// Ends the prompt with the cue for the answer.
+    pub fn finish(mut self) -> Vec<TokenId> {
+        self.role("assistant");
+        self.tokens
+    }
+}
+
+/// One word of an answer: three syllables of six bits each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Word(u32);
+
+impl Word {
+    pub(crate) const fn from_hash(hash: u64) -> Self {
+        Self(hash as u32 & 0x3_ffff)
+    }
+
+    pub const fn bits(self) -> u32 {
+        self.0
+    }
+
+    /// What the client gets: six ASCII letters and a space.
+    pub fn text(self) -> [u8; 7] {
+        let mut text = [b' '; 7];
+        for syllable in 0..3 {
+            let bits = (self.0 >> (6 * syllable)) as usize;
+            text[2 * syllable] = b"bdfghjklmnprstvz"[(bits >> 2) & 15];
+            text[2 * syllable + 1] = b"aeio"[bits & 3];
+        }
+        text
+    }
+
+    /// The token under which the word joins the sequence.
+    pub fn id(self) -> TokenId {
+        TokenId::of(&self.text()[..6])
+    }
+}
+
+/// Why an answer ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Finish {
+    Stop,
+    Length,
+}
+
+impl Finish {
+    pub const fn as_str(self) -> &'static str {
+        match self {
+            Self::Stop => "stop",
+            Self::Length => "length",
+        }
+    }
+}
