@@ -1,0 +1,131 @@
+//! Where a running fleet describes itself: `members.json` for its gateways, and `fleet.json` for
+//! everyone else.
+
+use std::{
+    env, fmt,
+    fs::{self, DirBuilder, File, TryLockError},
+    os::unix::fs::{DirBuilderExt, MetadataExt},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::process::geteuid;
+use serde::{Deserialize, Serialize};
+
+const FLEET: &str = "fleet.json";
+const MEMBERS: &str = "members.json";
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Gateway,
+    Prefill,
+    Decode,
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// One node in `fleet.json`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Entry {
+    pub name: String,
+    pub role: Role,
+    pub pid: u32,
+    /// Where other nodes reach it.
+    pub address: String,
+    pub admin: String,
+    /// Where clients reach a gateway.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub url: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub nic_pid: Option<u32>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Fleet {
+    nodes: Vec<Entry>,
+}
+
+pub fn default_path() -> PathBuf {
+    env::temp_dir().join(format!("baton-{}", geteuid().as_raw()))
+}
+
+/// The nodes of the fleet that runs in `directory`.
+pub fn read_fleet(directory: &Path) -> Result<Vec<Entry>> {
+    let path = directory.join(FLEET);
+    let json = fs::read(&path).with_context(|| {
+        format!("no fleet in {}: start one with `baton up --faults`", directory.display())
+    })?;
+    let fleet: Fleet = serde_json::from_slice(&json).context(path.display().to_string())?;
+    Ok(fleet.nodes)
+}
+
+/// A directory that is this fleet's alone. Dropping it removes the fleet's files.
+pub struct StateDir {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl StateDir {
+    pub fn claim(path: &Path) -> Result<Self> {
+        DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        let lock = File::open(path)?;
+        // Anyone can make the default first, and its owner could point gateways at other nodes.
+        let trusted = path != default_path() || lock.metadata()?.uid() == geteuid().as_raw();
+        ensure!(trusted, "belongs to another user; choose another directory");
+        match lock.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => {
+                bail!("another `baton up` is using it; stop that, or choose another directory")
+            }
+            Err(TryLockError::Error(error)) => bail!(error),
+        }
+        let directory = Self { path: path.into(), _lock: lock };
+        // A fleet that was killed leaves its files, and they must not pass for this one's.
+        directory.clear();
+        Ok(directory)
+    }
+
+    pub fn members_path(&self) -> PathBuf {
+        self.path.join(MEMBERS)
+    }
+
+    pub fn fleet_path(&self) -> PathBuf {
+        self.path.join(FLEET)
+    }
+
+    pub fn write_members(&self, nodes: &[Entry]) -> Result<()> {
+        let members = nodes.iter().map(|Entry { name, role, address, .. }| {
+            serde_json::json!({ "name": name, "role": role, "address": address })
+        });
+        replace(&self.members_path(), &members.collect::<Vec<_>>())
+    }
+
+    pub fn write_fleet(&self, nodes: Vec<Entry>) -> Result<()> {
+        replace(&self.fleet_path(), &Fleet { nodes })
+    }
+
+    fn clear(&self) {
+        for path in [self.fleet_path(), self.members_path()] {
+            let _ = fs::remove_file(path);
+        }
+    }
+}
+
+impl Drop for StateDir {
+    fn drop(&mut self) {
+        self.clear();
+    }
+}
+
+/// Readers see the old file or the new one, never a part.
+fn replace(path: &Path, value: &impl Serialize) -> Result<()> {
+    let draft = path.with_extension("new");
+    fs::write(&draft, serde_json::to_string_pretty(value)? + "\n")
+        .and_then(|()| fs::rename(&draft, path))
+        .with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,255 @@
+//! `baton up`: a whole fleet on loopback.
+
+mod supervisor;
+
+use std::{
+    env,
+    io::{self, Write},
+    num::NonZero,
+    path::{Path, PathBuf},
+    process::Command,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use baton_model::{PageLayout, Profile};
+use hyper::{Method, StatusCode};
+use rustix::process::{getpid, set_child_subreaper};
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    sync::watch,
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+
+use self::supervisor::{Addresses, Node, Roster};
+use crate::{
+    admin,
+    state_dir::{self, Entry, Role, StateDir},
+};
+
+const START_PATIENCE: Duration = Duration::from_secs(120);
+/// After a restart the new process must be listed even if the fleet cannot serve.
+const RESTART_PATIENCE: Duration = Duration::from_secs(1);
+const HEALTH_POLL: Duration = Duration::from_millis(10);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// How many gateways.
+    #[arg(long, value_name = "N", default_value = "1")]
+    gateways: NonZero<u16>,
+
+    /// How many prefill machines.
+    #[arg(long, value_name = "N", default_value = "1")]
+    prefill: NonZero<u16>,
+
+    /// How many decode machines, each with a NIC process.
+    #[arg(long, value_name = "N", default_value = "4")]
+    decode: NonZero<u16>,
+
+    /// The first gateway's port; the others follow it. 0 picks free ports.
+    #[arg(long, default_value_t = 8000)]
+    port: u16,
+
+    /// The size of each machine's pool.
+    #[arg(long, value_name = "N", default_value = "250000")]
+    pages: NonZero<u32>,
+
+    /// The size of a page: a multiple of 128.
+    #[arg(long, value_name = "BYTES", default_value_t)]
+    page_bytes: PageLayout,
+
+    /// How long the model takes: `quillmark` or `instant`.
+    #[arg(long, default_value_t)]
+    profile: Profile,
+
+    /// How a NIC shuts out late writes: ticket by ticket, or a connection at a time.
+    #[arg(long, default_value = "revoke", value_parser = ["revoke", "drain"])]
+    fence: String,
+
+    /// Where to write fleet.json, which lists every node's process and addresses.
+    #[arg(long, value_name = "DIR", default_value_os_t = state_dir::default_path())]
+    state_dir: PathBuf,
+
+    /// Accept only these keys: one `TENANT KEY` a line.
+    #[arg(long, value_name = "FILE")]
+    api_keys: Option<PathBuf>,
+
+    /// Accept `baton fault`.
+    #[arg(long)]
+    faults: bool,
+
+    /// Switch off safeguards, to prove that the tests can fail.
+    #[cfg(feature = "sabotage")]
+    #[arg(long, value_name = "WHAT", value_parser = ["no-fence", "no-fence,no-seals"])]
+    sabotage: Option<String>,
+
+    /// Leave this node dead if it dies.
+    #[arg(long, value_name = "NAME", hide = true)]
+    no_restart: Vec<String>,
+}
+
+impl Args {
+    fn nodes(&self, members: &Path) -> Result<Vec<Node>> {
+        let program = env::current_exe().context("cannot find this program's file")?;
+        let secret =
+            env::var("BATON_SECRET").unwrap_or_else(|_| format!("{:032x}", rand::random::<u128>()));
+        let counts = [
+            (Role::Gateway, self.gateways),
+            (Role::Prefill, self.prefill),
+            (Role::Decode, self.decode),
+        ];
+
+        let mut nodes = Vec::new();
+        for (role, count) in counts {
+            for index in 0..count.get() {
+                let name = format!("{role}-{index}");
+                let mut command = Command::new(&program);
+                command.args([&role.to_string(), "--name", &name]).env("BATON_SECRET", &secret);
+                let mut addresses = Addresses::any();
+                match role {
+                    Role::Gateway => {
+                        addresses.http = Some(supervisor::loopback(self.gateway_port(index)?));
+                        self.gateway_flags(&mut command, members);
+                    }
+                    Role::Prefill => self.pool_flags(&mut command),
+                    Role::Decode => {
+                        addresses.nic = Some(supervisor::loopback(0));
+                        self.pool_flags(&mut command);
+                        self.decode_flags(&mut command);
+                    }
+                }
+                let restart = !self.no_restart.contains(&name);
+                nodes.push(Node { name, role, command, addresses, restart });
+            }
+        }
+        for name in &self.no_restart {
+            let known = nodes.iter().any(|node| node.name == *name);
+            ensure!(known, "--no-restart {name}: the fleet has no node of that name");
+        }
+        Ok(nodes)
+    }
+
+    fn gateway_port(&self, index: u16) -> Result<u16> {
+        match self.port {
+            0 => Ok(0),
+            first => first.checked_add(index).with_context(|| {
+                format!("--port {first}: too high for {} gateways", self.gateways)
+            }),
+        }
+    }
+
+    fn gateway_flags(&self, command: &mut Command, members: &Path) {
+        command.arg("--members").arg(members);
+        if let Some(file) = &self.api_keys {
+            command.arg("--api-keys").arg(file);
+        }
+    }
+
+    fn pool_flags(&self, command: &mut Command) {
+        command.args(["--pages", &self.pages.to_string()]);
+        command.args(["--page-bytes", &self.page_bytes.to_string()]);
+        command.args(["--profile", &self.profile.to_string()]);
+    }
+
+    fn decode_flags(&self, command: &mut Command) {
+        command.args(["--fence", &self.fence]);
+        if self.faults {
+            command.arg("--faults");
+        }
+        #[cfg(feature = "sabotage")]
+        if let Some(what) = &self.sabotage {
+            command.args(["--sabotage", what]);
+        }
+    }
+}
+
+// One thread, because the kernel kills a supervised node when the thread that started it exits.
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(args: Args) -> Result<()> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    // A NIC whose decode dies then becomes our child, so that we can wait for it to go.
+    set_child_subreaper(Some(getpid()))?;
+
+    let directory = StateDir::claim(&args.state_dir)
+        .with_context(|| format!("--state-dir {}", args.state_dir.display()))?;
+    let nodes = args.nodes(&directory.members_path())?;
+
+    let roster = Roster::new(vec![None; nodes.len()]);
+    let stop = watch::Sender::new(());
+    let mut supervisors = JoinSet::new();
+    for (place, node) in nodes.into_iter().enumerate() {
+        supervisors.spawn(node.supervise(roster.clone(), place, stop.subscribe()));
+    }
+
+    let outcome = tokio::select! {
+        biased;
+        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(()),
+        Some(failure) = supervisors.join_next() => failure?,
+        failure = publish(&args, &directory, roster.subscribe()) => failure,
+    };
+    drop(stop);
+    supervisors.join_all().await;
+    outcome
+}
+
+/// Introduces the nodes to each other, and then keeps `fleet.json` up to date.
+async fn publish(
+    args: &Args,
+    directory: &StateDir,
+    mut roster: watch::Receiver<Vec<Option<Entry>>>,
+) -> Result<()> {
+    let start = async {
+        roster.wait_for(|nodes| nodes.iter().all(Option::is_some)).await?;
+        let nodes = latest(&mut roster);
+        directory.write_members(&nodes)?;
+        until_serving(&nodes).await;
+        anyhow::Ok(nodes)
+    };
+    let nodes = timeout(START_PATIENCE, start)
+        .await
+        .map_err(|_| anyhow!("the fleet could not serve within {START_PATIENCE:?}"))??;
+    directory.write_fleet(latest(&mut roster))?;
+    // Nobody need be reading.
+    let _ = greet(args, directory, &nodes);
+
+    loop {
+        roster.changed().await?;
+        let _ = timeout(RESTART_PATIENCE, until_serving(&nodes)).await;
+        directory.write_fleet(latest(&mut roster))?;
+    }
+}
+
+fn latest(roster: &mut watch::Receiver<Vec<Option<Entry>>>) -> Vec<Entry> {
+    roster.borrow_and_update().iter().flatten().cloned().collect()
+}
+
+async fn until_serving(nodes: &[Entry]) {
+    for gateway in nodes.iter().filter(|node| node.role == Role::Gateway) {
+        let health = || admin::call(&gateway.admin, Method::GET, "/health", String::new());
+        while !matches!(health().await, Ok((StatusCode::OK, _))) {
+            sleep(HEALTH_POLL).await;
+        }
+    }
+}
+
+fn greet(args: &Args, directory: &StateDir, nodes: &[Entry]) -> io::Result<()> {
+    let Args { gateways, prefill, decode, .. } = args;
+    let urls: Vec<_> = nodes.iter().filter_map(|node| node.url.as_deref()).collect();
+    let body = format!(
+        r#"{{"model": "{}", "stream": true, "messages": [{{"role": "user", "content": "Hello there"}}]}}"#,
+        baton_model::NAME
+    );
+    writeln!(
+        io::stdout(),
+        "Baton is serving at {urls}\n\
+         {gateways} gateway, {prefill} prefill and {decode} decode nodes are listed in {fleet}\n\
+         Ctrl-C stops them all. Try:\n\n  \
+         curl -N {url}/v1/chat/completions -H 'Content-Type: application/json' -d '{body}'\n",
+        urls = urls.join(" "),
+        url = urls[0],
+        fleet = directory.fleet_path().display(),
+    )
+}

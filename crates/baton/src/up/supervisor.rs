@@ -1,0 +1,198 @@
+//! Keeps one node running, always at the same addresses.
+
+use std::{
+    fmt,
+    io::{self, Write},
+    net::{Ipv4Addr, SocketAddr},
+    process::{ExitStatus, Stdio},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail};
+use rustix::process::{Pid, WaitOptions, waitpid};
+use serde::Deserialize;
+use tokio::{
+    io::{AsyncBufReadExt, AsyncReadExt, BufReader},
+    process::{Child, ChildStderr, Command},
+    sync::watch,
+    task::spawn_blocking,
+    time::{Instant, sleep},
+};
+
+use crate::state_dir::{Entry, Role};
+
+const BACK_OFF_MIN: Duration = Duration::from_millis(20);
+const BACK_OFF_MAX: Duration = Duration::from_secs(2);
+/// A node that lived this long did not die of starting, so its back-off begins afresh.
+const SETTLED: Duration = Duration::from_secs(1);
+
+/// The latest process of every node that has started.
+pub type Roster = watch::Sender<Vec<Option<Entry>>>;
+
+pub fn loopback(port: u16) -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, port).into()
+}
+
+#[derive(Clone, Copy, Deserialize)]
+pub struct Addresses {
+    listen: SocketAddr,
+    admin: SocketAddr,
+    pub http: Option<SocketAddr>,
+    pub nic: Option<SocketAddr>,
+}
+
+impl Addresses {
+    pub fn any() -> Self {
+        Self { listen: loopback(0), admin: loopback(0), http: None, nic: None }
+    }
+
+    fn flags(self) -> impl Iterator<Item = String> {
+        let flags = [
+            ("--listen", Some(self.listen)),
+            ("--admin", Some(self.admin)),
+            ("--http", self.http),
+            ("--nic-listen", self.nic),
+        ];
+        flags.into_iter().filter_map(|(flag, address)| Some(format!("{flag}={}", address?)))
+    }
+}
+
+/// The line that a node prints once its ports are bound, and again whenever it replaces its NIC.
+#[derive(Deserialize)]
+struct Report {
+    #[serde(flatten)]
+    addresses: Addresses,
+    nic_pid: Option<u32>,
+}
+
+pub struct Node {
+    pub name: String,
+    pub role: Role,
+    /// All but the addresses.
+    pub command: std::process::Command,
+    pub addresses: Addresses,
+    pub restart: bool,
+}
+
+impl Node {
+    /// Runs the node, and lists it at `place` in the roster, until the sender of `stop` is dropped.
+    /// Fails only if the node cannot start the first time.
+    pub async fn supervise(
+        mut self,
+        roster: Roster,
+        place: usize,
+        mut stop: watch::Receiver<()>,
+    ) -> Result<()> {
+        let mut back_off = BACK_OFF_MIN;
+        loop {
+            let born = Instant::now();
+            let ending = self.live(&roster, place, &mut stop).await;
+            if stop.has_changed().is_err() {
+                return Ok(());
+            }
+            match ending {
+                Ok(status) => log(&self.name, format_args!("ended ({status})")),
+                Err(error) if roster.borrow()[place].is_none() => bail!("{}: {error:#}", self.name),
+                Err(error) => log(&self.name, format_args!("cannot start: {error:#}")),
+            }
+            if born.elapsed() >= SETTLED {
+                back_off = BACK_OFF_MIN;
+            }
+            tokio::select! {
+                _ = stop.changed() => return Ok(()),
+                () = sleep(back_off), if self.restart => log(&self.name, "starting again"),
+            }
+            back_off = (back_off * 2).min(BACK_OFF_MAX);
+        }
+    }
+
+    /// One life of the node. When this returns, its process and its NIC's are both gone.
+    async fn live(
+        &mut self,
+        roster: &Roster,
+        place: usize,
+        stop: &mut watch::Receiver<()>,
+    ) -> Result<ExitStatus> {
+        let mut child = self.spawn().context("cannot start a process")?;
+        let pid = child.id().expect("not yet waited for");
+        let mut reports = BufReader::new(child.stdout.take().expect("piped")).lines();
+        // Left unread until the node has started, because until then it holds the reason why not.
+        let mut stderr = child.stderr.take();
+        let mut nic_pid = None;
+
+        let follow = async {
+            while let Some(line) = reports.next_line().await? {
+                let report: Report = serde_json::from_str(&line).context("bad report")?;
+                (self.addresses, nic_pid) = (report.addresses, report.nic_pid);
+                roster.send_modify(|nodes| nodes[place] = Some(self.entry(pid, nic_pid)));
+                if let Some(stderr) = stderr.take() {
+                    tokio::spawn(relay(self.name.clone(), stderr));
+                }
+            }
+            anyhow::Ok(())
+        };
+        let followed = tokio::select! {
+            followed = follow => followed,
+            _ = child.wait() => Ok(()),
+            _ = stop.changed() => Ok(()),
+        };
+
+        // Nodes keep nothing on disk, and a frozen one would heed no gentler signal.
+        let _ = child.start_kill();
+        let status = child.wait().await?;
+        if let Some(nic) = nic_pid.and_then(|pid| Pid::from_raw(pid.cast_signed())) {
+            // The kernel is killing it. This fails, harmlessly, if its decode saw it die first.
+            let _ = spawn_blocking(move || waitpid(Some(nic), WaitOptions::empty())).await;
+        }
+        followed?;
+        match stderr {
+            None => Ok(status),
+            Some(stderr) => bail!(last_words(stderr).await.unwrap_or_else(|| status.to_string())),
+        }
+    }
+
+    fn spawn(&self) -> io::Result<Child> {
+        Command::new(self.command.get_program())
+            .args(self.command.get_args())
+            .envs(self.command.get_envs().filter_map(|(name, value)| Some((name, value?))))
+            .args(self.addresses.flags())
+            .arg("--supervised")
+            .stdin(Stdio::null())
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
+            .spawn()
+    }
+
+    fn entry(&self, pid: u32, nic_pid: Option<u32>) -> Entry {
+        let url = |address| format!("http://{address}");
+        Entry {
+            name: self.name.clone(),
+            role: self.role,
+            pid,
+            address: self.addresses.listen.to_string(),
+            admin: url(self.addresses.admin),
+            url: self.addresses.http.map(url),
+            nic_pid,
+        }
+    }
+}
+
+/// Why a node that never started says it did not.
+async fn last_words(mut stderr: ChildStderr) -> Option<String> {
+    let mut text = String::new();
+    stderr.read_to_string(&mut text).await.ok()?;
+    let error = text.lines().find_map(|line| line.strip_prefix("error: "));
+    error.or(text.lines().last()).map(str::to_owned)
+}
+
+async fn relay(name: String, stderr: ChildStderr) {
+    let mut lines = BufReader::new(stderr).split(b'\n');
+    while let Ok(Some(line)) = lines.next_segment().await {
+        log(&name, String::from_utf8_lossy(&line));
+    }
+}
+
+fn log(name: &str, line: impl fmt::Display) {
+    // A closed stderr is no reason to stop a fleet.
+    let _ = io::stderr().write_all(format!("{name}: {line}\n").as_bytes());
+}
