@@ -5,7 +5,6 @@ mod supervisor;
 use std::{
     env,
     io::{self, Write},
-    num::NonZero,
     path::{Path, PathBuf},
     process::Command,
     time::Duration,
@@ -13,6 +12,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use baton_model::{PageLayout, Profile};
+use clap::value_parser;
 use hyper::{Method, StatusCode};
 use rustix::process::{getpid, set_child_subreaper};
 use tokio::{
@@ -36,24 +36,24 @@ const HEALTH_POLL: Duration = Duration::from_millis(10);
 #[derive(clap::Args)]
 pub struct Args {
     /// How many gateways.
-    #[arg(long, value_name = "N", default_value = "1")]
-    gateways: NonZero<u16>,
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
+    gateways: u16,
 
     /// How many prefill machines.
-    #[arg(long, value_name = "N", default_value = "1")]
-    prefill: NonZero<u16>,
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
+    prefill: u16,
 
     /// How many decode machines, each with a NIC process.
-    #[arg(long, value_name = "N", default_value = "4")]
-    decode: NonZero<u16>,
+    #[arg(long, value_name = "N", default_value_t = 4, value_parser = value_parser!(u16).range(1..))]
+    decode: u16,
 
     /// The first gateway's port; the others follow it. 0 picks free ports.
     #[arg(long, default_value_t = 8000)]
     port: u16,
 
     /// The size of each machine's pool.
-    #[arg(long, value_name = "N", default_value = "250000")]
-    pages: NonZero<u32>,
+    #[arg(long, value_name = "N", default_value_t = 250_000, value_parser = value_parser!(u32).range(1..))]
+    pages: u32,
 
     /// The size of a page: a multiple of 128.
     #[arg(long, value_name = "BYTES", default_value_t)]
@@ -102,7 +102,7 @@ impl Args {
 
         let mut nodes = Vec::new();
         for (role, count) in counts {
-            for index in 0..count.get() {
+            for index in 0..count {
                 let name = format!("{role}-{index}");
                 let mut command = Command::new(&program);
                 command.args([&role.to_string(), "--name", &name]).env("BATON_SECRET", &secret);

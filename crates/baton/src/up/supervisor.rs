@@ -16,7 +16,7 @@ use tokio::{
     process::{Child, ChildStderr, Command},
     sync::watch,
     task::spawn_blocking,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::state_dir::{Entry, Role};
@@ -25,6 +25,7 @@ const BACK_OFF_MIN: Duration = Duration::from_millis(20);
 const BACK_OFF_MAX: Duration = Duration::from_secs(2);
 /// A node that lived this long did not die of starting, so its back-off begins afresh.
 const SETTLED: Duration = Duration::from_secs(1);
+const LAST_WORDS_PATIENCE: Duration = Duration::from_millis(250);
 
 /// The latest process of every node that has started.
 pub type Roster = watch::Sender<Vec<Option<Entry>>>;
@@ -179,8 +180,10 @@ impl Node {
 
 /// Why a node that never started says it did not.
 async fn last_words(mut stderr: ChildStderr) -> Option<String> {
-    let mut text = String::new();
-    stderr.read_to_string(&mut text).await.ok()?;
+    // The node has gone, but a NIC that it never reported may still hold the pipe open.
+    let mut bytes = Vec::new();
+    let _ = timeout(LAST_WORDS_PATIENCE, stderr.read_to_end(&mut bytes)).await;
+    let text = String::from_utf8_lossy(&bytes);
     let error = text.lines().find_map(|line| line.strip_prefix("error: "));
     error.or(text.lines().last()).map(str::to_owned)
 }
