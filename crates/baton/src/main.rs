@@ -17,18 +17,22 @@ enum Command {
     Up(up::Args),
     /// Make the NICs of a running fleet misbehave for a while.
     Fault(fault::Args),
+    /// Put load on a fleet, check every token, and report goodput and cost.
+    Bench(Box<baton_lab::bench::Args>),
 }
 
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Up(args) => up::run(args),
         Command::Fault(args) => fault::run(args),
+        Command::Bench(args) => return exit_code(baton_lab::bench::run(*args)),
     };
-    match outcome {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
-    }
+    exit_code(outcome.map(|()| ExitCode::SUCCESS))
+}
+
+fn exit_code(outcome: anyhow::Result<ExitCode>) -> ExitCode {
+    outcome.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
 }

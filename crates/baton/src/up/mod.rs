@@ -14,7 +14,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use baton_model::{PageLayout, Profile};
 use clap::value_parser;
 use hyper::{Method, StatusCode};
-use rustix::process::{getpid, set_child_subreaper};
+use rustix::process::{Signal, getpid, set_child_subreaper, set_parent_process_death_signal};
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::watch,
@@ -87,6 +87,10 @@ pub struct Args {
     /// Leave this node dead if it dies.
     #[arg(long, value_name = "NAME", hide = true)]
     no_restart: Vec<String>,
+
+    /// Stop when the thread that started this process exits.
+    #[arg(long, hide = true)]
+    supervised: bool,
 }
 
 impl Args {
@@ -171,6 +175,9 @@ pub async fn run(args: Args) -> Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     // A NIC whose decode dies then becomes our child, so that we can wait for it to go.
     set_child_subreaper(Some(getpid()))?;
+    if args.supervised {
+        set_parent_process_death_signal(Some(Signal::TERM))?;
+    }
 
     let directory = StateDir::claim(&args.state_dir)
         .with_context(|| format!("--state-dir {}", args.state_dir.display()))?;

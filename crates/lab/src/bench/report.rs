@@ -1,0 +1,264 @@
+//! A run's figures, as a table, as JSON and as one line.
+
+use std::{collections::BTreeMap, fmt, time::Duration};
+
+use serde::Serialize;
+
+use super::{CLIENT_ROLE, Results};
+use crate::{
+    check::{Promise, Status, Verdict},
+    histogram::Percentiles,
+    record::Record,
+    score::{Second, Share},
+};
+
+/// Later than this at p99, and the load generator is part of what was measured.
+const LATENESS_MS_MAX: f64 = 20.0;
+
+#[derive(Serialize)]
+pub(super) struct Report<'a> {
+    seed: u64,
+    shards: usize,
+    shard_count: u32,
+    scored_s: [u64; 2],
+    requests: u64,
+    complete: u64,
+    busy: u64,
+    ended_early: u64,
+    unfinished: u64,
+    failed: &'a BTreeMap<String, u64>,
+    /// Streams with a wrong token, over the whole run.
+    wrong: u64,
+    good_percent: Option<f64>,
+    good_long_percent: Option<f64>,
+    good_without_busiest_tenant_percent: Option<f64>,
+    goodput_per_s: f64,
+    complete_per_s: f64,
+    tokens_per_s: f64,
+    open_streams: f64,
+    first_token: Percentiles,
+    gaps: Percentiles,
+    short_gaps_percent: Option<f64>,
+    cancel: Percentiles,
+    lateness: Percentiles,
+    cached_percent: Option<f64>,
+    ideal_cached_percent: Option<f64>,
+    /// All the measured processes but the load generators.
+    cost: Option<Cost>,
+    cost_by_role: BTreeMap<&'a str, Cost>,
+    promises: [Verdict; 5],
+    violations: &'a [(Promise, Record)],
+    connection_errors: &'a BTreeMap<String, u64>,
+    timeline: Vec<Moment>,
+}
+
+#[derive(Clone, Copy, Serialize)]
+struct Cost {
+    cores: f64,
+    cpu_us_per_token: f64,
+    kib_per_stream: f64,
+}
+
+/// One second: the requests that were due in it, and the tokens that arrived.
+#[derive(Serialize)]
+struct Moment {
+    sent: u64,
+    good: u64,
+    missed: u64,
+    busy: u64,
+    failed: u64,
+    first_token_p99_ms: u128,
+    tokens: u64,
+    longest_gap_ms: u128,
+}
+
+impl From<&Second> for Moment {
+    fn from(second: &Second) -> Self {
+        Self {
+            sent: second.sent,
+            good: second.good.part,
+            missed: second.good.whole - second.good.part,
+            busy: second.busy,
+            failed: second.failed,
+            first_token_p99_ms: second.first_token.percentile(99.0).as_millis(),
+            tokens: second.tokens,
+            longest_gap_ms: second.longest_gap.as_millis(),
+        }
+    }
+}
+
+impl<'a> Report<'a> {
+    pub fn new(results: &'a Results) -> Self {
+        let (score, checker) = (&results.tally.score, &results.tally.checker);
+        let seconds = (score.window.end - score.window.start).as_secs_f64();
+        let (tokens, open_streams) =
+            (score.tokens() as f64, score.open_time.as_secs_f64() / seconds);
+
+        let cost = |cpu: Duration, growth_bytes: f64| Cost {
+            cores: cpu.as_secs_f64() / seconds,
+            cpu_us_per_token: cpu.as_secs_f64() * 1e6 / tokens,
+            kib_per_stream: growth_bytes / 1024.0 / open_streams,
+        };
+        let roles = results.usage.by_role();
+        let servers = roles.iter().filter(|(role, _)| **role != CLIENT_ROLE);
+        let total =
+            servers.map(|(_, it)| (it.cpu, it.growth_bytes)).reduce(|a, b| (a.0 + b.0, a.1 + b.1));
+
+        let mut tenants: Vec<_> = score.good_by_tenant.values().copied().collect();
+        tenants.sort_by_key(|good| good.whole);
+        tenants.pop();
+
+        Self {
+            seed: results.seed,
+            shards: results.shards.len(),
+            shard_count: results.shard_count,
+            scored_s: [score.window.start.as_secs(), score.window.end.as_secs()],
+            requests: score.requests,
+            complete: score.complete,
+            busy: score.busy,
+            ended_early: score.ended_early,
+            unfinished: score.unfinished,
+            failed: &score.failed,
+            wrong: checker.wrong(),
+            good_percent: score.good.percent(),
+            good_long_percent: score.good_long.percent(),
+            good_without_busiest_tenant_percent: tenants.into_iter().sum::<Share>().percent(),
+            goodput_per_s: score.good.part as f64 / seconds,
+            complete_per_s: score.complete as f64 / seconds,
+            tokens_per_s: tokens / seconds,
+            open_streams,
+            first_token: score.first_token.percentiles(),
+            gaps: score.gaps.percentiles(),
+            short_gaps_percent: Share { part: score.short_gaps, whole: score.gaps.count() }
+                .percent(),
+            cancel: checker.cancel.latencies.percentiles(),
+            lateness: score.lateness.percentiles(),
+            cached_percent: score.cached.percent(),
+            ideal_cached_percent: results.ideal_cache.percent(),
+            cost: total.map(|(cpu, growth_bytes)| cost(cpu, growth_bytes)),
+            cost_by_role: roles
+                .iter()
+                .map(|(role, it)| (*role, cost(it.cpu, it.growth_bytes)))
+                .collect(),
+            promises: checker.verdicts(),
+            violations: &checker.examples,
+            connection_errors: &results.tally.errors,
+            timeline: score.timeline.iter().map(Moment::from).collect(),
+        }
+    }
+
+    pub fn is_void(&self) -> bool {
+        let [isolation, _, _, order, _] = &self.promises;
+        isolation.status == Status::Broken
+            || order.status == Status::Broken
+            || (self.requests > 0 && self.requests == self.failed.values().sum::<u64>())
+    }
+
+    /// Scripts read this. Keys may be added before `wrong`, and none may change.
+    pub fn last_line(&self) -> String {
+        let cost = |figure: fn(Cost) -> f64| Figure(self.cost.map(figure));
+        let ms = |all: Percentiles, value| Figure((all.count > 0).then_some(value));
+        [
+            format!("good={:.2}%", Figure(self.good_percent)),
+            format!("good_long={:.2}%", Figure(self.good_long_percent)),
+            format!("goodput={:.1}/s", self.goodput_per_s),
+            format!("requests={:.1}/s", self.complete_per_s),
+            format!("tokens={:.0}/s", self.tokens_per_s),
+            format!("ttft_p50={:.1}ms", ms(self.first_token, self.first_token.p50_ms)),
+            format!("ttft_p99={:.1}ms", ms(self.first_token, self.first_token.p99_ms)),
+            format!("gap_p99={:.1}ms", ms(self.gaps, self.gaps.p99_ms)),
+            format!("short_gaps={:.1}%", Figure(self.short_gaps_percent)),
+            format!("cancel_max={:.1}ms", ms(self.cancel, self.cancel.max_ms)),
+            format!("cached={:.1}%", Figure(self.cached_percent)),
+            format!("late_p99={:.1}ms", ms(self.lateness, self.lateness.p99_ms)),
+            format!("memory={:.1}KiB/stream", cost(|cost| cost.kib_per_stream)),
+            format!("cpu={:.2}us/token", cost(|cost| cost.cpu_us_per_token)),
+            format!("busy={}", self.busy),
+            format!("failed={}", self.failed.values().sum::<u64>()),
+            format!("wrong={}", self.wrong),
+        ]
+        .join(" ")
+    }
+}
+
+/// A number, or a dash where there is none.
+struct Figure(Option<f64>);
+
+impl fmt::Display for Figure {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0.filter(|value| value.is_finite()) {
+            Some(value) => value.fmt(formatter),
+            None => formatter.write_str("-"),
+        }
+    }
+}
+
+impl fmt::Display for Cost {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (cpu, memory) =
+            (Figure(Some(self.cpu_us_per_token)), Figure(Some(self.kib_per_stream)));
+        write!(formatter, "{cpu:.2} µs a token, {:.2} cores, {memory:.1} KiB a stream", self.cores)
+    }
+}
+
+impl fmt::Display for Report<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { seed, requests, complete, busy, ended_early, unfinished, .. } = self;
+        let mut row = |name: &str, text: String| writeln!(formatter, "{name:<16}{text}");
+        let [from, to] = self.scored_s;
+        row("run", format!("seed {seed}, scored from {from} s to {to} s"))?;
+        if self.shard_count > 1 {
+            row("shards", format!("{} of {}", self.shards, self.shard_count))?;
+        }
+        let fates = format!("{complete} complete, {ended_early} ended early, {busy} busy");
+        row("requests", format!("{requests}: {fates}, {unfinished} unfinished"))?;
+        for (outcome, count) in self.failed {
+            row("failed", format!("{count}: {outcome}"))?;
+        }
+        let good = format!(
+            "{:.2}%; {:.2}% of prompts over 8,192 tokens; {:.2}% without the busiest tenant",
+            Figure(self.good_percent),
+            Figure(self.good_long_percent),
+            Figure(self.good_without_busiest_tenant_percent),
+        );
+        row("good", good)?;
+        row("goodput", format!("{:.1} requests a second", self.goodput_per_s))?;
+        let (tokens, streams) = (self.tokens_per_s, self.open_streams);
+        row("tokens", format!("{tokens:.0} a second, on {streams:.0} open streams"))?;
+        row("first token", self.first_token.to_string())?;
+        row("gaps", format!("{}; {:.1}% under 5 ms", self.gaps, Figure(self.short_gaps_percent)))?;
+        row("cancel", self.cancel.to_string())?;
+        row("cached", format!("{:.1}% of prompt tokens", Figure(self.cached_percent)))?;
+        if let Some(ideal) = self.ideal_cached_percent {
+            row("", format!("{ideal:.1}% with one unlimited cache"))?;
+        }
+        if let Some(cost) = self.cost {
+            row("cost", cost.to_string())?;
+        }
+        for (role, cost) in self.cost_by_role.iter().filter(|(role, _)| **role != CLIENT_ROLE) {
+            row(&format!("  {role}"), cost.to_string())?;
+        }
+        if let Some(cost) = self.cost_by_role.get(CLIENT_ROLE) {
+            row("load generator", cost.to_string())?;
+        }
+        row("  sent late by", self.lateness.to_string())?;
+        if self.lateness.p99_ms > LATENESS_MS_MAX {
+            row("warning", "the load generator ran late: give it more --threads or cores".into())?;
+        }
+        for (error, count) in self.connection_errors {
+            row("broken", format!("{count}: {error}"))?;
+        }
+
+        writeln!(formatter)?;
+        for verdict in &self.promises {
+            writeln!(formatter, "{verdict}")?;
+            let broke_it = |(promise, _): &&(Promise, _)| format!("{promise:?}") == verdict.name;
+            if verdict.status == Status::Broken
+                && let Some((_, record)) = self.violations.iter().find(broke_it)
+            {
+                writeln!(formatter, "  for example   {record:?}")?;
+            }
+        }
+        Ok(())
+    }
+}

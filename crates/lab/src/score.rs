@@ -1,0 +1,230 @@
+//! How well requests were served. Everything here is a count or a histogram, so that the scores of
+//! many threads and machines add up.
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    histogram::Histogram,
+    record::{Arrival, Fate, Record},
+};
+
+const FIRST_TOKEN_BASE: Duration = Duration::from_secs(1);
+const FIRST_TOKEN_PER_PROMPT_TOKEN: Duration = Duration::from_micros(25);
+const MEAN_GAP_MAX: Duration = Duration::from_millis(50);
+const GAP_MAX: Duration = Duration::from_millis(500);
+
+/// Tokens closer together than this were probably held back to share a write.
+const SHORT_GAP: Duration = Duration::from_millis(5);
+
+/// Long prompts are scored apart too, so that starving them does not pay.
+const LONG_PROMPT_TOKENS: u32 = 8192;
+
+/// Covers the requests that were due in `window` and the tokens that arrived in it. Only `timeline`
+/// covers the whole run.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Score {
+    pub window: Range<Duration>,
+    pub requests: u64,
+    pub complete: u64,
+    pub busy: u64,
+    pub ended_early: u64,
+    pub unfinished: u64,
+    /// By how they ended.
+    pub failed: BTreeMap<String, u64>,
+    /// Good requests among those that their clients left alone.
+    pub good: Share,
+    pub good_long: Share,
+    pub good_by_tenant: BTreeMap<u32, Share>,
+    /// Of the prompt tokens of complete requests.
+    pub cached: Share,
+    pub first_token: Histogram,
+    pub gaps: Histogram,
+    pub short_gaps: u64,
+    /// From when a request was due until it was sent.
+    pub lateness: Histogram,
+    /// The time that connections were open during the window, summed.
+    pub open_time: Duration,
+    pub timeline: Vec<Second>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    pub part: u64,
+    pub whole: u64,
+}
+
+/// The requests that were due in one second, and the tokens that arrived in it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Second {
+    pub sent: u64,
+    pub good: Share,
+    pub busy: u64,
+    pub failed: u64,
+    pub first_token: Histogram<1>,
+    pub tokens: u64,
+    pub longest_gap: Duration,
+}
+
+impl Share {
+    pub fn add(&mut self, other: Self) {
+        self.part += other.part;
+        self.whole += other.whole;
+    }
+
+    pub fn percent(self) -> Option<f64> {
+        (self.whole > 0).then(|| 100.0 * self.part as f64 / self.whole as f64)
+    }
+}
+
+impl std::iter::Sum for Share {
+    fn sum<I: Iterator<Item = Self>>(shares: I) -> Self {
+        let mut sum = Self::default();
+        shares.for_each(|share| sum.add(share));
+        sum
+    }
+}
+
+/// Whether a request was complete, correct and on time. None if its client interfered with it, or
+/// if it was doing well when the run ended.
+pub fn is_good(record: &Record) -> Option<bool> {
+    if !record.conduct.leaves_alone() {
+        return None;
+    }
+    let (Some(first), Some(last)) = (record.first_token(), record.connections.last()) else {
+        return Some(false);
+    };
+    let allowed = FIRST_TOKEN_BASE + FIRST_TOKEN_PER_PROMPT_TOKEN * record.prompt_tokens;
+    let last_token = record.connections.iter().map(|it| it.last_token).fold(first, Duration::max);
+    let so_far = record.flaws().next().is_none()
+        && first - record.due <= allowed
+        && last_token - first <= MEAN_GAP_MAX * last.position().saturating_sub(1)
+        && record.connections.iter().all(|it| it.longest_gap.length <= GAP_MAX);
+    match record.fate() {
+        Fate::Complete => Some(so_far),
+        Fate::Unfinished if so_far && last.ended - last_token <= GAP_MAX => None,
+        _ => Some(false),
+    }
+}
+
+impl Score {
+    pub fn new(window: Range<Duration>) -> Self {
+        Self { window, ..Self::default() }
+    }
+
+    fn second(&mut self, time: Duration) -> &mut Second {
+        let index = time.as_secs() as usize;
+        if index >= self.timeline.len() {
+            self.timeline.resize_with(index + 1, Second::default);
+        }
+        &mut self.timeline[index]
+    }
+
+    /// `paced` is false for a stream whose gaps say nothing about the server, as when it is
+    /// replayed or its reader stalls.
+    pub fn add_tokens(&mut self, now: Duration, arrival: Arrival, paced: bool) {
+        let second = self.second(now);
+        second.tokens += u64::from(arrival.tokens);
+        if !paced {
+            return;
+        }
+        second.longest_gap = second.longest_gap.max(arrival.gap.unwrap_or_default());
+        if self.window.contains(&now) {
+            if let Some(gap) = arrival.gap {
+                self.gaps.add(gap);
+                self.short_gaps += u64::from(gap < SHORT_GAP);
+            }
+            if arrival.tokens > 1 {
+                self.gaps.add_many(Duration::ZERO, u64::from(arrival.tokens - 1));
+                self.short_gaps += u64::from(arrival.tokens - 1);
+            }
+        }
+    }
+
+    pub fn add(&mut self, record: &Record) {
+        let fate = record.fate();
+        let good = is_good(record)
+            .map_or_else(Share::default, |good| Share { part: good.into(), whole: 1 });
+        let first_token = record.first_token().map(|first| first - record.due);
+        for connection in &record.connections {
+            let from = connection.sent.max(self.window.start);
+            self.open_time += connection.ended.min(self.window.end).saturating_sub(from);
+        }
+
+        let second = self.second(record.due);
+        second.sent += 1;
+        second.good.add(good);
+        second.busy += u64::from(fate == Fate::Busy);
+        second.failed += u64::from(matches!(fate, Fate::Failed(_)));
+        first_token.into_iter().for_each(|wait| second.first_token.add(wait));
+        if !self.window.contains(&record.due) {
+            return;
+        }
+
+        self.requests += 1;
+        match fate {
+            Fate::Complete => {
+                self.complete += 1;
+                let (part, whole) = (record.cached_tokens.into(), record.prompt_tokens.into());
+                self.cached.add(Share { part, whole });
+            }
+            Fate::Busy => self.busy += 1,
+            Fate::EndedEarly => self.ended_early += 1,
+            Fate::Unfinished => self.unfinished += 1,
+            Fate::Failed(outcome) => *self.failed.entry(format!("{outcome:?}")).or_default() += 1,
+        }
+        self.good.add(good);
+        self.good_by_tenant.entry(record.tenant.0).or_default().add(good);
+        if record.prompt_tokens > LONG_PROMPT_TOKENS {
+            self.good_long.add(good);
+        }
+        first_token.into_iter().for_each(|wait| self.first_token.add(wait));
+        if let Some(first) = record.connections.first() {
+            self.lateness.add(first.sent - record.due);
+        }
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.requests += other.requests;
+        self.complete += other.complete;
+        self.busy += other.busy;
+        self.ended_early += other.ended_early;
+        self.unfinished += other.unfinished;
+        for (outcome, count) in &other.failed {
+            *self.failed.entry(outcome.clone()).or_default() += count;
+        }
+        self.good.add(other.good);
+        self.good_long.add(other.good_long);
+        for (&tenant, &good) in &other.good_by_tenant {
+            self.good_by_tenant.entry(tenant).or_default().add(good);
+        }
+        self.cached.add(other.cached);
+        self.first_token.merge(&other.first_token);
+        self.gaps.merge(&other.gaps);
+        self.short_gaps += other.short_gaps;
+        self.lateness.merge(&other.lateness);
+        self.open_time += other.open_time;
+        for (theirs, index) in other.timeline.iter().zip(0..) {
+            let ours = self.second(Duration::from_secs(index));
+            ours.sent += theirs.sent;
+            ours.good.add(theirs.good);
+            ours.busy += theirs.busy;
+            ours.failed += theirs.failed;
+            ours.first_token.merge(&theirs.first_token);
+            ours.tokens += theirs.tokens;
+            ours.longest_gap = ours.longest_gap.max(theirs.longest_gap);
+        }
+    }
+
+    /// The whole seconds of the timeline that fall in `period`.
+    pub fn seconds(&self, period: &Range<Duration>) -> impl Iterator<Item = &Second> {
+        let (start, end) = (period.start.as_secs() as usize, period.end.as_secs() as usize);
+        self.timeline.iter().take(end).skip(start)
+    }
+
+    /// Tokens that arrived during the window, whichever request they were for.
+    pub fn tokens(&self) -> u64 {
+        self.seconds(&self.window).map(|second| second.tokens).sum()
+    }
+}

@@ -1,0 +1,103 @@
+//! What to send and when: endless iterators of plans, fixed by a seed, with no I/O.
+
+mod mix;
+mod plan;
+mod trace;
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use baton_model::{INITIAL_STATE, PAGE_TOKENS, next_state};
+use rustc_hash::FxHashSet;
+
+pub use mix::Mix;
+pub use plan::{CancelBy, Conduct, Part, Plan, PlanId, Role, Tenant};
+pub use trace::Trace;
+
+/// Requests a second for each decode machine at load 1.0.
+pub const PEAK_RATE: f64 = 20.0;
+
+/// Plans in the order in which they are due.
+pub type Plans = Box<dyn Iterator<Item = Plan> + Send>;
+
+#[derive(Clone, Debug)]
+pub enum Traffic {
+    Mix(Mix),
+    /// Poisson arrivals of prompts that share nothing.
+    Fixed {
+        input_tokens: u32,
+        output_tokens: u32,
+    },
+    Trace(Arc<Trace>),
+}
+
+/// One of several equal shares of the same traffic, each of which can be generated on its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Lane {
+    pub index: u32,
+    pub count: u32,
+}
+
+impl Lane {
+    pub const WHOLE: Self = Self { index: 0, count: 1 };
+
+    pub fn split(self, ways: u32) -> impl Iterator<Item = Self> {
+        (0..ways)
+            .map(move |way| Self { index: self.index + way * self.count, count: self.count * ways })
+    }
+}
+
+impl Traffic {
+    /// `lane`'s share of `rate` requests a second.
+    pub fn plans(&self, seed: u64, rate: f64, lane: Lane) -> Plans {
+        match self {
+            _ if rate <= 0.0 => Box::new(std::iter::empty()),
+            Self::Mix(mix) => Box::new(mix::Conversations::new(*mix, seed, rate, lane)),
+            Self::Fixed { input_tokens, output_tokens } => {
+                Box::new(mix::fixed(*input_tokens, *output_tokens, seed, rate, lane))
+            }
+            Self::Trace(trace) => Box::new(trace.clone().replay(seed, rate, lane)),
+        }
+    }
+
+    /// Every tenant's name, in the order of their numbers.
+    pub fn tenants(&self) -> Vec<String> {
+        match self {
+            Self::Trace(trace) => trace.tenants().to_vec(),
+            _ => (0..mix::TENANTS).map(|tenant| format!("tenant-{tenant}")).collect(),
+        }
+    }
+}
+
+/// How many of the prompt tokens due in `window` a cache would hit if it kept every page of every
+/// tenant for ever, and how many there are.
+pub fn ideal_cache_hits(lanes: Vec<Plans>, window: Range<Duration>) -> (u64, u64) {
+    let mut seen = FxHashSet::default();
+    let mut hit_tokens = |plan: &Plan| {
+        let mut state = INITIAL_STATE;
+        let tokens = plan.tokens();
+        let hits = tokens.chunks_exact(PAGE_TOKENS).filter(|page| {
+            state = page.iter().fold(state, |state, &token| next_state(state, token));
+            !seen.insert((plan.tenant, state))
+        });
+        (hits.count() * PAGE_TOKENS) as u64
+    };
+    // Within each of the two periods, the order of requests does not change the number of hits.
+    let mut lanes: Vec<_> = lanes.into_iter().map(Iterator::peekable).collect();
+    let mut until = |end: Duration| {
+        let (mut hits, mut tokens) = (0, 0);
+        for lane in &mut lanes {
+            while let Some(plan) = lane.next_if(|plan| plan.due < end) {
+                hits += hit_tokens(&plan);
+                tokens += u64::from(plan.prompt_tokens());
+            }
+        }
+        (hits, tokens)
+    };
+    until(window.start);
+    until(window.end)
+}
+
+/// A seed of its own for the thing that `path` names.
+pub(crate) fn derive<const N: usize>(seed: u64, path: [u64; N]) -> u64 {
+    path.into_iter().fold(seed, |seed, step| baton_model::mix(baton_model::mix(!seed) ^ step))
+}

@@ -1,0 +1,190 @@
+//! One planned request. It holds seeds and not words, so a long prompt is a few bytes until sent.
+
+use std::{io::Write, sync::LazyLock, time::Duration};
+
+use baton_model::{Reference, TokenId, mix};
+use serde::{Deserialize, Serialize};
+
+use super::Lane;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Plan {
+    pub id: PlanId,
+    /// Since the start of the run.
+    pub due: Duration,
+    pub tenant: Tenant,
+    /// Starts with a role.
+    pub prompt: Vec<Part>,
+    pub max_tokens: u32,
+    pub ignore_eos: bool,
+    pub conduct: Conduct,
+}
+
+/// Unique among all the lanes of one traffic.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PlanId(pub u64);
+
+impl PlanId {
+    pub(super) fn new(lane: Lane, number: u64) -> Self {
+        Self(u64::from(lane.index) << 32 | number)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Tenant(pub u32);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Part {
+    /// Starts a message.
+    Role(Role),
+    /// Random words. Of two runs with one seed, the shorter is a prefix of the longer.
+    Words { seed: u64, count: u32 },
+    /// What the model answers to everything before it.
+    Answer { count: u32 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    System,
+    User,
+    Assistant,
+}
+
+/// What a client does besides reading its answer. Times run from when the request is sent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Conduct {
+    pub timeout: Option<Duration>,
+    pub cancel: Option<(Duration, CancelBy)>,
+    /// Hangs up after this many tokens, and resumes at any gateway.
+    pub retry_after_tokens: Option<u32>,
+    /// Sends the same request again while the first is open.
+    pub duplicate_after: Option<Duration>,
+    /// Stops reading for this long after the first token.
+    pub read_stall: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum CancelBy {
+    #[default]
+    Close,
+    Api,
+}
+
+impl Conduct {
+    pub fn leaves_alone(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+impl Role {
+    /// The role's name, and the token that opens its messages.
+    fn spelling(self) -> (&'static str, TokenId) {
+        match self {
+            Self::System => ("system", TokenId::of(b"<|system|>")),
+            Self::User => ("user", TokenId::of(b"<|user|>")),
+            Self::Assistant => ("assistant", TokenId::of(b"<|assistant|>")),
+        }
+    }
+}
+
+/// A word and its space, padded so that writing one is a copy of fixed size.
+struct Spelling {
+    text: [u8; 7],
+    bytes: u8,
+    id: TokenId,
+}
+
+/// `w2` to `w31999`, which other servers' test tokenizers also take as one token each.
+static VOCABULARY: LazyLock<Vec<Spelling>> = LazyLock::new(|| {
+    let spell = |number| {
+        let word = format!("w{number}");
+        let mut text = [b' '; 7];
+        text[..word.len()].copy_from_slice(word.as_bytes());
+        Spelling { text, bytes: word.len() as u8 + 1, id: TokenId::of(word.as_bytes()) }
+    };
+    (2..32_000).map(spell).collect()
+});
+
+fn words(seed: u64, count: u32) -> impl Iterator<Item = &'static Spelling> {
+    let vocabulary = VOCABULARY.as_slice();
+    (0..u64::from(count)).map(move |index| {
+        let random = mix(seed.wrapping_add(index)) >> 32;
+        &vocabulary[((random * vocabulary.len() as u64) >> 32) as usize]
+    })
+}
+
+impl Plan {
+    pub fn prompt_tokens(&self) -> u32 {
+        let tokens = self.prompt.iter().map(|part| match *part {
+            Part::Role(_) => 1,
+            Part::Words { count, .. } | Part::Answer { count } => count,
+        });
+        tokens.sum::<u32>() + 1
+    }
+
+    /// The prompt as a gateway will read it.
+    pub fn tokens(&self) -> Vec<TokenId> {
+        let mut tokens = Vec::with_capacity(self.prompt_tokens() as usize);
+        for part in &self.prompt {
+            match *part {
+                Part::Role(role) => tokens.push(role.spelling().1),
+                Part::Words { seed, count } => {
+                    tokens.extend(words(seed, count).map(|word| word.id))
+                }
+                Part::Answer { count } => {
+                    tokens.extend(Reference::new(&tokens, count, true).map(|(word, _)| word.id()));
+                }
+            }
+        }
+        tokens.push(Role::Assistant.spelling().1);
+        tokens
+    }
+
+    /// The right answer.
+    pub fn answer(&self) -> Reference {
+        Reference::new(&self.tokens(), self.max_tokens, self.ignore_eos)
+    }
+
+    /// The body of a streamed chat request. `tokens` is what [`Self::tokens`] gave.
+    pub fn body(&self, model: &str, tokens: &[TokenId]) -> Vec<u8> {
+        let mut body = Vec::with_capacity(7 * tokens.len() + 32 * self.prompt.len() + 256);
+        write!(
+            body,
+            r#"{{"model":{},"max_tokens":{},"ignore_eos":{},"stream":true,"stream_options":{{"include_usage":true}},"messages":["#,
+            serde_json::Value::from(model),
+            self.max_tokens,
+            self.ignore_eos
+        )
+        .expect("a vector takes every write");
+        let mut position = 0;
+        for part in &self.prompt {
+            position += match *part {
+                Part::Role(role) => {
+                    let close = if position == 0 { "" } else { r#""},"# };
+                    for piece in [close, r#"{"role":""#, role.spelling().0, r#"","content":""#] {
+                        body.extend_from_slice(piece.as_bytes());
+                    }
+                    1
+                }
+                Part::Words { seed, count } => {
+                    let mut end = body.len();
+                    body.resize(end + 7 * count as usize, 0);
+                    for word in words(seed, count) {
+                        body[end..end + 7].copy_from_slice(&word.text);
+                        end += usize::from(word.bytes);
+                    }
+                    body.truncate(end);
+                    count as usize
+                }
+                Part::Answer { count } => {
+                    let answer = Reference::new(&tokens[..position], count, true);
+                    body.extend(answer.flat_map(|(word, _)| word.text()));
+                    count as usize
+                }
+            };
+        }
+        body.extend_from_slice(br#""}]}"#);
+        body
+    }
+}

@@ -1,0 +1,154 @@
+//! Recorded traffic in Mooncake's format, with optional fields for what each client does.
+
+use std::{collections::HashMap, str::FromStr, sync::Arc, time::Duration};
+
+use anyhow::{Context, ensure};
+use serde::Deserialize;
+use serde_json::Value;
+
+use super::{CancelBy, Conduct, Lane, Part, Plan, PlanId, Role, Tenant, derive};
+
+/// Each of a line's `hash_ids` stands for this many tokens.
+const BLOCK_TOKENS: u32 = 512;
+
+#[derive(Debug)]
+pub struct Trace {
+    lines: Vec<(Tenant, Line)>,
+    tenants: Vec<String>,
+    span_ms: f64,
+}
+
+#[derive(Debug, Deserialize)]
+struct Line {
+    timestamp: f64,
+    input_length: u32,
+    output_length: u32,
+    #[serde(default)]
+    hash_ids: Vec<u64>,
+    /// A name or a number.
+    tenant: Option<Value>,
+    timeout_ms: Option<f64>,
+    cancel_after_ms: Option<f64>,
+    #[serde(default)]
+    cancel_by: CancelBy,
+    retry_after_tokens: Option<u32>,
+    duplicate_after_ms: Option<f64>,
+    read_stall_ms: Option<f64>,
+}
+
+impl FromStr for Trace {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        let mut lines = Vec::new();
+        for (text, number) in text.lines().zip(1..).filter(|(text, _)| !text.trim().is_empty()) {
+            lines.push(
+                serde_json::from_str::<Line>(text).with_context(|| format!("line {number}"))?,
+            );
+        }
+        ensure!(!lines.is_empty(), "the trace has no requests");
+        lines.sort_by(|a, b| a.timestamp.total_cmp(&b.timestamp));
+        let span_ms = spread_clumps(&mut lines);
+
+        let (mut tenants, mut numbers) = (Vec::new(), HashMap::new());
+        let with_tenant = |mut line: Line| {
+            let name = match line.tenant.take() {
+                Some(Value::String(name)) => name,
+                Some(number) => number.to_string(),
+                None => "tenant-0".to_owned(),
+            };
+            let tenant = *numbers.entry(name).or_insert_with_key(|name| {
+                tenants.push(name.clone());
+                Tenant(tenants.len() as u32 - 1)
+            });
+            (tenant, line)
+        };
+        let lines = lines.into_iter().map(with_tenant).collect();
+        Ok(Self { lines, tenants, span_ms })
+    }
+}
+
+/// A coarse clock gives many requests one timestamp. Spreads each such clump evenly up to the
+/// next, makes time start at zero, and returns when it ends.
+fn spread_clumps(lines: &mut [Line]) -> f64 {
+    let mut clumps: Vec<_> = lines.chunk_by_mut(|a, b| a.timestamp == b.timestamp).collect();
+    let mut starts: Vec<_> = clumps.iter().map(|clump| clump[0].timestamp).collect();
+    let (first, last) = (starts[0], starts[starts.len() - 1]);
+    let end = last + if last > first { (last - first) / (starts.len() - 1) as f64 } else { 1000.0 };
+    starts.push(end);
+    for (clump, bounds) in clumps.iter_mut().zip(starts.windows(2)) {
+        let step = (bounds[1] - bounds[0]) / clump.len() as f64;
+        for (index, line) in clump.iter_mut().enumerate() {
+            line.timestamp += index as f64 * step - first;
+        }
+    }
+    end - first
+}
+
+impl Trace {
+    /// Requests a second, as recorded.
+    pub fn rate(&self) -> f64 {
+        self.lines.len() as f64 * 1000.0 / self.span_ms
+    }
+
+    pub(super) fn tenants(&self) -> &[String] {
+        &self.tenants
+    }
+
+    /// Goes round for ever, with new text each lap so that no lap warms the cache for the next.
+    pub(super) fn replay(
+        self: Arc<Self>,
+        seed: u64,
+        rate: f64,
+        lane: Lane,
+    ) -> impl Iterator<Item = Plan> {
+        (0..).map(move |number| {
+            let index = number * u64::from(lane.count) + u64::from(lane.index);
+            let (lap, index) = (index / self.lines.len() as u64, index % self.lines.len() as u64);
+            let (tenant, line) = &self.lines[index as usize];
+            let recorded_ms = lap as f64 * self.span_ms + line.timestamp;
+            Plan {
+                id: PlanId::new(lane, number),
+                due: milliseconds(recorded_ms * self.rate() / rate),
+                tenant: *tenant,
+                prompt: line.prompt(derive(seed, [lap]), index),
+                max_tokens: line.output_length.max(1),
+                ignore_eos: true,
+                conduct: line.conduct(),
+            }
+        })
+    }
+}
+
+impl Line {
+    fn prompt(&self, seed: u64, index: u64) -> Vec<Part> {
+        let mut prompt = vec![Part::Role(Role::User)];
+        // The role is the first token of the first block, and the cue for the answer is the last.
+        let (mut position, end) = (1, self.input_length.max(3) - 1);
+        while position < end {
+            let block = position / BLOCK_TOKENS;
+            let seed = match self.hash_ids.get(block as usize) {
+                Some(&id) => derive(seed, [id]),
+                None => derive(seed, [index, block.into()]),
+            };
+            let count = ((block + 1) * BLOCK_TOKENS).min(end) - position;
+            prompt.push(Part::Words { seed, count });
+            position += count;
+        }
+        prompt
+    }
+
+    fn conduct(&self) -> Conduct {
+        Conduct {
+            timeout: self.timeout_ms.map(milliseconds),
+            cancel: self.cancel_after_ms.map(|after| (milliseconds(after), self.cancel_by)),
+            retry_after_tokens: self.retry_after_tokens,
+            duplicate_after: self.duplicate_after_ms.map(milliseconds),
+            read_stall: self.read_stall_ms.map(milliseconds),
+        }
+    }
+}
+
+fn milliseconds(count: f64) -> Duration {
+    Duration::from_micros((count * 1000.0).round() as u64)
+}

@@ -1,0 +1,110 @@
+//! What processes cost, read from `/proc`.
+
+use std::{collections::BTreeMap, fs, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Process {
+    pub role: String,
+    pub pid: u32,
+}
+
+impl Process {
+    /// User and system time, of threads that have exited too. None once the process is gone.
+    pub fn cpu(&self) -> Option<Duration> {
+        let stat = fs::read_to_string(format!("/proc/{}/stat", self.pid)).ok()?;
+        // The name in brackets may hold spaces. The times are the 12th and 13th fields after it.
+        let mut fields = stat.rsplit_once(')')?.1.split_ascii_whitespace().skip(11);
+        let ticks = fields.next()?.parse::<u64>().ok()? + fields.next()?.parse::<u64>().ok()?;
+        Some(Duration::from_micros(ticks * 1_000_000 / rustix::param::clock_ticks_per_second()))
+    }
+
+    /// Resident anonymous memory, which leaves out the binary and the shared pool.
+    pub fn memory_bytes(&self) -> Option<u64> {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.pid)).ok()?;
+        let kib = status.split_once("RssAnon:")?.1.split_ascii_whitespace().next()?;
+        Some(kib.parse::<u64>().ok()? * 1024)
+    }
+}
+
+/// What each process cost during the scored window. A process is named with its host, so one that
+/// several shards watched counts once.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Usage(BTreeMap<(String, Process), Cost>);
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Cost {
+    pub cpu: Duration,
+    /// The mean, over the window, of memory beyond what the process had when idle.
+    pub growth_bytes: f64,
+}
+
+impl Usage {
+    pub fn merge(&mut self, other: Self) {
+        self.0.extend(other.0);
+    }
+
+    pub fn by_role(&self) -> BTreeMap<&str, Cost> {
+        let mut roles = BTreeMap::<_, Cost>::new();
+        for ((_, process), cost) in &self.0 {
+            let total = roles.entry(process.role.as_str()).or_default();
+            total.cpu += cost.cpu;
+            total.growth_bytes += cost.growth_bytes;
+        }
+        roles
+    }
+}
+
+/// Samples processes from the start of a window to its end. One that dies keeps what it had used
+/// when last seen, and its replacement is charged from birth.
+pub struct Meter {
+    readings: BTreeMap<Process, Reading>,
+    samples: u32,
+}
+
+#[derive(Default)]
+struct Reading {
+    idle_bytes: u64,
+    growth_bytes_sum: u64,
+    first_cpu: Duration,
+    last_cpu: Duration,
+}
+
+impl Meter {
+    /// Call it before there is any load.
+    pub fn idle(processes: Vec<Process>) -> Self {
+        let read = |process: Process| {
+            let idle_bytes = process.memory_bytes().unwrap_or(0);
+            (process, Reading { idle_bytes, ..Reading::default() })
+        };
+        Self { readings: processes.into_iter().map(read).collect(), samples: 0 }
+    }
+
+    pub fn sample(&mut self, processes: Vec<Process>) {
+        for process in processes {
+            let (Some(cpu), Some(bytes)) = (process.cpu(), process.memory_bytes()) else {
+                continue;
+            };
+            let reading = self.readings.entry(process).or_default();
+            if self.samples == 0 {
+                reading.first_cpu = cpu;
+            }
+            reading.last_cpu = cpu;
+            reading.growth_bytes_sum += bytes.saturating_sub(reading.idle_bytes);
+        }
+        self.samples += 1;
+    }
+
+    pub fn finish(self) -> Usage {
+        // Either alone can be the same on two machines made from one image.
+        let host = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default()
+            + &fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
+        let costs = self.readings.into_iter().map(|(process, reading)| {
+            let cpu = reading.last_cpu.saturating_sub(reading.first_cpu);
+            let growth_bytes = reading.growth_bytes_sum as f64 / f64::from(self.samples.max(1));
+            ((host.clone(), process), Cost { cpu, growth_bytes })
+        });
+        Usage(costs.collect())
+    }
+}

@@ -1,0 +1,202 @@
+//! A checker is worth only the violations that it catches, so each kind is staged here.
+
+use std::time::Duration;
+
+use baton_lab::{
+    check::{Checker, Outage, Promise, Reclaim, Status},
+    record::{Cancel, ConnectionId, ErrorCode, Outcome, Record, Recorder},
+    score::is_good,
+    traffic::{CancelBy, Conduct, Lane, Plan, Traffic},
+};
+use baton_model::Finish;
+
+const SUCCESS: Outcome = Outcome::Finished(Finish::Length);
+
+fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// A request for 20 tokens, sent at time zero, and a server that does as each test says.
+struct Stage {
+    recorder: Recorder,
+    connection: ConnectionId,
+    answer: Vec<[u8; 7]>,
+    now: Duration,
+}
+
+impl Stage {
+    fn new(conduct: Conduct) -> Self {
+        let traffic = Traffic::Fixed { input_tokens: 1000, output_tokens: 20 };
+        let plan = traffic.plans(1, 1.0, Lane::WHOLE).next().unwrap();
+        let plan = Plan { due: ms(0), conduct, ..plan };
+        let answer = plan.answer().map(|(word, _)| word.text()).collect();
+        let mut recorder = Recorder::new(plan.clone(), Some(plan.answer()));
+        Self { connection: recorder.open(ms(0), 0), recorder, answer, now: ms(0) }
+    }
+
+    fn plain() -> Self {
+        Self::new(Conduct::default())
+    }
+
+    fn wait(mut self, time_ms: u64) -> Self {
+        self.now += ms(time_ms);
+        self
+    }
+
+    fn text(mut self, text: &[u8]) -> Self {
+        self.recorder.text(self.connection, self.now, text);
+        self
+    }
+
+    fn tokens(self, positions: std::ops::Range<usize>) -> Self {
+        let text = self.answer[positions].concat();
+        self.text(&text)
+    }
+
+    fn resume(mut self) -> Self {
+        self.recorder.end(self.connection, self.now, Outcome::Closed);
+        self.connection = self.recorder.resume(self.now, 1, self.connection);
+        self
+    }
+
+    fn duplicate(mut self, earlier_outcome: Outcome) -> Self {
+        self.recorder.end(self.connection, self.now, earlier_outcome);
+        self.connection = self.recorder.open(self.now, 1);
+        self
+    }
+
+    fn cancel(mut self, answered_after_ms: u64) -> Self {
+        let (sent, answered) = (self.now, self.now + ms(answered_after_ms));
+        self.recorder.cancel(Cancel { gateway: 0, sent, answered, status: Some(200) });
+        self
+    }
+
+    fn end(mut self, outcome: Outcome) -> Record {
+        self.recorder.end(self.connection, self.now, outcome);
+        self.recorder.finish(self.now)
+    }
+}
+
+fn broken_by(records: &[Record], mut checker: Checker) -> Vec<String> {
+    records.iter().for_each(|record| checker.add(record));
+    // Every verdict must survive being saved and merged.
+    let mut merged = Checker::default();
+    merged.merge(&postcard::from_bytes(&postcard::to_stdvec(&checker).unwrap()).unwrap());
+    let broken = merged.verdicts().into_iter().filter(|it| it.status == Status::Broken);
+    broken.map(|verdict| verdict.name).collect()
+}
+
+fn broken(record: Record) -> String {
+    broken_by(&[record], Checker::default()).join(" ")
+}
+
+#[test]
+fn a_right_answer_breaks_nothing_however_it_is_delivered() {
+    let superseded = Outcome::Error(ErrorCode::Superseded);
+    assert_eq!(broken(Stage::plain().tokens(0..1).tokens(1..20).end(SUCCESS)), "");
+    assert_eq!(broken(Stage::plain().tokens(0..7).resume().tokens(7..20).end(SUCCESS)), "");
+    assert_eq!(broken(Stage::plain().tokens(0..20).resume().end(SUCCESS)), "");
+    assert_eq!(
+        broken(Stage::plain().tokens(0..7).duplicate(superseded).tokens(0..20).end(SUCCESS)),
+        ""
+    );
+    assert_eq!(broken(Stage::plain().tokens(0..7).end(Outcome::Error(ErrorCode::Integrity))), "");
+}
+
+#[test]
+fn a_foreign_token_breaks_p1_even_in_a_stream_that_then_fails() {
+    let leak = || Stage::plain().tokens(0..5).text(b"bababa ");
+    assert_eq!(broken(leak().tokens(6..20).end(SUCCESS)), "P1");
+    assert_eq!(broken(leak().end(Outcome::Error(ErrorCode::Integrity))), "P1");
+    assert_eq!(broken(Stage::plain().tokens(0..20).text(b"bababa ").end(SUCCESS)), "P1");
+}
+
+#[test]
+fn a_late_cancel_or_timeout_breaks_p2() {
+    let cancel = Conduct { cancel: Some((ms(50), CancelBy::Api)), ..Conduct::default() };
+    let cancelled = |route_ms, stream_ms| {
+        let stage = Stage::new(cancel).wait(50).cancel(route_ms).wait(stream_ms);
+        broken(stage.end(Outcome::Error(ErrorCode::Cancelled)))
+    };
+    assert_eq!([cancelled(200, 200), cancelled(201, 1), cancelled(1, 201)], ["", "P2", "P2"]);
+
+    let deadline = || Stage::new(Conduct { timeout: Some(ms(50)), ..Conduct::default() });
+    assert_eq!(broken(deadline().wait(250).end(Outcome::Error(ErrorCode::Timeout))), "");
+    assert_eq!(broken(deadline().wait(251).end(Outcome::Error(ErrorCode::Timeout))), "P2");
+    assert_eq!(broken(deadline().wait(251).tokens(0..20).end(SUCCESS)), "P2");
+}
+
+#[test]
+fn an_outage_excuses_only_its_own_gateway_and_time() {
+    let deadline = Stage::new(Conduct { timeout: Some(ms(50)), ..Conduct::default() });
+    let records = [deadline.wait(900).end(Outcome::Error(ErrorCode::Timeout))];
+    let with =
+        |gateway, during| broken_by(&records, Checker::excusing(vec![Outage { gateway, during }]));
+    assert!(with(0, ms(10)..ms(890)).is_empty());
+    assert_eq!(with(1, ms(10)..ms(890)), ["P2"]);
+    assert_eq!(with(0, ms(901)..ms(2000)), ["P2"]);
+}
+
+#[test]
+fn a_page_that_stays_quarantined_breaks_p3() {
+    let status = |reclaim| {
+        let mut checker = Checker::default();
+        checker.reclaim = reclaim;
+        checker.verdict(Promise::P3).status
+    };
+    assert_eq!(status(None), Status::Unjudged);
+    assert_eq!(status(Some(Reclaim { pages_left: 0, after: ms(60_000) })), Status::Held);
+    assert_eq!(status(Some(Reclaim { pages_left: 0, after: ms(60_001) })), Status::Broken);
+    assert_eq!(status(Some(Reclaim { pages_left: 1, after: ms(60_000) })), Status::Broken);
+}
+
+#[test]
+fn gaps_duplicates_and_bad_endings_break_p4() {
+    let superseded = Outcome::Error(ErrorCode::Superseded);
+    let start = || Stage::plain().tokens(0..5);
+    for record in [
+        start().tokens(6..20).end(SUCCESS),
+        start().tokens(4..20).end(SUCCESS),
+        start().resume().tokens(0..20).end(SUCCESS),
+        start().resume().tokens(6..20).end(SUCCESS),
+        start().resume().end(Outcome::Error(ErrorCode::Conflict)),
+        start().duplicate(superseded).end(superseded),
+        start().end(SUCCESS),
+        start().end(Outcome::Malformed),
+        start().tokens(5..20).end(Outcome::Finished(Finish::Stop)),
+    ] {
+        assert_eq!(broken(record.clone()), "P4", "{record:?}");
+    }
+}
+
+#[test]
+fn more_than_one_slow_answer_in_a_hundred_breaks_p5() {
+    let busy = |wait_ms| Stage::plain().wait(wait_ms).end(Outcome::Error(ErrorCode::Busy));
+    let served = |wait_ms| Stage::plain().wait(wait_ms).tokens(0..20).end(SUCCESS);
+    let ignored = Stage::plain().wait(5001).end(Outcome::Open);
+    for (fast, slow) in
+        [(busy(2000), busy(2001)), (served(5000), served(5001)), (served(1), ignored)]
+    {
+        let mut records = vec![fast; 99];
+        records.push(slow.clone());
+        assert!(broken_by(&records, Checker::default()).is_empty());
+        records.push(slow);
+        assert_eq!(broken_by(&records, Checker::default()), ["P5"]);
+    }
+}
+
+#[test]
+fn a_good_request_is_prompt_steady_and_right() {
+    let good = |first_ms, gaps_ms: [u64; 2]| {
+        let stage = Stage::plain().wait(first_ms).tokens(0..1).wait(gaps_ms[0]).tokens(1..2);
+        is_good(&stage.wait(gaps_ms[1]).tokens(2..20).end(SUCCESS))
+    };
+    assert_eq!(good(1025, [500, 450]), Some(true));
+    assert_eq!(good(1026, [1, 1]), Some(false));
+    assert_eq!(good(1, [501, 1]), Some(false));
+    assert_eq!(good(1, [500, 451]), Some(false));
+    assert_eq!(is_good(&Stage::plain().tokens(1..20).end(SUCCESS)), Some(false));
+    assert_eq!(is_good(&Stage::plain().end(Outcome::Error(ErrorCode::Busy))), Some(false));
+    assert_eq!(is_good(&Stage::plain().tokens(0..5).wait(501).end(Outcome::Open)), Some(false));
+    assert_eq!(is_good(&Stage::plain().tokens(0..5).wait(30).end(Outcome::Open)), None);
+}
