@@ -43,6 +43,9 @@ pub struct Entry {
     pub url: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub nic_pid: Option<u32>,
+    /// Where prefill machines reach a decode machine's NIC.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub nic_address: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -174,6 +174,7 @@ impl Node {
             admin: url(self.addresses.admin),
             url: self.addresses.http.map(url),
             nic_pid,
+            nic_address: self.addresses.nic.map(|address| address.to_string()),
         }
     }
 }
