@@ -42,7 +42,7 @@ fn test() -> Result<()> {
     layers::check()?;
     install()?;
     run("cargo test --workspace --no-fail-fast")?;
-    run("cargo test --workspace --features baton/sabotage --test late_writes sabotage")
+    run("cargo test --workspace --features baton/sabotage --test end_to_end sabotage")
 }
 
 fn install() -> Result<()> {

@@ -1,6 +1,5 @@
 //! The command line.
 
-mod admin;
 mod fault;
 mod state_dir;
 mod up;

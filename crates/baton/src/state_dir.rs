@@ -10,12 +10,13 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::geteuid;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
+use serde_json::json;
 
 const FLEET: &str = "fleet.json";
 const MEMBERS: &str = "members.json";
 
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
     Gateway,
@@ -30,7 +31,7 @@ impl fmt::Display for Role {
 }
 
 /// One node in `fleet.json`.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Serialize)]
 pub struct Entry {
     pub name: String,
     pub role: Role,
@@ -48,23 +49,8 @@ pub struct Entry {
     pub nic_address: Option<String>,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Fleet {
-    nodes: Vec<Entry>,
-}
-
 pub fn default_path() -> PathBuf {
     env::temp_dir().join(format!("baton-{}", geteuid().as_raw()))
-}
-
-/// The nodes of the fleet that runs in `directory`.
-pub fn read_fleet(directory: &Path) -> Result<Vec<Entry>> {
-    let path = directory.join(FLEET);
-    let json = fs::read(&path).with_context(|| {
-        format!("no fleet in {}: start one with `baton up --faults`", directory.display())
-    })?;
-    let fleet: Fleet = serde_json::from_slice(&json).context(path.display().to_string())?;
-    Ok(fleet.nodes)
 }
 
 /// A directory that is this fleet's alone. Dropping it removes the fleet's files.
@@ -103,13 +89,13 @@ impl StateDir {
 
     pub fn write_members(&self, nodes: &[Entry]) -> Result<()> {
         let members = nodes.iter().map(|Entry { name, role, address, .. }| {
-            serde_json::json!({ "name": name, "role": role, "address": address })
+            json!({ "name": name, "role": role, "address": address })
         });
         replace(&self.members_path(), &members.collect::<Vec<_>>())
     }
 
     pub fn write_fleet(&self, nodes: Vec<Entry>) -> Result<()> {
-        replace(&self.fleet_path(), &Fleet { nodes })
+        replace(&self.fleet_path(), &json!({ "nodes": nodes }))
     }
 
     fn clear(&self) {

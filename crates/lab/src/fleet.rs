@@ -209,24 +209,25 @@ impl Node {
         self.call("POST /fault", &body.to_string()).map(drop)
     }
 
-    /// HTTP/1.0, so that the body is simply whatever comes before the connection closes.
     fn call(&self, request: &str, body: &str) -> Result<String> {
-        let exchange = || {
-            let address = self.admin.parse::<Endpoint>()?.address;
-            let mut stream = TcpStream::connect_timeout(&address, ADMIN_PATIENCE)?;
-            stream.set_read_timeout(Some(ADMIN_PATIENCE))?;
-            let length = body.len();
-            let request = format!("{request} HTTP/1.0\r\nContent-Length: {length}\r\n\r\n{body}");
-            stream.write_all(request.as_bytes())?;
-            let mut response = String::new();
-            stream.read_to_string(&mut response)?;
-            let (head, body) = response.split_once("\r\n\r\n").context("not an HTTP response")?;
-            let status = head.split(' ').nth(1).unwrap_or_default();
-            ensure!(status.starts_with('2'), "status {status}: {body}");
-            Ok(body.to_owned())
-        };
-        exchange().with_context(|| format!("{}: {request}", self.name))
+        call_admin(&self.admin, request, body).with_context(|| format!("{}: {request}", self.name))
     }
+}
+
+/// HTTP/1.0, so that the body is simply whatever comes before the connection closes.
+pub fn call_admin(admin: &str, request: &str, body: &str) -> Result<String> {
+    let address = admin.parse::<Endpoint>()?.address;
+    let mut stream = TcpStream::connect_timeout(&address, ADMIN_PATIENCE)?;
+    stream.set_read_timeout(Some(ADMIN_PATIENCE))?;
+    let length = body.len();
+    let request = format!("{request} HTTP/1.0\r\nContent-Length: {length}\r\n\r\n{body}");
+    stream.write_all(request.as_bytes())?;
+    let mut response = String::new();
+    stream.read_to_string(&mut response)?;
+    let (head, body) = response.split_once("\r\n\r\n").context("not an HTTP response")?;
+    let status = head.split(' ').nth(1).unwrap_or_default();
+    ensure!(status.starts_with('2'), "status {status}: {}", body.trim_end());
+    Ok(body.to_owned())
 }
 
 impl Metrics {

@@ -11,22 +11,19 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
+use baton_lab::fleet::call_admin;
 use baton_model::{PageLayout, Profile};
 use clap::value_parser;
-use hyper::{Method, StatusCode};
 use rustix::process::{Signal, getpid, set_child_subreaper, set_parent_process_death_signal};
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::watch,
-    task::JoinSet,
+    task::{JoinSet, spawn_blocking},
     time::{sleep, timeout},
 };
 
 use self::supervisor::{Addresses, Node, Roster};
-use crate::{
-    admin,
-    state_dir::{self, Entry, Role, StateDir},
-};
+use crate::state_dir::{self, Entry, Role, StateDir};
 
 const START_PATIENCE: Duration = Duration::from_secs(120);
 /// After a restart the new process must be listed even if the fleet cannot serve.
@@ -235,8 +232,8 @@ fn latest(roster: &mut watch::Receiver<Vec<Option<Entry>>>) -> Vec<Entry> {
 
 async fn until_serving(nodes: &[Entry]) {
     for gateway in nodes.iter().filter(|node| node.role == Role::Gateway) {
-        let health = || admin::call(&gateway.admin, Method::GET, "/health", String::new());
-        while !matches!(health().await, Ok((StatusCode::OK, _))) {
+        let health = |admin: String| spawn_blocking(move || call_admin(&admin, "GET /health", ""));
+        while !matches!(health(gateway.admin.clone()).await, Ok(Ok(_))) {
             sleep(HEALTH_POLL).await;
         }
     }
