@@ -1,0 +1,10 @@
+//! Pages that a remote machine may write, and that are freed only on proof that it no longer can.
+//!
+//! This crate does the bookkeeping and nothing else. It has no I/O, no clock and no model, and it
+//! never touches a page's bytes. Start with [`Pool`].
+
+mod lifecycle;
+mod ticket;
+
+pub use lifecycle::{Counts, Live, Pool, Proof, Transfer};
+pub use ticket::{Generation, Incarnation, Key, Page, PageId, Ticket};
