@@ -1,0 +1,52 @@
+//! What a pool's owner and its NIC say to each other. Real hardware could implement these.
+
+use baton_pool::{Key, Ticket};
+use serde::{Deserialize, Serialize};
+
+use crate::Fault;
+
+/// The machine that will write under a ticket. Only the drain fence cares.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Sender(pub u64);
+
+/// One life of a sender's connection. Once closed, it is never opened again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Epoch(pub u64);
+
+impl Epoch {
+    /// The NIC fences each ticket by itself, and has no use for epochs.
+    pub const NONE: Self = Self(0);
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Command {
+    /// Take writes under this ticket.
+    Bind {
+        ticket: Ticket,
+        sender: Sender,
+    },
+    /// Stop taking them. The NIC does this by itself once every page has arrived.
+    Close(Key),
+    Ping,
+    Inject(Fault),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Event {
+    Bound {
+        key: Key,
+        epoch: Epoch,
+    },
+    /// The proof: the key is refused from now on, and no copy under it is under way.
+    /// It comes exactly once for each ticket.
+    Closed {
+        key: Key,
+        complete: bool,
+    },
+    Pong,
+    /// How many more writes the fence has refused, and how many a fault is delaying now.
+    Counters {
+        refused: u64,
+        delayed: usize,
+    },
+}

@@ -1,0 +1,87 @@
+//! The admin port: `/metrics`, `/health`, `/status` and `/fault`.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::{Method, Request, Response, StatusCode, header::CONTENT_TYPE};
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::{body::Incoming, server::conn::http1, service::service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use tokio::{net::TcpListener, time::timeout};
+
+use crate::{Driver, Metrics, Shell, net};
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const BODY_BYTES_MAX: usize = 4096;
+const BODY_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What an operator can ask of a node.
+pub trait Admin: Shell {
+    fn metrics(&self, now: Duration, metrics: &mut Metrics);
+
+    fn status(&self, now: Duration) -> serde_json::Value;
+
+    /// Whether the node would take new work.
+    fn is_ready(&self) -> bool;
+
+    /// Starts the fault that `json` describes. `None` if this node takes no faults.
+    fn inject(&mut self, _json: &[u8]) -> Option<serde_json::Result<()>> {
+        None
+    }
+}
+
+pub async fn serve<S: Admin>(listener: TcpListener, driver: Driver<S>) {
+    loop {
+        let stream = TokioIo::new(net::accept(&listener).await);
+        let driver = driver.clone();
+        let service = service_fn(move |request| answer(request, driver.clone()));
+        tokio::spawn(
+            http1::Builder::new().timer(TokioTimer::new()).serve_connection(stream, service),
+        );
+    }
+}
+
+async fn answer<S: Admin>(
+    request: Request<Incoming>,
+    driver: Driver<S>,
+) -> Result<Response<Full<Bytes>>, Infallible> {
+    Ok(match (request.method(), request.uri().path()) {
+        (&Method::GET, "/metrics") => {
+            let mut metrics = Metrics::new();
+            driver.with(|shell, now| shell.metrics(now, &mut metrics));
+            respond(StatusCode::OK, OPEN_METRICS, metrics.text())
+        }
+        (&Method::GET, "/status") => {
+            let status = driver.with(|shell, now| shell.status(now));
+            respond(StatusCode::OK, "application/json", status.to_string())
+        }
+        (&Method::GET, "/health") if driver.with(|shell, _| shell.is_ready()) => {
+            say(StatusCode::OK, "ready")
+        }
+        (&Method::GET, "/health") => say(StatusCode::SERVICE_UNAVAILABLE, "not ready"),
+        (&Method::POST, "/fault") => inject(request.into_body(), &driver).await,
+        _ => say(StatusCode::NOT_FOUND, "try /metrics, /health or /status"),
+    })
+}
+
+async fn inject<S: Admin>(body: Incoming, driver: &Driver<S>) -> Response<Full<Bytes>> {
+    let Ok(Ok(body)) = timeout(BODY_TIMEOUT, Limited::new(body, BODY_BYTES_MAX).collect()).await
+    else {
+        return say(StatusCode::BAD_REQUEST, "the body is too large or too slow");
+    };
+    match driver.with(|shell, _| shell.inject(&body.to_bytes())) {
+        Some(Ok(())) => say(StatusCode::OK, "injected"),
+        Some(Err(error)) => say(StatusCode::BAD_REQUEST, &error.to_string()),
+        None => say(StatusCode::FORBIDDEN, "only a decode node started with --faults takes faults"),
+    }
+}
+
+fn say(status: StatusCode, line: &str) -> Response<Full<Bytes>> {
+    respond(status, "text/plain; charset=utf-8", format!("{line}\n"))
+}
+
+fn respond(status: StatusCode, content_type: &str, body: String) -> Response<Full<Bytes>> {
+    let response = Response::builder().status(status).header(CONTENT_TYPE, content_type);
+    response.body(body.into()).expect("the content types are valid")
+}

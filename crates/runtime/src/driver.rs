@@ -1,0 +1,98 @@
+//! Gives a state machine the time, and wakes it when it asks to be woken.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+use tokio::net::unix::pipe;
+
+/// A state machine together with its sockets. Times count from the start of the process.
+pub trait Shell: Sized + Send + 'static {
+    /// Called at or after the time that [`Shell::settle`] asked for, and sometimes before.
+    fn tick(&mut self, now: Duration);
+
+    /// Carries out what the state machine wants done, without blocking, and says when to tick.
+    fn settle(&mut self, now: Duration, driver: &Driver<Self>) -> Option<Duration>;
+}
+
+/// A shared handle through which tasks feed events to a [`Shell`].
+pub struct Driver<S>(Arc<Shared<S>>);
+
+struct Shared<S> {
+    state: Mutex<State<S>>,
+    started: Instant,
+    /// Tokio's own timers round up to a millisecond, which is 3% of a decode step. This is a
+    /// timerfd, which becomes readable just as a pipe does.
+    timer: pipe::Receiver,
+}
+
+struct State<S> {
+    shell: S,
+    armed_for: Option<Duration>,
+}
+
+impl<S: Shell> Driver<S> {
+    pub fn start(shell: S) -> io::Result<Self> {
+        let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
+        let timer = time::timerfd_create(TimerfdClockId::Monotonic, flags)?;
+        let driver = Self(Arc::new(Shared {
+            state: Mutex::new(State { shell, armed_for: None }),
+            started: Instant::now(),
+            timer: pipe::Receiver::from_owned_fd_unchecked(timer)?,
+        }));
+        driver.with(|_, _| ());
+        tokio::spawn(driver.clone().keep_time());
+        Ok(driver)
+    }
+
+    /// Runs `event` on the shell, and then carries out its consequences.
+    pub fn with<T>(&self, event: impl FnOnce(&mut S, Duration) -> T) -> T {
+        self.run(&mut self.0.state.lock(), event)
+    }
+
+    /// Resolves once `condition` holds. It polls, so it is for starting and stopping only.
+    pub async fn until(&self, condition: impl Fn(&S) -> bool) {
+        while !self.with(|shell, _| condition(shell)) {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    }
+
+    fn run<T>(&self, state: &mut State<S>, event: impl FnOnce(&mut S, Duration) -> T) -> T {
+        let now = self.0.started.elapsed();
+        let result = event(&mut state.shell, now);
+        if let Some(wake_at) = state.shell.settle(now, self)
+            && state.armed_for.is_none_or(|armed_for| wake_at < armed_for)
+        {
+            state.armed_for = Some(wake_at);
+            self.arm(wake_at.saturating_sub(self.0.started.elapsed()));
+        }
+        result
+    }
+
+    fn arm(&self, after: Duration) {
+        // Zero would disarm the timer.
+        let after = after.clamp(Duration::from_nanos(1), Duration::from_secs(3600));
+        let it_value = Timespec::try_from(after).expect("an hour fits");
+        let once = Itimerspec { it_interval: Timespec::default(), it_value };
+        time::timerfd_settime(&self.0.timer, TimerfdTimerFlags::empty(), &once)
+            .expect("the timer and the time are valid");
+    }
+
+    async fn keep_time(self) {
+        while self.0.timer.readable().await.is_ok() {
+            // Every expiry is a new edge, so the timer never needs to be read.
+            _ = self.0.timer.try_io(|| Err::<(), _>(io::ErrorKind::WouldBlock.into()));
+            let mut state = self.0.state.lock();
+            state.armed_for = None;
+            self.run(&mut state, S::tick);
+        }
+    }
+}
+
+impl<S> Clone for Driver<S> {
+    fn clone(&self) -> Self {
+        Self(Arc::clone(&self.0))
+    }
+}

@@ -1,0 +1,130 @@
+//! Messages over a byte stream: each is a little-endian `u32` length and then postcard.
+
+use std::sync::Arc;
+use std::{io, mem};
+
+use bytes::{Buf, BytesMut};
+use parking_lot::Mutex;
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::Notify;
+
+/// Room for the longest prompt and its ticket.
+pub const FRAME_BYTES_MAX: usize = 4 << 20;
+
+/// A peer that falls this far behind loses its link.
+const OUTBOX_BYTES_MAX: usize = 64 << 20;
+
+/// A buffer that one large message blew up is let go, because a node may have hundreds of links.
+const IDLE_BUFFER_BYTES_MAX: usize = 128 << 10;
+const READ_BYTES_MIN: usize = 4 << 10;
+
+/// The sending end of a link. Sending never blocks, and dropping this closes the link.
+pub struct Link(Arc<Outbox>);
+
+/// The task's end of a link: it moves the bytes.
+pub struct Pump(Arc<Outbox>);
+
+#[derive(Default)]
+struct Outbox {
+    bytes: Mutex<Vec<u8>>,
+    filled: Notify,
+    closed: Notify,
+}
+
+impl Link {
+    pub fn new() -> (Self, Pump) {
+        let outbox = Arc::<Outbox>::default();
+        (Self(Arc::clone(&outbox)), Pump(outbox))
+    }
+
+    /// Messages sent in one go leave in one write.
+    pub fn send(&self, message: &impl Serialize) {
+        let mut bytes = self.0.bytes.lock();
+        encode_frame(message, &mut bytes);
+        if bytes.len() > OUTBOX_BYTES_MAX {
+            self.0.closed.notify_one();
+        }
+        self.0.filled.notify_one();
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.0.closed.notify_one();
+    }
+}
+
+impl Pump {
+    /// Runs until the link breaks or is closed, and says why. `deliver` gets each read's messages.
+    pub async fn run<M: DeserializeOwned>(
+        self,
+        stream: impl AsyncRead + AsyncWrite,
+        deliver: impl FnMut(Vec<M>),
+    ) -> io::Error {
+        let (reader, writer) = tokio::io::split(stream);
+        tokio::select! {
+            biased;
+            () = self.0.closed.notified() => io::ErrorKind::ConnectionAborted.into(),
+            Err(error) = read(reader, deliver) => error,
+            Err(error) = self.write(writer) => error,
+        }
+    }
+
+    async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        loop {
+            self.0.filled.notified().await;
+            mem::swap(&mut bytes, &mut self.0.bytes.lock());
+            writer.write_all(&bytes).await?;
+            bytes.clear();
+            bytes.shrink_to(IDLE_BUFFER_BYTES_MAX);
+        }
+    }
+}
+
+async fn read<M: DeserializeOwned>(
+    mut reader: impl AsyncRead + Unpin,
+    mut deliver: impl FnMut(Vec<M>),
+) -> io::Result<()> {
+    let mut buffer = BytesMut::new();
+    loop {
+        buffer.reserve(READ_BYTES_MIN.max(buffer.len()));
+        if reader.read_buf(&mut buffer).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        let (messages, used) = decode_frames(&buffer)?;
+        buffer.advance(used);
+        if buffer.is_empty() && used > IDLE_BUFFER_BYTES_MAX {
+            buffer = BytesMut::new();
+        }
+        if !messages.is_empty() {
+            deliver(messages);
+        }
+    }
+}
+
+pub fn encode_frame(message: &impl Serialize, bytes: &mut Vec<u8>) {
+    let start = bytes.len();
+    bytes.extend_from_slice(&[0; 4]);
+    *bytes = postcard::to_extend(message, mem::take(bytes)).expect("messages are plain data");
+    let length = (bytes.len() - start - 4) as u32;
+    bytes[start..start + 4].copy_from_slice(&length.to_le_bytes());
+}
+
+/// The whole messages at the start of `bytes`, and how many bytes they took.
+pub fn decode_frames<M: DeserializeOwned>(bytes: &[u8]) -> io::Result<(Vec<M>, usize)> {
+    let invalid = |reason: String| io::Error::new(io::ErrorKind::InvalidData, reason);
+    let (mut messages, mut rest) = (Vec::new(), bytes);
+    while let Some((length, body)) = rest.split_first_chunk() {
+        let length = u32::from_le_bytes(*length) as usize;
+        if length > FRAME_BYTES_MAX {
+            return Err(invalid(format!("a frame of {length} bytes is over the limit")));
+        }
+        let Some((frame, after)) = body.split_at_checked(length) else { break };
+        let message = postcard::from_bytes(frame);
+        messages.push(message.map_err(|error| invalid(format!("malformed frame: {error}")))?);
+        rest = after;
+    }
+    Ok((messages, bytes.len() - rest.len()))
+}

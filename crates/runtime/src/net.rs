@@ -1,0 +1,98 @@
+//! Listening and dialling.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use rustix::net::sockopt;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::time::{sleep, timeout};
+
+use crate::{Purpose, Secret};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// TCP backs off exponentially during a partition, and would stay quiet long after it healed.
+/// A new connection recovers at once.
+const INTERNAL_SILENCE_MAX: Duration = Duration::from_secs(5);
+
+/// `flag` names the option that set the address, for the error message.
+pub fn listen(flag: &str, address: SocketAddr) -> io::Result<TcpListener> {
+    let bind = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.set_nodelay(true)?;
+        socket.bind(address)?;
+        socket.listen(4096)
+    };
+    bind().map_err(|error| {
+        io::Error::new(error.kind(), format!("{flag} {address}: {error}: choose another address"))
+    })
+}
+
+/// Waits out errors such as too many open files, which are no reason to stop serving.
+pub async fn accept(listener: &TcpListener) -> TcpStream {
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) => return stream,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+/// Opens an authenticated connection to another node.
+pub async fn dial(address: &str, secret: &Secret, purpose: Purpose) -> io::Result<TcpStream> {
+    let connect = async {
+        let mut stream = TcpStream::connect(address).await?;
+        stream.set_nodelay(true)?;
+        give_up_after(&stream, INTERNAL_SILENCE_MAX)?;
+        secret.introduce(&mut stream, purpose).await?;
+        Ok(stream)
+    };
+    timeout(HANDSHAKE_TIMEOUT, connect).await?.inspect_err(|error| report(address, error))
+}
+
+/// Runs `connection` for every peer that proves that it knows the secret.
+pub async fn serve<F>(
+    listener: TcpListener,
+    secret: Secret,
+    purpose: Purpose,
+    connection: impl FnOnce(TcpStream) -> F + Clone + Send + 'static,
+) where
+    F: Future<Output = io::Error> + Send,
+{
+    loop {
+        let mut stream = accept(&listener).await;
+        let (secret, connection) = (secret.clone(), connection.clone());
+        tokio::spawn(async move {
+            let peer = stream.peer_addr()?.to_string();
+            give_up_after(&stream, INTERNAL_SILENCE_MAX)?;
+            let handshake = timeout(HANDSHAKE_TIMEOUT, secret.challenge(&mut stream, purpose));
+            match handshake.await? {
+                Ok(()) => report(&peer, &connection(stream).await),
+                Err(error) => report(&peer, &error),
+            }
+            io::Result::Ok(())
+        });
+    }
+}
+
+/// Has the kernel break the connection when the peer takes no bytes for that long, or vanishes.
+pub fn give_up_after(stream: &TcpStream, silence: Duration) -> io::Result<()> {
+    sockopt::set_tcp_user_timeout(stream, silence.as_millis() as u32)?;
+    sockopt::set_socket_keepalive(stream, true)?;
+    sockopt::set_tcp_keepidle(stream, Duration::from_secs(60))?;
+    Ok(sockopt::set_tcp_keepintvl(stream, Duration::from_secs(5))?)
+}
+
+/// Connections break all the time. Only a peer that talks nonsense needs an operator.
+fn report(peer: &str, error: &io::Error) {
+    if error.kind() == io::ErrorKind::InvalidData {
+        tracing::warn!(peer, %error, "connection refused");
+    } else {
+        tracing::debug!(peer, %error, "connection ended");
+    }
+}
