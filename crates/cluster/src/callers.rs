@@ -1,0 +1,74 @@
+//! The listening end of the gateways' links.
+
+use std::time::Duration;
+
+use baton_protocol::{Call, CallerId, Member, Reply};
+use baton_runtime::{Driver, Link, Purpose, Secret, Shell, net};
+use rustc_hash::FxHashMap;
+use tokio::net::TcpListener;
+
+/// A node that gateways call.
+pub trait Callee: Shell {
+    fn callers(&mut self) -> &mut Callers;
+
+    fn call(&mut self, now: Duration, caller: CallerId, call: Call);
+
+    /// The link is gone, and everything that was asked over it is abandoned.
+    fn hang_up(&mut self, now: Duration, caller: CallerId);
+}
+
+#[derive(Default)]
+pub struct Callers {
+    links: FxHashMap<CallerId, (Link, Option<Member>)>,
+    accepted: u64,
+}
+
+impl Callers {
+    /// A reply to a caller that has hung up is dropped.
+    pub fn reply(&self, caller: CallerId, reply: &Reply) {
+        if let Some((link, _)) = self.links.get(&caller) {
+            link.send(reply);
+        }
+    }
+
+    pub fn count(&self) -> usize {
+        self.links.len()
+    }
+
+    fn accept(&mut self, link: Link) -> CallerId {
+        self.accepted += 1;
+        self.links.insert(CallerId(self.accepted), (link, None));
+        CallerId(self.accepted)
+    }
+
+    /// A gateway that dials again has given up on its old link, though a partition may have
+    /// swallowed the news.
+    fn identify(&mut self, caller: CallerId, member: &Member) {
+        self.links.retain(|&other, (_, known)| other >= caller || known.as_ref() != Some(member));
+        self.links.entry(caller).and_modify(|(_, known)| *known = Some(member.clone()));
+    }
+}
+
+pub async fn answer_calls<S: Callee>(listener: TcpListener, secret: Secret, driver: Driver<S>) {
+    let connection = move |stream| async move {
+        let (link, pump) = Link::new();
+        let caller = driver.with(|shell, _| shell.callers().accept(link));
+        let deliver = |calls: Vec<Call>| {
+            driver.with(|shell, now| {
+                for call in calls {
+                    if let Call::Hello(member) = &call {
+                        shell.callers().identify(caller, member);
+                    }
+                    shell.call(now, caller, call);
+                }
+            });
+        };
+        let error = pump.run(stream, deliver).await;
+        driver.with(|shell, now| {
+            shell.callers().links.remove(&caller);
+            shell.hang_up(now, caller);
+        });
+        error
+    };
+    net::serve(listener, secret, Purpose::Calls, connection).await;
+}

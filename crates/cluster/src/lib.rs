@@ -1,0 +1,6 @@
+//! Who is in the fleet, and the links between them.
+
+mod callers;
+pub mod membership;
+
+pub use callers::{Callee, Callers, answer_calls};

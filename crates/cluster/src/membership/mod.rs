@@ -1,0 +1,25 @@
+//! Who is in the fleet.
+//!
+//! The list is only a hint of whom to dial. Gateways judge health from their own links, and no
+//! request ever waits for it.
+
+mod file;
+
+use std::path::PathBuf;
+
+use baton_protocol::Member;
+
+#[derive(Clone, Debug)]
+pub enum Membership {
+    /// A JSON array of members, which somebody else keeps up to date.
+    File(PathBuf),
+}
+
+impl Membership {
+    /// Calls `changed` with the whole list, first when it is known and then whenever it changes.
+    pub async fn watch(self, changed: impl FnMut(Vec<Member>) + Send) {
+        match self {
+            Self::File(path) => file::watch(&path, changed).await,
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! Continuous batching: streams join and leave between steps, and each step gives each a token.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::time::Duration;
+
+use baton_fabric::Memory;
+use baton_model::{PAGE_TOKENS, Word};
+use baton_pool::Live;
+use baton_protocol::{CallerId, Failure, Reply, Reserve, Run, Step};
+
+use crate::node::{Decode, Owner};
+use crate::sequence::{BrokenSeal, Sequence};
+
+/// Other streams end all the time, so a short wait for a page is cheaper than a move.
+const STARVATION_MAX: Duration = Duration::from_millis(200);
+
+/// A draining node hands its streams over slowly enough for prefill to keep up.
+const HANDOVERS_PER_STEP: usize = 4;
+
+#[derive(Default)]
+pub(crate) struct Batch {
+    /// The streams that were there when the current step began.
+    stepping: Vec<Stream>,
+    joining: Vec<Stream>,
+    step_ends_at: Option<Duration>,
+    starved: bool,
+}
+
+struct Stream {
+    owner: Owner,
+    pages: Live,
+    sequence: Sequence,
+    tokens_left: u32,
+    ignore_eos: bool,
+    /// The last word, if the pool had no page for its state, and since when.
+    unstored: Option<(Word, Duration)>,
+}
+
+enum Outcome {
+    GoesOn,
+    Finished,
+    Failed(Failure),
+}
+
+impl From<BrokenSeal> for Outcome {
+    fn from(_: BrokenSeal) -> Self {
+        Self::Failed(Failure::Integrity)
+    }
+}
+
+impl Batch {
+    pub(crate) fn len(&self) -> usize {
+        self.stepping.len() + self.joining.len()
+    }
+
+    /// Some stream is waiting for a page.
+    pub(crate) fn is_starved(&self) -> bool {
+        self.starved
+    }
+
+    pub(crate) fn step_ends_at(&self) -> Option<Duration> {
+        self.step_ends_at
+    }
+
+    /// Takes streams out, in mid-step too: a step touches their pages only when it ends.
+    pub(crate) fn remove(&mut self, is_removed: impl Fn(Owner) -> bool) -> Vec<Live> {
+        let stepping = self.stepping.extract_if(.., |stream| is_removed(stream.owner));
+        let joining = self.joining.extract_if(.., |stream| is_removed(stream.owner));
+        stepping.chain(joining).map(|stream| stream.pages).collect()
+    }
+}
+
+impl<M: Memory> Decode<M> {
+    pub(crate) fn join_batch(
+        &mut self,
+        now: Duration,
+        owner: Owner,
+        reserve: &Reserve,
+        pages: Live,
+    ) {
+        let Ok(sequence) = self.model.load(pages.pages(), reserve.tokens as usize, reserve.digest)
+        else {
+            self.free(now, pages);
+            return self.fail(owner, Failure::Integrity);
+        };
+        let (tokens_left, ignore_eos) = (reserve.max_tokens.max(1), reserve.ignore_eos);
+        let stream = Stream { owner, pages, sequence, tokens_left, ignore_eos, unstored: None };
+        self.batch.joining.push(stream);
+        if self.batch.step_ends_at.is_none() {
+            self.begin_step(now);
+        }
+    }
+
+    pub(crate) fn advance_batch(&mut self, now: Duration) {
+        if self.batch.step_ends_at.is_some_and(|ends_at| ends_at <= now) {
+            self.end_step(now);
+            self.begin_step(now);
+        }
+    }
+
+    fn begin_step(&mut self, now: Duration) {
+        let Batch { stepping, joining, step_ends_at, .. } = &mut self.batch;
+        stepping.append(joining);
+        let tokens = stepping.iter().map(|stream| stream.sequence.tokens).sum();
+        let duration = self.settings.profile.step(stepping.len(), tokens);
+        *step_ends_at = (!stepping.is_empty()).then_some(now + duration);
+    }
+
+    fn end_step(&mut self, now: Duration) {
+        let mut steps = BTreeMap::<CallerId, Step>::new();
+        let mut failures = Vec::new();
+        let mut handovers = if self.draining { HANDOVERS_PER_STEP } else { 0 };
+        let mut streams = mem::take(&mut self.batch.stepping);
+        let mut index = 0;
+        while let Some(stream) = streams.get_mut(index) {
+            let step = steps.entry(stream.owner.caller).or_default();
+            match self.step_stream(now, stream, step).unwrap_or_else(Outcome::from) {
+                Outcome::GoesOn if handovers == 0 => {
+                    index += 1;
+                    continue;
+                }
+                Outcome::GoesOn => {
+                    handovers -= 1;
+                    failures.push((stream.owner, Failure::Evicted));
+                }
+                Outcome::Failed(failure) => failures.push((stream.owner, failure)),
+                Outcome::Finished => {}
+            }
+            self.free(now, streams.swap_remove(index).pages);
+        }
+        self.batch.starved = streams.iter().any(|stream| stream.unstored.is_some());
+        self.batch.stepping = streams;
+
+        for (caller, step) in steps {
+            self.reply(caller, Reply::Step(step));
+            self.report_load(caller);
+        }
+        failures.into_iter().for_each(|(owner, failure)| self.fail(owner, failure));
+    }
+
+    fn step_stream(
+        &mut self,
+        now: Duration,
+        stream: &mut Stream,
+        step: &mut Step,
+    ) -> Result<Outcome, BrokenSeal> {
+        self.store_last_word(now, stream)?;
+        if let Some((_, since)) = stream.unstored {
+            let gives_up = now - since > STARVATION_MAX;
+            return Ok(if gives_up { Outcome::Failed(Failure::Evicted) } else { Outcome::GoesOn });
+        }
+
+        let sample = self.model.sample(&stream.sequence, stream.pages.pages())?;
+        stream.tokens_left -= 1;
+        let finish = sample.finish(stream.tokens_left, stream.ignore_eos);
+        if finish.is_some() {
+            self.model.check_all(&stream.sequence, stream.pages.pages())?;
+        }
+        let position = stream.sequence.tokens as u32;
+        step.runs.push(Run { attempt: stream.owner.attempt, position, count: 1, finish });
+        step.words.push(sample.word);
+        self.counters.tokens += 1;
+        if finish.is_some() {
+            return Ok(Outcome::Finished);
+        }
+        stream.unstored = Some((sample.word, now));
+        self.store_last_word(now, stream).map(|()| Outcome::GoesOn)
+    }
+
+    /// Leaves the word unstored if it needs a page and the pool has none.
+    fn store_last_word(&mut self, now: Duration, stream: &mut Stream) -> Result<(), BrokenSeal> {
+        let Some((word, _)) = stream.unstored else { return Ok(()) };
+        if stream.sequence.tokens.is_multiple_of(PAGE_TOKENS) {
+            if self.pool.grow(&mut stream.pages).is_none() {
+                return Ok(());
+            }
+            self.counters.pages_taken(now);
+        }
+        stream.unstored = None;
+        self.model.append(&mut stream.sequence, stream.pages.pages(), word)
+    }
+
+    pub(crate) fn free(&mut self, now: Duration, pages: Live) {
+        self.pool.free(pages);
+        self.counters.pages_freed(now);
+    }
+}

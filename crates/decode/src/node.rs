@@ -1,0 +1,219 @@
+//! Decode's state, its inputs and its outputs, and whom it admits.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_fabric::{Memory, verbs::Command};
+use baton_model::{CONTEXT_TOKENS_MAX, PAGE_TOKENS, PageLayout, Profile, pages_for};
+use baton_pool::{Incarnation, Key, Pool};
+use baton_protocol::{AttemptId, Call, CallerId, Failure, Load, Priority, Refusal, Reply, Reserve};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use crate::batch::Batch;
+use crate::sequence::Model;
+use crate::transfers::{Arrival, NicHealth};
+use crate::{Counters, Sabotage};
+
+/// A good answer's tokens come 50 ms apart at most, on average.
+const NEW_STEP_MAX: Duration = Duration::from_micros(48_500);
+
+/// For a stream that has lost its machine, slow is better than stopped.
+const RUNNING_STEP_MAX: Duration = Duration::from_millis(80);
+
+/// The bound that is left when steps take no time.
+const STREAMS_MAX: usize = 4096;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub layout: PageLayout,
+    pub profile: Profile,
+    /// Where senders reach this node's NIC.
+    pub nic_address: Arc<str>,
+    pub sabotage: Sabotage,
+}
+
+#[derive(Debug)]
+pub enum Action {
+    Reply(CallerId, Reply),
+    Nic(Command),
+    /// Kill the NIC. When it has been seen to exit, start another and call [`Decode::nic_replaced`].
+    ReplaceNic,
+}
+
+/// Who asked for a transfer or a stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Owner {
+    pub(crate) caller: CallerId,
+    pub(crate) attempt: AttemptId,
+}
+
+/// A decode node. Feed it events and the time, and then carry out its [`Decode::actions`].
+pub struct Decode<M> {
+    pub(crate) settings: Settings,
+    pub(crate) pool: Pool,
+    pub(crate) model: Model<M>,
+    pub(crate) arrivals: BTreeMap<Key, Arrival>,
+    pub(crate) quarantined_since: BTreeMap<Key, Duration>,
+    pub(crate) nic: NicHealth,
+    pub(crate) batch: Batch,
+    pub(crate) callers: BTreeSet<CallerId>,
+    pub(crate) draining: bool,
+    pub(crate) keys: StdRng,
+    pub(crate) counters: Counters,
+    pub(crate) actions: Vec<Action>,
+}
+
+impl<M: Memory> Decode<M> {
+    /// `memory` must be fresh: no NIC of an earlier incarnation may have mapped it. The incarnation
+    /// and every key come from `seed`.
+    pub fn new(settings: Settings, memory: M, seed: [u8; 32]) -> Self {
+        let mut keys = StdRng::from_seed(seed);
+        Self {
+            pool: Pool::new(Incarnation(keys.random()), memory.pages() as u32),
+            model: Model::new(memory, settings.layout, !settings.sabotage.no_seals),
+            settings,
+            arrivals: BTreeMap::new(),
+            quarantined_since: BTreeMap::new(),
+            nic: NicHealth::default(),
+            batch: Batch::default(),
+            callers: BTreeSet::new(),
+            draining: false,
+            keys,
+            counters: Counters::default(),
+            actions: Vec::new(),
+        }
+    }
+
+    pub fn call(&mut self, now: Duration, caller: CallerId, call: Call) {
+        match call {
+            Call::Hello(_) => {
+                self.callers.insert(caller);
+                self.report_load(caller);
+            }
+            Call::Ping => self.report_load(caller),
+            Call::Reserve(reserve) => {
+                let attempt = reserve.attempt;
+                if let Err(refusal) =
+                    self.admit(&reserve).and_then(|()| self.open(now, caller, reserve))
+                {
+                    self.report_load(caller);
+                    self.reply(caller, Reply::Refused { attempt, refusal });
+                }
+            }
+            Call::Abort(attempt) => self.abandon(now, |owner| owner == Owner { caller, attempt }),
+            Call::Prefill(_) | Call::Claim { .. } | Call::Recall { .. } | Call::Cancel { .. } => {}
+        }
+    }
+
+    pub fn hang_up(&mut self, now: Duration, caller: CallerId) {
+        self.callers.remove(&caller);
+        self.abandon(now, |owner| owner.caller == caller);
+    }
+
+    /// Takes no more work, and hands the streams back a few at a time.
+    pub fn drain(&mut self) {
+        self.draining = true;
+        self.actions
+            .extend(self.callers.iter().map(|&caller| Action::Reply(caller, Reply::Draining)));
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.draining && self.requests() == 0
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        self.watch_transfers(now);
+        self.advance_batch(now);
+    }
+
+    pub fn wake_at(&self) -> Option<Duration> {
+        self.batch.step_ends_at().into_iter().chain(self.next_transfer_check()).min()
+    }
+
+    pub fn actions(&mut self) -> impl Iterator<Item = Action> {
+        self.actions.drain(..)
+    }
+
+    pub fn pool(&self) -> &Pool {
+        &self.pool
+    }
+
+    pub fn counters(&self) -> &Counters {
+        &self.counters
+    }
+
+    pub fn is_ready(&self) -> bool {
+        !self.draining && !self.nic.is_being_replaced()
+    }
+
+    fn admit(&self, reserve: &Reserve) -> Result<(), Refusal> {
+        let tokens = reserve.tokens as usize;
+        // The last token is never stored.
+        let certain_growth =
+            if reserve.ignore_eos { reserve.max_tokens.saturating_sub(1) } else { 0 };
+        if !(1..=CONTEXT_TOKENS_MAX).contains(&tokens)
+            || pages_for(tokens + certain_growth as usize) > self.pool.size()
+        {
+            return Err(Refusal::TooLarge);
+        }
+        // Pages are grown as they are needed, because most clients ask for far more tokens than
+        // they get. New requests leave a little for that, and nothing while a stream is waiting.
+        let (step_max, spare_pages) = match reserve.priority {
+            Priority::New if self.batch.is_starved() => return Err(Refusal::Busy),
+            Priority::New => (NEW_STEP_MAX, self.requests().min(self.pool.size() / 50)),
+            Priority::Running => (RUNNING_STEP_MAX, 0),
+        };
+        if !self.is_ready()
+            || self.requests() >= STREAMS_MAX
+            || self.step_with(1, tokens) > step_max
+        {
+            return Err(Refusal::Busy);
+        }
+        if pages_for(tokens) + spare_pages > self.pool.counts().free {
+            return Err(Refusal::NoRoom);
+        }
+        Ok(())
+    }
+
+    fn abandon(&mut self, now: Duration, is_abandoned: impl Fn(Owner) -> bool) {
+        self.arrivals.retain(|_, arrival| !is_abandoned(arrival.owner));
+        self.fence_dropped_transfers(now);
+        for pages in self.batch.remove(is_abandoned) {
+            self.free(now, pages);
+        }
+    }
+
+    pub(crate) fn requests(&self) -> usize {
+        self.arrivals.len() + self.batch.len()
+    }
+
+    /// What a step would take with every request that has been admitted, and some more.
+    fn step_with(&self, requests: usize, tokens: usize) -> Duration {
+        let counts = self.pool.counts();
+        let held = (counts.live + counts.receiving) * PAGE_TOKENS;
+        self.settings.profile.step(self.requests() + requests, held + tokens)
+    }
+
+    pub(crate) fn report_load(&mut self, caller: CallerId) {
+        let load = Load {
+            busy_for: self.step_with(0, 0),
+            requests: self.requests() as u32,
+            free_pages: self.pool.counts().free as u32,
+        };
+        self.reply(caller, if self.draining { Reply::Draining } else { Reply::Load(load) });
+    }
+
+    pub(crate) fn fail(&mut self, Owner { caller, attempt }: Owner, failure: Failure) {
+        *match failure {
+            Failure::TransferBroken => &mut self.counters.transfers_broken,
+            Failure::Evicted => &mut self.counters.streams_evicted,
+            Failure::Integrity => &mut self.counters.seal_failures,
+        } += 1;
+        self.reply(caller, Reply::Failed { attempt, failure });
+    }
+
+    pub(crate) fn reply(&mut self, caller: CallerId, reply: Reply) {
+        self.actions.push(Action::Reply(caller, reply));
+    }
+}

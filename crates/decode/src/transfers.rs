@@ -1,0 +1,164 @@
+//! From a reservation to pages that are safe to read, or safe to reuse.
+//!
+//! Timers here start fences and kill NICs. Only a [`Proof`] ever frees a page.
+
+use std::time::Duration;
+
+use baton_fabric::Memory;
+use baton_fabric::verbs::{Command, Event, Sender};
+use baton_model::pages_for;
+use baton_pool::{Key, Proof, Transfer};
+use baton_protocol::{CallerId, Destination, Failure, Refusal, Reply, Reserve};
+use rand::Rng;
+
+use crate::node::{Action, Decode, Owner};
+
+/// Gateways abort the transfers that they give up on. This is for one that never gets to.
+const TICKET_LEASE: Duration = Duration::from_secs(20);
+
+const NIC_PING_AFTER: Duration = Duration::from_millis(100);
+const NIC_SILENCE_MAX: Duration = Duration::from_millis(350);
+
+/// A request whose pages are on their way.
+pub(crate) struct Arrival {
+    pub(crate) owner: Owner,
+    pub(crate) reserve: Reserve,
+    pub(crate) transfer: Transfer,
+    pub(crate) since: Duration,
+}
+
+/// The NIC is watched only while it has a ticket.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum NicHealth {
+    Heard { at: Duration },
+    Pinged { at: Duration },
+    BeingReplaced,
+}
+
+impl Default for NicHealth {
+    fn default() -> Self {
+        Self::Heard { at: Duration::ZERO }
+    }
+}
+
+impl NicHealth {
+    pub(crate) fn is_being_replaced(self) -> bool {
+        matches!(self, Self::BeingReplaced)
+    }
+}
+
+impl<M: Memory> Decode<M> {
+    /// Opens a ticket. The gateway gets it once the NIC has bound it.
+    pub(crate) fn open(
+        &mut self,
+        now: Duration,
+        caller: CallerId,
+        reserve: Reserve,
+    ) -> Result<(), Refusal> {
+        let key = Key(self.keys.random());
+        let transfer =
+            self.pool.open(key, pages_for(reserve.tokens as usize)).ok_or(Refusal::NoRoom)?;
+        self.counters.pages_taken(now);
+        if self.next_transfer_check().is_none() {
+            self.nic = NicHealth::Heard { at: now };
+        }
+        let (ticket, sender) = (transfer.ticket().clone(), Sender(reserve.prefill.0));
+        self.actions.push(Action::Nic(Command::Bind { ticket, sender }));
+        let owner = Owner { caller, attempt: reserve.attempt };
+        self.arrivals.insert(key, Arrival { owner, reserve, transfer, since: now });
+        Ok(())
+    }
+
+    pub fn nic_event(&mut self, now: Duration, event: Event) {
+        if !self.nic.is_being_replaced() {
+            self.nic = NicHealth::Heard { at: now };
+        }
+        match event {
+            Event::Bound { key, epoch } => {
+                let Some(Arrival { owner, transfer, .. }) = self.arrivals.get(&key) else { return };
+                let Owner { caller, attempt } = *owner;
+                let (nic, ticket) = (self.settings.nic_address.clone(), transfer.ticket().clone());
+                let destination = Destination { nic, epoch, ticket };
+                self.report_load(caller);
+                self.reply(caller, Reply::Granted { attempt, destination });
+            }
+            Event::Closed { key, complete } => {
+                self.closed(now, key, Proof::closed_by_nic(key), complete)
+            }
+            Event::Counters { refused, delayed } => {
+                self.counters.stale_writes_refused += refused;
+                self.counters.writes_delayed = delayed;
+            }
+            Event::Pong => {}
+        }
+    }
+
+    /// The NIC has been seen to exit, and commands go to a new one from now on.
+    pub fn nic_replaced(&mut self, now: Duration) {
+        let keys: Vec<Key> =
+            self.arrivals.keys().chain(self.quarantined_since.keys()).copied().collect();
+        for key in keys {
+            self.closed(now, key, Proof::nic_exited(key), false);
+        }
+        self.nic = NicHealth::Heard { at: now };
+        self.counters.nic_restarts += 1;
+        self.counters.writes_delayed = 0;
+    }
+
+    /// No write can land under `key` any more, so its pages can be read or reused.
+    fn closed(&mut self, now: Duration, key: Key, proof: Proof, complete: bool) {
+        if let Some(Arrival { owner, reserve, transfer, .. }) = self.arrivals.remove(&key) {
+            let pages = self.pool.accept(transfer, proof);
+            if complete {
+                self.join_batch(now, owner, &reserve, pages);
+            } else {
+                self.free(now, pages);
+                self.fail(owner, Failure::TransferBroken);
+            }
+        } else if let Some(since) = self.quarantined_since.remove(&key) {
+            let pages = self.pool.reclaim(proof);
+            self.counters.reclaimed(now, since, pages);
+        }
+    }
+
+    /// Follows every removal from `arrivals` that is not backed by a proof.
+    pub(crate) fn fence_dropped_transfers(&mut self, now: Duration) {
+        while let Some(key) = self.pool.next_to_fence() {
+            if self.settings.sabotage.no_fence {
+                self.pool.reclaim(Proof::closed_by_nic(key));
+                continue;
+            }
+            self.quarantined_since.insert(key, now);
+            self.counters.tickets_quarantined += 1;
+            self.actions.push(Action::Nic(Command::Close(key)));
+        }
+    }
+
+    pub(crate) fn watch_transfers(&mut self, now: Duration) {
+        let Some(due) = self.next_transfer_check().filter(|&due| due <= now) else { return };
+        // If this process was frozen, the NIC's answer may be waiting unread.
+        let overslept = now - due > NIC_PING_AFTER;
+        if matches!(self.nic, NicHealth::Pinged { .. }) && !overslept {
+            self.nic = NicHealth::BeingReplaced;
+            self.actions.push(Action::ReplaceNic);
+        } else {
+            self.nic = NicHealth::Pinged { at: now };
+            self.actions.push(Action::Nic(Command::Ping));
+        }
+
+        let expired = self.arrivals.extract_if(.., |_, arrival| now - arrival.since > TICKET_LEASE);
+        for owner in expired.map(|(_, arrival)| arrival.owner).collect::<Vec<_>>() {
+            self.fail(owner, Failure::TransferBroken);
+        }
+        self.fence_dropped_transfers(now);
+    }
+
+    pub(crate) fn next_transfer_check(&self) -> Option<Duration> {
+        match self.nic {
+            _ if self.arrivals.is_empty() && self.quarantined_since.is_empty() => None,
+            NicHealth::Heard { at } => Some(at + NIC_PING_AFTER),
+            NicHealth::Pinged { at } => Some(at + NIC_SILENCE_MAX),
+            NicHealth::BeingReplaced => None,
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! Names for nodes, tenants, requests and attempts.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Gateway,
+    Prefill,
+    Decode,
+}
+
+/// A node, and where to call it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub name: Arc<str>,
+    pub role: Role,
+    pub address: Arc<str>,
+}
+
+/// A hash of a node's name: the same everywhere, and after a restart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u64);
+
+impl Member {
+    pub fn id(&self) -> NodeId {
+        NodeId(u64::from_le_bytes(digest("node", [self.name.as_bytes()])))
+    }
+}
+
+/// One connection from a gateway, as the node that took it numbers them. Never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CallerId(pub u64);
+
+/// One try at running a request on one prefill and one decode node. A gateway never reuses one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AttemptId(pub u64);
+
+/// A hash of a tenant's name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Tenant(pub [u8; 16]);
+
+impl Tenant {
+    pub fn named(name: &[u8]) -> Self {
+        Self(digest("tenant", [name]))
+    }
+}
+
+/// A hash of a tenant and one of its request IDs, so no tenant can name another's request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RequestKey(pub [u8; 16]);
+
+impl RequestKey {
+    pub fn new(tenant: Tenant, request_id: &str) -> Self {
+        Self(digest("request", [&tenant.0, request_id.as_bytes()]))
+    }
+}
+
+/// A hash of a request's body, which tells a retry from a clash of IDs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BodyDigest(pub [u8; 16]);
+
+impl BodyDigest {
+    pub fn of(body: &[u8]) -> Self {
+        Self(truncate(blake3::hash(body)))
+    }
+}
+
+/// Clients choose most of these inputs, so the hash is one that they cannot make collide.
+fn digest<const BYTES: usize, const PARTS: usize>(
+    kind: &str,
+    parts: [&[u8]; PARTS],
+) -> [u8; BYTES] {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(kind.as_bytes());
+    parts.iter().for_each(|part| _ = hasher.update(part));
+    truncate(hasher.finalize())
+}
+
+pub(crate) fn truncate<const BYTES: usize>(hash: blake3::Hash) -> [u8; BYTES] {
+    *hash.as_bytes().first_chunk().expect("no id is longer than a hash")
+}
