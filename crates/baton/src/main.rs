@@ -1,6 +1,7 @@
 //! The command line.
 
 mod fault;
+mod node;
 mod state_dir;
 mod up;
 
@@ -18,12 +19,24 @@ enum Command {
     Fault(fault::Args),
     /// Put load on a fleet, check every token, and report goodput and cost.
     Bench(Box<baton_lab::bench::Args>),
+    /// Run one gateway: it takes clients' requests, and sees them through.
+    Gateway(node::GatewayArgs),
+    /// Run one prefill node: it turns prompts into pages.
+    Prefill(node::PrefillArgs),
+    /// Run one decode node and its NIC: it turns pages into tokens.
+    Decode(node::DecodeArgs),
+    #[command(hide = true)]
+    Nic,
 }
 
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Up(args) => up::run(args),
         Command::Fault(args) => fault::run(args),
+        Command::Gateway(args) => node::gateway(args),
+        Command::Prefill(args) => node::prefill(args),
+        Command::Decode(args) => node::decode(args),
+        Command::Nic => node::nic(),
         Command::Bench(args) => return exit_code(baton_lab::bench::run(*args)),
     };
     exit_code(outcome.map(|()| ExitCode::SUCCESS))

@@ -1,0 +1,366 @@
+//! Attempts: reserve pages on decode, have prefill write them, and take the tokens.
+//!
+//! There is one way to go on after any trouble: end the attempt, and start another on the prompt
+//! and the log so far, with a fresh ticket. Tokens are fenced as pages are: only the next position
+//! of the current attempt enters the log.
+
+use std::time::Duration;
+
+use baton_protocol::seal::{Origin, PromptDigest};
+use baton_protocol::{
+    AttemptId, Call, Destination, Failure, Prefill, Priority, Refusal, Reserve, Step,
+};
+
+use crate::fleet::LinkId;
+use crate::node::Gateway;
+use crate::request::Request;
+use crate::routing::{Demand, NoRoute, Route};
+use crate::{Code, Error};
+
+/// How long a new request may wait for room. It leaves time to meet the first-token objective.
+const NEW_WAIT_MAX: Duration = Duration::from_millis(600);
+
+/// How long a new request may wait for any worker at all: enough for one to restart.
+const NO_WORKERS_WAIT_MAX: Duration = Duration::from_millis(1500);
+
+/// How long an admitted request may go from one fault to the next without a token.
+const TROUBLE_MAX: Duration = Duration::from_secs(60);
+
+/// From the last page leaving prefill to the first token. It doubles with every fault in a row.
+const TRANSFER_PATIENCE: Duration = Duration::from_millis(500);
+
+/// After this many refusals in a row, a request waits before it asks again.
+const REFUSALS_IN_A_ROW_MAX: u32 = 3;
+const REFUSED_BACKOFF: Duration = Duration::from_millis(20);
+
+/// What the first-token objective has to keep for the transfer and for two decode steps.
+const AFTER_PREFILL: Duration = Duration::from_millis(130);
+
+#[derive(Clone, Copy)]
+pub(crate) struct Attempt {
+    id: AttemptId,
+    route: Route,
+    stage: Stage,
+    /// The log was empty when it began.
+    is_from_the_start: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Reserving,
+    Prefilling,
+    Transferring { since: Duration },
+    Streaming,
+}
+
+/// A request's troubles since its last token. They slow its retries, so a fault cannot become a storm.
+#[derive(Default)]
+pub(crate) struct Retries {
+    faults: u32,
+    refusals: u32,
+    troubled_since: Option<Duration>,
+    not_before: Duration,
+    /// The route of the last fault, which may not know yet that it is broken.
+    avoid: Option<Route>,
+}
+
+/// How many requests are held up. Past a bound, new ones get busy instead of joining them.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Backlog {
+    pub(crate) waiting: usize,
+    pub(crate) stuck: usize,
+}
+
+impl Backlog {
+    pub(crate) fn of<'a>(requests: impl Iterator<Item = &'a Box<Request>>) -> Self {
+        requests.fold(Self::default(), |Self { waiting, stuck }, request| Self {
+            waiting: waiting
+                + usize::from(request.attempt.is_none() && request.priority < Priority::Running),
+            stuck: stuck + usize::from(request.retries.faults > 1),
+        })
+    }
+}
+
+impl Request {
+    pub(crate) fn is_streaming(&self) -> bool {
+        self.attempt.is_some_and(|attempt| attempt.stage == Stage::Streaming)
+    }
+
+    pub(crate) fn depends_on(&self, link: LinkId) -> bool {
+        self.attempt_uses(link) || self.awaits(link.node)
+    }
+
+    fn attempt_uses(&self, link: LinkId) -> bool {
+        self.attempt.is_some_and(|Attempt { route, stage, .. }| {
+            route.decode == link || (route.prefill == link && stage != Stage::Streaming)
+        })
+    }
+
+    /// The first token is due within a second, and 25 ms more for every thousand prompt tokens.
+    /// However long the prompt, admission must also keep it under five seconds.
+    fn pages_due_at(&self) -> Duration {
+        let objective = Duration::from_secs(1) + Duration::from_micros(25) * self.tokens() as u32;
+        self.opened_at + objective.min(Duration::from_millis(4500)) - AFTER_PREFILL
+    }
+}
+
+impl Gateway {
+    /// Starts an attempt, or leaves the request to wait for the next tick, or gives it up.
+    pub(crate) fn start_attempt(&mut self, now: Duration, request: &mut Request) {
+        if now < request.retries.not_before {
+            return;
+        }
+        let is_new = request.priority < Priority::Running;
+        let backlog_max = self.fleet.backlog_max();
+        let demand = Demand {
+            priority: request.priority,
+            tokens: request.tokens(),
+            avoid: request.retries.avoid,
+        };
+        let route = if is_new && self.backlog.stuck > backlog_max {
+            Err(NoRoute::Busy)
+        } else {
+            self.fleet.route(now, &demand)
+        };
+
+        let waited = now - request.opened_at;
+        match route {
+            Ok(route) => self.reserve(now, request, route),
+            Err(NoRoute::Busy) if is_new => {
+                let is_latecomer = waited < REFUSED_BACKOFF;
+                if waited > NEW_WAIT_MAX || (is_latecomer && self.backlog.waiting >= backlog_max) {
+                    self.fail(request, &Error::BUSY);
+                } else if is_latecomer {
+                    self.backlog.waiting += 1;
+                    request.retries.not_before = request.opened_at + REFUSED_BACKOFF;
+                }
+            }
+            // An admitted request never fails for want of room.
+            Err(NoRoute::Busy) => {}
+            Err(NoRoute::NoWorkers) => {
+                let since = *request.retries.troubled_since.get_or_insert(now);
+                if now - since > if is_new { NO_WORKERS_WAIT_MAX } else { TROUBLE_MAX } {
+                    self.fail(request, &Error::NO_WORKERS);
+                }
+            }
+        }
+    }
+
+    fn reserve(&mut self, now: Duration, request: &mut Request, route: Route) {
+        let id = AttemptId(self.next_serial());
+        let reserve = Reserve {
+            attempt: id,
+            priority: request.priority,
+            prefill: route.prefill.node,
+            tokens: request.tokens() as u32,
+            digest: PromptDigest::of(Origin::chain(request.chat.tenant, &request.sequence())),
+            max_tokens: request.chat.max_tokens - request.log.words.len() as u32,
+            ignore_eos: request.chat.ignore_eos,
+        };
+        self.fleet.ask(now, route.decode, Call::Reserve(reserve), &mut self.actions);
+        self.fleet.transfer_began(route, request.tokens());
+        self.attempts.insert(id, request.chat.key);
+        request.attempt = Some(Attempt {
+            id,
+            route,
+            stage: Stage::Reserving,
+            is_from_the_start: request.log.words.is_empty(),
+        });
+    }
+
+    pub(crate) fn granted(&mut self, now: Duration, id: AttemptId, destination: Destination) {
+        self.update_attempt(now, id, |gateway, request, attempt| {
+            if attempt.stage != Stage::Reserving {
+                return;
+            }
+            let prefill = Prefill {
+                attempt: id,
+                priority: request.priority,
+                due_in: request.pages_due_at().saturating_sub(now),
+                tenant: request.chat.tenant,
+                tokens: request.sequence(),
+                destination,
+            };
+            gateway.fleet.ask(
+                now,
+                attempt.route.prefill,
+                Call::Prefill(prefill),
+                &mut gateway.actions,
+            );
+            gateway.claim(now, request);
+            request.attempt = Some(Attempt { stage: Stage::Prefilling, ..attempt });
+        });
+    }
+
+    pub(crate) fn accepted(&mut self, now: Duration, id: AttemptId, cached_tokens: u32) {
+        self.update_attempt(now, id, |gateway, request, _| {
+            if request.priority < Priority::Running {
+                request.log.cached_tokens = cached_tokens.min(request.chat.prompt.len() as u32);
+                gateway.counters.queue_seconds.observe((now - request.opened_at).as_secs_f64());
+            }
+            request.priority = Priority::Running;
+        });
+    }
+
+    pub(crate) fn sent(&mut self, now: Duration, id: AttemptId) {
+        self.update_attempt(now, id, |_, request, attempt| {
+            if attempt.stage == Stage::Prefilling {
+                request.attempt =
+                    Some(Attempt { stage: Stage::Transferring { since: now }, ..attempt });
+            }
+        });
+    }
+
+    pub(crate) fn take_step(&mut self, now: Duration, link: LinkId, step: &Step) {
+        let mut rest = step.words.as_slice();
+        for run in &step.runs {
+            let Some(words) = rest.split_off(..run.count as usize) else { return };
+            let Some(&key) = self.attempts.get(&run.attempt) else { continue };
+            let request = self.requests.get_mut(&key).expect("an attempt has a request");
+            let attempt = request.attempt.expect("an attempt is forgotten when it ends");
+
+            let length = request.log.words.len() + words.len();
+            let has_room =
+                length + usize::from(run.finish.is_none()) <= request.chat.max_tokens as usize;
+            if attempt.route.decode != link
+                || run.position as usize != request.tokens()
+                || !has_room
+            {
+                self.update(now, key, |gateway, request| gateway.retry_after_fault(now, request));
+                continue;
+            }
+            request.log.words.extend_from_slice(words);
+            request.log.finish = run.finish;
+            if attempt.stage == Stage::Streaming && run.finish.is_none() {
+                // Nearly every token comes this way.
+                request.deliver(&mut self.updates);
+                if !request.readers.is_empty() {
+                    continue;
+                }
+            }
+            self.update(now, key, |gateway, request| gateway.took_tokens(now, request, attempt));
+        }
+    }
+
+    fn took_tokens(&mut self, now: Duration, request: &mut Request, attempt: Attempt) {
+        if attempt.stage != Stage::Streaming {
+            self.fleet.transfer_ended(attempt.route, true);
+            if attempt.is_from_the_start {
+                self.counters.first_token(now, request);
+            }
+            request.retries = Retries::default();
+            request.attempt = Some(Attempt { stage: Stage::Streaming, ..attempt });
+        }
+        if request.log.finish.is_some() {
+            self.end_attempt(request);
+        }
+    }
+
+    pub(crate) fn refused(&mut self, now: Duration, link: LinkId, id: AttemptId, refusal: Refusal) {
+        self.update_attempt(now, id, |gateway, request, _| {
+            gateway.end_attempt(request);
+            if refusal == Refusal::TooLarge {
+                let error = Code::TooLarge
+                    .because("The prompt and its answer do not fit in a machine's pool.");
+                return gateway.fail(request, &error);
+            }
+            let from_tokens = if refusal == Refusal::NoRoom { request.tokens() } else { 0 };
+            gateway.fleet.refused(now, link, request.priority, from_tokens);
+            if request.priority < Priority::Running && now - request.opened_at > NEW_WAIT_MAX {
+                return gateway.fail(request, &Error::BUSY);
+            }
+            let retries = &mut request.retries;
+            retries.troubled_since = None;
+            retries.refusals += 1;
+            if retries.refusals.is_multiple_of(REFUSALS_IN_A_ROW_MAX) {
+                retries.not_before = now + REFUSED_BACKOFF;
+            }
+        });
+    }
+
+    pub(crate) fn failed(&mut self, now: Duration, link: LinkId, id: AttemptId, failure: Failure) {
+        self.update_attempt(now, id, |gateway, request, _| match failure {
+            Failure::TransferBroken => gateway.retry_after_fault(now, request),
+            Failure::Evicted => {
+                gateway.fleet.refused(now, link, Priority::Running, request.tokens());
+                gateway.end_attempt(request);
+                request.priority = Priority::Running;
+            }
+            // Trying again would probably work, and would hide a broken fence or broken memory.
+            Failure::Integrity => {
+                gateway.fail(
+                    request,
+                    &Code::Integrity.because("A page failed its check. Retry the request."),
+                );
+            }
+        });
+    }
+
+    pub(crate) fn lose_link(&mut self, now: Duration, request: &mut Request, link: LinkId) {
+        request.stop_awaiting(link.node);
+        if request.attempt_uses(link) {
+            self.retry_after_fault(now, request);
+        }
+    }
+
+    pub(crate) fn watch_attempt(&mut self, now: Duration, request: &mut Request) {
+        let patience = TRANSFER_PATIENCE * (1 << request.retries.faults.min(3));
+        if let Some(Attempt { stage: Stage::Transferring { since }, .. }) = request.attempt
+            && now - since > patience
+        {
+            self.retry_after_fault(now, request);
+        }
+    }
+
+    fn retry_after_fault(&mut self, now: Duration, request: &mut Request) {
+        if let Some(Attempt { route, stage, .. }) = request.attempt
+            && stage != Stage::Streaming
+        {
+            self.fleet.suspect(route);
+            request.retries.avoid = Some(route);
+        }
+        self.end_attempt(request);
+        self.counters.streams_moved += 1;
+        request.priority = Priority::Running;
+
+        // At once the first time, then 50 ms, and doubling up to 0.8 s.
+        let retries = &mut request.retries;
+        retries.not_before = now + Duration::from_millis(50) * ((1 << retries.faults.min(5)) / 2);
+        retries.faults += 1;
+        if now - *retries.troubled_since.get_or_insert(now) > TROUBLE_MAX {
+            self.fail(
+                request,
+                &Code::Unavailable.because("No transfer has got through. Try again later."),
+            );
+        }
+    }
+
+    /// From here on, nothing that the workers say about the attempt counts.
+    pub(crate) fn end_attempt(&mut self, request: &mut Request) {
+        let Some(Attempt { id, route, stage, .. }) = request.attempt.take() else { return };
+        self.attempts.remove(&id);
+        if stage == Stage::Prefilling {
+            self.fleet.tell(route.prefill, Call::Abort(id), &mut self.actions);
+        }
+        if request.log.finish.is_none() {
+            self.fleet.tell(route.decode, Call::Abort(id), &mut self.actions);
+        }
+        if stage != Stage::Streaming {
+            self.fleet.transfer_ended(route, false);
+        }
+        self.fleet.attempt_ended(route);
+    }
+
+    fn update_attempt(
+        &mut self,
+        now: Duration,
+        id: AttemptId,
+        change: impl FnOnce(&mut Self, &mut Request, Attempt),
+    ) {
+        let Some(&key) = self.attempts.get(&id) else { return };
+        self.update(now, key, |gateway, request| {
+            let attempt = request.attempt.expect("an attempt is forgotten when it ends");
+            change(gateway, request, attempt);
+        });
+    }
+}

@@ -1,0 +1,24 @@
+//! The gateway: OpenAI's chat API in front, and attempts, retries and cancels behind it.
+//!
+//! [`Gateway`] is the whole of its logic, with no I/O and no clock. [`shell`] links it to the
+//! fleet, and [`api`] to clients.
+
+pub mod api;
+mod attempts;
+mod error;
+mod event_id;
+mod fleet;
+mod ledger;
+mod node;
+mod peers;
+mod report;
+mod request;
+mod routing;
+pub mod shell;
+
+pub use error::{Code, Error};
+pub use event_id::{Cursor, EventId};
+pub use fleet::LinkId;
+pub use node::{Action, Gateway};
+pub use report::Counters;
+pub use request::{Chat, ClientId, Ending, Update};

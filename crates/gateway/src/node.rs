@@ -1,0 +1,325 @@
+//! The gateway's state, its inputs and its outputs.
+//!
+//! It answers a cancel or a deadline by itself. Workers are told afterwards, and never waited for.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_protocol::{AttemptId, Call, CallerId, Member, NodeId, Priority, Reply, RequestKey};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use crate::attempts::{Backlog, Retries};
+use crate::fleet::{Fleet, LinkId};
+use crate::ledger::Ledger;
+use crate::peers::{Claim, PendingCancel};
+use crate::request::{Chat, ClientId, Reader, Request, Update};
+use crate::{Code, Counters, Cursor, Error};
+
+/// Every deadline and every wait is looked at this often.
+const TICK: Duration = Duration::from_millis(20);
+
+/// Beyond this many duplicates, the oldest gives way.
+const READERS_MAX: usize = 8;
+
+#[derive(Debug)]
+pub enum Action {
+    /// Report the outcome with [`Gateway::link_up`] or [`Gateway::link_down`].
+    Dial(LinkId, Arc<str>),
+    HangUp(LinkId),
+    Call(LinkId, Call),
+    Reply(CallerId, Reply),
+    /// The answer to [`Gateway::cancel`].
+    CancelDone(ClientId, Result<(), Error>),
+}
+
+/// A gateway. Feed it events and the time, and then carry out its [`Gateway::actions`] and pass on
+/// its [`Gateway::updates`].
+pub struct Gateway {
+    pub(crate) fleet: Fleet,
+    pub(crate) ledger: Ledger,
+    pub(crate) requests: FxHashMap<RequestKey, Box<Request>>,
+    /// The requests that are waiting for something other than their next token, oldest first.
+    unsettled: BTreeMap<u64, RequestKey>,
+    pub(crate) attempts: FxHashMap<AttemptId, RequestKey>,
+    pub(crate) clients: FxHashMap<ClientId, (RequestKey, Option<Duration>)>,
+    deadlines: BTreeSet<(Duration, ClientId)>,
+    pub(crate) claim_renewals: VecDeque<(Duration, u64, RequestKey)>,
+    pub(crate) cancels: BTreeMap<ClientId, PendingCancel>,
+    pub(crate) callers: BTreeMap<CallerId, NodeId>,
+    pub(crate) backlog: Backlog,
+    serials: u64,
+    ticked_at: Duration,
+    pub(crate) draining: bool,
+    pub(crate) counters: Counters,
+    pub(crate) actions: Vec<Action>,
+    pub(crate) updates: Vec<(ClientId, Update)>,
+}
+
+impl Gateway {
+    pub fn new(me: Member) -> Self {
+        Self {
+            fleet: Fleet::new(me),
+            ledger: Ledger::default(),
+            requests: FxHashMap::default(),
+            unsettled: BTreeMap::new(),
+            attempts: FxHashMap::default(),
+            clients: FxHashMap::default(),
+            deadlines: BTreeSet::new(),
+            claim_renewals: VecDeque::new(),
+            cancels: BTreeMap::new(),
+            callers: BTreeMap::new(),
+            backlog: Backlog::default(),
+            serials: 0,
+            ticked_at: Duration::ZERO,
+            draining: false,
+            counters: Counters::default(),
+            actions: Vec::new(),
+            updates: Vec::new(),
+        }
+    }
+
+    /// A client asks for an answer: a new one, or one that it has asked for before.
+    pub fn open(&mut self, now: Duration, client: ClientId, chat: Chat) {
+        if let Err(error) = self.check(now, &chat) {
+            return self.updates.push((client, Update::Failed(error)));
+        }
+        let (key, reader) = (chat.key, Reader::new(client, chat.resume_after));
+        let deadline = chat.timeout.map(|timeout| now.saturating_add(timeout));
+        self.clients.insert(client, (key, deadline));
+        self.deadlines.extend(deadline.map(|deadline| (deadline, client)));
+
+        if !self.requests.contains_key(&key) {
+            let request = self.new_request(now, chat);
+            self.requests.insert(key, request);
+        }
+        self.update(now, key, |gateway, request| {
+            if request.readers.len() == READERS_MAX {
+                let error = Code::Superseded.because("A later duplicate took this stream over.");
+                gateway.updates.push((request.readers.remove(0).client, Update::Failed(error)));
+            }
+            request.readers.push(reader);
+        });
+    }
+
+    /// The client has gone away. The work stops, but the ID is not cancelled.
+    pub fn close(&mut self, now: Duration, client: ClientId) {
+        if self.detach(now, client) {
+            self.counters.count("closed");
+        }
+    }
+
+    pub fn set_members(&mut self, now: Duration, members: Vec<Member>) {
+        self.fleet.set_members(now, members);
+        self.tend_links(now);
+    }
+
+    pub fn link_up(&mut self, now: Duration, link: LinkId) {
+        if self.fleet.link_up(now, link, &mut self.actions) {
+            self.repeat_cancels(now, link);
+        }
+    }
+
+    /// `refused`: the node's machine said that nothing listens there, so the process is dead.
+    pub fn link_down(&mut self, now: Duration, link: LinkId, refused: bool) {
+        if self.fleet.link_down(now, link, refused, &mut self.actions) {
+            let touched = self.requests.values().filter(|request| request.depends_on(link));
+            let touched: BTreeMap<_, _> =
+                touched.map(|request| (request.serial, request.chat.key)).collect();
+            for key in touched.into_values() {
+                self.update(now, key, |gateway, request| gateway.lose_link(now, request, link));
+            }
+        }
+        self.settle_cancels(now);
+    }
+
+    pub fn reply(&mut self, now: Duration, link: LinkId, reply: Reply) {
+        let Some(peer) = self.fleet.hear(now, link) else { return };
+        match reply {
+            Reply::Load(load) => peer.standing.report(now, load),
+            Reply::Draining => peer.draining = true,
+            Reply::Step(step) => self.take_step(now, link, &step),
+            Reply::Granted { attempt, destination } => self.granted(now, attempt, destination),
+            Reply::Accepted { attempt, cached_tokens } => {
+                self.accepted(now, attempt, cached_tokens)
+            }
+            Reply::Sent { attempt } => self.sent(now, attempt),
+            Reply::Refused { attempt, refusal } => self.refused(now, link, attempt, refusal),
+            Reply::Failed { attempt, failure } => self.failed(now, link, attempt, failure),
+            Reply::Claimed { key, claimed } => self.claimed(now, link, key, claimed),
+            Reply::Recalled { key, body, log } => self.recalled(now, link, key, body, log),
+            Reply::Cancelled { serial, cancelled } => {
+                self.cancel_heard(now, link, ClientId(serial), cancelled);
+            }
+        }
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        if now < self.wake_at() {
+            return;
+        }
+        // If this process was frozen, the silence of the others was its own.
+        if now - self.ticked_at > 10 * TICK {
+            self.fleet.forgive_silence(now);
+        }
+        self.ticked_at = now;
+
+        while let Some(&(_, client)) = self.deadlines.first().filter(|&&(at, _)| at <= now) {
+            self.detach(now, client);
+            self.updates.push((client, Update::Failed(Error::TIMEOUT)));
+        }
+        self.tend_links(now);
+        self.settle_cancels(now);
+        self.renew_claims(now);
+        self.ledger.forget(now);
+
+        let unsettled: Vec<RequestKey> = self.unsettled.values().copied().collect();
+        for &key in &unsettled {
+            self.update(now, key, |gateway, request| gateway.watch_attempt(now, request));
+        }
+        self.backlog = Backlog::of(unsettled.iter().filter_map(|key| self.requests.get(key)));
+    }
+
+    pub fn wake_at(&self) -> Duration {
+        self.ticked_at + TICK
+    }
+
+    /// Takes no more requests, and lets the open ones finish.
+    pub fn drain(&mut self) {
+        self.draining = true;
+        self.actions
+            .extend(self.callers.keys().map(|&caller| Action::Reply(caller, Reply::Draining)));
+    }
+
+    /// Ends every open request with an error that tells its client to resume elsewhere.
+    pub fn stop(&mut self, now: Duration) {
+        for key in self.requests.keys().copied().collect::<Vec<_>>() {
+            self.update(now, key, |gateway, request| gateway.fail(request, &Error::STOPPING));
+        }
+    }
+
+    pub fn open_requests(&self) -> usize {
+        self.requests.len()
+    }
+
+    pub fn is_ready(&self) -> bool {
+        !self.draining && self.fleet.is_ready()
+    }
+
+    pub fn counters(&self) -> &Counters {
+        &self.counters
+    }
+
+    pub fn actions(&mut self) -> impl Iterator<Item = Action> {
+        self.actions.drain(..)
+    }
+
+    /// A client is forgotten once its last update has been taken from here.
+    pub fn updates(&mut self) -> impl Iterator<Item = (ClientId, Update)> {
+        self.updates.drain(..).inspect(|(client, update)| {
+            self.counters.count(match update {
+                Update::Start(_) | Update::Words(_) => return,
+                Update::Finished(_) => "ok",
+                Update::Failed(error) => error.code.as_str(),
+            });
+            if let Some((_, Some(deadline))) = self.clients.remove(client) {
+                self.deadlines.remove(&(deadline, *client));
+            }
+        })
+    }
+
+    fn check(&self, now: Duration, chat: &Chat) -> Result<(), Error> {
+        if self.ledger.is_cancelled(now, chat.key) {
+            Err(Error::CANCELLED)
+        } else if self.known_body(now, chat.key).is_some_and(|body| body != chat.body) {
+            Err(Error::OTHER_BODY)
+        } else if chat
+            .resume_after
+            .is_some_and(|id| !Cursor::start(chat.key, chat.body).recognises(id))
+        {
+            Err(Error::FOREIGN_EVENT)
+        } else if self.draining {
+            Err(Error::STOPPING)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn new_request(&mut self, now: Duration, chat: Chat) -> Box<Request> {
+        let log = self.ledger.log(now, chat.key).cloned().unwrap_or_default();
+        let mut request = Box::new(Request {
+            serial: self.next_serial(),
+            opened_at: now,
+            priority: if log.words.is_empty() { Priority::New } else { Priority::Running },
+            chat,
+            log,
+            attempt: None,
+            retries: Retries::default(),
+            claim: Claim::NotMade,
+            recall: None,
+            readers: SmallVec::new(),
+        });
+        self.look_for_earlier_runs(now, &mut request);
+        request
+    }
+
+    /// Every change to a request goes through here, and is followed by whatever it makes possible.
+    pub(crate) fn update(
+        &mut self,
+        now: Duration,
+        key: RequestKey,
+        change: impl FnOnce(&mut Self, &mut Request),
+    ) {
+        let Some(mut request) = self.requests.remove(&key) else { return };
+        change(self, &mut request);
+        request.end_waits_for_peers(now);
+        request.deliver(&mut self.updates);
+        let is_idle = request.attempt.is_none() && request.recall.is_none();
+        if is_idle && request.log.finish.is_none() && !request.readers.is_empty() {
+            self.start_attempt(now, &mut request);
+        }
+
+        if request.readers.is_empty() {
+            self.unsettled.remove(&request.serial);
+            self.end_attempt(&mut request);
+            // A request that was turned away leaves no trace, or overload would fill the ledger.
+            if !matches!(request.claim, Claim::NotMade) {
+                self.ledger.remember_end(now, key, request.chat.body, request.log);
+            }
+            return;
+        }
+        if request.is_streaming() && request.claim.is_settled() {
+            self.unsettled.remove(&request.serial);
+        } else {
+            self.unsettled.insert(request.serial, key);
+        }
+        self.requests.insert(key, request);
+    }
+
+    pub(crate) fn fail(&mut self, request: &mut Request, error: &Error) {
+        let readers = request.readers.drain(..);
+        self.updates.extend(readers.map(|reader| (reader.client, Update::Failed(error.clone()))));
+    }
+
+    /// False if the client had gone already.
+    fn detach(&mut self, now: Duration, client: ClientId) -> bool {
+        let Some((key, deadline)) = self.clients.remove(&client) else { return false };
+        deadline.map(|deadline| self.deadlines.remove(&(deadline, client)));
+        self.update(now, key, |_, request| {
+            request.readers.retain(|reader| reader.client != client)
+        });
+        true
+    }
+
+    fn tend_links(&mut self, now: Duration) {
+        for link in self.fleet.tend(now, &mut self.actions) {
+            self.link_down(now, link, false);
+        }
+    }
+
+    pub(crate) fn next_serial(&mut self) -> u64 {
+        self.serials += 1;
+        self.serials
+    }
+}

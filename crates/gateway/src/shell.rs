@@ -1,0 +1,160 @@
+//! The gateway on real sockets.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_cluster::{Callee, Callers};
+use baton_protocol::{Call, CallerId, Member, Reply, RequestKey, Tenant};
+use baton_runtime::{Driver, Link, Metrics, Pump, Purpose, Secret, Shell, admin::Admin, net};
+use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
+
+use crate::api::Mailbox;
+use crate::{Action, Chat, ClientId, Error, Gateway, LinkId, Update};
+
+pub struct GatewayShell {
+    pub gateway: Gateway,
+    secret: Secret,
+    links: FxHashMap<LinkId, Link>,
+    callers: Callers,
+    mailboxes: FxHashMap<ClientId, Arc<Mailbox>>,
+    cancels: FxHashMap<ClientId, oneshot::Sender<Result<(), Error>>>,
+    clients: u64,
+}
+
+pub fn start(me: Member, secret: Secret) -> io::Result<Driver<GatewayShell>> {
+    Driver::start(GatewayShell {
+        gateway: Gateway::new(me),
+        secret,
+        links: FxHashMap::default(),
+        callers: Callers::default(),
+        mailboxes: FxHashMap::default(),
+        cancels: FxHashMap::default(),
+        clients: 0,
+    })
+}
+
+impl GatewayShell {
+    pub(crate) fn open(&mut self, now: Duration, chat: Chat, mailbox: Arc<Mailbox>) -> ClientId {
+        let client = self.next_client();
+        self.mailboxes.insert(client, mailbox);
+        self.gateway.open(now, client, chat);
+        client
+    }
+
+    pub(crate) fn close(&mut self, now: Duration, client: ClientId) {
+        self.mailboxes.remove(&client);
+        self.gateway.close(now, client);
+    }
+
+    pub(crate) fn cancel(
+        &mut self,
+        now: Duration,
+        tenant: Tenant,
+        key: RequestKey,
+    ) -> oneshot::Receiver<Result<(), Error>> {
+        let (client, (sender, receiver)) = (self.next_client(), oneshot::channel());
+        self.cancels.insert(client, sender);
+        self.gateway.cancel(now, client, tenant, key);
+        receiver
+    }
+
+    fn next_client(&mut self) -> ClientId {
+        self.clients += 1;
+        ClientId(self.clients)
+    }
+}
+
+impl Shell for GatewayShell {
+    fn tick(&mut self, now: Duration) {
+        self.gateway.tick(now);
+    }
+
+    fn settle(&mut self, _: Duration, driver: &Driver<Self>) -> Option<Duration> {
+        // Updates go first, so that a stream ends before its cancel is acknowledged.
+        for (client, update) in self.gateway.updates() {
+            let is_last = matches!(update, Update::Finished(_) | Update::Failed(_));
+            if let Some(mailbox) = self.mailboxes.get(&client) {
+                mailbox.post(update);
+            }
+            if is_last {
+                self.mailboxes.remove(&client);
+            }
+        }
+        for action in self.gateway.actions() {
+            match action {
+                Action::Dial(id, address) => {
+                    let (link, pump) = Link::new();
+                    self.links.insert(id, link);
+                    tokio::spawn(run_link(id, address, pump, self.secret.clone(), driver.clone()));
+                }
+                Action::HangUp(id) => drop(self.links.remove(&id)),
+                Action::Call(id, call) => self.links[&id].send(&call),
+                Action::Reply(caller, reply) => self.callers.reply(caller, &reply),
+                Action::CancelDone(client, result) => {
+                    self.cancels.remove(&client).map(|sender| sender.send(result));
+                }
+            }
+        }
+        Some(self.gateway.wake_at())
+    }
+}
+
+async fn run_link(
+    id: LinkId,
+    address: Arc<str>,
+    pump: Pump,
+    secret: Secret,
+    driver: Driver<GatewayShell>,
+) {
+    let error = match net::dial(&address, &secret, Purpose::Calls).await {
+        Ok(stream) => {
+            driver.with(|shell, now| shell.gateway.link_up(now, id));
+            let deliver = |replies: Vec<Reply>| {
+                driver.with(|shell, now| {
+                    replies.into_iter().for_each(|reply| shell.gateway.reply(now, id, reply));
+                });
+            };
+            let error = pump.run(stream, deliver).await;
+            tracing::info!(%address, %error, "link lost");
+            error
+        }
+        Err(error) => error,
+    };
+    let refused = error.kind() == io::ErrorKind::ConnectionRefused;
+    driver.with(|shell, now| shell.gateway.link_down(now, id, refused));
+}
+
+impl Callee for GatewayShell {
+    fn callers(&mut self) -> &mut Callers {
+        &mut self.callers
+    }
+
+    fn call(&mut self, now: Duration, caller: CallerId, call: Call) {
+        self.gateway.call(now, caller, call);
+    }
+
+    fn hang_up(&mut self, _: Duration, caller: CallerId) {
+        self.gateway.hang_up(caller);
+    }
+}
+
+impl Admin for GatewayShell {
+    fn metrics(&self, _: Duration, metrics: &mut Metrics) {
+        self.gateway.metrics(metrics);
+        metrics.gauge(
+            "links",
+            "Connections to other nodes",
+            self.links.len() + self.callers.count(),
+        );
+    }
+
+    fn status(&self, _: Duration) -> serde_json::Value {
+        self.gateway.status()
+    }
+
+    fn is_ready(&self) -> bool {
+        self.gateway.is_ready()
+    }
+}
