@@ -1,0 +1,88 @@
+//! `baton bench` against real processes.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    path::Path,
+    process::{Command, Stdio},
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use baton_lab::fleet::Fleet;
+use serde_json::Value;
+
+const BATON: &str = env!("CARGO_BIN_EXE_baton");
+
+/// The JSON report of a run that must succeed.
+fn bench(directory: &Path, arguments: &str) -> Value {
+    let mut command = Command::new(BATON);
+    command.current_dir(directory).arg("bench").args(arguments.split(' ')).arg("--json");
+    let output = command.output().unwrap();
+    let text = String::from_utf8(output.stdout).unwrap();
+    assert!(output.status.success(), "{text}{}", String::from_utf8_lossy(&output.stderr));
+    let (report, last_line) = text.trim_end().split_once('\n').unwrap();
+    assert!(last_line.starts_with("good=") && last_line.ends_with(" wrong=0"), "{last_line}");
+    serde_json::from_str(report).unwrap()
+}
+
+#[test]
+fn every_kind_of_client_in_a_trace_is_acted_out_over_both_protocols() {
+    let directory = tempfile::tempdir().unwrap();
+    let conducts = [
+        r#""output_length":20,"tenant":"acme""#,
+        r#""output_length":20,"retry_after_tokens":5"#,
+        r#""output_length":20,"duplicate_after_ms":50"#,
+        r#""output_length":20,"read_stall_ms":700"#,
+        r#""output_length":4000,"timeout_ms":100"#,
+        r#""output_length":4000,"cancel_after_ms":100,"cancel_by":"close""#,
+        r#""output_length":4000,"cancel_after_ms":100,"cancel_by":"api""#,
+    ];
+    let line = |it| format!("{{\"timestamp\":0,\"input_length\":600,\"hash_ids\":[0,1],{it}}}\n");
+    fs::write(directory.path().join("trace"), conducts.map(line).concat()).unwrap();
+    fs::write(directory.path().join("keys"), "acme sesame\nother secret\n").unwrap();
+
+    let run = "--trace=trace --api-keys=keys --duration=1 --warmup=0 --prefill=1 --decode=1";
+    for protocol in ["", " --http2"] {
+        let report = bench(directory.path(), &format!("{run}{protocol}"));
+        let fates = ["requests", "complete", "ended_early"].map(|fate| report[fate].as_u64());
+        assert_eq!(fates, [7, 4, 3].map(Some), "{report}");
+        assert_eq!(report["promises"][2]["status"], "held");
+    }
+}
+
+#[test]
+fn shards_add_up_to_one_run() {
+    let fleet = Fleet::start(BATON.as_ref(), ["--decode=1", "--profile=instant"]).unwrap();
+    let directory = fleet.state_dir();
+    let run = "--state-dir=. --seed=5 --rate=100 --duration=1 --warmup=0";
+    let shard = |index| bench(directory, &format!("{run} --shard={index}/2 --out=shard-{index}"));
+    let requests = |report: Value| report["requests"].as_u64().unwrap();
+
+    let parts = requests(shard(0)) + requests(shard(1));
+    assert_eq!(requests(bench(directory, "merge shard-0 shard-1")), parts);
+    assert_eq!(requests(bench(directory, &format!("{run} --threads=4"))), parts);
+}
+
+#[test]
+fn a_killed_benchmark_takes_its_fleet_with_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut bench = Command::new(BATON)
+        .args(["bench", "--prefill=1", "--decode=1"])
+        .env("TMPDIR", directory.path())
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut lines = BufReader::new(bench.stderr.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().starts_with("seed")), "the benchmark did not start");
+    let state_dir = fs::read_dir(directory.path()).unwrap().next().unwrap().unwrap().path();
+    let processes = Fleet::attach(&state_dir).unwrap().processes().unwrap();
+
+    bench.kill().unwrap();
+    bench.wait().unwrap();
+    let began = Instant::now();
+    while processes.iter().any(|process| process.cpu().is_some()) {
+        assert!(began.elapsed() < Duration::from_secs(30), "the fleet is still running");
+        sleep(Duration::from_millis(10));
+    }
+}
