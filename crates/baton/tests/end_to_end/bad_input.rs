@@ -1,0 +1,203 @@
+//! Bad input gets a clear error. It never crashes a node or loses a page.
+
+use std::{
+    fs,
+    io::{ErrorKind, Read, Write},
+    net::{Shutdown, TcpListener, TcpStream},
+    process::Command,
+};
+
+use baton_lab::fleet::Fleet;
+use rand::{RngCore, SeedableRng, rngs::SmallRng};
+use serde_json::{Value, json};
+
+use crate::support::{
+    BATON, Chat, PATIENCE, both_protocols, complaint, gateway, start, wait_until_idle,
+};
+
+const BODY_BYTES_MAX: usize = 8 << 20;
+const CHAT_HEAD: &str = "POST /v1/chat/completions HTTP/1.1\r\nHost: baton\r\n";
+
+/// Afterwards the same processes still serve, and hold nothing.
+fn survives(abuse: impl FnOnce(&Fleet)) {
+    let fleet = start("--decode 1 --profile instant");
+    let pids = || fleet.processes().unwrap().iter().map(|it| it.pid).collect::<Vec<_>>();
+    let before = pids();
+    abuse(&fleet);
+    gateway(&fleet, 0).assert_answers(&Chat::new(2, 8));
+    wait_until_idle(&fleet);
+    assert_eq!(pids(), before);
+}
+
+/// A node may hang up before it has read all of `bytes`.
+fn connect_and_send(address: &str, bytes: &[u8]) -> TcpStream {
+    let mut socket = TcpStream::connect(address.trim_start_matches("http://")).unwrap();
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket.set_write_timeout(Some(PATIENCE)).unwrap();
+    let _ = socket.write_all(bytes);
+    socket
+}
+
+#[track_caller]
+fn read_until_closed(mut socket: TcpStream) -> String {
+    let mut bytes = Vec::new();
+    if let Err(error) = socket.read_to_end(&mut bytes) {
+        assert_eq!(error.kind(), ErrorKind::ConnectionReset, "the node never hung up");
+    }
+    String::from_utf8_lossy(&bytes).into_owned()
+}
+
+#[test]
+fn a_body_that_is_not_a_json_object_is_invalid() {
+    let chat = Chat::new(1, 1).without("x-request-id");
+    let (whole, nested) = (chat.body.to_string(), "[".repeat(100_000));
+    let bodies = ["", "{", "null", "[]", "{}", "\0", &whole[1..], &(whole.clone() + "}"), &nested];
+    survives(|fleet| {
+        for gateway in both_protocols(fleet) {
+            for body in bodies {
+                let pending =
+                    gateway.request("POST", "/v1/chat/completions", &chat.headers, body.into());
+                assert_eq!(pending.reply().answer().ending, "invalid_request", "{body:.80}");
+            }
+        }
+    });
+}
+
+#[test]
+fn what_is_wrong_or_not_built_is_invalid() {
+    let image = json!({"type": "image_url", "image_url": {"url": "http://example.com/a.png"}});
+    let fields = [
+        ("messages", json!([])),
+        ("messages", json!("Hello")),
+        ("messages", json!([{"role": "wizard", "content": "Hello"}])),
+        ("messages", json!([{"content": "Hello"}])),
+        ("messages", json!([{"role": "user", "content": 7}])),
+        ("messages", json!([{"role": "user", "content": [image]}])),
+        ("max_tokens", json!(0)),
+        ("max_tokens", json!(-1)),
+        ("max_tokens", json!(u32::MAX)),
+        ("max_tokens", json!(u64::MAX)),
+        ("max_completion_tokens", json!(0)),
+        ("stream", json!("yes")),
+        ("n", json!(2)),
+        ("stop", json!("bada")),
+        ("stop", json!(["bada"])),
+        ("tools", json!([{"type": "function", "function": {"name": "look"}}])),
+        ("response_format", json!({"type": "json_object"})),
+    ];
+    let too_long = "a".repeat(129);
+    let headers = [
+        ("x-request-id", ""),
+        ("x-request-id", "no spaces"),
+        ("x-request-id", &too_long),
+        ("idempotency-key", "no/slashes"),
+        ("x-request-timeout-ms", "soon"),
+        ("x-request-timeout-ms", "-1"),
+    ];
+    let chat = Chat::new(1, 1).without("x-request-id");
+    survives(|fleet| {
+        for gateway in both_protocols(fleet) {
+            for (field, value) in &fields {
+                let answer = gateway.ask(&chat.with(field, value.clone()));
+                assert_eq!(answer.ending, "invalid_request", "{field}: {value}");
+            }
+            for (name, value) in headers {
+                let answer = gateway.ask(&chat.header(name, value));
+                assert_eq!(answer.ending, "invalid_request", "{name}: {value}");
+            }
+            assert_eq!(gateway.ask(&chat.with("model", "another")).ending, "model_not_found");
+            // No clock can be set that far ahead, which must not matter.
+            gateway.ask(&chat.header("x-request-timeout-ms", &u64::MAX.to_string()));
+        }
+    });
+}
+
+#[test]
+fn a_body_may_be_eight_mebibytes_and_no_more() {
+    let of_size = |bytes: usize| {
+        let chat = Chat::new(1, 2).with("padding", "");
+        chat.with("padding", "x".repeat(bytes - chat.body.to_string().len()))
+    };
+    survives(|fleet| {
+        for gateway in both_protocols(fleet) {
+            gateway.assert_answers(&of_size(BODY_BYTES_MAX));
+            assert_eq!(gateway.ask(&of_size(BODY_BYTES_MAX + 1)).ending, "too_large");
+        }
+
+        // With no length given, the gateway has to count.
+        let chunk = " ".repeat(BODY_BYTES_MAX + 1);
+        let request = format!(
+            "{CHAT_HEAD}Connection: close\r\nTransfer-Encoding: chunked\r\n\r\n\
+             {:x}\r\n{chunk}\r\n0\r\n\r\n",
+            chunk.len()
+        );
+        let socket = connect_and_send(&gateway(fleet, 0).address.to_string(), request.as_bytes());
+        assert!(read_until_closed(socket).starts_with("HTTP/1.1 413"));
+    });
+}
+
+#[test]
+fn requests_that_never_finish_arriving_hold_nobody_up() {
+    survives(|fleet| {
+        let address = gateway(fleet, 0).address.to_string();
+        let half_a_body = format!("{CHAT_HEAD}Content-Length: 1000\r\n\r\n{{");
+        let [_silent, _half_heads, half_bodies] = ["", CHAT_HEAD, &half_a_body]
+            .map(|start| [(); 20].map(|()| connect_and_send(&address, start.as_bytes())));
+        gateway(fleet, 0).assert_answers(&Chat::new(2, 8));
+        for socket in half_bodies {
+            assert!(read_until_closed(socket).starts_with("HTTP/1.1 400"));
+        }
+    });
+}
+
+#[test]
+fn garbage_on_any_port_is_hung_up_on() {
+    let mut noise = vec![0; 100_000];
+    SmallRng::seed_from_u64(1).fill_bytes(&mut noise);
+    let after_preface = [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", &noise[..]].concat();
+    let garbage: [&[u8]; 7] =
+        [b"", b"x", b"GET / HTTP/1.0\r\n\r\n", &[0; 4096], &[0xff; 4096], &noise, &after_preface];
+    survives(|fleet| {
+        let json = fs::read(fleet.state_dir().join("fleet.json")).unwrap();
+        let json: Value = serde_json::from_slice(&json).unwrap();
+        let addresses: Vec<_> = (json["nodes"].as_array().unwrap().iter())
+            .flat_map(|node| ["address", "nic_address", "admin", "url"].map(|it| node[it].as_str()))
+            .flatten()
+            .collect();
+        assert_eq!(addresses.len(), 8);
+        for address in addresses {
+            for bytes in garbage {
+                let socket = connect_and_send(address, bytes);
+                let _ = socket.shutdown(Shutdown::Write);
+                read_until_closed(socket);
+            }
+        }
+    });
+}
+
+#[test]
+fn a_fleet_that_cannot_start_says_why() {
+    let taken = TcpListener::bind("127.0.0.1:0").unwrap();
+    let taken = taken.local_addr().unwrap().port().to_string();
+    let cases = [
+        ("--port 0 --page-bytes 100", "must be a multiple of 128"),
+        ("--port 0 --profile quick", "must be `quillmark` or `instant`"),
+        ("--port 0 --decode 0", "--decode"),
+        ("--port 0 --pgaes 1", "--pages"),
+        ("--port 65535 --gateways 2", "--port 65535"),
+        ("--port 0 --api-keys /no/such/file", "/no/such/file"),
+        ("--port 0 --pages 100000000 --page-bytes 1048576", "memory"),
+        (&format!("--port {taken}"), &format!("{taken}: Address already in use")),
+        #[cfg(not(feature = "sabotage"))]
+        ("--port 0 --sabotage no-fence", "unexpected argument '--sabotage'"),
+    ];
+    for (flags, reason) in cases {
+        let directory = tempfile::tempdir().unwrap();
+        let mut up = Command::new(BATON);
+        up.args(["up", "--supervised", "--state-dir"]).arg(directory.path()).args(flags.split(' '));
+        let said = complaint(&mut up);
+        assert!(said.contains(reason), "{flags}: {said}");
+        assert_eq!(said.matches("error:").count(), 1, "{flags}: {said}");
+        assert!(!directory.path().join("fleet.json").exists());
+    }
+}

@@ -1,0 +1,188 @@
+//! Every way for a request to end early, and what must not end it.
+
+use baton_lab::fleet::{Signal, signal};
+use hyper::HeaderMap;
+
+use crate::support::{
+    Chat, ENDLESS, both_protocols, crash, gateway, heal, inject, metric, pages, start,
+    wait_for_delayed_writes, wait_until, wait_until_idle,
+};
+
+#[test]
+fn a_cancel_in_mid_stream_ends_the_stream_and_the_work() {
+    let fleet = start("--decode 1");
+    for gateway in both_protocols(&fleet) {
+        let chat = Chat::new(2, ENDLESS);
+        let reply = gateway.open(&chat);
+        assert_eq!(gateway.cancel(&chat), 200);
+        chat.assert_cut_short(&reply.answer(), "cancelled");
+        wait_until_idle(&fleet);
+    }
+}
+
+#[test]
+fn an_answer_that_is_not_streamed_is_cancelled_with_a_true_status() {
+    let fleet = start("--decode 1");
+    for gateway in both_protocols(&fleet) {
+        let chat = Chat::new(2, ENDLESS).with("stream", false);
+        let pending = gateway.send(&chat);
+        wait_until("the answer to begin", || pages(&fleet, "live") > 0);
+        assert_eq!(gateway.cancel(&chat), 200);
+        assert_eq!(pending.reply().status, 499);
+        wait_until_idle(&fleet);
+    }
+}
+
+#[test]
+fn a_cancel_may_come_before_its_request_or_after_it_or_twice() {
+    let fleet = start("--decode 1");
+    for gateway in both_protocols(&fleet) {
+        let (early, late) = (Chat::new(1, 2), Chat::new(1, 2));
+        gateway.assert_answers(&late);
+        for chat in [&early, &late, &early, &late] {
+            assert_eq!(gateway.cancel(chat), 200);
+            assert_eq!(gateway.ask(chat).ending, "cancelled");
+        }
+    }
+}
+
+#[test]
+fn the_id_in_a_cancel_may_be_percent_encoded() {
+    let fleet = start("--decode 1");
+    for gateway in both_protocols(&fleet) {
+        let cancel = |id: &str| {
+            let path = format!("/v1/requests/{id}/cancel");
+            gateway.request("POST", &path, &HeaderMap::new(), String::new()).reply()
+        };
+        let chat = Chat::new(1, 2);
+        assert_eq!(cancel(&chat.id().replace(':', "%3A")).status, 200);
+        assert_eq!(gateway.ask(&chat).ending, "cancelled");
+        assert_eq!(cancel("no%20spaces").answer().ending, "invalid_request");
+    }
+}
+
+#[test]
+fn one_tenant_cannot_cancel_anothers_request() {
+    let fleet = start("--decode 1");
+    let (gateway, chat) = (gateway(&fleet, 0), Chat::new(1, 40));
+    let reply = gateway.open(&chat.key("alice"));
+    assert_eq!(gateway.cancel(&chat.key("bob")), 200);
+    assert_eq!(gateway.cancel(&chat), 200);
+    chat.assert_answered(&reply.answer());
+    gateway.assert_answers(&chat.key("alice"));
+}
+
+#[test]
+fn cancels_and_deadlines_do_not_wait_for_a_stuck_transfer() {
+    let fleet = start("--decode 1 --faults");
+    for gateway in both_protocols(&fleet) {
+        inject(&fleet, "hold-writes", None);
+        let chat = Chat::new(4, 2);
+        let pending = gateway.send(&chat);
+        wait_for_delayed_writes(&fleet, 4);
+        assert_eq!(gateway.cancel(&chat), 200);
+        assert_eq!(pending.reply().status, 499);
+
+        let hurried = Chat::new(4, 2).header("x-request-timeout-ms", "100");
+        assert_eq!(gateway.send(&hurried).reply().status, 504);
+
+        heal(&fleet, "hold-writes");
+        wait_until("the writes to go", || metric(&fleet, "baton_nic_writes_delayed") == 0);
+        wait_until_idle(&fleet);
+    }
+}
+
+#[test]
+fn a_cancel_does_not_wait_for_a_frozen_worker() {
+    let fleet = start("--decode 1");
+    let (gateway, chat) = (gateway(&fleet, 0), Chat::new(2, ENDLESS));
+    let reply = gateway.open(&chat);
+    let workers = ["prefill-0", "decode-0"].map(|name| fleet.node(name).unwrap().pid);
+    workers.iter().for_each(|&pid| signal(pid, Signal::STOP).unwrap());
+    assert_eq!(gateway.cancel(&chat), 200);
+    chat.assert_cut_short(&reply.answer(), "cancelled");
+    workers.iter().for_each(|&pid| signal(pid, Signal::CONT).unwrap());
+    wait_until_idle(&fleet);
+}
+
+#[test]
+fn a_deadline_ends_its_connection_and_does_not_cancel_the_id() {
+    let fleet = start("--decode 1");
+    for gateway in both_protocols(&fleet) {
+        // At least 20 ms a token, so these cannot be done in time.
+        for chat in [Chat::new(1, 40), Chat::new(1, 40).with("stream", false)] {
+            let answer = gateway.ask(&chat.header("x-request-timeout-ms", "400"));
+            chat.assert_cut_short(&answer, "timeout");
+            wait_until_idle(&fleet);
+            gateway.assert_answers(&chat.header("x-request-timeout-ms", "600000"));
+        }
+    }
+}
+
+#[test]
+fn hanging_up_stops_the_work_and_does_not_cancel_the_id() {
+    let fleet = start("--decode 1");
+    for gateway in both_protocols(&fleet) {
+        let chat = Chat::new(2, ENDLESS);
+        for _ in 0..2 {
+            let answer = gateway.open(&chat).read_events(2);
+            assert!(chat.expected().starts_with(&answer.text));
+            wait_until_idle(&fleet);
+        }
+
+        let pending = gateway.send(&Chat::new(2, ENDLESS).with("stream", false));
+        wait_until("the answer to begin", || pages(&fleet, "live") > 0);
+        drop(pending);
+        wait_until_idle(&fleet);
+    }
+}
+
+#[test]
+fn a_request_is_busy_while_there_is_no_room_for_it() {
+    let fleet = start("--decode 1 --pages 2000");
+    for gateway in both_protocols(&fleet) {
+        let (first, second) = (Chat::new(1100, ENDLESS), Chat::new(1100, 2));
+        let reply = gateway.open(&first);
+        assert_eq!(gateway.ask(&second).ending, "busy");
+        drop(reply);
+        wait_until_idle(&fleet);
+        gateway.assert_answers(&second);
+        wait_until_idle(&fleet);
+    }
+}
+
+#[test]
+fn an_admitted_request_never_fails_because_the_pool_filled_up() {
+    // Each grows to six pages, so four of them do not fit.
+    let fleet = start("--decode 1 --pages 16");
+    let chats = [(); 4].map(|()| Chat::new(1, 80));
+    let pending = chats.each_ref().map(|chat| gateway(&fleet, 0).send(chat));
+    let answers = pending.map(|pending| pending.reply().answer());
+    for (chat, answer) in chats.iter().zip(&answers) {
+        if !(answer.ending == "busy" && answer.text.is_empty()) {
+            chat.assert_answered(answer);
+        }
+    }
+    assert!(metric(&fleet, "baton_streams_evicted_total") > 0, "the pool never filled");
+    wait_until_idle(&fleet);
+}
+
+#[test]
+fn a_stream_outlives_its_decode_machine() {
+    let fleet = start("--decode 1");
+    let chat = Chat::new(4, 100);
+    let reply = gateway(&fleet, 0).open(&chat);
+    crash(&fleet, "decode-0");
+    chat.assert_answered(&reply.answer());
+    wait_until_idle(&fleet);
+}
+
+#[test]
+fn with_no_decode_machine_a_gateway_is_unhealthy_and_says_unavailable() {
+    let fleet = start("--decode 1 --no-restart decode-0");
+    signal(fleet.node("decode-0").unwrap().pid, Signal::KILL).unwrap();
+    for gateway in both_protocols(&fleet) {
+        wait_until("the gateway to notice", || gateway.get("/health").status == 503);
+        assert_eq!(gateway.ask(&Chat::new(1, 2)).ending, "unavailable");
+    }
+}

@@ -1,0 +1,124 @@
+//! A blocking HTTP client, with a connection for each request so that dropping one hangs up.
+
+use std::{net::SocketAddr, sync::LazyLock};
+
+use http_body_util::BodyExt;
+use hyper::{
+    HeaderMap, Request, Response, Version,
+    body::Incoming,
+    client::conn::{http1, http2},
+};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use serde_json::Value;
+use tokio::{
+    net::TcpStream,
+    runtime::{Builder, Runtime},
+    task::JoinHandle,
+    time::timeout,
+};
+
+use super::PATIENCE;
+
+static RUNTIME: LazyLock<Runtime> =
+    LazyLock::new(|| Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap());
+
+#[track_caller]
+fn wait<T>(future: impl Future<Output = T>) -> T {
+    RUNTIME.block_on(async { timeout(PATIENCE, future).await }).expect("the gateway went silent")
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Gateway {
+    pub address: SocketAddr,
+    pub version: Version,
+}
+
+/// A request that has no status line yet.
+pub struct Pending(JoinHandle<anyhow::Result<Response<Incoming>>>);
+
+/// A response whose body is read only as it is asked for.
+pub struct Reply {
+    pub status: u16,
+    pub headers: HeaderMap,
+    body: Incoming,
+    unread: Vec<u8>,
+}
+
+impl Gateway {
+    pub fn over_http2(self) -> Self {
+        Self { version: Version::HTTP_2, ..self }
+    }
+
+    pub fn get(self, path: &str) -> Reply {
+        self.request("GET", path, &HeaderMap::new(), String::new()).reply()
+    }
+
+    pub fn request(self, method: &str, path: &str, headers: &HeaderMap, body: String) -> Pending {
+        let request = Request::builder().method(method);
+        let request = match self.version {
+            Version::HTTP_2 => request.uri(format!("http://{}{path}", self.address)),
+            _ => request.uri(path).header("host", self.address.to_string()),
+        };
+        let mut request = request.body(body).unwrap();
+        request.headers_mut().extend(headers.clone());
+
+        Pending(RUNTIME.spawn(async move {
+            let socket = TcpStream::connect(self.address).await?;
+            socket.set_nodelay(true)?;
+            let socket = TokioIo::new(socket);
+            Ok(if self.version == Version::HTTP_2 {
+                let (mut sender, connection) = http2::Builder::new(TokioExecutor::new())
+                    // The protocol's default, so that a reader that stalls soon pushes back.
+                    .initial_stream_window_size(65_535)
+                    .handshake(socket)
+                    .await?;
+                tokio::spawn(connection);
+                sender.send_request(request).await?
+            } else {
+                let (mut sender, connection) = http1::handshake(socket).await?;
+                tokio::spawn(connection);
+                sender.send_request(request).await?
+            })
+        }))
+    }
+}
+
+impl Pending {
+    #[track_caller]
+    pub fn reply(mut self) -> Reply {
+        let (head, body) = wait(&mut self.0).unwrap().unwrap().into_parts();
+        Reply { status: head.status.as_u16(), headers: head.headers, body, unread: Vec::new() }
+    }
+}
+
+impl Drop for Pending {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+impl Reply {
+    pub fn header(&self, name: &str) -> Option<&str> {
+        self.headers.get(name).map(|value| value.to_str().unwrap())
+    }
+
+    #[track_caller]
+    pub fn json(&mut self) -> Value {
+        serde_json::from_slice(&wait((&mut self.body).collect()).unwrap().to_bytes()).unwrap()
+    }
+
+    /// The text up to the next empty line, unless the body has ended.
+    #[track_caller]
+    pub fn paragraph(&mut self) -> Option<String> {
+        loop {
+            if let Some(end) = self.unread.windows(2).position(|pair| pair == b"\n\n") {
+                return Some(String::from_utf8(self.unread.drain(..end + 2).collect()).unwrap());
+            }
+            let Some(frame) = wait(self.body.frame()) else {
+                assert_eq!(self.unread, b"", "the body ended in the middle of an event");
+                return None;
+            };
+            self.unread.extend(frame.expect("the connection broke").data_ref()?);
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! Starts fleets, and talks to them as a strict client.
+
+mod chat;
+mod http;
+
+use std::{
+    path::Path,
+    process::{Command, Stdio},
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use baton_lab::fleet::{Fault, Fleet, Role, Signal, signal};
+use hyper::Version;
+
+pub use self::{
+    chat::{Answer, Chat},
+    http::Gateway,
+};
+
+pub const BATON: &str = env!("CARGO_BIN_EXE_baton");
+
+/// Only a test that is going to fail waits this long for anything.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+
+/// So many tokens that, on the `quillmark` profile, the answer outlasts any test.
+pub const ENDLESS: u32 = 10_000;
+
+/// `baton up` with these flags.
+pub fn start(flags: &str) -> Fleet {
+    Fleet::start(Path::new(BATON), flags.split_whitespace()).unwrap()
+}
+
+/// The gateway with that number, over HTTP/1.1.
+pub fn gateway(fleet: &Fleet, index: usize) -> Gateway {
+    Gateway { address: fleet.gateways().unwrap()[index].address, version: Version::HTTP_11 }
+}
+
+/// The first gateway, over each protocol.
+pub fn both_protocols(fleet: &Fleet) -> [Gateway; 2] {
+    [gateway(fleet, 0), gateway(fleet, 0).over_http2()]
+}
+
+#[track_caller]
+pub fn wait_for<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
+    let began = Instant::now();
+    loop {
+        if let Some(found) = look() {
+            return found;
+        }
+        assert!(began.elapsed() < PATIENCE, "gave up waiting for {what}");
+        sleep(Duration::from_millis(5));
+    }
+}
+
+#[track_caller]
+pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
+    wait_for(what, || holds().then_some(()));
+}
+
+/// Summed over the decode machines.
+#[track_caller]
+pub fn metric(fleet: &Fleet, name: &str) -> u64 {
+    fleet.metrics(Role::Decode).unwrap().0[name] as u64
+}
+
+pub fn pages(fleet: &Fleet, state: &str) -> u64 {
+    metric(fleet, &format!(r#"baton_pages{{state="{state}"}}"#))
+}
+
+/// Waits until no node holds anything for any request.
+#[track_caller]
+pub fn wait_until_idle(fleet: &Fleet) {
+    let held = [
+        (Role::Gateway, "baton_requests_open"),
+        (Role::Prefill, r#"baton_prefill_pages{state="pinned"}"#),
+        (Role::Decode, r#"baton_pages{state="receiving"}"#),
+        (Role::Decode, r#"baton_pages{state="live"}"#),
+        (Role::Decode, r#"baton_pages{state="quarantined"}"#),
+    ];
+    for (role, name) in held {
+        wait_until(&format!("{name} to be 0"), || fleet.metrics(role).unwrap().0[name] == 0.0);
+    }
+}
+
+/// The fault lasts until [`heal`].
+pub fn inject(fleet: &Fleet, kind: &'static str, up_to_ms: Option<u64>) {
+    let up_to = up_to_ms.map(Duration::from_millis);
+    fleet.inject(Fault { kind, lasts: Duration::from_secs(3600), up_to }).unwrap();
+}
+
+pub fn heal(fleet: &Fleet, kind: &'static str) {
+    fleet.inject(Fault { kind, lasts: Duration::ZERO, up_to: None }).unwrap();
+}
+
+pub fn wait_for_delayed_writes(fleet: &Fleet, count: u64) {
+    wait_until("writes to reach the NIC", || metric(fleet, "baton_nic_writes_delayed") >= count);
+}
+
+/// Kills a node, and waits until `baton up` has started it again.
+pub fn crash(fleet: &Fleet, name: &str) {
+    let pid = fleet.node(name).unwrap().pid;
+    signal(pid, Signal::KILL).unwrap();
+    wait_until("a new process in fleet.json", || fleet.node(name).unwrap().pid != pid);
+}
+
+/// Runs a command that must fail by itself, without a panic, and returns what it said.
+#[track_caller]
+pub fn complaint(command: &mut Command) -> String {
+    let mut child = command.stderr(Stdio::piped()).spawn().unwrap();
+    let status = wait_for("the command to fail", || child.try_wait().unwrap());
+    let said = String::from_utf8(child.wait_with_output().unwrap().stderr).unwrap();
+    assert!(matches!(status.code(), Some(1 | 2)), "{status}: {said}");
+    said
+}

@@ -1,0 +1,154 @@
+//! `baton up` and `baton fault`.
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    io::{BufRead, BufReader},
+    process::{Command, Stdio},
+};
+
+use baton_lab::fleet::{Fleet, Role, Signal, signal};
+
+use crate::support::{
+    BATON, Chat, complaint, crash, gateway, metric, start, wait_for, wait_for_delayed_writes,
+    wait_until, wait_until_idle,
+};
+
+/// A zombie holds no memory and no socket, and only its parent can do anything about it.
+fn is_running(pid: u32) -> bool {
+    fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
+}
+
+fn pids(fleet: &Fleet) -> BTreeSet<u32> {
+    fleet.processes().unwrap().iter().map(|process| process.pid).collect()
+}
+
+fn fault(fleet: &Fleet, arguments: &str) -> Command {
+    let mut command = Command::new(BATON);
+    command.args(["fault", "--state-dir"]).arg(fleet.state_dir()).args(arguments.split(' '));
+    command
+}
+
+#[test]
+fn fleet_json_lists_a_process_for_every_node_and_nic() {
+    let fleet = start("--gateways 2 --prefill 2 --decode 3");
+    let nodes = fleet.nodes().unwrap();
+    let names: Vec<_> = nodes.iter().map(|node| &*node.name).collect();
+    assert_eq!(
+        names,
+        ["gateway-0", "gateway-1", "prefill-0", "prefill-1", "decode-0", "decode-1", "decode-2"]
+    );
+    for node in &nodes {
+        assert_eq!(node.url.is_some(), node.role == Role::Gateway);
+        assert_eq!(node.nic_pid.is_some(), node.role == Role::Decode);
+        node.metrics().unwrap();
+    }
+    assert_eq!(pids(&fleet).into_iter().filter(|&pid| is_running(pid)).count(), 1 + 7 + 3);
+    assert_eq!(metric(&fleet, r#"baton_pages{state="free"}"#), 3 * 250_000);
+    gateway(&fleet, 1).assert_answers(&Chat::new(1, 2));
+}
+
+#[test]
+fn a_node_that_dies_comes_back_at_the_same_addresses() {
+    let fleet = start("--decode 1 --profile instant");
+    for before in fleet.nodes().unwrap() {
+        crash(&fleet, &before.name);
+        let after = fleet.node(&before.name).unwrap();
+        assert_eq!((&after.admin, &after.url), (&before.admin, &before.url));
+        assert!(before.nic_pid.is_none_or(|nic| !is_running(nic)), "a NIC outlived its decode");
+        wait_until("health", || gateway(&fleet, 0).get("/health").status == 200);
+        gateway(&fleet, 0).assert_answers(&Chat::new(2, 8));
+    }
+}
+
+#[test]
+fn a_nic_that_dies_or_freezes_is_replaced_and_listed() {
+    let fleet = start("--decode 1 --profile instant");
+    for blow in [Signal::KILL, Signal::STOP] {
+        let before = fleet.node("decode-0").unwrap();
+        signal(before.nic_pid.unwrap(), blow).unwrap();
+        // Only a transfer shows that a NIC is frozen.
+        let _transfer = gateway(&fleet, 0).send(&Chat::new(2, 8));
+        let after = wait_for("a new NIC in fleet.json", || {
+            fleet.node("decode-0").ok().filter(|node| node.nic_pid != before.nic_pid)
+        });
+        assert_eq!(after.pid, before.pid);
+        assert!(!is_running(before.nic_pid.unwrap()));
+        gateway(&fleet, 0).assert_answers(&Chat::new(2, 8));
+    }
+    wait_until_idle(&fleet);
+}
+
+#[test]
+fn however_up_ends_it_leaves_no_process_even_a_frozen_one() {
+    for ending in [Signal::INT, Signal::TERM, Signal::KILL] {
+        // With no --state-dir, `up` and `fault` must agree on one.
+        let temporary = tempfile::tempdir().unwrap();
+        let baton = |arguments: &str| {
+            let mut command = Command::new(BATON);
+            command.env("TMPDIR", temporary.path()).args(arguments.split(' '));
+            command
+        };
+        let mut up =
+            baton("up --supervised --port 0 --faults").stdout(Stdio::piped()).spawn().unwrap();
+        let mut greeting = BufReader::new(up.stdout.take().unwrap()).lines();
+        let curl = greeting.find(|line| line.as_ref().unwrap().contains("curl")).unwrap().unwrap();
+        let directory = fs::read_dir(&temporary).unwrap().next().unwrap().unwrap().path();
+        let fleet = Fleet::attach(&directory).unwrap();
+        assert!(curl.contains(&fleet.node("gateway-0").unwrap().url.unwrap()));
+        assert!(baton("fault hold-writes").status().unwrap().success());
+        assert!(complaint(&mut baton("up --supervised --port 0")).contains("another `baton up`"));
+
+        let (pids, frozen) = (pids(&fleet), fleet.node("decode-0").unwrap());
+        signal(frozen.pid, Signal::STOP).unwrap();
+        signal(frozen.nic_pid.unwrap(), Signal::STOP).unwrap();
+        signal(up.id(), ending).unwrap();
+        let status = wait_for("`up` to exit", || up.try_wait().unwrap());
+        if ending == Signal::KILL {
+            wait_until("the nodes to follow it", || !pids.iter().copied().any(is_running));
+        } else {
+            assert!(status.success());
+            assert!(!pids.iter().copied().any(is_running));
+            assert_eq!(fs::read_dir(directory).unwrap().count(), 0);
+        }
+    }
+}
+
+#[test]
+fn a_held_write_goes_through_when_its_fault_runs_out() {
+    let fleet = start("--decode 1 --faults");
+    assert!(fault(&fleet, "hold-writes --for 1h").status().unwrap().success());
+    let chat = Chat::new(4, 4);
+    let pending = gateway(&fleet, 0).send(&chat);
+    wait_for_delayed_writes(&fleet, 4);
+    assert!(fault(&fleet, "hold-writes --for 100ms --node decode-0").status().unwrap().success());
+    chat.assert_answered(&pending.reply().answer());
+}
+
+#[test]
+fn answers_are_right_under_every_kind_of_fault() {
+    let fleet = start("--decode 2 --faults");
+    for kind in [
+        "delay-writes",
+        "reorder-writes",
+        "duplicate-writes",
+        "tear-writes",
+        "stall-copies",
+        "delay-fences",
+        "break-on-refusal",
+    ] {
+        let run = |time| fault(&fleet, &format!("{kind} --up-to 30ms --for {time}")).status();
+        assert!(run("60s").unwrap().success());
+        gateway(&fleet, 0).assert_answers(&Chat::new(20, 4));
+        assert!(run("0s").unwrap().success());
+    }
+    wait_until_idle(&fleet);
+}
+
+#[test]
+fn only_a_fleet_that_asked_for_faults_takes_them() {
+    let fleet = start("--decode 1");
+    assert!(complaint(&mut fault(&fleet, "hold-writes --for 1h")).contains("--faults"));
+    assert!(complaint(&mut fault(&fleet, "hold-writes --node decode-9")).contains("decode-9"));
+    gateway(&fleet, 0).assert_answers(&Chat::new(1, 2));
+}
