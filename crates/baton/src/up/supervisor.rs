@@ -158,6 +158,8 @@ impl Node {
             .envs(self.command.get_envs().filter_map(|(name, value)| Some((name, value?))))
             .args(self.addresses.flags())
             .arg("--supervised")
+            // A terminal's Ctrl-C goes to a whole group, and is meant for `up` alone.
+            .process_group(0)
             .stdin(Stdio::null())
             .stdout(Stdio::piped())
             .stderr(Stdio::piped())
