@@ -211,6 +211,12 @@ fn run(
         process::set_parent_process_death_signal(Some(Signal::KILL))?;
         anyhow::ensure!(process::getppid() == parent, "the parent process has gone");
     }
+    // Test builds unwind, and a node would go on without the task that broke an invariant.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
     let files = process::getrlimit(Resource::Nofile);
     _ = process::setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
     let filter = EnvFilter::try_from_env("BATON_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
