@@ -19,6 +19,8 @@ enum Command {
     Fault(fault::Args),
     /// Put load on a fleet, check every token, and report goodput and cost.
     Bench(Box<baton_lab::bench::Args>),
+    /// Break a fleet under load, and check what its clients saw against the five promises.
+    Chaos(baton_lab::chaos::Args),
     /// Run one gateway: it takes clients' requests, and sees them through.
     Gateway(node::GatewayArgs),
     /// Run one prefill node: it turns prompts into pages.
@@ -38,6 +40,7 @@ fn main() -> ExitCode {
         Command::Decode(args) => node::decode(args),
         Command::Nic => node::nic(),
         Command::Bench(args) => return exit_code(baton_lab::bench::run(*args)),
+        Command::Chaos(args) => return exit_code(baton_lab::chaos::run(args)),
     };
     exit_code(outcome.map(|()| ExitCode::SUCCESS))
 }

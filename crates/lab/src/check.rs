@@ -237,7 +237,10 @@ impl Checker {
                 Some(Reclaim { pages_left, after }) => (
                     1,
                     pages_left > 0 || after > RECLAIM_LIMIT,
-                    format!("{pages_left} pages still quarantined after {} ms", after.as_millis()),
+                    format!(
+                        "{pages_left} pages quarantined {} ms after healing",
+                        after.as_millis()
+                    ),
                 ),
                 None => (0, false, "the pools were not watched".to_owned()),
             },
@@ -279,6 +282,14 @@ pub enum Status {
     Broken,
     /// Nothing put it to the test, or it does not bind here.
     Unjudged,
+}
+
+impl Verdict {
+    /// A record that shows why this verdict is `broken`, if it is.
+    pub fn example<'a>(&self, examples: &'a [(Promise, Record)]) -> Option<&'a Record> {
+        let example = examples.iter().find(|(promise, _)| format!("{promise:?}") == self.name);
+        example.filter(|_| self.status == Status::Broken).map(|(_, record)| record)
+    }
 }
 
 impl Status {

@@ -236,6 +236,17 @@ impl Metrics {
         self.0.get(name).copied().unwrap_or(0.0)
     }
 
+    /// The bound of the first bucket of `histogram` that holds this share of its observations.
+    pub fn quantile(&self, histogram: &str, share: f64) -> f64 {
+        let wanted = share * self.get(&format!("{histogram}_count"));
+        let prefix = format!("{histogram}_bucket{{le=\"");
+        let bounds =
+            self.0.iter().filter(|(_, count)| **count >= wanted).filter_map(|(name, _)| {
+                name.strip_prefix(&prefix)?.strip_suffix("\"}")?.parse().ok()
+            });
+        bounds.fold(f64::INFINITY, f64::min)
+    }
+
     pub fn add(&mut self, other: &Self) {
         for (name, value) in &other.0 {
             *self.0.entry(name.clone()).or_default() += value;

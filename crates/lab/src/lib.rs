@@ -8,6 +8,7 @@
 //! Only the client does I/O, so a simulator can take its place and be judged by the same rules.
 
 pub mod bench;
+pub mod chaos;
 pub mod check;
 pub mod client;
 pub mod fleet;

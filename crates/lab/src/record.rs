@@ -24,6 +24,8 @@ pub struct Record {
     /// In the order in which they were opened. Retries and duplicates each have their own.
     pub connections: Vec<Connection>,
     pub cancel: Option<Cancel>,
+    /// The client left for good, perhaps between two connections.
+    pub hung_up: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -119,21 +121,19 @@ pub enum Fate {
 impl Record {
     pub fn fate(&self) -> Fate {
         let any = |outcome| self.connections.iter().any(|it| it.outcome == outcome);
-        let outcomes = self.connections.iter().map(|connection| connection.outcome);
         if any(Outcome::Finished(Finish::Length)) || any(Outcome::Finished(Finish::Stop)) {
             Fate::Complete
         } else if any(Outcome::Open) {
             Fate::Unfinished
-        } else if (self.conduct.timeout.is_some() && any(Outcome::Error(ErrorCode::Timeout)))
+        } else if self.hung_up
+            || (self.conduct.timeout.is_some() && any(Outcome::Error(ErrorCode::Timeout)))
             || (self.cancel.is_some() && any(Outcome::Error(ErrorCode::Cancelled)))
-            || (self.conduct.cancel.is_some()
-                && outcomes.clone().next_back() == Some(Outcome::Closed))
         {
             Fate::EndedEarly
         } else if any(Outcome::Error(ErrorCode::Busy)) {
             Fate::Busy
         } else {
-            Fate::Failed(outcomes.clone().next_back().unwrap_or(Outcome::Broken))
+            Fate::Failed(self.connections.last().map_or(Outcome::Broken, |last| last.outcome))
         }
     }
 
@@ -199,6 +199,7 @@ impl Recorder {
             checked: answer.is_some(),
             connections: Vec::with_capacity(1),
             cancel: None,
+            hung_up: false,
         };
         Self { plan, record, answer, expected: Vec::with_capacity(1) }
     }
@@ -270,8 +271,9 @@ impl Recorder {
         }
     }
 
-    /// Ends every connection that is still open.
+    /// Ends every connection that is still open. With `Closed`, the client has left for good.
     pub fn end_all(&mut self, now: Duration, outcome: Outcome) {
+        self.record.hung_up |= outcome == Outcome::Closed;
         for connection in &mut self.record.connections {
             if connection.outcome == Outcome::Open {
                 (connection.ended, connection.outcome) = (now, outcome);

@@ -18,6 +18,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use serde::{Deserialize, Serialize};
 
 pub use args::Args;
+pub(crate) use args::seconds;
 
 use crate::{
     client::{Endpoint, Protocol, Target},

@@ -252,10 +252,7 @@ impl fmt::Display for Report<'_> {
         writeln!(formatter)?;
         for verdict in &self.promises {
             writeln!(formatter, "{verdict}")?;
-            let broke_it = |(promise, _): &&(Promise, _)| format!("{promise:?}") == verdict.name;
-            if verdict.status == Status::Broken
-                && let Some((_, record)) = self.violations.iter().find(broke_it)
-            {
+            if let Some(record) = verdict.example(self.violations) {
                 writeln!(formatter, "  for example   {record:?}")?;
             }
         }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rand_distr::{Exp1, Gamma, StandardNormal};
 
-use super::{CancelBy, Conduct, Lane, Part, Plan, PlanId, Role, Tenant, derive};
+use super::{Conduct, Lane, Part, Plan, PlanId, Role, Tenant, derive};
 
 pub(super) const TENANTS: u32 = 50;
 
@@ -193,11 +193,7 @@ impl Conversations {
         } else {
             Duration::from_millis(100) + answer_time.mul_f64(self.random.random())
         };
-        match self.random.random_range(0..3) {
-            0 => Conduct { timeout: Some(after), ..Conduct::default() },
-            1 => Conduct { cancel: Some((after, CancelBy::Close)), ..Conduct::default() },
-            _ => Conduct { cancel: Some((after, CancelBy::Api)), ..Conduct::default() },
-        }
+        Conduct::ending_early(after, &mut self.random)
     }
 
     fn plan_follow_up(&mut self, plan: &Plan) {

@@ -3,6 +3,7 @@
 use std::{io::Write, sync::LazyLock, time::Duration};
 
 use baton_model::{Reference, TokenId, mix};
+use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use super::Lane;
@@ -72,6 +73,15 @@ pub enum CancelBy {
 }
 
 impl Conduct {
+    /// By a deadline, by closing or by the cancel route, with equal chances.
+    pub fn ending_early(after: Duration, random: &mut impl Rng) -> Self {
+        match random.random_range(0..3) {
+            0 => Self { timeout: Some(after), ..Self::default() },
+            1 => Self { cancel: Some((after, CancelBy::Close)), ..Self::default() },
+            _ => Self { cancel: Some((after, CancelBy::Api)), ..Self::default() },
+        }
+    }
+
     pub fn leaves_alone(&self) -> bool {
         *self == Self::default()
     }

@@ -1,0 +1,48 @@
+//! Every scenario of `baton chaos`, cut short and on a small fleet, under both fences. These judge
+//! correctness only. Speed is for the full-length runs in `docs/chaos.md`.
+
+use std::process::{Command, Stdio};
+
+fn passes(scenario: &str) {
+    let runs = ["revoke", "drain"].map(|fence| {
+        Command::new(env!("CARGO_BIN_EXE_baton"))
+            .args(["chaos", scenario, "--fence", fence, "--untimed", "--seed=1"])
+            .args(["--duration=4s", "--prefill=1", "--decode=2"])
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap()
+    });
+    for output in runs.map(|run| run.wait_with_output().unwrap()) {
+        let text = String::from_utf8_lossy;
+        assert!(output.status.success(), "{}{}", text(&output.stdout), text(&output.stderr));
+    }
+}
+
+macro_rules! scenarios {
+    ($($claim:ident: $scenario:literal,)*) => {$(
+        #[test]
+        fn $claim() {
+            passes($scenario);
+        }
+    )*};
+}
+
+scenarios! {
+    cancels_that_race_writes_harm_nobody: "cancel-race",
+    full_pools_fail_no_admitted_request: "pool-full",
+    a_burst_of_held_writes_harms_nobody: "pause",
+    reordered_duplicated_and_torn_writes_harm_nobody: "bad-network",
+    a_prefill_that_dies_mid_transfer_fails_no_request: "prefill-crash",
+    a_frozen_prefill_fails_no_request: "prefill-freeze",
+    streams_outlive_their_decode: "decode-crash",
+    a_thawed_decode_adds_nothing_to_its_old_streams: "decode-freeze",
+    a_killed_nic_fails_no_request: "nic-crash",
+    a_frozen_nic_fails_no_request: "nic-freeze",
+    clients_of_a_dead_gateway_resume_at_another: "gateway-crash",
+    a_thawed_gateway_finishes_its_streams: "gateway-freeze",
+    writes_for_an_old_incarnation_are_refused: "old-incarnation",
+    retries_duplicates_and_stalled_readers_get_whole_answers: "retry-storm",
+    overload_is_refused_and_leaves_nothing_behind: "overload-10x",
+    answers_are_right_when_everything_goes_wrong_at_once: "random",
+}

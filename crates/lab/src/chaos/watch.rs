@@ -1,0 +1,140 @@
+//! What the nodes say about themselves during a run, and after it.
+
+use std::{
+    sync::atomic::{AtomicBool, Ordering},
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+
+use crate::{
+    check::RECLAIM_LIMIT,
+    fleet::{Fleet, Metrics, Node, PAGES_QUARANTINED, Role},
+    usage::Process,
+};
+
+pub const PAGES_PINNED: &str = r#"baton_prefill_pages{state="pinned"}"#;
+pub const WRITES_DELAYED: &str = "baton_nic_writes_delayed";
+const PAGES_RECEIVING: &str = r#"baton_pages{state="receiving"}"#;
+const PAGES_LIVE: &str = r#"baton_pages{state="live"}"#;
+
+const PERIOD: Duration = Duration::from_millis(100);
+
+/// One node's figures, ten times a second. There is a hole wherever it did not answer.
+pub struct Log {
+    pub name: String,
+    pub role: Role,
+    pub samples: Vec<Sample>,
+    /// Counters and histograms, added up over all the node's lives.
+    pub totals: Metrics,
+    pub restarts: usize,
+}
+
+pub struct Sample {
+    pub at: Duration,
+    pub pages_in_use: f64,
+    pub pages_quarantined: f64,
+    /// When the ticket that has been in quarantine longest entered it.
+    pub quarantined_since: Option<Duration>,
+    /// With its NIC's.
+    pub memory_bytes: u64,
+}
+
+impl Log {
+    /// Each node has a thread of its own for this, because a frozen one keeps its caller waiting.
+    pub fn keep(fleet: &Fleet, mut node: Node, start: Instant, stop: &AtomicBool) -> Self {
+        let (name, role) = (node.name.clone(), node.role);
+        let (mut samples, mut restarts) = (Vec::new(), 0);
+        let (mut totals, mut latest) = (Metrics::default(), Metrics::default());
+        let mut stopping = false;
+        while !stopping {
+            sleep(PERIOD);
+            stopping = stop.load(Ordering::Relaxed);
+            if let Ok(listed) = fleet.node(&name) {
+                if listed.pid != node.pid {
+                    totals.add(&std::mem::take(&mut latest));
+                    restarts += 1;
+                }
+                node = listed;
+            }
+            // A node can answer before it is listed, and must not be taken for its last life.
+            if let Ok((sample, metrics)) = sample(&node, start)
+                && memory_bytes(node.pid).is_some()
+            {
+                samples.push(sample);
+                latest = metrics;
+            }
+        }
+        totals.add(&latest);
+        Self { name, role, samples, totals, restarts }
+    }
+}
+
+fn memory_bytes(pid: u32) -> Option<u64> {
+    Process { role: String::new(), pid }.memory_bytes()
+}
+
+fn sample(node: &Node, start: Instant) -> Result<(Sample, Metrics)> {
+    let metrics = node.metrics()?;
+    let at = start.elapsed();
+    let pages_quarantined = metrics.get(PAGES_QUARANTINED);
+    let mut oldest = None;
+    if pages_quarantined > 0.0 {
+        let status = node.status()?;
+        let tickets = status["tickets"].as_array().into_iter().flatten();
+        let quarantined = tickets.filter(|ticket| ticket["state"] == "quarantined");
+        oldest = quarantined.filter_map(|ticket| ticket["age_ms"].as_u64()).max();
+    }
+    let sample = Sample {
+        at,
+        pages_in_use: metrics.get(PAGES_RECEIVING) + metrics.get(PAGES_LIVE) + pages_quarantined,
+        pages_quarantined,
+        quarantined_since: oldest.map(|age_ms| at.saturating_sub(Duration::from_millis(age_ms))),
+        memory_bytes: node.nic_pid.into_iter().chain([node.pid]).filter_map(memory_bytes).sum(),
+    };
+    Ok((sample, metrics))
+}
+
+/// What a fleet still held once its clients had gone.
+#[derive(Debug)]
+pub struct Leftovers {
+    pub receiving: u64,
+    pub live: u64,
+    pub quarantined: u64,
+    pub pinned: u64,
+    pub requests: u64,
+    pub after: Duration,
+}
+
+impl Leftovers {
+    pub fn is_none(&self) -> bool {
+        self.receiving + self.live + self.quarantined + self.pinned + self.requests == 0
+    }
+
+    /// Every node but `dead` must answer.
+    pub fn await_none(fleet: &Fleet, dead: Option<&str>) -> Result<Self> {
+        let began = Instant::now();
+        let count = || {
+            let mut total = Metrics::default();
+            for node in fleet.nodes()?.iter().filter(|node| Some(node.name.as_str()) != dead) {
+                total.add(&node.metrics()?);
+            }
+            anyhow::Ok(Self {
+                receiving: total.get(PAGES_RECEIVING) as u64,
+                live: total.get(PAGES_LIVE) as u64,
+                quarantined: total.get(PAGES_QUARANTINED) as u64,
+                pinned: total.get(PAGES_PINNED) as u64,
+                requests: total.get("baton_requests_open") as u64,
+                after: began.elapsed(),
+            })
+        };
+        loop {
+            let leftovers = count();
+            if leftovers.as_ref().is_ok_and(Self::is_none) || began.elapsed() > RECLAIM_LIMIT {
+                return leftovers;
+            }
+            sleep(PERIOD);
+        }
+    }
+}
