@@ -56,7 +56,6 @@ impl Fence for Revoke {
 /// gone by or, if the sender stays silent, when its whole epoch is closed, innocent tickets and all.
 #[derive(Default)]
 struct Drain {
-    epochs_opened: u64,
     open: BTreeMap<Epoch, Sender>,
     tickets: BTreeMap<Key, Draining>,
 }
@@ -84,10 +83,9 @@ impl Drain {
 impl Fence for Drain {
     fn bind(&mut self, key: Key, sender: Sender) -> Epoch {
         let current = self.open.iter().find_map(|(&epoch, &of)| (of == sender).then_some(epoch));
-        let epoch = current.unwrap_or_else(|| {
-            self.epochs_opened += 1;
-            Epoch(self.epochs_opened)
-        });
+        // Named after its first ticket's random key. A counter would start again in the NIC that
+        // replaces this one, and so reopen epochs that writes are still on their way to.
+        let epoch = current.unwrap_or(Epoch((u128::from_le_bytes(key.0) as u64).max(1)));
         self.open.insert(epoch, sender);
         self.tickets.insert(key, Draining { epoch, sender_finished: false, close_epoch_at: None });
         epoch
