@@ -15,6 +15,7 @@ use crate::node::{Action, Decode, Owner};
 
 /// Gateways abort the transfers that they give up on. This is for one that never gets to.
 const TICKET_LEASE: Duration = Duration::from_secs(20);
+const LEASE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 const NIC_PING_AFTER: Duration = Duration::from_millis(100);
 const NIC_SILENCE_MAX: Duration = Duration::from_millis(350);
@@ -59,7 +60,7 @@ impl<M: Memory> Decode<M> {
         let transfer =
             self.pool.open(key, pages_for(reserve.tokens as usize)).ok_or(Refusal::NoRoom)?;
         self.counters.pages_taken(now);
-        if self.next_transfer_check().is_none() {
+        if self.next_nic_check().is_none() {
             self.nic = NicHealth::Heard { at: now };
         }
         let (ticket, sender) = (transfer.ticket().clone(), Sender(reserve.prefill.0));
@@ -135,7 +136,16 @@ impl<M: Memory> Decode<M> {
     }
 
     pub(crate) fn watch_transfers(&mut self, now: Duration) {
-        let Some(due) = self.next_transfer_check().filter(|&due| due <= now) else { return };
+        self.watch_nic(now);
+        self.expire_leases(now);
+    }
+
+    pub(crate) fn next_transfer_check(&self) -> Option<Duration> {
+        self.next_nic_check().into_iter().chain(self.next_lease_check()).min()
+    }
+
+    fn watch_nic(&mut self, now: Duration) {
+        let Some(due) = self.next_nic_check().filter(|&due| due <= now) else { return };
         // If this process was frozen, the NIC's answer may be waiting unread.
         let overslept = now - due > NIC_PING_AFTER;
         if matches!(self.nic, NicHealth::Pinged { .. }) && !overslept {
@@ -145,7 +155,13 @@ impl<M: Memory> Decode<M> {
             self.nic = NicHealth::Pinged { at: now };
             self.actions.push(Action::Nic(Command::Ping));
         }
+    }
 
+    fn expire_leases(&mut self, now: Duration) {
+        if self.next_lease_check().is_none_or(|due| now < due) {
+            return;
+        }
+        self.leases_checked_at = now;
         let expired = self.arrivals.extract_if(.., |_, arrival| now - arrival.since > TICKET_LEASE);
         for owner in expired.map(|(_, arrival)| arrival.owner).collect::<Vec<_>>() {
             self.fail(owner, Failure::TransferBroken);
@@ -153,7 +169,11 @@ impl<M: Memory> Decode<M> {
         self.fence_dropped_transfers(now);
     }
 
-    pub(crate) fn next_transfer_check(&self) -> Option<Duration> {
+    fn next_lease_check(&self) -> Option<Duration> {
+        (!self.arrivals.is_empty()).then_some(self.leases_checked_at + LEASE_CHECK_INTERVAL)
+    }
+
+    fn next_nic_check(&self) -> Option<Duration> {
         match self.nic {
             _ if self.arrivals.is_empty() && self.quarantined_since.is_empty() => None,
             NicHealth::Heard { at } => Some(at + NIC_PING_AFTER),
