@@ -11,7 +11,7 @@ fn may_depend(user: &str, used: &str) -> bool {
         "fabric" => matches!(used, "pool" | "runtime"),
         // It judges a fleet from outside, so it must not share the fleet's mistakes.
         "lab" => used == "model",
-        "baton" | "sim" => true,
+        "baton" | "sim" | "verify" => true,
         // Nodes know each other only by their messages, and no crate below them knows any.
         _ => !matches!(used, "gateway" | "prefill" | "decode"),
     }

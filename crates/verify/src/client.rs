@@ -1,0 +1,67 @@
+//! What a client asks, and what it gets.
+
+use baton_gateway::{Chat, Code, Cursor, Update};
+use baton_model::{Finish, PAGE_TOKENS, Reference, TokenId, Word};
+use baton_protocol::{BodyDigest, RequestKey, Tenant};
+
+/// A request for eight tokens, whose ID is `name` and whose prompt of `pages` pages is made from it.
+pub fn chat(name: &str, pages: usize) -> Chat {
+    let word = |index| TokenId::of(format!("{name}{index}").as_bytes());
+    let tenant = Tenant::named(b"tenant");
+    Chat {
+        tenant,
+        key: RequestKey::new(tenant, name),
+        body: BodyDigest::of(format!("{name}{pages}").as_bytes()),
+        // The answer just fills the last page.
+        prompt: (0..pages * PAGE_TOKENS - 8).map(word).collect(),
+        max_tokens: 8,
+        ignore_eos: true,
+        resume_after: None,
+        timeout: None,
+    }
+}
+
+/// What one client has been told so far.
+#[derive(Debug)]
+pub struct Answer {
+    chat: Chat,
+    pub words: Vec<Word>,
+    pub cursor: Option<Cursor>,
+    pub ending: Option<Result<Finish, Code>>,
+}
+
+impl Answer {
+    pub(crate) fn to(chat: Chat) -> Self {
+        Self { chat, words: Vec::new(), cursor: None, ending: None }
+    }
+
+    pub(crate) fn hear(&mut self, update: Update) {
+        assert!(self.ending.is_none(), "{update:?} came after the end");
+        match update {
+            Update::Start(cursor) => assert!(self.cursor.replace(cursor).is_none()),
+            Update::Words(words) => {
+                self.cursor.as_mut().expect("words come after the start").advance(&words);
+                self.words.extend(words);
+            }
+            Update::Finished(ending) => self.ending = Some(Ok(ending.finish)),
+            Update::Failed(error) => self.ending = Some(Err(error.code)),
+        }
+    }
+
+    /// Every word so far is the model's, and a success has them all.
+    pub fn is_right(&self) -> bool {
+        let Chat { prompt, max_tokens, ignore_eos, resume_after, .. } = &self.chat;
+        let skipped = resume_after.map_or(0, |id| id.tokens as usize);
+        let reference = Reference::new(prompt, *max_tokens, *ignore_eos).skip(skipped);
+        let expected: Vec<Word> = reference.map(|(word, _)| word).collect();
+        if self.succeeded() { expected == self.words } else { expected.starts_with(&self.words) }
+    }
+
+    pub fn succeeded(&self) -> bool {
+        matches!(self.ending, Some(Ok(_)))
+    }
+
+    pub fn error(&self) -> Option<Code> {
+        self.ending?.err()
+    }
+}

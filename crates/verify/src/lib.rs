@@ -1,0 +1,14 @@
+//! Tests that aim at one race at a time, because random faults miss the narrow ones.
+//!
+//! Everything here drives the production state machines through their public interfaces. This
+//! library holds what the tests share: a [`Rig`] of one node of each kind, [`Ram`] that knows when
+//! it is written out of turn, and the checks that the [`fuzz`] targets run.
+
+mod client;
+pub mod fuzz;
+mod ram;
+mod rig;
+
+pub use client::{Answer, chat};
+pub use ram::Ram;
+pub use rig::{Lane, Message, Rig, decode_node, page_bytes};

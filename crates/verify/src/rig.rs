@@ -1,0 +1,402 @@
+//! A gateway, a prefill node, a decode node and its NIC, joined by lanes that a test can hold.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use baton_decode::{self as decode, Decode, Sabotage};
+use baton_fabric::verbs::{Command, Event};
+use baton_fabric::{Fault, FaultKind, FaultyNic, FenceKind, Memory, Nic, wire::Packet};
+use baton_gateway::{self as gateway, Chat, ClientId, Gateway, LinkId};
+use baton_model::{PageLayout, Profile};
+use baton_pool::{Counts, Ticket};
+use baton_prefill::{self as prefill, OutletId, Prefill};
+use baton_protocol::{Call, CallerId, Member, Reply, Role, seal};
+
+use crate::{Answer, Ram};
+
+/// Messages in one lane keep their order, and take no time unless the lane is held.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    To(Role),
+    From(Role),
+    /// Held, prefill's connection has no room, so its pages cannot leave.
+    Socket,
+    /// Held, pages have left prefill and have not reached the NIC.
+    Writes,
+    Commands,
+    Events,
+    /// Held, a NIC that decode has killed goes on running.
+    NicExit,
+}
+
+#[derive(Clone, Debug)]
+pub enum Message {
+    Call(Role, CallerId, Call),
+    HangUp(Role, CallerId),
+    Reply(Role, CallerId, Reply),
+    Room(OutletId),
+    Packet(OutletId, Vec<u8>),
+    Command(Command),
+    Event(Event),
+    NicExit,
+}
+
+impl Message {
+    fn lane(&self) -> Lane {
+        match *self {
+            Self::Call(role, ..) | Self::HangUp(role, _) => Lane::To(role),
+            Self::Reply(role, ..) => Lane::From(role),
+            Self::Room(_) => Lane::Socket,
+            Self::Packet(..) => Lane::Writes,
+            Self::Command(_) => Lane::Commands,
+            Self::Event(_) => Lane::Events,
+            Self::NicExit => Lane::NicExit,
+        }
+    }
+}
+
+pub struct Rig {
+    pub now: Duration,
+    pub gateway: Gateway,
+    pub prefill: Prefill,
+    pub decode: Decode<Ram>,
+    pub ram: Ram,
+    pub in_flight: VecDeque<Message>,
+    /// Every message that has been sent, for a test to inspect or to send again.
+    pub history: Vec<Message>,
+    pub answers: BTreeMap<ClientId, Answer>,
+    pub stray_copies: usize,
+    nic: FaultyNic<Ram>,
+    fence: FenceKind,
+    held: Vec<Lane>,
+    links: BTreeMap<CallerId, (Role, LinkId)>,
+    broken_outlets: BTreeSet<OutletId>,
+    serial: u64,
+}
+
+pub fn page_bytes() -> usize {
+    seal::sealed_bytes(PageLayout::default())
+}
+
+pub fn decode_node(ram: &Ram, profile: Profile, seed: u8) -> Decode<Ram> {
+    let (layout, sabotage) = (PageLayout::default(), Sabotage::default());
+    let settings = decode::Settings { layout, profile, nic_address: "nic".into(), sabotage };
+    Decode::new(settings, ram.clone(), [seed; 32])
+}
+
+fn prefill_node(pages: u32) -> Prefill {
+    let (layout, profile) = (PageLayout::default(), Profile::Quillmark);
+    Prefill::new(prefill::Settings { layout, profile, pages })
+}
+
+fn nic_for(decode: &Decode<Ram>, ram: &Ram, fence: FenceKind) -> FaultyNic<Ram> {
+    FaultyNic::new(Nic::new(decode.pool().incarnation(), ram.for_nic(), fence), 0)
+}
+
+const MEMBERS: [(&str, Role); 3] =
+    [("peer", Role::Gateway), ("prefill", Role::Prefill), ("decode", Role::Decode)];
+
+impl Rig {
+    /// Each worker has `pages` pages. Keep them few, so that everything collides.
+    pub fn new(fence: FenceKind, pages: u32) -> Self {
+        let ram = Ram::new(pages);
+        let decode = decode_node(&ram, Profile::Quillmark, 0);
+        let me = Member { name: "gateway".into(), role: Role::Gateway, address: "gateway".into() };
+        let mut rig = Self {
+            now: Duration::ZERO,
+            gateway: Gateway::new(me),
+            prefill: prefill_node(pages),
+            nic: nic_for(&decode, &ram, fence),
+            decode,
+            ram,
+            in_flight: VecDeque::new(),
+            history: Vec::new(),
+            answers: BTreeMap::new(),
+            stray_copies: 0,
+            fence,
+            held: Vec::new(),
+            links: BTreeMap::new(),
+            broken_outlets: BTreeSet::new(),
+            serial: 0,
+        };
+        rig.list(&MEMBERS[1..]);
+        rig
+    }
+
+    /// Adds a second gateway, which says only what the test says for it.
+    pub fn with_peer(mut self) -> Self {
+        self.list(&MEMBERS);
+        self
+    }
+
+    pub fn open(&mut self, chat: Chat) -> ClientId {
+        let client = ClientId(self.next_serial());
+        self.answers.insert(client, Answer::to(chat.clone()));
+        self.gateway.open(self.now, client, chat);
+        self.settle();
+        client
+    }
+
+    pub fn close(&mut self, client: ClientId) {
+        self.gateway.close(self.now, client);
+        self.settle();
+    }
+
+    pub fn cancel(&mut self, chat: &Chat) {
+        let client = ClientId(self.next_serial());
+        self.gateway.cancel(self.now, client, chat.tenant, chat.key);
+        self.settle();
+    }
+
+    pub fn hold(&mut self, lane: Lane) {
+        self.held.push(lane);
+    }
+
+    pub fn release(&mut self, lane: Lane) {
+        self.held.retain(|held| *held != lane);
+        self.settle();
+    }
+
+    /// Takes away whatever a lane is holding, and releases it.
+    pub fn intercept(&mut self, lane: Lane) -> Vec<Message> {
+        let taken: Vec<Message>;
+        let kept: Vec<Message>;
+        (taken, kept) = self.in_flight.drain(..).partition(|message| message.lane() == lane);
+        self.in_flight = kept.into();
+        self.release(lane);
+        taken
+    }
+
+    pub fn send(&mut self, messages: impl IntoIterator<Item = Message>) {
+        self.in_flight.extend(messages);
+        self.settle();
+    }
+
+    pub fn inject(&mut self, kind: FaultKind, for_ms: u32, up_to_ms: Option<u32>) {
+        self.send([Message::Command(Command::Inject(Fault { kind, for_ms, up_to_ms }))]);
+    }
+
+    /// The node loses its state and its links. Packets that are on their way stay so.
+    pub fn restart(&mut self, role: Role) {
+        let pages = self.ram.pages() as u32;
+        if role == Role::Prefill {
+            self.prefill = prefill_node(pages);
+            self.broken_outlets.clear();
+        } else {
+            self.ram = Ram::new(pages);
+            let seed = self.next_serial() as u8;
+            self.decode = decode_node(&self.ram, Profile::Quillmark, seed);
+            self.replace_nic();
+        }
+        self.in_flight.retain(|message| message.lane() != Lane::To(role));
+        self.break_link(role);
+    }
+
+    pub fn break_link(&mut self, role: Role) {
+        if let Some((_, link)) = self.link(role) {
+            self.gateway.link_down(self.now, link, false);
+        }
+        self.settle();
+    }
+
+    pub fn run_ms(&mut self, milliseconds: u64) {
+        let end = self.now + Duration::from_millis(milliseconds);
+        self.settle();
+        while self.now < end {
+            let wakes = [self.prefill.wake_at(), self.decode.wake_at(), self.nic.wake_at()];
+            let next = wakes.into_iter().flatten().fold(self.gateway.wake_at(), Duration::min);
+            self.now = next.clamp(self.now, end);
+            self.nic.tick(self.now);
+            self.stray_copies += self.ram.stray_copies(self.decode.pool());
+            self.decode.tick(self.now);
+            self.prefill.tick(self.now);
+            self.gateway.tick(self.now);
+            self.settle();
+        }
+    }
+
+    #[track_caller]
+    pub fn run_until(&mut self, condition: impl Fn(&Self) -> bool) {
+        let give_up_at = self.now + Duration::from_secs(30);
+        while !condition(self) {
+            assert!(self.now < give_up_at, "it never happened");
+            self.run_ms(1);
+        }
+    }
+
+    /// Releases every lane and lets all work end. Every page must be back by then.
+    #[track_caller]
+    pub fn heal(&mut self) {
+        self.held.clear();
+        self.run_ms(5000);
+        assert_eq!(self.pages(), Counts { free: self.ram.pages(), ..Counts::default() });
+        assert_eq!(self.prefill.counts().pinned, 0);
+    }
+
+    /// Heals, and checks that those clients succeeded, and that it was the fence that saved them.
+    #[track_caller]
+    pub fn finish(&mut self, served: &[ClientId]) {
+        self.heal();
+        assert_eq!(self.stray_copies, 0, "a stale write landed");
+        assert_eq!(self.decode.counters().seal_failures, 0);
+        for (client, answer) in &self.answers {
+            assert!(answer.is_right(), "{answer:?}");
+            assert!(answer.succeeded() || !served.contains(client), "{answer:?}");
+        }
+    }
+
+    pub fn pages(&self) -> Counts {
+        self.decode.pool().counts()
+    }
+
+    /// Every ticket that decode has issued.
+    pub fn tickets(&self) -> Vec<&Ticket> {
+        let tickets = self.history.iter().filter_map(|message| match message {
+            Message::Command(Command::Bind { ticket, .. }) => Some(ticket),
+            _ => None,
+        });
+        tickets.collect()
+    }
+
+    /// Every message that has gone into a lane.
+    pub fn sent(&self, lane: Lane) -> Vec<Message> {
+        self.history.iter().filter(|message| message.lane() == lane).cloned().collect()
+    }
+
+    /// The gateway's current link to a node, by the names that the two ends have for it.
+    pub fn link(&self, role: Role) -> Option<(CallerId, LinkId)> {
+        self.links.iter().find_map(|(&caller, &(to, link))| (to == role).then_some((caller, link)))
+    }
+
+    fn list(&mut self, members: &[(&str, Role)]) {
+        let member =
+            |&(name, role): &(&str, _)| Member { name: name.into(), role, address: name.into() };
+        self.gateway.set_members(self.now, members.iter().map(member).collect());
+        self.settle();
+    }
+
+    fn settle(&mut self) {
+        loop {
+            self.collect();
+            let is_free = |message: &Message| !self.held.contains(&message.lane());
+            let Some(next) = self.in_flight.iter().position(is_free) else { return };
+            let message = self.in_flight.remove(next).expect("it was just found");
+            self.deliver(message);
+            self.stray_copies += self.ram.stray_copies(self.decode.pool());
+        }
+    }
+
+    fn deliver(&mut self, message: Message) {
+        let now = self.now;
+        match message {
+            Message::Call(Role::Prefill, caller, call) => self.prefill.call(now, caller, call),
+            Message::Call(Role::Decode, caller, call) => self.decode.call(now, caller, call),
+            Message::HangUp(Role::Prefill, caller) => self.prefill.hang_up(now, caller),
+            Message::HangUp(Role::Decode, caller) => self.decode.hang_up(now, caller),
+            Message::Call(Role::Gateway, ..) | Message::HangUp(Role::Gateway, _) => {}
+            Message::Reply(_, caller, reply) => {
+                if let Some(&(_, link)) = self.links.get(&caller) {
+                    self.gateway.reply(now, link, reply);
+                }
+            }
+            Message::Room(outlet) => self.empty_outlet(outlet),
+            Message::Packet(outlet, bytes) => {
+                if let Ok(Some(packet)) = Packet::decode(&mut &bytes[..], page_bytes())
+                    && !self.broken_outlets.contains(&outlet)
+                {
+                    self.nic.receive(now, outlet.0, packet);
+                }
+            }
+            Message::Command(command) => self.nic.command(now, command),
+            Message::Event(event) => self.decode.nic_event(now, event),
+            Message::NicExit => {
+                self.replace_nic();
+                self.decode.nic_replaced(now);
+            }
+        }
+    }
+
+    fn replace_nic(&mut self) {
+        self.nic = nic_for(&self.decode, &self.ram, self.fence);
+        self.in_flight.retain(|message| !matches!(message.lane(), Lane::Commands | Lane::Events));
+    }
+
+    fn empty_outlet(&mut self, outlet: OutletId) {
+        let mut bytes = Vec::new();
+        self.prefill.fill(self.now, outlet, &mut bytes);
+        let mut rest = bytes.as_slice();
+        while let Some(packet) = Packet::decode(&mut rest, page_bytes()).expect("prefill made it") {
+            let mut one = Vec::new();
+            packet.encode(&mut one);
+            self.post(Message::Packet(outlet, one));
+        }
+        if !bytes.is_empty() {
+            self.post(Message::Room(outlet));
+        }
+    }
+
+    /// Turns what the nodes want done into messages.
+    fn collect(&mut self) {
+        for outlet in self.nic.connections_to_break().map(OutletId) {
+            self.broken_outlets.insert(outlet);
+            self.prefill.outlet_broke(outlet);
+        }
+        let mut messages: Vec<Message> = self.nic.events().map(Message::Event).collect();
+        messages.extend(self.decode.actions().map(|action| match action {
+            decode::Action::Reply(caller, reply) => Message::Reply(Role::Decode, caller, reply),
+            decode::Action::Nic(command) => Message::Command(command),
+            decode::Action::ReplaceNic => Message::NicExit,
+        }));
+        messages.extend(self.prefill.actions().filter_map(|action| match action {
+            prefill::Action::Reply(caller, reply) => {
+                Some(Message::Reply(Role::Prefill, caller, reply))
+            }
+            prefill::Action::Flush(outlet) => Some(Message::Room(outlet)),
+            prefill::Action::Connect(..) | prefill::Action::Disconnect(_) => None,
+        }));
+        let mut actions: VecDeque<_> = self.gateway.actions().collect();
+        while let Some(action) = actions.pop_front() {
+            messages.extend(self.carry_out(action));
+            actions.extend(self.gateway.actions());
+        }
+        messages.into_iter().for_each(|message| self.post(message));
+        for (client, update) in self.gateway.updates() {
+            self.answers.get_mut(&client).expect("only clients get updates").hear(update);
+        }
+    }
+
+    fn carry_out(&mut self, action: gateway::Action) -> Option<Message> {
+        let ends_of = |wanted| {
+            let found = self.links.iter().find(|(_, (_, link))| *link == wanted);
+            found.map(|(&caller, &(role, _))| (role, caller))
+        };
+        match action {
+            gateway::Action::Dial(link, address) => {
+                let &(_, role) = MEMBERS.iter().find(|(name, _)| **name == *address)?;
+                let caller = CallerId(self.next_serial());
+                self.links.insert(caller, (role, link));
+                self.gateway.link_up(self.now, link);
+                None
+            }
+            gateway::Action::HangUp(link) => {
+                let (role, caller) = ends_of(link)?;
+                self.links.remove(&caller);
+                Some(Message::HangUp(role, caller))
+            }
+            gateway::Action::Call(link, call) => {
+                ends_of(link).map(|(role, caller)| Message::Call(role, caller, call))
+            }
+            gateway::Action::Reply(..) | gateway::Action::CancelDone(..) => None,
+        }
+    }
+
+    fn post(&mut self, message: Message) {
+        self.history.push(message.clone());
+        self.in_flight.push_back(message);
+    }
+
+    fn next_serial(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+}
