@@ -1,0 +1,122 @@
+use std::io;
+
+use baton_runtime::{Purpose, Secret, net};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+/// "baton", the version and a nonce.
+const GREETING_BYTES: usize = 23;
+const MAC_BYTES: usize = 32;
+const WELCOME: &[u8] = b"welcome";
+
+async fn listen() -> (TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    (listener, address)
+}
+
+/// Takes calls, and welcomes whoever gets through the handshake.
+async fn node() -> String {
+    let (listener, address) = listen().await;
+    let welcome = |mut stream: TcpStream| async move {
+        stream.write_all(WELCOME).await.err().unwrap_or(io::ErrorKind::UnexpectedEof.into())
+    };
+    tokio::spawn(net::serve(listener, Secret::new("right"), Purpose::Calls, welcome));
+    address
+}
+
+async fn dial(address: &str, secret: &str, purpose: Purpose) -> io::Result<Vec<u8>> {
+    Ok(rest_of(net::dial(address, &Secret::new(secret), purpose).await?).await)
+}
+
+async fn read(stream: &mut TcpStream, length: usize) -> Vec<u8> {
+    let mut bytes = vec![0; length];
+    stream.read_exact(&mut bytes).await.unwrap();
+    bytes
+}
+
+async fn rest_of(mut stream: TcpStream) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    _ = stream.read_to_end(&mut bytes).await;
+    bytes
+}
+
+/// The three messages of a good handshake, as a wiretap would see them.
+async fn record(node: &str) -> [Vec<u8>; 3] {
+    let (tap, address) = listen().await;
+    let relay = async {
+        let (mut dialler, _) = tap.accept().await.unwrap();
+        let mut listener = TcpStream::connect(node).await.unwrap();
+        let greeting = read(&mut listener, GREETING_BYTES).await;
+        dialler.write_all(&greeting).await.unwrap();
+        let answer = read(&mut dialler, GREETING_BYTES + MAC_BYTES).await;
+        listener.write_all(&answer).await.unwrap();
+        let mac = read(&mut listener, MAC_BYTES).await;
+        dialler.write_all(&mac).await.unwrap();
+        [greeting, answer, mac]
+    };
+    let (messages, dialled) = tokio::join!(relay, dial(&address, "right", Purpose::Calls));
+    dialled.unwrap();
+    messages
+}
+
+/// What an honest dialler makes of a listener that says this.
+async fn complaint_about(script: &[u8]) -> String {
+    let (impostor, address) = listen().await;
+    let speak = async {
+        let (mut stream, _) = impostor.accept().await.unwrap();
+        stream.write_all(script).await.unwrap();
+        stream.shutdown().await.unwrap();
+        rest_of(stream).await
+    };
+    tokio::join!(speak, dial(&address, "right", Purpose::Calls)).1.unwrap_err().to_string()
+}
+
+/// What a node tells a dialler that says this, after its greeting.
+async fn reply_to(node: &str, script: &[u8]) -> Vec<u8> {
+    let mut stream = TcpStream::connect(node).await.unwrap();
+    read(&mut stream, GREETING_BYTES).await;
+    stream.write_all(script).await.unwrap();
+    rest_of(stream).await
+}
+
+#[tokio::test]
+async fn the_right_secret_and_purpose_get_through() {
+    assert_eq!(dial(&node().await, "right", Purpose::Calls).await.unwrap(), WELCOME);
+}
+
+#[tokio::test]
+async fn another_secret_is_refused() {
+    let error = dial(&node().await, "wrong", Purpose::Calls).await.unwrap_err();
+    assert!(error.to_string().contains("another cluster secret"), "{error}");
+}
+
+#[tokio::test]
+async fn another_purpose_is_refused() {
+    let error = dial(&node().await, "right", Purpose::Writes).await.unwrap_err();
+    assert!(error.to_string().contains("wrong port"), "{error}");
+}
+
+#[tokio::test]
+async fn another_version_is_refused_by_both_ends() {
+    let node = node().await;
+    let [mut greeting, mut answer, _] = record(&node).await;
+    greeting[5] ^= 0x80;
+    answer[5] ^= 0x80;
+    assert!(complaint_about(&greeting).await.contains("wire version"));
+    assert_eq!(reply_to(&node, &answer).await, b"");
+}
+
+#[tokio::test]
+async fn another_protocol_is_refused_by_both_ends() {
+    assert!(complaint_about(b"HTTP/1.1 400").await.contains("does not speak"));
+    assert_eq!(reply_to(&node().await, b"GET / HTTP/1.1\r\n\r\n").await, b"");
+}
+
+#[tokio::test]
+async fn a_recorded_handshake_fools_neither_end() {
+    let node = node().await;
+    let [greeting, answer, mac] = record(&node).await;
+    assert_eq!(reply_to(&node, &answer).await, [0; MAC_BYTES]);
+    assert!(complaint_about(&[greeting, mac].concat()).await.contains("another cluster secret"));
+}
