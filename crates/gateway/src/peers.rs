@@ -300,6 +300,8 @@ impl Gateway {
             if request.recall.is_some()
                 && request.chat.body == body
                 && log.words.len() > request.log.words.len()
+                && log.words.len() + usize::from(log.finish.is_none())
+                    <= request.chat.max_tokens as usize
             {
                 request.log = log;
                 request.priority = Priority::Running;

@@ -117,8 +117,8 @@ impl Fleet {
             let Some(Peer { attempts, standing, .. }) = self.peer(link) else { continue };
             *attempts += 1;
             standing.transfers += 1;
-            standing.load.requests += 1;
-            standing.load.busy_for += cost;
+            standing.load.requests = standing.load.requests.saturating_add(1);
+            standing.load.busy_for = standing.load.busy_for.saturating_add(cost);
         }
     }
 

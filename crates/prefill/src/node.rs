@@ -198,6 +198,9 @@ impl Prefill {
     /// Safe at any moment: a pass writes pages only when it ends, and sending copies them.
     pub(crate) fn remove(&mut self, id: JobId) -> Option<Destination> {
         let job = self.jobs.remove(&id)?;
+        if job.pages_computed < job.pins.len() {
+            self.passes.forget(id);
+        }
         self.store.unpin(job.pins);
         Some(job.destination)
     }

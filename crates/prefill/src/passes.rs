@@ -9,7 +9,7 @@ use crate::node::{Job, JobId, Prefill};
 
 #[derive(Default)]
 pub(crate) struct Passes {
-    /// Jobs with pages left to compute, oldest first. A job that is gone is skipped.
+    /// Jobs with pages left to compute, oldest first.
     queue: VecDeque<JobId>,
     running: Option<Pass>,
 }
@@ -23,6 +23,12 @@ struct Pass {
 impl Passes {
     pub(crate) fn ends_at(&self) -> Option<Duration> {
         self.running.as_ref().map(|pass| pass.ends_at)
+    }
+
+    /// So that nothing meant for this job is done to a later one with the same id.
+    pub(crate) fn forget(&mut self, id: JobId) {
+        self.queue.retain(|queued| *queued != id);
+        self.running.iter_mut().for_each(|pass| pass.chunks.retain(|(chunk, _)| *chunk != id));
     }
 }
 
