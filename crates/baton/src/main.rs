@@ -7,7 +7,7 @@ mod up;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 
 /// Two-stage chat serving in which a late write can never land on a reused page.
 #[derive(Parser)]
@@ -32,7 +32,11 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let outcome = match Command::parse() {
+    let command = match node::with_settings(Command::command()) {
+        Ok(parser) => Command::from_arg_matches(&parser.get_matches()),
+        Err(error) => return exit_code(Err(error)),
+    };
+    let outcome = match command.unwrap_or_else(|error| error.exit()) {
         Command::Up(args) => up::run(args),
         Command::Fault(args) => fault::run(args),
         Command::Gateway(args) => node::gateway(args),

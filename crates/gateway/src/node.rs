@@ -51,6 +51,7 @@ pub struct Gateway {
     pub(crate) backlog: Backlog,
     serials: u64,
     ticked_at: Duration,
+    pub(crate) has_list: bool,
     pub(crate) draining: bool,
     pub(crate) counters: Counters,
     pub(crate) actions: Vec<Action>,
@@ -73,6 +74,7 @@ impl Gateway {
             backlog: Backlog::default(),
             serials: 0,
             ticked_at: Duration::ZERO,
+            has_list: false,
             draining: false,
             counters: Counters::default(),
             actions: Vec::new(),
@@ -111,6 +113,7 @@ impl Gateway {
     }
 
     pub fn set_members(&mut self, now: Duration, members: Vec<Member>) {
+        self.has_list = true;
         self.fleet.set_members(now, members);
         self.tend_links(now);
     }
@@ -204,7 +207,7 @@ impl Gateway {
     }
 
     pub fn is_ready(&self) -> bool {
-        !self.draining && self.fleet.is_ready()
+        self.has_list && !self.draining && self.fleet.is_ready()
     }
 
     pub fn counters(&self) -> &Counters {

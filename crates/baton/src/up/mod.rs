@@ -1,5 +1,6 @@
-//! `baton up`: a whole fleet on loopback.
+//! `baton up`: a whole fleet on loopback, or one host's share of a larger one.
 
+mod host;
 mod supervisor;
 
 use std::{
@@ -22,7 +23,10 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use self::supervisor::{Addresses, Node, Roster};
+use self::{
+    host::Host,
+    supervisor::{Addresses, Node, Roster},
+};
 use crate::state_dir::{self, Entry, Role, StateDir};
 
 const START_PATIENCE: Duration = Duration::from_secs(120);
@@ -33,15 +37,15 @@ const HEALTH_POLL: Duration = Duration::from_millis(10);
 #[derive(clap::Args)]
 pub struct Args {
     /// How many gateways.
-    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
+    #[arg(long, value_name = "N", default_value_t = 1)]
     gateways: u16,
 
     /// How many prefill machines.
-    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
+    #[arg(long, value_name = "N", default_value_t = 1)]
     prefill: u16,
 
     /// How many decode machines, each with a NIC process.
-    #[arg(long, value_name = "N", default_value_t = 4, value_parser = value_parser!(u16).range(1..))]
+    #[arg(long, value_name = "N", default_value_t = 4)]
     decode: u16,
 
     /// The first gateway's port; the others follow it. 0 picks free ports.
@@ -88,42 +92,53 @@ pub struct Args {
     /// Stop when the thread that started this process exits.
     #[arg(long, hide = true)]
     supervised: bool,
+
+    #[command(flatten)]
+    host: Host,
 }
 
 impl Args {
     fn nodes(&self, members: &Path) -> Result<Vec<Node>> {
         let program = env::current_exe().context("cannot find this program's file")?;
-        let secret =
-            env::var("BATON_SECRET").unwrap_or_else(|_| format!("{:032x}", rand::random::<u128>()));
+        let secret = self.host.made_up_secret();
         let counts = [
-            (Role::Gateway, self.gateways),
-            (Role::Prefill, self.prefill),
-            (Role::Decode, self.decode),
+            (Role::Gateway, "--gateways", self.gateways),
+            (Role::Prefill, "--prefill", self.prefill),
+            (Role::Decode, "--decode", self.decode),
         ];
 
         let mut nodes = Vec::new();
-        for (role, count) in counts {
+        for (role, flag, count) in counts {
+            ensure!(
+                count > 0 || self.host.is_one_of_many(),
+                "{flag} 0: a fleet needs at least one, unless --etcd lists others"
+            );
             for index in 0..count {
-                let name = format!("{role}-{index}");
+                let name = self.host.name(format!("{role}-{index}"));
                 let mut command = Command::new(&program);
-                command.args([&role.to_string(), "--name", &name]).env("BATON_SECRET", &secret);
-                let mut addresses = Addresses::any();
+                command.args([&role.to_string(), "--name", &name]);
+                command.envs(secret.iter().map(|secret| ("BATON_SECRET", secret)));
+                self.host.flags(&mut command);
+                let [listen, admin, nic] = self.host.internal_addresses(nodes.len())?;
+                let mut addresses = Addresses { listen, admin, http: None, nic: None };
                 match role {
                     Role::Gateway => {
-                        addresses.http = Some(supervisor::loopback(self.gateway_port(index)?));
+                        addresses.http = Some(self.host.address(self.gateway_port(index)?));
                         self.gateway_flags(&mut command, members);
                     }
                     Role::Prefill => self.pool_flags(&mut command),
                     Role::Decode => {
-                        addresses.nic = Some(supervisor::loopback(0));
+                        addresses.nic = Some(nic);
                         self.pool_flags(&mut command);
                         self.decode_flags(&mut command);
                     }
                 }
                 let restart = !self.no_restart.contains(&name);
-                nodes.push(Node { name, role, command, addresses, restart });
+                let host = self.host.advertised();
+                nodes.push(Node { name, role, command, addresses, host, restart });
             }
         }
+        ensure!(!nodes.is_empty(), "every count is 0, so there is nothing to run");
         for name in &self.no_restart {
             let known = nodes.iter().any(|node| node.name == *name);
             ensure!(known, "--no-restart {name}: the fleet has no node of that name");
@@ -141,7 +156,10 @@ impl Args {
     }
 
     fn gateway_flags(&self, command: &mut Command, members: &Path) {
-        command.arg("--members").arg(members);
+        if !self.host.is_one_of_many() {
+            command.arg("--members").arg(members);
+        }
+        command.args(self.host.insecure_without_api_keys.then_some("--insecure-without-api-keys"));
         if let Some(file) = &self.api_keys {
             command.arg("--api-keys").arg(file);
         }
@@ -190,7 +208,18 @@ pub async fn run(args: Args) -> Result<()> {
     let outcome = tokio::select! {
         biased;
         _ = interrupt.recv() => Ok(()),
-        _ = terminate.recv() => Ok(()),
+        _ = terminate.recv() => {
+            // Other hosts can take this one's work over. A second signal does not wait for that.
+            if args.host.is_one_of_many() {
+                stop.send_replace(());
+                tokio::select! {
+                    _ = interrupt.recv() => {}
+                    _ = terminate.recv() => {}
+                    () = async { while supervisors.join_next().await.is_some() {} } => {}
+                }
+            }
+            Ok(())
+        }
         Some(failure) = supervisors.join_next() => failure?,
         failure = publish(&args, &directory, roster.subscribe()) => failure,
     };
@@ -212,7 +241,9 @@ async fn publish(
         until_serving(&nodes).await;
         anyhow::Ok(nodes)
     };
-    let nodes = timeout(START_PATIENCE, start)
+    // This host's gateways may be waiting for etcd or for other hosts, which can come at any time.
+    let patience = if args.host.is_one_of_many() { Duration::MAX } else { START_PATIENCE };
+    let nodes = timeout(patience, start)
         .await
         .map_err(|_| anyhow!("the fleet could not serve within {START_PATIENCE:?}"))??;
     directory.write_fleet(latest(&mut roster))?;
@@ -242,6 +273,14 @@ async fn until_serving(nodes: &[Entry]) {
 fn greet(args: &Args, directory: &StateDir, nodes: &[Entry]) -> io::Result<()> {
     let Args { gateways, prefill, decode, .. } = args;
     let urls: Vec<_> = nodes.iter().filter_map(|node| node.url.as_deref()).collect();
+    let fleet = directory.fleet_path();
+    if urls.is_empty() {
+        let fleet = fleet.display();
+        return writeln!(
+            io::stdout(),
+            "{prefill} prefill and {decode} decode nodes are listed in {fleet}"
+        );
+    }
     let body = format!(
         r#"{{"model": "{}", "stream": true, "messages": [{{"role": "user", "content": "Hello there"}}]}}"#,
         baton_model::NAME
@@ -254,6 +293,6 @@ fn greet(args: &Args, directory: &StateDir, nodes: &[Entry]) -> io::Result<()> {
          curl -N {url}/v1/chat/completions -H 'Content-Type: application/json' -d '{body}'\n",
         urls = urls.join(" "),
         url = urls[0],
-        fleet = directory.fleet_path().display(),
+        fleet = fleet.display(),
     )
 }

@@ -3,13 +3,13 @@
 use std::{
     fmt,
     io::{self, Write},
-    net::{Ipv4Addr, SocketAddr},
+    net::SocketAddr,
     process::{ExitStatus, Stdio},
     time::Duration,
 };
 
 use anyhow::{Context, Result, bail};
-use rustix::process::{Pid, WaitOptions, waitpid};
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use serde::Deserialize;
 use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, BufReader},
@@ -19,7 +19,10 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::state_dir::{Entry, Role};
+use crate::{
+    node::Advertised,
+    state_dir::{Entry, Role},
+};
 
 const BACK_OFF_MIN: Duration = Duration::from_millis(20);
 const BACK_OFF_MAX: Duration = Duration::from_secs(2);
@@ -30,23 +33,15 @@ const LAST_WORDS_PATIENCE: Duration = Duration::from_millis(250);
 /// The latest process of every node that has started.
 pub type Roster = watch::Sender<Vec<Option<Entry>>>;
 
-pub fn loopback(port: u16) -> SocketAddr {
-    (Ipv4Addr::LOCALHOST, port).into()
-}
-
 #[derive(Clone, Copy, Deserialize)]
 pub struct Addresses {
-    listen: SocketAddr,
-    admin: SocketAddr,
+    pub listen: SocketAddr,
+    pub admin: SocketAddr,
     pub http: Option<SocketAddr>,
     pub nic: Option<SocketAddr>,
 }
 
 impl Addresses {
-    pub fn any() -> Self {
-        Self { listen: loopback(0), admin: loopback(0), http: None, nic: None }
-    }
-
     fn flags(self) -> impl Iterator<Item = String> {
         let flags = [
             ("--listen", Some(self.listen)),
@@ -72,12 +67,14 @@ pub struct Node {
     /// All but the addresses.
     pub command: std::process::Command,
     pub addresses: Addresses,
+    /// How other machines reach this one.
+    pub host: Option<Advertised>,
     pub restart: bool,
 }
 
 impl Node {
-    /// Runs the node, and lists it at `place` in the roster, until the sender of `stop` is dropped.
-    /// Fails only if the node cannot start the first time.
+    /// Runs the node, and lists it at `place` in the roster. A message on `stop` drains it, and
+    /// dropping the sender kills it. Fails only if the node cannot start the first time.
     pub async fn supervise(
         mut self,
         roster: Roster,
@@ -87,8 +84,8 @@ impl Node {
         let mut back_off = BACK_OFF_MIN;
         loop {
             let born = Instant::now();
-            let ending = self.live(&roster, place, &mut stop).await;
-            if stop.has_changed().is_err() {
+            let ending = self.live(&roster, place, stop.clone()).await;
+            if stop.has_changed().unwrap_or(true) {
                 return Ok(());
             }
             match ending {
@@ -112,7 +109,7 @@ impl Node {
         &mut self,
         roster: &Roster,
         place: usize,
-        stop: &mut watch::Receiver<()>,
+        mut stop: watch::Receiver<()>,
     ) -> Result<ExitStatus> {
         let mut child = self.spawn().context("cannot start a process")?;
         let pid = child.id().expect("not yet waited for");
@@ -132,10 +129,15 @@ impl Node {
             }
             anyhow::Ok(())
         };
+        let obey = async {
+            while stop.changed().await.is_ok() {
+                Pid::from_raw(pid.cast_signed()).map(|pid| kill_process(pid, Signal::TERM));
+            }
+        };
         let followed = tokio::select! {
             followed = follow => followed,
             _ = child.wait() => Ok(()),
-            _ = stop.changed() => Ok(()),
+            () = obey => Ok(()),
         };
 
         // Nodes keep nothing on disk, and a frozen one would heed no gentler signal.
@@ -167,16 +169,17 @@ impl Node {
     }
 
     fn entry(&self, pid: u32, nic_pid: Option<u32>) -> Entry {
-        let url = |address| format!("http://{address}");
+        let address = |bound| self.host.as_ref().map_or(format!("{bound}"), |host| host.of(bound));
+        let url = |bound| format!("http://{}", address(bound));
         Entry {
             name: self.name.clone(),
             role: self.role,
             pid,
-            address: self.addresses.listen.to_string(),
+            address: address(self.addresses.listen),
             admin: url(self.addresses.admin),
             url: self.addresses.http.map(url),
             nic_pid,
-            nic_address: self.addresses.nic.map(|address| address.to_string()),
+            nic_address: self.addresses.nic.map(address),
         }
     }
 }

@@ -3,16 +3,21 @@
 //! The list is only a hint of whom to dial. Gateways judge health from their own links, and no
 //! request ever waits for it.
 
+mod etcd;
 mod file;
 
 use std::path::PathBuf;
 
 use baton_protocol::Member;
 
-#[derive(Clone, Debug)]
+pub use etcd::{Endpoint, Etcd, Registration};
+
+#[derive(Clone)]
 pub enum Membership {
     /// A JSON array of members, which somebody else keeps up to date.
     File(PathBuf),
+    /// Each node lists itself, with [`Etcd::register`].
+    Etcd(Etcd),
 }
 
 impl Membership {
@@ -20,6 +25,7 @@ impl Membership {
     pub async fn watch(self, changed: impl FnMut(Vec<Member>) + Send) {
         match self {
             Self::File(path) => file::watch(&path, changed).await,
+            Self::Etcd(etcd) => etcd.watch(changed).await,
         }
     }
 }

@@ -133,6 +133,10 @@ pub(super) struct ClientArgs {
     #[arg(long)]
     pub reconnect: bool,
 
+    /// Also resume at another gateway after `unavailable`, which a draining one answers.
+    #[arg(long, requires = "reconnect")]
+    pub retry_unavailable: bool,
+
     /// The tenants' keys: one `TENANT KEY` a line.
     #[arg(long, value_name = "FILE")]
     pub api_keys: Option<PathBuf>,
@@ -148,8 +152,8 @@ pub(super) struct ClientArgs {
 #[derive(clap::Args, Debug)]
 #[command(next_help_heading = "Fleet (one is started, unless --state-dir or --url is given)")]
 pub(super) struct FleetArgs {
-    /// Use the fleet that `baton up` runs there.
-    #[arg(long, value_name = "DIR", conflicts_with = "url")]
+    /// Use the fleet that `baton up` runs there. With --url, only measure its processes.
+    #[arg(long, value_name = "DIR")]
     pub state_dir: Option<PathBuf>,
 
     /// Use any OpenAI-compatible server. Repeat it to spread the load.
@@ -166,7 +170,7 @@ pub(super) struct FleetArgs {
     #[arg(long, value_name = "N", default_value_t = 2)]
     pub prefill: u32,
 
-    /// With --url, the number that --load is reckoned for.
+    /// With --url, or on a host with none, the number that --load is reckoned for.
     #[arg(long, value_name = "N", default_value_t = 8)]
     pub decode: u32,
 

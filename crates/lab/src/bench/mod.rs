@@ -76,14 +76,21 @@ fn measure(args: &Args) -> Result<Results> {
 
     let fleet = fleet(args)?;
     let (gateways, decode) = match &fleet {
-        Some(fleet) => (fleet.gateways()?, fleet.nodes_of(Role::Decode)?.len()),
-        None => (args.fleet.url.clone(), args.fleet.decode as usize),
+        Some(fleet) if args.fleet.url.is_empty() => {
+            (fleet.gateways()?, fleet.nodes_of(Role::Decode)?.len())
+        }
+        _ => (args.fleet.url.clone(), 0),
     };
+    let decode = if decode == 0 { args.fleet.decode as usize } else { decode };
     let rate = match (args.traffic.rate, args.traffic.load, &traffic) {
         (Some(rate), ..) => rate,
         (None, None, Traffic::Trace(trace)) => trace.rate(),
         (None, load, _) => load.unwrap_or(1.0) * PEAK_RATE * decode as f64,
     };
+    ensure!(
+        rate == 0.0 || !gateways.is_empty(),
+        "that host has no gateway: give --url, or --rate 0 to only measure it"
+    );
     let seed = args.traffic.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let shard = args.traffic.shard.unwrap_or(Lane::WHOLE);
     let lanes = || {
@@ -258,6 +265,7 @@ impl ClientArgs {
             keys,
             check: !self.no_check,
             reconnect: self.reconnect,
+            retry_unavailable: self.retry_unavailable,
         }
     }
 }

@@ -163,6 +163,7 @@ fn play(args: &Args, name: &str, script: &Script, lanes: Vec<Plans>) -> Result<H
         keys: Traffic::Mix(Mix::Peak).tenants(),
         check: true,
         reconnect: script.clients_reconnect,
+        retry_unavailable: false,
     };
     let start = Instant::now() + Duration::from_millis(200);
     let window = Duration::ZERO..args.duration;

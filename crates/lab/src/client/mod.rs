@@ -44,6 +44,8 @@ pub struct Target {
     pub check: bool,
     /// Resume at another gateway when a connection breaks.
     pub reconnect: bool,
+    /// And also when a gateway says that it is unavailable, as one that is draining does.
+    pub retry_unavailable: bool,
 }
 
 pub struct Client {
@@ -165,9 +167,12 @@ impl Call<'_> {
             let headers = self.chat_headers(last_event.clone());
             let outcome = self.stream(id, headers, body, &mut events, hang_up_at).await;
             self.recorder.borrow_mut().end(id, client.now(), outcome);
+            let is_worth_retrying = outcome == Outcome::Broken
+                || (outcome == Outcome::Error(ErrorCode::Unavailable)
+                    && client.target.retry_unavailable);
             match outcome {
                 Outcome::Closed => hang_up_at = None,
-                Outcome::Broken if reconnects > 0 => {
+                _ if is_worth_retrying && reconnects > 0 => {
                     if reconnects < RECONNECTS_MAX {
                         sleep(RECONNECT_PAUSE).await;
                     }

@@ -1,0 +1,110 @@
+//! A node's settings. Each flag can also come from the environment or a file: see [`super::config`].
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use baton_cluster::membership::Endpoint;
+use baton_fabric::FenceKind;
+use baton_model::{PageLayout, Profile};
+
+use super::address::Advertised;
+
+#[derive(clap::Args)]
+pub(super) struct Common {
+    /// A TOML file of settings, named as these flags are. Flags and the environment override it.
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// Unique in the fleet, and the same after a restart. [default: its role and address]
+    #[arg(long)]
+    pub name: Option<String>,
+    /// Where gateways call this node. [default: 127.0.0.1, and port 7100 for a gateway, 7200 for
+    /// prefill, 7300 for decode]
+    #[arg(long, value_name = "IP:PORT")]
+    pub listen: Option<SocketAddr>,
+    /// How other machines reach --listen. [default: --listen itself]
+    #[arg(long, value_name = "HOST[:PORT]")]
+    pub advertise: Option<Advertised>,
+    /// Where /metrics, /health and /status are served. [default: the port after --listen]
+    #[arg(long, value_name = "IP:PORT")]
+    pub admin: Option<SocketAddr>,
+    /// Join the fleet that is listed in this etcd.
+    #[arg(long, value_name = "URL,…", value_delimiter = ',')]
+    pub etcd: Vec<Endpoint>,
+    /// Holds the cluster secret, which otherwise comes from BATON_SECRET.
+    #[arg(long, value_name = "FILE")]
+    pub secret_file: Option<PathBuf>,
+    /// Listen beyond loopback with no cluster secret, so that anyone can join and write pages.
+    #[arg(long)]
+    pub insecure_without_secret: bool,
+    /// How long open work has after SIGTERM.
+    #[arg(long, value_name = "TIME", default_value = "30s")]
+    #[arg(value_parser = humantime::parse_duration)]
+    pub drain_timeout: Duration,
+    /// Die with the parent process, and tell it this node's addresses on standard output.
+    #[arg(long, hide = true)]
+    pub supervised: bool,
+}
+
+#[derive(clap::Args)]
+pub(super) struct Model {
+    /// The size of the pool.
+    #[arg(long, default_value_t = 250_000, value_parser = clap::value_parser!(u32).range(1..))]
+    pub pages: u32,
+    /// The size of a page of 16 tokens. It must be the same on every node.
+    #[arg(long, default_value_t)]
+    pub page_bytes: PageLayout,
+    /// How long the model sleeps: `quillmark` or `instant`.
+    #[arg(long, default_value_t)]
+    pub profile: Profile,
+}
+
+#[derive(clap::Args)]
+pub struct GatewayArgs {
+    #[command(flatten)]
+    pub(super) common: Common,
+    /// Where clients send requests. [default: the IP of --listen, and port 8000]
+    #[arg(long, value_name = "IP:PORT")]
+    pub(super) http: Option<SocketAddr>,
+    /// Instead of --etcd, a JSON list of the fleet's nodes. It is read again whenever it changes.
+    #[arg(long, value_name = "FILE")]
+    pub(super) members: Option<PathBuf>,
+    /// One `TENANT KEY` a line.
+    #[arg(long, value_name = "FILE")]
+    pub(super) api_keys: Option<PathBuf>,
+    /// Take requests from beyond loopback with no --api-keys, so that anyone can use the fleet.
+    #[arg(long)]
+    pub(super) insecure_without_api_keys: bool,
+}
+
+#[derive(clap::Args)]
+pub struct PrefillArgs {
+    #[command(flatten)]
+    pub(super) common: Common,
+    #[command(flatten)]
+    pub(super) model: Model,
+}
+
+#[derive(clap::Args)]
+pub struct DecodeArgs {
+    #[command(flatten)]
+    pub(super) common: Common,
+    #[command(flatten)]
+    pub(super) model: Model,
+    /// Where this node's NIC takes writes. [default: the second port after --listen]
+    #[arg(long, value_name = "IP:PORT")]
+    pub(super) nic_listen: Option<SocketAddr>,
+    /// How prefill machines reach --nic-listen. [default: the host of --advertise]
+    #[arg(long, value_name = "HOST[:PORT]")]
+    pub(super) nic_advertise: Option<Advertised>,
+    /// How the NIC closes a ticket: `revoke` or `drain`.
+    #[arg(long, default_value_t)]
+    pub(super) fence: FenceKind,
+    /// Accept injected faults from anyone who can reach the admin port.
+    #[arg(long)]
+    pub(super) faults: bool,
+    /// Switch defences off: `no-fence`, `no-seals` or both.
+    #[cfg(feature = "sabotage")]
+    #[arg(long)]
+    pub(super) sabotage: Option<baton_decode::Sabotage>,
+}

@@ -1,0 +1,183 @@
+//! What every role has: a name, the cluster secret, its ports, and a place in the list.
+
+use std::io::Write;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::{env, fs};
+
+use anyhow::{Context, Result, bail, ensure};
+use baton_cluster::membership::{Etcd, Registration};
+use baton_cluster::{Callee, answer_calls};
+use baton_protocol::{Member, Role};
+use baton_runtime::{Driver, Secret, admin, net};
+use rustix::process::{self, Resource, Rlimit, Signal};
+use serde_json::{Value, json};
+use tokio::net::TcpListener;
+use tokio::runtime::Builder;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+use super::address::Advertised;
+use super::args::Common;
+
+pub(super) fn run(
+    mut runtime: Builder,
+    dies_with_parent: bool,
+    node: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    if dies_with_parent {
+        let parent = process::getppid();
+        process::set_parent_process_death_signal(Some(Signal::KILL))?;
+        ensure!(process::getppid() == parent, "the parent process has gone");
+    }
+    // Test builds unwind, and a node would go on without the task that broke an invariant.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+    let files = process::getrlimit(Resource::Nofile);
+    _ = process::setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
+    let filter = EnvFilter::try_from_env("BATON_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(std::io::stderr)
+        .with_ansi(false)
+        .init();
+    let runtime = runtime.enable_all().build()?;
+    let outcome = runtime.block_on(node);
+    // A look-up of a host name cannot be interrupted, and must not hold up the exit.
+    runtime.shutdown_background();
+    outcome
+}
+
+pub(super) struct Node {
+    pub me: Member,
+    pub secret: Secret,
+    pub etcd: Option<Etcd>,
+    pub ports: Ports,
+    calls: TcpListener,
+    admin: TcpListener,
+    supervised: bool,
+}
+
+/// Every port is opened through this, so that none is exposed by mistake.
+pub(super) struct Ports {
+    pub first: SocketAddr,
+    may_leave_loopback: bool,
+}
+
+impl Ports {
+    pub fn listen(&self, flag: &str, address: SocketAddr) -> Result<TcpListener> {
+        ensure!(
+            self.may_leave_loopback || address.ip().is_loopback(),
+            "{flag} {address}: other machines could reach it, and there is no cluster secret: set \
+             BATON_SECRET or --secret-file, or say --insecure-without-secret"
+        );
+        Ok(net::listen(flag, address)?)
+    }
+
+    /// Where a port goes when no flag places it.
+    pub fn after_first(&self, places: u16) -> SocketAddr {
+        let port =
+            if self.first.port() == 0 { 0 } else { self.first.port().saturating_add(places) };
+        (self.first.ip(), port).into()
+    }
+}
+
+/// Where others are told to dial `listener`.
+pub(super) fn advertise(listener: &TcpListener, given: Option<&Advertised>) -> Result<String> {
+    let bound = listener.local_addr()?;
+    match given {
+        Some(given) => Ok(given.of(bound)),
+        None if bound.ip().is_unspecified() => {
+            bail!("other nodes cannot dial {bound}: name this machine with --advertise")
+        }
+        None => Ok(bound.to_string()),
+    }
+}
+
+fn read_secret(common: &Common) -> Result<String> {
+    let Some(path) = &common.secret_file else {
+        return Ok(env::var("BATON_SECRET").unwrap_or_default());
+    };
+    let flag = || format!("--secret-file {}", path.display());
+    let text = fs::read_to_string(path).with_context(flag)?;
+    ensure!(!text.trim().is_empty(), "{}: is empty: write a long random secret there", flag());
+    Ok(text)
+}
+
+impl Node {
+    pub fn bind(common: &Common, role: Role) -> Result<Self> {
+        let (word, port) = match role {
+            Role::Gateway => ("gateway", 7100),
+            Role::Prefill => ("prefill", 7200),
+            Role::Decode => ("decode", 7300),
+        };
+        let text = read_secret(common)?;
+        let ports = Ports {
+            first: common.listen.unwrap_or((Ipv4Addr::LOCALHOST, port).into()),
+            may_leave_loopback: !text.trim().is_empty() || common.insecure_without_secret,
+        };
+        let calls = ports.listen("--listen", ports.first)?;
+        let admin = ports.listen("--admin", common.admin.unwrap_or(ports.after_first(1)))?;
+        let address = advertise(&calls, common.advertise.as_ref())?;
+        let name = common.name.clone().unwrap_or_else(|| format!("{word}@{address}"));
+        let secret = Secret::new(text.trim());
+        Ok(Self {
+            me: Member { name: name.into(), role, address: address.into() },
+            etcd: Etcd::new(common.etcd.clone(), secret.clone()),
+            secret,
+            ports,
+            calls,
+            admin,
+            supervised: common.supervised,
+        })
+    }
+
+    /// Tells a supervisor, or else the log, what port 0 turned into, and the NIC's process id.
+    pub fn announcer(&self, mut line: Value) -> Result<impl Fn(Option<u32>) + use<>> {
+        line["listen"] = json!(self.calls.local_addr()?);
+        line["admin"] = json!(self.admin.local_addr()?);
+        let supervised = self.supervised;
+        if !supervised {
+            tracing::info!(name = %self.me.name, advertised = %self.me.address, "started at {line}");
+        }
+        Ok(move |nic_pid| {
+            let mut line = line.clone();
+            line["nic_pid"] = json!(nic_pid);
+            // A supervisor that has gone before this node could ask to die with it is noticed here.
+            if supervised && writeln!(std::io::stdout(), "{line}").is_err() {
+                std::process::exit(1);
+            }
+        })
+    }
+
+    /// Returns on SIGTERM or SIGINT. The ports stay open and the node listed, for the drain.
+    pub async fn serve_until_stopped<S: Callee + admin::Admin>(
+        self,
+        driver: &Driver<S>,
+    ) -> Result<Listed> {
+        let (mut terminate, mut interrupt) =
+            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        tokio::spawn(answer_calls(self.calls, self.secret, driver.clone()));
+        tokio::spawn(admin::serve(self.admin, driver.clone()));
+        let listed = Listed(self.etcd.map(|etcd| etcd.register(self.me.clone())));
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        tracing::info!(name = %self.me.name, "draining");
+        Ok(listed)
+    }
+}
+
+/// A node's record in etcd. If the list is a file, there is nothing for the node to do.
+pub(super) struct Listed(Option<Registration>);
+
+impl Listed {
+    pub async fn leave(self) {
+        if let Some(registration) = self.0 {
+            registration.leave().await;
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! The flags that make `baton up` one host of a larger fleet.
+
+use std::{
+    env,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    path::PathBuf,
+    process::Command,
+};
+
+use anyhow::{Context, Result};
+use baton_cluster::membership::Endpoint;
+
+use crate::node::Advertised;
+
+/// Below the ports that a kernel gives to outgoing connections, even with a widened range.
+const BASE_PORT: u16 = 10_000;
+const PORTS_PER_NODE: usize = 3;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "One host of a larger fleet")]
+pub struct Host {
+    /// List the nodes in this etcd, and work with all that are listed there. A count may then be 0.
+    #[arg(long, value_name = "URL,…", value_delimiter = ',', env = "BATON_ETCD")]
+    etcd: Vec<Endpoint>,
+
+    /// Listen on every interface, advertise this name or IP, and start each node's name with it.
+    #[arg(long = "host", value_name = "HOST")]
+    advertised: Option<Advertised>,
+
+    /// The first of the internal ports, three for each node. 0 picks free ones.
+    /// [default: 10000 with --host, otherwise 0]
+    #[arg(long, value_name = "PORT")]
+    base_port: Option<u16>,
+
+    /// Holds the cluster secret, which otherwise comes from BATON_SECRET.
+    #[arg(long, value_name = "FILE")]
+    secret_file: Option<PathBuf>,
+
+    /// With --host and no cluster secret, let anyone join and write pages.
+    #[arg(long)]
+    insecure_without_secret: bool,
+
+    /// With --host and no --api-keys, let anyone use the fleet.
+    #[arg(long)]
+    pub insecure_without_api_keys: bool,
+}
+
+impl Host {
+    pub fn is_one_of_many(&self) -> bool {
+        !self.etcd.is_empty()
+    }
+
+    pub fn advertised(&self) -> Option<Advertised> {
+        self.advertised.as_ref().map(Advertised::without_port)
+    }
+
+    pub fn name(&self, node: String) -> String {
+        self.advertised().map_or(node.clone(), |host| format!("{host}-{node}"))
+    }
+
+    /// A fleet that stays on loopback gets a secret of its own, unless it is given one.
+    pub fn made_up_secret(&self) -> Option<String> {
+        let is_needed = self.advertised.is_none() && env::var_os("BATON_SECRET").is_none();
+        is_needed.then(|| format!("{:032x}", rand::random::<u128>()))
+    }
+
+    pub fn address(&self, port: u16) -> SocketAddr {
+        let ip: IpAddr = match &self.advertised {
+            None => Ipv4Addr::LOCALHOST.into(),
+            Some(host) if host.is_ipv6() => Ipv6Addr::UNSPECIFIED.into(),
+            Some(_) => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        (ip, port).into()
+    }
+
+    /// For the node at `place`: its links, its admin port and its NIC.
+    pub fn internal_addresses(&self, place: usize) -> Result<[SocketAddr; PORTS_PER_NODE]> {
+        let base = self.base_port.unwrap_or(if self.advertised.is_some() { BASE_PORT } else { 0 });
+        if base == 0 {
+            return Ok([self.address(0); PORTS_PER_NODE]);
+        }
+        let last = u16::try_from(usize::from(base) + (place + 1) * PORTS_PER_NODE - 1).ok();
+        let last =
+            last.with_context(|| format!("--base-port {base}: too high for so many nodes"))?;
+        Ok([last - 2, last - 1, last].map(|port| self.address(port)))
+    }
+
+    pub fn flags(&self, command: &mut Command) {
+        command.args(self.etcd.iter().map(|endpoint| format!("--etcd={endpoint}")));
+        command.args(self.advertised().map(|host| format!("--advertise={host}")));
+        if let Some(file) = &self.secret_file {
+            command.arg("--secret-file").arg(file);
+        }
+        command.args(self.insecure_without_secret.then_some("--insecure-without-secret"));
+    }
+}

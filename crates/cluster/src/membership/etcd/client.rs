@@ -1,0 +1,197 @@
+//! The little of etcd's API that membership needs, through its JSON gateway.
+
+use std::str::FromStr;
+use std::time::Duration;
+use std::{fmt, io};
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use http::{Request, Uri, header::HOST};
+use http_body_util::{BodyExt, Limited};
+use hyper::{body::Incoming, client::conn::http1};
+use hyper_util::rt::TokioIo;
+use serde::{Deserialize, Deserializer, de::DeserializeOwned, de::Error};
+use serde_json::{Value, json};
+use tokio::{net::TcpStream, time::timeout};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const CALL_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// Room for a listing of some 100,000 members.
+const MESSAGE_BYTES_MAX: usize = 64 << 20;
+
+/// One etcd server, as `HOST:PORT`.
+#[derive(Clone, Debug)]
+pub struct Endpoint(String);
+
+impl FromStr for Endpoint {
+    type Err = &'static str;
+
+    fn from_str(url: &str) -> Result<Self, Self::Err> {
+        let uri = url.parse::<Uri>().ok().filter(|uri| uri.scheme_str() == Some("http"));
+        let uri = uri.ok_or("must be like http://HOST:2379")?;
+        Ok(Self(format!("{}:{}", uri.host().unwrap_or_default(), uri.port_u16().unwrap_or(2379))))
+    }
+}
+
+impl fmt::Display for Endpoint {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "http://{}", self.0)
+    }
+}
+
+/// The gateway writes 64-bit numbers as strings, and leaves out every field that is zero or empty.
+#[derive(Clone, Deserialize)]
+pub(super) struct Lease(String);
+
+#[derive(Deserialize)]
+pub(super) struct Entry {
+    #[serde(deserialize_with = "from_base64")]
+    pub(super) key: Vec<u8>,
+    /// Empty for a key that has been deleted.
+    #[serde(default, deserialize_with = "from_base64")]
+    pub(super) value: Vec<u8>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Listing {
+    header: Header,
+    #[serde(default, rename = "kvs")]
+    pub(super) entries: Vec<Entry>,
+}
+
+#[derive(Deserialize)]
+struct Header {
+    revision: String,
+}
+
+pub(super) struct Connection {
+    endpoint: Endpoint,
+    sender: http1::SendRequest<String>,
+}
+
+impl Connection {
+    pub(super) async fn open(endpoint: &Endpoint) -> io::Result<Self> {
+        let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(&endpoint.0)).await??;
+        stream.set_nodelay(true)?;
+        let (sender, driver) =
+            http1::handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
+        tokio::spawn(driver);
+        Ok(Self { endpoint: endpoint.clone(), sender })
+    }
+
+    pub(super) async fn grant(&mut self, lifetime: Duration) -> io::Result<Lease> {
+        let mut reply: Value = self.call("lease/grant", json!({"TTL": lifetime.as_secs()})).await?;
+        Ok(serde_json::from_value(reply["ID"].take())?)
+    }
+
+    /// False if the lease has run out. That reply looks like any other, but has no `TTL`.
+    pub(super) async fn renew(&mut self, lease: &Lease) -> io::Result<bool> {
+        let reply: Value = self.call("lease/keepalive", json!({"ID": lease.0})).await?;
+        let result = reply.get("result").ok_or_else(|| io::Error::other(reply.to_string()))?;
+        Ok(result.get("TTL").is_some())
+    }
+
+    pub(super) async fn revoke(&mut self, lease: &Lease) -> io::Result<()> {
+        self.call::<Value>("lease/revoke", json!({"ID": lease.0})).await.map(drop)
+    }
+
+    pub(super) async fn put(&mut self, key: &str, value: &[u8], lease: &Lease) -> io::Result<()> {
+        let put = json!({"key": base64(key), "value": base64(value), "lease": lease.0});
+        self.call::<Value>("kv/put", put).await.map(drop)
+    }
+
+    pub(super) async fn contains(&mut self, key: &str) -> io::Result<bool> {
+        let listing: Listing = self.call("kv/range", json!({"key": base64(key)})).await?;
+        Ok(!listing.entries.is_empty())
+    }
+
+    pub(super) async fn list(&mut self, directory: &str) -> io::Result<Listing> {
+        self.call("kv/range", range(directory)).await
+    }
+
+    /// Every change to `directory` since `listing`. It takes the connection for itself.
+    pub(super) async fn watch(mut self, directory: &str, listing: &Listing) -> io::Result<Watch> {
+        let revision: u64 = listing.header.revision.parse().map_err(io::Error::other)?;
+        let mut request = range(directory);
+        request["start_revision"] = json!(revision + 1);
+        let send = self.send("watch", json!({"create_request": request}));
+        Ok(Watch { body: timeout(CALL_TIMEOUT, send).await??, unread: Vec::new() })
+    }
+
+    async fn call<T: DeserializeOwned>(&mut self, method: &str, body: Value) -> io::Result<T> {
+        let call = async { read_all(self.send(method, body).await?).await };
+        Ok(serde_json::from_slice(&timeout(CALL_TIMEOUT, call).await??)?)
+    }
+
+    async fn send(&mut self, method: &str, body: Value) -> io::Result<Incoming> {
+        let request = Request::post(format!("/v3/{method}")).header(HOST, &self.endpoint.0);
+        let request = request.body(body.to_string()).map_err(io::Error::other)?;
+        self.sender.ready().await.map_err(io::Error::other)?;
+        let response = self.sender.send_request(request).await.map_err(io::Error::other)?;
+        let (status, body) = (response.status(), response.into_body());
+        if !status.is_success() {
+            let reason = String::from_utf8_lossy(&read_all(body).await?).into_owned();
+            return Err(io::Error::other(format!("{method}: {status}: {}", reason.trim())));
+        }
+        Ok(body)
+    }
+}
+
+pub(super) struct Watch {
+    body: Incoming,
+    unread: Vec<u8>,
+}
+
+impl Watch {
+    /// The next entries to be put or deleted. Nothing is lost if the wait is given up.
+    pub(super) async fn next(&mut self) -> io::Result<Vec<Entry>> {
+        #[derive(Deserialize)]
+        struct Message {
+            result: Option<Changes>,
+        }
+        #[derive(Deserialize)]
+        struct Changes {
+            /// As when the revision to start from has been compacted away.
+            #[serde(default)]
+            canceled: bool,
+            #[serde(default)]
+            events: Vec<Event>,
+        }
+        #[derive(Deserialize)]
+        struct Event {
+            kv: Entry,
+        }
+
+        loop {
+            if let Some(end) = memchr::memchr(b'\n', &self.unread) {
+                let line = self.unread.drain(..=end);
+                let Message { result } = serde_json::from_slice(line.as_slice())?;
+                let changes = result.filter(|changes| !changes.canceled);
+                let changes = changes.ok_or_else(|| io::Error::other("etcd ended the watch"))?;
+                return Ok(changes.events.into_iter().map(|event| event.kv).collect());
+            }
+            let frame = self.body.frame().await.ok_or(io::ErrorKind::UnexpectedEof)?;
+            self.unread.extend(frame.map_err(io::Error::other)?.into_data().unwrap_or_default());
+            if self.unread.len() > MESSAGE_BYTES_MAX {
+                return Err(io::Error::other("a message of the watch is over the limit"));
+            }
+        }
+    }
+}
+
+async fn read_all(body: Incoming) -> io::Result<bytes::Bytes> {
+    Ok(Limited::new(body, MESSAGE_BYTES_MAX).collect().await.map_err(io::Error::other)?.to_bytes())
+}
+
+/// The keys that start with `directory/`. The byte after `/` is `0`.
+fn range(directory: &str) -> Value {
+    json!({"key": base64(format!("{directory}/")), "range_end": base64(format!("{directory}0"))})
+}
+
+fn base64(bytes: impl AsRef<[u8]>) -> String {
+    BASE64_STANDARD.encode(bytes)
+}
+
+fn from_base64<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
+    BASE64_STANDARD.decode(String::deserialize(deserializer)?).map_err(D::Error::custom)
+}

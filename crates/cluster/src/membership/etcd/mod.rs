@@ -1,0 +1,127 @@
+//! Members listed in etcd.
+//!
+//! Every node keeps one signed record there, under a lease. Only gateways read the records.
+
+mod client;
+mod register;
+mod watch;
+
+use std::io;
+use std::time::Duration;
+
+use baton_protocol::Member;
+use baton_runtime::Secret;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+pub use client::Endpoint;
+pub use register::Registration;
+
+const DIRECTORY: &str = "baton/members";
+
+const BACK_OFF_MIN: Duration = Duration::from_millis(100);
+const BACK_OFF_MAX: Duration = Duration::from_secs(3);
+
+/// A connection that lasted this long did not fail for the same reason as the one before it.
+const SETTLED: Duration = Duration::from_secs(10);
+
+#[derive(Clone)]
+pub struct Etcd {
+    endpoints: Vec<Endpoint>,
+    secret: Secret,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Record {
+    #[serde(flatten)]
+    member: Member,
+    signature: String,
+}
+
+impl Etcd {
+    /// `None` if there are no endpoints.
+    pub fn new(endpoints: Vec<Endpoint>, secret: Secret) -> Option<Self> {
+        (!endpoints.is_empty()).then_some(Self { endpoints, secret })
+    }
+
+    /// It depends on the secret, so a node of another fleet cannot overwrite its namesake here.
+    fn key(&self, member: &Member) -> String {
+        let tag = self.secret.sign(format!("key {}", member.name).as_bytes());
+        format!("{DIRECTORY}/{}/{}", member.name, &tag.to_hex()[..8])
+    }
+
+    fn record(&self, member: &Member) -> Vec<u8> {
+        let record = Record { member: member.clone(), signature: self.sign(member).to_string() };
+        serde_json::to_vec(&record).expect("a record is plain data")
+    }
+
+    /// The member in a record, if a holder of the secret wrote it under that key.
+    fn verify(&self, key: &[u8], record: &[u8]) -> Option<Member> {
+        let Record { member, signature } = serde_json::from_slice(record).ok()?;
+        let is_signed = signature.parse().is_ok_and(|it: blake3::Hash| it == self.sign(&member));
+        (is_signed && key == self.key(&member).as_bytes()).then_some(member)
+    }
+
+    fn sign(&self, Member { name, role, address }: &Member) -> blake3::Hash {
+        self.secret.sign(&serde_json::to_vec(&(name, role, address)).expect("plain data"))
+    }
+}
+
+/// Goes round the endpoints from a random one, so that a fleet spreads itself over them.
+struct Attempts<'a> {
+    endpoints: &'a [Endpoint],
+    index: usize,
+    back_off: Duration,
+    began: Instant,
+}
+
+impl<'a> Attempts<'a> {
+    fn new(endpoints: &'a [Endpoint]) -> Self {
+        let index = rand::random_range(..endpoints.len());
+        Self { endpoints, index, back_off: BACK_OFF_MIN, began: Instant::now() }
+    }
+
+    fn endpoint(&self) -> &'a Endpoint {
+        &self.endpoints[self.index]
+    }
+
+    /// Waits, for a random time so that a fleet does not come back all at once.
+    async fn failed(&mut self, error: io::Error) {
+        if self.began.elapsed() > SETTLED {
+            self.back_off = BACK_OFF_MIN;
+        }
+        if self.back_off == BACK_OFF_MIN {
+            tracing::warn!(endpoint = %self.endpoint(), %error, "cannot use etcd: will keep trying");
+        }
+        sleep(jittered(self.back_off)).await;
+        self.back_off = (self.back_off * 2).min(BACK_OFF_MAX);
+        self.index = (self.index + 1) % self.endpoints.len();
+        self.began = Instant::now();
+    }
+}
+
+fn jittered(time: Duration) -> Duration {
+    rand::random_range(time / 2..time)
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::Role;
+
+    use super::*;
+
+    #[test]
+    fn a_record_is_believed_only_as_a_holder_of_the_secret_wrote_it() {
+        let etcd = |secret| Etcd { endpoints: Vec::new(), secret: Secret::new(secret) };
+        let (ours, theirs) = (etcd("ours"), etcd("theirs"));
+        let member = Member { name: "d".into(), role: Role::Decode, address: "here:1".into() };
+        let (key, record) = (ours.key(&member).into_bytes(), ours.record(&member));
+        let altered = String::from_utf8_lossy(&record).replace("here", "evil");
+
+        assert_eq!(ours.verify(&key, &record).as_ref(), Some(&member));
+        assert_eq!(ours.verify(&key, altered.as_bytes()), None);
+        assert_eq!(ours.verify(&key, &theirs.record(&member)), None);
+        assert_eq!(ours.verify(b"baton/members/other", &record), None);
+        assert_ne!(ours.key(&member), theirs.key(&member));
+    }
+}

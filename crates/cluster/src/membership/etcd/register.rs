@@ -1,0 +1,89 @@
+//! Keeps one node's record in etcd, whatever happens to etcd.
+
+use std::convert::Infallible;
+use std::io;
+use std::time::Duration;
+
+use baton_protocol::Member;
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+
+use super::client::{Connection, Endpoint, Lease};
+use super::{Attempts, Etcd, jittered};
+
+/// It can be long, because it only tidies up: gateways see a death on their own links.
+const LEASE_LIFETIME: Duration = Duration::from_secs(20);
+const RENEWAL_INTERVAL_MAX: Duration = Duration::from_secs(6);
+
+/// A record can be deleted from under a living lease, so it is looked for now and then.
+const RENEWALS_PER_CHECK: u32 = 4;
+
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A node's place in the list.
+pub struct Registration {
+    leave: oneshot::Sender<()>,
+    task: JoinHandle<()>,
+}
+
+impl Registration {
+    /// Takes the record out. If etcd does not answer soon, that is left to the lease.
+    pub async fn leave(self) {
+        drop(self.leave);
+        _ = timeout(LEAVE_TIMEOUT, self.task).await;
+    }
+}
+
+impl Etcd {
+    /// Returns at once: a node that gateways already know must serve while etcd is down.
+    pub fn register(self, me: Member) -> Registration {
+        let (leave, leaving) = oneshot::channel();
+        let task = tokio::spawn(async move {
+            let (mut attempts, mut lease) = (Attempts::new(&self.endpoints), None);
+            let stay = async {
+                loop {
+                    let Err(error) = self.stay_listed(attempts.endpoint(), &me, &mut lease).await;
+                    attempts.failed(error).await;
+                }
+            };
+            tokio::select! {
+                _ = leaving => {}
+                () = stay => {}
+            }
+            // A successor of the same name has put the record under its own lease, and keeps it.
+            if let Some(lease) = lease
+                && let Ok(mut etcd) = Connection::open(attempts.endpoint()).await
+            {
+                _ = etcd.revoke(&lease).await;
+            }
+        });
+        Registration { leave, task }
+    }
+
+    async fn stay_listed(
+        &self,
+        endpoint: &Endpoint,
+        me: &Member,
+        held: &mut Option<Lease>,
+    ) -> io::Result<Infallible> {
+        let (mut etcd, key) = (Connection::open(endpoint).await?, self.key(me));
+        let mut renewals = 0;
+        loop {
+            let is_listed = match held {
+                Some(lease) => {
+                    etcd.renew(lease).await?
+                        && (renewals % RENEWALS_PER_CHECK != 0 || etcd.contains(&key).await?)
+                }
+                None => false,
+            };
+            if !is_listed {
+                let lease = held.insert(etcd.grant(LEASE_LIFETIME).await?);
+                etcd.put(&key, &self.record(me), lease).await?;
+                tracing::debug!(%endpoint, "registered");
+            }
+            renewals += 1;
+            sleep(jittered(RENEWAL_INTERVAL_MAX)).await;
+        }
+    }
+}
