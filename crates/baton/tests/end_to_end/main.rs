@@ -5,9 +5,14 @@
 
 mod bad_input;
 mod chat;
+mod drain;
 mod endings;
+mod fleet_under_load;
 mod late_writes;
+mod membership;
 mod openai_client;
 mod retries;
+mod security;
+mod settings;
 mod support;
 mod up;

@@ -1,7 +1,9 @@
 //! Starts fleets, and talks to them as a strict client.
 
 mod chat;
+mod etcd;
 mod http;
+mod lone;
 
 use std::{
     path::Path,
@@ -15,7 +17,9 @@ use hyper::Version;
 
 pub use self::{
     chat::{Answer, Chat},
+    etcd::Etcd,
     http::Gateway,
+    lone::{Lone, SECRET, baton, peers_up},
 };
 
 pub const BATON: &str = env!("CARGO_BIN_EXE_baton");

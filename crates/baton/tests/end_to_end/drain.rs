@@ -1,0 +1,62 @@
+//! SIGTERM to a gateway. Workers drain under load, in `fleet_under_load`.
+
+use std::{thread::sleep, time::Duration};
+
+use baton_lab::fleet::Fleet;
+
+use crate::support::{Chat, ENDLESS, Etcd, Lone, start, wait_until};
+
+fn fleet_with_gateway(profile: &str, drain_timeout: &str) -> (Etcd, Fleet, Lone) {
+    let [etcd] = Etcd::cluster();
+    let flags = etcd.flags();
+    let workers = start(&format!("--gateways 0 --decode 1 --profile {profile} {flags}"));
+    let gateway = Lone::start(&format!("gateway --drain-timeout {drain_timeout} {flags}"));
+    gateway.ready_api();
+    (etcd, workers, gateway)
+}
+
+#[test]
+fn a_draining_gateway_takes_nothing_new_and_finishes_what_it_has() {
+    let (_etcd, _workers, mut gateway) = fleet_with_gateway("quillmark", "1h");
+    let (short, endless) = (Chat::new(1, 50), Chat::new(1, ENDLESS));
+    let (finishing, last) = (gateway.api().open(&short), gateway.api().open(&endless));
+    gateway.drain();
+    wait_until("ill health", || gateway.api().get("/health").status == 503);
+    assert_eq!(gateway.api().ask(&Chat::new(1, 1)).ending, "unavailable");
+    short.assert_answered(&finishing.answer());
+    drop(last);
+    gateway.wait_for_exit();
+}
+
+#[test]
+fn a_gateway_stays_until_slow_readers_have_their_finished_answers() {
+    let (_etcd, _workers, mut gateway) = fleet_with_gateway("instant", "1h");
+    let unread = [gateway.api(), gateway.api().over_http2()].map(|api| {
+        let chat = Chat::new(1, 200_000);
+        (api.open(&chat), chat)
+    });
+    wait_until("the answers", || gateway.metrics().unwrap().get("baton_requests_open") == 0.0);
+    gateway.drain();
+    sleep(Duration::from_secs(1));
+    assert!(gateway.is_running());
+    for (reply, chat) in unread {
+        chat.assert_answered(&reply.answer());
+    }
+    gateway.wait_for_exit();
+}
+
+#[test]
+fn a_stream_that_outlasts_the_drain_is_told_so_and_resumes_elsewhere() {
+    let (etcd, _workers, mut gateway) = fleet_with_gateway("quillmark", "100ms");
+    let other = Lone::start(&format!("gateway {}", etcd.flags()));
+    let chat = Chat::new(1, ENDLESS);
+    let stream = gateway.api().open(&chat);
+    gateway.drain();
+    let before = stream.answer();
+    chat.assert_cut_short(&before, "unavailable");
+    gateway.wait_for_exit();
+
+    let resumed = chat.header("last-event-id", &before.event_ids.last().unwrap().0);
+    let after = other.ready_api().open(&resumed).read_events(2);
+    assert!(chat.expected().starts_with(&(before.text + &after.text)));
+}

@@ -1,0 +1,189 @@
+//! What an operator does to a fleet while it serves.
+//!
+//! Every day these run small and short, and judge correctness. With `BATON_FULL_LENGTH=1` they run
+//! on 4 prefill and 16 decode machines, judge speed too, and print the figures in
+//! `docs/operating.md`.
+
+use std::{
+    env,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use baton_lab::{
+    check::Status,
+    client::{Protocol, Target},
+    fleet::{Fleet, Node, Role, Signal, signal},
+    load::{Load, Tally},
+    traffic::{Lane, Mix, PEAK_RATE, Traffic},
+};
+
+use crate::support::{Etcd, Lone, peers_up, start, wait_for, wait_until, wait_until_idle};
+
+fn is_full_length() -> bool {
+    env::var_os("BATON_FULL_LENGTH").is_some()
+}
+
+fn sized<T>(short: T, full: T) -> T {
+    if is_full_length() { full } else { short }
+}
+
+fn pause(short_ms: u64, full_ms: u64) {
+    sleep(Duration::from_millis(sized(short_ms, full_ms)));
+}
+
+fn start_on_etcd() -> (Etcd, Fleet) {
+    let [etcd] = Etcd::cluster();
+    let size = sized("--gateways 2 --prefill 2 --decode 2", "--gateways 3 --prefill 4 --decode 16");
+    let fleet = start(&format!("{size} {}", etcd.flags()));
+    wait_until_linked(&fleet);
+    (etcd, fleet)
+}
+
+fn wait_until_linked(fleet: &Fleet) {
+    let others = fleet.nodes().unwrap().len() - 1;
+    for gateway in fleet.nodes_of(Role::Gateway).unwrap() {
+        wait_until("every link", || peers_up(&gateway).len() >= others);
+    }
+}
+
+#[derive(PartialEq)]
+enum Clients {
+    GiveUp,
+    Retry,
+}
+
+/// Runs `operate` at load 0.7 of the peak mix, and requires that no client notices.
+fn under_load(fleet: &Fleet, clients: Clients, operate: impl FnOnce()) {
+    let (traffic, retry) = (Traffic::Mix(Mix::Peak), clients == Clients::Retry);
+    let target = Target {
+        gateways: fleet.gateways().unwrap(),
+        protocol: Protocol::Http1,
+        model: baton_model::NAME.into(),
+        keys: traffic.tenants(),
+        check: true,
+        reconnect: retry,
+        retry_unavailable: retry,
+    };
+    let (start, window) = (Instant::now(), Duration::ZERO..Duration::from_secs(600));
+    let load = Load {
+        target,
+        start,
+        window,
+        drain: Duration::ZERO,
+        concurrency: None,
+        keep_records: false,
+    };
+    let rate = 0.7 * PEAK_RATE * fleet.nodes_of(Role::Decode).unwrap().len() as f64;
+    let (is_over, tokens_max) = (Arc::new(AtomicBool::new(false)), sized(50, u32::MAX));
+    let seen = is_over.clone();
+    let plans =
+        traffic.plans(1, rate, Lane::WHOLE).take_while(move |_| !seen.load(Ordering::Relaxed));
+    let plans = plans.map(move |mut plan| {
+        plan.max_tokens = plan.max_tokens.min(tokens_max);
+        plan
+    });
+    let running = load.start(vec![Box::new(plans)]).unwrap();
+
+    pause(1000, 30_000);
+    operate();
+    pause(500, 5000);
+    is_over.store(true, Ordering::Relaxed);
+    let Tally { score, checker, .. } = running.join();
+    println!(
+        "requests={} failed={:?} busy={} wrong={} resumed={} good={:.2}% gap_max={:?}",
+        score.requests,
+        score.failed,
+        score.busy,
+        checker.wrong(),
+        checker.further_connections,
+        score.good.percent().unwrap_or(0.0),
+        score.gaps.max(),
+    );
+    assert!(score.complete > 0 && score.failed.is_empty() && score.unfinished == 0);
+    assert_eq!(checker.wrong(), 0, "{:?}", checker.examples);
+    if is_full_length() {
+        checker.verdicts().iter().for_each(|verdict| println!("{verdict}"));
+        assert!(checker.verdicts().iter().all(|verdict| verdict.status != Status::Broken));
+        assert_eq!(score.busy, 0);
+    }
+    wait_until_idle(fleet);
+}
+
+/// Drains a node, and waits until `baton up` has started it again and it is back at work.
+fn restart(fleet: &Fleet, node: &Node) {
+    let began = Instant::now();
+    signal(node.pid, Signal::TERM).unwrap();
+    wait_until("a new process", || fleet.node(&node.name).unwrap().pid != node.pid);
+    wait_until_linked(fleet);
+    println!("{} was back in {:.1?}", node.name, began.elapsed());
+    pause(100, 2000);
+}
+
+#[test]
+fn no_request_fails_while_etcd_is_down_or_when_it_comes_back_empty() {
+    let (mut etcd, fleet) = start_on_etcd();
+    let members = fleet.nodes().unwrap().len();
+    under_load(&fleet, Clients::GiveUp, || {
+        etcd.kill();
+        pause(2000, 60_000);
+        etcd.start();
+        etcd.wait_for_members(members);
+        // Long enough, at full length, for any lease that was not taken up again to run out.
+        pause(0, 25_000);
+        assert_eq!(etcd.members(), Some(members));
+
+        etcd.kill();
+        etcd.wipe();
+        etcd.start();
+        let began = Instant::now();
+        etcd.wait_for_members(members);
+        println!("everyone had registered again in {:.1?}", began.elapsed());
+        // And here, for the gateways' grace to run out.
+        pause(0, 35_000);
+
+        let mut newcomer = Lone::start(&format!("prefill {}", etcd.flags()));
+        for gateway in fleet.nodes_of(Role::Gateway).unwrap() {
+            wait_until("the watch to work again", || peers_up(&gateway).len() == members);
+        }
+        newcomer.drain();
+        newcomer.wait_for_exit();
+    });
+}
+
+#[test]
+fn a_rolling_restart_of_every_worker_fails_no_request() {
+    let (_etcd, fleet) = start_on_etcd();
+    let workers = fleet.nodes().unwrap().into_iter().filter(|node| node.role != Role::Gateway);
+    under_load(&fleet, Clients::GiveUp, || workers.for_each(|node| restart(&fleet, &node)));
+}
+
+#[test]
+fn a_rolling_restart_of_the_gateways_loses_nothing_for_clients_that_retry() {
+    let (_etcd, fleet) = start_on_etcd();
+    let gateways = fleet.nodes_of(Role::Gateway).unwrap();
+    under_load(&fleet, Clients::Retry, || gateways.iter().for_each(|node| restart(&fleet, node)));
+}
+
+#[test]
+fn a_new_machine_takes_its_share() {
+    let (etcd, fleet) = start_on_etcd();
+    let machines = fleet.nodes_of(Role::Decode).unwrap().len() as f64;
+    under_load(&fleet, Clients::GiveUp, || {
+        let began = Instant::now();
+        let mut newcomer = Lone::start(&format!("decode {}", etcd.flags()));
+        let streams = wait_for("the new machine's share", || {
+            let mean = fleet.metrics(Role::Decode).unwrap().get("baton_streams") / machines;
+            let streams = newcomer.metrics().unwrap().get("baton_streams");
+            (streams > 0.0 && streams >= 0.9 * mean).then_some(streams)
+        });
+        println!("{streams} streams, nine tenths of the others' mean, in {:.1?}", began.elapsed());
+        assert!(!is_full_length() || began.elapsed() < Duration::from_secs(5));
+        newcomer.drain();
+        newcomer.wait_for_exit();
+    });
+}

@@ -1,0 +1,126 @@
+//! Nodes that find each other through etcd, and hosts that each run some of them.
+
+use baton_lab::fleet::{Role, Signal, signal};
+
+use crate::support::{
+    Chat, ENDLESS, Etcd, Lone, baton, complaint, gateway, peers_up, start, wait_until,
+};
+
+#[test]
+fn nodes_may_start_before_etcd_and_a_gateway_is_not_ready_without_the_list() {
+    let [mut etcd] = Etcd::cluster();
+    etcd.kill();
+    let [gateway, _prefill, _decode] = ["gateway", "prefill", "decode"]
+        .map(|role| Lone::start(&format!("{role} --advertise localhost {}", etcd.flags())));
+    gateway.wait_for_log("cannot use etcd");
+    assert_eq!(gateway.api().get("/health").status, 503);
+    // It cannot know which other gateways would have to hear.
+    assert_eq!(gateway.api().cancel(&Chat::new(1, 1)), 503);
+
+    etcd.start();
+    gateway.ready_api().assert_answers(&Chat::new(2, 4));
+    assert!(peers_up(&gateway).iter().all(|name| name.contains("@localhost:")));
+}
+
+#[test]
+fn a_node_leaves_the_list_when_it_drains_and_when_its_lease_runs_out() {
+    let [etcd] = Etcd::cluster();
+    let [gateway, mut drained, killed] = ["gateway", "decode", "prefill"]
+        .map(|role| Lone::start(&format!("{role} {}", etcd.flags())));
+    etcd.wait_for_members(3);
+    drained.drain();
+    drained.wait_for_exit();
+    assert_eq!(etcd.members(), Some(2));
+
+    drop(killed);
+    let peers = || gateway.status().unwrap()["peers"].as_array().unwrap().len();
+    wait_until("the gateway to forget both", || peers() == 0);
+    etcd.wait_for_members(1);
+}
+
+#[test]
+fn a_record_that_is_deleted_comes_back() {
+    let [etcd] = Etcd::cluster();
+    let _node = Lone::start(&format!("prefill {}", etcd.flags()));
+    etcd.wait_for_members(1);
+    assert_eq!(etcd.control("del --prefix baton/").unwrap().trim(), "1");
+    etcd.wait_for_members(1);
+}
+
+#[test]
+fn a_gateway_moves_to_another_endpoint_when_its_own_freezes() {
+    let servers = Etcd::cluster::<3>();
+    let urls = servers.each_ref().map(Etcd::url).join(",");
+    let gateway = Lone::start(&format!("gateway --etcd {urls}"));
+    let mut newcomers = Vec::new();
+    // Whichever server it watches, that one's turn comes.
+    for frozen in &servers {
+        signal(frozen.pid(), Signal::STOP).unwrap();
+        newcomers.push(Lone::start(&format!("prefill --etcd {urls}")));
+        wait_until("the newcomer", || peers_up(&gateway).len() == newcomers.len());
+        signal(frozen.pid(), Signal::CONT).unwrap();
+    }
+}
+
+#[test]
+fn cancels_and_duplicates_reach_open_streams_while_gateways_join_and_leave() {
+    let [etcd] = Etcd::cluster();
+    let _workers = start(&format!("--gateways 0 --decode 1 {}", etcd.flags()));
+    let join = || Lone::start(&format!("gateway --drain-timeout 1h {}", etcd.flags()));
+    let mut old = join();
+    for _ in 0..3 {
+        let chat = Chat::new(1, ENDLESS);
+        let stream = old.ready_api().open(&chat);
+        old.drain();
+        let new = join();
+        let mut duplicate = new.ready_api().open(&chat);
+        assert!(chat.expected().starts_with(&duplicate.read_events(2).text));
+        assert_eq!(new.api().ask(&chat.with("max_tokens", 1)).ending, "conflict");
+
+        wait_until("the cancel to be heard by all", || new.api().cancel(&chat) == 200);
+        chat.assert_cut_short(&stream.answer(), "cancelled");
+        assert_eq!(duplicate.answer().ending, "cancelled");
+        old.wait_for_exit();
+        old = new;
+    }
+}
+
+#[test]
+fn hosts_that_each_run_some_roles_make_one_fleet() {
+    let [etcd] = Etcd::cluster();
+    let host = |name: &str, counts: &str| {
+        let flags = etcd.flags();
+        start(&format!("--host {name} --base-port 0 --insecure-without-api-keys {counts} {flags}"))
+    };
+    let workers = host("127.0.0.2", "--gateways 0 --prefill 1 --decode 2 --faults");
+    let front = host("localhost", "--gateways 1 --prefill 0 --decode 0");
+    assert_eq!(workers.nodes_of(Role::Decode).unwrap()[1].name, "127.0.0.2-decode-1");
+    gateway(&front, 0).assert_answers(&Chat::new(2, 4));
+
+    let on = |host: &baton_lab::fleet::Fleet, arguments: &str| {
+        baton(&format!("{arguments} --state-dir {}", host.state_dir().display()))
+    };
+    let succeeds = |host, arguments: &str| on(host, arguments).output().unwrap().status.success();
+    let bench = "bench --mix fixed --output-tokens 4 --rate 20 --duration 1 --warmup 0";
+    assert!(succeeds(&workers, "fault delay-writes --up-to 5ms"));
+    assert!(succeeds(&front, bench));
+    assert!(succeeds(&workers, &format!("{bench} --url http://{}", gateway(&front, 0).address)));
+    assert!(complaint(&mut on(&workers, bench)).contains("no gateway"));
+}
+
+#[test]
+fn a_host_that_is_told_to_stop_hands_its_streams_to_another() {
+    let [etcd] = Etcd::cluster();
+    let leaving = start(&format!("--gateways 0 --prefill 0 --decode 1 {}", etcd.flags()));
+    let staying = start(&format!("--decode 0 {}", etcd.flags()));
+    let chat = Chat::new(1, 100);
+    let stream = gateway(&staying, 0).open(&chat);
+    let _heir = Lone::start(&format!("decode {}", etcd.flags()));
+    etcd.wait_for_members(4);
+
+    let up = leaving.processes().unwrap().into_iter().find(|process| process.role == "up");
+    signal(up.unwrap().pid, Signal::TERM).unwrap();
+    wait_until("`up` to finish", || leaving.nodes().is_err());
+    assert_eq!(etcd.members(), Some(3));
+    chat.assert_answered(&stream.answer());
+}
