@@ -21,6 +21,8 @@ enum Command {
     Bench(Box<baton_lab::bench::Args>),
     /// Break a fleet under load, and check what its clients saw against the five promises.
     Chaos(baton_lab::chaos::Args),
+    /// Run the nodes on a simulated clock and network: seeds full of faults, or a whole fleet.
+    Sim(baton_sim::cli::Args),
     /// Run one gateway: it takes clients' requests, and sees them through.
     Gateway(node::GatewayArgs),
     /// Run one prefill node: it turns prompts into pages.
@@ -42,6 +44,7 @@ fn main() -> ExitCode {
         Command::Gateway(args) => node::gateway(args),
         Command::Prefill(args) => node::prefill(args),
         Command::Decode(args) => node::decode(args),
+        Command::Sim(args) => return exit_code(baton_sim::cli::run(args)),
         Command::Nic => node::nic(),
         Command::Bench(args) => return exit_code(baton_lab::bench::run(*args)),
         Command::Chaos(args) => return exit_code(baton_lab::chaos::run(args)),

@@ -204,7 +204,7 @@ impl FleetArgs {
 }
 
 /// `90`, `90s` or `1m 30s`.
-pub(crate) fn seconds(text: &str) -> Result<Duration> {
+pub fn seconds(text: &str) -> Result<Duration> {
     let duration = text.parse().map(Duration::from_secs).or(humantime::parse_duration(text))?;
     ensure!(duration.subsec_nanos() == 0, "must be whole seconds");
     ensure!(duration <= Duration::from_hours(24 * 30), "must be at most 30 days");

@@ -17,8 +17,7 @@ use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::{Deserialize, Serialize};
 
-pub use args::Args;
-pub(crate) use args::seconds;
+pub use args::{Args, seconds};
 
 use crate::{
     client::{Endpoint, Protocol, Target},
@@ -54,17 +53,28 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Some(Command::Merge { files }) => merge(files)?,
         None => measure(&args)?,
     };
-    let report = Report::new(&results);
-    if args.json {
+    let code = print(&results, args.json)?;
+    if let Some(path) = &args.out {
+        fs::write(path, postcard::to_stdvec(&results)?)
+            .with_context(|| format!("--out {}", path.display()))?;
+    }
+    Ok(code)
+}
+
+/// Prints the same report for a run that had no processes to measure.
+pub fn report(seed: u64, tally: Tally, ideal_cache: Share, json: bool) -> Result<ExitCode> {
+    let usage = Usage::default();
+    print(&Results { seed, shards: vec![0], shard_count: 1, tally, usage, ideal_cache }, json)
+}
+
+fn print(results: &Results, json: bool) -> Result<ExitCode> {
+    let report = Report::new(results);
+    if json {
         println!("{}", serde_json::to_string(&report)?);
     } else {
         println!("{report}");
     }
     println!("{}", report.last_line());
-    if let Some(path) = &args.out {
-        fs::write(path, postcard::to_stdvec(&results)?)
-            .with_context(|| format!("--out {}", path.display()))?;
-    }
     Ok(if report.is_void() { ExitCode::FAILURE } else { ExitCode::SUCCESS })
 }
 
@@ -164,7 +174,7 @@ fn watch(load: &Load, running: &Running, mut sample: impl FnMut()) {
 }
 
 /// Drawn only on a terminal.
-pub(crate) fn progress_bar(duration: Duration) -> ProgressBar {
+pub fn progress_bar(duration: Duration) -> ProgressBar {
     let style = ProgressStyle::with_template("{prefix:10} {bar:20} {pos}/{len} s  {wide_msg}");
     ProgressBar::new(duration.as_secs()).with_style(style.expect("the template is valid"))
 }

@@ -15,7 +15,7 @@ const TOKEN_TIME: Duration = Duration::from_millis(33);
 /// A conversation ends before its next turn could outgrow the model's context.
 const CONVERSATION_TOKENS_MAX: u32 = 100_000;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(clap::ValueEnum, Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mix {
     /// Chat: about 1,600 tokens in, 56% of them seen before, and 300 out.
     Peak,

@@ -1,0 +1,93 @@
+//! The clock, and everything that has yet to happen.
+
+use std::cmp::Ordering;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use crate::clients::Act;
+use crate::faults::Operation;
+use crate::network::Socket;
+use crate::shells::Input;
+
+/// A node or a NIC. It keeps its number when it is restarted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ProcessId(pub(crate) usize);
+
+/// One run of a process. What was meant for an earlier one is dropped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Life {
+    pub(crate) process: ProcessId,
+    pub(crate) number: u32,
+}
+
+pub(crate) enum Event {
+    Input(Life, Box<Input>),
+    /// With the time that it was set for, by the process's own clock.
+    Timer(Life, Duration),
+    /// A dial reaches the machine that it is for. It began at that time.
+    Dial(Socket, Duration),
+    /// Frames reach a socket.
+    Arrival(Socket),
+    Client(Act),
+    Operation(Box<Operation>),
+}
+
+#[derive(Default)]
+pub(crate) struct Agenda {
+    now: Duration,
+    entries: BinaryHeap<Entry>,
+    added: u64,
+}
+
+struct Entry {
+    at: Duration,
+    /// Events of one instant happen in the order in which they were added.
+    serial: u64,
+    event: Event,
+}
+
+impl Agenda {
+    pub(crate) fn now(&self) -> Duration {
+        self.now
+    }
+
+    pub(crate) fn at(&mut self, at: Duration, event: Event) {
+        self.added += 1;
+        self.entries.push(Entry { at: at.max(self.now), serial: self.added, event });
+    }
+
+    pub(crate) fn after(&mut self, delay: Duration, event: Event) {
+        self.at(self.now + delay, event);
+    }
+
+    /// Moves the clock to the next event, or to `limit` if that comes first.
+    pub(crate) fn next(&mut self, limit: Duration) -> Option<Event> {
+        if self.entries.peek().is_none_or(|entry| entry.at > limit) {
+            self.now = self.now.max(limit);
+            return None;
+        }
+        let Entry { at, event, .. } = self.entries.pop()?;
+        self.now = at;
+        Some(event)
+    }
+}
+
+impl Ord for Entry {
+    fn cmp(&self, other: &Self) -> Ordering {
+        (other.at, other.serial).cmp(&(self.at, self.serial))
+    }
+}
+
+impl PartialOrd for Entry {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Entry {
+    fn eq(&self, other: &Self) -> bool {
+        self.serial == other.serial
+    }
+}
+
+impl Eq for Entry {}

@@ -1,0 +1,75 @@
+//! `baton sim`.
+
+use std::num::NonZero;
+use std::process::ExitCode;
+use std::time::Instant;
+use std::{panic, thread};
+
+use anyhow::Result;
+use indicatif::ProgressBar;
+
+use crate::sweep::{SEED, sweep};
+use crate::{Scenario, fleet};
+
+#[derive(clap::Args, Debug)]
+#[group(id = "sim")]
+pub struct Args {
+    /// Run this seed alone. With --seeds, start from it; with a fleet, it fixes the traffic.
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Run this many seeds, each a small world full of faults. [default: 1000]
+    #[arg(long, value_name = "N")]
+    seeds: Option<u64>,
+    /// How many seeds to run at once. [default: one for each core]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZero<usize>>,
+    /// Print every event.
+    #[arg(long, requires = "seed", conflicts_with = "seeds")]
+    log: bool,
+    #[command(flatten)]
+    fleet: Option<fleet::Args>,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let passed = match (&args.fleet, args.seed, args.seeds) {
+        (Some(fleet), seed, _) => return fleet::run(fleet, seed.unwrap_or(0), args.log),
+        (None, Some(seed), None) => replay(seed, args.log),
+        (None, first, count) => {
+            let threads = args.threads.map_or_else(thread::available_parallelism, Ok)?;
+            search(first.unwrap_or(0), count.unwrap_or(1000), threads.get())
+        }
+    };
+    Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn replay(seed: u64, logs: bool) -> bool {
+    let scenario = Scenario::from_seed(seed);
+    println!("{scenario}");
+    let run = scenario.run(logs);
+    run.checker.verdicts().iter().for_each(|verdict| println!("{verdict}"));
+    println!("{:<16}{}\n{:<16}{:016x}", "nodes", run.hits, "fingerprint", run.fingerprint);
+    run.problems.iter().for_each(|problem| println!("FAILED: {problem}"));
+    run.problems.is_empty()
+}
+
+fn search(first: u64, count: u64, threads: usize) -> bool {
+    let report_panic = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        report_panic(panic);
+        SEED.get()
+            .into_iter()
+            .for_each(|seed| eprintln!("replay it: baton sim --seed {seed} --log"));
+    }));
+    let (bar, began) = (ProgressBar::new(count), Instant::now());
+    let sweep = sweep(first..first.saturating_add(count), threads, || bar.inc(1));
+    bar.finish_and_clear();
+
+    for (seed, problem) in &sweep.failures {
+        println!("FAILED: {problem:.200}\n  replay it: baton sim --seed {seed} --log");
+    }
+    println!("{} requests, {} tokens checked", sweep.requests, sweep.checker.tokens_checked);
+    println!("{}", sweep.hits);
+    let (seeds, failed) = (sweep.seeds, sweep.failures.len());
+    println!("{seeds} seeds from {first} in {:.1?}: {failed} failed", began.elapsed());
+    failed == 0
+}

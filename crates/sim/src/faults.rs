@@ -1,0 +1,182 @@
+//! What can be done to a world.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use baton_fabric::FaultKind;
+use baton_lab::check::Outage;
+use baton_protocol::Role;
+
+use crate::agenda::{Event, Life, ProcessId};
+use crate::network::Cut;
+use crate::shells::Input;
+use crate::world::{Running, Setup, Stage, World};
+
+/// A thawed process finds its timer and its sockets ready, and gets to them in any order.
+const THAW_SPREAD: Duration = Duration::from_millis(2);
+
+#[derive(Clone, Debug)]
+pub(crate) struct Fault {
+    pub(crate) during: Range<Duration>,
+    pub(crate) harm: Harm,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Harm {
+    /// A node is restarted at the end, and a NIC by its decode.
+    Kill(ProcessId),
+    Freeze(ProcessId),
+    /// Stopped politely, and restarted at the end whether it has finished or not.
+    Drain(ProcessId),
+    /// Killed, and its machine says nothing of it.
+    Lose(ProcessId),
+    Partition {
+        from: BTreeSet<ProcessId>,
+        to: BTreeSet<ProcessId>,
+        both_ways: bool,
+    },
+    /// Some of its connections break.
+    Reset(ProcessId),
+    /// The list of members loses these, whether they are running or not.
+    Unlist(BTreeSet<ProcessId>),
+    Nic {
+        decode: ProcessId,
+        kind: FaultKind,
+        up_to_ms: Option<u32>,
+    },
+}
+
+#[derive(Debug)]
+pub(crate) enum Operation {
+    Begin(Fault),
+    Restart(ProcessId),
+    Thaw(ProcessId),
+    List(BTreeSet<ProcessId>),
+    ReadMembers(ProcessId),
+    Exit(Life),
+    /// A NIC that its decode has killed is gone at last.
+    Reap {
+        decode: Life,
+        nic: ProcessId,
+    },
+}
+
+impl Fault {
+    /// A frozen gateway can keep no promise about time.
+    pub(crate) fn outage(&self, setup: &Setup) -> Option<Outage> {
+        let Harm::Freeze(ProcessId(gateway)) = self.harm else { return None };
+        let during = self.during.start..self.during.end + THAW_SPREAD;
+        (gateway < setup.gateways).then_some(Outage { gateway, during })
+    }
+
+    /// When the last of what it delayed has happened.
+    pub(crate) fn healed_at(&self) -> Duration {
+        let Harm::Nic { up_to_ms: Some(up_to_ms), .. } = self.harm else { return self.during.end };
+        self.during.end + Duration::from_millis(up_to_ms.into())
+    }
+}
+
+impl World {
+    pub(crate) fn plan(&mut self, fault: Fault) {
+        self.schedule(fault.during.start, Operation::Begin(fault));
+    }
+
+    fn schedule(&mut self, at: Duration, operation: Operation) {
+        self.network.agenda.at(at, Event::Operation(Box::new(operation)));
+    }
+
+    pub(crate) fn operate(&mut self, operation: Operation) {
+        if self.logs {
+            self.log(format!("*** {operation:?}"));
+        }
+        match operation {
+            Operation::Begin(fault) => self.begin(fault),
+            Operation::Restart(node) => self.restart(node),
+            Operation::Thaw(process) => {
+                let running = self.processes[process.0].running.as_mut();
+                for event in running.and_then(|it| it.frozen.take()).into_iter().flatten() {
+                    // A client's open and its close share a connection, and so keep their order.
+                    let is_ordered = matches!(event, Event::Input(..));
+                    let delay =
+                        self.network.up_to(if is_ordered { Duration::ZERO } else { THAW_SPREAD });
+                    self.network.agenda.after(delay, event);
+                }
+            }
+            Operation::List(nodes) => self.list(&nodes, true),
+            Operation::ReadMembers(gateway) => {
+                let listed = self.processes.iter().filter(|process| process.is_listed);
+                let members = listed.map(|process| process.member.clone()).collect();
+                self.network.post(gateway, Duration::ZERO, Input::Members(members));
+            }
+            Operation::Exit(life) if life == self.network.life(life.process) => {
+                self.kill(life.process);
+            }
+            Operation::Reap { decode, nic } if decode == self.network.life(decode.process) => {
+                self.kill(nic);
+                self.network.post(decode.process, Duration::ZERO, Input::NicExited);
+            }
+            Operation::Exit(_) | Operation::Reap { .. } => {}
+        }
+    }
+
+    fn begin(&mut self, Fault { during, harm }: Fault) {
+        let until = during.end;
+        match harm {
+            Harm::Kill(process) => {
+                self.kill(process);
+                if self.setup.nodes().contains(&process.0) {
+                    self.schedule(until, Operation::Restart(process));
+                }
+            }
+            Harm::Freeze(process) => {
+                if let Some(running) = &mut self.processes[process.0].running {
+                    running.frozen.get_or_insert_default();
+                }
+                self.schedule(until, Operation::Thaw(process));
+            }
+            Harm::Drain(node) => {
+                self.network.post(node, Duration::ZERO, Input::Drain);
+                self.schedule(until, Operation::Restart(node));
+            }
+            Harm::Lose(node) => {
+                let to = self.setup.nodes().map(ProcessId).filter(|&it| it != node).collect();
+                let harm = Harm::Partition { from: [node].into(), to, both_ways: true };
+                self.begin(Fault { during: during.clone(), harm });
+                self.begin(Fault { during, harm: Harm::Kill(node) });
+            }
+            Harm::Partition { from, to, both_ways } => {
+                let back = both_ways.then(|| Cut { from: to.clone(), to: from.clone(), until });
+                self.network.cuts.extend([Cut { from, to, until }].into_iter().chain(back));
+            }
+            Harm::Reset(process) => self.network.reset_some(process),
+            Harm::Unlist(nodes) => {
+                self.list(&nodes, false);
+                self.schedule(until, Operation::List(nodes));
+            }
+            Harm::Nic { decode, kind, up_to_ms } => {
+                let for_ms = (until - during.start).as_millis() as u32;
+                let fault = baton_fabric::Fault { kind, for_ms, up_to_ms };
+                self.network.post(decode, Duration::ZERO, Input::Inject(fault));
+            }
+        }
+    }
+
+    fn restart(&mut self, node: ProcessId) {
+        match self.processes[node.0].running {
+            Some(Running { stage: Stage::Serving, frozen: None, .. }) => return,
+            Some(Running { frozen: None, .. }) => {
+                self.give(node, Input::Stop);
+                self.settle(node);
+            }
+            _ => {}
+        }
+        self.kill(node);
+        self.start(node);
+    }
+
+    fn list(&mut self, nodes: &BTreeSet<ProcessId>, is_listed: bool) {
+        nodes.iter().for_each(|node| self.processes[node.0].is_listed = is_listed);
+        self.setup.with_role(Role::Gateway).for_each(|it| self.announce_members(ProcessId(it)));
+    }
+}

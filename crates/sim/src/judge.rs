@@ -1,0 +1,220 @@
+//! Runs a scenario to its end, and says what went wrong.
+
+use std::time::Duration;
+
+use baton_fabric::FenceKind;
+use baton_lab::check::{Checker, Promise, RECLAIM_LIMIT, Reclaim, Status};
+use baton_lab::record::{Connection, ErrorCode, Fate, Outcome, Record};
+use baton_lab::traffic::{CancelBy, Conduct, Part, Plan, PlanId, Role, Tenant};
+use baton_model::pages_for;
+
+use crate::agenda::ProcessId;
+use crate::clients::{Clients, Script};
+use crate::faults::{Fault, Harm};
+use crate::world::World;
+use crate::{Hits, Scenario};
+
+/// Revoking waits for nobody, so it is held to much less than the promise allows.
+const REVOKE_RECLAIM_LIMIT: Duration = Duration::from_secs(2);
+
+/// For a pool of four pages to serve all that queued up for it.
+const FINISH_LIMIT: Duration = Duration::from_secs(600);
+
+/// From the last fault until every link should be back: a dial's timeout, and a redial.
+const RECOVERY: Duration = Duration::from_secs(6);
+
+/// How many readers a request may have before one is superseded.
+const READERS_MAX: usize = 8;
+
+/// What came of a scenario.
+pub struct Run {
+    pub checker: Checker,
+    pub hits: Hits,
+    pub requests: usize,
+    /// The same for the same seed, and almost surely for nothing else.
+    pub fingerprint: u64,
+    /// Empty if all was well.
+    pub problems: Vec<String>,
+}
+
+impl Scenario {
+    /// With `logs`, prints every event. A broken invariant, in a node or in its memory, panics.
+    pub fn run(&self, logs: bool) -> Run {
+        let mut world = World::new(self.seed, self.setup, Clients::default());
+        (world.logs, world.clients.keeps_records) = (logs, true);
+        world.clients.add(self.scripts.clone().into_iter(), &mut world.network);
+        self.faults.iter().for_each(|fault| world.plan(fault.clone()));
+
+        let healed_at = self.faults.iter().map(Fault::healed_at).max().unwrap_or_default();
+        let last_due = self.scripts.last().map_or(Duration::ZERO, |script| script.plan.due);
+        world.run_until(healed_at.max(last_due));
+        let reclaim = world.await_reclaim();
+        world.wait(FINISH_LIMIT, |world| world.clients.are_done());
+        world.clients.give_up(world.now());
+        let records = std::mem::take(&mut world.clients.tally.records);
+
+        let mut problems = world.await_idle();
+        world.run_until(healed_at + RECOVERY);
+        problems.extend(self.probe(&mut world));
+        if self.setup.fence == FenceKind::Revoke && reclaim.after > REVOKE_RECLAIM_LIMIT {
+            problems.push(format!("revoking took too long: {reclaim:?}"));
+        }
+        let hits = world.hits();
+        if hits.seal_failures > 0 {
+            problems.push("a seal failed, so a fence did".into());
+        }
+        let checker = self.check(&records, reclaim, &mut problems);
+        Run { checker, hits, requests: records.len(), fingerprint: world.fingerprint, problems }
+    }
+
+    fn check(&self, records: &[Record], reclaim: Reclaim, problems: &mut Vec<String>) -> Checker {
+        let outages = self.faults.iter().filter_map(|fault| fault.outage(&self.setup));
+        let mut checker = Checker::excusing(outages.collect());
+        checker.reclaim = Some(reclaim);
+        for record in records {
+            let rivals: Vec<_> = records.iter().filter(|it| self.clash(record, it)).collect();
+            for connection in &record.connections {
+                if !self.may_end_so(record, connection, &rivals) {
+                    problems.push(format!("{:?} without cause: {record:?}", connection.outcome));
+                }
+            }
+            if let Some(rival) = rivals.iter().find(|it| self.was_let_in_beside(record, it)) {
+                problems.push(format!("one ID had two bodies: {record:?} after {rival:?}"));
+            }
+            checker.add(&self.as_promised(record, !rivals.is_empty()));
+        }
+
+        let promises = [Promise::P1, Promise::P2, Promise::P3, Promise::P4, Promise::P5];
+        for promise in promises {
+            let verdict = checker.verdict(promise);
+            // No first token can come while a fault stops every transfer. Busy still must.
+            let is_excused =
+                promise == Promise::P5 && !self.faults.is_empty() && checker.busy.over == 0;
+            if verdict.status == Status::Broken && !is_excused {
+                let example = checker.examples.iter().find(|(broken, _)| *broken == promise);
+                problems.push(format!("{verdict}: {:?}", example.map(|(_, record)| record)));
+            }
+        }
+        checker
+    }
+
+    /// The record without what the promises allow and the checker cannot know of.
+    fn as_promised(&self, record: &Record, has_rivals: bool) -> Record {
+        let mut record = record.clone();
+        for connection in &mut record.connections {
+            if has_rivals && connection.outcome == Outcome::Error(ErrorCode::Conflict) {
+                connection.outcome = Outcome::Error(ErrorCode::Other);
+            }
+        }
+        // A cancel is forgotten with the gateway that remembers it. Later tokens must still be right.
+        if let Some(cancel) = record.cancel {
+            record.connections.retain(|it| {
+                it.flaw.is_some()
+                    || !self.gateway_down(cancel.sent, it.sent)
+                    || it.sent < cancel.sent
+            });
+        }
+        record
+    }
+
+    /// Whatever else befalls a request that has been admitted, it only pauses.
+    fn may_end_so(&self, record: &Record, connection: &Connection, rivals: &[&Record]) -> bool {
+        let Outcome::Error(code) = connection.outcome else {
+            return !matches!(connection.outcome, Outcome::Open | Outcome::Malformed);
+        };
+        let during = |fault: &&Fault| {
+            fault.during.start <= connection.ended
+                && connection.sent <= fault.healed_at() + RECOVERY
+        };
+        let mut faults = self.faults.iter().filter(during);
+        match code {
+            ErrorCode::Busy => connection.tokens == 0,
+            ErrorCode::Unavailable => faults.any(|fault| {
+                connection.tokens == 0
+                    || matches!(fault.harm, Harm::Drain(ProcessId(it)) if it == connection.gateway)
+            }),
+            ErrorCode::Timeout => {
+                record.conduct.timeout.is_some_and(|it| connection.ended >= connection.sent + it)
+            }
+            ErrorCode::Cancelled => rivals.iter().chain([&record]).any(|it| it.cancel.is_some()),
+            ErrorCode::Conflict => !rivals.is_empty() && connection.tokens == 0,
+            ErrorCode::Superseded => record.connections.len() > READERS_MAX,
+            ErrorCode::TooLarge => {
+                let tokens = record.prompt_tokens + self.script(record).plan.max_tokens - 1;
+                pages_for(tokens as usize) > self.setup.decode_pages as usize
+            }
+            _ => false,
+        }
+    }
+
+    /// With nothing wrong, an ID that has given one body tokens gives none to another for a minute.
+    fn was_let_in_beside(&self, record: &Record, rival: &Record) -> bool {
+        let Some(known_from) = rival.first_token().filter(|_| self.faults.is_empty()) else {
+            return false;
+        };
+        let known = known_from..known_from + Duration::from_secs(59);
+        known.contains(&record.due) && record.first_token().is_some_and(|at| known.contains(&at))
+    }
+
+    fn gateway_down(&self, from: Duration, to: Duration) -> bool {
+        self.faults.iter().any(|Fault { during, harm }| {
+            matches!(harm, Harm::Kill(it) | Harm::Lose(it) | Harm::Drain(it) if it.0 < self.setup.gateways)
+                && during.start <= to + Duration::from_millis(200)
+                && from <= during.end
+        })
+    }
+
+    fn script(&self, record: &Record) -> &Script {
+        &self.scripts[record.id.0 as usize]
+    }
+
+    fn clash(&self, one: &Record, other: &Record) -> bool {
+        one.id != other.id
+            && one.tenant == other.tenant
+            && self.script(one).request_id == self.script(other).request_id
+    }
+
+    /// A fleet that has healed must serve a request, and then a cancel, at every gateway.
+    fn probe(&self, world: &mut World) -> Vec<String> {
+        let cancel = Some((Duration::ZERO, CancelBy::Api));
+        for (gateway, cancel) in (0..self.setup.gateways).flat_map(|it| [(it, None), (it, cancel)])
+        {
+            let plan = Plan {
+                id: PlanId(u64::MAX - world.clients.tally.records.len() as u64),
+                due: world.now(),
+                tenant: Tenant(0),
+                prompt: vec![Part::Role(Role::User)],
+                max_tokens: 1,
+                ignore_eos: true,
+                conduct: Conduct { cancel, ..Conduct::default() },
+            };
+            let script = Script { gateway: Some(ProcessId(gateway)), ..plan.into() };
+            world.clients.add([script].into_iter(), &mut world.network);
+            world.wait(RECOVERY, |world| world.clients.are_done());
+            world.clients.give_up(world.now());
+        }
+        let went_well = |record: &&Record| match record.cancel {
+            Some(cancel) => cancel.status == Some(200),
+            None => record.fate() == Fate::Complete && record.flaws().next().is_none(),
+        };
+        let failed = world.clients.tally.records.iter().filter(|record| !went_well(record));
+        failed.map(|record| format!("the fleet did not recover: {record:?}")).collect()
+    }
+}
+
+impl World {
+    pub(crate) fn await_reclaim(&mut self) -> Reclaim {
+        let quarantined = |world: &Self| -> u64 {
+            world.decodes().map(|shell| shell.decode.pool().counts().quarantined as u64).sum()
+        };
+        let after = self.wait(RECLAIM_LIMIT, |world| quarantined(world) == 0);
+        Reclaim { pages_left: quarantined(self), after }
+    }
+
+    /// With no client left, every node must let go of everything. Names those that do not.
+    pub(crate) fn await_idle(&mut self) -> Vec<String> {
+        self.wait(RECLAIM_LIMIT, |world| world.shells().all(|(_, it)| it.leftovers().is_none()));
+        let leftovers = self.shells().filter_map(|(member, it)| Some((member, it.leftovers()?)));
+        leftovers.map(|(member, what)| format!("{} still holds {what}", member.name)).collect()
+    }
+}

@@ -1,0 +1,109 @@
+use std::time::Duration;
+
+use baton_decode::{Action, Decode, Settings};
+use baton_fabric::{FaultyNic, FenceKind, Nic, verbs::Command};
+use baton_protocol::{Reply, seal};
+use rand::Rng;
+
+use super::{Callers, Heard, Input, NicShell};
+use crate::agenda::{Event, ProcessId};
+use crate::faults::Operation;
+use crate::memory::CheckedMemory;
+use crate::network::{Frame, Network, Socket};
+
+/// A killed NIC may go on copying for this long before its exit is confirmed.
+const NIC_EXIT_MAX: Duration = Duration::from_millis(100);
+
+pub(crate) struct DecodeShell {
+    pub(crate) decode: Decode<CheckedMemory>,
+    me: ProcessId,
+    pub(crate) nic: ProcessId,
+    memory: CheckedMemory,
+    /// None from the kill of one NIC to the start of the next.
+    verbs: Option<Socket>,
+    callers: Callers,
+    pub(crate) step_frames: u64,
+    /// How many the last step had.
+    pub(crate) streams: usize,
+}
+
+impl DecodeShell {
+    pub(crate) fn new(
+        [me, nic]: [ProcessId; 2],
+        settings: Settings,
+        pages: u32,
+        network: &mut Network,
+    ) -> Self {
+        let memory = CheckedMemory::new(pages, seal::sealed_bytes(settings.layout));
+        let decode = Decode::new(settings, memory.for_decode(), network.random.random());
+        let callers = Callers::default();
+        Self { decode, me, nic, memory, verbs: None, callers, step_frames: 0, streams: 0 }
+    }
+
+    pub(crate) fn spawn_nic(&mut self, fence: FenceKind, network: &mut Network) -> NicShell {
+        let (ours, theirs) = network.pair(self.me, self.nic);
+        self.verbs = Some(ours);
+        let nic = Nic::new(self.decode.pool().incarnation(), self.memory.for_nic(), fence);
+        let page_bytes = baton_fabric::Memory::page_bytes(&self.memory);
+        NicShell::new(FaultyNic::new(nic, network.random.random()), theirs, page_bytes)
+    }
+
+    pub(crate) fn audit_nic(&self) {
+        self.memory.audit(self.decode.pool());
+    }
+
+    pub(super) fn take(&mut self, now: Duration, input: Input, network: &mut Network) {
+        match input {
+            Input::Timer => self.decode.tick(now),
+            Input::Drain => self.decode.drain(),
+            Input::NicExited => self.decode.nic_replaced(now),
+            Input::Inject(fault) => command(self.verbs, Command::Inject(fault), network),
+            Input::Frame(_, Frame::Event(event)) => self.decode.nic_event(now, event),
+            Input::Frame(socket, Frame::Ended { .. }) if self.verbs == Some(socket) => {
+                kill_nic(&mut self.verbs, [self.me, self.nic], network);
+            }
+            Input::Frame(socket, frame) => match self.callers.hear(socket, frame, network) {
+                Some(Heard::Call(caller, call)) => self.decode.call(now, caller, call),
+                Some(Heard::HangUp(caller)) => self.decode.hang_up(now, caller),
+                None => {}
+            },
+            _ => {}
+        }
+    }
+
+    pub(super) fn settle(&mut self, network: &mut Network) -> Option<Duration> {
+        let mut streams = 0;
+        for action in self.decode.actions() {
+            match action {
+                Action::Reply(caller, reply) => {
+                    if let Reply::Step(step) = &reply {
+                        self.step_frames += 1;
+                        streams += step.runs.len();
+                    }
+                    self.callers.reply(caller, reply, network);
+                }
+                Action::Nic(verb) => command(self.verbs, verb, network),
+                Action::ReplaceNic => kill_nic(&mut self.verbs, [self.me, self.nic], network),
+            }
+        }
+        if streams > 0 || self.decode.pool().counts().live == 0 {
+            self.streams = streams;
+        }
+        self.decode.wake_at()
+    }
+}
+
+fn command(verbs: Option<Socket>, command: Command, network: &mut Network) {
+    verbs.into_iter().for_each(|socket| network.send(socket, Frame::Command(command.clone())));
+}
+
+/// Even a frozen NIC may wake for a last copy before it dies.
+fn kill_nic(verbs: &mut Option<Socket>, [me, nic]: [ProcessId; 2], network: &mut Network) {
+    let Some(socket) = verbs.take() else { return };
+    network.close(socket);
+    let exit = network.up_to(NIC_EXIT_MAX);
+    let wake = network.up_to(exit);
+    network.agenda.after(wake, Event::Operation(Box::new(Operation::Thaw(nic))));
+    let reap = Operation::Reap { decode: network.life(me), nic };
+    network.agenda.after(exit, Event::Operation(Box::new(reap)));
+}

@@ -1,0 +1,92 @@
+use std::time::Duration;
+
+use baton_gateway::{Action, Gateway, LinkId};
+use baton_protocol::{Call, Member};
+use rustc_hash::FxHashMap;
+
+use super::{Callers, Heard, Input};
+use crate::agenda::ProcessId;
+use crate::clients::Clients;
+use crate::network::{Frame, Network, Socket};
+
+pub(crate) struct GatewayShell {
+    pub(crate) gateway: Gateway,
+    me: ProcessId,
+    sockets: FxHashMap<LinkId, Socket>,
+    /// Outlasts a hang-up, as the real task does: it still reports the link's end.
+    links: FxHashMap<Socket, LinkId>,
+    callers: Callers,
+}
+
+impl GatewayShell {
+    pub(crate) fn new(me: ProcessId, member: Member) -> Self {
+        Self {
+            gateway: Gateway::new(member),
+            me,
+            sockets: FxHashMap::default(),
+            links: FxHashMap::default(),
+            callers: Callers::default(),
+        }
+    }
+
+    pub(super) fn take(&mut self, now: Duration, input: Input, network: &mut Network) {
+        let gateway = &mut self.gateway;
+        match input {
+            Input::Timer => gateway.tick(now),
+            Input::Drain => gateway.drain(),
+            Input::Stop => gateway.stop(now),
+            Input::Members(members) => gateway.set_members(now, members),
+            Input::Open(client, chat) => gateway.open(now, client, chat),
+            Input::Close(client) => gateway.close(now, client),
+            Input::Cancel(client, tenant, key) => gateway.cancel(now, client, tenant, key),
+            Input::Frame(socket, frame) => match (self.links.get(&socket), frame) {
+                (Some(&link), Frame::Connected) => gateway.link_up(now, link),
+                (Some(&link), Frame::Reply(reply)) => gateway.reply(now, link, reply),
+                (Some(&link), Frame::Ended { refused }) => {
+                    self.links.remove(&socket);
+                    gateway.link_down(now, link, refused);
+                }
+                (_, frame) => match self.callers.hear(socket, frame, network) {
+                    Some(Heard::Call(caller, call)) => gateway.call(now, caller, call),
+                    Some(Heard::HangUp(caller)) => gateway.hang_up(caller),
+                    None => {}
+                },
+            },
+            _ => {}
+        }
+    }
+
+    pub(super) fn settle(
+        &mut self,
+        network: &mut Network,
+        clients: &mut Clients,
+    ) -> Option<Duration> {
+        for (client, update) in self.gateway.updates() {
+            clients.update(client, update, network);
+        }
+        for action in self.gateway.actions() {
+            match action {
+                Action::Dial(link, address) => {
+                    let socket = network.dial(self.me, &address);
+                    self.sockets.insert(link, socket);
+                    self.links.insert(socket, link);
+                }
+                Action::HangUp(link) => {
+                    self.sockets.remove(&link).into_iter().for_each(|socket| network.reset(socket));
+                }
+                Action::Call(link, call) => {
+                    if let Call::Prefill(order) = &call {
+                        clients.transfer_begins(&order.tokens, network);
+                    }
+                    network.send(self.sockets[&link], Frame::Call(call));
+                }
+                Action::Reply(caller, reply) => self.callers.reply(caller, reply, network),
+                Action::CancelDone(client, result) => {
+                    let status = result.map_or_else(|error| error.code.status().as_u16(), |()| 200);
+                    clients.cancel_done(client, Some(status), network.now());
+                }
+            }
+        }
+        Some(self.gateway.wake_at())
+    }
+}

@@ -1,0 +1,56 @@
+use std::time::Duration;
+
+use baton_fabric::{FaultyNic, wire::Packet};
+use rustc_hash::FxHashMap;
+
+use super::Input;
+use crate::memory::CheckedMemory;
+use crate::network::{Frame, Network, Socket};
+
+/// It does not stop when its owner hangs up, but only when it is killed.
+pub(crate) struct NicShell {
+    nic: FaultyNic<CheckedMemory>,
+    owner: Socket,
+    page_bytes: usize,
+    /// By the numbers that the NIC knows them by.
+    accepted: Vec<Socket>,
+    /// Each sender's number, and the start of a packet of which the rest has yet to come.
+    senders: FxHashMap<Socket, (u64, Vec<u8>)>,
+}
+
+impl NicShell {
+    pub(super) fn new(nic: FaultyNic<CheckedMemory>, owner: Socket, page_bytes: usize) -> Self {
+        Self { nic, owner, page_bytes, accepted: Vec::new(), senders: FxHashMap::default() }
+    }
+
+    pub(super) fn take(&mut self, now: Duration, input: Input) {
+        match input {
+            Input::Timer => self.nic.tick(now),
+            Input::Frame(_, Frame::Command(command)) => self.nic.command(now, command),
+            Input::Frame(socket, Frame::Accepted) => {
+                self.senders.insert(socket, (self.accepted.len() as u64, Vec::new()));
+                self.accepted.push(socket);
+            }
+            Input::Frame(socket, Frame::Bytes(mut bytes)) => {
+                let (number, unread) = self.senders.get_mut(&socket).expect("it was accepted");
+                bytes.splice(..0, unread.drain(..));
+                let mut rest = bytes.as_slice();
+                while let Some(packet) = Packet::decode(&mut rest, self.page_bytes).expect("valid")
+                {
+                    self.nic.receive(now, *number, packet);
+                }
+                *unread = rest.to_vec();
+            }
+            Input::Frame(socket, Frame::Ended { .. }) => _ = self.senders.remove(&socket),
+            _ => {}
+        }
+    }
+
+    pub(super) fn settle(&mut self, network: &mut Network) -> Option<Duration> {
+        self.nic.events().for_each(|event| network.send(self.owner, Frame::Event(event)));
+        for number in self.nic.connections_to_break() {
+            network.reset(self.accepted[number as usize]);
+        }
+        self.nic.wake_at()
+    }
+}

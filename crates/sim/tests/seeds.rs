@@ -1,0 +1,35 @@
+//! The simulator as a test of the system, and tests of the simulator.
+
+use std::{panic, thread};
+
+use baton_sim::{Hits, Scenario, sweep};
+
+#[test]
+fn a_thousand_seeds_keep_every_promise() {
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    let sweep = sweep(0..1000, threads, || ());
+    assert_eq!(sweep.failures, [], "replay one with `baton sim --seed N --log`");
+
+    let Hits { stale_writes_refused, streams_moved, streams_evicted, nic_restarts, .. } =
+        sweep.hits;
+    let hits = [stale_writes_refused, streams_moved, streams_evicted, nic_restarts];
+    assert!(hits.iter().all(|&count| count > 50), "the faults hit too little: {}", sweep.hits);
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let fingerprints = || (0..50).map(|seed| Scenario::from_seed(seed).run(false).fingerprint);
+    assert!(fingerprints().eq(fingerprints()));
+}
+
+#[test]
+fn without_the_fence_the_memory_catches_a_stale_write() {
+    let is_caught = |seed| {
+        let sabotage = "no-fence,no-seals".parse().unwrap();
+        let run = panic::catch_unwind(|| Scenario::from_seed(seed).sabotaged(sabotage).run(false));
+        run.is_err_and(|it| {
+            it.downcast_ref::<String>().is_some_and(|it| it.contains("stale write"))
+        })
+    };
+    assert!((0..20).any(is_caught));
+}
