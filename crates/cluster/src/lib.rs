@@ -2,5 +2,6 @@
 
 mod callers;
 pub mod membership;
+pub mod topology;
 
 pub use callers::{Callee, Callers, answer_calls};

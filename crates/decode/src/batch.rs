@@ -5,7 +5,7 @@ use std::mem;
 use std::time::Duration;
 
 use baton_fabric::Memory;
-use baton_model::{PAGE_TOKENS, Word};
+use baton_model::{Finish, PAGE_TOKENS, Word};
 use baton_pool::Live;
 use baton_protocol::{CallerId, Failure, Reply, Reserve, Run, Step};
 
@@ -14,6 +14,13 @@ use crate::sequence::{BrokenSeal, Sequence};
 
 /// Other streams end all the time, so a short wait for a page is cheaper than a move.
 const STARVATION_MAX: Duration = Duration::from_millis(200);
+
+/// How late this process may be without delaying the next step.
+const OVERLAP_MAX: Duration = Duration::from_millis(2);
+
+/// When steps take no time, several run between two looks at the sockets, within this much reading.
+const BURST_STEPS_MAX: usize = 64;
+const BURST_BYTES_MAX: usize = 16 << 20;
 
 /// A draining node hands its streams over slowly enough for prefill to keep up.
 const HANDOVERS_PER_STEP: usize = 4;
@@ -33,13 +40,14 @@ struct Stream {
     sequence: Sequence,
     tokens_left: u32,
     ignore_eos: bool,
+    joined_at: Duration,
     /// The last word, if the pool had no page for its state, and since when.
     unstored: Option<(Word, Duration)>,
 }
 
 enum Outcome {
     GoesOn,
-    Finished,
+    Finished(Finish),
     Failed(Failure),
 }
 
@@ -85,7 +93,15 @@ impl<M: Memory> Decode<M> {
             return self.fail(owner, Failure::Integrity);
         };
         let (tokens_left, ignore_eos) = (reserve.max_tokens.max(1), reserve.ignore_eos);
-        let stream = Stream { owner, pages, sequence, tokens_left, ignore_eos, unstored: None };
+        let stream = Stream {
+            owner,
+            pages,
+            sequence,
+            tokens_left,
+            ignore_eos,
+            joined_at: now,
+            unstored: None,
+        };
         self.batch.joining.push(stream);
         if self.batch.step_ends_at.is_none() {
             self.begin_step(now);
@@ -93,18 +109,23 @@ impl<M: Memory> Decode<M> {
     }
 
     pub(crate) fn advance_batch(&mut self, now: Duration) {
-        if self.batch.step_ends_at.is_some_and(|ends_at| ends_at <= now) {
+        if let Some(ended_at) = self.batch.step_ends_at.filter(|&ends_at| ends_at <= now) {
             self.end_step(now);
-            self.begin_step(now);
+            // An accelerator starts its next step while the host handles the last one's tokens.
+            self.begin_step(ended_at.max(now.saturating_sub(OVERLAP_MAX)));
         }
     }
 
-    fn begin_step(&mut self, now: Duration) {
+    fn begin_step(&mut self, at: Duration) {
         let Batch { stepping, joining, step_ends_at, .. } = &mut self.batch;
-        stepping.append(joining);
+        let at = joining
+            .first()
+            .filter(|_| stepping.is_empty())
+            .map_or(at, |first| at.max(first.joined_at));
+        stepping.extend(joining.extract_if(.., |stream| stream.joined_at <= at));
         let tokens = stepping.iter().map(|stream| stream.sequence.tokens).sum();
         let duration = self.settings.profile.step(stepping.len(), tokens);
-        *step_ends_at = (!stepping.is_empty()).then_some(now + duration);
+        *step_ends_at = (!stepping.is_empty()).then_some(at + duration);
     }
 
     fn end_step(&mut self, now: Duration) {
@@ -112,10 +133,10 @@ impl<M: Memory> Decode<M> {
         let mut failures = Vec::new();
         let mut handovers = if self.draining { HANDOVERS_PER_STEP } else { 0 };
         let mut streams = mem::take(&mut self.batch.stepping);
-        let mut index = 0;
+        let (mut index, burst) = (0, self.burst(streams.len()));
         while let Some(stream) = streams.get_mut(index) {
             let step = steps.entry(stream.owner.caller).or_default();
-            match self.step_stream(now, stream, step).unwrap_or_else(Outcome::from) {
+            match self.run_stream(now, stream, burst, step) {
                 Outcome::GoesOn if handovers == 0 => {
                     index += 1;
                     continue;
@@ -125,7 +146,7 @@ impl<M: Memory> Decode<M> {
                     failures.push((stream.owner, Failure::Evicted));
                 }
                 Outcome::Failed(failure) => failures.push((stream.owner, failure)),
-                Outcome::Finished => {}
+                Outcome::Finished(_) => {}
             }
             self.free(now, streams.swap_remove(index).pages);
         }
@@ -139,11 +160,42 @@ impl<M: Memory> Decode<M> {
         failures.into_iter().for_each(|(owner, failure)| self.fail(owner, failure));
     }
 
+    fn burst(&self, streams: usize) -> usize {
+        if !self.settings.profile.step(streams, 0).is_zero() {
+            return 1;
+        }
+        (BURST_BYTES_MAX / self.settings.layout.page_bytes() / streams.max(1))
+            .clamp(1, BURST_STEPS_MAX)
+    }
+
+    /// Adds the stream's next `steps` tokens to `step`, as one run.
+    fn run_stream(
+        &mut self,
+        now: Duration,
+        stream: &mut Stream,
+        steps: usize,
+        step: &mut Step,
+    ) -> Outcome {
+        let position = (stream.sequence.tokens + usize::from(stream.unstored.is_some())) as u32;
+        let words_before = step.words.len();
+        let outcome = (0..steps)
+            .map(|_| self.step_stream(now, stream, &mut step.words).unwrap_or_else(Outcome::from))
+            .find(|outcome| !matches!(outcome, Outcome::GoesOn))
+            .unwrap_or(Outcome::GoesOn);
+        let count = (step.words.len() - words_before) as u32;
+        if count > 0 {
+            let finish = if let Outcome::Finished(finish) = outcome { Some(finish) } else { None };
+            step.runs.push(Run { attempt: stream.owner.attempt, position, count, finish });
+            self.counters.tokens += u64::from(count);
+        }
+        outcome
+    }
+
     fn step_stream(
         &mut self,
         now: Duration,
         stream: &mut Stream,
-        step: &mut Step,
+        words: &mut Vec<Word>,
     ) -> Result<Outcome, BrokenSeal> {
         self.store_last_word(now, stream)?;
         if let Some((_, since)) = stream.unstored {
@@ -157,12 +209,9 @@ impl<M: Memory> Decode<M> {
         if finish.is_some() {
             self.model.check_all(&stream.sequence, stream.pages.pages())?;
         }
-        let position = stream.sequence.tokens as u32;
-        step.runs.push(Run { attempt: stream.owner.attempt, position, count: 1, finish });
-        step.words.push(sample.word);
-        self.counters.tokens += 1;
-        if finish.is_some() {
-            return Ok(Outcome::Finished);
+        words.push(sample.word);
+        if let Some(finish) = finish {
+            return Ok(Outcome::Finished(finish));
         }
         stream.unstored = Some((sample.word, now));
         self.store_last_word(now, stream).map(|()| Outcome::GoesOn)

@@ -16,7 +16,10 @@ use crate::transfers::{Arrival, NicHealth};
 use crate::{Counters, Sabotage};
 
 /// A good answer's tokens come 50 ms apart at most, on average.
-const NEW_STEP_MAX: Duration = Duration::from_micros(48_500);
+const NEW_STEP_MAX: Duration = Duration::from_micros(49_400);
+
+/// A tenant over its share leaves room for about a dozen streams of the others'.
+const EXCESS_STEP_MAX: Duration = Duration::from_micros(48_600);
 
 /// For a stream that has lost its machine, slow is better than stopped.
 const RUNNING_STEP_MAX: Duration = Duration::from_millis(80);
@@ -161,9 +164,15 @@ impl<M: Memory> Decode<M> {
         }
         // Pages are grown as they are needed, because most clients ask for far more tokens than
         // they get. New requests leave a little for that, and nothing while a stream is waiting.
+        let growth = self.requests().min(self.pool.size() / 50);
         let (step_max, spare_pages) = match reserve.priority {
-            Priority::New if self.batch.is_starved() => return Err(Refusal::Busy),
-            Priority::New => (NEW_STEP_MAX, self.requests().min(self.pool.size() / 50)),
+            Priority::Excess | Priority::New if self.batch.is_starved() => {
+                return Err(Refusal::Busy);
+            }
+            Priority::Excess if self.requests() > 0 => {
+                (EXCESS_STEP_MAX, growth + self.pool.size() / 100)
+            }
+            Priority::Excess | Priority::New => (NEW_STEP_MAX, growth),
             Priority::Running => (RUNNING_STEP_MAX, 0),
         };
         if !self.is_ready()

@@ -6,11 +6,13 @@
 
 use std::time::Duration;
 
-use baton_protocol::seal::{Origin, PromptDigest};
+use baton_model::mix;
 use baton_protocol::{
     AttemptId, Call, Destination, Failure, Prefill, Priority, Refusal, Reserve, Step,
 };
 
+use crate::affinity::Affinity;
+use crate::fairness;
 use crate::fleet::LinkId;
 use crate::node::Gateway;
 use crate::request::Request;
@@ -111,10 +113,19 @@ impl Gateway {
             return;
         }
         let is_new = request.priority < Priority::Running;
-        let backlog_max = self.fleet.backlog_max();
+        if is_new {
+            request.priority = self.shares.priority(now, request.chat.tenant);
+        }
+        // A tenant over its share leaves half of the waiting room to the others.
+        let backlog_max =
+            self.fleet.backlog_max() >> u8::from(request.priority == Priority::Excess);
         let demand = Demand {
             priority: request.priority,
             tokens: request.tokens(),
+            affinity: request
+                .affinity
+                .unwrap_or(Affinity(mix(request.serial ^ self.fleet.my_id.0))),
+            is_attached: request.affinity.is_some(),
             avoid: request.retries.avoid,
         };
         let route = if is_new && self.backlog.stuck > backlog_max {
@@ -153,7 +164,7 @@ impl Gateway {
             priority: request.priority,
             prefill: route.prefill.node,
             tokens: request.tokens() as u32,
-            digest: PromptDigest::of(Origin::chain(request.chat.tenant, &request.sequence())),
+            digest: request.digest(),
             max_tokens: request.chat.max_tokens - request.log.words.len() as u32,
             ignore_eos: request.chat.ignore_eos,
         };
@@ -257,13 +268,18 @@ impl Gateway {
     }
 
     pub(crate) fn refused(&mut self, now: Duration, link: LinkId, id: AttemptId, refusal: Refusal) {
-        self.update_attempt(now, id, |gateway, request, _| {
+        self.update_attempt(now, id, |gateway, request, attempt| {
             gateway.end_attempt(request);
             if refusal == Refusal::TooLarge {
                 let error = Code::TooLarge
                     .because("The prompt and its answer do not fit in a machine's pool.");
                 return gateway.fail(request, &error);
             }
+            let is_decode = link == attempt.route.decode;
+            gateway.shares.refused_by(
+                now,
+                if is_decode { fairness::Stage::Decode } else { fairness::Stage::Prefill },
+            );
             let from_tokens = if refusal == Refusal::NoRoom { request.tokens() } else { 0 };
             gateway.fleet.refused(now, link, request.priority, from_tokens);
             if request.priority < Priority::Running && now - request.opened_at > NEW_WAIT_MAX {

@@ -3,9 +3,10 @@
 //! Health is judged from the links alone, and only while it matters: a node is pinged when it has
 //! work of ours and has gone quiet. An idle fleet sends nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use baton_cluster::topology::Neighbourhood;
 use baton_protocol::{Call, Member, NodeId, Role};
 
 use crate::node::Action;
@@ -46,6 +47,8 @@ pub(crate) struct Peer {
     pub(crate) is_dead: bool,
     pub(crate) draining: bool,
     unlisted_since: Option<Duration>,
+    /// A worker that the topology has moved away is kept until its attempts have ended.
+    is_neighbour: bool,
     /// Attempts that depend on it.
     pub(crate) attempts: u32,
     pub(crate) standing: Standing,
@@ -54,6 +57,9 @@ pub(crate) struct Peer {
 pub(crate) struct Fleet {
     pub(crate) me: Member,
     pub(crate) my_id: NodeId,
+    listed: BTreeMap<NodeId, Member>,
+    pub(crate) neighbourhood: Neighbourhood,
+    /// The neighbourhood, and the other gateways.
     pub(crate) peers: BTreeMap<NodeId, Peer>,
     dials: u64,
     /// Every member of the first list has been tried.
@@ -66,7 +72,7 @@ impl Peer {
     }
 
     pub(crate) fn takes_work(&self) -> bool {
-        self.is_up() && !self.draining
+        self.is_up() && self.is_neighbour && !self.draining
     }
 
     /// The list may be stale or wiped, so a node that still answers stays.
@@ -78,7 +84,15 @@ impl Peer {
 
 impl Fleet {
     pub(crate) fn new(me: Member) -> Self {
-        Self { my_id: me.id(), me, peers: BTreeMap::new(), dials: 0, has_met_everyone: false }
+        Self {
+            my_id: me.id(),
+            me,
+            listed: BTreeMap::new(),
+            neighbourhood: Neighbourhood::default(),
+            peers: BTreeMap::new(),
+            dials: 0,
+            has_met_everyone: false,
+        }
     }
 
     pub(crate) fn with_role(&self, role: Role) -> impl Iterator<Item = &Peer> {
@@ -91,10 +105,23 @@ impl Fleet {
     }
 
     pub(crate) fn set_members(&mut self, now: Duration, members: Vec<Member>) {
-        for peer in self.peers.values_mut() {
+        self.listed = members.into_iter().map(|member| (member.id(), member)).collect();
+        self.choose_neighbours(now);
+    }
+
+    fn choose_neighbours(&mut self, now: Duration) {
+        let peers = self.peers.iter().map(|(node, peer)| (node, &peer.member));
+        let members = self.listed.iter().chain(peers).map(|(&node, member)| (node, member.role));
+        self.neighbourhood = Neighbourhood::of(self.my_id, members);
+
+        let workers: BTreeSet<NodeId> = self.neighbourhood.workers().collect();
+        let is_neighbour = |node: &NodeId, role| role == Role::Gateway || workers.contains(node);
+        for (node, peer) in &mut self.peers {
+            peer.is_neighbour = is_neighbour(node, peer.member.role);
             peer.unlisted_since.get_or_insert(now);
         }
-        for member in members {
+        let listed = self.listed.iter().filter(|(node, member)| is_neighbour(node, member.role));
+        for member in listed.map(|(_, member)| member.clone()).collect::<Vec<_>>() {
             if let Some(peer) = self.meet(now, member) {
                 peer.unlisted_since = None;
             }
@@ -121,6 +148,7 @@ impl Fleet {
             is_dead: false,
             draining: false,
             unlisted_since: Some(now),
+            is_neighbour: true,
             attempts: 0,
             standing: Standing::default(),
         });
@@ -130,7 +158,7 @@ impl Fleet {
 
     /// Dials, pings and forgets. Returns the links that have been silent for too long.
     pub(crate) fn tend(&mut self, now: Duration, actions: &mut Vec<Action>) -> Vec<LinkId> {
-        let mut silent = Vec::new();
+        let (mut silent, mut someone_left) = (Vec::new(), false);
         self.peers.retain(|_, peer| {
             match &mut peer.link {
                 Link::Down { redial_at } if *redial_at <= now => {
@@ -155,11 +183,16 @@ impl Fleet {
                 _ => {}
             }
             let has_left = peer.has_left(now);
-            if has_left {
+            someone_left |= has_left;
+            let is_needed = !has_left && (peer.is_neighbour || peer.attempts > 0);
+            if !is_needed {
                 actions.push(Action::HangUp(peer.id));
             }
-            !has_left
+            is_needed
         });
+        if someone_left {
+            self.choose_neighbours(now);
+        }
         self.has_met_everyone = self.has_met_everyone
             || (!self.peers.is_empty()
                 && self.peers.values().all(|peer| peer.is_up() || peer.failed_dials > 0));

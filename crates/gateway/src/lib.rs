@@ -3,10 +3,12 @@
 //! [`Gateway`] is the whole of its logic, with no I/O and no clock. [`shell`] links it to the
 //! fleet, and [`api`] to clients.
 
+mod affinity;
 pub mod api;
 mod attempts;
 mod error;
 mod event_id;
+mod fairness;
 mod fleet;
 mod ledger;
 mod node;

@@ -6,11 +6,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_protocol::{AttemptId, Call, CallerId, Member, NodeId, Priority, Reply, RequestKey};
+use baton_protocol::{AttemptId, Call, CallerId, Member, NodeId, Reply, RequestKey};
 use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 
-use crate::attempts::{Backlog, Retries};
+use crate::affinity::Popularity;
+use crate::attempts::Backlog;
+use crate::fairness::Shares;
 use crate::fleet::{Fleet, LinkId};
 use crate::ledger::Ledger;
 use crate::peers::{Claim, PendingCancel};
@@ -39,6 +40,8 @@ pub enum Action {
 pub struct Gateway {
     pub(crate) fleet: Fleet,
     pub(crate) ledger: Ledger,
+    popularity: Popularity,
+    pub(crate) shares: Shares,
     pub(crate) requests: FxHashMap<RequestKey, Box<Request>>,
     /// The requests that are waiting for something other than their next token, oldest first.
     unsettled: BTreeMap<u64, RequestKey>,
@@ -63,6 +66,8 @@ impl Gateway {
         Self {
             fleet: Fleet::new(me),
             ledger: Ledger::default(),
+            popularity: Popularity::default(),
+            shares: Shares::default(),
             requests: FxHashMap::default(),
             unsettled: BTreeMap::new(),
             attempts: FxHashMap::default(),
@@ -176,6 +181,7 @@ impl Gateway {
         self.settle_cancels(now);
         self.renew_claims(now);
         self.ledger.forget(now);
+        self.shares.review(now);
 
         let unsettled: Vec<RequestKey> = self.unsettled.values().copied().collect();
         for &key in &unsettled {
@@ -251,18 +257,9 @@ impl Gateway {
 
     fn new_request(&mut self, now: Duration, chat: Chat) -> Box<Request> {
         let log = self.ledger.log(now, chat.key).cloned().unwrap_or_default();
-        let mut request = Box::new(Request {
-            serial: self.next_serial(),
-            opened_at: now,
-            priority: if log.words.is_empty() { Priority::New } else { Priority::Running },
-            chat,
-            log,
-            attempt: None,
-            retries: Retries::default(),
-            claim: Claim::NotMade,
-            recall: None,
-            readers: SmallVec::new(),
-        });
+        self.shares.opened(chat.tenant, chat.prompt.len());
+        let mut request =
+            Box::new(Request::new(now, self.next_serial(), chat, log, &mut self.popularity));
         self.look_for_earlier_runs(now, &mut request);
         request
     }
@@ -286,6 +283,7 @@ impl Gateway {
         if request.readers.is_empty() {
             self.unsettled.remove(&request.serial);
             self.end_attempt(&mut request);
+            self.shares.closed(request.chat.tenant);
             // A request that was turned away leaves no trace, or overload would fill the ledger.
             if !matches!(request.claim, Claim::NotMade) {
                 self.ledger.remember_end(now, key, request.chat.body, request.log);

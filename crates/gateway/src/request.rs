@@ -6,9 +6,11 @@
 use std::time::Duration;
 
 use baton_model::{Finish, TokenId, Word};
+use baton_protocol::seal::{Origin, PromptDigest};
 use baton_protocol::{BodyDigest, Log, Priority, RequestKey, Tenant};
 use smallvec::SmallVec;
 
+use crate::affinity::{Affinity, Popularity};
 use crate::attempts::{Attempt, Retries};
 use crate::peers::{Claim, Recall};
 use crate::{Cursor, Error, EventId};
@@ -53,6 +55,8 @@ pub(crate) struct Request {
     pub(crate) serial: u64,
     pub(crate) opened_at: Duration,
     pub(crate) chat: Chat,
+    prompt_digest: PromptDigest,
+    pub(crate) affinity: Option<Affinity>,
     pub(crate) log: Log,
     pub(crate) priority: Priority,
     pub(crate) attempt: Option<Attempt>,
@@ -80,6 +84,38 @@ impl Reader {
 }
 
 impl Request {
+    pub(crate) fn new(
+        now: Duration,
+        serial: u64,
+        chat: Chat,
+        log: Log,
+        popularity: &mut Popularity,
+    ) -> Self {
+        let origins: Vec<Origin> = Origin::chain(chat.tenant, &chat.prompt).collect();
+        Self {
+            serial,
+            opened_at: now,
+            chat,
+            affinity: popularity.observe(now, &origins),
+            prompt_digest: PromptDigest::of(origins),
+            priority: if log.words.is_empty() { Priority::New } else { Priority::Running },
+            log,
+            attempt: None,
+            retries: Retries::default(),
+            claim: Claim::NotMade,
+            recall: None,
+            readers: SmallVec::new(),
+        }
+    }
+
+    /// Names the pages of [`Request::sequence`].
+    pub(crate) fn digest(&self) -> PromptDigest {
+        if self.log.words.is_empty() {
+            return self.prompt_digest;
+        }
+        PromptDigest::of(Origin::chain(self.chat.tenant, &self.sequence()))
+    }
+
     /// The length of what an attempt would have to prefill now.
     pub(crate) fn tokens(&self) -> usize {
         self.chat.prompt.len() + self.log.words.len()

@@ -1,10 +1,13 @@
 //! Which workers to ask. They have the last word, so a wrong guess costs only a round trip.
 
+use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use baton_model::{Profile, pages_for};
-use baton_protocol::{Load, Priority, Role};
+use baton_cluster::topology::Neighbourhood;
+use baton_model::{Profile, mix, pages_for};
+use baton_protocol::{Load, NodeId, Priority};
 
+use crate::affinity::Affinity;
 use crate::fleet::{Fleet, LinkId, Peer};
 
 /// Load rides on replies, so a worker that gets no work sends none. It is then taken to be idle.
@@ -12,6 +15,12 @@ const REPORT_LIFETIME: Duration = Duration::from_secs(1);
 
 /// How long a refusal is taken to hold for others like it.
 const REFUSAL_LIFETIME: Duration = Duration::from_millis(15);
+
+/// A prompt leaves the node with its cache only if that is this much further behind than the next.
+const CACHE_WORTH: Duration = Duration::from_millis(250);
+
+/// If this many prefill nodes cannot take a request, the fleet is busy.
+const CANDIDATES_MAX: usize = 12;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Route {
@@ -22,6 +31,9 @@ pub(crate) struct Route {
 pub(crate) struct Demand {
     pub(crate) priority: Priority,
     pub(crate) tokens: usize,
+    pub(crate) affinity: Affinity,
+    /// The affinity comes from the prompt, and may lead to its cache. Otherwise it is random.
+    pub(crate) is_attached: bool,
     pub(crate) avoid: Option<Route>,
 }
 
@@ -53,60 +65,98 @@ impl Standing {
         (self.load, self.reported_at) = (load, now);
     }
 
-    fn would_refuse(&self, now: Duration, demand: &Demand) -> bool {
-        self.refusal.as_ref().is_some_and(|refusal| {
-            now - refusal.at < REFUSAL_LIFETIME
-                && demand.priority <= refusal.priority
-                && demand.tokens >= refusal.from_tokens
-        })
+    fn backlog(&self, now: Duration) -> Duration {
+        self.load.busy_for.saturating_sub(now - self.reported_at)
     }
 
-    /// A suspect gets one new request at a time, to show whether it has recovered.
-    fn is_doubtful(&self, demand: &Demand) -> bool {
-        self.is_suspect && (self.transfers > 0 || demand.avoid.is_some())
-    }
-}
-
-impl Fleet {
-    pub(crate) fn route(&self, now: Duration, demand: &Demand) -> Result<Route, NoRoute> {
-        let backlog =
-            |standing: &Standing| standing.load.busy_for.saturating_sub(now - standing.reported_at);
-        let prefill = self
-            .best(now, Role::Prefill, demand, |standing| (backlog(standing), standing.transfers))?;
-        let decode = self.best(now, Role::Decode, demand, |standing| {
-            let is_fresh = now - standing.reported_at < REPORT_LIFETIME;
-            let Load { busy_for, requests, free_pages } = standing.load;
+    /// Orders decode nodes: those with room first, and then by the length of their step.
+    fn step(&self, now: Duration, demand: &Demand) -> impl Ord + use<> {
+        let Load { busy_for, requests, free_pages } = self.load;
+        let is_fresh = now - self.reported_at < REPORT_LIFETIME;
+        (
             is_fresh.then_some((
                 (free_pages as usize) < pages_for(demand.tokens),
                 busy_for,
                 requests,
-            ))
-        })?;
-        Ok(Route { prefill, decode })
+            )),
+            self.transfers,
+        )
+    }
+}
+
+impl Peer {
+    fn is_willing(&self, now: Duration, demand: &Demand) -> bool {
+        self.standing.refusal.as_ref().is_none_or(|refusal| {
+            now - refusal.at >= REFUSAL_LIFETIME
+                || demand.priority > refusal.priority
+                || demand.tokens < refusal.from_tokens
+        })
     }
 
-    fn best<Cost: Ord>(
-        &self,
-        now: Duration,
-        role: Role,
-        demand: &Demand,
-        cost: impl Fn(&Standing) -> Cost,
-    ) -> Result<LinkId, NoRoute> {
-        let mut workers = self.with_role(role).filter(|peer| peer.takes_work()).peekable();
-        workers.peek().ok_or(NoRoute::NoWorkers)?;
-        let is_avoided = |peer: &Peer| {
-            demand.avoid.is_some_and(|route| [route.prefill, route.decode].contains(&peer.id))
-        };
-        let willing = workers.filter(|peer| !peer.standing.would_refuse(now, demand));
-        let best = willing.min_by_key(|peer| {
-            (is_avoided(peer), peer.standing.is_doubtful(demand), cost(&peer.standing))
+    /// Zero if there is no reason to go elsewhere. A suspect gets one new request at a time, to
+    /// show whether it has recovered.
+    fn doubt(&self, demand: &Demand) -> u8 {
+        let Standing { is_suspect, transfers, .. } = self.standing;
+        match demand.avoid {
+            Some(route) if is_suspect && [route.prefill, route.decode].contains(&self.id) => 2,
+            avoid => u8::from(is_suspect && (transfers > 0 || avoid.is_some())),
+        }
+    }
+}
+
+impl Fleet {
+    /// The better of the first two prefill nodes in the affinity's order that are in good standing,
+    /// and the least loaded decode node in its column.
+    pub(crate) fn route(&self, now: Duration, demand: &Demand) -> Result<Route, NoRoute> {
+        let Neighbourhood { prefills, columns } = &self.neighbourhood;
+        let ranked =
+            prefills.iter().map(|&(node, column)| (mix(demand.affinity.0 ^ node.0), node, column));
+        let mut ranked: BinaryHeap<_> = ranked.collect();
+        let candidates = std::iter::from_fn(|| ranked.pop()).filter_map(|(_, node, column)| {
+            let mut decodes =
+                columns[column].iter().filter_map(|&node| self.worker(node)).peekable();
+            decodes.peek()?;
+            Some((self.worker(node)?, decodes))
         });
-        best.map(|peer| peer.id).ok_or(NoRoute::Busy)
+
+        let (mut best, mut no_route, mut in_good_standing) = (None, NoRoute::NoWorkers, 0);
+        let worth = match baton_runtime::trial("worth") {
+            0 => CACHE_WORTH,
+            ms => Duration::from_millis(ms),
+        };
+        let mut detour = Duration::ZERO;
+        for (prefill, decodes) in candidates.take(CANDIDATES_MAX) {
+            no_route = NoRoute::Busy;
+            if !prefill.is_willing(now, demand) {
+                continue;
+            }
+            let decodes = decodes.filter(|decode| decode.is_willing(now, demand));
+            let Some(decode) = decodes
+                .min_by_key(|decode| (decode.doubt(demand), decode.standing.step(now, demand)))
+            else {
+                continue;
+            };
+            let doubt = prefill.doubt(demand) + decode.doubt(demand);
+            let cost = (doubt, prefill.standing.backlog(now) + detour, prefill.standing.transfers);
+            if best.is_none_or(|(lowest, _)| cost < lowest) {
+                best = Some((cost, Route { prefill: prefill.id, decode: decode.id }));
+            }
+            detour = if demand.is_attached { worth } else { Duration::ZERO };
+            in_good_standing += u8::from(doubt == 0);
+            if in_good_standing == 2 {
+                break;
+            }
+        }
+        best.map(|(_, route)| route).ok_or(no_route)
+    }
+
+    fn worker(&self, node: NodeId) -> Option<&Peer> {
+        self.peers.get(&node).filter(|peer| peer.takes_work())
     }
 
     /// How many new requests may wait for room, and how many stuck ones are too many.
     pub(crate) fn backlog_max(&self) -> usize {
-        64.max(8 * self.with_role(Role::Decode).count())
+        64.max(8 * self.neighbourhood.columns.iter().map(Vec::len).sum::<usize>())
     }
 
     /// Counts the attempt into both workers' load until their next reports do.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_model::{PageLayout, Profile, TokenId, pages_for};
+use baton_model::{PAGE_TOKENS, PageLayout, Profile, TokenId, pages_for};
 use baton_protocol::seal::Origin;
 use baton_protocol::{
     self as protocol, AttemptId, Call, CallerId, Destination, Load, Priority, Refusal, Reply,
@@ -12,11 +12,14 @@ use baton_protocol::{
 use baton_runtime::Metrics;
 
 use crate::outlets::{OutletId, Outlets};
-use crate::passes::Passes;
+use crate::passes::{Passes, time_left};
 use crate::store::{Counts, Pin, Store};
 
 /// A stream that has lost its machine may wait this long for its turn.
 const RUNNING_WAIT_MAX: Duration = Duration::from_secs(3);
+
+/// What a tenant over its share must leave for the others.
+const EXCESS_SLACK: Duration = Duration::from_millis(400);
 
 /// The bound that is left when passes take no time.
 const JOBS_MAX: usize = 4096;
@@ -51,6 +54,10 @@ pub(crate) struct Job {
     pub(crate) pins: Vec<Pin>,
     pub(crate) destination: Destination,
     pub(crate) outlet: OutletId,
+    pub(crate) due_at: Duration,
+    pub(crate) arrived_at: Duration,
+    /// How many of its pages a pass has taken, how many exist, and how many have left.
+    pub(crate) pages_scheduled: usize,
     pub(crate) pages_computed: usize,
     pub(crate) pages_sent: usize,
 }
@@ -65,6 +72,7 @@ pub struct Prefill {
     callers: BTreeSet<CallerId>,
     draining: bool,
     prompt_tokens: u64,
+    cached_tokens: u64,
     pub(crate) actions: Vec<Action>,
 }
 
@@ -79,6 +87,7 @@ impl Prefill {
             callers: BTreeSet::new(),
             draining: false,
             prompt_tokens: 0,
+            cached_tokens: 0,
             actions: Vec::new(),
         }
     }
@@ -135,41 +144,51 @@ impl Prefill {
     }
 
     fn take_order(&mut self, now: Duration, caller: CallerId, order: protocol::Prefill) {
-        let id = JobId { caller, attempt: order.attempt };
-        let reply = match self.admit(now, id, &order) {
-            Ok(pins) => {
-                let protocol::Prefill { tenant, tokens, destination, .. } = order;
-                self.prompt_tokens += tokens.len() as u64;
-                let origins = Origin::chain(tenant, &tokens).collect();
-                let outlet = self.outlet_to(now, &destination.nic);
-                let job = Job {
-                    tokens,
-                    origins,
-                    pins,
-                    destination,
-                    outlet,
-                    pages_computed: 0,
-                    pages_sent: 0,
-                };
-                self.jobs.insert(id, job);
-                self.enqueue(now, id);
-                Reply::Accepted { attempt: id.attempt, cached_tokens: 0 }
-            }
-            Err(refusal) => {
-                self.end_writes(now, &order.destination);
-                Reply::Refused { attempt: id.attempt, refusal }
-            }
+        let (attempt, id) = (order.attempt, JobId { caller, attempt: order.attempt });
+        let origins: Vec<Origin> = Origin::chain(order.tenant, &order.tokens).collect();
+        // As with a real model, even a prompt that has been seen whole needs a pass over its end.
+        let reusable = &origins[..origins.len().saturating_sub(1)];
+        let mut pins: Vec<Pin> =
+            reusable.iter().map_while(|&origin| self.store.pin_cached(origin)).collect();
+        let cached = pins.len();
+
+        let reply = if let Err(refusal) = self.admit(now, id, &order, cached) {
+            self.store.unpin_all(pins);
+            self.end_writes(now, &order.destination);
+            Reply::Refused { attempt, refusal }
+        } else {
+            pins.extend(
+                (cached..origins.len()).map(|_| self.store.pin_blank().expect("it was admitted")),
+            );
+            self.prompt_tokens += order.tokens.len() as u64;
+            self.cached_tokens += (cached * PAGE_TOKENS) as u64;
+            let job = Job {
+                outlet: self.outlet_to(now, &order.destination.nic),
+                tokens: order.tokens,
+                origins,
+                pins,
+                destination: order.destination,
+                due_at: now.saturating_add(order.due_in),
+                arrived_at: now,
+                pages_scheduled: cached,
+                pages_computed: cached,
+                pages_sent: 0,
+            };
+            self.jobs.insert(id, job);
+            self.enqueue(now, id);
+            Reply::Accepted { attempt, cached_tokens: (cached * PAGE_TOKENS) as u32 }
         };
         self.report_load(now, caller);
         self.reply(caller, reply);
     }
 
     fn admit(
-        &mut self,
+        &self,
         now: Duration,
         id: JobId,
         order: &protocol::Prefill,
-    ) -> Result<Vec<Pin>, Refusal> {
+        cached: usize,
+    ) -> Result<(), Refusal> {
         let pages = pages_for(order.tokens.len());
         if !(1..=self.store.size()).contains(&pages)
             || pages != order.destination.ticket.pages.len()
@@ -179,14 +198,22 @@ impl Prefill {
         if self.draining || self.jobs.len() >= JOBS_MAX || self.jobs.contains_key(&id) {
             return Err(Refusal::Busy);
         }
-        let wait_max = match order.priority {
-            Priority::New => order.due_in.saturating_sub(self.profile.chunk(order.tokens.len(), 0)),
-            Priority::Running => RUNNING_WAIT_MAX,
+        let (time, due_at) =
+            (time_left(self.profile, order.tokens.len(), cached), now.saturating_add(order.due_in));
+        let has_time = match order.priority {
+            // The longest prompts are late even on an idle machine, and must still run somewhere.
+            _ if self.passes.queue.is_empty() => true,
+            Priority::New | Priority::Excess if baton_runtime::trial("order") == 1 => {
+                now + self.backlog(now) + time <= due_at
+            }
+            Priority::Excess => self.has_time_for(now, time, due_at, EXCESS_SLACK),
+            Priority::New => self.has_time_for(now, time, due_at, Duration::ZERO),
+            Priority::Running => self.backlog(now) <= RUNNING_WAIT_MAX,
         };
-        if self.backlog(now) > wait_max {
-            return Err(Refusal::Busy);
+        if !has_time || pages - cached > self.store.size() - self.counts().pinned {
+            return Err(Refusal::NoRoom);
         }
-        self.store.pin(pages).ok_or(Refusal::NoRoom)
+        Ok(())
     }
 
     fn abandon(&mut self, now: Duration, id: JobId) {
@@ -198,10 +225,8 @@ impl Prefill {
     /// Safe at any moment: a pass writes pages only when it ends, and sending copies them.
     pub(crate) fn remove(&mut self, id: JobId) -> Option<Destination> {
         let job = self.jobs.remove(&id)?;
-        if job.pages_computed < job.pins.len() {
-            self.passes.forget(id);
-        }
-        self.store.unpin(job.pins);
+        self.passes.forget(id, job.due_at);
+        self.store.unpin_all(job.pins);
         Some(job.destination)
     }
 
@@ -228,5 +253,6 @@ impl Prefill {
         metrics.gauges(("prefill_pages", "state"), "Pages of prefill's pool, by state", self.pages_by_state());
         metrics.gauge("prefill_prompts", "Prompts that are queued, being computed or being sent", self.jobs.len());
         metrics.counter("prompt_tokens", "Prompt tokens accepted", self.prompt_tokens);
+        metrics.counter("prefix_cache_hits", "Prompt tokens found in the cache", self.cached_tokens);
     }
 }

@@ -1,6 +1,9 @@
-//! Chunked passes: one at a time, each over a bounded number of tokens from the front of the queue.
+//! Chunked passes, one at a time, over the prompts whose first token is due soonest.
+//!
+//! A long prompt has a later deadline, so short ones slip in between its chunks. The same order
+//! tells admission exactly whether one more prompt would make any other late.
 
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_model::{PAGE_TOKENS, PASS_TOKENS_MAX, Profile};
@@ -9,15 +12,14 @@ use crate::node::{Job, JobId, Prefill};
 
 #[derive(Default)]
 pub(crate) struct Passes {
-    /// Jobs with pages left to compute, oldest first.
-    queue: VecDeque<JobId>,
+    /// Jobs with pages that no pass has taken yet, by deadline.
+    pub(crate) queue: BTreeSet<(Duration, JobId)>,
     running: Option<Pass>,
 }
 
 struct Pass {
     ends_at: Duration,
-    /// For each job, how many of its pages exist once the pass has ended.
-    chunks: Vec<(JobId, usize)>,
+    jobs: Vec<JobId>,
 }
 
 impl Passes {
@@ -26,23 +28,27 @@ impl Passes {
     }
 
     /// So that nothing meant for this job is done to a later one with the same id.
-    pub(crate) fn forget(&mut self, id: JobId) {
-        self.queue.retain(|queued| *queued != id);
-        self.running.iter_mut().for_each(|pass| pass.chunks.retain(|(chunk, _)| *chunk != id));
+    pub(crate) fn forget(&mut self, id: JobId, due_at: Duration) {
+        self.queue.remove(&(due_at, id));
+        self.running.iter_mut().for_each(|pass| pass.jobs.retain(|other| *other != id));
     }
 }
 
-impl Job {
-    /// The model's time for the job's pages from `first` to just before `end`.
-    fn cost(&self, profile: Profile, first: usize, end: usize) -> Duration {
-        let [first, end] = [first, end].map(|page| (page * PAGE_TOKENS).min(self.tokens.len()));
-        profile.chunk(end - first, first)
-    }
+/// The model's time for a prompt's pages from `first` to just before `end`.
+fn chunk_time(profile: Profile, tokens: usize, first: usize, end: usize) -> Duration {
+    let [first, end] = [first, end].map(|page| (page * PAGE_TOKENS).min(tokens));
+    profile.chunk(end - first, first)
+}
+
+/// As [`chunk_time`] to the prompt's end, with its share of the passes' overhead.
+pub(crate) fn time_left(profile: Profile, tokens: usize, first: usize) -> Duration {
+    let overhead = profile.pass_overhead() * tokens.saturating_sub(first * PAGE_TOKENS) as u32;
+    chunk_time(profile, tokens, first, tokens) + overhead / PASS_TOKENS_MAX as u32
 }
 
 impl Prefill {
     pub(crate) fn enqueue(&mut self, now: Duration, id: JobId) {
-        self.passes.queue.push_back(id);
+        self.passes.queue.insert((self.jobs[&id].due_at, id));
         if self.passes.running.is_none() {
             self.begin_pass(now);
         }
@@ -50,42 +56,86 @@ impl Prefill {
 
     /// How long until everything that has been accepted is computed.
     pub(crate) fn backlog(&self, now: Duration) -> Duration {
-        let jobs = self.passes.queue.iter().filter_map(|id| self.jobs.get(id));
-        let queued: Duration =
-            jobs.map(|job| job.cost(self.profile, job.pages_computed, job.pins.len())).sum();
-        queued.max(self.passes.ends_at().unwrap_or(now).saturating_sub(now))
+        self.queued().map(|(_, time)| time).sum::<Duration>() + self.pass_left(now)
+    }
+
+    /// Whether `time` of work can be done by `due_at`, and leave `slack` before every deadline that
+    /// it affects.
+    pub(crate) fn has_time_for(
+        &self,
+        now: Duration,
+        time: Duration,
+        due_at: Duration,
+        slack: Duration,
+    ) -> bool {
+        let mut queued = self.queued().peekable();
+        let mut clock = now + self.pass_left(now);
+        while let Some((_, earlier)) = queued.next_if(|&(other_due_at, _)| other_due_at <= due_at) {
+            clock += earlier;
+        }
+        clock += time;
+        clock + slack <= due_at
+            && queued.all(|(other_due_at, later)| {
+                clock += later;
+                clock + slack <= other_due_at
+            })
+    }
+
+    fn queued(&self) -> impl Iterator<Item = (Duration, Duration)> {
+        self.passes.queue.iter().map(|(due_at, id)| {
+            let Job { tokens, pages_scheduled, .. } = &self.jobs[id];
+            (*due_at, time_left(self.profile, tokens.len(), *pages_scheduled))
+        })
+    }
+
+    fn pass_left(&self, now: Duration) -> Duration {
+        self.passes.ends_at().unwrap_or(now).saturating_sub(now)
     }
 
     pub(crate) fn advance_passes(&mut self, now: Duration) {
         let Some(pass) = self.passes.running.take_if(|pass| pass.ends_at <= now) else { return };
-        for (id, end) in pass.chunks {
+        for id in pass.jobs {
             let Some(job) = self.jobs.get_mut(&id) else { continue };
             let pages = job.tokens.chunks(PAGE_TOKENS).enumerate();
-            for (position, tokens) in pages.take(end).skip(job.pages_computed) {
+            for (position, tokens) in pages.take(job.pages_scheduled).skip(job.pages_computed) {
                 self.store.compute(&job.pins, position, tokens, job.origins[position]);
             }
-            job.pages_computed = end;
+            job.pages_computed = job.pages_scheduled;
             self.send(now, id);
         }
         self.begin_pass(now);
     }
 
     fn begin_pass(&mut self, now: Duration) {
-        let is_unfinished = |job: &Job| job.pages_computed < job.pins.len();
-        self.passes.queue.retain(|id| self.jobs.get(id).is_some_and(is_unfinished));
-
-        let mut pass = Pass { ends_at: now + self.profile.pass_overhead(), chunks: Vec::new() };
+        let mut pass = Pass { ends_at: now + self.profile.pass_overhead(), jobs: Vec::new() };
         let mut pages_left = PASS_TOKENS_MAX / PAGE_TOKENS;
-        for id in &self.passes.queue {
-            let job = &self.jobs[id];
-            let end = job.pins.len().min(job.pages_computed + pages_left);
-            pass.ends_at += job.cost(self.profile, job.pages_computed, end);
-            pass.chunks.push((*id, end));
-            pages_left -= end - job.pages_computed;
-            if pages_left == 0 {
-                break;
+        while pages_left > 0
+            && let Some(&(_, id)) =
+                match baton_runtime::trial("order") {
+                    0 => self.passes.queue.first(),
+                    1 => self.passes.queue.iter().min_by_key(|(_, id)| self.jobs[id].arrived_at),
+                    _ => self.passes.queue.iter().min_by_key(|(_, id)| {
+                        self.jobs[id].pins.len() - self.jobs[id].pages_scheduled
+                    }),
+                }
+        {
+            let job = self.jobs.get_mut(&id).expect("a job leaves the queue when it is removed");
+            // Another job may have computed the same prefix while this one waited.
+            while job.pages_computed + 1 < job.pins.len()
+                && let Some(cached) = self.store.pin_cached(job.origins[job.pages_computed])
+            {
+                self.store.unpin(std::mem::replace(&mut job.pins[job.pages_computed], cached));
+                job.pages_computed += 1;
+            }
+            job.pages_scheduled = job.pins.len().min(job.pages_computed + pages_left);
+            pages_left -= job.pages_scheduled - job.pages_computed;
+            pass.ends_at +=
+                chunk_time(self.profile, job.tokens.len(), job.pages_computed, job.pages_scheduled);
+            pass.jobs.push(id);
+            if job.pages_scheduled == job.pins.len() {
+                self.passes.queue.remove(&(job.due_at, id));
             }
         }
-        self.passes.running = (!pass.chunks.is_empty()).then_some(pass);
+        self.passes.running = (!pass.jobs.is_empty()).then_some(pass);
     }
 }

@@ -1,10 +1,15 @@
-//! Prefill's own pool.
+//! Prefill's own pool, which is also its prefix cache.
 //!
 //! A page stays pinned until its bytes have been copied out. Were it reused sooner, a valid ticket
-//! would carry a stranger's data, and no fence at the receiver could tell.
+//! would carry a stranger's data, and no fence at the receiver could tell. After that a full page
+//! stays, under its [`Origin`], until its memory is needed. An origin starts from the tenant, so no
+//! tenant can hit, or time, another's pages.
+
+use std::collections::hash_map::Entry;
 
 use baton_model::{INITIAL_STATE, PAGE_TOKENS, PageLayout, TokenId, next_state};
 use baton_protocol::seal::{self, Origin};
+use foldhash::HashMap;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Counts {
@@ -20,30 +25,91 @@ pub(crate) struct Pin(u32);
 pub(crate) struct Store {
     layout: PageLayout,
     bytes: Vec<u8>,
+    /// The pages that have been used so far, after a sentinel at [`RING`].
+    pages: Vec<Page>,
     free: Vec<u32>,
+    by_origin: HashMap<Origin, u32>,
+    counts: Counts,
+}
+
+/// Cached pages without a pin form a ring through this sentinel, least recently used first.
+const RING: u32 = 0;
+
+#[derive(Default)]
+struct Page {
+    pins: u32,
+    origin: Option<Origin>,
+    previous: u32,
+    next: u32,
 }
 
 impl Store {
     pub(crate) fn new(layout: PageLayout, pages: u32) -> Self {
-        let bytes = vec![0; pages as usize * seal::sealed_bytes(layout)];
-        Self { layout, bytes, free: (0..pages).rev().collect() }
+        Self {
+            layout,
+            bytes: vec![0; pages as usize * seal::sealed_bytes(layout)],
+            pages: vec![Page::default()],
+            free: Vec::new(),
+            by_origin: HashMap::default(),
+            counts: Counts { free: pages as usize, pinned: 0, cached: 0 },
+        }
     }
 
     pub(crate) fn size(&self) -> usize {
-        self.bytes.len() / seal::sealed_bytes(self.layout)
+        self.counts.free + self.counts.pinned + self.counts.cached
     }
 
     pub(crate) fn counts(&self) -> Counts {
-        Counts { free: self.free.len(), pinned: self.size() - self.free.len(), cached: 0 }
+        self.counts
     }
 
-    pub(crate) fn pin(&mut self, pages: usize) -> Option<Vec<Pin>> {
-        let first = self.free.len().checked_sub(pages)?;
-        Some(self.free.drain(first..).rev().map(Pin).collect())
+    pub(crate) fn pin_cached(&mut self, origin: Origin) -> Option<Pin> {
+        let page = *self.by_origin.get(&origin)?;
+        if self.page(page).pins == 0 {
+            self.leave_ring(page);
+            self.counts.pinned += 1;
+        }
+        self.page(page).pins += 1;
+        Some(Pin(page))
     }
 
-    pub(crate) fn unpin(&mut self, pins: Vec<Pin>) {
-        self.free.extend(pins.into_iter().rev().map(|Pin(page)| page));
+    /// A page to compute into: a free one, or else the cached one that was used longest ago.
+    pub(crate) fn pin_blank(&mut self) -> Option<Pin> {
+        let page = if self.counts.free > 0 {
+            self.counts.free -= 1;
+            self.free.pop().unwrap_or_else(|| {
+                self.pages.push(Page::default());
+                self.pages.len() as u32 - 1
+            })
+        } else {
+            let oldest = self.page(RING).next;
+            let origin = self.page(oldest).origin.take()?;
+            self.by_origin.remove(&origin);
+            self.leave_ring(oldest);
+            oldest
+        };
+        self.page(page).pins = 1;
+        self.counts.pinned += 1;
+        Some(Pin(page))
+    }
+
+    pub(crate) fn unpin(&mut self, Pin(page): Pin) {
+        self.page(page).pins -= 1;
+        if self.page(page).pins > 0 {
+            return;
+        }
+        self.counts.pinned -= 1;
+        if self.page(page).origin.is_some() {
+            self.join_ring(page);
+        } else {
+            self.free.push(page);
+            self.counts.free += 1;
+        }
+    }
+
+    /// Last page first, so that a prefix outlives everything that depends on it.
+    pub(crate) fn unpin_all(&mut self, pins: Vec<Pin>) {
+        pins.into_iter().rev().for_each(|pin| self.unpin(pin));
     }
 
     /// Computes and seals the page at `position`, from `tokens` and the page before it.
@@ -54,25 +120,53 @@ impl Store {
         tokens: &[TokenId],
         origin: Origin,
     ) {
-        let layout = self.layout;
+        let (layout, Pin(page)) = (self.layout, &pins[position]);
         let mut state = match position.checked_sub(1) {
             Some(previous) => layout.state(self.sealed(&pins[previous]), PAGE_TOKENS - 1),
             None => INITIAL_STATE,
         };
-        let length = seal::sealed_bytes(layout);
-        let page = &mut self.bytes[pins[position].0 as usize * length..][..length];
+        let range = self.range(*page);
+        let bytes = &mut self.bytes[range];
         if tokens.len() < PAGE_TOKENS {
-            page.fill(0);
+            bytes.fill(0);
         }
         for (slot, &token) in tokens.iter().enumerate() {
             state = next_state(state, token);
-            layout.write_state(page, slot, state);
+            layout.write_state(bytes, slot, state);
         }
-        seal::seal(page, position, origin);
+        seal::seal(bytes, position, origin);
+
+        if tokens.len() == PAGE_TOKENS
+            && let Entry::Vacant(entry) = self.by_origin.entry(origin)
+        {
+            entry.insert(*page);
+            self.page(*page).origin = Some(origin);
+        }
     }
 
     pub(crate) fn sealed(&self, Pin(page): &Pin) -> &[u8] {
+        &self.bytes[self.range(*page)]
+    }
+
+    fn range(&self, page: u32) -> std::ops::Range<usize> {
         let length = seal::sealed_bytes(self.layout);
-        &self.bytes[*page as usize * length..][..length]
+        (page as usize - 1) * length..page as usize * length
+    }
+
+    fn page(&mut self, page: u32) -> &mut Page {
+        &mut self.pages[page as usize]
+    }
+
+    fn join_ring(&mut self, page: u32) {
+        let newest = self.page(RING).previous;
+        (self.page(page).previous, self.page(page).next) = (newest, RING);
+        (self.page(newest).next, self.page(RING).previous) = (page, page);
+        self.counts.cached += 1;
+    }
+
+    fn leave_ring(&mut self, page: u32) {
+        let Page { previous, next, .. } = *self.page(page);
+        (self.page(previous).next, self.page(next).previous) = (next, previous);
+        self.counts.cached -= 1;
     }
 }

@@ -115,6 +115,8 @@ pub struct Destination {
 /// A worker that is short of room refuses the lowest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Priority {
+    /// New, and from a tenant that is taking more than its share of a busy fleet.
+    Excess,
     New,
     /// The request was admitted before, and is being moved.
     Running,

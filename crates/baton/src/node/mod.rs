@@ -30,7 +30,10 @@ use self::process::{Listed, Node, advertise, run};
 const LAST_WORDS: Duration = Duration::from_millis(250);
 
 pub fn gateway(args: GatewayArgs) -> Result<()> {
-    run(Builder::new_multi_thread(), args.common.supervised, async {
+    let threads = baton_runtime::trial("threads") as usize;
+    let mut runtime = if threads == 0 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
+    runtime.worker_threads(threads.max(1));
+    run(runtime, args.common.supervised, async {
         let node = Node::bind(&args.common, Role::Gateway)?;
         let address = args.http.unwrap_or((node.ports.first.ip(), 8000).into());
         let keys = api_keys(&args, address)?;

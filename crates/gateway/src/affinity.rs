@@ -1,0 +1,79 @@
+//! Which part of a prompt decides its prefill node.
+//!
+//! Routing by a prompt's start would put a popular system prompt's traffic on one machine, and
+//! routing by all of it would separate a conversation's turns. So the *affinity* is the shortest
+//! prefix that is not popular. A popular prefix soon gets cached everywhere by itself, and what
+//! follows it names the conversation. Gateways see the same mix of traffic, so they agree on what
+//! is popular without talking.
+
+use std::time::Duration;
+
+use baton_protocol::seal::Origin;
+
+/// Prefixes are looked at in steps of this many pages.
+const STRIDE_PAGES: usize = 4;
+
+/// A long shared prefix is learnt this many steps at a time, so that one-off prompts, which are
+/// most, disturb few counters.
+const LOOKAHEAD_STEPS: usize = 16;
+
+/// More often than one conversation could manage.
+const POPULAR_COUNT: u16 = 12;
+const HALF_LIFE: Duration = Duration::from_secs(15);
+const COUNTERS: usize = 1 << 16;
+
+/// Prompts with the same affinity prefer the same prefill nodes, from every gateway.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Affinity(pub(crate) u64);
+
+/// Counts prefixes in a fixed space: one that finds its counter taken wears the holder down.
+pub(crate) struct Popularity {
+    counters: Vec<Counter>,
+    halved_at: Duration,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Counter {
+    tag: u16,
+    count: u16,
+}
+
+impl Default for Popularity {
+    fn default() -> Self {
+        Self { counters: vec![Counter::default(); COUNTERS], halved_at: Duration::ZERO }
+    }
+}
+
+impl Popularity {
+    /// `None` if there is no cache to find: the prompt is tiny, or popular to its end.
+    pub(crate) fn observe(&mut self, now: Duration, origins: &[Origin]) -> Option<Affinity> {
+        if now - self.halved_at > HALF_LIFE {
+            self.halved_at = now;
+            self.counters.iter_mut().for_each(|counter| counter.count /= 2);
+        }
+        // The last page is different in the next turn.
+        let steps =
+            origins[..origins.len() - 1].iter().skip(STRIDE_PAGES - 1).step_by(STRIDE_PAGES);
+        let mut prefixes = steps.map(|origin| origin.short());
+        match baton_runtime::trial("route") {
+            1 => return None,
+            2 => return prefixes.next().map(Affinity),
+            _ => {}
+        }
+        let first_unpopular = prefixes.find(|&prefix| self.count(prefix) < POPULAR_COUNT)?;
+        prefixes.take(LOOKAHEAD_STEPS).for_each(|prefix| _ = self.count(prefix));
+        Some(Affinity(first_unpopular))
+    }
+
+    fn count(&mut self, prefix: u64) -> u16 {
+        let (counter, tag) =
+            (&mut self.counters[prefix as usize % COUNTERS], (prefix >> 48) as u16);
+        if counter.tag != tag && counter.count > 1 {
+            counter.count -= 1;
+            return 1;
+        }
+        let count = if counter.tag == tag { counter.count.saturating_add(1) } else { 1 };
+        *counter = Counter { tag, count };
+        count
+    }
+}
