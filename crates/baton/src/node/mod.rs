@@ -31,7 +31,8 @@ const LAST_WORDS: Duration = Duration::from_millis(250);
 
 pub fn gateway(args: GatewayArgs) -> Result<()> {
     let threads = baton_runtime::trial("threads") as usize;
-    let mut runtime = if threads == 0 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
+    let mut runtime =
+        if threads == 0 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
     runtime.worker_threads(threads.max(1));
     run(runtime, args.common.supervised, async {
         let node = Node::bind(&args.common, Role::Gateway)?;

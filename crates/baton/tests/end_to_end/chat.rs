@@ -162,3 +162,17 @@ fn a_client_that_stops_reading_for_almost_thirty_seconds_keeps_its_stream() {
     });
     wait_until_idle(&fleet);
 }
+
+#[test]
+fn a_cached_prefix_is_private_to_its_tenant() {
+    let fleet = start("--decode 1 --profile instant");
+    let chat = Chat::new(64, 4).with("stream", false).without("x-request-id");
+    let cached_tokens = |key| {
+        let answer = gateway(&fleet, 0).ask(&chat.key(key));
+        chat.assert_answered(&answer);
+        answer.usage["prompt_tokens_details"]["cached_tokens"].as_u64().unwrap()
+    };
+    assert_eq!(cached_tokens("alice"), 0);
+    assert!(cached_tokens("alice") > 0);
+    assert_eq!(cached_tokens("bob"), 0);
+}
