@@ -8,25 +8,22 @@
 //! The nodes cannot be cloned or hashed. So a state is the moves that led to it, played again from
 //! the start, and two states are the same if all that went into the nodes and came out of them is.
 
+mod moves;
+
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
-use std::time::Duration;
 
-use baton_decode::{Action, Decode};
+use baton_decode::Decode;
 use baton_fabric::verbs::{Command, Epoch, Event};
 use baton_fabric::{FenceKind, Nic, Permit, wire::Write};
 use baton_model::{PAGE_TOKENS, Profile, TokenId};
-use baton_pool::{Counts, Key, Ticket};
+use baton_pool::{Counts, Ticket};
 use baton_protocol::seal::{self, Origin, PromptDigest};
-use baton_protocol::{AttemptId, Call, CallerId, NodeId, Priority, Reply, Reserve, Tenant};
+use baton_protocol::{AttemptId, NodeId, Priority, Reserve, Tenant};
 use baton_verify::{Ram, decode_node, page_bytes};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 const NO_STRAY: &str = "no copy lands on a page that is live or has another generation";
-const GATEWAY: CallerId = CallerId(1);
-
-/// Decode's clock stands still: its timers only start what `Cancel` and `KillNic` start.
-const NOW: Duration = Duration::ZERO;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Move {
@@ -147,174 +144,6 @@ impl Tiny {
     fn check(self) -> impl Checker<Self> {
         let checker = self.checker().threads(2).finish_when(HasDiscoveries::AnyFailures);
         checker.spawn_bfs().join()
-    }
-}
-
-impl World<'_> {
-    fn moves(&self) -> Vec<Move> {
-        let Seen { requests, commands, events, nic_was_killed, .. } = &self.seen;
-        let is_drain = self.tiny.fence == FenceKind::Drain;
-        let fits = |prompt: &Prompt| prompt.sealed.len() <= self.counts().free;
-        let mut moves = vec![
-            (Move::Reserve, self.tiny.prompts.get(requests.len()).is_some_and(fits)),
-            (Move::DeliverCommand, !commands.is_empty()),
-            (Move::DeliverEvent, !events.is_empty()),
-            (Move::LosePatience, self.nic.wake_at().is_some()),
-            (Move::Step, self.counts().live > 0),
-            (Move::KillNic, !nic_was_killed),
-        ];
-        moves.extend((0..self.permits.len()).map(|permit| (Move::Copy(permit), true)));
-        for (index, request) in requests.iter().enumerate() {
-            let may_write = request.may_write.is_some();
-            let may_check = may_write && self.permits.len() < self.tiny.copies_under_way_max;
-            moves.push((Move::Cancel(index), request.is_wanted));
-            moves.push((Move::End(index), may_write && is_drain));
-            for position in 0..self.tiny.prompts[index].sealed.len() {
-                moves.push((Move::Check { request: index, position }, may_check));
-            }
-        }
-        moves.into_iter().filter_map(|(next, is_possible)| is_possible.then_some(next)).collect()
-    }
-
-    fn play(&mut self, next: Move) {
-        let requests = &mut self.seen.requests;
-        match next {
-            Move::Reserve => {
-                let reserve = self.tiny.prompts[requests.len()].reserve.clone();
-                requests.push(Request { is_wanted: true, ..Request::default() });
-                self.decode.call(NOW, GATEWAY, Call::Reserve(reserve));
-            }
-            Move::Cancel(index) => {
-                requests[index].is_wanted = false;
-                self.decode.call(NOW, GATEWAY, Call::Abort(AttemptId(index as u64)));
-            }
-            Move::DeliverCommand => match self.seen.commands.pop_front() {
-                Some(Command::Bind { ticket, sender }) => {
-                    self.request(ticket.key).at_nic = Some(AtNic::default());
-                    self.nic.bind(ticket, sender);
-                }
-                Some(Command::Close(key)) => {
-                    self.note(key, |at_nic| at_nic.closed = true);
-                    self.nic.close(NOW, key);
-                    self.forge_proof_if(Mistake::CheckButDoNotWaitForCopies, key);
-                }
-                _ => {}
-            },
-            Move::DeliverEvent => self.decode.nic_event(NOW, self.seen.events.pop_front().unwrap()),
-            Move::Check { request, position } => {
-                let Request { ticket, may_write, .. } = &requests[request];
-                let write = Write::new(ticket.as_ref().unwrap(), may_write.unwrap(), position);
-                self.permits.extend(self.nic.admit(write).map(|permit| (write, permit)));
-                self.permits.sort_by_key(|(write, _)| (write.key, write.position));
-            }
-            Move::Copy(permit) => {
-                let (Write { key, position, .. }, permit) = self.permits.remove(permit);
-                let sealed = &self.tiny.prompts[self.index(key)].sealed[position];
-                self.nic.copy(&permit, 0, sealed);
-                self.nic.finish(NOW, permit);
-                self.seen.stray_copies += self.ram.stray_copies(self.decode.pool());
-                self.note(key, |at_nic| at_nic.copied |= 1 << position);
-            }
-            Move::End(index) => {
-                requests[index].may_write = None;
-                let key = requests[index].ticket.as_ref().unwrap().key;
-                self.note(key, |at_nic| at_nic.ended = true);
-                self.nic.sender_finished(key);
-            }
-            Move::LosePatience => {
-                let bound = requests.iter_mut().flat_map(|request| &mut request.at_nic);
-                bound.for_each(|at_nic| at_nic.patience_lost = true);
-                self.seen.open_epoch = None;
-                self.nic.tick(Duration::MAX);
-            }
-            Move::Step => self.decode.tick(NOW),
-            // Its queues and its copies die with it. Writes that it has not seen reach the next.
-            Move::KillNic => {
-                requests.iter_mut().for_each(|request| request.at_nic = None);
-                (self.seen.nic_was_killed, self.seen.open_epoch) = (true, None);
-                self.seen.commands.clear();
-                self.seen.events.clear();
-                self.permits.clear();
-                let incarnation = self.decode.pool().incarnation();
-                self.nic = Nic::new(incarnation, self.ram.for_nic(), self.tiny.fence);
-                self.decode.nic_replaced(NOW);
-            }
-        }
-        self.collect();
-    }
-
-    fn collect(&mut self) {
-        for event in self.nic.events().collect::<Vec<_>>() {
-            match event {
-                Event::Bound { epoch, .. } => self.seen.open_epoch = Some(epoch),
-                Event::Closed { key, .. } => self.request(key).at_nic = None,
-                _ => {}
-            }
-            self.seen.events.push_back(event);
-        }
-        for action in self.decode.actions().collect::<Vec<_>>() {
-            let requests = &mut self.seen.requests;
-            match action {
-                Action::Nic(command) => {
-                    match &command {
-                        Command::Bind { ticket, .. } => {
-                            requests.last_mut().unwrap().ticket = Some(ticket.clone());
-                        }
-                        Command::Close(key) => self.forge_proof_if(Mistake::FreeAtCancel, *key),
-                        _ => {}
-                    }
-                    self.seen.commands.push_back(command);
-                }
-                Action::Reply(_, Reply::Granted { attempt, destination }) => {
-                    requests[attempt.0 as usize].may_write = Some(destination.epoch);
-                }
-                Action::Reply(_, Reply::Failed { attempt, .. }) => {
-                    requests[attempt.0 as usize].is_wanted = false;
-                }
-                Action::Reply(_, Reply::Step(step)) => {
-                    for run in step.runs {
-                        requests[run.attempt.0 as usize].is_wanted = false;
-                    }
-                }
-                _ => {}
-            }
-        }
-    }
-
-    fn forge_proof_if(&mut self, mistake: Mistake, key: Key) {
-        if self.tiny.mistake == Some(mistake) {
-            self.decode.nic_event(NOW, Event::Closed { key, complete: false });
-        }
-    }
-
-    /// Cancels everything and lets the queues empty, with no help from a sender and no kill.
-    fn wind_down(mut self) -> Counts {
-        let helps = |next: &Move| {
-            !matches!(next, Move::Reserve | Move::Check { .. } | Move::End(_) | Move::KillNic)
-        };
-        for _ in 0..100 {
-            let Some(next) = self.moves().into_iter().find(helps) else { break };
-            self.play(next);
-        }
-        self.counts()
-    }
-
-    fn counts(&self) -> Counts {
-        self.decode.pool().counts()
-    }
-
-    fn index(&self, key: Key) -> usize {
-        let has_key = |request: &Request| request.ticket.as_ref().is_some_and(|own| own.key == key);
-        self.seen.requests.iter().rposition(has_key).unwrap()
-    }
-
-    fn request(&mut self, key: Key) -> &mut Request {
-        let index = self.index(key);
-        &mut self.seen.requests[index]
-    }
-
-    fn note(&mut self, key: Key, change: impl FnOnce(&mut AtNic)) {
-        self.request(key).at_nic.as_mut().map(change);
     }
 }
 
