@@ -174,7 +174,7 @@ impl Fleet {
                     silent.push(peer.id)
                 }
                 Link::Up { heard_at, asked_at: asked_at @ None }
-                    if (peer.attempts > 0 || peer.unlisted_since.is_some())
+                    if (peer.attempts > 0 || peer.draining || peer.unlisted_since.is_some())
                         && now - *heard_at > PING_AFTER =>
                 {
                     *asked_at = Some(now);
