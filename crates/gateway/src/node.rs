@@ -118,7 +118,8 @@ impl Gateway {
     }
 
     pub fn set_members(&mut self, now: Duration, members: Vec<Member>) {
-        self.has_list = true;
+        // A list that has been wiped says nothing of who else must hear a cancel.
+        self.has_list |= !members.is_empty();
         self.fleet.set_members(now, members);
         self.tend_links(now);
     }
