@@ -11,7 +11,7 @@ use baton_model::pages_for;
 use crate::agenda::ProcessId;
 use crate::clients::{Clients, Script};
 use crate::faults::{Fault, Harm};
-use crate::world::World;
+use crate::world::{MEMBERS_DELAY_MAX, World};
 use crate::{Hits, Scenario};
 
 /// Revoking waits for nobody, so it is held to much less than the promise allows.
@@ -106,6 +106,11 @@ impl Scenario {
                 connection.outcome = Outcome::Error(ErrorCode::Other);
             }
         }
+        if let Some(cancel) = &mut record.cancel
+            && record.connections.iter().any(|it| self.may_be_unknown(it.gateway, cancel.sent))
+        {
+            cancel.status = None;
+        }
         // A cancel is forgotten with the gateway that remembers it. Later tokens must still be right.
         if let Some(cancel) = record.cancel {
             record.connections.retain(|it| {
@@ -154,6 +159,17 @@ impl Scenario {
         };
         let known = known_from..known_from + Duration::from_secs(59);
         known.contains(&record.due) && record.first_token().is_some_and(|at| known.contains(&at))
+    }
+
+    /// Two gateways cannot find each other if one starts while the list lacks the other. The
+    /// promise on cancels assumes that the list names every gateway that takes clients.
+    fn may_be_unknown(&self, gateway: usize, at: Duration) -> bool {
+        self.faults.iter().any(|Fault { during, harm }| {
+            matches!(harm, Harm::Unlist(nodes) if nodes.contains(&ProcessId(gateway)))
+                && (during.start..during.end + MEMBERS_DELAY_MAX).contains(&at)
+                && (during.start < MEMBERS_DELAY_MAX
+                    || self.gateway_down(during.start - MEMBERS_DELAY_MAX, at))
+        })
     }
 
     fn gateway_down(&self, from: Duration, to: Duration) -> bool {

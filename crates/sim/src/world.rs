@@ -20,7 +20,7 @@ use crate::shells::{DecodeShell, GatewayShell, Hits, Input, PrefillShell, Shell}
 const LAST_WORDS: Duration = Duration::from_millis(250);
 
 /// A gateway reads the list of members a little after it starts, or the list changes.
-const MEMBERS_DELAY_MAX: Duration = Duration::from_millis(50);
+pub(crate) const MEMBERS_DELAY_MAX: Duration = Duration::from_millis(50);
 
 const LOG_LINE_CHARACTERS_MAX: usize = 240;
 
