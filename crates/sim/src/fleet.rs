@@ -23,7 +23,7 @@ use crate::network::Conditions;
 use crate::world::{Setup, World};
 
 /// A data centre: 1 ms there and back, and 25 Gbit/s.
-const CONDITIONS: Conditions = Conditions {
+pub(crate) const CONDITIONS: Conditions = Conditions {
     latency: Duration::from_micros(450),
     jitter: Duration::from_micros(100),
     bytes_per_s: 3_125_000_000,

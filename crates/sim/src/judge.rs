@@ -116,7 +116,7 @@ impl Scenario {
             record.connections.retain(|it| {
                 it.flaw.is_some()
                     || !self.gateway_down(cancel.sent, it.sent)
-                    || it.sent < cancel.sent
+                    || it.sent <= cancel.sent
             });
         }
         record
@@ -195,6 +195,7 @@ impl Scenario {
         let cancel = Some((Duration::ZERO, CancelBy::Api));
         for (gateway, cancel) in (0..self.setup.gateways).flat_map(|it| [(it, None), (it, cancel)])
         {
+            world.await_idle();
             let plan = Plan {
                 id: PlanId(u64::MAX - world.clients.tally.records.len() as u64),
                 due: world.now(),

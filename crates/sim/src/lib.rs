@@ -16,6 +16,8 @@ mod fleet;
 mod judge;
 mod memory;
 mod network;
+#[cfg(test)]
+mod regressions;
 mod scenario;
 mod shells;
 mod sweep;

@@ -92,6 +92,7 @@ struct Host {
 struct End {
     process: ProcessId,
     is_open: bool,
+    has_heard: bool,
     /// On its way here, with the time at which each is due.
     incoming: VecDeque<(Duration, Frame)>,
     unread_bytes: usize,
@@ -195,16 +196,21 @@ impl Network {
 
     pub(crate) fn answer(&mut self, socket: Socket, began: Duration, listener: Listener) {
         let is_cut = self.is_cut(socket) || self.is_cut(socket.peer());
+        let reply = |network: &mut Self, frame| {
+            network.carry(socket, frame);
+            // The reply may be lost too.
+            network.agenda.at(began + DIAL_MAX, Event::Dial(socket, began));
+        };
         match listener {
-            _ if !self.ends[socket.0].is_open => {}
+            _ if !self.ends[socket.0].is_open || self.ends[socket.0].has_heard => {}
             _ if self.now() - began >= DIAL_MAX => self.abort(socket),
             _ if is_cut => self.agenda.after(Duration::from_secs(1), Event::Dial(socket, began)),
             Listener::Waits => self.agenda.after(BACKLOG_POLL, Event::Dial(socket, began)),
-            Listener::Refuses => self.carry(socket, Frame::Ended { refused: true }),
+            Listener::Refuses => reply(self, Frame::Ended { refused: true }),
             Listener::Accepts => {
                 self.open(socket.peer());
                 self.carry(socket.peer(), Frame::Accepted);
-                self.carry(socket, Frame::Connected);
+                reply(self, Frame::Connected);
             }
         }
     }
@@ -244,6 +250,7 @@ impl Network {
             return None;
         }
         let (_, frame) = end.incoming.pop_front()?;
+        end.has_heard = true;
         match &frame {
             Frame::Bytes(bytes) => {
                 let was_full = end.unread_bytes >= self.conditions.window_bytes;
@@ -291,8 +298,13 @@ impl Network {
 
     fn connection(&mut self, from: ProcessId, to: ProcessId) -> Socket {
         let socket = Socket(self.ends.len());
-        let end =
-            |process| End { process, is_open: false, incoming: VecDeque::new(), unread_bytes: 0 };
+        let end = |process| End {
+            process,
+            is_open: false,
+            has_heard: false,
+            incoming: VecDeque::new(),
+            unread_bytes: 0,
+        };
         self.ends.extend([end(from), end(to)]);
         self.open(socket);
         socket

@@ -1,0 +1,116 @@
+//! Bugs that seeds found. What a seed does drifts as the nodes change, so each is set out by hand.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use baton_decode::Sabotage;
+use baton_fabric::FenceKind;
+use baton_gateway::{Action, ClientId, Gateway};
+use baton_lab::traffic::{self, CancelBy, Conduct, Part, Plan, PlanId};
+use baton_model::{PageLayout, Profile};
+use baton_protocol::{Member, RequestKey, Role, Tenant};
+
+use crate::agenda::ProcessId;
+use crate::faults::{Fault, Harm};
+use crate::{Scenario, fleet::CONDITIONS, world::Setup};
+
+const GATEWAY: ProcessId = ProcessId(0);
+const OTHER_GATEWAY: ProcessId = ProcessId(1);
+const PREFILL: ProcessId = ProcessId(2);
+const DECODE: ProcessId = ProcessId(3);
+
+impl Scenario {
+    fn calm(decode_pages: u32) -> Self {
+        let setup = Setup {
+            gateways: 2,
+            prefill: 1,
+            decode: 1,
+            prefill_pages: 1000,
+            decode_pages,
+            layout: PageLayout::default(),
+            profile: Profile::Quillmark,
+            fence: FenceKind::Revoke,
+            sabotage: Sabotage::default(),
+            conditions: CONDITIONS,
+        };
+        Self { seed: 0, setup, scripts: Vec::new(), faults: Vec::new() }
+    }
+
+    fn with(mut self, during_ms: Range<u64>, harm: Harm) -> Self {
+        let during = Duration::from_millis(during_ms.start)..Duration::from_millis(during_ms.end);
+        self.faults.push(Fault { during, harm });
+        self
+    }
+
+    /// One request in each of those milliseconds: four pages in, and about three seconds out.
+    fn asking(mut self, during_ms: Range<u64>, cancel_after_ms: Option<u64>) -> Self {
+        let cancel = cancel_after_ms.map(|after| (Duration::from_millis(after), CancelBy::Api));
+        for due_ms in during_ms {
+            let plan = Plan {
+                id: PlanId(self.scripts.len() as u64),
+                due: Duration::from_millis(due_ms),
+                tenant: traffic::Tenant(0),
+                prompt: vec![Part::Role(traffic::Role::User), Part::Words { seed: 0, count: 60 }],
+                max_tokens: 150,
+                ignore_eos: true,
+                conduct: Conduct { cancel, ..Conduct::default() },
+            };
+            self.scripts.push(plan.into());
+        }
+        self
+    }
+
+    #[track_caller]
+    fn must_pass(&self) {
+        assert_eq!(self.run(false).problems.first(), None, "{self}");
+    }
+}
+
+fn between(one: ProcessId, other: ProcessId) -> Harm {
+    Harm::Partition { from: [one].into(), to: [other].into(), both_ways: true }
+}
+
+#[test]
+fn a_worker_that_drains_and_restarts_behind_a_partition_is_used_again() {
+    Scenario::calm(1000)
+        .with(1000..1500, Harm::Drain(PREFILL))
+        .with(1100..8000, between(GATEWAY, PREFILL))
+        .must_pass();
+}
+
+#[test]
+fn a_gateway_that_has_read_only_a_wiped_list_vouches_for_no_cancel() {
+    let mut gateway =
+        Gateway::new(Member { name: "g".into(), role: Role::Gateway, address: "g".into() });
+    let tenant = Tenant::named(b"tenant");
+    gateway.set_members(Duration::ZERO, Vec::new());
+    gateway.cancel(Duration::ZERO, ClientId(1), tenant, RequestKey::new(tenant, "id"));
+    assert!(matches!(gateway.actions().next(), Some(Action::CancelDone(_, Err(_)))));
+}
+
+#[test]
+fn a_cancel_reaches_a_gateway_that_has_only_just_restarted() {
+    Scenario::calm(1000)
+        .with(100..2000, Harm::Kill(GATEWAY))
+        .with(100..5000, Harm::Kill(DECODE))
+        .asking(2001..2050, Some(1))
+        .must_pass();
+}
+
+#[test]
+fn a_draining_gateway_that_is_cut_off_is_not_taken_for_dead() {
+    Scenario::calm(1000)
+        .asking(500..530, Some(1700))
+        .with(1000..6000, Harm::Drain(GATEWAY))
+        .with(1100..6000, between(GATEWAY, OTHER_GATEWAY))
+        .must_pass();
+}
+
+#[test]
+fn busy_comes_in_time_when_a_wait_for_room_turns_into_a_wait_for_a_worker() {
+    Scenario::calm(14)
+        .asking(100..110, None)
+        .with(661..662, Harm::Kill(PREFILL))
+        .with(663..2130, Harm::Freeze(PREFILL))
+        .must_pass();
+}
