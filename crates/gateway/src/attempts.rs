@@ -150,7 +150,7 @@ impl Gateway {
             Err(NoRoute::Busy) => {}
             Err(NoRoute::NoWorkers) => {
                 let since = *request.retries.troubled_since.get_or_insert(now);
-                if now - since > if is_new { NO_WORKERS_WAIT_MAX } else { TROUBLE_MAX } {
+                if (is_new && waited > NO_WORKERS_WAIT_MAX) || now - since > TROUBLE_MAX {
                     self.fail(request, &Error::NO_WORKERS);
                 }
             }
