@@ -78,7 +78,11 @@ impl Peer {
     /// The list may be stale or wiped, so a node that still answers stays.
     fn has_left(&self, now: Duration) -> bool {
         let Some(since) = self.unlisted_since.filter(|_| !self.is_up()) else { return false };
-        self.member.role != Role::Gateway || self.is_dead || now - since > SILENT_GATEWAY_GRACE
+        // A node that said goodbye may take its address with it, and then no dial is refused.
+        self.member.role != Role::Gateway
+            || self.is_dead
+            || self.draining
+            || now - since > SILENT_GATEWAY_GRACE
     }
 }
 
@@ -168,7 +172,7 @@ impl Fleet {
                     actions.push(Action::Dial(peer.id, peer.member.address.clone()));
                 }
                 Link::Dialling { since } if now - *since > REFUSAL_WAIT_MAX => {
-                    peer.is_dead &= peer.draining;
+                    peer.is_dead = false;
                 }
                 Link::Up { asked_at: Some(at), .. } if now - *at > ANSWER_WAIT_MAX => {
                     silent.push(peer.id)
@@ -228,8 +232,7 @@ impl Fleet {
         let backoff = (REDIAL_MIN * (1 << peer.failed_dials.min(8))).min(REDIAL_MAX);
         peer.link = Link::Down { redial_at: if was_up { now } else { now + backoff } };
         peer.failed_dials = peer.failed_dials.saturating_add(1);
-        // A node that said goodbye may take its address with it, and then no dial is refused.
-        peer.is_dead = refused || peer.draining;
+        peer.is_dead = refused;
         actions.push(Action::HangUp(link));
         was_up
     }
