@@ -45,6 +45,8 @@ pub(crate) struct Peer {
     failed_dials: u32,
     /// Its process is known to have ended.
     pub(crate) is_dead: bool,
+    /// When the latest dial began. A refusal says nothing of any later time.
+    dialled_at: Duration,
     pub(crate) draining: bool,
     unlisted_since: Option<Duration>,
     /// A worker that the topology has moved away is kept until its attempts have ended.
@@ -73,6 +75,16 @@ impl Peer {
 
     pub(crate) fn takes_work(&self) -> bool {
         self.is_up() && self.is_neighbour && !self.draining
+    }
+
+    /// Whether a dial that began at `time` or later was refused. If not, one begins soon: the node
+    /// may have restarted, and not yet have said hello.
+    pub(crate) fn confirm_dead_since(&mut self, time: Duration) -> bool {
+        let Link::Down { redial_at } = &mut self.link else { return false };
+        if self.dialled_at < time {
+            *redial_at = time;
+        }
+        self.is_dead && self.dialled_at >= time
     }
 
     /// The list may be stale or wiped, so a node that still answers stays.
@@ -150,6 +162,7 @@ impl Fleet {
             link: Link::Down { redial_at: now },
             failed_dials: 0,
             is_dead: false,
+            dialled_at: now,
             draining: false,
             unlisted_since: Some(now),
             is_neighbour: true,
@@ -167,7 +180,7 @@ impl Fleet {
             match &mut peer.link {
                 Link::Down { redial_at } if *redial_at <= now => {
                     self.dials += 1;
-                    peer.id.dial = self.dials;
+                    (peer.id.dial, peer.dialled_at) = (self.dials, now);
                     peer.link = Link::Dialling { since: now };
                     actions.push(Action::Dial(peer.id, peer.member.address.clone()));
                 }

@@ -55,6 +55,7 @@ pub(crate) struct PendingCancel {
     key: RequestKey,
     unheard: BTreeSet<NodeId>,
     outcome: Cancelled,
+    since: Duration,
     until: Duration,
 }
 
@@ -129,7 +130,8 @@ impl Gateway {
             let error = Code::Unavailable.because("This gateway does not know the others yet.");
             return self.actions.push(Action::CancelDone(client, Err(error)));
         }
-        let unheard: BTreeSet<NodeId> = self.fleet.live_gateways().collect();
+        let unheard: BTreeSet<NodeId> =
+            self.fleet.with_role(Role::Gateway).map(|peer| peer.id.node).collect();
         for &node in &unheard {
             if let Some(link) = self.fleet.link_to(node) {
                 self.fleet.ask(
@@ -142,8 +144,10 @@ impl Gateway {
         }
         let wait =
             if self.cancels.len() < PENDING_CANCELS_MAX { CANCEL_WAIT_MAX } else { Duration::ZERO };
-        self.cancels
-            .insert(client, PendingCancel { tenant, key, unheard, outcome, until: now + wait });
+        self.cancels.insert(
+            client,
+            PendingCancel { tenant, key, unheard, outcome, since: now, until: now + wait },
+        );
         self.settle_cancel(now, client);
     }
 
@@ -358,11 +362,16 @@ impl Gateway {
     }
 
     fn settle_cancel(&mut self, now: Duration, client: ClientId) {
-        let cancel = &self.cancels[&client];
+        let cancel = self.cancels.get_mut(&client).expect("it is pending");
         // A dead gateway's streams died with it.
-        let must_hear = |node| self.fleet.peers.get(node).is_some_and(|peer| !peer.is_dead);
+        cancel.unheard.retain(|node| {
+            self.fleet
+                .peers
+                .get_mut(node)
+                .is_some_and(|peer| !peer.confirm_dead_since(cancel.since))
+        });
         let result =
-            match (cancel.unheard.iter().any(must_hear), cancel.outcome) {
+            match (!cancel.unheard.is_empty(), cancel.outcome) {
                 (true, _) if now < cancel.until => return,
                 (true, _) => Err(Code::Unavailable.because(
                     "A gateway that may be running the request did not answer. Cancel it again.",
