@@ -155,9 +155,13 @@ impl World {
                 self.schedule(until, Operation::List(nodes));
             }
             Harm::Nic { decode, kind, up_to_ms } => {
-                let for_ms = (until - during.start).as_millis() as u32;
-                let fault = baton_fabric::Fault { kind, for_ms, up_to_ms };
-                self.network.post(decode, Duration::ZERO, Input::Inject(fault));
+                // A frozen NIC would begin it late, and end it after the time of healing.
+                let nic = self.setup.nic_of(decode);
+                if let Some(Running { frozen: None, .. }) = self.processes[nic.0].running {
+                    let for_ms = (until - during.start).as_millis() as u32;
+                    let fault = baton_fabric::Fault { kind, for_ms, up_to_ms };
+                    self.network.post(nic, Duration::ZERO, Input::Inject(fault));
+                }
             }
         }
     }

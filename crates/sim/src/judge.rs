@@ -111,13 +111,12 @@ impl Scenario {
         {
             cancel.status = None;
         }
-        // A cancel is forgotten with the gateway that remembers it. Later tokens must still be right.
-        if let Some(cancel) = record.cancel {
-            record.connections.retain(|it| {
-                it.flaw.is_some()
-                    || !self.gateway_down(cancel.sent, it.sent)
-                    || it.sent <= cancel.sent
-            });
+        // A cancel is forgotten with the gateway that remembers it, so the time of these is no test.
+        if let Some(cancel) = record.cancel.filter(|cancel| cancel.status == Some(200)) {
+            let later = record.connections.iter_mut().filter(|it| it.sent > cancel.sent);
+            later
+                .filter(|it| self.gateway_down(cancel.sent, it.sent))
+                .for_each(|it| it.ended = it.sent);
         }
         record
     }

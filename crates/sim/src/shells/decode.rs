@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use baton_decode::{Action, Decode, Settings};
-use baton_fabric::{FaultyNic, FenceKind, Nic, verbs::Command};
+use baton_fabric::{FaultyNic, FenceKind, Nic};
 use baton_protocol::{Reply, seal};
 use rand::Rng;
 
@@ -57,7 +57,6 @@ impl DecodeShell {
             Input::Timer => self.decode.tick(now),
             Input::Drain => self.decode.drain(),
             Input::NicExited => self.decode.nic_replaced(now),
-            Input::Inject(fault) => command(self.verbs, Command::Inject(fault), network),
             Input::Frame(_, Frame::Event(event)) => self.decode.nic_event(now, event),
             Input::Frame(socket, Frame::Ended { .. }) if self.verbs == Some(socket) => {
                 kill_nic(&mut self.verbs, [self.me, self.nic], network);
@@ -82,7 +81,11 @@ impl DecodeShell {
                     }
                     self.callers.reply(caller, reply, network);
                 }
-                Action::Nic(verb) => command(self.verbs, verb, network),
+                Action::Nic(command) => {
+                    if let Some(socket) = self.verbs {
+                        network.send(socket, Frame::Command(command));
+                    }
+                }
                 Action::ReplaceNic => kill_nic(&mut self.verbs, [self.me, self.nic], network),
             }
         }
@@ -91,10 +94,6 @@ impl DecodeShell {
         }
         self.decode.wake_at()
     }
-}
-
-fn command(verbs: Option<Socket>, command: Command, network: &mut Network) {
-    verbs.into_iter().for_each(|socket| network.send(socket, Frame::Command(command.clone())));
 }
 
 /// Even a frozen NIC may wake for a last copy before it dies.

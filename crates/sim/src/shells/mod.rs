@@ -38,8 +38,10 @@ pub(crate) enum Input {
     Cancel(ClientId, Tenant, RequestKey),
 
     // To decode.
-    Inject(baton_fabric::Fault),
     NicExited,
+
+    // To a NIC.
+    Inject(baton_fabric::Fault),
 }
 
 pub(crate) enum Shell {

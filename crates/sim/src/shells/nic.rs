@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use baton_fabric::{FaultyNic, wire::Packet};
+use baton_fabric::{FaultyNic, verbs::Command, wire::Packet};
 use rustc_hash::FxHashMap;
 
 use super::Input;
@@ -26,6 +26,7 @@ impl NicShell {
     pub(super) fn take(&mut self, now: Duration, input: Input) {
         match input {
             Input::Timer => self.nic.tick(now),
+            Input::Inject(fault) => self.nic.command(now, Command::Inject(fault)),
             Input::Frame(_, Frame::Command(command)) => self.nic.command(now, command),
             Input::Frame(socket, Frame::Accepted) => {
                 self.senders.insert(socket, (self.accepted.len() as u64, Vec::new()));
