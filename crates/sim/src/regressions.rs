@@ -110,7 +110,7 @@ fn a_draining_gateway_that_is_cut_off_is_not_taken_for_dead() {
 fn busy_comes_in_time_when_a_wait_for_room_turns_into_a_wait_for_a_worker() {
     Scenario::calm(14)
         .asking(100..110, None)
-        .with(661..662, Harm::Kill(PREFILL))
-        .with(663..2130, Harm::Freeze(PREFILL))
+        .with(661..662, Harm::Kill(DECODE))
+        .with(663..2130, Harm::Freeze(DECODE))
         .must_pass();
 }
