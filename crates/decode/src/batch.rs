@@ -133,6 +133,9 @@ impl<M: Memory> Decode<M> {
         let mut failures = Vec::new();
         let mut handovers = if self.draining { HANDOVERS_PER_STEP } else { 0 };
         let mut streams = mem::take(&mut self.batch.stepping);
+        for stream in &streams {
+            self.model.prefetch(&stream.sequence, stream.pages.pages());
+        }
         let (mut index, burst) = (0, self.burst(streams.len()));
         while let Some(stream) = streams.get_mut(index) {
             let step = steps.entry(stream.owner.caller).or_default();

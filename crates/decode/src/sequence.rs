@@ -3,6 +3,8 @@
 //! Every read copies the page, checks the copy and uses the copy, so nothing can change between
 //! the check and the use.
 
+use std::hint::black_box;
+
 use baton_fabric::Memory;
 use baton_model::{
     INITIAL_STATE, PAGE_TOKENS, PageLayout, Sample, Word, look_position, next_state,
@@ -43,6 +45,7 @@ impl<M: Memory> Model<M> {
         tokens: usize,
         digest: PromptDigest,
     ) -> Result<Sequence, BrokenSeal> {
+        pages.iter().for_each(|&page| self.memory.prefetch(page));
         let checksums = Vec::with_capacity(pages.len());
         let mut sequence = Sequence { tokens, total: 0, last_state: INITIAL_STATE, checksums };
         let mut found = PromptDigest::default();
@@ -59,6 +62,15 @@ impl<M: Memory> Model<M> {
             }
         }
         self.require(found == digest).map(|()| sequence)
+    }
+
+    /// After a step's sleep every read is a cache miss. Asking for all of a batch's reads first
+    /// lets the misses overlap.
+    pub(crate) fn prefetch(&self, sequence: &Sequence, pages: &[Page]) {
+        for position in [look_position(sequence.total, sequence.tokens), pages.len() - 1] {
+            self.memory.prefetch(pages[position]);
+            black_box(sequence.checksums[position]);
+        }
     }
 
     pub(crate) fn sample(
@@ -102,6 +114,7 @@ impl<M: Memory> Model<M> {
         sequence: &Sequence,
         pages: &[Page],
     ) -> Result<(), BrokenSeal> {
+        pages.iter().for_each(|&page| self.memory.prefetch(page));
         (0..sequence.checksums.len()).try_for_each(|position| self.read(sequence, pages, position))
     }
 

@@ -22,6 +22,9 @@ pub trait Memory {
     fn read(&self, page: Page, bytes: &mut [u8]);
 
     fn write(&mut self, page: Page, offset: usize, bytes: &[u8]);
+
+    /// A hint that the page is about to be used.
+    fn prefetch(&self, _page: Page) {}
 }
 
 /// Memory shared by a decode process and its NIC. It has no name, so no earlier NIC can have mapped
@@ -76,6 +79,18 @@ impl Memory for SharedMemory {
         let target = self.address(page, offset, bytes.len());
         // SAFETY: as in `read`.
         unsafe { ptr::copy_nonoverlapping(bytes.as_ptr(), target, bytes.len()) }
+    }
+
+    #[cfg(target_arch = "x86_64")]
+    fn prefetch(&self, page: Page) {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+
+        // The processor follows a longer read by itself.
+        let start = self.address(page, 0, 0);
+        for offset in (0..self.page_bytes.min(320)).step_by(64) {
+            // SAFETY: a prefetch never faults, and every x86-64 processor has the instruction.
+            unsafe { _mm_prefetch::<_MM_HINT_T1>(start.wrapping_add(offset).cast()) }
+        }
     }
 }
 

@@ -126,6 +126,7 @@ impl Gateway {
                 .affinity
                 .unwrap_or(Affinity(mix(request.serial ^ self.fleet.my_id.0))),
             is_attached: request.affinity.is_some(),
+            lane: request.chat.lane,
             avoid: request.retries.avoid,
         };
         let route = if is_new && self.backlog.stuck > backlog_max {

@@ -8,6 +8,7 @@ use std::{fmt, str::FromStr};
 
 use baton_model::{Word, mix};
 use baton_protocol::{BodyDigest, RequestKey};
+use bytes::BytesMut;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct EventId {
@@ -55,15 +56,15 @@ impl Cursor {
 
 impl EventId {
     /// As `Display`, which is too slow to run for every token.
-    pub(crate) fn write(self, bytes: &mut Vec<u8>) {
-        let tag = u64::from(self.digest) << 32 | u64::from(self.check);
-        let hex: [u8; 16] = std::array::from_fn(|index| {
-            b"0123456789abcdef"[(tag >> (60 - 4 * index)) as usize & 15]
-        });
+    pub(crate) fn write(self, bytes: &mut BytesMut) {
         bytes.extend_from_slice(itoa::Buffer::new().format(self.tokens).as_bytes());
-        bytes.push(b'-');
-        bytes.extend_from_slice(&hex);
+        bytes.extend_from_slice(b"-");
+        bytes.extend_from_slice(&hex(u64::from(self.digest) << 32 | u64::from(self.check)));
     }
+}
+
+pub(crate) fn hex(number: u64) -> [u8; 16] {
+    std::array::from_fn(|index| b"0123456789abcdef"[(number >> (60 - 4 * index)) as usize & 15])
 }
 
 impl fmt::Display for EventId {

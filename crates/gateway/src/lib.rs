@@ -23,4 +23,4 @@ pub use event_id::{Cursor, EventId};
 pub use fleet::LinkId;
 pub use node::{Action, Gateway};
 pub use report::Counters;
-pub use request::{Chat, ClientId, Ending, Update};
+pub use request::{Chat, ClientId, Ending, Lane, Update};

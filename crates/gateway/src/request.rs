@@ -19,6 +19,10 @@ use crate::{Cursor, Error, EventId};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientId(pub u64);
 
+/// A connection that carries many streams. Those that share a decode node also share their writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Lane(pub u64);
+
 /// What a client asked for.
 #[derive(Clone, Debug)]
 pub struct Chat {
@@ -30,6 +34,7 @@ pub struct Chat {
     pub ignore_eos: bool,
     pub resume_after: Option<EventId>,
     pub timeout: Option<Duration>,
+    pub lane: Option<Lane>,
 }
 
 /// What a client is told: `Start`, `Words`… and `Finished`, or at any point `Failed`.

@@ -7,6 +7,7 @@ use baton_cluster::topology::Neighbourhood;
 use baton_model::{Profile, mix, pages_for};
 use baton_protocol::{Load, NodeId, Priority};
 
+use crate::Lane;
 use crate::affinity::Affinity;
 use crate::fleet::{Fleet, LinkId, Peer};
 
@@ -18,6 +19,9 @@ const REFUSAL_LIFETIME: Duration = Duration::from_millis(15);
 
 /// A prompt leaves the node with its cache only if that is this much further behind than the next.
 const CACHE_WORTH: Duration = Duration::from_millis(250);
+
+/// A lane keeps to its favourite decode node while that one's step is at most this much longer.
+const LANE_WORTH: Duration = Duration::from_millis(2);
 
 /// If this many prefill nodes cannot take a request, the fleet is busy.
 const CANDIDATES_MAX: usize = 12;
@@ -34,6 +38,7 @@ pub(crate) struct Demand {
     pub(crate) affinity: Affinity,
     /// The affinity comes from the prompt, and may lead to its cache. Otherwise it is random.
     pub(crate) is_attached: bool,
+    pub(crate) lane: Option<Lane>,
     pub(crate) avoid: Option<Route>,
 }
 
@@ -69,18 +74,9 @@ impl Standing {
         self.load.busy_for.saturating_sub(now - self.reported_at)
     }
 
-    /// Orders decode nodes: those with room first, and then by the length of their step.
-    fn step(&self, now: Duration, demand: &Demand) -> impl Ord + use<> {
-        let Load { busy_for, requests, free_pages } = self.load;
-        let is_fresh = now - self.reported_at < REPORT_LIFETIME;
-        (
-            is_fresh.then_some((
-                (free_pages as usize) < pages_for(demand.tokens),
-                busy_for,
-                requests,
-            )),
-            self.transfers,
-        )
+    fn recent_load(&self, now: Duration) -> Load {
+        let idle = Load { free_pages: u32::MAX, ..Load::default() };
+        if now - self.reported_at < REPORT_LIFETIME { self.load } else { idle }
     }
 }
 
@@ -130,12 +126,7 @@ impl Fleet {
             if !prefill.is_willing(now, demand) {
                 continue;
             }
-            let decodes = decodes.filter(|decode| decode.is_willing(now, demand));
-            let Some(decode) = decodes
-                .min_by_key(|decode| (decode.doubt(demand), decode.standing.step(now, demand)))
-            else {
-                continue;
-            };
+            let Some(decode) = Self::choose_decode(now, demand, decodes) else { continue };
             let doubt = prefill.doubt(demand) + decode.doubt(demand);
             let cost = (doubt, prefill.standing.backlog(now) + detour, prefill.standing.transfers);
             if best.is_none_or(|(lowest, _)| cost < lowest) {
@@ -148,6 +139,29 @@ impl Fleet {
             }
         }
         best.map(|(_, route)| route).ok_or(no_route)
+    }
+
+    fn choose_decode<'a>(
+        now: Duration,
+        demand: &Demand,
+        decodes: impl Iterator<Item = &'a Peer> + Clone,
+    ) -> Option<&'a Peer> {
+        let willing = decodes.filter(|decode| decode.is_willing(now, demand));
+        let cost = |decode: &Peer| {
+            let Load { busy_for, requests, free_pages } = decode.standing.recent_load(now);
+            let is_full = (free_pages as usize) < pages_for(demand.tokens);
+            ((decode.doubt(demand), is_full), busy_for, requests + decode.standing.transfers)
+        };
+        let lightest = willing.clone().min_by_key(|decode| cost(decode))?;
+        let (fitness, step, _) = cost(lightest);
+        // Where steps take no time, they say nothing of the load.
+        let Some(Lane(lane)) =
+            demand.lane.filter(|_| step >= LANE_WORTH && baton_runtime::trial("lane") == 0)
+        else {
+            return Some(lightest);
+        };
+        let nearly_as_light = willing.filter(|decode| matches!(cost(decode), (same, other, _) if same == fitness && other <= step + LANE_WORTH));
+        nearly_as_light.max_by_key(|decode| mix(lane ^ decode.id.node.0))
     }
 
     fn worker(&self, node: NodeId) -> Option<&Peer> {

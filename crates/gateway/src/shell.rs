@@ -7,18 +7,23 @@ use std::time::Duration;
 use baton_cluster::{Callee, Callers};
 use baton_protocol::{Call, CallerId, Member, Reply, RequestKey, Tenant};
 use baton_runtime::{Driver, Link, Metrics, Pump, Purpose, Secret, Shell, admin::Admin, net};
+use bytes::BytesMut;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
 use crate::api::Mailbox;
-use crate::{Action, Chat, ClientId, Error, Gateway, LinkId, Update};
+use crate::{Action, Chat, ClientId, Error, Gateway, LinkId};
+
+/// Answers that are open, or have ended and are still unread.
+const ANSWERS_MAX: usize = 100_000;
 
 pub struct GatewayShell {
     pub gateway: Gateway,
     secret: Secret,
     links: FxHashMap<LinkId, Link>,
     callers: Callers,
-    mailboxes: FxHashMap<ClientId, Arc<Mailbox>>,
+    mailboxes: FxHashMap<ClientId, Mailbox>,
+    scratch: BytesMut,
     cancels: FxHashMap<ClientId, oneshot::Sender<Result<(), Error>>>,
     clients: u64,
 }
@@ -30,17 +35,30 @@ pub fn start(me: Member, secret: Secret) -> io::Result<Driver<GatewayShell>> {
         links: FxHashMap::default(),
         callers: Callers::default(),
         mailboxes: FxHashMap::default(),
+        scratch: BytesMut::new(),
         cancels: FxHashMap::default(),
         clients: 0,
     })
 }
 
 impl GatewayShell {
-    pub(crate) fn open(&mut self, now: Duration, chat: Chat, mailbox: Arc<Mailbox>) -> ClientId {
+    pub(crate) fn open(
+        &mut self,
+        now: Duration,
+        chat: Chat,
+        mailbox: Mailbox,
+    ) -> Result<ClientId, Error> {
+        if self.mailboxes.len() >= ANSWERS_MAX {
+            return Err(Error::BUSY);
+        }
         let client = self.next_client();
         self.mailboxes.insert(client, mailbox);
         self.gateway.open(now, client, chat);
-        client
+        Ok(client)
+    }
+
+    pub(crate) fn mailbox(&mut self, client: ClientId) -> &mut Mailbox {
+        self.mailboxes.get_mut(&client).expect("a mailbox stays until its client is closed")
     }
 
     pub(crate) fn close(&mut self, now: Duration, client: ClientId) {
@@ -74,12 +92,8 @@ impl Shell for GatewayShell {
     fn settle(&mut self, _: Duration, driver: &Driver<Self>) -> Option<Duration> {
         // Updates go first, so that a stream ends before its cancel is acknowledged.
         for (client, update) in self.gateway.updates() {
-            let is_last = matches!(update, Update::Finished(_) | Update::Failed(_));
-            if let Some(mailbox) = self.mailboxes.get(&client) {
-                mailbox.post(update);
-            }
-            if is_last {
-                self.mailboxes.remove(&client);
+            if let Some(mailbox) = self.mailboxes.get_mut(&client) {
+                mailbox.post(update, &mut self.scratch);
             }
         }
         for action in self.gateway.actions() {

@@ -52,9 +52,14 @@ impl<S: Shell> Driver<S> {
         self.run(&mut self.0.state.lock(), event)
     }
 
+    /// As [`Driver::with`], for what needs no time and leaves the state machine alone.
+    pub fn inspect<T>(&self, look: impl FnOnce(&mut S) -> T) -> T {
+        look(&mut self.0.state.lock().shell)
+    }
+
     /// Resolves once `condition` holds. It polls, so it is for starting and stopping only.
     pub async fn until(&self, condition: impl Fn(&S) -> bool) {
-        while !self.with(|shell, _| condition(shell)) {
+        while !self.inspect(|shell| condition(shell)) {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
     }

@@ -274,8 +274,17 @@ impl Clients {
         let Plan { id, max_tokens, ignore_eos, conduct, .. } = script.plan;
         let (body, timeout) = (BodyDigest::of(&id.0.to_le_bytes()), conduct.timeout);
         let resume_after = stream.last_event;
-        let chat =
-            Chat { tenant, key, body, prompt, max_tokens, ignore_eos, resume_after, timeout };
+        let chat = Chat {
+            lane: None,
+            tenant,
+            key,
+            body,
+            prompt,
+            max_tokens,
+            ignore_eos,
+            resume_after,
+            timeout,
+        };
         network.post(gateway, trip, Input::Open(client, chat));
         self.streams.insert(client, Stream { reaches_at: network.now() + trip, ..stream });
         if !self.gateways_up[gateway.0] {

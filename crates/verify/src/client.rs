@@ -9,6 +9,7 @@ pub fn chat(name: &str, pages: usize) -> Chat {
     let word = |index| TokenId::of(format!("{name}{index}").as_bytes());
     let tenant = Tenant::named(b"tenant");
     Chat {
+        lane: None,
         tenant,
         key: RequestKey::new(tenant, name),
         body: BodyDigest::of(format!("{name}{pages}").as_bytes()),

@@ -1,153 +1,173 @@
 //! One client's view of an answer, from the gateway's updates to the bytes of a response.
+//!
+//! Updates wait in a [`Mailbox`] until the response's task takes them. Waking that task for every
+//! token would cost as much as writing the token. So a task that has caught up leaves a
+//! [`Shortcut`] behind, through which single tokens go straight to the connection.
 
-use std::convert::Infallible;
 use std::future::poll_fn;
 use std::mem;
-use std::pin::Pin;
-use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use baton_model::Word;
 use baton_runtime::Driver;
-use bytes::Bytes;
-use hyper::body::{Body, Frame};
-use parking_lot::Mutex;
-use tokio::sync::OwnedSemaphorePermit;
+use bytes::{Bytes, BytesMut};
 
 use super::render::{self, Renderer};
+use super::{http1, http2};
 use crate::shell::GatewayShell;
 use crate::{Chat, ClientId, Cursor, Ending, Error, Update};
 
 const EVENT_WORDS_MAX: usize = 1024;
 
-/// Updates that a client has not read yet. For a slow reader they are four bytes a token.
-#[derive(Default)]
-pub(crate) struct Mailbox(Mutex<Unread>);
-
-#[derive(Default)]
-struct Unread {
+/// What a client has not been sent yet. For a slow reader that is four bytes a token.
+pub(crate) struct Mailbox {
+    shortcut: Option<Shortcut>,
+    renderer: Renderer,
     /// Just before `words`.
     cursor: Option<Cursor>,
     words: Vec<Word>,
-    end: Option<Result<Ending, Error>>,
-    reader: Option<Waker>,
+    end: Option<Box<Result<Ending, Error>>>,
+    task: Option<Waker>,
+}
+
+pub(super) enum Shortcut {
+    Http1(http1::Shortcut),
+    Http2(http2::Shortcut),
 }
 
 impl Mailbox {
-    pub(crate) fn post(&self, update: Update) {
-        let mut unread = self.0.lock();
+    /// `scratch` is shared by all mailboxes, so that a token allocates nothing.
+    pub(crate) fn post(&mut self, update: Update, scratch: &mut BytesMut) {
         match update {
-            Update::Start(cursor) => unread.cursor = Some(cursor),
-            Update::Words(words) => unread.words.extend_from_slice(&words),
-            Update::Finished(ending) => unread.end = Some(Ok(ending)),
+            Update::Start(cursor) => self.cursor = Some(cursor),
+            Update::Words(words) => {
+                let is_caught_up = self.task.is_some() && words.len() == 1;
+                match (&mut self.shortcut, &mut self.cursor) {
+                    (Some(shortcut), Some(cursor)) if is_caught_up && shortcut.is_open() => {
+                        shortcut.send(scratch, |bytes| self.renderer.words(&words, cursor, bytes));
+                        if shortcut.is_open() {
+                            return;
+                        }
+                    }
+                    _ => self.words.extend_from_slice(&words),
+                }
+            }
+            Update::Finished(ending) => self.end = Some(Box::new(Ok(ending))),
             Update::Failed(error) => {
                 // A cancel does not queue behind a backlog.
-                unread.words.clear();
-                unread.end = Some(Err(error));
+                self.words.clear();
+                self.end = Some(Box::new(Err(error)));
             }
         }
-        if let Some(reader) = unread.reader.take() {
-            reader.wake();
+        if let Some(task) = self.task.take() {
+            task.wake();
         }
     }
 
-    fn poll<T>(
-        &self,
-        context: &Context<'_>,
-        read: impl FnOnce(&mut Unread) -> Option<T>,
-    ) -> Poll<T> {
-        let mut unread = self.0.lock();
-        read(&mut unread).map(Poll::Ready).unwrap_or_else(|| {
-            unread.reader = Some(context.waker().clone());
-            Poll::Pending
-        })
+    /// The next events, and whether they are the last.
+    fn take_events(&mut self) -> Option<(Bytes, bool)> {
+        let mut bytes = BytesMut::new();
+        if let Some(cursor) = self.cursor.as_mut().filter(|_| !self.words.is_empty()) {
+            let ready = self.words.drain(..self.words.len().min(EVENT_WORDS_MAX));
+            self.renderer.words(ready.as_slice(), cursor, &mut bytes);
+        }
+        let end = self.end.take_if(|_| self.words.is_empty());
+        match end.as_deref() {
+            Some(Ok(ending)) => self.renderer.ending(ending, &mut bytes),
+            Some(Err(error)) => render::failure(error, &mut bytes),
+            None => {}
+        }
+        (!bytes.is_empty()).then(|| (bytes.freeze(), end.is_some()))
     }
 }
 
-/// Dropping it tells the gateway that the client has gone.
+impl Shortcut {
+    fn is_open(&self) -> bool {
+        match self {
+            Self::Http1(shortcut) => shortcut.is_open(),
+            Self::Http2(shortcut) => shortcut.is_open(),
+        }
+    }
+
+    fn send(&mut self, scratch: &mut BytesMut, render: impl FnOnce(&mut BytesMut)) {
+        match self {
+            Self::Http1(shortcut) => shortcut.send(scratch, render),
+            Self::Http2(shortcut) => shortcut.send(scratch, render),
+        }
+    }
+}
+
+/// The task's handle on its mailbox. Dropping it tells the gateway that the client has gone.
 pub(super) struct Answer {
     driver: Driver<GatewayShell>,
     client: ClientId,
-    mailbox: Arc<Mailbox>,
-    has_ended: bool,
-    _slot: OwnedSemaphorePermit,
 }
 
 impl Answer {
     pub(super) fn open(
         driver: &Driver<GatewayShell>,
         chat: Chat,
-        slot: OwnedSemaphorePermit,
-    ) -> Self {
-        let mailbox = Arc::<Mailbox>::default();
-        let client = driver.with(|shell, now| shell.open(now, chat, mailbox.clone()));
-        Self { driver: driver.clone(), client, mailbox, has_ended: false, _slot: slot }
+        renderer: Renderer,
+    ) -> Result<Self, Error> {
+        let (shortcut, cursor, words, end, task) = Default::default();
+        let mailbox = Mailbox { shortcut, renderer, cursor, words, end, task };
+        let client = driver.with(|shell, now| shell.open(now, chat, mailbox))?;
+        Ok(Self { driver: driver.clone(), client })
     }
 
-    /// Waits for all of it.
-    pub(super) async fn whole(mut self) -> Result<(Vec<Word>, Ending), Error> {
-        let take = |unread: &mut Unread| Some((unread.end.take()?, mem::take(&mut unread.words)));
-        let (end, words) = poll_fn(|context| self.mailbox.poll(context, take)).await;
-        self.has_ended = true;
-        Ok((words, end?))
+    /// Waits for all of it, as one JSON object.
+    pub(super) async fn whole(self) -> Result<Bytes, Error> {
+        let take = |mailbox: &mut Mailbox| {
+            Some((mailbox.end.take()?, mem::take(&mut mailbox.words), mailbox.renderer))
+        };
+        let (end, words, renderer) = poll_fn(|context| self.poll(context, take)).await;
+        Ok(renderer.completion(&words, &(*end)?))
     }
 
     /// Waits for the first token, so that an early failure gets a true status code.
-    pub(super) async fn events(self, renderer: Renderer) -> Result<Events, Error> {
-        let started = |unread: &mut Unread| match &unread.end {
+    pub(super) async fn started(&self) -> Result<(), Error> {
+        let outcome = |mailbox: &mut Mailbox| match mailbox.end.as_deref() {
             Some(Err(error)) => Some(Err(error.clone())),
-            end => (end.is_some() || !unread.words.is_empty()).then_some(Ok(())),
+            end => (end.is_some() || !mailbox.words.is_empty()).then_some(Ok(())),
         };
-        poll_fn(|context| self.mailbox.poll(context, started)).await?;
-        Ok(Events { answer: self, renderer })
+        poll_fn(|context| self.poll(context, outcome)).await
+    }
+
+    /// The next events, and whether they are the last. While there are none, `shortcut` is used.
+    pub(super) fn poll_events(
+        &self,
+        context: &Context<'_>,
+        shortcut: impl FnOnce() -> Option<Shortcut>,
+    ) -> Poll<(Bytes, bool)> {
+        self.poll(context, |mailbox| {
+            let events = mailbox.take_events();
+            if events.is_none() {
+                mailbox.shortcut = shortcut();
+            }
+            events
+        })
+    }
+
+    pub(super) fn take_shortcut(&self) -> Option<Shortcut> {
+        self.driver.inspect(|shell| shell.mailbox(self.client).shortcut.take())
+    }
+
+    fn poll<T>(
+        &self,
+        context: &Context<'_>,
+        take: impl FnOnce(&mut Mailbox) -> Option<T>,
+    ) -> Poll<T> {
+        self.driver.inspect(|shell| {
+            let mailbox = shell.mailbox(self.client);
+            let taken = take(mailbox);
+            mailbox.task = taken.is_none().then(|| context.waker().clone());
+            taken.map_or(Poll::Pending, Poll::Ready)
+        })
     }
 }
 
 impl Drop for Answer {
     fn drop(&mut self) {
-        if !self.has_ended {
-            self.driver.with(|shell, now| shell.close(now, self.client));
-        }
-    }
-}
-
-/// The body of a streamed response.
-pub(super) struct Events {
-    answer: Answer,
-    renderer: Renderer,
-}
-
-impl Body for Events {
-    type Data = Bytes;
-    type Error = Infallible;
-
-    fn poll_frame(
-        self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
-        let Self { answer: Answer { mailbox, has_ended, .. }, renderer } = self.get_mut();
-        if *has_ended {
-            return Poll::Ready(None);
-        }
-        mailbox.poll(context, |Unread { cursor, words, end, .. }| {
-            let mut bytes = Vec::new();
-            if let Some(cursor) = cursor.as_mut().filter(|_| !words.is_empty()) {
-                let ready = words.drain(..words.len().min(EVENT_WORDS_MAX));
-                cursor.advance(ready.as_slice());
-                renderer.words(ready.as_slice(), cursor, &mut bytes);
-            }
-            if let Some(end) = end.take_if(|_| words.is_empty()) {
-                *has_ended = true;
-                match end {
-                    Ok(ending) => renderer.ending(&ending, &mut bytes),
-                    Err(error) => render::failure(&error, &mut bytes),
-                }
-            }
-            (!bytes.is_empty()).then(|| Some(Ok(Frame::data(bytes.into()))))
-        })
-    }
-
-    fn is_end_stream(&self) -> bool {
-        self.answer.has_ended
+        self.driver.with(|shell, now| shell.close(now, self.client));
     }
 }

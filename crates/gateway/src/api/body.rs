@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::BodyExt;
-use hyper::body::{Body, Incoming};
+use hyper::body::Body;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
@@ -19,9 +19,17 @@ const PAUSE_MAX: Duration = Duration::from_secs(10);
 const READ_MAX: Duration = Duration::from_secs(60);
 const DISCARD_MAX: Duration = Duration::from_secs(1);
 
+/// Hyper's, or h2's.
+pub(super) trait RequestBody:
+    Body<Data = Bytes, Error: Send> + Unpin + Send + 'static
+{
+}
+
+impl<B: Body<Data = Bytes, Error: Send> + Unpin + Send + 'static> RequestBody for B {}
+
 /// The permit holds the body's share of `budget`.
 pub(super) async fn read<'a>(
-    body: &mut Incoming,
+    body: &mut impl RequestBody,
     budget: &'a Semaphore,
 ) -> Result<(Bytes, SemaphorePermit<'a>), Error> {
     let too_slow = |_| Error::invalid(None, "The body came too slowly.");
@@ -36,6 +44,9 @@ pub(super) async fn read<'a>(
                 return Err(Code::TooLarge.because("The body is over 8 MiB."));
             }
             permit.merge(share(chunk.len())?);
+            if bytes.is_empty() && body.is_end_stream() {
+                return Ok((chunk, permit));
+            }
             bytes.extend_from_slice(&chunk);
         }
         Ok((bytes.into(), permit))
@@ -44,7 +55,7 @@ pub(super) async fn read<'a>(
 }
 
 /// Closing on a client that is still sending resets the connection, and it never sees the error.
-pub(super) fn discard(mut body: Incoming) {
+pub(super) fn discard(mut body: impl RequestBody) {
     if !body.is_end_stream() {
         tokio::spawn(timeout(
             DISCARD_MAX,

@@ -2,23 +2,22 @@
 
 mod answer;
 mod body;
+mod http1;
+mod http2;
 mod keys;
 mod parse;
 mod render;
 mod routes;
 
-use std::convert::Infallible;
+use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use baton_runtime::{Driver, net};
-use hyper::service::service_fn;
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use hyper_util::server::conn::auto::Builder;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 pub(crate) use answer::Mailbox;
 pub use keys::ApiKeys;
@@ -30,9 +29,6 @@ use crate::shell::GatewayShell;
 /// How long a client may take over its headers, stay idle, or leave its stream unread.
 const CLIENT_SILENCE_MAX: Duration = Duration::from_secs(60);
 
-/// An edge proxy should put many streams on few connections: one write then carries them all.
-const STREAMS_PER_CONNECTION_MAX: u32 = 10_000;
-
 /// After `closing` it takes no more connections, and returns when every response has been written.
 pub async fn serve(
     listener: TcpListener,
@@ -41,36 +37,44 @@ pub async fn serve(
     closing: impl Future,
 ) {
     let api = Arc::new(Api::new(keys, driver));
-    let mut server = Builder::new(TokioExecutor::new());
-    server.http1().timer(TokioTimer::new()).header_read_timeout(CLIENT_SILENCE_MAX);
-    server.http2().timer(TokioTimer::new()).max_concurrent_streams(STREAMS_PER_CONNECTION_MAX);
-    let server = Arc::new(server);
     let (mut closing, connections) = (pin!(closing), watch::Sender::new(()));
     loop {
-        let stream = tokio::select! {
-            stream = net::accept(&listener) => stream,
+        tokio::select! {
+            stream = net::accept(&listener) => tokio::spawn(converse(stream, api.clone(), connections.subscribe())),
             _ = &mut closing => break,
         };
-        let (api, server, mut closing) = (api.clone(), server.clone(), connections.subscribe());
-        tokio::spawn(async move {
-            net::give_up_after(&stream, CLIENT_SILENCE_MAX).ok()?;
-            tokio::select! {
-                spoke = timeout(CLIENT_SILENCE_MAX, stream.readable()) => spoke.ok()?.ok()?,
-                _ = closing.changed() => return None,
-            }
-            let service = service_fn(|request| {
-                let api = api.clone();
-                async move { Ok::<_, Infallible>(api.respond(request).await) }
-            });
-            let mut connection = pin!(server.serve_connection(TokioIo::new(stream), service));
-            tokio::select! {
-                ended = &mut connection => return ended.ok(),
-                _ = closing.changed() => connection.as_mut().graceful_shutdown(),
-            }
-            connection.await.ok()
-        });
     }
     drop(listener);
     connections.send_replace(());
     connections.closed().await;
+}
+
+/// Changes when the connection should finish its responses and close.
+type Closing = watch::Receiver<()>;
+
+async fn converse(stream: TcpStream, api: Arc<Api>, mut closing: Closing) -> Option<()> {
+    net::give_up_after(&stream, CLIENT_SILENCE_MAX).ok()?;
+    let is_http2 = tokio::select! {
+        spoke = timeout(CLIENT_SILENCE_MAX, speaks_http2(&stream)) => spoke.ok()?.ok()?,
+        _ = closing.changed() => return None,
+    };
+    if is_http2 {
+        // Boxed, or every HTTP/1.1 connection would be as large.
+        Box::pin(http2::serve(stream, api, closing)).await
+    } else {
+        http1::serve(stream, api, closing).await.ok()
+    }
+}
+
+/// HTTP/2 opens with a method that HTTP/1.1 reserves for the purpose.
+async fn speaks_http2(stream: &TcpStream) -> io::Result<bool> {
+    const PREFACE: &[u8; 4] = b"PRI ";
+    loop {
+        let mut start = [0; PREFACE.len()];
+        let length = stream.peek(&mut start).await?;
+        if length == 0 || length == PREFACE.len() || !PREFACE.starts_with(&start[..length]) {
+            return Ok(start == *PREFACE);
+        }
+        sleep(Duration::from_millis(20)).await;
+    }
 }

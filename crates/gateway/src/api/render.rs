@@ -1,81 +1,113 @@
-//! Answers as JSON and as server-sent events.
-//!
-//! Words are letters and request IDs are checked, so nothing here needs escaping.
+//! Answers as JSON and as server-sent events. Words are letters, so nothing needs escaping.
 
+use std::fmt::Write;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use baton_model::Word;
+use baton_protocol::RequestKey;
+use bytes::{Bytes, BytesMut};
 
+use crate::event_id::hex;
 use crate::{Cursor, Ending, Error};
 
+/// Small enough to share a cache line with the rest of a stream's state.
+#[derive(Clone, Copy)]
 pub(super) struct Renderer {
-    /// What every event has in common, up to its `choices`.
-    head: Box<str>,
+    id: u64,
+    created: u64,
     include_usage: bool,
     has_sent_role: bool,
 }
 
 impl Renderer {
-    pub(super) fn new(request_id: &str, include_usage: bool) -> Self {
-        let head = format!("data: {}", head(request_id, "chat.completion.chunk")).into();
-        Self { head, include_usage, has_sent_role: false }
+    pub(super) fn new(key: RequestKey, include_usage: bool) -> Self {
+        let created = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        Self { id: u128::from_be_bytes(key.0) as u64, created, include_usage, has_sent_role: false }
     }
 
-    /// One event with all of `words`. `cursor` is past them.
-    pub(super) fn words(&mut self, words: &[Word], cursor: &Cursor, bytes: &mut Vec<u8>) {
-        bytes.reserve(self.head.len() + 128 + 7 * words.len());
+    /// One event with all of `words`. It moves `cursor` past them.
+    pub(super) fn words(&mut self, words: &[Word], cursor: &mut Cursor, bytes: &mut BytesMut) {
+        cursor.advance(words);
+        bytes.reserve(240 + 7 * words.len());
         bytes.extend_from_slice(b"id: ");
         cursor.id().write(bytes);
-        bytes.push(b'\n');
-        bytes.extend_from_slice(self.head.as_bytes());
-        bytes.extend_from_slice(br#"[{"index":0,"delta":{"#);
+        bytes.extend_from_slice(b"\n");
+        self.delta(bytes);
         if !std::mem::replace(&mut self.has_sent_role, true) {
             bytes.extend_from_slice(br#""role":"assistant","#);
         }
-        bytes.extend_from_slice(br#""content":""#);
-        words.iter().for_each(|word| bytes.extend_from_slice(&word.text()));
-        bytes.extend_from_slice(b"\"},\"finish_reason\":null}]}\n\n");
+        content(words, bytes);
+        bytes.extend_from_slice(b"},\"finish_reason\":null}]}\n\n");
     }
 
-    pub(super) fn ending(&self, ending: &Ending, bytes: &mut Vec<u8>) {
-        let (head, finish) = (&self.head, ending.finish.as_str());
+    pub(super) fn ending(&self, ending: &Ending, bytes: &mut BytesMut) {
+        bytes.reserve(512);
+        self.delta(bytes);
         let role = if self.has_sent_role { "" } else { r#""role":"assistant""# };
-        let mut text =
-            format!(r#"{head}[{{"index":0,"delta":{{{role}}},"finish_reason":"{finish}"}}]}}"#);
+        _ = write!(bytes, "{role}}},\"finish_reason\":\"{}\"}}]}}\n\n", ending.finish.as_str());
         if self.include_usage {
-            text += &format!("\n\n{head}[],{}}}", usage(ending));
+            self.chunk(bytes);
+            bytes.extend_from_slice(b"]");
+            usage(ending, bytes);
+            bytes.extend_from_slice(b"\n\n");
         }
-        bytes.extend_from_slice(text.as_bytes());
-        bytes.extend_from_slice(b"\n\ndata: [DONE]\n\n");
+        bytes.extend_from_slice(b"data: [DONE]\n\n");
+    }
+
+    /// An answer that was not streamed.
+    pub(super) fn completion(&self, words: &[Word], ending: &Ending) -> Bytes {
+        let mut bytes = BytesMut::new();
+        self.head(b"chat.completion", &mut bytes);
+        bytes.extend_from_slice(br#"{"index":0,"message":{"role":"assistant","#);
+        content(words, &mut bytes);
+        _ = write!(bytes, r#"}},"finish_reason":"{}"}}]"#, ending.finish.as_str());
+        usage(ending, &mut bytes);
+        bytes.freeze()
+    }
+
+    fn delta(&self, bytes: &mut BytesMut) {
+        self.chunk(bytes);
+        bytes.extend_from_slice(br#"{"index":0,"delta":{"#);
+    }
+
+    fn chunk(&self, bytes: &mut BytesMut) {
+        bytes.extend_from_slice(b"data: ");
+        self.head(b"chat.completion.chunk", bytes);
+    }
+
+    /// Everything up to the first of the choices.
+    fn head(&self, object: &[u8], bytes: &mut BytesMut) {
+        bytes.extend_from_slice(br#"{"id":"chatcmpl-"#);
+        bytes.extend_from_slice(&hex(self.id));
+        bytes.extend_from_slice(br#"","object":""#);
+        bytes.extend_from_slice(object);
+        bytes.extend_from_slice(br#"","created":"#);
+        bytes.extend_from_slice(itoa::Buffer::new().format(self.created).as_bytes());
+        bytes.extend_from_slice(br#","model":""#);
+        bytes.extend_from_slice(baton_model::NAME.as_bytes());
+        bytes.extend_from_slice(br#"","choices":["#);
     }
 }
 
 /// Without the `event:` line, some load generators count this as a success.
-pub(super) fn failure(error: &Error, bytes: &mut Vec<u8>) {
-    bytes.extend_from_slice(format!("event: error\ndata: {}\n\n", error.to_json()).as_bytes());
+pub(super) fn failure(error: &Error, bytes: &mut BytesMut) {
+    _ = write!(bytes, "event: error\ndata: {}\n\n", error.to_json());
 }
 
-/// An answer that was not streamed.
-pub(super) fn completion(request_id: &str, words: &[Word], ending: &Ending) -> Vec<u8> {
-    let mut bytes = head(request_id, "chat.completion").into_bytes();
-    bytes.extend_from_slice(br#"[{"index":0,"message":{"role":"assistant","content":""#);
+fn content(words: &[Word], bytes: &mut BytesMut) {
+    bytes.extend_from_slice(br#""content":""#);
     words.iter().for_each(|word| bytes.extend_from_slice(&word.text()));
-    let (finish, usage) = (ending.finish.as_str(), usage(ending));
-    bytes.extend_from_slice(format!(r#""}},"finish_reason":"{finish}"}}],{usage}}}"#).as_bytes());
-    bytes
+    bytes.extend_from_slice(b"\"");
 }
 
-fn head(request_id: &str, object: &str) -> String {
-    let created = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-    let model = baton_model::NAME;
-    format!(
-        r#"{{"id":"{request_id}","object":"{object}","created":{created},"model":"{model}","choices":"#
-    )
-}
-
-fn usage(&Ending { prompt_tokens, completion_tokens, cached_tokens, .. }: &Ending) -> String {
+/// The last field, and the closing brace.
+fn usage(
+    &Ending { prompt_tokens, completion_tokens, cached_tokens, .. }: &Ending,
+    bytes: &mut BytesMut,
+) {
     let total_tokens = prompt_tokens + completion_tokens;
-    format!(
-        r#""usage":{{"prompt_tokens":{prompt_tokens},"completion_tokens":{completion_tokens},"total_tokens":{total_tokens},"prompt_tokens_details":{{"cached_tokens":{cached_tokens}}}}}"#
-    )
+    _ = write!(
+        bytes,
+        r#","usage":{{"prompt_tokens":{prompt_tokens},"completion_tokens":{completion_tokens},"total_tokens":{total_tokens},"prompt_tokens_details":{{"cached_tokens":{cached_tokens}}}}}}}"#
+    );
 }

@@ -1,6 +1,5 @@
 //! The routes and their headers.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::{BodyDigest, RequestKey};
@@ -8,23 +7,25 @@ use baton_runtime::Driver;
 use bytes::Bytes;
 use http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use http::{HeaderMap, HeaderValue, Method, Request, StatusCode};
-use http_body_util::{Either, Full};
-use hyper::body::Incoming;
+
 use percent_encoding::percent_decode_str;
 use serde_json::json;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
-use super::answer::{Answer, Events};
-use super::render::{self, Renderer};
+use super::answer::Answer;
+use super::body::RequestBody;
+use super::render::Renderer;
 use super::{ApiKeys, Ask, body, parse_chat};
 use crate::shell::GatewayShell;
-use crate::{Chat, Code, Error, EventId};
+use crate::{Chat, Code, Error, EventId, Lane};
 
-type Response = http::Response<Either<Full<Bytes>, Events>>;
+type Response = http::Response<Content>;
 
-/// Answers that are open, or have ended and are still unread.
-const ANSWERS_MAX: usize = 100_000;
+pub(super) enum Content {
+    Whole(Bytes),
+    Events(Answer),
+}
 
 /// A larger body takes long enough to parse that other streams would notice.
 const INLINE_PARSE_BYTES_MAX: usize = 256 << 10;
@@ -32,17 +33,20 @@ const INLINE_PARSE_BYTES_MAX: usize = 256 << 10;
 pub(super) struct Api {
     keys: ApiKeys,
     driver: Driver<GatewayShell>,
-    answers: Arc<Semaphore>,
+
     body_bytes: Semaphore,
 }
 
 impl Api {
     pub(super) fn new(keys: ApiKeys, driver: Driver<GatewayShell>) -> Self {
-        let answers = Arc::new(Semaphore::new(ANSWERS_MAX));
-        Self { keys, driver, answers, body_bytes: Semaphore::new(body::BUFFERED_BYTES_MAX) }
+        Self { keys, driver, body_bytes: Semaphore::new(body::BUFFERED_BYTES_MAX) }
     }
 
-    pub(super) async fn respond(&self, request: Request<Incoming>) -> Response {
+    pub(super) async fn respond(
+        &self,
+        request: Request<impl RequestBody>,
+        lane: Option<Lane>,
+    ) -> Response {
         let (head, mut body) = request.into_parts();
         let named = request_id(&head.headers).transpose();
         let id = named
@@ -57,7 +61,7 @@ impl Api {
         let result = match (named, &head.method, path, cancel_of) {
             (Err(error), ..) => Err(error),
             (_, &Method::POST, "/v1/chat/completions", _) => {
-                self.chat(&id, &head.headers, &mut body).await
+                self.chat(&id, &head.headers, &mut body, lane).await
             }
             (_, &Method::POST, _, Some(target)) => self.cancel(&head.headers, target).await,
             (_, &Method::GET, "/v1/models", _) => self.models(&head.headers),
@@ -75,12 +79,13 @@ impl Api {
         &self,
         id: &str,
         headers: &HeaderMap,
-        body: &mut Incoming,
+        body: &mut impl RequestBody,
+        lane: Option<Lane>,
     ) -> Result<Response, Error> {
         let arrived = Instant::now();
         let tenant = self.keys.tenant(headers)?;
         let (allowed, resume_after) = (allowed_time(headers)?, last_event_id(headers)?);
-        let slot = self.answers.clone().try_acquire_owned().map_err(|_| Error::BUSY)?;
+
         let (ask, body) = match allowed {
             Some(allowed) => {
                 timeout(allowed, self.read_ask(body)).await.map_err(|_| Error::TIMEOUT)?
@@ -92,21 +97,20 @@ impl Api {
         let key = RequestKey::new(tenant, id);
         let timeout = allowed.map(|allowed| allowed.saturating_sub(arrived.elapsed()));
         let chat =
-            Chat { tenant, key, body, prompt, max_tokens, ignore_eos, resume_after, timeout };
-        let answer = Answer::open(&self.driver, chat, slot);
+            Chat { tenant, key, body, prompt, max_tokens, ignore_eos, resume_after, timeout, lane };
+        let answer = Answer::open(&self.driver, chat, Renderer::new(key, include_usage))?;
         if !stream {
-            let (words, ending) = answer.whole().await?;
-            return Ok(json(StatusCode::OK, render::completion(id, &words, &ending)));
+            return Ok(json(StatusCode::OK, answer.whole().await?));
         }
-        let mut response =
-            Response::new(Either::Right(answer.events(Renderer::new(id, include_usage)).await?));
+        answer.started().await?;
+        let mut response = Response::new(Content::Events(answer));
         let headers = response.headers_mut();
         headers.insert(CONTENT_TYPE, HeaderValue::from_static("text/event-stream"));
         headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-cache"));
         Ok(response)
     }
 
-    async fn read_ask(&self, body: &mut Incoming) -> Result<(Ask, BodyDigest), Error> {
+    async fn read_ask(&self, body: &mut impl RequestBody) -> Result<(Ask, BodyDigest), Error> {
         let (bytes, _share) = body::read(body, &self.body_bytes).await?;
         let is_small = bytes.len() <= INLINE_PARSE_BYTES_MAX;
         let parse = move || Ok((parse_chat(&bytes)?, BodyDigest::of(&bytes)));
@@ -183,7 +187,7 @@ fn refusal(error: &Error) -> Response {
 }
 
 fn json(status: StatusCode, body: impl Into<Bytes>) -> Response {
-    let mut response = Response::new(Either::Left(Full::new(body.into())));
+    let mut response = Response::new(Content::Whole(body.into()));
     *response.status_mut() = status;
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
     response
