@@ -60,9 +60,13 @@ impl Agenda {
         self.at(self.now + delay, event);
     }
 
+    pub(crate) fn next_at(&self) -> Option<Duration> {
+        self.entries.peek().map(|entry| entry.at)
+    }
+
     /// Moves the clock to the next event, or to `limit` if that comes first.
     pub(crate) fn next(&mut self, limit: Duration) -> Option<Event> {
-        if self.entries.peek().is_none_or(|entry| entry.at > limit) {
+        if self.next_at().is_none_or(|at| at > limit) {
             self.now = self.now.max(limit);
             return None;
         }

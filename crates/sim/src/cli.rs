@@ -20,7 +20,7 @@ pub struct Args {
     /// Run this many seeds, each a small world full of faults. [default: 1000]
     #[arg(long, value_name = "N")]
     seeds: Option<u64>,
-    /// How many seeds to run at once. [default: one for each core]
+    /// How many seeds, or nodes of a fleet, to run at once. [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
     /// Print every event.
@@ -31,13 +31,15 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
+    let threads = args.threads.map_or_else(thread::available_parallelism, Ok)?.get();
+    rayon::ThreadPoolBuilder::new().num_threads(threads).build_global()?;
     let passed = match (&args.fleet, args.seed, args.seeds) {
-        (Some(fleet), seed, _) => return fleet::run(fleet, seed.unwrap_or(0), args.log),
-        (None, Some(seed), None) => replay(seed, args.log),
-        (None, first, count) => {
-            let threads = args.threads.map_or_else(thread::available_parallelism, Ok)?;
-            search(first.unwrap_or(0), count.unwrap_or(1000), threads.get())
+        // On one of the pool's own threads, which wakes the others faster.
+        (Some(fleet), seed, _) => {
+            return rayon::scope(|_| fleet::run(fleet, seed.unwrap_or(0), args.log));
         }
+        (None, Some(seed), None) => replay(seed, args.log),
+        (None, first, count) => search(first.unwrap_or(0), count.unwrap_or(1000), threads),
     };
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -171,7 +171,7 @@ impl World {
             Some(Running { stage: Stage::Serving, frozen: None, .. }) => return,
             Some(Running { frozen: None, .. }) => {
                 self.give(node, Input::Stop);
-                self.settle(node);
+                self.end_round();
             }
             _ => {}
         }

@@ -11,7 +11,7 @@ use anyhow::{Result, ensure};
 use baton_decode::Sabotage;
 use baton_fabric::{FaultKind, FenceKind};
 use baton_lab::bench::{self, seconds};
-use baton_lab::score::{Score, Share};
+use baton_lab::score::Share;
 use baton_lab::traffic::{CancelBy, Lane, Mix, PEAK_RATE, Plan, Traffic, ideal_cache_hits};
 use baton_model::{PageLayout, Profile, mix};
 use baton_protocol::Role;
@@ -22,9 +22,10 @@ use crate::faults::{Fault, Harm};
 use crate::network::Conditions;
 use crate::world::{Setup, World};
 
-/// A data centre: 1 ms there and back, and 25 Gbit/s.
+/// A data centre: 1 ms there and back on average, and 25 Gbit/s.
 pub(crate) const CONDITIONS: Conditions = Conditions {
-    latency: Duration::from_micros(450),
+    round: Duration::from_micros(500),
+    latency: Duration::from_micros(200),
     jitter: Duration::from_micros(100),
     bytes_per_s: 3_125_000_000,
     segment_bytes: 256 << 10,
@@ -114,8 +115,8 @@ pub(crate) fn run(args: &Args, seed: u64, logs: bool) -> Result<ExitCode> {
     let rate = args.load * PEAK_RATE * setup.decode as f64;
     let plans = |seed, rate| Traffic::Mix(args.mix).plans(seed, rate, Lane::WHOLE);
 
-    let mut world = World::new(seed, setup, Clients::default());
-    (world.logs, world.clients.tally.score) = (logs, Score::new(window.clone()));
+    let mut world = World::new(seed, setup, Clients::new(setup.gateways, window.clone()));
+    world.logs = logs;
     let (end, racing) = (window.end, args.is(Failure::CancelRace).then(|| failing.clone()));
     let due = plans(seed, rate).take_while(move |plan| plan.due < end);
     world.clients.add(due.map(move |plan| script(plan, racing.as_ref())), &mut world.network);

@@ -1,5 +1,6 @@
 //! Runs a scenario to its end, and says what went wrong.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use baton_fabric::FenceKind;
@@ -40,7 +41,8 @@ pub struct Run {
 impl Scenario {
     /// With `logs`, prints every event. A broken invariant, in a node or in its memory, panics.
     pub fn run(&self, logs: bool) -> Run {
-        let mut world = World::new(self.seed, self.setup, Clients::default());
+        let mut world =
+            World::new(self.seed, self.setup, Clients::new(self.setup.gateways, Range::default()));
         (world.logs, world.clients.keeps_records) = (logs, true);
         world.clients.add(self.scripts.clone().into_iter(), &mut world.network);
         self.faults.iter().for_each(|fault| world.plan(fault.clone()));

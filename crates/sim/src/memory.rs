@@ -1,10 +1,10 @@
 //! A pool's memory that knows who may touch each page, and crashes the run if anyone else does.
 
-use std::cell::RefCell;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use baton_fabric::Memory;
 use baton_pool::{Page, Pool};
+use parking_lot::Mutex;
 
 /// Before each page's bytes: the generation of its last write, and who has had it since.
 const STAMP_BYTES: usize = 16;
@@ -20,7 +20,7 @@ pub(crate) struct CheckedMemory {
     party: Party,
     pages: usize,
     page_bytes: usize,
-    shared: Rc<RefCell<Shared>>,
+    shared: Arc<Mutex<Shared>>,
 }
 
 #[derive(Default)]
@@ -33,7 +33,7 @@ struct Shared {
 impl CheckedMemory {
     /// Fresh memory, as decode maps it.
     pub(crate) fn new(pages: u32, page_bytes: usize) -> Self {
-        Self { party: Party::Decode, pages: pages as usize, page_bytes, shared: Rc::default() }
+        Self { party: Party::Decode, pages: pages as usize, page_bytes, shared: Arc::default() }
     }
 
     pub(crate) fn for_decode(&self) -> Self {
@@ -44,9 +44,9 @@ impl CheckedMemory {
         Self { party: Party::Nic, shared: self.shared.clone(), ..*self }
     }
 
-    /// Holds the NIC's latest writes against the pool's own books. Call it before decode runs again.
+    /// Holds the NIC's latest writes against the pool's own books. Call it before decode can hear of them.
     pub(crate) fn audit(&self, pool: &Pool) {
-        for page in self.shared.borrow_mut().unaudited.drain(..) {
+        for page in self.shared.lock().unaudited.drain(..) {
             let current = pool.generation(page.id);
             assert!(current == page.generation, "a stale write: to {page:?}, now at {current:?}");
         }
@@ -55,8 +55,7 @@ impl CheckedMemory {
     /// Stamps the page as this party's, and passes on its bytes.
     fn touch(&self, page: Page, is_write: bool, access: impl FnOnce(&mut [u8])) {
         assert!((page.id.0 as usize) < self.pages, "no such page");
-        let (slots, slot_bytes) =
-            (&mut self.shared.borrow_mut().slots, STAMP_BYTES + self.page_bytes);
+        let (slots, slot_bytes) = (&mut self.shared.lock().slots, STAMP_BYTES + self.page_bytes);
         let start = page.id.0 as usize * slot_bytes;
         if slots.len() < start + slot_bytes {
             slots.resize(start + slot_bytes, 0);
@@ -91,7 +90,7 @@ impl Memory for CheckedMemory {
     fn write(&mut self, page: Page, offset: usize, new: &[u8]) {
         self.touch(page, true, |bytes| bytes[offset..][..new.len()].copy_from_slice(new));
         if self.party == Party::Nic {
-            self.shared.borrow_mut().unaudited.push(page);
+            self.shared.lock().unaudited.push(page);
         }
     }
 }

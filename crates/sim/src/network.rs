@@ -23,6 +23,9 @@ const BACKLOG_POLL: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Conditions {
+    /// Processes take their inputs, and their outputs leave, at the end of a round this long. The
+    /// longer it is, the more of them can run at once.
+    pub(crate) round: Duration,
     /// One way, between machines.
     pub(crate) latency: Duration,
     /// Up to this much more, on every frame and every timer.
@@ -222,9 +225,12 @@ impl Network {
     }
 
     /// False if the sender must now wait for [`Input::Writable`].
-    pub(crate) fn send_bytes(&mut self, socket: Socket, bytes: &[u8]) -> bool {
-        for segment in bytes.chunks(self.conditions.segment_bytes) {
-            self.send(socket, Frame::Bytes(segment.to_vec()));
+    pub(crate) fn send_bytes(&mut self, socket: Socket, bytes: Vec<u8>) -> bool {
+        if bytes.len() <= self.conditions.segment_bytes {
+            self.send(socket, Frame::Bytes(bytes));
+        } else {
+            let segments = bytes.chunks(self.conditions.segment_bytes);
+            segments.for_each(|segment| self.send(socket, Frame::Bytes(segment.to_vec())));
         }
         self.ends[socket.0].is_open
             && self.ends[socket.peer().0].unread_bytes < self.conditions.window_bytes

@@ -103,6 +103,7 @@ impl Dice {
             fence: self.pick([FenceKind::Revoke, FenceKind::Drain]),
             sabotage: Sabotage::default(),
             conditions: Conditions {
+                round: Duration::ZERO,
                 latency: Duration::from_micros(self.pick([20, 500, 5000])),
                 jitter: Duration::from_micros(self.pick([20, 500, 5000])),
                 bytes_per_s: self.pick([500_000, 5_000_000, 1_000_000_000]),

@@ -9,6 +9,7 @@ use baton_decode::Sabotage;
 use baton_fabric::FenceKind;
 use baton_model::{PageLayout, Profile, mix};
 use baton_protocol::{Member, Role};
+use rayon::prelude::*;
 
 use crate::agenda::{Event, ProcessId};
 use crate::clients::Clients;
@@ -21,6 +22,9 @@ const LAST_WORDS: Duration = Duration::from_millis(250);
 
 /// A gateway reads the list of members a little after it starts, or the list changes.
 pub(crate) const MEMBERS_DELAY_MAX: Duration = Duration::from_millis(50);
+
+/// With fewer processes to run in a round, handing them to threads costs more than it saves.
+const WORTH_THREADS_MIN: usize = 24;
 
 const LOG_LINE_CHARACTERS_MAX: usize = 240;
 
@@ -62,6 +66,8 @@ pub(crate) struct World {
     pub(crate) network: Network,
     pub(crate) clients: Clients,
     pub(crate) processes: Vec<Process>,
+    /// Those that have had input in this round.
+    woken: Vec<ProcessId>,
     /// Of the processes that have ended.
     past_hits: Hits,
     /// Of when each process got each input. Runs that differ at all soon differ in this.
@@ -79,6 +85,7 @@ pub(crate) struct Process {
 pub(crate) struct Running {
     pub(crate) shell: Shell,
     started_at: Duration,
+    inbox: Vec<(Duration, Input)>,
     armed_for: Option<Duration>,
     /// While it is frozen: what is waiting for it.
     pub(crate) frozen: Option<Vec<Event>>,
@@ -107,8 +114,16 @@ impl World {
             }
         }
         let past_hits = Hits::default();
-        let mut world =
-            Self { setup, network, clients, processes, past_hits, fingerprint: 0, logs: false };
+        let mut world = Self {
+            setup,
+            network,
+            clients,
+            processes,
+            woken: Vec::new(),
+            past_hits,
+            fingerprint: 0,
+            logs: false,
+        };
         setup.nodes().for_each(|node| world.start(ProcessId(node)));
         world
     }
@@ -118,9 +133,45 @@ impl World {
     }
 
     pub(crate) fn run_until(&mut self, limit: Duration) {
-        while let Some(event) = self.network.agenda.next(limit) {
-            self.handle(event);
+        let round_ns = (self.setup.conditions.round.as_nanos() as u64).max(1);
+        loop {
+            let next = self.network.agenda.next_at().map_or(limit, |at| at.min(limit));
+            let end = Duration::from_nanos((next.as_nanos() as u64).next_multiple_of(round_ns));
+            while let Some(event) = self.network.agenda.next(end.min(limit)) {
+                self.handle(event);
+            }
+            self.end_round();
+            if end >= limit {
+                return;
+            }
         }
+    }
+
+    /// Runs every process that has input. They share nothing, so the threads' order cannot matter.
+    pub(crate) fn end_round(&mut self) {
+        let woken = self.woken.drain(..);
+        let mut busy: Vec<_> =
+            woken.filter_map(|it| Some((it, self.processes[it.0].running.take()?))).collect();
+        let desks = self.clients.desks();
+        let work = |(process, running): &mut (ProcessId, Running)| {
+            for (at, input) in running.inbox.drain(..) {
+                running.shell.take(at - running.started_at, input);
+                if let Shell::Gateway(shell) = &mut running.shell {
+                    desks[process.0].lock().read(at, shell.gateway.updates());
+                }
+            }
+        };
+        if busy.len() < WORTH_THREADS_MIN {
+            busy.iter_mut().for_each(work);
+        } else {
+            busy.par_iter_mut().with_max_len(1).for_each(work);
+        }
+        let restore = |(process, running): (ProcessId, _)| {
+            self.processes[process.0].running = Some(running);
+            process
+        };
+        let busy: Vec<_> = busy.into_iter().map(restore).collect();
+        busy.into_iter().for_each(|process| self.settle(process));
     }
 
     /// Runs until `is_done`, but for no longer than `limit`. Says how long it ran.
@@ -180,9 +231,8 @@ impl World {
                 running.armed_for = None;
                 self.give(process, Input::Timer);
             }
-            _ => return,
+            _ => {}
         }
-        self.settle(process);
     }
 
     fn listener(&self, process: ProcessId) -> Listener {
@@ -205,6 +255,8 @@ impl World {
             self.log(format!("{:<10} {from:<10} {input:?}", self.processes[process.0].member.name));
         }
         if matches!(input, Input::NicExited) {
+            // What decode has said so far was meant for the old NIC.
+            self.end_round();
             self.start_nic(process);
         }
         let now = self.now();
@@ -213,10 +265,13 @@ impl World {
         if matches!(input, Input::Drain) {
             running.stage = Stage::Draining;
         }
-        running.shell.take(now - running.started_at, input, &mut self.network);
+        if running.inbox.is_empty() {
+            self.woken.push(process);
+        }
+        running.inbox.push((now, input));
     }
 
-    pub(crate) fn settle(&mut self, process: ProcessId) {
+    fn settle(&mut self, process: ProcessId) {
         let Some(running) = &mut self.processes[process.0].running else { return };
         let network = &mut self.network;
         if let Some(wake_at) = running.shell.settle(network, &mut self.clients)
@@ -283,8 +338,14 @@ impl World {
 
     fn run(&mut self, process: ProcessId, shell: Shell) {
         let (started_at, stage) = (self.now(), Stage::Serving);
-        self.processes[process.0].running =
-            Some(Running { shell, started_at, armed_for: None, frozen: None, stage });
+        self.processes[process.0].running = Some(Running {
+            shell,
+            started_at,
+            inbox: Vec::new(),
+            armed_for: None,
+            frozen: None,
+            stage,
+        });
         self.settle(process);
     }
 

@@ -1,3 +1,4 @@
+use std::mem;
 use std::time::Duration;
 
 use baton_decode::{Action, Decode, Settings};
@@ -21,6 +22,7 @@ pub(crate) struct DecodeShell {
     memory: CheckedMemory,
     /// None from the kill of one NIC to the start of the next.
     verbs: Option<Socket>,
+    has_lost_nic: bool,
     callers: Callers,
     pub(crate) step_frames: u64,
     /// How many the last step had.
@@ -37,7 +39,17 @@ impl DecodeShell {
         let memory = CheckedMemory::new(pages, seal::sealed_bytes(settings.layout));
         let decode = Decode::new(settings, memory.for_decode(), network.random.random());
         let callers = Callers::default();
-        Self { decode, me, nic, memory, verbs: None, callers, step_frames: 0, streams: 0 }
+        Self {
+            decode,
+            me,
+            nic,
+            memory,
+            verbs: None,
+            has_lost_nic: false,
+            callers,
+            step_frames: 0,
+            streams: 0,
+        }
     }
 
     pub(crate) fn spawn_nic(&mut self, fence: FenceKind, network: &mut Network) -> NicShell {
@@ -52,16 +64,16 @@ impl DecodeShell {
         self.memory.audit(self.decode.pool());
     }
 
-    pub(super) fn take(&mut self, now: Duration, input: Input, network: &mut Network) {
+    pub(super) fn take(&mut self, now: Duration, input: Input) {
         match input {
             Input::Timer => self.decode.tick(now),
             Input::Drain => self.decode.drain(),
             Input::NicExited => self.decode.nic_replaced(now),
             Input::Frame(_, Frame::Event(event)) => self.decode.nic_event(now, event),
             Input::Frame(socket, Frame::Ended { .. }) if self.verbs == Some(socket) => {
-                kill_nic(&mut self.verbs, [self.me, self.nic], network);
+                self.has_lost_nic = true;
             }
-            Input::Frame(socket, frame) => match self.callers.hear(socket, frame, network) {
+            Input::Frame(socket, frame) => match self.callers.hear(socket, frame) {
                 Some(Heard::Call(caller, call)) => self.decode.call(now, caller, call),
                 Some(Heard::HangUp(caller)) => self.decode.hang_up(now, caller),
                 None => {}
@@ -72,6 +84,7 @@ impl DecodeShell {
 
     pub(super) fn settle(&mut self, network: &mut Network) -> Option<Duration> {
         let mut streams = 0;
+        self.callers.settle(network);
         for action in self.decode.actions() {
             match action {
                 Action::Reply(caller, reply) => {
@@ -86,23 +99,26 @@ impl DecodeShell {
                         network.send(socket, Frame::Command(command));
                     }
                 }
-                Action::ReplaceNic => kill_nic(&mut self.verbs, [self.me, self.nic], network),
+                Action::ReplaceNic => self.has_lost_nic = true,
             }
+        }
+        if mem::take(&mut self.has_lost_nic) {
+            self.kill_nic(network);
         }
         if streams > 0 || self.decode.pool().counts().live == 0 {
             self.streams = streams;
         }
         self.decode.wake_at()
     }
-}
 
-/// Even a frozen NIC may wake for a last copy before it dies.
-fn kill_nic(verbs: &mut Option<Socket>, [me, nic]: [ProcessId; 2], network: &mut Network) {
-    let Some(socket) = verbs.take() else { return };
-    network.close(socket);
-    let exit = network.up_to(NIC_EXIT_MAX);
-    let wake = network.up_to(exit);
-    network.agenda.after(wake, Event::Operation(Box::new(Operation::Thaw(nic))));
-    let reap = Operation::Reap { decode: network.life(me), nic };
-    network.agenda.after(exit, Event::Operation(Box::new(reap)));
+    /// Even a frozen NIC may wake for a last copy before it dies.
+    fn kill_nic(&mut self, network: &mut Network) {
+        let Some(socket) = self.verbs.take() else { return };
+        network.close(socket);
+        let exit = network.up_to(NIC_EXIT_MAX);
+        let wake = network.up_to(exit);
+        network.agenda.after(wake, Event::Operation(Box::new(Operation::Thaw(self.nic))));
+        let reap = Operation::Reap { decode: network.life(self.me), nic: self.nic };
+        network.agenda.after(exit, Event::Operation(Box::new(reap)));
+    }
 }

@@ -29,7 +29,7 @@ impl GatewayShell {
         }
     }
 
-    pub(super) fn take(&mut self, now: Duration, input: Input, network: &mut Network) {
+    pub(super) fn take(&mut self, now: Duration, input: Input) {
         let gateway = &mut self.gateway;
         match input {
             Input::Timer => gateway.tick(now),
@@ -46,7 +46,7 @@ impl GatewayShell {
                     self.links.remove(&socket);
                     gateway.link_down(now, link, refused);
                 }
-                (_, frame) => match self.callers.hear(socket, frame, network) {
+                (_, frame) => match self.callers.hear(socket, frame) {
                     Some(Heard::Call(caller, call)) => gateway.call(now, caller, call),
                     Some(Heard::HangUp(caller)) => gateway.hang_up(caller),
                     None => {}
@@ -61,9 +61,9 @@ impl GatewayShell {
         network: &mut Network,
         clients: &mut Clients,
     ) -> Option<Duration> {
-        for (client, update) in self.gateway.updates() {
-            clients.update(client, update, network);
-        }
+        // A stream ends before its cancel is acknowledged.
+        clients.follow_up(self.me, network);
+        self.callers.settle(network);
         for action in self.gateway.actions() {
             match action {
                 Action::Dial(link, address) => {

@@ -52,12 +52,12 @@ pub(crate) enum Shell {
 }
 
 impl Shell {
-    /// `now` counts from the start of the process.
-    pub(crate) fn take(&mut self, now: Duration, input: Input, network: &mut Network) {
+    /// `now` counts from the start of the process. It touches nothing outside the shell.
+    pub(crate) fn take(&mut self, now: Duration, input: Input) {
         match self {
-            Self::Gateway(shell) => shell.take(now, input, network),
-            Self::Prefill(shell) => shell.take(now, input, network),
-            Self::Decode(shell) => shell.take(now, input, network),
+            Self::Gateway(shell) => shell.take(now, input),
+            Self::Prefill(shell) => shell.take(now, input),
+            Self::Decode(shell) => shell.take(now, input),
             Self::Nic(shell) => shell.take(now, input),
         }
     }
@@ -169,6 +169,8 @@ struct Callers {
     links: BTreeMap<CallerId, (Socket, Option<Member>)>,
     by_socket: FxHashMap<Socket, CallerId>,
     accepted: u64,
+    /// The earlier links of gateways that have dialled again.
+    replaced: Vec<Socket>,
 }
 
 enum Heard {
@@ -177,7 +179,7 @@ enum Heard {
 }
 
 impl Callers {
-    fn hear(&mut self, socket: Socket, frame: Frame, network: &mut Network) -> Option<Heard> {
+    fn hear(&mut self, socket: Socket, frame: Frame) -> Option<Heard> {
         match frame {
             Frame::Accepted => {
                 self.accepted += 1;
@@ -192,7 +194,7 @@ impl Callers {
                         known.as_ref() == Some(member)
                     };
                     for (_, (earlier, _)) in self.links.extract_if(..caller, is_replaced) {
-                        network.reset(earlier);
+                        self.replaced.push(earlier);
                     }
                     self.links.insert(caller, (socket, Some(member.clone())));
                 }
@@ -205,6 +207,10 @@ impl Callers {
             }
             _ => None,
         }
+    }
+
+    fn settle(&mut self, network: &mut Network) {
+        self.replaced.drain(..).for_each(|socket| network.reset(socket));
     }
 
     fn reply(&self, caller: CallerId, reply: Reply, network: &mut Network) {

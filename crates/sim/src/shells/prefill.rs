@@ -13,6 +13,7 @@ pub(crate) struct PrefillShell {
     callers: Callers,
     sockets: FxHashMap<OutletId, Socket>,
     writers: FxHashMap<Socket, Writer>,
+    filled: Vec<(Socket, Vec<u8>)>,
 }
 
 struct Writer {
@@ -29,20 +30,21 @@ impl PrefillShell {
             callers: Callers::default(),
             sockets: FxHashMap::default(),
             writers: FxHashMap::default(),
+            filled: Vec::new(),
         }
     }
 
-    pub(super) fn take(&mut self, now: Duration, input: Input, network: &mut Network) {
+    pub(super) fn take(&mut self, now: Duration, input: Input) {
         match input {
             Input::Timer => self.prefill.tick(now),
             Input::Drain => self.prefill.drain(),
             Input::Writable(socket) | Input::Frame(socket, Frame::Connected) => {
-                self.write(now, socket, network);
+                self.fill(now, socket);
             }
             Input::Frame(socket, Frame::Ended { .. }) if self.writers.contains_key(&socket) => {
                 self.prefill.outlet_broke(self.writers[&socket].outlet);
             }
-            Input::Frame(socket, frame) => match self.callers.hear(socket, frame, network) {
+            Input::Frame(socket, frame) => match self.callers.hear(socket, frame) {
                 Some(Heard::Call(caller, call)) => self.prefill.call(now, caller, call),
                 Some(Heard::HangUp(caller)) => self.prefill.hang_up(now, caller),
                 None => {}
@@ -51,20 +53,23 @@ impl PrefillShell {
         }
     }
 
-    fn write(&mut self, now: Duration, socket: Socket, network: &mut Network) {
+    fn fill(&mut self, now: Duration, socket: Socket) {
         let Some(writer) = self.writers.get_mut(&socket) else { return };
         let mut bytes = Vec::new();
-        loop {
-            bytes.clear();
-            self.prefill.fill(now, writer.outlet, &mut bytes);
-            writer.is_idle = bytes.is_empty();
-            if writer.is_idle || !network.send_bytes(socket, &bytes) {
-                return;
-            }
+        self.prefill.fill(now, writer.outlet, &mut bytes);
+        writer.is_idle = bytes.is_empty();
+        if !writer.is_idle {
+            self.filled.push((socket, bytes));
         }
     }
 
     pub(super) fn settle(&mut self, network: &mut Network) -> Option<Duration> {
+        self.callers.settle(network);
+        for (socket, bytes) in self.filled.drain(..) {
+            if network.send_bytes(socket, bytes) {
+                network.post(self.me, Duration::ZERO, Input::Writable(socket));
+            }
+        }
         for action in self.prefill.actions() {
             match action {
                 Action::Reply(caller, reply) => self.callers.reply(caller, reply, network),

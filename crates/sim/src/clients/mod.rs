@@ -3,21 +3,29 @@
 //! They sit beside the gateways, as an edge proxy would: no partition parts them, and they read
 //! each token the moment that it is written.
 
+mod desk;
+
 use std::iter::Peekable;
+use std::mem;
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
-use baton_gateway::{Chat, ClientId, Code, Cursor, EventId, Update};
+use baton_gateway::{Chat, ClientId};
 use baton_lab::load::Tally;
-use baton_lab::record::{Cancel, ConnectionId, ErrorCode, Outcome, Record, Recorder};
+use baton_lab::record::{Cancel, ErrorCode, Outcome, Recorder};
+use baton_lab::score::Score;
 use baton_lab::traffic::{CancelBy, Plan};
 use baton_model::{Reference, TokenId, mix};
 use baton_protocol::{BodyDigest, RequestKey, Tenant};
+use parking_lot::Mutex;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
 use crate::agenda::{Event, ProcessId};
 use crate::network::Network;
 use crate::shells::Input;
+use desk::{Desk, Stream};
 
 const RECONNECT_PAUSE_MAX: Duration = Duration::from_millis(200);
 const RECONNECTS_MAX: u32 = 100;
@@ -47,7 +55,7 @@ pub(crate) enum Act {
     Begin(usize),
     Duplicate(CallId),
     Cancel(CallId),
-    Resume(Box<Stream>),
+    Resume(ClientId),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -60,40 +68,39 @@ pub(crate) struct Clients {
     pub(crate) keeps_records: bool,
     sources: Vec<Peekable<Box<dyn Iterator<Item = Script>>>>,
     sources_left: usize,
-    calls: FxHashMap<CallId, Box<Call>>,
-    streams: FxHashMap<ClientId, Stream>,
+    calls: FxHashMap<CallId, Call>,
+    /// One for each gateway.
+    desks: Vec<Mutex<Desk>>,
+    /// Streams between two connections, by the first.
+    pausing: FxHashMap<ClientId, Stream>,
     cancels: FxHashMap<ClientId, (CallId, Cancel)>,
     /// By a hash of the prompt.
     aiming: FxHashMap<u64, (CallId, Duration)>,
-    gateways_up: Vec<bool>,
     numbers: u64,
 }
 
 /// One request, over however many connections it takes.
 struct Call {
     script: Script,
-    recorder: Recorder,
+    recorder: Arc<Mutex<Recorder>>,
     /// Streams, cancels and duplicates that are under way or still to come.
     parts: u32,
     /// Its connections, open or not.
-    clients: Vec<ClientId>,
+    clients: Vec<(ProcessId, ClientId)>,
     has_cancelled: bool,
 }
 
-/// One reading of an answer, which goes on from one connection to the next.
-pub(crate) struct Stream {
-    call: CallId,
-    connection: ConnectionId,
-    gateway: ProcessId,
-    /// When the gateway gets the request. Nothing else on the connection can come sooner.
-    reaches_at: Duration,
-    cursor: Option<Cursor>,
-    last_event: Option<EventId>,
-    hang_up_at: Option<u32>,
-    reconnects: u32,
-}
-
 impl Clients {
+    /// `window` is what is scored.
+    pub(crate) fn new(gateways: usize, window: Range<Duration>) -> Self {
+        let desks = (0..gateways).map(|_| Mutex::new(Desk::new(window.clone()))).collect();
+        Self {
+            desks,
+            tally: Tally { score: Score::new(window), ..Tally::default() },
+            ..Self::default()
+        }
+    }
+
     /// `scripts` come in the order in which they are due.
     pub(crate) fn add(
         &mut self,
@@ -109,15 +116,16 @@ impl Clients {
         self.sources_left == 0 && self.calls.is_empty()
     }
 
-    /// Records what is still open as unfinished.
+    /// Records what is still open as unfinished, and completes the tally.
     pub(crate) fn give_up(&mut self, now: Duration) {
-        self.streams.clear();
-        for (_, (call, cancel)) in std::mem::take(&mut self.cancels) {
-            self.call(call).recorder.cancel(Cancel { answered: now, ..cancel });
+        self.pausing.clear();
+        for desk in &mut self.desks {
+            self.tally.score.merge(&desk.get_mut().clear());
         }
-        for (_, call) in std::mem::take(&mut self.calls) {
-            self.file(call.recorder.finish(now));
+        for (_, (call, cancel)) in mem::take(&mut self.cancels) {
+            self.call(call).recorder.lock().cancel(Cancel { answered: now, ..cancel });
         }
+        mem::take(&mut self.calls).into_values().for_each(|call| self.file(call, now));
     }
 
     pub(crate) fn act(&mut self, act: Act, network: &mut Network) {
@@ -134,44 +142,22 @@ impl Clients {
             Act::Cancel(call) if self.calls.get(&call).is_some_and(|it| !it.has_cancelled) => {
                 self.cancel(call, network);
             }
-            Act::Resume(stream) if self.calls.contains_key(&stream.call) => {
-                self.resume(*stream, network);
+            Act::Resume(client) => {
+                self.pausing.remove(&client).into_iter().for_each(|it| self.resume(it, network));
             }
             _ => {}
         }
     }
 
-    pub(crate) fn update(&mut self, client: ClientId, update: Update, network: &mut Network) {
-        let Some(stream) = self.streams.get_mut(&client) else { return };
-        let Call { script, recorder, .. } = &mut **self.calls.get_mut(&stream.call).expect("open");
-        let outcome = match (update, &mut stream.cursor) {
-            (Update::Start(start), cursor @ None) => return *cursor = Some(start),
-            (Update::Words(words), Some(cursor)) => {
-                cursor.advance(&words);
-                stream.last_event = Some(cursor.id());
-                let (now, id) = (network.now(), stream.connection);
-                let is_paced = script.plan.conduct.leaves_alone() && stream.reconnects == 0;
-                for word in words {
-                    let arrival = recorder.text(id, now, &word.text());
-                    self.tally.score.add_tokens(now, arrival, is_paced);
-                }
-                let position = recorder.connection(id).position();
-                if stream.hang_up_at.take_if(|at| position >= *at).is_none() {
-                    return;
-                }
-                Outcome::Closed
-            }
-            (Update::Finished(ending), Some(_))
-                if ending.completion_tokens
-                    == recorder.connection(stream.connection).position() =>
-            {
-                recorder.cached_tokens(ending.cached_tokens);
-                Outcome::Finished(ending.finish)
-            }
-            (Update::Failed(error), _) => Outcome::Error(error_code(error.code)),
-            _ => Outcome::Malformed,
-        };
-        self.end(client, outcome, network);
+    pub(crate) fn desks(&self) -> &[Mutex<Desk>] {
+        &self.desks
+    }
+
+    /// Acts on the connections that have ended at that gateway.
+    pub(crate) fn follow_up(&mut self, gateway: ProcessId, network: &mut Network) {
+        for (client, stream, outcome) in mem::take(&mut self.desk(gateway).ended) {
+            self.ended(client, stream, outcome, network);
+        }
     }
 
     pub(crate) fn transfer_begins(&mut self, tokens: &[TokenId], network: &mut Network) {
@@ -182,21 +168,17 @@ impl Clients {
 
     pub(crate) fn cancel_done(&mut self, client: ClientId, status: Option<u16>, now: Duration) {
         let Some((call, cancel)) = self.cancels.remove(&client) else { return };
-        self.call(call).recorder.cancel(Cancel { answered: now, status, ..cancel });
+        self.call(call).recorder.lock().cancel(Cancel { answered: now, status, ..cancel });
         self.end_part(call, now);
     }
 
-    pub(crate) fn gateway_started(&mut self, ProcessId(gateway): ProcessId) {
-        self.gateways_up.resize(self.gateways_up.len().max(gateway + 1), false);
-        self.gateways_up[gateway] = true;
+    pub(crate) fn gateway_started(&mut self, gateway: ProcessId) {
+        self.desk(gateway).is_up = true;
     }
 
     pub(crate) fn gateway_died(&mut self, gateway: ProcessId, network: &mut Network) {
-        self.gateways_up[gateway.0] = false;
-        let streams = self.streams.iter().filter(|(_, stream)| stream.gateway == gateway);
-        for client in streams.map(|(&client, _)| client).collect::<Vec<_>>() {
-            self.end(client, Outcome::Broken, network);
-        }
+        self.desk(gateway).break_all(network.now());
+        self.follow_up(gateway, network);
         let cancels = self.cancels.iter().filter(|(_, (_, cancel))| cancel.gateway == gateway.0);
         for client in cancels.map(|(&client, _)| client).collect::<Vec<_>>() {
             self.cancel_done(client, None, network.now());
@@ -214,7 +196,7 @@ impl Clients {
         let (id, plan, conduct) = (CallId(self.number()), &script.plan, script.plan.conduct);
         let tokens = plan.tokens();
         let answer = Reference::new(&tokens, plan.max_tokens, plan.ignore_eos);
-        let recorder = Recorder::new(plan.clone(), Some(answer));
+        let recorder = Arc::new(Mutex::new(Recorder::new(plan.clone(), Some(answer))));
         let mut parts = 1;
         if let Some(after) = conduct.duplicate_after {
             parts += script.duplicates;
@@ -226,7 +208,7 @@ impl Clients {
             self.aiming.extend(script.aim.map(|delay| (mark(&tokens), (id, delay))));
         }
         let call = Call { script, recorder, parts, clients: Vec::new(), has_cancelled: false };
-        self.calls.insert(id, Box::new(call));
+        self.calls.insert(id, call);
         self.read_from_the_start(id, tokens, conduct.retry_after_tokens, network);
     }
 
@@ -238,9 +220,13 @@ impl Clients {
         network: &mut Network,
     ) {
         let (gateway, now) = (self.choose_gateway(call, network), network.now());
+        let Call { script, recorder, .. } = self.call(call);
+        let connection = recorder.lock().open(now, gateway.0);
         let stream = Stream {
             call,
-            connection: self.call(call).recorder.open(now, gateway.0),
+            recorder: recorder.clone(),
+            connection,
+            is_left_alone: script.plan.conduct.leaves_alone(),
             gateway,
             reaches_at: now,
             cursor: None,
@@ -255,9 +241,9 @@ impl Clients {
         let (gateway, now) = (self.choose_gateway(stream.call, network), network.now());
         let call = self.call(stream.call);
         if call.has_cancelled {
-            return self.end_part(stream.call, now);
+            return self.end_part(stream.into_call(), now);
         }
-        let connection = call.recorder.resume(now, gateway.0, stream.connection);
+        let connection = call.recorder.lock().resume(now, gateway.0, stream.connection);
         let (prompt, reconnects) = (call.script.plan.tokens(), stream.reconnects + 1);
         self.connect(
             Stream { connection, gateway, cursor: None, reconnects, ..stream },
@@ -269,7 +255,7 @@ impl Clients {
     fn connect(&mut self, stream: Stream, prompt: Vec<TokenId>, network: &mut Network) {
         let (client, gateway, trip) = (ClientId(self.number()), stream.gateway, network.trip());
         let Call { script, clients, .. } = self.call(stream.call);
-        clients.push(client);
+        clients.push((gateway, client));
         let (tenant, key) = script.names();
         let Plan { id, max_tokens, ignore_eos, conduct, .. } = script.plan;
         let (body, timeout) = (BodyDigest::of(&id.0.to_le_bytes()), conduct.timeout);
@@ -286,9 +272,11 @@ impl Clients {
             timeout,
         };
         network.post(gateway, trip, Input::Open(client, chat));
-        self.streams.insert(client, Stream { reaches_at: network.now() + trip, ..stream });
-        if !self.gateways_up[gateway.0] {
-            self.end(client, Outcome::Broken, network);
+        self.desk(gateway)
+            .streams
+            .insert(client, Stream { reaches_at: network.now() + trip, ..stream });
+        if !self.desk(gateway).is_up {
+            self.end(gateway, client, Outcome::Broken, network);
         }
     }
 
@@ -297,9 +285,9 @@ impl Clients {
         let (client, call) = (ClientId(self.number()), self.call(id));
         call.has_cancelled = true;
         if let Some((_, CancelBy::Close)) = call.script.plan.conduct.cancel {
-            call.recorder.end_all(sent, Outcome::Closed);
-            for client in std::mem::take(&mut call.clients) {
-                self.end(client, Outcome::Closed, network);
+            call.recorder.lock().end_all(sent, Outcome::Closed);
+            for (gateway, client) in mem::take(&mut call.clients) {
+                self.end(gateway, client, Outcome::Closed, network);
             }
             return;
         }
@@ -308,14 +296,24 @@ impl Clients {
         network.post(gateway, trip, Input::Cancel(client, tenant, key));
         let cancel = Cancel { gateway: gateway.0, sent, answered: sent, status: None };
         self.cancels.insert(client, (id, cancel));
-        if !self.gateways_up[gateway.0] {
+        if !self.desk(gateway).is_up {
             self.cancel_done(client, None, sent);
         }
     }
 
-    fn end(&mut self, client: ClientId, outcome: Outcome, network: &mut Network) {
-        let (Some(stream), now) = (self.streams.remove(&client), network.now()) else { return };
-        self.call(stream.call).recorder.end(stream.connection, now, outcome);
+    fn end(
+        &mut self,
+        gateway: ProcessId,
+        client: ClientId,
+        outcome: Outcome,
+        network: &mut Network,
+    ) {
+        self.desk(gateway).end(client, network.now(), outcome);
+        self.follow_up(gateway, network);
+    }
+
+    fn ended(&mut self, client: ClientId, stream: Stream, outcome: Outcome, network: &mut Network) {
+        let now = network.now();
         if matches!(outcome, Outcome::Closed | Outcome::Malformed) {
             let delay = stream.reaches_at.saturating_sub(now) + network.trip();
             network.post(stream.gateway, delay, Input::Close(client));
@@ -332,9 +330,10 @@ impl Clients {
         match pause.filter(|_| stream.reconnects < RECONNECTS_MAX) {
             Some(pause) => {
                 let pause = network.up_to(pause);
-                network.agenda.after(pause, Event::Client(Act::Resume(Box::new(stream))));
+                network.agenda.after(pause, Event::Client(Act::Resume(client)));
+                self.pausing.insert(client, stream);
             }
-            None => self.end_part(stream.call, now),
+            None => self.end_part(stream.into_call(), now),
         }
     }
 
@@ -342,11 +341,13 @@ impl Clients {
         self.call(id).parts -= 1;
         if self.call(id).parts == 0 {
             let call = self.calls.remove(&id).expect("it is open");
-            self.file(call.recorder.finish(now));
+            self.file(call, now);
         }
     }
 
-    fn file(&mut self, record: Record) {
+    fn file(&mut self, call: Call, now: Duration) {
+        let recorder = Arc::into_inner(call.recorder).expect("its streams have ended");
+        let record = recorder.into_inner().finish(now);
         if self.keeps_records {
             self.tally.records.push(record);
         } else {
@@ -356,8 +357,12 @@ impl Clients {
     }
 
     fn choose_gateway(&mut self, call: CallId, network: &mut Network) -> ProcessId {
-        let any = ProcessId(network.random.random_range(0..self.gateways_up.len()));
+        let any = ProcessId(network.random.random_range(0..self.desks.len()));
         self.call(call).script.gateway.unwrap_or(any)
+    }
+
+    fn desk(&mut self, gateway: ProcessId) -> &mut Desk {
+        self.desks[gateway.0].get_mut()
     }
 
     fn call(&mut self, id: CallId) -> &mut Call {
@@ -380,18 +385,4 @@ impl Script {
 /// Tells one prompt from another well enough to aim by.
 fn mark(tokens: &[TokenId]) -> u64 {
     tokens.iter().rev().take(4).fold(tokens.len() as u64, |mark, it| mix(mark) ^ u64::from(it.0))
-}
-
-fn error_code(code: Code) -> ErrorCode {
-    match code {
-        Code::Conflict => ErrorCode::Conflict,
-        Code::Superseded => ErrorCode::Superseded,
-        Code::TooLarge => ErrorCode::TooLarge,
-        Code::Busy => ErrorCode::Busy,
-        Code::Cancelled => ErrorCode::Cancelled,
-        Code::Integrity => ErrorCode::Integrity,
-        Code::Unavailable => ErrorCode::Unavailable,
-        Code::Timeout => ErrorCode::Timeout,
-        _ => ErrorCode::Other,
-    }
 }

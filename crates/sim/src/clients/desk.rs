@@ -1,0 +1,128 @@
+//! The connections to one gateway. Reading them concerns no other, so gateways can run at once.
+
+use std::mem;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_gateway::{ClientId, Code, Cursor, EventId, Update};
+use baton_lab::record::{ConnectionId, ErrorCode, Outcome, Recorder};
+use baton_lab::score::Score;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use super::CallId;
+use crate::agenda::ProcessId;
+
+#[derive(Default)]
+pub(crate) struct Desk {
+    pub(super) is_up: bool,
+    pub(super) streams: FxHashMap<ClientId, Stream>,
+    /// Their clients have yet to decide what to do next.
+    pub(super) ended: Vec<(ClientId, Stream, Outcome)>,
+    /// Of tokens only.
+    score: Score,
+}
+
+/// One reading of an answer, which goes on from one connection to the next.
+pub(super) struct Stream {
+    pub(super) call: CallId,
+    pub(super) recorder: Arc<Mutex<Recorder>>,
+    pub(super) connection: ConnectionId,
+    pub(super) is_left_alone: bool,
+    pub(super) gateway: ProcessId,
+    /// When the gateway gets the request. Nothing else on the connection can come sooner.
+    pub(super) reaches_at: Duration,
+    pub(super) cursor: Option<Cursor>,
+    pub(super) last_event: Option<EventId>,
+    pub(super) hang_up_at: Option<u32>,
+    pub(super) reconnects: u32,
+}
+
+impl Desk {
+    pub(super) fn new(window: Range<Duration>) -> Self {
+        Self { score: Score::new(window), ..Self::default() }
+    }
+
+    pub(crate) fn read(
+        &mut self,
+        now: Duration,
+        updates: impl Iterator<Item = (ClientId, Update)>,
+    ) {
+        for (client, update) in updates {
+            let stream = self.streams.get_mut(&client);
+            if let Some(outcome) = stream.and_then(|it| it.read(now, update, &mut self.score)) {
+                self.end(client, now, outcome);
+            }
+        }
+    }
+
+    pub(super) fn end(&mut self, client: ClientId, now: Duration, outcome: Outcome) {
+        let Some(stream) = self.streams.remove(&client) else { return };
+        stream.recorder.lock().end(stream.connection, now, outcome);
+        self.ended.push((client, stream, outcome));
+    }
+
+    pub(super) fn break_all(&mut self, now: Duration) {
+        self.is_up = false;
+        let clients: Vec<_> = self.streams.keys().copied().collect();
+        clients.into_iter().for_each(|client| self.end(client, now, Outcome::Broken));
+    }
+
+    /// Drops the streams, and hands over the score so far.
+    pub(super) fn clear(&mut self) -> Score {
+        self.streams.clear();
+        let fresh = Score::new(self.score.window.clone());
+        mem::replace(&mut self.score, fresh)
+    }
+}
+
+impl Stream {
+    /// Lets go of the recorder.
+    pub(super) fn into_call(self) -> CallId {
+        self.call
+    }
+
+    /// Some if that ends the connection.
+    fn read(&mut self, now: Duration, update: Update, score: &mut Score) -> Option<Outcome> {
+        let (mut recorder, id) = (self.recorder.lock(), self.connection);
+        match (update, &mut self.cursor) {
+            (Update::Start(start), cursor @ None) => {
+                *cursor = Some(start);
+                None
+            }
+            (Update::Words(words), Some(cursor)) => {
+                cursor.advance(&words);
+                self.last_event = Some(cursor.id());
+                for word in words {
+                    let arrival = recorder.text(id, now, &word.text());
+                    score.add_tokens(now, arrival, self.is_left_alone && self.reconnects == 0);
+                }
+                let position = recorder.connection(id).position();
+                self.hang_up_at.take_if(|at| position >= *at).map(|_| Outcome::Closed)
+            }
+            (Update::Finished(ending), Some(_))
+                if ending.completion_tokens == recorder.connection(id).position() =>
+            {
+                recorder.cached_tokens(ending.cached_tokens);
+                Some(Outcome::Finished(ending.finish))
+            }
+            (Update::Failed(error), _) => Some(Outcome::Error(error_code(error.code))),
+            _ => Some(Outcome::Malformed),
+        }
+    }
+}
+
+fn error_code(code: Code) -> ErrorCode {
+    match code {
+        Code::Conflict => ErrorCode::Conflict,
+        Code::Superseded => ErrorCode::Superseded,
+        Code::TooLarge => ErrorCode::TooLarge,
+        Code::Busy => ErrorCode::Busy,
+        Code::Cancelled => ErrorCode::Cancelled,
+        Code::Integrity => ErrorCode::Integrity,
+        Code::Unavailable => ErrorCode::Unavailable,
+        Code::Timeout => ErrorCode::Timeout,
+        _ => ErrorCode::Other,
+    }
+}
