@@ -14,6 +14,7 @@ pub mod client;
 pub mod fleet;
 pub mod histogram;
 pub mod load;
+pub mod plot;
 pub mod record;
 pub mod score;
 pub mod traffic;

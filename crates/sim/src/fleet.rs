@@ -4,6 +4,7 @@
 
 use std::num::NonZero;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use anyhow::{Result, ensure};
 use baton_decode::Sabotage;
 use baton_fabric::{FaultKind, FenceKind};
 use baton_lab::bench::{self, seconds};
+use baton_lab::plot::{Mark, Plot};
 use baton_lab::score::Share;
 use baton_lab::traffic::{CancelBy, Lane, Mix, PEAK_RATE, Plan, Traffic, ideal_cache_hits};
 use baton_model::{PageLayout, Profile, mix};
@@ -79,6 +81,9 @@ pub(crate) struct Args {
     /// Print the report as JSON, with a timeline.
     #[arg(long)]
     json: bool,
+    /// Draw the timeline, as SVG.
+    #[arg(long, value_name = "FILE")]
+    plot: Option<PathBuf>,
 }
 
 #[derive(clap::ValueEnum, Clone, Copy, Debug, PartialEq, Eq)]
@@ -130,9 +135,11 @@ pub(crate) fn run(args: &Args, seed: u64, logs: bool) -> Result<ExitCode> {
     args.faults(&setup, &failing).into_iter().for_each(|fault| world.plan(fault));
 
     let (bar, mut spread) = (bench::progress_bar(window.end), Spread::default());
+    let mut quarantine = Vec::new();
     for now in (1..=window.end.as_secs()).map(Duration::from_secs) {
         world.run_until(now);
         bar.inc(1);
+        quarantine.push((now, world.pages_quarantined() as f64));
         if now > window.start {
             spread.sample(&world);
         }
@@ -172,6 +179,13 @@ pub(crate) fn run(args: &Args, seed: u64, logs: bool) -> Result<ExitCode> {
     let (tally, is_sound) =
         (std::mem::take(&mut world.clients.tally), world.hits().seal_failures == 0);
     drop(world);
+    if let Some(path) = &args.plot {
+        let (Setup { prefill, decode, .. }, wrong) = (setup, tally.checker.wrong());
+        let fleet = format!("{prefill} prefill and {decode} decode at load {}", args.load);
+        let title = format!("baton sim, {fleet}, seed {seed}: {wrong} wrong answers");
+        let marks = Vec::from_iter(args.failure.map(|failure| failure.mark(failing)));
+        Plot { title, score: &tally.score, marks, quarantine }.save(path)?;
+    }
     let ideal = args.ideal_cache.then(|| ideal_cache_hits(vec![plans(seed, rate)], window));
     let ideal_cache = ideal.map_or_else(Share::default, |(part, whole)| Share { part, whole });
     let code = bench::report(seed, tally, ideal_cache, args.json)?;
@@ -187,6 +201,20 @@ fn script(mut plan: Plan, racing: Option<&Range<Duration>>) -> Script {
     let by = if luck.is_multiple_of(8) { CancelBy::Api } else { CancelBy::Close };
     plan.conduct.cancel = Some((Duration::from_secs(1), by));
     Script { aim: Some(Duration::from_millis(5 + (luck >> 32) % 50)), ..plan.into() }
+}
+
+impl Failure {
+    fn mark(self, failing: Range<Duration>) -> Mark {
+        let (during, label) = match self {
+            Self::CancelRace => (failing, "late writes and cancels"),
+            Self::Pause => (failing, "writes held"),
+            Self::PrefillCrash => (failing.start..failing.start, "prefill killed"),
+            Self::PoolFull => (Duration::ZERO..FOR_EVER, "pools too small"),
+            Self::MachineLoss => (failing.start..failing.start, "decode lost"),
+            Self::Surge => (failing, "three times the load"),
+        };
+        Mark { during, label: label.into() }
+    }
 }
 
 impl Args {

@@ -221,12 +221,13 @@ impl Scenario {
 }
 
 impl World {
+    pub(crate) fn pages_quarantined(&self) -> u64 {
+        self.decodes().map(|shell| shell.decode.pool().counts().quarantined as u64).sum()
+    }
+
     pub(crate) fn await_reclaim(&mut self) -> Reclaim {
-        let quarantined = |world: &Self| -> u64 {
-            world.decodes().map(|shell| shell.decode.pool().counts().quarantined as u64).sum()
-        };
-        let after = self.wait(RECLAIM_LIMIT, |world| quarantined(world) == 0);
-        Reclaim { pages_left: quarantined(self), after }
+        let after = self.wait(RECLAIM_LIMIT, |world| world.pages_quarantined() == 0);
+        Reclaim { pages_left: self.pages_quarantined(), after }
     }
 
     /// With no client left, every node must let go of everything. Names those that do not.

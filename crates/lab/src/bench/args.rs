@@ -6,7 +6,7 @@ use std::{num::NonZero, path::PathBuf, time::Duration};
 use anyhow::{Context, Result, ensure};
 use baton_model::{PageLayout, Profile};
 
-use crate::{client::Endpoint, traffic::Lane};
+use crate::{client::Endpoint, plot::Mark, traffic::Lane};
 
 #[derive(clap::Args, Debug)]
 #[command(args_conflicts_with_subcommands = true)]
@@ -21,6 +21,14 @@ pub struct Args {
     /// Save the results for `baton bench merge`.
     #[arg(long, value_name = "FILE", global = true)]
     pub(super) out: Option<PathBuf>,
+
+    /// Draw the run's timeline, as SVG.
+    #[arg(long, value_name = "FILE", global = true)]
+    pub(super) plot: Option<PathBuf>,
+
+    /// Mark a fault on the plot, as in "30=kill decode-0" or "30..40=partition". May be repeated.
+    #[arg(long, value_name = "SECONDS=LABEL", global = true, requires = "plot")]
+    pub(super) mark: Vec<Mark>,
 
     #[command(flatten)]
     pub(super) traffic: TrafficArgs,

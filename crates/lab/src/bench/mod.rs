@@ -23,6 +23,7 @@ use crate::{
     client::{Endpoint, Protocol, Target},
     fleet::{Fleet, Role},
     load::{Load, Running, Tally},
+    plot::Plot,
     score::Share,
     traffic::{Lane, Mix, PEAK_RATE, Traffic, ideal_cache_hits},
     usage::{Meter, Process, Usage},
@@ -57,6 +58,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
     if let Some(path) = &args.out {
         fs::write(path, postcard::to_stdvec(&results)?)
             .with_context(|| format!("--out {}", path.display()))?;
+    }
+    if let Some(path) = &args.plot {
+        let (seed, wrong) = (results.seed, results.tally.checker.wrong());
+        let title = format!("baton bench, seed {seed}: {wrong} wrong answers");
+        let score = &results.tally.score;
+        Plot { title, score, marks: args.mark, quarantine: Vec::new() }.save(path)?;
     }
     Ok(code)
 }

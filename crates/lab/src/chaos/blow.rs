@@ -9,7 +9,10 @@ use std::{
 use anyhow::Result;
 
 use super::watch::{PAGES_PINNED, WRITES_DELAYED};
-use crate::fleet::{Fault, Fleet, Node, Role, Signal, signal};
+use crate::{
+    fleet::{Fault, Fleet, Node, Role, Signal, signal},
+    plot::Mark,
+};
 
 /// The prompts that are sent for a blow at a prefill machine to be aimed at: three passes long.
 pub const LONG_PROMPT_TOKENS: u32 = 24_000;
@@ -51,6 +54,21 @@ pub struct Struck {
     pub kind: Kind,
     /// Until it healed.
     pub during: Range<Duration>,
+}
+
+impl Struck {
+    pub fn mark(&self) -> Mark {
+        let label = match self.kind {
+            Kind::Nic(fault, None) => fault.kind.to_owned(),
+            Kind::Nic(fault, Some(index)) => format!("{} at decode-{index}", fault.kind),
+            Kind::Stop { victim, frozen_for, .. } => {
+                let verb = frozen_for.map_or("kill", |_| "freeze");
+                let part = if matches!(victim, Victim::Nic(_)) { "'s NIC" } else { "" };
+                format!("{verb} {}{part}", victim.node_name())
+            }
+        };
+        Mark { during: self.during.clone(), label }
+    }
 }
 
 impl Victim {

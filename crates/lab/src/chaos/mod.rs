@@ -29,6 +29,7 @@ use crate::{
     client::{Protocol, Target},
     fleet::Fleet,
     load::{Load, Tally},
+    plot::Plot,
     traffic::{Mix, Plans, Traffic},
     usage::{Meter, Usage},
 };
@@ -83,6 +84,10 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     records: Option<PathBuf>,
 
+    /// Draw the timeline, as SVG. With several scenarios, each one's name is added to FILE's.
+    #[arg(long, value_name = "FILE")]
+    plot: Option<PathBuf>,
+
     /// Print each scenario's report as a line of JSON.
     #[arg(long)]
     json: bool,
@@ -135,11 +140,22 @@ pub fn run(args: Args) -> Result<ExitCode> {
             };
             save().with_context(|| format!("cannot write {}", path.display()))?;
         }
-        let report = Report::new(name, seed, &args, &script, &history);
+        let report = Report::new(name.clone(), seed, &args, &script, &history);
         if args.json {
             println!("{}", serde_json::to_string(&report)?);
         } else {
             println!("{report}");
+        }
+        if let Some(path) = &args.plot {
+            let verdict = if report.passed { "passed" } else { "FAILED" };
+            let plot = Plot {
+                title: format!("baton chaos {name}, seed {seed}: {verdict}"),
+                score: &history.tally.score,
+                marks: history.struck.iter().map(Struck::mark).collect(),
+                quarantine: watch::quarantine(&history.logs),
+            };
+            let own_path = path.with_extension(format!("{name}.svg"));
+            plot.save(if args.scenarios.len() == 1 { path } else { &own_path })?;
         }
         passed &= report.passed;
     }

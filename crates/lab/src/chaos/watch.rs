@@ -71,6 +71,17 @@ impl Log {
     }
 }
 
+/// The whole fleet's pages in quarantine, taking each node at its last word.
+pub fn quarantine(logs: &[Log]) -> Vec<(Duration, f64)> {
+    let end = logs.iter().filter_map(|log| Some(log.samples.last()?.at)).max().unwrap_or_default();
+    let pages = |log: &Log, at| {
+        let so_far = &log.samples[..log.samples.partition_point(|sample| sample.at <= at)];
+        so_far.last().map_or(0.0, |sample| sample.pages_quarantined)
+    };
+    let times = (0..).map(|tick| PERIOD * tick).take_while(|&at| at <= end);
+    times.map(|at| (at, logs.iter().map(|log| pages(log, at)).sum())).collect()
+}
+
 fn memory_bytes(pid: u32) -> Option<u64> {
     Process { role: String::new(), pid }.memory_bytes()
 }

@@ -1,0 +1,217 @@
+//! A run's timeline as an SVG picture, with its faults marked.
+
+use std::{fmt, fs, ops::Range, path::Path, str::FromStr, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+
+use crate::score::{Score, Second};
+
+const WIDTH: f64 = 900.0;
+const LEFT: f64 = 64.0;
+const RIGHT: f64 = WIDTH - 24.0;
+const TITLE_HEIGHT: f64 = 48.0;
+const MARK_HEIGHT: f64 = 18.0;
+const HEADING_HEIGHT: f64 = 36.0;
+const PANEL_HEIGHT: f64 = 96.0;
+/// Near enough, since nothing here can measure text.
+const CHARACTER_WIDTH: f64 = 6.6;
+
+const GREY: &str = "#9aa5b1";
+const GREEN: &str = "#1f9d74";
+const BLUE: &str = "#3b74d9";
+const VIOLET: &str = "#9466cc";
+const AMBER: &str = "#dd8f12";
+const RED: &str = "#cf4444";
+
+pub struct Plot<'a> {
+    pub title: String,
+    pub score: &'a Score,
+    pub marks: Vec<Mark>,
+    /// Pages in quarantine, over the whole fleet. Empty if nobody looked.
+    pub quarantine: Vec<(Duration, f64)>,
+}
+
+/// A fault. One that took no time has an empty range.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Mark {
+    pub during: Range<Duration>,
+    pub label: String,
+}
+
+struct Line {
+    name: &'static str,
+    colour: &'static str,
+    /// The line breaks where there is no value.
+    points: Vec<(Duration, Option<f64>)>,
+}
+
+/// `30=LABEL`, or `30..40.5=LABEL`.
+impl FromStr for Mark {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (when, label) = text.split_once('=').context("must be like 30=kill or 30..40=cut")?;
+        let (start, end) = when.split_once("..").unwrap_or((when, when));
+        let time = |text: &str| anyhow::Ok(Duration::try_from_secs_f64(text.parse()?)?);
+        let during = time(start)?..time(end)?;
+        ensure!(during.start <= during.end, "must not end before it starts");
+        Ok(Self { during, label: label.to_owned() })
+    }
+}
+
+impl Plot<'_> {
+    pub fn save(&self, path: &Path) -> Result<()> {
+        fs::write(path, self.to_string()).with_context(|| format!("--plot {}", path.display()))
+    }
+
+    fn panels(&self) -> Vec<(&'static str, Vec<Line>)> {
+        let run = Duration::ZERO..self.end();
+        let line = |name, colour, value: fn(&Second) -> Option<f64>| {
+            let middles = (0..).map(|index| Duration::from_millis(1000 * index + 500));
+            let values = self.score.seconds(&run).map(value);
+            Line { name, colour, points: middles.zip(values).collect() }
+        };
+        fn milliseconds(time: Duration) -> Option<f64> {
+            (!time.is_zero()).then_some(time.as_secs_f64() * 1e3)
+        }
+        let requests = vec![
+            line("sent", GREY, |it| Some(it.sent as f64)),
+            line("good", GREEN, |it| Some(it.good.part as f64)),
+            line("busy", AMBER, |it| Some(it.busy as f64)),
+            line("failed", RED, |it| Some(it.failed as f64)),
+        ];
+        let waits = vec![
+            line("first token, p99", BLUE, |it| milliseconds(it.first_token.percentile(99.0))),
+            line("longest gap", VIOLET, |it| milliseconds(it.longest_gap)),
+        ];
+        let mut panels = vec![
+            ("Requests a second, by when they were due", requests),
+            ("Tokens a second", vec![line("", GREEN, |it| Some(it.tokens as f64))]),
+            ("Waits, in milliseconds", waits),
+        ];
+        if !self.quarantine.is_empty() {
+            let points = self.quarantine.iter().filter(|(at, _)| *at <= self.end());
+            let points = points.map(|&(at, pages)| (at, Some(pages))).collect();
+            panels.push((
+                "Pages in quarantine, sampled",
+                vec![Line { name: "", colour: AMBER, points }],
+            ));
+        }
+        panels
+    }
+
+    fn end(&self) -> Duration {
+        self.score.window.end
+    }
+
+    fn x(&self, time: Duration) -> f64 {
+        LEFT + (RIGHT - LEFT) * time.div_duration_f64(self.end()).min(1.0)
+    }
+
+    /// Gives each mark the first row in which its label has room, and says where the label starts.
+    fn placed_marks(&self) -> Vec<(&Mark, f64, usize)> {
+        let mut marks = Vec::from_iter(self.marks.iter().filter(|it| it.during.start < self.end()));
+        marks.sort_by_key(|mark| mark.during.start);
+        let mut row_ends = vec![0.0; marks.len()];
+        let mut placed = Vec::new();
+        for mark in marks {
+            let width = CHARACTER_WIDTH * mark.label.chars().count() as f64 + 10.0;
+            let x = self.x(mark.during.start).min(WIDTH - width).max(0.0);
+            let row = row_ends.iter().position(|&end| end <= x).expect("a row for each mark");
+            row_ends[row] = (x + width).max(self.x(mark.during.end));
+            placed.push((mark, x, row));
+        }
+        placed
+    }
+
+    fn panel(&self, svg: &mut fmt::Formatter, bottom: f64, lines: &[Line]) -> fmt::Result {
+        let values = lines.iter().flat_map(|line| &line.points).filter_map(|point| point.1);
+        let highest = values.fold(1.0, f64::max);
+        let step = round_up(highest / 4.0).max(1.0);
+        let steps = (highest / step).ceil();
+        let y = |value: f64| bottom - PANEL_HEIGHT * value / (steps * step);
+        for value in (0..=steps as u32).map(|index| f64::from(index) * step) {
+            let path = format!("M{LEFT} {:.1}H{RIGHT}", y(value));
+            writeln!(svg, r##"<path d="{path}" stroke="#1f2933" opacity=".09"/>"##)?;
+            text(svg, [LEFT - 8.0, y(value) + 4.0], r#"text-anchor="end""#, &value.to_string())?;
+        }
+        let mut legend_x = RIGHT;
+        for Line { name, colour, .. } in lines.iter().rev() {
+            let style = format!(r#"text-anchor="end" font-weight="600" fill="{colour}""#);
+            text(svg, [legend_x, bottom - PANEL_HEIGHT - 10.0], &style, name)?;
+            legend_x -= CHARACTER_WIDTH * name.len() as f64 + 20.0;
+        }
+        for Line { colour, points, .. } in lines {
+            write!(svg, r#"<path fill="none" stroke="{colour}" stroke-width="1.6" d=""#)?;
+            for stretch in points.split(|point| point.1.is_none()) {
+                for (index, &(at, value)) in stretch.iter().enumerate() {
+                    let point = format!("{:.1} {:.1}", self.x(at), y(value.unwrap_or_default()));
+                    if index == 0 { write!(svg, "M{point}h0") } else { write!(svg, "L{point}") }?;
+                }
+            }
+            writeln!(svg, r#"" stroke-linejoin="round" stroke-linecap="round"/>"#)?;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Plot<'_> {
+    fn fmt(&self, svg: &mut fmt::Formatter) -> fmt::Result {
+        const STRONG: &str = r##"font-weight="600" fill="#1f2933""##;
+        let (marks, panels) = (self.placed_marks(), self.panels());
+        let rows = marks.iter().map(|(.., row)| row + 1).max().unwrap_or_default();
+        let top = TITLE_HEIGHT + MARK_HEIGHT * rows as f64 - 8.0;
+        let bottom = |panels: usize| top + (HEADING_HEIGHT + PANEL_HEIGHT) * panels as f64;
+        let axis = bottom(panels.len());
+
+        let size = format!(r#"width="{WIDTH}" viewBox="0 0 {WIDTH} {}""#, axis + 36.0);
+        let font = r##"font-family="system-ui,sans-serif" font-size="12" fill="#616e7c""##;
+        writeln!(svg, r#"<svg xmlns="http://www.w3.org/2000/svg" {size} {font}>"#)?;
+        writeln!(svg, r#"<rect width="100%" height="100%" rx="8" fill="white"/>"#)?;
+        text(svg, [LEFT, 28.0], &format!(r#"font-size="15" {STRONG}"#), &self.title)?;
+        for (mark, label_x, row) in marks {
+            let (from, to) = (self.x(mark.during.start), self.x(mark.during.end));
+            let y = TITLE_HEIGHT + MARK_HEIGHT * row as f64 - 4.0;
+            let edge = format!("M{from:.1} {y}V{axis}");
+            writeln!(svg, r#"<path d="{edge}H{to:.1}V{y}" fill="{RED}" opacity=".07"/>"#)?;
+            writeln!(svg, r#"<path d="{edge}" stroke="{RED}" opacity=".5"/>"#)?;
+            text(svg, [label_x + 4.0, y + 12.0], &format!(r#"fill="{RED}""#), &mark.label)?;
+        }
+        for (index, (heading, lines)) in panels.iter().enumerate() {
+            text(svg, [LEFT, bottom(index) + HEADING_HEIGHT - 10.0], STRONG, heading)?;
+            self.panel(svg, bottom(index + 1), lines)?;
+        }
+        let step = round_up(self.end().as_secs_f64() / 12.0).max(1.0) as usize;
+        for second in (0..=self.end().as_secs()).step_by(step) {
+            let at = [self.x(Duration::from_secs(second)), axis + 20.0];
+            text(svg, at, r#"text-anchor="middle""#, &format!("{second} s"))?;
+        }
+        writeln!(svg, "</svg>")
+    }
+}
+
+fn text(svg: &mut fmt::Formatter, [x, y]: [f64; 2], style: &str, words: &str) -> fmt::Result {
+    let words = words.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;");
+    writeln!(svg, r#"<text x="{x:.1}" y="{y:.1}" {style}>{words}</text>"#)
+}
+
+/// To 1, 2 or 5 times a power of ten.
+fn round_up(value: f64) -> f64 {
+    let power = 10_f64.powf(value.log10().floor());
+    power * [1.0, 2.0, 5.0].into_iter().find(|factor| power * factor >= value).unwrap_or(10.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn marks_that_collide_get_rows_of_their_own_and_cannot_inject_markup() {
+        let marks = ["10..20=<cut>", "11=kill", "50=kill", "70=too late"];
+        let marks = marks.map(|mark| mark.parse().unwrap()).into();
+        let score = &Score::new(Duration::ZERO..Duration::from_secs(60));
+        let plot = Plot { title: String::new(), score, marks, quarantine: Vec::new() };
+        assert_eq!(Vec::from_iter(plot.placed_marks().iter().map(|it| it.2)), [0, 1, 0]);
+        assert!(plot.to_string().contains("&lt;cut&gt;"));
+    }
+}
