@@ -108,9 +108,11 @@ fn a_draining_gateway_that_is_cut_off_is_not_taken_for_dead() {
 
 #[test]
 fn busy_comes_in_time_when_a_wait_for_room_turns_into_a_wait_for_a_worker() {
-    Scenario::calm(14)
-        .asking(100..110, None)
-        .with(661..662, Harm::Kill(DECODE))
-        .with(663..2130, Harm::Freeze(DECODE))
-        .must_pass();
+    for lost_at_ms in (600..700).step_by(7) {
+        Scenario::calm(14)
+            .asking(100..110, None)
+            .with(lost_at_ms..lost_at_ms + 1, Harm::Kill(DECODE))
+            .with(lost_at_ms + 2..2130, Harm::Freeze(DECODE))
+            .must_pass();
+    }
 }
