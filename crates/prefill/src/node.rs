@@ -163,7 +163,7 @@ impl Prefill {
             self.prompt_tokens += order.tokens.len() as u64;
             self.cached_tokens += (cached * PAGE_TOKENS) as u64;
             let job = Job {
-                outlet: self.outlet_to(now, &order.destination.nic),
+                outlet: self.outlet_to(now, &order.destination),
                 tokens: order.tokens,
                 origins,
                 pins,

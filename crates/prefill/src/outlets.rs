@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use baton_fabric::verbs::Epoch;
 use baton_fabric::wire::{Packet, Write};
+use baton_pool::Incarnation;
 use baton_protocol::{Destination, Failure, Reply};
 use rustc_hash::FxHashMap;
 
@@ -28,13 +29,17 @@ pub struct OutletId(pub u64);
 #[derive(Default)]
 pub(crate) struct Outlets {
     by_id: BTreeMap<OutletId, Outlet>,
-    by_address: FxHashMap<Arc<str>, OutletId>,
+    by_target: FxHashMap<Target, OutletId>,
     opened: u64,
     checked_at: Duration,
 }
 
+/// A NIC's address, and its pool's incarnation. A machine that reboots does not close its old
+/// connections, and the first pages sent down one would be lost.
+type Target = (Arc<str>, Incarnation);
+
 struct Outlet {
-    address: Arc<str>,
+    target: Target,
     /// Jobs with pages that are computed and not yet sent.
     ready: VecDeque<JobId>,
     /// Encoded [`Packet::End`]s.
@@ -92,8 +97,8 @@ impl Prefill {
     /// Bytes may have been lost, or may still land. So no job that was using the connection goes on,
     /// or claims to have ended its writes.
     pub fn outlet_broke(&mut self, outlet: OutletId) {
-        let Some(Outlet { address, .. }) = self.outlets.by_id.remove(&outlet) else { return };
-        self.outlets.by_address.remove(&address);
+        let Some(Outlet { target, .. }) = self.outlets.by_id.remove(&outlet) else { return };
+        self.outlets.by_target.remove(&target);
         self.actions.push(Action::Disconnect(outlet));
         let broken = self.jobs.iter().filter(|(_, job)| job.outlet == outlet).map(|(&id, _)| id);
         for id in broken.collect::<Vec<_>>() {
@@ -105,15 +110,16 @@ impl Prefill {
         }
     }
 
-    pub(crate) fn outlet_to(&mut self, now: Duration, address: &Arc<str>) -> OutletId {
-        let Outlets { by_id, by_address, opened, .. } = &mut self.outlets;
-        let id = *by_address.entry(address.clone()).or_insert_with(|| {
+    pub(crate) fn outlet_to(&mut self, now: Duration, destination: &Destination) -> OutletId {
+        let target = (destination.nic.clone(), destination.ticket.incarnation);
+        let Outlets { by_id, by_target, opened, .. } = &mut self.outlets;
+        let id = *by_target.entry(target.clone()).or_insert_with(|| {
             *opened += 1;
-            self.actions.push(Action::Connect(OutletId(*opened), address.clone()));
+            self.actions.push(Action::Connect(OutletId(*opened), destination.nic.clone()));
             OutletId(*opened)
         });
         let outlet = by_id.entry(id).or_insert_with(|| Outlet {
-            address: address.clone(),
+            target,
             ready: VecDeque::new(),
             endings: Vec::new(),
             moved_at: now,
@@ -132,7 +138,7 @@ impl Prefill {
     /// Tells the NIC that nothing more will be written under a ticket.
     pub(crate) fn end_writes(&mut self, now: Duration, destination: &Destination) {
         if destination.epoch != Epoch::NONE {
-            let id = self.outlet_to(now, &destination.nic);
+            let id = self.outlet_to(now, destination);
             encode_end(destination, &mut self.wake_outlet(now, id).endings);
         }
     }

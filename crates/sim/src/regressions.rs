@@ -116,3 +116,13 @@ fn busy_comes_in_time_when_a_wait_for_room_turns_into_a_wait_for_a_worker() {
             .must_pass();
     }
 }
+
+#[test]
+fn no_page_is_sent_down_a_connection_to_a_machine_that_has_rebooted_since() {
+    let scenario = Scenario::calm(1000)
+        .asking(100..101, None)
+        .with(4000..10_000, Harm::Lose(DECODE))
+        .asking(11_000..11_001, None);
+    let slowest = scenario.run(false).checker.first_token.latencies.max();
+    assert!(slowest < Duration::from_millis(200), "{slowest:?}");
+}
