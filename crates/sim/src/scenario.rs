@@ -32,6 +32,9 @@ const NIC_FAULTS: [FaultKind; 8] = [
     FaultKind::BreakOnRefusal,
 ];
 
+/// Pools of this size get prompts that take prefill more than one pass.
+const LONG_PAGES: u32 = 2000;
+
 /// A world, what its clients do, and what goes wrong in it.
 pub struct Scenario {
     pub(crate) seed: u64,
@@ -92,7 +95,7 @@ impl Dice {
 
     fn setup(&mut self) -> Setup {
         let decode_pages = self.pick([4, 8, 16, 40, 100, 1000]);
-        Setup {
+        let setup = Setup {
             gateways: self.pick([1, 2, 2, 3, 4]),
             prefill: self.pick([1, 2, 3]),
             decode: self.pick([1, 2, 3, 4]),
@@ -110,6 +113,16 @@ impl Dice {
                 segment_bytes: self.pick([150, 700, 65_536]),
                 window_bytes: self.pick([300, 4096, 1 << 20]),
             },
+        };
+        match self.0.random_range(0..30) {
+            // Too many for a full mesh, so that changes of the list move the grid.
+            0 => Setup { gateways: 5, prefill: 6, decode: self.pick([60, 130]), ..setup },
+            1 => {
+                let conditions =
+                    Conditions { bytes_per_s: 1 << 30, segment_bytes: 65_536, ..setup.conditions };
+                Setup { prefill_pages: LONG_PAGES, decode_pages: LONG_PAGES, conditions, ..setup }
+            }
+            _ => setup,
         }
     }
 
@@ -117,7 +130,10 @@ impl Dice {
         // One in how many clients does each thing.
         let [cancels, timeouts, retries, duplicates, clashes] =
             [(); 5].map(|()| self.pick([2, 5, 20, u32::MAX]));
-        let room = (setup.decode_pages as usize * PAGE_TOKENS).min(600) as u64;
+        let room = match setup.decode_pages {
+            LONG_PAGES => 24_000,
+            pages => (pages as usize * PAGE_TOKENS).min(600) as u64,
+        };
         let mut dues: Vec<_> = (0..self.pick([10, 40, 150])).map(|_| self.time(span)).collect();
         dues.sort();
 
