@@ -95,7 +95,7 @@ fn under_load(fleet: &Fleet, clients: Clients, operate: impl FnOnce()) {
     is_over.store(true, Ordering::Relaxed);
     let Tally { score, checker, .. } = running.join();
     println!(
-        "requests={} failed={:?} busy={} wrong={} resumed={} good={:.2}% gap_max={:?}",
+        "requests={} failed={:?} busy={} wrong={} resumed={} good={:.2}% gap_max={:?} late_max={:?}",
         score.requests,
         score.failed,
         score.busy,
@@ -103,12 +103,15 @@ fn under_load(fleet: &Fleet, clients: Clients, operate: impl FnOnce()) {
         checker.further_connections,
         score.good.percent().unwrap_or(0.0),
         score.gaps.max(),
+        // If the clients sent late, they were short of processor time themselves.
+        score.lateness.max(),
     );
     assert!(score.complete > 0 && score.failed.is_empty() && score.unfinished == 0);
     assert_eq!(checker.wrong(), 0, "{:?}", checker.examples);
     if is_full_length() {
         checker.verdicts().iter().for_each(|verdict| println!("{verdict}"));
-        assert!(checker.verdicts().iter().all(|verdict| verdict.status != Status::Broken));
+        let held = checker.verdicts().iter().all(|verdict| verdict.status != Status::Broken);
+        assert!(held, "{:?}", checker.examples);
         assert_eq!(score.busy, 0);
     }
     wait_until_idle(fleet);
