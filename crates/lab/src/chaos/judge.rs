@@ -17,6 +17,7 @@ use crate::{
     fleet::{Metrics, Role},
     record::Record,
     score::Share,
+    traffic::PEAK_RATE,
 };
 
 const PAUSE_AFTER_KILL_MAX: Duration = Duration::from_millis(200);
@@ -24,6 +25,9 @@ const PAUSE_AFTER_FREEZE_MAX: Duration = Duration::from_secs(1);
 
 /// Longer than any decode step, so a gap like this that spans a blow belongs to a moved stream.
 const INTERRUPTION: Duration = Duration::from_millis(100);
+
+/// Where decode's step time caps goodput.
+const BEST_LOAD: f64 = 1.5;
 
 const REFUSED: &str = "baton_stale_writes_refused_total";
 const QUARANTINED: &str = "baton_tickets_quarantined_total";
@@ -183,7 +187,7 @@ impl<'a> Judge<'a> {
                     true => (quarantined, "found a ticket open"),
                     false => (refused / writes_each, "found writes outstanding, at least"),
                 };
-                let rate = races / self.args.duration.as_secs_f64();
+                let rate = races / self.script.duration.as_secs_f64();
                 let figures = format!("{rate:.0} cancels a second {proof}; {wanted} wanted");
                 self.require_speed("race rate", rate >= *wanted, figures);
             }
@@ -225,7 +229,7 @@ impl<'a> Judge<'a> {
     }
 
     fn full_pools(&mut self) {
-        let settled = self.args.duration / 3..self.args.duration;
+        let settled = self.script.duration / 3..self.script.duration;
         let samples = self.decode_logs().flat_map(|log| &log.samples);
         let used: Vec<_> = samples.filter(|it| settled.contains(&it.at)).collect();
         let mean = used.iter().map(|it| it.pages_in_use).sum::<f64>() / used.len() as f64;
@@ -279,20 +283,26 @@ impl<'a> Judge<'a> {
         self.require("fault hit", score.busy > 0, format!("{} busy", score.busy));
         let good =
             |period: Range<Duration>| score.seconds(&period).map(|it| it.good).sum::<Share>();
-        // A sixth of the run: 10 s at full length, and a third of the surge.
-        let stretch = Duration::from_secs((self.args.duration.as_secs() / 6).max(1));
-        let rate = |from: Duration| good(from..from + stretch).part as f64 / stretch.as_secs_f64();
+        let third = (surge.end - surge.start) / 3;
+        let stretch = Duration::from_secs(third.as_secs().clamp(1, 10));
 
-        let starts = (0..self.args.duration.as_secs()).map(Duration::from_secs);
-        let best = starts.clone().map(rate).fold(0.0, f64::max);
-        let inside = starts.filter(|&from| surge.start <= from && from + stretch <= surge.end);
-        let worst = inside.map(rate).fold(best, f64::min);
-        let figures =
-            format!("{worst:.0} a second in the surge's worst {stretch:?}, {best:.0} at best");
+        // The run's own best stretch is no yardstick: for a while, an empty batch takes in more
+        // than the fleet could ever sustain.
+        let decode = self.script.decode.min(4 * self.script.prefill);
+        let best = BEST_LOAD * PEAK_RATE * f64::from(decode);
+        let rate = |from: Duration| good(from..from + stretch).part as f64 / stretch.as_secs_f64();
+        let starts =
+            (surge.start.as_secs()..=(surge.end - stretch).as_secs()).map(Duration::from_secs);
+        let worst = starts.map(rate).fold(f64::INFINITY, f64::min);
+        let mean = good(surge.clone()).part as f64 / (surge.end - surge.start).as_secs_f64();
+        let figures = format!(
+            "{mean:.0} a second in the surge, and {worst:.0} in its worst {stretch:?}; \
+             the model allows about {best:.0}"
+        );
         self.require_speed("goodput", worst >= 0.8 * best, figures);
 
         let peak_mib = |role: Role, thirds: u32| {
-            let until = surge.start + stretch * thirds;
+            let until = surge.start + third * thirds;
             let logs = self.history.logs.iter().filter(|log| log.role == role);
             let peaks = logs.filter_map(|log| {
                 log.samples.iter().filter(|it| it.at < until).map(|it| it.memory_bytes).max()
@@ -308,9 +318,8 @@ impl<'a> Judge<'a> {
         );
         self.require_speed("flat memory", end <= 1.1 * two_thirds, figures);
 
-        let allowed = stretch.min(Duration::from_secs(10));
-        let percent = good(surge.end + allowed..self.args.duration).percent().unwrap_or(0.0);
-        let figures = format!("{percent:.2}% good from {allowed:?} after the surge; 99% wanted");
+        let percent = good(surge.end + stretch..self.script.duration).percent().unwrap_or(0.0);
+        let figures = format!("{percent:.2}% good from {stretch:?} after the surge; 99% wanted");
         self.require_speed("recovery", percent >= 99.0, figures);
     }
 

@@ -50,8 +50,9 @@ pub struct Args {
     fence: Fence,
 
     /// How long to send for, in whole seconds. Faults and answers shrink with it.
-    #[arg(long, value_parser = seconds, default_value = "60s")]
-    duration: Duration,
+    /// [default: 60s, and 180s for overload]
+    #[arg(long, value_parser = seconds)]
+    duration: Option<Duration>,
 
     /// Fixes the traffic and the choice of faults. [default: a fresh one]
     #[arg(long)]
@@ -120,7 +121,7 @@ struct History {
 
 /// Fails if any verdict is `broken`.
 pub fn run(args: Args) -> Result<ExitCode> {
-    ensure!(args.duration >= Duration::from_secs(4), "--duration: must be at least 4 s");
+    ensure!(args.duration.is_none_or(|it| it.as_secs() >= 4), "--duration: must be at least 4 s");
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let all = Scenario::value_variants();
     let mut passed = true;
@@ -182,7 +183,7 @@ fn play(args: &Args, name: &str, script: &Script, lanes: Vec<Plans>) -> Result<H
         retry_unavailable: false,
     };
     let start = Instant::now() + Duration::from_millis(200);
-    let window = Duration::ZERO..args.duration;
+    let window = Duration::ZERO..script.duration;
     let load = Load { target, start, window, drain: DRAIN, concurrency: None, keep_records: true };
     let mut meter = Meter::idle(fleet.processes()?);
     let running = load.start(lanes)?;
@@ -195,15 +196,15 @@ fn play(args: &Args, name: &str, script: &Script, lanes: Vec<Plans>) -> Result<H
             script.blows.iter().map(|blow| scope.spawn(move || blow.strike(fleet, start)));
         let strikes: Vec<_> = strikes.collect();
 
-        let bar = progress_bar(args.duration).with_prefix(name.to_owned());
+        let bar = progress_bar(script.duration).with_prefix(name.to_owned());
         for now in (0..).map(Duration::from_secs) {
             sleep((start + now).saturating_duration_since(Instant::now()));
-            if now <= args.duration {
+            if now <= script.duration {
                 meter.sample(fleet.processes().unwrap_or_default());
                 bar.set_position(now.as_secs());
             }
             bar.set_message(running.progress().to_string());
-            if now >= args.duration && running.is_finished() {
+            if now >= script.duration && running.is_finished() {
                 break;
             }
         }

@@ -58,6 +58,7 @@ pub enum Scenario {
 }
 
 pub struct Script {
+    pub duration: Duration,
     pub gateways: u32,
     pub prefill: u32,
     pub decode: u32,
@@ -104,7 +105,11 @@ impl Script {
 
 impl Scenario {
     pub(super) fn script(self, args: &Args, seed: u64) -> (Script, Vec<Plans>) {
+        // Memory cannot level off until caches are full and the first request IDs are forgotten.
+        let is_overload = matches!(self, Self::Overload3x | Self::Overload10x);
+        let duration = args.duration.unwrap_or(ms(if is_overload { 180_000 } else { 60_000 }));
         let script = Script {
+            duration,
             gateways: args.gateways.get(),
             prefill: args.prefill.get(),
             decode: args.decode.get(),
@@ -114,8 +119,8 @@ impl Scenario {
             blows: Vec::new(),
             expects: Vec::new(),
         };
-        let mut writer = Writer { script, lanes: Vec::new(), duration: args.duration, seed };
-        let freeze = Some((args.duration / 12).max(ms(1500)));
+        let mut writer = Writer { script, lanes: Vec::new(), duration, seed };
+        let freeze = Some((duration / 12).max(ms(1500)));
         let expects = match self {
             Self::CancelRace => writer.cancel_race(),
             Self::PoolFull => writer.pool_full(),
