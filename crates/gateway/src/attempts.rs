@@ -35,8 +35,10 @@ const TRANSFER_PATIENCE: Duration = Duration::from_millis(500);
 const REFUSALS_IN_A_ROW_MAX: u32 = 3;
 const REFUSED_BACKOFF: Duration = Duration::from_millis(20);
 
-/// What the first-token objective has to keep for the transfer and for two decode steps.
-const AFTER_PREFILL: Duration = Duration::from_millis(130);
+/// What the first-token objective has to keep for the rest of a shared pass (55 ms), two full decode
+/// steps (100 ms), the transfer, and the queues of a busy gateway. Overload fills prefill right up
+/// to its deadlines, so if this is a little short, nearly every request is a little late.
+const AFTER_PREFILL: Duration = Duration::from_millis(350);
 
 #[derive(Clone, Copy)]
 pub(crate) struct Attempt {
