@@ -144,12 +144,8 @@ impl Checker {
         if record.conduct.read_stall.is_some() {
             return late;
         }
-        let cancelled = cancel.filter(|it| it.status == Some(200)).map(|cancel| cancel.sent);
         for connection in &record.connections {
-            let deadline = record.conduct.timeout.map(|timeout| connection.sent + timeout);
-            let told = cancelled.map(|sent| sent.max(connection.sent));
-            if let Some(stop) = deadline.into_iter().chain(told).min()
-                && connection.ended >= stop
+            if let Some(stop) = record.stop_of(connection, cancel)
                 && !self.excused(connection.gateway, connection.sent, connection.ended)
             {
                 late |= self.cancel.add(connection.ended - stop, CANCEL_LIMIT);

@@ -137,6 +137,14 @@ impl Record {
         }
     }
 
+    /// When `connection` was told to end, by its deadline or by `cancel`, if it was still open.
+    pub fn stop_of(&self, connection: &Connection, cancel: Option<Cancel>) -> Option<Duration> {
+        let deadline = self.conduct.timeout.map(|timeout| connection.sent + timeout);
+        let cancel = cancel.filter(|cancel| cancel.status == Some(200));
+        let told = cancel.map(|cancel| cancel.sent.max(connection.sent));
+        deadline.into_iter().chain(told).min().filter(|&stop| stop <= connection.ended)
+    }
+
     pub fn flaws(&self) -> impl Iterator<Item = Flaw> {
         self.connections.iter().filter_map(|connection| connection.flaw)
     }

@@ -55,7 +55,7 @@ pub struct Share {
     pub whole: u64,
 }
 
-/// The requests that were due in one second, and the tokens that arrived in it.
+/// The requests that were due in one second, and the tokens and cancels that came in it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Second {
     pub sent: u64,
@@ -65,6 +65,10 @@ pub struct Second {
     pub first_token: Histogram<1>,
     pub tokens: u64,
     pub longest_gap: Duration,
+    /// Of streams that were told to end, and of calls of the cancel route.
+    pub slowest_cancel: Duration,
+    /// Calls of the cancel route that got no 200.
+    pub cancels_refused: u64,
 }
 
 impl Share {
@@ -152,6 +156,8 @@ impl Score {
             self.open_time += connection.ended.min(self.window.end).saturating_sub(from);
         }
 
+        self.add_cancels(record);
+
         let second = self.second(record.due);
         second.sent += 1;
         second.good.add(good);
@@ -185,6 +191,19 @@ impl Score {
         }
     }
 
+    fn add_cancels(&mut self, record: &Record) {
+        let call = record.cancel.map(|cancel| (cancel.sent, cancel.answered));
+        let streams = record.connections.iter().filter(|_| record.conduct.read_stall.is_none());
+        let streams = streams.filter_map(|it| Some((record.stop_of(it, record.cancel)?, it.ended)));
+        for (told, done) in streams.chain(call) {
+            let second = self.second(told);
+            second.slowest_cancel = second.slowest_cancel.max(done - told);
+        }
+        if let Some(cancel) = record.cancel.filter(|cancel| cancel.status != Some(200)) {
+            self.second(cancel.sent).cancels_refused += 1;
+        }
+    }
+
     pub fn merge(&mut self, other: &Self) {
         self.requests += other.requests;
         self.complete += other.complete;
@@ -214,6 +233,8 @@ impl Score {
             ours.first_token.merge(&theirs.first_token);
             ours.tokens += theirs.tokens;
             ours.longest_gap = ours.longest_gap.max(theirs.longest_gap);
+            ours.slowest_cancel = ours.slowest_cancel.max(theirs.slowest_cancel);
+            ours.cancels_refused += theirs.cancels_refused;
         }
     }
 

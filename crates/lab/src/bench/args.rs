@@ -1,7 +1,7 @@
 //! The flags of `baton bench`. Old versions are compared with new ones through them, so none may
 //! change its meaning.
 
-use std::{num::NonZero, path::PathBuf, time::Duration};
+use std::{num::NonZero, ops::Range, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use baton_model::{PageLayout, Profile};
@@ -63,6 +63,17 @@ pub(super) enum MixName {
     Bursty,
     /// `peak`, and for the last 20 s of each minute one tenant adds three times the load.
     Flood,
+    /// Short prompts that are all ended early, just after their pages have been sent.
+    Doomed,
+}
+
+/// Traffic that is added for part of a run.
+#[derive(Clone, Debug)]
+pub(super) struct Extra {
+    pub during: Range<Duration>,
+    pub mix: MixName,
+    /// As a multiple of the run's own rate.
+    pub times: f64,
 }
 
 #[derive(clap::Args, Debug)]
@@ -90,6 +101,10 @@ pub(super) struct TrafficArgs {
     /// Requests a second, over all shards. 0 only measures --pids.
     #[arg(long, value_parser = rate, conflicts_with = "load")]
     pub rate: Option<f64>,
+
+    /// Add traffic for a while, as in 60..80=peak:1.5 for 1.5 times the rate more. May be repeated.
+    #[arg(long, value_name = "FROM..TO=MIX:TIMES", value_parser = extra, conflicts_with = "concurrency")]
+    pub extra: Vec<Extra>,
 
     /// Instead of a rate, keep this many requests open in this process.
     #[arg(long, value_name = "N", conflicts_with_all = ["load", "rate", "ideal_cache"])]
@@ -164,6 +179,10 @@ pub(super) struct FleetArgs {
     #[arg(long, value_name = "DIR")]
     pub state_dir: Option<PathBuf>,
 
+    /// Add the fleet's pools to the timeline: pages in quarantine, late writes refused and more.
+    #[arg(long)]
+    pub watch_pools: bool,
+
     /// Use any OpenAI-compatible server. Repeat it to spread the load.
     #[arg(long, value_delimiter = ',')]
     pub url: Vec<Endpoint>,
@@ -223,6 +242,16 @@ fn rate(text: &str) -> Result<f64> {
     let rate = text.parse()?;
     ensure!(rate == 0.0 || (1e-3..=1e8).contains(&rate), "must be 0, or from 0.001 to 1e8");
     Ok(rate)
+}
+
+fn extra(text: &str) -> Result<Extra> {
+    let parts = || {
+        let (during, what) = text.split_once('=')?;
+        Some((during.split_once("..")?, what.split_once(':')?))
+    };
+    let ((from, to), (mix, times)) = parts().context("must be like 60..80=peak:1.5")?;
+    let mix = clap::ValueEnum::from_str(mix, false).map_err(anyhow::Error::msg)?;
+    Ok(Extra { during: seconds(from)?..seconds(to)?, mix, times: rate(times)? })
 }
 
 fn shard(text: &str) -> Result<Lane> {

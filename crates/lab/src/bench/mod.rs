@@ -1,6 +1,7 @@
 //! `baton bench`: puts load on a fleet, checks every token, and says what it cost.
 
 mod args;
+mod pools;
 mod report;
 
 use std::{
@@ -9,7 +10,7 @@ use std::{
     path::{Path, PathBuf},
     process::ExitCode,
     sync::Arc,
-    thread::sleep,
+    thread::{self, sleep},
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
@@ -25,10 +26,11 @@ use crate::{
     load::{Load, Running, Tally},
     plot::Plot,
     score::Share,
-    traffic::{Lane, Mix, PEAK_RATE, Traffic, ideal_cache_hits},
+    traffic::{Lane, Mix, PEAK_RATE, Plans, Traffic, derive, ideal_cache_hits, interleave},
     usage::{Meter, Process, Usage},
 };
-use args::{ClientArgs, Command, MixName, TrafficArgs};
+use args::{ClientArgs, Command, Extra, MixName, TrafficArgs};
+use pools::Pools;
 use report::Report;
 
 /// Time for the client threads to start before the first request is due.
@@ -46,6 +48,8 @@ struct Results {
     tally: Tally,
     usage: Usage,
     ideal_cache: Share,
+    /// Empty without --watch-pools.
+    pools: Vec<Pools>,
 }
 
 /// Fails if any token was wrong, or if requests were sent and none was served.
@@ -63,15 +67,20 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let (seed, wrong) = (results.seed, results.tally.checker.wrong());
         let title = format!("baton bench, seed {seed}: {wrong} wrong answers");
         let score = &results.tally.score;
-        Plot { title, score, marks: args.mark, quarantine: Vec::new() }.save(path)?;
+        let pools = (1..).map(Duration::from_secs).zip(&results.pools);
+        let quarantine = pools.map(|(at, pools)| (at, pools.pages_quarantined as f64)).collect();
+        Plot { title, score, marks: args.mark, quarantine }.save(path)?;
     }
     Ok(code)
 }
 
 /// Prints the same report for a run that had no processes to measure.
 pub fn report(seed: u64, tally: Tally, ideal_cache: Share, json: bool) -> Result<ExitCode> {
-    let usage = Usage::default();
-    print(&Results { seed, shards: vec![0], shard_count: 1, tally, usage, ideal_cache }, json)
+    let (usage, pools) = Default::default();
+    print(
+        &Results { seed, shards: vec![0], shard_count: 1, tally, usage, ideal_cache, pools },
+        json,
+    )
 }
 
 fn print(results: &Results, json: bool) -> Result<ExitCode> {
@@ -112,7 +121,13 @@ fn measure(args: &Args) -> Result<Results> {
     let shard = args.traffic.shard.unwrap_or(Lane::WHOLE);
     let lanes = || {
         let lanes = shard.split(args.client.threads.get());
-        lanes.map(|lane| traffic.plans(seed, rate, lane)).collect()
+        let plans = |lane| {
+            let extras = args.traffic.extra.iter().zip(0..);
+            extras.fold(traffic.plans(seed, rate, lane), |plans, (extra, number)| {
+                interleave(plans, args.traffic.extra_plans(extra, number, seed, rate, lane))
+            })
+        };
+        lanes.map(plans).collect()
     };
     let concurrency = args.traffic.concurrency.map(usize::from);
     match concurrency {
@@ -134,10 +149,15 @@ fn measure(args: &Args) -> Result<Results> {
         keep_records: false,
     };
     let running = load.start(lanes())?;
-    watch(&load, &running, || meter.sample(processes()));
+    let pools = thread::scope(|scope| {
+        let watched = fleet.as_ref().filter(|_| args.fleet.watch_pools);
+        let pools = watched.map(|fleet| scope.spawn(|| pools::watch(fleet, &load)));
+        watch(&load, &running, || meter.sample(processes()));
+        pools.map(|pools| pools.join().expect("watching does not panic")).unwrap_or_default()
+    });
     let mut tally = running.join();
     // Another shard may still be at work, and keep pages passing through quarantine.
-    if let Some(fleet) = fleet.filter(|_| shard == Lane::WHOLE) {
+    if let Some(fleet) = fleet.filter(|_| shard == Lane::WHOLE || args.fleet.watch_pools) {
         tally.checker.reclaim = fleet.await_reclaim().inspect_err(|it| eprintln!("{it:#}")).ok();
     }
 
@@ -145,7 +165,7 @@ fn measure(args: &Args) -> Result<Results> {
         if args.traffic.ideal_cache { ideal_cache_hits(lanes(), window) } else { (0, 0) };
     let (shards, shard_count) = (vec![shard.index], shard.count);
     let ideal_cache = Share { part, whole };
-    Ok(Results { seed, shards, shard_count, tally, usage: meter.finish(), ideal_cache })
+    Ok(Results { seed, shards, shard_count, tally, usage: meter.finish(), ideal_cache, pools })
 }
 
 fn fleet(args: &Args) -> Result<Option<Fleet>> {
@@ -202,6 +222,7 @@ fn merge(files: &[PathBuf]) -> Result<Results> {
         all.tally.merge(more.tally);
         all.usage.merge(more.usage);
         all.ideal_cache.add(more.ideal_cache);
+        pools::merge(&mut all.pools, more.pools);
     }
     Ok(all)
 }
@@ -229,7 +250,11 @@ impl TrafficArgs {
             let trace = trace.with_context(|| format!("--trace {}", path.display()))?;
             return Ok(Traffic::Trace(Arc::new(trace)));
         }
-        Ok(match self.mix {
+        Ok(self.traffic_named(self.mix))
+    }
+
+    fn traffic_named(&self, mix: MixName) -> Traffic {
+        match mix {
             MixName::Peak => Traffic::Mix(Mix::Peak),
             MixName::Documents => Traffic::Mix(Mix::Documents),
             MixName::Agents => Traffic::Mix(Mix::Agents),
@@ -239,7 +264,21 @@ impl TrafficArgs {
                 input_tokens: self.input_tokens,
                 output_tokens: self.output_tokens.get(),
             },
-        })
+            MixName::Doomed => Traffic::Doomed,
+        }
+    }
+
+    fn extra_plans(&self, extra: &Extra, number: u64, seed: u64, rate: f64, lane: Lane) -> Plans {
+        let Range { start, end } = extra.during;
+        let plans =
+            self.traffic_named(extra.mix).plans(derive(seed, [number]), extra.times * rate, lane);
+        let plans = plans.map(move |mut plan| {
+            // Above the bits that number the lanes, so that no request ID is used twice.
+            plan.id.0 |= (number + 1) << 56;
+            plan.due += start;
+            plan
+        });
+        Box::new(plans.take_while(move |plan| plan.due < end))
     }
 
     fn window(&self) -> Result<Range<Duration>> {

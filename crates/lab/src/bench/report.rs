@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt, time::Duration};
 
 use serde::Serialize;
 
-use super::{CLIENT_ROLE, Results};
+use super::{CLIENT_ROLE, Results, pools::Pools};
 use crate::{
     check::{Promise, Status, Verdict},
     histogram::Percentiles,
@@ -50,6 +50,7 @@ pub(super) struct Report<'a> {
     violations: &'a [(Promise, Record)],
     connection_errors: &'a BTreeMap<String, u64>,
     timeline: Vec<Moment>,
+    pools: &'a [Pools],
 }
 
 #[derive(Clone, Copy, Serialize)]
@@ -70,6 +71,8 @@ struct Moment {
     first_token_p99_ms: u128,
     tokens: u64,
     longest_gap_ms: u128,
+    slowest_cancel_ms: u128,
+    cancels_refused: u64,
 }
 
 impl From<&Second> for Moment {
@@ -83,6 +86,8 @@ impl From<&Second> for Moment {
             first_token_p99_ms: second.first_token.percentile(99.0).as_millis(),
             tokens: second.tokens,
             longest_gap_ms: second.longest_gap.as_millis(),
+            slowest_cancel_ms: second.slowest_cancel.as_millis(),
+            cancels_refused: second.cancels_refused,
         }
     }
 }
@@ -144,6 +149,7 @@ impl<'a> Report<'a> {
             violations: &checker.examples,
             connection_errors: &results.tally.errors,
             timeline: score.timeline.iter().map(Moment::from).collect(),
+            pools: &results.pools,
         }
     }
 

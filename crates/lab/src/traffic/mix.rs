@@ -259,6 +259,14 @@ pub(super) fn fixed(
     })
 }
 
+pub(super) fn doomed(seed: u64, rate: f64, lane: Lane) -> impl Iterator<Item = Plan> {
+    let mut random = lane_random(!seed, lane);
+    fixed(128, 100, seed, rate, lane).map(move |plan| {
+        let after = Duration::from_millis(random.random_range(40..80));
+        Plan { conduct: Conduct::ending_early(after, &mut random), ..plan }
+    })
+}
+
 fn lane_random(seed: u64, lane: Lane) -> SmallRng {
     SmallRng::seed_from_u64(derive(seed, [0, lane.index.into()]))
 }

@@ -27,6 +27,8 @@ pub enum Traffic {
         input_tokens: u32,
         output_tokens: u32,
     },
+    /// Short prompts that all end early, when a delayed write of theirs would be outstanding.
+    Doomed,
     Trace(Arc<Trace>),
 }
 
@@ -55,6 +57,7 @@ impl Traffic {
             Self::Fixed { input_tokens, output_tokens } => {
                 Box::new(mix::fixed(*input_tokens, *output_tokens, seed, rate, lane))
             }
+            Self::Doomed => Box::new(mix::doomed(seed, rate, lane)),
             Self::Trace(trace) => Box::new(trace.clone().replay(seed, rate, lane)),
         }
     }
@@ -66,6 +69,15 @@ impl Traffic {
             _ => (0..mix::TENANTS).map(|tenant| format!("tenant-{tenant}")).collect(),
         }
     }
+}
+
+/// The plans of both, in the order in which they are due.
+pub fn interleave(first: Plans, second: Plans) -> Plans {
+    let (mut first, mut second) = (first.peekable(), second.peekable());
+    Box::new(std::iter::from_fn(move || {
+        let is_sooner = |plan: &Plan| first.peek().is_none_or(|other| plan.due < other.due);
+        second.next_if(is_sooner).or_else(|| first.next())
+    }))
 }
 
 /// How many of the prompt tokens due in `window` a cache would hit if it kept every page of every
