@@ -1,0 +1,33 @@
+#!/usr/bin/env bash
+# One host's share of a large fleet, or of the load on it. docs/scale.md shows a whole run.
+#
+#   host.sh HOSTS ME up [FLAGS OF baton up]
+#   host.sh HOSTS ME load RATE [FLAGS OF baton bench]
+#
+# HOSTS is a file with `HOST GATEWAYS PREFILL DECODE` on each line, and ME is one of its hosts.
+set -euo pipefail
+
+hosts=$1 me=$2 verb=$3
+shift 3
+line=$(awk -v me="$me" '$1 == me { print NR - 1, $2, $3, $4 }' "$hosts")
+read -r index gateways prefill decode <<<"${line:?$me is not in $hosts}"
+
+case $verb in
+up)
+    ulimit -n "$(ulimit -Hn)"
+    exec baton up --state-dir baton-state --host "$me" \
+        --gateways "$gateways" --prefill "$prefill" --decode "$decode" "$@"
+    ;;
+load)
+    # Every host is a shard, so that all are measured. Each sends its own gateways' part of RATE.
+    shards=$(awk 'END { print NR }' "$hosts")
+    rate=$(awk -v rate="$1" -v mine="$gateways" '{ all += $2 } END { print rate * NR * mine / all }' "$hosts")
+    shift
+    exec baton bench --state-dir baton-state --shard "$index/$shards" --rate "$rate" \
+        --http2 --streams-per-connection 2000 --watch-pools --out "$me.bench" "$@"
+    ;;
+*)
+    echo "$verb: must be up or load" >&2
+    exit 2
+    ;;
+esac
