@@ -47,6 +47,15 @@ pub(crate) enum Harm {
     },
 }
 
+/// It outlives the NIC, and afflicts the next one from its first write.
+#[derive(Clone, Copy)]
+pub(crate) struct NicFault {
+    pub(crate) nic: ProcessId,
+    kind: FaultKind,
+    up_to_ms: Option<u32>,
+    until: Duration,
+}
+
 #[derive(Debug)]
 pub(crate) enum Operation {
     Begin(Fault),
@@ -155,14 +164,20 @@ impl World {
                 self.schedule(until, Operation::List(nodes));
             }
             Harm::Nic { decode, kind, up_to_ms } => {
-                // A frozen NIC would begin it late, and end it after the time of healing.
-                let nic = self.setup.nic_of(decode);
-                if let Some(Running { frozen: None, .. }) = self.processes[nic.0].running {
-                    let for_ms = (until - during.start).as_millis() as u32;
-                    let fault = baton_fabric::Fault { kind, for_ms, up_to_ms };
-                    self.network.post(nic, Duration::ZERO, Input::Inject(fault));
-                }
+                let fault = NicFault { nic: self.setup.nic_of(decode), kind, up_to_ms, until };
+                self.nic_faults.push(fault);
+                self.inject(fault);
             }
+        }
+    }
+
+    pub(crate) fn inject(&mut self, NicFault { nic, kind, up_to_ms, until }: NicFault) {
+        // A frozen NIC would begin it late, and end it after the time of healing.
+        if let Some(Running { frozen: None, .. }) = self.processes[nic.0].running
+            && let Some(left) = until.checked_sub(self.now())
+        {
+            let fault = baton_fabric::Fault { kind, for_ms: left.as_millis() as u32, up_to_ms };
+            self.network.post(nic, Duration::ZERO, Input::Inject(fault));
         }
     }
 

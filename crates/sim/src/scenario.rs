@@ -180,7 +180,7 @@ impl Dice {
     }
 
     fn faults(&mut self, setup: &Setup, span: Duration) -> Vec<Fault> {
-        let kinds: Vec<u8> = (0..10).filter(|_| self.one_in(3)).collect();
+        let kinds: Vec<u8> = (0..11).filter(|_| self.one_in(3)).collect();
         let count = if kinds.is_empty() { 0 } else { self.pick([0, 1, 2, 4, 8, 16]) };
         let mut faults = Vec::new();
         for _ in 0..count {
@@ -216,6 +216,11 @@ impl Dice {
             5 => vec![Harm::Reset(process)],
             6 if self.one_in(2) => vec![Harm::Unlist(self.some(setup.nodes()))],
             6 => vec![Harm::Unlist(setup.nodes().map(ProcessId).collect())],
+            // Writes for one NIC that reach the next, and are late even then.
+            7 => vec![
+                Harm::Kill(setup.nic_of(decode)),
+                Harm::Nic { decode, kind: FaultKind::DelayWrites, up_to_ms: Some(200) },
+            ],
             _ => {
                 let everywhere = self.one_in(2);
                 let kinds: Vec<_> = NIC_FAULTS.into_iter().filter(|_| self.one_in(3)).collect();

@@ -13,7 +13,7 @@ use rayon::prelude::*;
 
 use crate::agenda::{Event, ProcessId};
 use crate::clients::Clients;
-use crate::faults::Operation;
+use crate::faults::{NicFault, Operation};
 use crate::network::{Conditions, Listener, Network};
 use crate::shells::{DecodeShell, GatewayShell, Hits, Input, PrefillShell, Shell};
 
@@ -66,6 +66,7 @@ pub(crate) struct World {
     pub(crate) network: Network,
     pub(crate) clients: Clients,
     pub(crate) processes: Vec<Process>,
+    pub(crate) nic_faults: Vec<NicFault>,
     /// Those that have had input in this round.
     woken: Vec<ProcessId>,
     /// Of the processes that have ended.
@@ -119,6 +120,7 @@ impl World {
             network,
             clients,
             processes,
+            nic_faults: Vec::new(),
             woken: Vec::new(),
             past_hits,
             fingerprint: 0,
@@ -333,6 +335,8 @@ impl World {
             self.network.next_life(nic);
             let shell = owner.spawn_nic(self.setup.fence, &mut self.network);
             self.run(nic, Shell::Nic(Box::new(shell)));
+            let faults = self.nic_faults.clone().into_iter();
+            faults.filter(|fault| fault.nic == nic).for_each(|fault| self.inject(fault));
         }
     }
 
