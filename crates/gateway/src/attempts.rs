@@ -4,6 +4,7 @@
 //! and the log so far, with a fresh ticket. Tokens are fenced as pages are: only the next position
 //! of the current attempt enters the log.
 
+use std::hint::black_box;
 use std::time::Duration;
 
 use baton_model::mix;
@@ -102,8 +103,12 @@ impl Request {
 
     /// The first token is due within a second, and 25 ms more for every thousand prompt tokens.
     /// However long the prompt, admission must also keep it under five seconds.
-    fn pages_due_at(&self) -> Duration {
-        let objective = Duration::from_secs(1) + Duration::from_micros(25) * self.tokens() as u32;
+    ///
+    /// A prompt needs only a quarter of that allowance. In overload the rest would let long prompts
+    /// in where short ones are refused, and the fleet would serve a few instead of many.
+    fn pages_due_at(&self, is_overloaded: bool) -> Duration {
+        let per_token = Duration::from_micros(if is_overloaded { 5 } else { 25 });
+        let objective = Duration::from_secs(1) + per_token * self.tokens() as u32;
         self.opened_at + objective.min(Duration::from_millis(4500)) - AFTER_PREFILL
     }
 }
@@ -187,10 +192,11 @@ impl Gateway {
             if attempt.stage != Stage::Reserving {
                 return;
             }
+            let is_overloaded = gateway.backlog.waiting > gateway.fleet.backlog_max() / 4;
             let prefill = Prefill {
                 attempt: id,
                 priority: request.priority,
-                due_in: request.pages_due_at().saturating_sub(now),
+                due_in: request.pages_due_at(is_overloaded).saturating_sub(now),
                 tenant: request.chat.tenant,
                 tokens: request.sequence(),
                 destination,
@@ -226,6 +232,18 @@ impl Gateway {
     }
 
     pub(crate) fn take_step(&mut self, now: Duration, link: LinkId, step: &Step) {
+        // Each request was last touched a step ago. In a short loop its cache misses overlap.
+        for key in step.runs.iter().filter_map(|run| self.attempts.get(&run.attempt)) {
+            let request = &self.requests[key];
+            black_box((
+                request.log.words.last().copied(),
+                request.is_streaming(),
+                request.readers.len(),
+                request.tokens(),
+                request.claim.is_settled(),
+            ));
+        }
+
         let mut rest = step.words.as_slice();
         for run in &step.runs {
             let Some(words) = rest.split_off(..run.count as usize) else { return };

@@ -90,6 +90,10 @@ impl Shell for GatewayShell {
     }
 
     fn settle(&mut self, _: Duration, driver: &Driver<Self>) -> Option<Duration> {
+        // As in `take_step`, a short loop first lets the cache misses overlap.
+        for (client, _) in &self.gateway.updates {
+            self.mailboxes.get(client).map(Mailbox::prefetch);
+        }
         // Updates go first, so that a stream ends before its cancel is acknowledged.
         for (client, update) in self.gateway.updates() {
             if let Some(mailbox) = self.mailboxes.get_mut(&client) {

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 /// The 32-bit FNV-1a hash of a word.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct TokenId(#[serde(with = "fixed_width")] pub u32);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct TokenId(pub u32);
 
 impl TokenId {
     pub fn of(word: &[u8]) -> Self {
@@ -13,19 +13,6 @@ impl TokenId {
                 (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193)
             }),
         )
-    }
-}
-
-/// Hashes are evenly spread, so a variable-length integer would only make them longer.
-mod fixed_width {
-    use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
-    pub fn serialize<S: Serializer>(id: &u32, serializer: S) -> Result<S::Ok, S::Error> {
-        id.to_le_bytes().serialize(serializer)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u32, D::Error> {
-        <[u8; 4]>::deserialize(deserializer).map(u32::from_le_bytes)
     }
 }
 
@@ -43,6 +30,7 @@ impl Prompt {
 
     /// Adds a message's content, or one text part of it.
     pub fn text(&mut self, text: &str) {
+        self.tokens.reserve(text.len() / 6);
         self.tokens.extend(text.split_ascii_whitespace().map(|word| TokenId::of(word.as_bytes())));
     }
 

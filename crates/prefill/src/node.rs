@@ -55,7 +55,7 @@ pub(crate) struct Job {
     pub(crate) destination: Destination,
     pub(crate) outlet: OutletId,
     pub(crate) due_at: Duration,
-    pub(crate) arrived_at: Duration,
+
     /// How many of its pages a pass has taken, how many exist, and how many have left.
     pub(crate) pages_scheduled: usize,
     pub(crate) pages_computed: usize,
@@ -169,7 +169,7 @@ impl Prefill {
                 pins,
                 destination: order.destination,
                 due_at: now.saturating_add(order.due_in),
-                arrived_at: now,
+
                 pages_scheduled: cached,
                 pages_computed: cached,
                 pages_sent: 0,
@@ -202,10 +202,8 @@ impl Prefill {
             (time_left(self.profile, order.tokens.len(), cached), now.saturating_add(order.due_in));
         let has_time = match order.priority {
             // The longest prompts are late even on an idle machine, and must still run somewhere.
-            _ if self.passes.queue.is_empty() => true,
-            Priority::New | Priority::Excess if baton_runtime::trial("order") == 1 => {
-                now + self.backlog(now) + time <= due_at
-            }
+            _ if self.passes.is_queue_empty() => true,
+
             Priority::Excess => self.has_time_for(now, time, due_at, EXCESS_SLACK),
             Priority::New => self.has_time_for(now, time, due_at, Duration::ZERO),
             Priority::Running => self.backlog(now) <= RUNNING_WAIT_MAX,

@@ -3,7 +3,7 @@
 //! A long prompt has a later deadline, so short ones slip in between its chunks. The same order
 //! tells admission exactly whether one more prompt would make any other late.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_model::{PAGE_TOKENS, PASS_TOKENS_MAX, Profile};
@@ -12,8 +12,9 @@ use crate::node::{Job, JobId, Prefill};
 
 #[derive(Default)]
 pub(crate) struct Passes {
-    /// Jobs with pages that no pass has taken yet, by deadline.
-    pub(crate) queue: BTreeSet<(Duration, JobId)>,
+    /// Jobs with pages that no pass has taken yet, by deadline, with the time that those need.
+    queue: BTreeMap<(Duration, JobId), Duration>,
+    queued_time: Duration,
     running: Option<Pass>,
 }
 
@@ -27,9 +28,23 @@ impl Passes {
         self.running.as_ref().map(|pass| pass.ends_at)
     }
 
+    pub(crate) fn is_queue_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    fn enqueue(&mut self, profile: Profile, id: JobId, job: &Job) {
+        let time = time_left(profile, job.tokens.len(), job.pages_scheduled);
+        self.queue.insert((job.due_at, id), time);
+        self.queued_time += time;
+    }
+
+    fn dequeue(&mut self, id: JobId, due_at: Duration) {
+        self.queued_time -= self.queue.remove(&(due_at, id)).unwrap_or_default();
+    }
+
     /// So that nothing meant for this job is done to a later one with the same id.
     pub(crate) fn forget(&mut self, id: JobId, due_at: Duration) {
-        self.queue.remove(&(due_at, id));
+        self.dequeue(id, due_at);
         self.running.iter_mut().for_each(|pass| pass.jobs.retain(|other| *other != id));
     }
 }
@@ -48,7 +63,7 @@ pub(crate) fn time_left(profile: Profile, tokens: usize, first: usize) -> Durati
 
 impl Prefill {
     pub(crate) fn enqueue(&mut self, now: Duration, id: JobId) {
-        self.passes.queue.insert((self.jobs[&id].due_at, id));
+        self.passes.enqueue(self.profile, id, &self.jobs[&id]);
         if self.passes.running.is_none() {
             self.begin_pass(now);
         }
@@ -56,7 +71,7 @@ impl Prefill {
 
     /// How long until everything that has been accepted is computed.
     pub(crate) fn backlog(&self, now: Duration) -> Duration {
-        self.queued().map(|(_, time)| time).sum::<Duration>() + self.pass_left(now)
+        self.passes.queued_time + self.pass_left(now)
     }
 
     /// Whether `time` of work can be done by `due_at`, and leave `slack` before every deadline that
@@ -68,7 +83,12 @@ impl Prefill {
         due_at: Duration,
         slack: Duration,
     ) -> bool {
-        let mut queued = self.queued().peekable();
+        let mut queued =
+            self.passes.queue.iter().map(|(&(due_at, _), &time)| (due_at, time)).peekable();
+        let soonest = queued.peek().map_or(due_at, |&(first, _)| first.min(due_at));
+        if now + self.backlog(now) + time + slack <= soonest {
+            return true;
+        }
         let mut clock = now + self.pass_left(now);
         while let Some((_, earlier)) = queued.next_if(|&(other_due_at, _)| other_due_at <= due_at) {
             clock += earlier;
@@ -79,13 +99,6 @@ impl Prefill {
                 clock += later;
                 clock + slack <= other_due_at
             })
-    }
-
-    fn queued(&self) -> impl Iterator<Item = (Duration, Duration)> {
-        self.passes.queue.iter().map(|(due_at, id)| {
-            let Job { tokens, pages_scheduled, .. } = &self.jobs[id];
-            (*due_at, time_left(self.profile, tokens.len(), *pages_scheduled))
-        })
     }
 
     fn pass_left(&self, now: Duration) -> Duration {
@@ -110,14 +123,7 @@ impl Prefill {
         let mut pass = Pass { ends_at: now + self.profile.pass_overhead(), jobs: Vec::new() };
         let mut pages_left = PASS_TOKENS_MAX / PAGE_TOKENS;
         while pages_left > 0
-            && let Some(&(_, id)) =
-                match baton_runtime::trial("order") {
-                    0 => self.passes.queue.first(),
-                    1 => self.passes.queue.iter().min_by_key(|(_, id)| self.jobs[id].arrived_at),
-                    _ => self.passes.queue.iter().min_by_key(|(_, id)| {
-                        self.jobs[id].pins.len() - self.jobs[id].pages_scheduled
-                    }),
-                }
+            && let Some(&(_, id)) = self.passes.queue.keys().next()
         {
             let job = self.jobs.get_mut(&id).expect("a job leaves the queue when it is removed");
             // Another job may have computed the same prefix while this one waited.
@@ -132,8 +138,9 @@ impl Prefill {
             pass.ends_at +=
                 chunk_time(self.profile, job.tokens.len(), job.pages_computed, job.pages_scheduled);
             pass.jobs.push(id);
-            if job.pages_scheduled == job.pins.len() {
-                self.passes.queue.remove(&(job.due_at, id));
+            self.passes.dequeue(id, job.due_at);
+            if job.pages_scheduled < job.pins.len() {
+                self.passes.enqueue(self.profile, id, job);
             }
         }
         self.passes.running = (!pass.jobs.is_empty()).then_some(pass);

@@ -100,6 +100,7 @@ pub struct Prefill {
     /// How soon the pages must be on their way for the request to meet its objective.
     pub due_in: Duration,
     pub tenant: Tenant,
+    #[serde(with = "packed")]
     pub tokens: Vec<TokenId>,
     pub destination: Destination,
 }
@@ -194,4 +195,22 @@ pub enum Cancelled {
     /// The ID is unknown here, and its tenant has too many such cancels.
     TooMany,
     Known,
+}
+
+/// A prompt as one run of bytes. Token by token it would take longer to encode than to tokenise.
+mod packed {
+    use baton_model::TokenId;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(tokens: &[TokenId], serializer: S) -> Result<S::Ok, S::Error> {
+        let ids: Vec<_> = tokens.iter().map(|token| token.0.to_le_bytes()).collect();
+        serializer.serialize_bytes(ids.as_flattened())
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Vec<TokenId>, D::Error> {
+        let (ids, _) = <&[u8]>::deserialize(deserializer)?.as_chunks();
+        Ok(ids.iter().map(|&id| TokenId(u32::from_le_bytes(id))).collect())
+    }
 }

@@ -68,7 +68,10 @@ pub struct Checksum(u64);
 
 impl Checksum {
     pub fn of(page: &[u8], position: usize) -> Self {
-        Self(XxHash3_64::oneshot(page) ^ mix(position as u64))
+        // Above 240 bytes XXH3 switches to a method that takes a kilobyte to pay off.
+        let piece_bytes = if page.len() < 1024 { 128 } else { page.len() };
+        let pieces = page.chunks(piece_bytes).map(XxHash3_64::oneshot);
+        Self(pieces.fold(position as u64, |checksum, piece| mix(checksum) ^ piece))
     }
 
     fn bound_to(self, short_origin: u64) -> u64 {

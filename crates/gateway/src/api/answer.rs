@@ -5,6 +5,7 @@
 //! [`Shortcut`] behind, through which single tokens go straight to the connection.
 
 use std::future::poll_fn;
+use std::hint::black_box;
 use std::mem;
 use std::task::{Context, Poll, Waker};
 
@@ -36,6 +37,15 @@ pub(super) enum Shortcut {
 }
 
 impl Mailbox {
+    pub(crate) fn prefetch(&self) {
+        black_box((
+            self.shortcut.as_ref().map(Shortcut::is_open),
+            self.cursor,
+            self.task.is_some(),
+            self.renderer,
+        ));
+    }
+
     /// `scratch` is shared by all mailboxes, so that a token allocates nothing.
     pub(crate) fn post(&mut self, update: Update, scratch: &mut BytesMut) {
         match update {

@@ -77,11 +77,11 @@ impl Body for Events {
         if self.has_ended {
             return Poll::Ready(None);
         }
-        // Hyper may be holding the head or an earlier frame. It flushes after every poll.
-        self.socket.iter().for_each(|socket| socket.is_flushed.store(false, Relaxed));
         let shortcut = || self.socket.clone().map(Shortcut).map(answer::Shortcut::Http1);
         let bytes;
         (bytes, self.has_ended) = ready!(self.answer.poll_events(context, shortcut));
+        // Hyper holds this frame, and the head before the first, until it has flushed.
+        self.socket.iter().for_each(|socket| socket.is_flushed.store(false, Relaxed));
         Poll::Ready(Some(Ok(Frame::data(bytes))))
     }
 

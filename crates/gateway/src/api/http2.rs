@@ -5,7 +5,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use bytes::{Bytes, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use h2::server::{Builder, SendResponse};
 use h2::{Reason, RecvStream, SendStream};
 use http::{Method, Request};
@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::answer::{self, Answer};
+use super::render::WORD_EVENT_BYTES_MAX;
 use super::routes::{Api, Content};
 use super::{CLIENT_SILENCE_MAX, Closing};
 use crate::Lane;
@@ -24,8 +25,6 @@ const STREAMS_MAX: u32 = 10_000;
 
 /// h2 queues whatever it is given. After this many events, a stream waits for its client to read.
 const SHORTCUT_EVENTS_MAX: u32 = 64;
-
-const SCRATCH_BYTES: usize = 32 << 10;
 
 pub(super) async fn serve(
     io: impl AsyncRead + AsyncWrite + Unpin,
@@ -65,7 +64,7 @@ pub(super) async fn serve(
 
 async fn respond(
     request: Request<RecvStream>,
-    mut reply: SendResponse<Bytes>,
+    mut reply: SendResponse<Data>,
     lane: Lane,
     api: Arc<Api>,
 ) -> Option<()> {
@@ -79,7 +78,7 @@ async fn respond(
     let mut stream = reply.send_response(http::Response::from_parts(head, ()), is_head).ok()?;
     let answer = match content {
         Content::Whole(_) if is_head => return Some(()),
-        Content::Whole(bytes) => return stream.send_data(bytes, true).ok(),
+        Content::Whole(bytes) => return stream.send_data(Data::Shared(bytes), true).ok(),
         Content::Events(answer) => answer,
     };
     loop {
@@ -87,7 +86,7 @@ async fn respond(
         let events;
         (stream, events) = next_events(&answer, stream).await?;
         if let Some((bytes, is_last)) = events {
-            stream.send_data(bytes, is_last).ok()?;
+            stream.send_data(Data::Shared(bytes), is_last).ok()?;
             if is_last {
                 return Some(());
             }
@@ -96,7 +95,7 @@ async fn respond(
 }
 
 /// Waits until flow control has let everything that is queued go.
-async fn wait_for_room(stream: &mut SendStream<Bytes>) -> Option<()> {
+async fn wait_for_room(stream: &mut SendStream<Data>) -> Option<()> {
     stream.reserve_capacity(1);
     while stream.capacity() == 0 {
         let Ok(room) =
@@ -114,8 +113,8 @@ async fn wait_for_room(stream: &mut SendStream<Bytes>) -> Option<()> {
 /// Lends the stream to the mailbox until there are events or a reason to look. `None` on a reset.
 async fn next_events(
     answer: &Answer,
-    stream: SendStream<Bytes>,
-) -> Option<(SendStream<Bytes>, Option<(Bytes, bool)>)> {
+    stream: SendStream<Data>,
+) -> Option<(SendStream<Data>, Option<(Bytes, bool)>)> {
     let mut ours = Some(Shortcut { stream, events_left: SHORTCUT_EVENTS_MAX });
     poll_fn(|context| {
         if let Some(answer::Shortcut::Http2(lent)) = answer.take_shortcut() {
@@ -136,7 +135,7 @@ async fn next_events(
 
 /// Queues events on a stream while its task sleeps.
 pub(super) struct Shortcut {
-    stream: SendStream<Bytes>,
+    stream: SendStream<Data>,
     events_left: u32,
 }
 
@@ -146,12 +145,40 @@ impl Shortcut {
     }
 
     pub(super) fn send(&mut self, scratch: &mut BytesMut, render: impl FnOnce(&mut BytesMut)) {
-        if scratch.capacity() < 256 {
-            scratch.reserve(SCRATCH_BYTES);
-        }
         render(scratch);
-        let is_queued = self.stream.send_data(scratch.split().freeze(), false).is_ok();
+        let mut event = [0; WORD_EVENT_BYTES_MAX];
+        let start = event.len() - scratch.len();
+        event[start..].copy_from_slice(scratch);
+        scratch.clear();
+        let is_queued = self.stream.send_data(Data::Inline { event, start }, false).is_ok();
         self.events_left = if is_queued { self.events_left - 1 } else { 0 };
+    }
+}
+
+/// What h2 queues. One word's event is held in place, so it needs no allocation.
+#[expect(clippy::large_enum_variant)]
+enum Data {
+    Inline { event: [u8; WORD_EVENT_BYTES_MAX], start: usize },
+    Shared(Bytes),
+}
+
+impl Buf for Data {
+    fn remaining(&self) -> usize {
+        self.chunk().len()
+    }
+
+    fn chunk(&self) -> &[u8] {
+        match self {
+            Self::Inline { event, start } => &event[*start..],
+            Self::Shared(bytes) => bytes,
+        }
+    }
+
+    fn advance(&mut self, count: usize) {
+        match self {
+            Self::Inline { start, .. } => *start += count,
+            Self::Shared(bytes) => bytes.advance(count),
+        }
     }
 }
 

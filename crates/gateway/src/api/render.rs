@@ -10,6 +10,9 @@ use bytes::{Bytes, BytesMut};
 use crate::event_id::hex;
 use crate::{Cursor, Ending, Error};
 
+/// The longest that an event with one word can be.
+pub(super) const WORD_EVENT_BYTES_MAX: usize = 248;
+
 /// Small enough to share a cache line with the rest of a stream's state.
 #[derive(Clone, Copy)]
 pub(super) struct Renderer {
@@ -28,7 +31,7 @@ impl Renderer {
     /// One event with all of `words`. It moves `cursor` past them.
     pub(super) fn words(&mut self, words: &[Word], cursor: &mut Cursor, bytes: &mut BytesMut) {
         cursor.advance(words);
-        bytes.reserve(240 + 7 * words.len());
+        bytes.reserve(WORD_EVENT_BYTES_MAX + 7 * words.len());
         bytes.extend_from_slice(b"id: ");
         cursor.id().write(bytes);
         bytes.extend_from_slice(b"\n");
@@ -110,4 +113,22 @@ fn usage(
         bytes,
         r#","usage":{{"prompt_tokens":{prompt_tokens},"completion_tokens":{completion_tokens},"total_tokens":{total_tokens},"prompt_tokens_details":{{"cached_tokens":{cached_tokens}}}}}}}"#
     );
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_model::{CONTEXT_TOKENS_MAX, Sample};
+    use baton_protocol::BodyDigest;
+
+    use super::*;
+
+    #[test]
+    fn one_words_event_is_never_longer_than_promised() {
+        let (key, word) = (RequestKey([0; 16]), Sample::new(0, 0).word);
+        let mut renderer = Renderer { created: u64::MAX, ..Renderer::new(key, true) };
+        let (mut cursor, mut bytes) = (Cursor::start(key, BodyDigest::of(b"")), BytesMut::new());
+        cursor.advance(&vec![word; CONTEXT_TOKENS_MAX]);
+        renderer.words(&[word], &mut cursor, &mut bytes);
+        assert!(bytes.len() <= WORD_EVENT_BYTES_MAX, "{}", bytes.len());
+    }
 }
