@@ -24,7 +24,8 @@ const HOLDERS_MAX: usize = 4;
 #[derive(Default)]
 pub(crate) struct Ledger {
     ids: Expiring<Known>,
-    logs: Expiring<Log>,
+    /// With the body that it answers, because a log may outlive an ID that was forgotten early.
+    logs: Expiring<(BodyDigest, Log)>,
     logged_words: usize,
     /// With the tenant, if the cancel counts against its quota.
     cancels: Expiring<Option<Tenant>>,
@@ -42,8 +43,8 @@ impl Ledger {
         self.ids.get(now, key)
     }
 
-    pub(crate) fn log(&self, now: Duration, key: RequestKey) -> Option<&Log> {
-        self.logs.get(now, key)
+    pub(crate) fn log(&self, now: Duration, key: RequestKey, body: BodyDigest) -> Option<&Log> {
+        self.logs.get(now, key).filter(|(answered, _)| *answered == body).map(|(_, log)| log)
     }
 
     pub(crate) fn is_cancelled(&self, now: Duration, key: RequestKey) -> bool {
@@ -59,6 +60,7 @@ impl Ledger {
     ) {
         self.remember(now, now + MEMORY, key, body);
         log.words.shrink_to_fit();
+        let log = (body, log);
         self.logged_words += weight(&log);
         self.logged_words -= self.logs.insert(now + MEMORY, key, log).as_ref().map_or(0, weight);
         while self.logged_words > LOGGED_WORDS_MAX {
@@ -141,7 +143,7 @@ impl Ledger {
     }
 }
 
-fn weight(log: &Log) -> usize {
+fn weight((_, log): &(BodyDigest, Log)) -> usize {
     log.words.len() + LOG_OVERHEAD_WORDS
 }
 
@@ -204,5 +206,45 @@ impl<V> Expiring<V> {
                 _ => return self.entries.remove(&key).map(|entry| entry.value),
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const KEY: RequestKey = RequestKey([1; 16]);
+
+    #[test]
+    fn a_log_is_never_given_to_another_body() {
+        let (mut ledger, now) = (Ledger::default(), Duration::ZERO);
+        ledger.remember_end(now, KEY, BodyDigest::of(b"first"), Log::default());
+        assert!(ledger.log(now, KEY, BodyDigest::of(b"first")).is_some());
+        assert!(ledger.log(now, KEY, BodyDigest::of(b"second")).is_none());
+    }
+
+    #[test]
+    fn everything_is_kept_for_a_minute_and_then_let_go() {
+        let (mut ledger, start) = (Ledger::default(), Duration::ZERO);
+        ledger.remember_end(start, KEY, BodyDigest::of(b""), Log::default());
+        assert!(ledger.remember_cancel(start, Tenant::named(b""), KEY, false));
+        for (now, is_kept) in [(Duration::from_secs(60), true), (MEMORY, false)] {
+            ledger.forget(now);
+            assert_eq!((ledger.ids() == 1, ledger.is_cancelled(now, KEY)), (is_kept, is_kept));
+        }
+        assert_eq!((ledger.logged_words, ledger.unknown_cancels.len()), (0, 0));
+    }
+
+    #[test]
+    fn one_tenants_flood_of_cancels_uses_up_only_its_own_quota() {
+        let (mut ledger, flooder) = (Ledger::default(), Tenant::named(b"flooder"));
+        let mut keys = (0..).map(|serial: u128| RequestKey(serial.to_le_bytes()));
+        let mut cancel = |tenant, is_known| {
+            ledger.remember_cancel(Duration::ZERO, tenant, keys.next().unwrap(), is_known)
+        };
+        assert!((0..UNKNOWN_CANCELS_PER_TENANT_MAX).all(|_| cancel(flooder, false)));
+        assert!(!cancel(flooder, false));
+        assert!(cancel(flooder, true));
+        assert!(cancel(Tenant::named(b"other"), false));
     }
 }

@@ -167,10 +167,8 @@ impl Gateway {
                 Reply::Claimed { key, claimed: self.judge_claim(now, caller, key, body) }
             }
             Call::Recall { key, body } => {
-                let open = self.requests.get(&key).map(|request| &request.log);
-                let log = open
-                    .or(self.ledger.log(now, key))
-                    .filter(|_| self.known_body(now, key) == Some(body));
+                let open = self.requests.get(&key).filter(|request| request.chat.body == body);
+                let log = open.map(|request| &request.log).or(self.ledger.log(now, key, body));
                 Reply::Recalled { key, body, log: log.cloned().unwrap_or_default() }
             }
             Call::Cancel { serial, tenant, key } => {
@@ -251,7 +249,7 @@ impl Gateway {
         }
         let mut holders =
             self.ledger.known(now, key).map_or(Vec::new(), |known| known.holders.to_vec());
-        if self.requests.contains_key(&key) || self.ledger.log(now, key).is_some() {
+        if self.requests.contains_key(&key) || self.ledger.log(now, key, body).is_some() {
             holders.push(self.fleet.my_id);
         }
         if let Some(&holder) = self.callers.get(&caller) {

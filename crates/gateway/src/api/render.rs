@@ -17,14 +17,15 @@ pub(super) const WORD_EVENT_BYTES_MAX: usize = 248;
 #[derive(Clone, Copy)]
 pub(super) struct Renderer {
     id: u64,
-    created: u64,
+    created: u32,
     include_usage: bool,
     has_sent_role: bool,
 }
 
 impl Renderer {
     pub(super) fn new(key: RequestKey, include_usage: bool) -> Self {
-        let created = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        let created =
+            SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() as u32;
         Self { id: u128::from_be_bytes(key.0) as u64, created, include_usage, has_sent_role: false }
     }
 
@@ -125,7 +126,7 @@ mod tests {
     #[test]
     fn one_words_event_is_never_longer_than_promised() {
         let (key, word) = (RequestKey([0; 16]), Sample::new(0, 0).word);
-        let mut renderer = Renderer { created: u64::MAX, ..Renderer::new(key, true) };
+        let mut renderer = Renderer { created: u32::MAX, ..Renderer::new(key, true) };
         let (mut cursor, mut bytes) = (Cursor::start(key, BodyDigest::of(b"")), BytesMut::new());
         cursor.advance(&vec![word; CONTEXT_TOKENS_MAX]);
         renderer.words(&[word], &mut cursor, &mut bytes);
