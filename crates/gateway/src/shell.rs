@@ -7,11 +7,11 @@ use std::time::Duration;
 use baton_cluster::{Callee, Callers};
 use baton_protocol::{Call, CallerId, Member, Reply, RequestKey, Tenant};
 use baton_runtime::{Driver, Link, Metrics, Pump, Purpose, Secret, Shell, admin::Admin, net};
-use bytes::BytesMut;
+
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
-use crate::api::Mailbox;
+use crate::api::{Courier, Mailbox};
 use crate::{Action, Chat, ClientId, Error, Gateway, LinkId};
 
 /// Answers that are open, or have ended and are still unread.
@@ -23,7 +23,7 @@ pub struct GatewayShell {
     links: FxHashMap<LinkId, Link>,
     callers: Callers,
     mailboxes: FxHashMap<ClientId, Mailbox>,
-    scratch: BytesMut,
+    courier: Courier,
     cancels: FxHashMap<ClientId, oneshot::Sender<Result<(), Error>>>,
     clients: u64,
 }
@@ -35,7 +35,7 @@ pub fn start(me: Member, secret: Secret) -> io::Result<Driver<GatewayShell>> {
         links: FxHashMap::default(),
         callers: Callers::default(),
         mailboxes: FxHashMap::default(),
-        scratch: BytesMut::new(),
+        courier: Courier::start()?,
         cancels: FxHashMap::default(),
         clients: 0,
     })
@@ -97,9 +97,10 @@ impl Shell for GatewayShell {
         // Updates go first, so that a stream ends before its cancel is acknowledged.
         for (client, update) in self.gateway.updates() {
             if let Some(mailbox) = self.mailboxes.get_mut(&client) {
-                mailbox.post(update, &mut self.scratch);
+                mailbox.post(update, &mut self.courier);
             }
         }
+        self.courier.flush();
         for action in self.gateway.actions() {
             match action {
                 Action::Dial(id, address) => {

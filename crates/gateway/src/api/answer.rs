@@ -6,8 +6,8 @@
 
 use std::future::poll_fn;
 use std::hint::black_box;
-use std::mem;
 use std::task::{Context, Poll, Waker};
+use std::{io, mem};
 
 use baton_model::Word;
 use baton_runtime::Driver;
@@ -36,6 +36,23 @@ pub(super) enum Shortcut {
     Http2(http2::Shortcut),
 }
 
+/// What all shortcuts share.
+pub(crate) struct Courier {
+    writers: http1::Writers,
+    scratch: BytesMut,
+}
+
+impl Courier {
+    pub(crate) fn start() -> io::Result<Self> {
+        Ok(Self { writers: http1::Writers::start()?, scratch: BytesMut::new() })
+    }
+
+    /// Follows every round of [`Mailbox::post`].
+    pub(crate) fn flush(&mut self) {
+        self.writers.flush();
+    }
+}
+
 impl Mailbox {
     pub(crate) fn prefetch(&self) {
         black_box((
@@ -46,15 +63,14 @@ impl Mailbox {
         ));
     }
 
-    /// `scratch` is shared by all mailboxes, so that a token allocates nothing.
-    pub(crate) fn post(&mut self, update: Update, scratch: &mut BytesMut) {
+    pub(crate) fn post(&mut self, update: Update, courier: &mut Courier) {
         match update {
             Update::Start(cursor) => self.cursor = Some(cursor),
             Update::Words(words) => {
                 let is_caught_up = self.task.is_some() && words.len() == 1;
                 match (&mut self.shortcut, &mut self.cursor) {
                     (Some(shortcut), Some(cursor)) if is_caught_up && shortcut.is_open() => {
-                        shortcut.send(scratch, |bytes| self.renderer.words(&words, cursor, bytes));
+                        shortcut.send(courier, |bytes| self.renderer.words(&words, cursor, bytes));
                         if shortcut.is_open() {
                             return;
                         }
@@ -99,10 +115,10 @@ impl Shortcut {
         }
     }
 
-    fn send(&mut self, scratch: &mut BytesMut, render: impl FnOnce(&mut BytesMut)) {
+    fn send(&mut self, courier: &mut Courier, render: impl FnOnce(&mut BytesMut)) {
         match self {
-            Self::Http1(shortcut) => shortcut.send(scratch, render),
-            Self::Http2(shortcut) => shortcut.send(scratch, render),
+            Self::Http1(shortcut) => shortcut.send(&mut courier.writers, render),
+            Self::Http2(shortcut) => shortcut.send(&mut courier.scratch, render),
         }
     }
 }

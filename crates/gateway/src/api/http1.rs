@@ -1,4 +1,7 @@
-//! HTTP/1.1, by hyper. A token costs one system call, and little else.
+//! HTTP/1.1, by hyper.
+//!
+//! Each token costs a system call, which is ten times everything else that the gateway does for it.
+//! So those calls are made by [`Writers`], and the gateway's own thread stays free to answer.
 
 use std::convert::Infallible;
 use std::io::{self, IoSlice};
@@ -6,6 +9,7 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
+use std::{mem, thread};
 
 use bytes::{Buf, Bytes, BytesMut};
 use http::{Request, Version};
@@ -21,6 +25,13 @@ use tokio::net::TcpStream;
 use super::answer::{self, Answer};
 use super::routes::{Api, Content};
 use super::{CLIENT_SILENCE_MAX, Closing};
+use crate::event_id::hex;
+
+const WRITERS_MAX: usize = 4;
+const QUEUED_BATCHES_MAX: usize = 1024;
+
+/// Fewer writes than this are not worth waking a thread for.
+const BATCH_WRITES_MIN: usize = 8;
 
 /// Hyper's buffer would otherwise grow to hold the longest prompt, and stay so.
 const BUFFER_BYTES_MAX: usize = 16 << 10;
@@ -93,10 +104,10 @@ impl Body for Events {
 /// A connection that hyper and a [`Shortcut`] take turns to write to.
 struct Socket {
     stream: TcpStream,
-    /// Everything that either of them has written is in the kernel.
+    /// Hyper holds no bytes, and the kernel has room.
     is_flushed: AtomicBool,
-    /// The rest of a chunk that the kernel took only in part. It goes before anything of hyper's.
-    unsent: Mutex<Bytes>,
+    /// The shortcut's chunks. Whoever writes next, hyper included, sends these first.
+    unsent: Mutex<BytesMut>,
 }
 
 /// Writes whole chunks between hyper's.
@@ -107,23 +118,65 @@ impl Shortcut {
         self.0.is_flushed.load(Relaxed)
     }
 
-    pub(super) fn send(&self, chunk: &mut BytesMut, render: impl FnOnce(&mut BytesMut)) {
+    pub(super) fn send(&self, writers: &mut Writers, render: impl FnOnce(&mut BytesMut)) {
         const HEAD: &[u8] = b"00\r\n";
-        chunk.extend_from_slice(HEAD);
-        render(chunk);
+        let mut unsent = self.0.unsent.lock();
+        let start = unsent.len();
+        unsent.extend_from_slice(HEAD);
+        render(&mut unsent);
+        let chunk = &mut unsent[start..];
         let length = u8::try_from(chunk.len() - HEAD.len()).expect("one word's event is short");
-        chunk[..2].copy_from_slice(
-            &[length >> 4, length & 15].map(|digit| b"0123456789abcdef"[digit as usize]),
-        );
-        chunk.extend_from_slice(b"\r\n");
-
-        // After an error, too, hyper takes over, and meets the same error.
-        let sent = rustix::net::send(&self.0.stream, chunk, SendFlags::NOSIGNAL).unwrap_or(0);
-        if sent < chunk.len() {
-            *self.0.unsent.lock() = Bytes::copy_from_slice(&chunk[sent..]);
-            self.0.is_flushed.store(false, Relaxed);
+        chunk[..2].copy_from_slice(&hex(length.into())[14..]);
+        unsent.extend_from_slice(b"\r\n");
+        // If the writers are behind, one write takes both tokens, and so they catch up.
+        if start == 0 {
+            writers.batch.push(self.0.clone());
         }
-        chunk.clear();
+    }
+}
+
+/// Threads that do nothing but write what shortcuts have queued.
+pub(crate) struct Writers {
+    batch: Vec<Arc<Socket>>,
+    queue: crossbeam_channel::Sender<Vec<Arc<Socket>>>,
+}
+
+impl Writers {
+    pub(crate) fn start() -> io::Result<Self> {
+        let (queue, batches) = crossbeam_channel::bounded(QUEUED_BATCHES_MAX);
+        for _ in 0..thread::available_parallelism()?.get().min(WRITERS_MAX) {
+            let batches = batches.clone();
+            thread::Builder::new()
+                .name("writer".into())
+                .spawn(|| batches.into_iter().for_each(write))?;
+        }
+        Ok(Self { batch: Vec::new(), queue })
+    }
+
+    pub(crate) fn flush(&mut self) {
+        let batch = mem::take(&mut self.batch);
+        if batch.len() < BATCH_WRITES_MIN || baton_runtime::trial("writers") == 1 {
+            write(batch);
+        } else if let Err(refused) = self.queue.try_send(batch) {
+            write(refused.into_inner());
+        }
+    }
+}
+
+fn write(batch: Vec<Arc<Socket>>) {
+    for socket in batch {
+        let mut unsent = socket.unsent.lock();
+        if unsent.is_empty() {
+            continue;
+        }
+        let sent = rustix::net::send(&socket.stream, &unsent, SendFlags::NOSIGNAL).unwrap_or(0);
+        if sent == unsent.len() {
+            unsent.clear();
+        } else {
+            // With the next update hyper takes over, and waits for room or meets the same error.
+            unsent.advance(sent);
+            socket.is_flushed.store(false, Relaxed);
+        }
     }
 }
 

@@ -19,7 +19,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-pub(crate) use answer::Mailbox;
+pub(crate) use answer::{Courier, Mailbox};
 pub use keys::ApiKeys;
 pub use parse::{Ask, parse_chat};
 use routes::Api;
