@@ -341,6 +341,11 @@ impl Gateway {
     }
 
     pub(crate) fn watch_attempt(&mut self, now: Duration, request: &mut Request) {
+        // A worker that streams to us is never silent, though our calls may not be reaching it.
+        let is_unanswered = request.attempt.is_some() && request.priority < Priority::Running;
+        if is_unanswered && now - request.opened_at > NO_WORKERS_WAIT_MAX {
+            return self.fail(request, &Error::BUSY);
+        }
         let patience = TRANSFER_PATIENCE * (1 << request.retries.faults.min(3));
         if let Some(Attempt { stage: Stage::Transferring { since }, .. }) = request.attempt
             && now - since > patience
