@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use baton_fabric::Memory;
 use baton_pool::Page;
-use baton_runtime::{Histogram, Metrics, seconds_histogram};
+use baton_runtime::{Histogram, Metrics};
 use serde_json::{Value, json};
 
 use crate::Decode;
 
 const STATUS_PAGES_MAX: usize = 16;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Counters {
     pub tokens: u64,
     pub stale_writes_refused: u64,
@@ -27,30 +27,11 @@ pub struct Counters {
     last_freed_at: Option<Duration>,
 }
 
-impl Default for Counters {
-    fn default() -> Self {
-        Self {
-            tokens: 0,
-            stale_writes_refused: 0,
-            seal_failures: 0,
-            tickets_quarantined: 0,
-            transfers_broken: 0,
-            streams_evicted: 0,
-            nic_restarts: 0,
-            writes_delayed: 0,
-            quarantine_page_seconds: 0.0,
-            reclaim_seconds: seconds_histogram(),
-            reuse_seconds: seconds_histogram(),
-            last_freed_at: None,
-        }
-    }
-}
-
 impl Counters {
     pub(crate) fn reclaimed(&mut self, now: Duration, quarantined_at: Duration, pages: usize) {
-        let seconds = (now - quarantined_at).as_secs_f64();
-        self.reclaim_seconds.observe(seconds);
-        self.quarantine_page_seconds += seconds * pages as f64;
+        let held = now - quarantined_at;
+        self.reclaim_seconds.observe(held);
+        self.quarantine_page_seconds += held.as_secs_f64() * pages as f64;
         self.pages_freed(now);
     }
 
@@ -61,19 +42,21 @@ impl Counters {
     /// The pool hands out the page that was freed last, so this is that page's time of rest.
     pub(crate) fn pages_taken(&mut self, now: Duration) {
         if let Some(freed_at) = self.last_freed_at.take() {
-            self.reuse_seconds.observe((now - freed_at).as_secs_f64());
+            self.reuse_seconds.observe(now - freed_at);
         }
     }
 }
 
 impl<M: Memory> Decode<M> {
     #[rustfmt::skip]
-    pub(crate) fn metrics(&self, metrics: &mut Metrics) {
+    pub(crate) fn metrics(&self, now: Duration, metrics: &mut Metrics) {
         let counters = &self.counters;
+        let oldest = self.quarantined_since.values().map(|&since| now - since).max().unwrap_or_default();
         metrics.gauges(("pages", "state"), "Pages of the pool, by state", self.pages_by_state());
         metrics.gauge("streams", "Streams in the batch", self.batch.len());
         metrics.gauge("nic_writes_delayed", "Writes that an injected fault is holding", counters.writes_delayed);
         metrics.gauge("quarantine_tickets", "Tickets that are waiting for proof", self.quarantined_since.len());
+        metrics.gauge("quarantine_oldest_seconds", "The longest that any of them has waited", oldest.as_secs_f64());
         metrics.counter("generation_tokens", "Tokens produced", counters.tokens);
         metrics.counter("stale_writes_refused", "Late writes that the fence stopped", counters.stale_writes_refused);
         metrics.counter("seal_failures", "Pages that failed their check", counters.seal_failures);
@@ -81,7 +64,7 @@ impl<M: Memory> Decode<M> {
         metrics.counter("transfers_broken", "Tickets closed under a request that still wanted them", counters.transfers_broken);
         metrics.counter("streams_evicted", "Streams handed back for want of pages, or to drain", counters.streams_evicted);
         metrics.counter("nic_restarts", "NIC processes replaced", counters.nic_restarts);
-        metrics.fractional_counter("quarantine_page_seconds", "Time in quarantine, summed over pages", counters.quarantine_page_seconds);
+        metrics.counter("quarantine_page_seconds", "Time in quarantine, summed over pages", counters.quarantine_page_seconds);
         metrics.histogram("reclaim_seconds", "Time from quarantine to free", &counters.reclaim_seconds);
         metrics.histogram("page_reuse_seconds", "Time from a free to that page's next owner", &counters.reuse_seconds);
     }

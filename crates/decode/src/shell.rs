@@ -123,8 +123,8 @@ impl Callee for DecodeShell {
 }
 
 impl Admin for DecodeShell {
-    fn metrics(&self, _: Duration, metrics: &mut Metrics) {
-        self.decode.metrics(metrics);
+    fn metrics(&self, now: Duration, metrics: &mut Metrics) {
+        self.decode.metrics(now, metrics);
         metrics.gauge("links", "Connections to other nodes", self.callers.count());
     }
 

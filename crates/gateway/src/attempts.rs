@@ -18,6 +18,7 @@ use crate::fleet::LinkId;
 use crate::node::Gateway;
 use crate::request::Request;
 use crate::routing::{Demand, NoRoute, Route};
+use crate::story::Turn;
 use crate::{Code, Error};
 
 /// How long a new request may wait for room. It leaves time to meet the first-token objective.
@@ -179,6 +180,7 @@ impl Gateway {
         self.fleet.ask(now, route.decode, Call::Reserve(reserve), &mut self.actions);
         self.fleet.transfer_began(route, request.tokens());
         self.attempts.insert(id, request.chat.key);
+        self.mark(now, request, Turn::Reserve, route.decode);
         request.attempt = Some(Attempt {
             id,
             route,
@@ -207,6 +209,7 @@ impl Gateway {
                 Call::Prefill(prefill),
                 &mut gateway.actions,
             );
+            gateway.mark(now, request, Turn::Prefill, attempt.route.prefill);
             gateway.claim(now, request);
             request.attempt = Some(Attempt { stage: Stage::Prefilling, ..attempt });
         });
@@ -216,15 +219,16 @@ impl Gateway {
         self.update_attempt(now, id, |gateway, request, _| {
             if request.priority < Priority::Running {
                 request.log.cached_tokens = cached_tokens.min(request.chat.prompt.len() as u32);
-                gateway.counters.queue_seconds.observe((now - request.opened_at).as_secs_f64());
+                gateway.counters.queue_seconds.observe(now - request.opened_at);
             }
             request.priority = Priority::Running;
         });
     }
 
     pub(crate) fn sent(&mut self, now: Duration, id: AttemptId) {
-        self.update_attempt(now, id, |_, request, attempt| {
+        self.update_attempt(now, id, |gateway, request, attempt| {
             if attempt.stage == Stage::Prefilling {
+                gateway.mark(now, request, Turn::Transfer, attempt.route.decode);
                 request.attempt =
                     Some(Attempt { stage: Stage::Transferring { since: now }, ..attempt });
             }
@@ -258,11 +262,13 @@ impl Gateway {
                 || run.position as usize != request.tokens()
                 || !has_room
             {
+                self.counters.runs_out_of_order += 1;
                 self.update(now, key, |gateway, request| gateway.retry_after_fault(now, request));
                 continue;
             }
             request.log.words.extend_from_slice(words);
             request.log.finish = run.finish;
+            self.counters.tokens(now, request);
             if attempt.stage == Stage::Streaming && run.finish.is_none() {
                 // Nearly every token comes this way.
                 request.deliver(&mut self.updates);
@@ -276,6 +282,11 @@ impl Gateway {
 
     fn took_tokens(&mut self, now: Duration, request: &mut Request, attempt: Attempt) {
         if attempt.stage != Stage::Streaming {
+            // The first token can overtake prefill's word that the pages have left.
+            if attempt.stage == Stage::Prefilling {
+                self.mark(now, request, Turn::Transfer, attempt.route.decode);
+            }
+            self.mark(now, request, Turn::Decode, attempt.route.decode);
             self.fleet.transfer_ended(attempt.route, true);
             if attempt.is_from_the_start {
                 self.counters.first_token(now, request);
@@ -319,6 +330,7 @@ impl Gateway {
         self.update_attempt(now, id, |gateway, request, _| match failure {
             Failure::TransferBroken => gateway.retry_after_fault(now, request),
             Failure::Evicted => {
+                gateway.mark(now, request, Turn::Moved("evicted"), link);
                 gateway.fleet.refused(now, link, Priority::Running, request.tokens());
                 gateway.end_attempt(request);
                 request.priority = Priority::Running;
@@ -355,6 +367,10 @@ impl Gateway {
     }
 
     fn retry_after_fault(&mut self, now: Duration, request: &mut Request) {
+        if let Some(Attempt { route, .. }) = request.attempt {
+            let reason = if request.is_streaming() { "stream lost" } else { "transfer failed" };
+            self.mark(now, request, Turn::Moved(reason), route.decode);
+        }
         if let Some(Attempt { route, stage, .. }) = request.attempt
             && stage != Stage::Streaming
         {

@@ -12,11 +12,13 @@ mod fairness;
 mod fleet;
 mod ledger;
 mod node;
+pub mod otlp;
 mod peers;
 mod report;
 mod request;
 mod routing;
 pub mod shell;
+mod story;
 
 pub use error::{Code, Error};
 pub use event_id::{Cursor, EventId};

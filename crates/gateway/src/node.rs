@@ -16,6 +16,7 @@ use crate::fleet::{Fleet, LinkId};
 use crate::ledger::Ledger;
 use crate::peers::{Claim, PendingCancel};
 use crate::request::{Chat, ClientId, Reader, Request, Update};
+use crate::story::Marks;
 use crate::{Code, Counters, Cursor, Error};
 
 /// Every deadline and every wait is looked at this often.
@@ -57,6 +58,7 @@ pub struct Gateway {
     pub(crate) has_list: bool,
     pub(crate) draining: bool,
     pub(crate) counters: Counters,
+    pub(crate) marks: Marks,
     pub(crate) actions: Vec<Action>,
     pub(crate) updates: Vec<(ClientId, Update)>,
 }
@@ -82,6 +84,7 @@ impl Gateway {
             has_list: false,
             draining: false,
             counters: Counters::default(),
+            marks: Marks::default(),
             actions: Vec::new(),
             updates: Vec::new(),
         }
@@ -174,7 +177,8 @@ impl Gateway {
         }
         self.ticked_at = now;
 
-        while let Some(&(_, client)) = self.deadlines.first().filter(|&&(at, _)| at <= now) {
+        while let Some(&(at, client)) = self.deadlines.first().filter(|&&(at, _)| at <= now) {
+            self.counters.cancel_seconds.observe(now - at);
             self.detach(now, client);
             self.updates.push((client, Update::Failed(Error::TIMEOUT)));
         }

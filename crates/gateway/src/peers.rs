@@ -378,6 +378,8 @@ impl Gateway {
                     .because("Too many cancels of unknown request IDs. Try again shortly.")),
                 (false, Cancelled::Known | Cancelled::Unknown) => Ok(()),
             };
+        self.counters.cancels_unconfirmed += u64::from(!cancel.unheard.is_empty());
+        self.counters.cancel_seconds.observe(now - cancel.since);
         self.cancels.remove(&client);
         self.actions.push(Action::CancelDone(client, result));
     }

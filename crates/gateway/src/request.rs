@@ -59,6 +59,7 @@ pub(crate) struct Request {
     /// The order of arrival.
     pub(crate) serial: u64,
     pub(crate) opened_at: Duration,
+    pub(crate) last_token_at: Option<Duration>,
     pub(crate) chat: Chat,
     prompt_digest: PromptDigest,
     pub(crate) affinity: Option<Affinity>,
@@ -100,6 +101,7 @@ impl Request {
         Self {
             serial,
             opened_at: now,
+            last_token_at: None,
             chat,
             affinity: popularity.observe(now, &origins),
             prompt_digest: PromptDigest::of(origins),

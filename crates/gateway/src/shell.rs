@@ -12,6 +12,8 @@ use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
 use crate::api::{Courier, Mailbox};
+use crate::otlp::Tracer;
+use crate::story::{Stories, Title, log_failure};
 use crate::{Action, Chat, ClientId, Error, Gateway, LinkId};
 
 /// Answers that are open, or have ended and are still unread.
@@ -24,18 +26,26 @@ pub struct GatewayShell {
     callers: Callers,
     mailboxes: FxHashMap<ClientId, Mailbox>,
     courier: Courier,
+    stories: Stories,
     cancels: FxHashMap<ClientId, oneshot::Sender<Result<(), Error>>>,
     clients: u64,
 }
 
-pub fn start(me: Member, secret: Secret) -> io::Result<Driver<GatewayShell>> {
+pub fn start(
+    me: Member,
+    secret: Secret,
+    tracer: Option<Tracer>,
+) -> io::Result<Driver<GatewayShell>> {
+    let mut gateway = Gateway::new(me);
+    (gateway.marks.keeps_moves, gateway.marks.keeps_stages) = (true, tracer.is_some());
     Driver::start(GatewayShell {
-        gateway: Gateway::new(me),
+        gateway,
         secret,
         links: FxHashMap::default(),
         callers: Callers::default(),
         mailboxes: FxHashMap::default(),
         courier: Courier::start()?,
+        stories: Stories::new(tracer),
         cancels: FxHashMap::default(),
         clients: 0,
     })
@@ -45,16 +55,25 @@ impl GatewayShell {
     pub(crate) fn open(
         &mut self,
         now: Duration,
+        title: Title,
         chat: Chat,
         mailbox: Mailbox,
     ) -> Result<ClientId, Error> {
         if self.mailboxes.len() >= ANSWERS_MAX {
+            self.turn_away(&title.id, &Error::BUSY);
             return Err(Error::BUSY);
         }
         let client = self.next_client();
         self.mailboxes.insert(client, mailbox);
+        self.stories.begin(now, client, title);
         self.gateway.open(now, client, chat);
         Ok(client)
+    }
+
+    /// Notes a request that failed before the state machine could hear of it.
+    pub(crate) fn turn_away(&mut self, request_id: &str, error: &Error) {
+        self.gateway.counters.count(error.code.as_str());
+        log_failure(request_id, None, error);
     }
 
     pub(crate) fn mailbox(&mut self, client: ClientId) -> &mut Mailbox {
@@ -63,6 +82,7 @@ impl GatewayShell {
 
     pub(crate) fn close(&mut self, now: Duration, client: ClientId) {
         self.mailboxes.remove(&client);
+        self.stories.end(now, client, None);
         self.gateway.close(now, client);
     }
 
@@ -89,13 +109,17 @@ impl Shell for GatewayShell {
         self.gateway.tick(now);
     }
 
-    fn settle(&mut self, _: Duration, driver: &Driver<Self>) -> Option<Duration> {
+    fn settle(&mut self, now: Duration, driver: &Driver<Self>) -> Option<Duration> {
+        for (client, mark) in self.gateway.marks.fresh.drain(..) {
+            self.stories.mark(client, mark);
+        }
         // As in `take_step`, a short loop first lets the cache misses overlap.
         for (client, _) in &self.gateway.updates {
             self.mailboxes.get(client).map(Mailbox::prefetch);
         }
         // Updates go first, so that a stream ends before its cancel is acknowledged.
         for (client, update) in self.gateway.updates() {
+            self.stories.hear(now, client, &update);
             if let Some(mailbox) = self.mailboxes.get_mut(&client) {
                 mailbox.post(update, &mut self.courier);
             }
@@ -162,6 +186,7 @@ impl Callee for GatewayShell {
 impl Admin for GatewayShell {
     fn metrics(&self, _: Duration, metrics: &mut Metrics) {
         self.gateway.metrics(metrics);
+        self.stories.metrics(metrics);
         metrics.gauge(
             "links",
             "Connections to other nodes",

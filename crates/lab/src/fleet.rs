@@ -79,6 +79,8 @@ impl Fleet {
             .args(["up", "--supervised", "--port", "0", "--state-dir"])
             .arg(directory.path())
             .args(arguments.into_iter().map(Into::into))
+            // Whoever starts a fleet here sees its requests fail at first hand.
+            .env("BATON_LOG", std::env::var_os("BATON_LOG").unwrap_or("warn".into()))
             .stdin(Stdio::null())
             .stdout(Stdio::null())
             .spawn()

@@ -12,7 +12,7 @@ use tokio::{net::TcpListener, time::timeout};
 
 use crate::{Driver, Metrics, Shell, net};
 
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
 const BODY_BYTES_MAX: usize = 4096;
 const BODY_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -48,9 +48,9 @@ async fn answer<S: Admin>(
 ) -> Result<Response<Full<Bytes>>, Infallible> {
     Ok(match (request.method(), request.uri().path()) {
         (&Method::GET, "/metrics") => {
-            let mut metrics = Metrics::new();
+            let mut metrics = Metrics::default();
             driver.with(|shell, now| shell.metrics(now, &mut metrics));
-            respond(StatusCode::OK, OPEN_METRICS, metrics.text())
+            respond(StatusCode::OK, PROMETHEUS_TEXT, metrics.into_text())
         }
         (&Method::GET, "/status") => {
             let status = driver.with(|shell, now| shell.status(now));

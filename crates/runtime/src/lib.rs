@@ -13,7 +13,7 @@ use std::{fs, io};
 
 pub use driver::{Driver, Shell};
 pub use link::{FRAME_BYTES_MAX, Link, Pump, decode_frames, encode_frame};
-pub use metrics::{Histogram, Metrics, seconds_histogram};
+pub use metrics::{Histogram, Metrics};
 pub use secret::{Purpose, Secret};
 
 /// Memory is handed out lazily, so a pool that is too large would work until the kernel killed it

@@ -1,45 +1,63 @@
 //! A node's figures at one instant, as Prometheus text.
+//!
+//! By hand: the official crate's histogram takes a lock for every token, and it writes only
+//! OpenMetrics, which `promtool check metrics` rejects.
 
-use std::sync::atomic::AtomicU64;
+use std::fmt::{Display, Write};
+use std::time::Duration;
 
-pub use prometheus_client::metrics::histogram::Histogram;
-use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge};
-use prometheus_client::registry::Registry;
+/// Every limit that Baton promises is one of these, so that an alert need not interpolate.
+const BOUNDS_MICROSECONDS: [u64; 21] = [
+    100,
+    1_000,
+    2_500,
+    5_000,
+    10_000,
+    20_000,
+    30_000,
+    40_000,
+    50_000,
+    75_000,
+    100_000,
+    200_000,
+    500_000,
+    1_000_000,
+    2_000_000,
+    5_000_000,
+    10_000_000,
+    30_000_000,
+    60_000_000,
+    120_000_000,
+    300_000_000,
+];
 
-type Label = [(&'static str, &'static str); 1];
-
-/// State machines keep plain numbers, and copy them in here when scraped.
-pub struct Metrics(Registry);
-
-/// A histogram for anything from a tenth of a millisecond to a minute.
-pub fn seconds_histogram() -> Histogram {
-    Histogram::new([
-        0.0001, 0.001, 0.0025, 0.005, 0.01, 0.02, 0.03, 0.04, 0.05, 0.075, 0.1, 0.2, 0.5, 1.0, 2.0,
-        5.0, 10.0, 30.0, 60.0,
-    ])
+/// Counts times from a tenth of a millisecond to five minutes.
+#[derive(Clone, Debug, Default)]
+pub struct Histogram {
+    counts: [u64; BOUNDS_MICROSECONDS.len() + 1],
+    sum_microseconds: u64,
 }
 
+impl Histogram {
+    #[inline]
+    pub fn observe(&mut self, time: Duration) {
+        let microseconds = time.as_micros() as u64;
+        self.counts[BOUNDS_MICROSECONDS.partition_point(|&bound| bound < microseconds)] += 1;
+        self.sum_microseconds = self.sum_microseconds.wrapping_add(microseconds);
+    }
+}
+
+/// State machines keep plain numbers, and write them in here when scraped.
+#[derive(Default)]
+pub struct Metrics(String);
+
 impl Metrics {
-    pub(crate) fn new() -> Self {
-        Self(Registry::with_prefix("baton"))
+    pub fn counter(&mut self, name: &str, help: &str, value: impl Display) {
+        self.family(&format!("{name}_total"), "counter", help, [("", value)]);
     }
 
-    pub fn counter(&mut self, name: &str, help: &str, value: u64) {
-        let counter = Counter::<u64>::default();
-        counter.inc_by(value);
-        self.0.register(name, help, counter);
-    }
-
-    pub fn fractional_counter(&mut self, name: &str, help: &str, value: f64) {
-        let counter = Counter::<f64, AtomicU64>::default();
-        counter.inc_by(value);
-        self.0.register(name, help, counter);
-    }
-
-    pub fn gauge(&mut self, name: &str, help: &str, value: usize) {
-        let gauge = Gauge::<i64>::default();
-        gauge.set(value as i64);
-        self.0.register(name, help, gauge);
+    pub fn gauge(&mut self, name: &str, help: &str, value: impl Display) {
+        self.family(name, "gauge", help, [("", value)]);
     }
 
     pub fn counters(
@@ -48,11 +66,7 @@ impl Metrics {
         help: &str,
         values: impl IntoIterator<Item = (&'static str, u64)>,
     ) {
-        let family = Family::<Label, Counter>::default();
-        for (labelled, value) in values {
-            family.get_or_create(&[(label, labelled)]).inc_by(value);
-        }
-        self.0.register(name, help, family);
+        self.family(&format!("{name}_total"), "counter", help, labelled(label, values));
     }
 
     pub fn gauges(
@@ -61,20 +75,62 @@ impl Metrics {
         help: &str,
         values: impl IntoIterator<Item = (&'static str, usize)>,
     ) {
-        let family = Family::<Label, Gauge>::default();
-        for (labelled, value) in values {
-            family.get_or_create(&[(label, labelled)]).set(value as i64);
-        }
-        self.0.register(name, help, family);
+        self.family(name, "gauge", help, labelled(label, values));
     }
 
     pub fn histogram(&mut self, name: &str, help: &str, histogram: &Histogram) {
-        self.0.register(name, help, histogram.clone());
+        let seconds = |microseconds: u64| (microseconds as f64 / 1e6).to_string();
+        let bounds = BOUNDS_MICROSECONDS.map(seconds).into_iter().chain(["+Inf".into()]);
+        let (mut samples, mut count) = (Vec::new(), 0);
+        for (bound, within) in bounds.zip(histogram.counts) {
+            count += within;
+            samples.push((format!("_bucket{{le=\"{bound}\"}}"), count.to_string()));
+        }
+        samples.push(("_sum".into(), seconds(histogram.sum_microseconds)));
+        samples.push(("_count".into(), count.to_string()));
+        self.family(name, "histogram", help, samples);
     }
 
-    pub(crate) fn text(&self) -> String {
-        let mut text = String::new();
-        prometheus_client::encoding::text::encode(&mut text, &self.0).expect("a String has room");
-        text
+    fn family(
+        &mut self,
+        name: &str,
+        kind: &str,
+        help: &str,
+        samples: impl IntoIterator<Item = (impl Display, impl Display)>,
+    ) {
+        _ = writeln!(self.0, "# HELP baton_{name} {help}.\n# TYPE baton_{name} {kind}");
+        for (suffix, value) in samples {
+            _ = writeln!(self.0, "baton_{name}{suffix} {value}");
+        }
+    }
+
+    pub(crate) fn into_text(self) -> String {
+        self.0
+    }
+}
+
+/// Labels come from the source code, so none needs escaping.
+fn labelled<T>(
+    label: &'static str,
+    values: impl IntoIterator<Item = (&'static str, T)>,
+) -> impl Iterator<Item = (String, T)> {
+    values.into_iter().map(move |(text, value)| (format!("{{{label}=\"{text}\"}}"), value))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bucket_holds_everything_up_to_and_including_its_bound() {
+        let (mut histogram, mut metrics) = (Histogram::default(), Metrics::default());
+        for milliseconds in [200, 201, 1_000_000] {
+            histogram.observe(Duration::from_millis(milliseconds));
+        }
+        metrics.histogram("t", "Time", &histogram);
+        let text = metrics.into_text();
+        for line in [r#""0.1"} 0"#, r#""0.2"} 1"#, r#""300"} 2"#, r#""+Inf"} 3"#, "sum 1000.401"] {
+            assert!(text.contains(line), "no {line} in {text}");
+        }
     }
 }

@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use baton_cluster::membership::Endpoint;
 use baton_fabric::FenceKind;
+use baton_gateway::otlp::Collector;
 use baton_model::{PageLayout, Profile};
 
 use super::address::Advertised;
+use super::log;
 
 #[derive(clap::Args)]
 pub(super) struct Common {
@@ -41,6 +43,9 @@ pub(super) struct Common {
     #[arg(long, value_name = "TIME", default_value = "30s")]
     #[arg(value_parser = humantime::parse_duration)]
     pub drain_timeout: Duration,
+    /// How the log is written. BATON_LOG says how much: `warn`, `info` or `baton=debug`.
+    #[arg(long, value_name = "FORMAT", default_value = "text")]
+    pub log_format: log::Format,
     /// Die with the parent process, and tell it this node's addresses on standard output.
     #[arg(long, hide = true)]
     pub supervised: bool,
@@ -75,6 +80,23 @@ pub struct GatewayArgs {
     /// Take requests from beyond loopback with no --api-keys, so that anyone can use the fleet.
     #[arg(long)]
     pub(super) insecure_without_api_keys: bool,
+    /// Speak only TLS on --http, with this PEM chain of certificates.
+    #[arg(long, value_name = "FILE")]
+    pub(super) tls_cert: Option<PathBuf>,
+    /// The PEM private key of --tls-cert.
+    #[arg(long, value_name = "FILE")]
+    pub(super) tls_key: Option<PathBuf>,
+    /// Send traces to this OpenTelemetry collector, over HTTP.
+    #[arg(long, value_name = "URL")]
+    pub(super) otlp_endpoint: Option<Collector>,
+    /// How many in a hundred requests to trace, of those that have no `traceparent` to say.
+    #[arg(long, value_name = "PERCENT", default_value_t = 100.0, value_parser = percent)]
+    pub(super) otlp_percent: f64,
+}
+
+fn percent(text: &str) -> Result<f64, &'static str> {
+    let percent = text.parse().ok().filter(|percent| (0.0..=100.0).contains(percent));
+    percent.ok_or("must be a number from 0 to 100")
 }
 
 #[derive(clap::Args)]

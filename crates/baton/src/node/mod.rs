@@ -3,17 +3,20 @@
 mod address;
 mod args;
 mod config;
+mod log;
 mod process;
 
-use std::fs;
 use std::net::SocketAddr;
 use std::process::Stdio;
 use std::time::Duration;
+use std::{env, fs};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use baton_cluster::membership::Membership;
-use baton_gateway::api::{self, ApiKeys};
+use baton_gateway::api::{self, ApiKeys, Tls};
+use baton_gateway::otlp::Tracer;
 use baton_protocol::Role;
+use clap::ValueEnum;
 use serde_json::json;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
@@ -37,17 +40,20 @@ pub fn gateway(args: GatewayArgs) -> Result<()> {
     run(runtime, args.common.supervised, async {
         let node = Node::bind(&args.common, Role::Gateway)?;
         let address = args.http.unwrap_or((node.ports.first.ip(), 8000).into());
-        let keys = api_keys(&args, address)?;
+        let (keys, tls) = (api_keys(&args, address)?, tls(&args)?);
         let http = node.ports.listen("--http", address)?;
         let membership = match (node.etcd.clone(), args.members) {
             (Some(etcd), None) => Membership::Etcd(etcd),
             (None, Some(path)) => Membership::File(path),
             _ => bail!("a gateway needs one list of the fleet: give either --etcd or --members"),
         };
-        let driver = baton_gateway::shell::start(node.me.clone(), node.secret.clone())?;
+        let tracer = args.otlp_endpoint.map(|collector| {
+            Tracer::start(collector, args.otlp_percent / 100.0, node.me.name.clone())
+        });
+        let driver = baton_gateway::shell::start(node.me.clone(), node.secret.clone(), tracer)?;
         node.announcer(json!({"http": http.local_addr()?}))?(None);
         let (close, closing) = oneshot::channel();
-        let api = tokio::spawn(api::serve(http, keys, driver.clone(), closing));
+        let api = tokio::spawn(api::serve(http, tls, keys, driver.clone(), closing));
         let watcher = driver.clone();
         tokio::spawn(membership.watch(move |members| {
             watcher.with(|shell, now| shell.gateway.set_members(now, members));
@@ -81,6 +87,16 @@ fn api_keys(args: &GatewayArgs, address: SocketAddr) -> Result<ApiKeys> {
     (fs::read_to_string(path).map_err(|error| error.to_string()))
         .and_then(|text| text.parse())
         .map_err(|error| anyhow!("--api-keys {}: {error}", path.display()))
+}
+
+fn tls(args: &GatewayArgs) -> Result<Option<Tls>> {
+    match (&args.tls_cert, &args.tls_key) {
+        (None, None) => Ok(None),
+        (Some(chain), Some(key)) => Tls::from_files(chain, key).map(Some).map_err(|error| {
+            anyhow!("--tls-cert {} --tls-key {}: {error}", chain.display(), key.display())
+        }),
+        _ => bail!("TLS needs both --tls-cert and --tls-key"),
+    }
 }
 
 pub fn prefill(PrefillArgs { common, model }: PrefillArgs) -> Result<()> {
@@ -122,6 +138,7 @@ pub fn decode(args: DecodeArgs) -> Result<()> {
             nic_listener,
         })?;
 
+        let name = format!("{}/nic", node.me.name);
         let serve = async {
             let listed = node.serve_until_stopped(&driver).await?;
             driver.with(|shell, _| shell.decode.drain());
@@ -131,7 +148,7 @@ pub fn decode(args: DecodeArgs) -> Result<()> {
         };
         tokio::select! {
             result = serve => result,
-            result = keeper.run(nic_command, |pid| announce(Some(pid))) => result.context("cannot run the NIC"),
+            result = keeper.run(|| nic_command(&name, args.common.log_format), |pid| announce(Some(pid))) => result.context("cannot run the NIC"),
         }
     })
 }
@@ -145,6 +162,10 @@ async fn retire(listed: Listed, limit: Duration, drained: impl Future<Output = (
 pub fn nic() -> Result<()> {
     // The kernel would name it after the link that it was started through.
     rustix::thread::set_name(c"baton")?;
+    // Decode says how, through the environment.
+    let format = env::var("BATON_LOG_FORMAT").ok();
+    let format = format.and_then(|format| log::Format::from_str(&format, false).ok());
+    log::start(&env::var("BATON_NAME").unwrap_or_default(), format.unwrap_or(log::Format::Text));
     run(Builder::new_current_thread(), true, async {
         // A supervisor may signal a whole group. The NIC must serve until its decode has drained.
         let _ignored = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
@@ -152,9 +173,11 @@ pub fn nic() -> Result<()> {
     })
 }
 
-fn nic_command() -> tokio::process::Command {
+fn nic_command(name: &str, log_format: log::Format) -> tokio::process::Command {
     // This very program, even if an upgrade has replaced its file since.
     let mut command = tokio::process::Command::new("/proc/self/exe");
     command.arg0("baton").arg("nic").stdout(Stdio::null());
+    let log_format = log_format.to_possible_value().expect("no format is hidden");
+    command.envs([("BATON_NAME", name), ("BATON_LOG_FORMAT", log_format.get_name())]);
     command
 }

@@ -14,10 +14,10 @@ use serde_json::{Value, json};
 use tokio::net::TcpListener;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
-use tracing_subscriber::EnvFilter;
 
 use super::address::Advertised;
 use super::args::Common;
+use super::log;
 
 pub(super) fn run(
     mut runtime: Builder,
@@ -37,12 +37,6 @@ pub(super) fn run(
     }));
     let files = process::getrlimit(Resource::Nofile);
     _ = process::setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
-    let filter = EnvFilter::try_from_env("BATON_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(std::io::stderr)
-        .with_ansi(false)
-        .init();
     let runtime = runtime.enable_all().build()?;
     let outcome = runtime.block_on(node);
     // A look-up of a host name cannot be interrupted, and must not hold up the exit.
@@ -122,6 +116,7 @@ impl Node {
         let admin = ports.listen("--admin", common.admin.unwrap_or(ports.after_first(1)))?;
         let address = advertise(&calls, common.advertise.as_ref())?;
         let name = common.name.clone().unwrap_or_else(|| format!("{word}@{address}"));
+        log::start(&name, common.log_format);
         let secret = Secret::new(text.trim());
         Ok(Self {
             me: Member { name: name.into(), role, address: address.into() },
@@ -140,7 +135,7 @@ impl Node {
         line["admin"] = json!(self.admin.local_addr()?);
         let supervised = self.supervised;
         if !supervised {
-            tracing::info!(name = %self.me.name, advertised = %self.me.address, "started at {line}");
+            tracing::info!(advertised = %self.me.address, "started at {line}");
         }
         Ok(move |nic_pid| {
             let mut line = line.clone();
@@ -166,7 +161,7 @@ impl Node {
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
         }
-        tracing::info!(name = %self.me.name, "draining");
+        tracing::info!("draining");
         Ok(listed)
     }
 }

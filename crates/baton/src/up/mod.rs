@@ -76,6 +76,18 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     api_keys: Option<PathBuf>,
 
+    /// Speak only TLS to clients, with this PEM chain of certificates.
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_cert: Option<PathBuf>,
+
+    /// The PEM private key of --tls-cert.
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    tls_key: Option<PathBuf>,
+
+    /// Send traces to this OpenTelemetry collector, over HTTP.
+    #[arg(long, value_name = "URL")]
+    otlp_endpoint: Option<String>,
+
     /// Accept `baton fault`.
     #[arg(long)]
     faults: bool,
@@ -135,7 +147,8 @@ impl Args {
                 }
                 let restart = !self.no_restart.contains(&name);
                 let host = self.host.advertised();
-                nodes.push(Node { name, role, command, addresses, host, restart });
+                let scheme = if self.tls_cert.is_some() { "https" } else { "http" };
+                nodes.push(Node { name, role, command, addresses, host, scheme, restart });
             }
         }
         ensure!(!nodes.is_empty(), "every count is 0, so there is nothing to run");
@@ -162,6 +175,12 @@ impl Args {
         command.args(self.host.insecure_without_api_keys.then_some("--insecure-without-api-keys"));
         if let Some(file) = &self.api_keys {
             command.arg("--api-keys").arg(file);
+        }
+        if let (Some(chain), Some(key)) = (&self.tls_cert, &self.tls_key) {
+            command.arg("--tls-cert").arg(chain).arg("--tls-key").arg(key);
+        }
+        if let Some(url) = &self.otlp_endpoint {
+            command.args(["--otlp-endpoint", url]);
         }
     }
 

@@ -69,6 +69,8 @@ pub struct Node {
     pub addresses: Addresses,
     /// How other machines reach this one.
     pub host: Option<Advertised>,
+    /// Of a gateway's public port.
+    pub scheme: &'static str,
     pub restart: bool,
 }
 
@@ -170,14 +172,14 @@ impl Node {
 
     fn entry(&self, pid: u32, nic_pid: Option<u32>) -> Entry {
         let address = |bound| self.host.as_ref().map_or(format!("{bound}"), |host| host.of(bound));
-        let url = |bound| format!("http://{}", address(bound));
+        let url = |scheme, bound| format!("{scheme}://{}", address(bound));
         Entry {
             name: self.name.clone(),
             role: self.role,
             pid,
             address: address(self.addresses.listen),
-            admin: url(self.addresses.admin),
-            url: self.addresses.http.map(url),
+            admin: url("http", self.addresses.admin),
+            url: self.addresses.http.map(|bound| url(self.scheme, bound)),
             nic_pid,
             nic_address: self.addresses.nic.map(address),
         }
@@ -197,7 +199,13 @@ async fn last_words(mut stderr: ChildStderr) -> Option<String> {
 async fn relay(name: String, stderr: ChildStderr) {
     let mut lines = BufReader::new(stderr).split(b'\n');
     while let Ok(Some(line)) = lines.next_segment().await {
-        log(&name, String::from_utf8_lossy(&line));
+        let line = String::from_utf8_lossy(&line);
+        // A line of its log names the node already, and may be JSON. A panic's does not.
+        if line.contains(&name) {
+            let _ = io::stderr().write_all(format!("{line}\n").as_bytes());
+        } else {
+            log(&name, line);
+        }
     }
 }
 

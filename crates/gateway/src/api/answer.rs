@@ -16,6 +16,7 @@ use bytes::{Bytes, BytesMut};
 use super::render::{self, Renderer};
 use super::{http1, http2};
 use crate::shell::GatewayShell;
+use crate::story::Title;
 use crate::{Chat, ClientId, Cursor, Ending, Error, Update};
 
 const EVENT_WORDS_MAX: usize = 1024;
@@ -132,12 +133,13 @@ pub(super) struct Answer {
 impl Answer {
     pub(super) fn open(
         driver: &Driver<GatewayShell>,
+        title: Title,
         chat: Chat,
         renderer: Renderer,
     ) -> Result<Self, Error> {
         let (shortcut, cursor, words, end, task) = Default::default();
         let mailbox = Mailbox { shortcut, renderer, cursor, words, end, task };
-        let client = driver.with(|shell, now| shell.open(now, chat, mailbox))?;
+        let client = driver.with(|shell, now| shell.open(now, title, chat, mailbox))?;
         Ok(Self { driver: driver.clone(), client })
     }
 

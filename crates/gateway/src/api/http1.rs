@@ -36,16 +36,30 @@ const BATCH_WRITES_MIN: usize = 8;
 /// Hyper's buffer would otherwise grow to hold the longest prompt, and stay so.
 const BUFFER_BYTES_MAX: usize = 16 << 10;
 
-pub(super) async fn serve(
-    stream: TcpStream,
+pub(super) async fn serve(stream: TcpStream, api: Arc<Api>, closing: Closing) -> hyper::Result<()> {
+    let socket =
+        Arc::new(Socket { stream, is_flushed: AtomicBool::new(false), unsent: Mutex::default() });
+    converse(HypersEnd(socket.clone()), Some(socket), api, closing).await
+}
+
+/// For a connection whose bytes must not go straight to the socket, because they are encrypted.
+pub(super) async fn serve_without_shortcut(
+    io: impl AsyncRead + AsyncWrite + Unpin,
+    api: Arc<Api>,
+    closing: Closing,
+) -> hyper::Result<()> {
+    converse(io, None, api, closing).await
+}
+
+async fn converse(
+    io: impl AsyncRead + AsyncWrite + Unpin,
+    socket: Option<Arc<Socket>>,
     api: Arc<Api>,
     mut closing: Closing,
 ) -> hyper::Result<()> {
-    let socket =
-        Arc::new(Socket { stream, is_flushed: AtomicBool::new(false), unsent: Mutex::default() });
     let respond = |request: Request<Incoming>| {
         // HTTP/1.0 has no chunks.
-        let socket = (request.version() == Version::HTTP_11).then(|| socket.clone());
+        let socket = socket.clone().filter(|_| request.version() == Version::HTTP_11);
         let api = api.clone();
         async move {
             Ok::<_, Infallible>(api.respond(request, None).await.map(|content| match content {
@@ -61,8 +75,7 @@ pub(super) async fn serve(
         .timer(TokioTimer::new())
         .header_read_timeout(CLIENT_SILENCE_MAX)
         .max_buf_size(BUFFER_BYTES_MAX);
-    let io = TokioIo::new(HypersEnd(socket.clone()));
-    let mut connection = pin!(server.serve_connection(io, service_fn(respond)));
+    let mut connection = pin!(server.serve_connection(TokioIo::new(io), service_fn(respond)));
     tokio::select! {
         ended = &mut connection => return ended,
         _ = closing.changed() => connection.as_mut().graceful_shutdown(),

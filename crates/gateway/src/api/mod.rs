@@ -8,6 +8,7 @@ mod keys;
 mod parse;
 mod render;
 mod routes;
+mod tls;
 
 use std::io;
 use std::pin::pin;
@@ -23,6 +24,7 @@ pub(crate) use answer::{Courier, Mailbox};
 pub use keys::ApiKeys;
 pub use parse::{Ask, parse_chat};
 use routes::Api;
+pub use tls::Tls;
 
 use crate::shell::GatewayShell;
 
@@ -32,6 +34,7 @@ const CLIENT_SILENCE_MAX: Duration = Duration::from_secs(60);
 /// After `closing` it takes no more connections, and returns when every response has been written.
 pub async fn serve(
     listener: TcpListener,
+    tls: Option<Tls>,
     keys: ApiKeys,
     driver: Driver<GatewayShell>,
     closing: impl Future,
@@ -39,10 +42,11 @@ pub async fn serve(
     let api = Arc::new(Api::new(keys, driver));
     let (mut closing, connections) = (pin!(closing), watch::Sender::new(()));
     loop {
-        tokio::select! {
-            stream = net::accept(&listener) => tokio::spawn(converse(stream, api.clone(), connections.subscribe())),
+        let stream = tokio::select! {
+            stream = net::accept(&listener) => stream,
             _ = &mut closing => break,
         };
+        tokio::spawn(converse(stream, tls.clone(), api.clone(), connections.subscribe()));
     }
     drop(listener);
     connections.send_replace(());
@@ -52,8 +56,16 @@ pub async fn serve(
 /// Changes when the connection should finish its responses and close.
 type Closing = watch::Receiver<()>;
 
-async fn converse(stream: TcpStream, api: Arc<Api>, mut closing: Closing) -> Option<()> {
+async fn converse(
+    stream: TcpStream,
+    tls: Option<Tls>,
+    api: Arc<Api>,
+    mut closing: Closing,
+) -> Option<()> {
     net::give_up_after(&stream, CLIENT_SILENCE_MAX).ok()?;
+    if let Some(tls) = tls {
+        return Box::pin(tls.serve(stream, api, closing)).await;
+    }
     let is_http2 = tokio::select! {
         spoke = timeout(CLIENT_SILENCE_MAX, speaks_http2(&stream)) => spoke.ok()?.ok()?,
         _ = closing.changed() => return None,

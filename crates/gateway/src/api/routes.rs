@@ -17,7 +17,9 @@ use super::answer::Answer;
 use super::body::RequestBody;
 use super::render::Renderer;
 use super::{ApiKeys, Ask, body, parse_chat};
+use crate::otlp::Parent;
 use crate::shell::GatewayShell;
+use crate::story::Title;
 use crate::{Chat, Code, Error, EventId, Lane};
 
 type Response = http::Response<Content>;
@@ -82,6 +84,29 @@ impl Api {
         body: &mut impl RequestBody,
         lane: Option<Lane>,
     ) -> Result<Response, Error> {
+        let (chat, renderer, stream) = (self.read_chat(id, headers, body, lane).await)
+            .inspect_err(|error| self.driver.inspect(|shell| shell.turn_away(id, error)))?;
+        let title = Title { id: id.into(), parent: Parent::of(headers) };
+        let answer = Answer::open(&self.driver, title, chat, renderer)?;
+        if !stream {
+            return Ok(json(StatusCode::OK, answer.whole().await?));
+        }
+        answer.started().await?;
+        let mut response = Response::new(Content::Events(answer));
+        let headers = response.headers_mut();
+        headers.insert(CONTENT_TYPE, HeaderValue::from_static("text/event-stream"));
+        headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-cache"));
+        Ok(response)
+    }
+
+    /// The request, how to write its answer, and whether to stream it.
+    async fn read_chat(
+        &self,
+        id: &str,
+        headers: &HeaderMap,
+        body: &mut impl RequestBody,
+        lane: Option<Lane>,
+    ) -> Result<(Chat, Renderer, bool), Error> {
         let arrived = Instant::now();
         let tenant = self.keys.tenant(headers)?;
         let (allowed, resume_after) = (allowed_time(headers)?, last_event_id(headers)?);
@@ -98,16 +123,7 @@ impl Api {
         let timeout = allowed.map(|allowed| allowed.saturating_sub(arrived.elapsed()));
         let chat =
             Chat { tenant, key, body, prompt, max_tokens, ignore_eos, resume_after, timeout, lane };
-        let answer = Answer::open(&self.driver, chat, Renderer::new(key, include_usage))?;
-        if !stream {
-            return Ok(json(StatusCode::OK, answer.whole().await?));
-        }
-        answer.started().await?;
-        let mut response = Response::new(Content::Events(answer));
-        let headers = response.headers_mut();
-        headers.insert(CONTENT_TYPE, HeaderValue::from_static("text/event-stream"));
-        headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-cache"));
-        Ok(response)
+        Ok((chat, Renderer::new(key, include_usage), stream))
     }
 
     async fn read_ask(&self, body: &mut impl RequestBody) -> Result<(Ask, BodyDigest), Error> {

@@ -1,0 +1,151 @@
+//! What happened to each client's request, for the log, the metrics and the traces.
+//!
+//! Only the gateway knows a request's ID, and it sees every stage begin and end. So it tells the
+//! whole story, and the workers tell none.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_runtime::{Histogram, Metrics};
+use rustc_hash::FxHashMap;
+use tracing::{debug, error, info};
+
+use crate::fleet::LinkId;
+use crate::otlp::{Parent, Trace, Tracer};
+use crate::request::Request;
+use crate::{ClientId, Code, Error, Gateway, Update};
+
+/// The start of a stage of an attempt, or its early end.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Turn {
+    Reserve,
+    Prefill,
+    Transfer,
+    Decode,
+    /// The attempt was given up for this reason, and another will follow.
+    Moved(&'static str),
+}
+
+pub(crate) struct Mark {
+    pub(crate) at: Duration,
+    pub(crate) turn: Turn,
+    pub(crate) node: Arc<str>,
+}
+
+/// The turns that the gateway has taken since they were last collected. By default it keeps none.
+#[derive(Default)]
+pub(crate) struct Marks {
+    pub(crate) keeps_moves: bool,
+    pub(crate) keeps_stages: bool,
+    pub(crate) fresh: Vec<(ClientId, Mark)>,
+}
+
+impl Gateway {
+    pub(crate) fn mark(&mut self, now: Duration, request: &Request, turn: Turn, link: LinkId) {
+        let Marks { keeps_moves, keeps_stages, fresh } = &mut self.marks;
+        let is_kept = if matches!(turn, Turn::Moved(_)) { keeps_moves } else { keeps_stages };
+        if *is_kept {
+            let peer = self.fleet.peers.get(&link.node);
+            let node = peer.map(|peer| peer.member.name.clone()).unwrap_or_default();
+            let mark = |client| (client, Mark { at: now, turn, node: node.clone() });
+            fresh.extend(request.readers.iter().map(|reader| mark(reader.client)));
+        }
+    }
+}
+
+/// How a request is known outside the fleet.
+pub(crate) struct Title {
+    pub(crate) id: Box<str>,
+    pub(crate) parent: Option<Parent>,
+}
+
+struct Story {
+    id: Box<str>,
+    began: Duration,
+    trace: Option<Box<Trace>>,
+}
+
+#[derive(Default)]
+pub(crate) struct Stories {
+    open: FxHashMap<ClientId, Story>,
+    tracer: Option<Tracer>,
+    whole_seconds: Histogram,
+    busy_seconds: Histogram,
+}
+
+impl Stories {
+    pub(crate) fn new(tracer: Option<Tracer>) -> Self {
+        Self { tracer, ..Self::default() }
+    }
+
+    pub(crate) fn begin(&mut self, now: Duration, client: ClientId, Title { id, parent }: Title) {
+        let trace = self.tracer.as_ref().and_then(|tracer| tracer.begin(now, parent));
+        self.open.insert(client, Story { id, began: now, trace });
+    }
+
+    pub(crate) fn mark(&mut self, client: ClientId, mark: Mark) {
+        let Some(Story { id, trace, .. }) = self.open.get_mut(&client) else { return };
+        if let Turn::Moved(reason) = mark.turn {
+            info!(request_id = &**id, from = &*mark.node, reason, "stream moved");
+        }
+        if let Some(trace) = trace {
+            trace.mark(mark);
+        }
+    }
+
+    /// Every token passes through here.
+    #[inline]
+    pub(crate) fn hear(&mut self, now: Duration, client: ClientId, update: &Update) {
+        if matches!(update, Update::Finished(_) | Update::Failed(_)) {
+            self.end(now, client, Some(update));
+        }
+    }
+
+    /// With no last update, the client has hung up.
+    pub(crate) fn end(&mut self, now: Duration, client: ClientId, last: Option<&Update>) {
+        let Some(Story { id, began, trace }) = self.open.remove(&client) else { return };
+        let (request_id, took) = (&*id, now - began);
+        let took_ms = took.as_millis() as u64;
+        match last {
+            Some(Update::Finished(ending)) => {
+                self.whole_seconds.observe(took);
+                let (prompt_tokens, tokens) = (ending.prompt_tokens, ending.completion_tokens);
+                debug!(request_id, took_ms, prompt_tokens, tokens, "request answered");
+            }
+            Some(Update::Failed(error)) => {
+                if error.code == Code::Busy {
+                    self.busy_seconds.observe(took);
+                }
+                log_failure(request_id, Some(took_ms), error);
+            }
+            _ => debug!(request_id, took_ms, "client hung up"),
+        }
+        if let (Some(tracer), Some(trace)) = (&self.tracer, trace) {
+            tracer.end(now, trace, id, last.cloned());
+        }
+    }
+
+    #[rustfmt::skip]
+    pub(crate) fn metrics(&self, metrics: &mut Metrics) {
+        metrics.histogram("e2e_request_latency_seconds", "Time until an answer's last token", &self.whole_seconds);
+        metrics.histogram("time_to_busy_seconds", "Time until a request was refused as busy", &self.busy_seconds);
+        if let Some(tracer) = &self.tracer {
+            metrics.counter("traces_dropped", "Traces that did not reach the collector", tracer.dropped());
+        }
+    }
+}
+
+/// Each line here has its own limit in the log. An error's message is left out, because it may
+/// quote the request's body.
+pub(crate) fn log_failure(request_id: &str, took_ms: Option<u64>, error: &Error) {
+    let code = error.code.as_str();
+    match error.code {
+        Code::Integrity => error!(request_id, took_ms, code, "a page failed its check"),
+        Code::Unavailable => info!(request_id, took_ms, code, "request failed"),
+        Code::Cancelled | Code::Timeout | Code::Superseded => {
+            info!(request_id, took_ms, code, "request ended early");
+        }
+        Code::Busy => info!(request_id, took_ms, code, "request shed"),
+        _ => info!(request_id, took_ms, code, "request refused"),
+    }
+}
