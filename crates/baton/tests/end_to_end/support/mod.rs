@@ -4,6 +4,7 @@ mod chat;
 mod etcd;
 mod http;
 mod lone;
+mod programs;
 
 use std::{
     path::Path,
@@ -20,6 +21,7 @@ pub use self::{
     etcd::Etcd,
     http::Gateway,
     lone::{Lone, SECRET, baton, peers_up},
+    programs::{Background, DEPLOY, installed, output},
 };
 
 pub const BATON: &str = env!("CARGO_BIN_EXE_baton");

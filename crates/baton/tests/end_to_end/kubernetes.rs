@@ -1,0 +1,108 @@
+//! The manifests, as far as they can be tried without a cluster.
+
+use std::{fs, net::Ipv4Addr, process::Command};
+
+use baton_lab::fleet::{Signal, call_admin, signal};
+use hyper::Version;
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::support::{
+    BATON, Background, Chat, DEPLOY, Gateway, SECRET, installed, output, wait_until,
+};
+
+fn manifests() -> impl Iterator<Item = std::path::PathBuf> {
+    fs::read_dir(format!("{DEPLOY}/kubernetes")).unwrap().map(|entry| entry.unwrap().path())
+}
+
+fn list(value: &Value) -> impl Iterator<Item = &Value> {
+    value.as_array().into_iter().flatten()
+}
+
+/// A deployment's container, with a loopback address for its network and a directory for its volume.
+struct Pod {
+    ip: Ipv4Addr,
+    container: Value,
+    process: Background,
+    _volume: TempDir,
+}
+
+impl Pod {
+    fn start(name: &str, ip: Ipv4Addr, etcd: Ipv4Addr) -> Self {
+        const TO_JSON: &str = "import json, sys, yaml
+print(json.dumps([it for path in sys.argv[1:] for it in yaml.safe_load_all(open(path))]))";
+        let mut python = Command::new(installed("python"));
+        let objects = output(python.args(["-c", TO_JSON]).args(manifests()));
+        let objects: Value = serde_json::from_str(&objects).unwrap();
+        let is_it = |it: &&Value| it["kind"] == "Deployment" && it["metadata"]["name"] == name;
+        let container =
+            &list(&objects).find(is_it).unwrap()["spec"]["template"]["spec"]["containers"][0];
+
+        let volume = tempfile::tempdir().unwrap();
+        fs::write(volume.path().join("secret"), SECRET).unwrap();
+        fs::write(volume.path().join("api-keys"), "tenant key\n").unwrap();
+        let mount = container["volumeMounts"][0]["mountPath"].as_str().unwrap();
+        let mut changes = vec![
+            (format!("={mount}/"), format!("={}/", volume.path().display())),
+            ("0.0.0.0".into(), ip.to_string()),
+            ("//baton-etcd:".into(), format!("//{etcd}:")),
+        ];
+        for variable in list(&container["env"]) {
+            let value = match variable["valueFrom"]["fieldRef"]["fieldPath"].as_str() {
+                Some("status.podIP") => ip.to_string(),
+                Some("metadata.name") => name.into(),
+                _ => panic!("this test cannot supply {variable}"),
+            };
+            changes.push((format!("$({})", variable["name"].as_str().unwrap()), value));
+        }
+        let arguments = list(&container["args"]).map(|argument| {
+            let argument = argument.as_str().unwrap().to_owned();
+            changes.iter().fold(argument, |argument, (from, to)| argument.replace(from, to))
+        });
+        let program = container["command"][0].as_str().map_or(BATON.into(), installed);
+        let process = Background::start(Command::new(program).env_clear().args(arguments));
+        Self { ip, container: container.clone(), process, _volume: volume }
+    }
+
+    fn port(&self, name_or_number: &Value) -> u16 {
+        let named = list(&self.container["ports"]).find(|port| port["name"] == *name_or_number);
+        named.map_or(name_or_number, |port| &port["containerPort"]).as_u64().unwrap() as u16
+    }
+
+    fn passes(&self, probe: &str) -> bool {
+        let probe = &self.container[probe]["httpGet"];
+        let url = format!("http://{}:{}", self.ip, self.port(&probe["port"]));
+        call_admin(&url, &format!("GET {}", probe["path"].as_str().unwrap()), "").is_ok()
+    }
+}
+
+#[test]
+fn the_manifests_fit_the_schemas_of_kubernetes() {
+    let mut validate = Command::new(installed("kubernetes-validate"));
+    let said = output(validate.arg("--strict").args(manifests()));
+    // It only warns of a kind that it does not know.
+    assert!(said.contains("passed") && !said.contains("WARN"), "{said}");
+}
+
+#[test]
+fn the_command_lines_in_the_manifests_make_a_fleet_that_serves_and_drains() {
+    let network = (rand::random_range(1..255), rand::random());
+    let ip = |host| Ipv4Addr::new(127, network.0, network.1, host);
+    let etcd = Pod::start("baton-etcd", ip(1), ip(1));
+    let mut pods = [("baton-gateway", 2), ("baton-prefill", 3), ("baton-decode", 4)]
+        .map(|(name, host)| Pod::start(name, ip(host), etcd.ip));
+    wait_until("etcd", || etcd.passes("readinessProbe"));
+    for pod in &pods {
+        wait_until("the probes", || pod.passes("readinessProbe") && pod.passes("livenessProbe"));
+    }
+
+    let address = (pods[0].ip, pods[0].port(&"http".into())).into();
+    let (api, chat) = (Gateway { address, version: Version::HTTP_11 }, Chat::new(4, 20));
+    assert_eq!(api.ask(&chat).ending, "invalid_api_key");
+    let reply = api.open(&chat.key("key"));
+    for pod in &mut pods {
+        signal(pod.process.id(), Signal::TERM).unwrap();
+        pod.process.wait_for_success();
+    }
+    chat.assert_answered(&reply.answer());
+}

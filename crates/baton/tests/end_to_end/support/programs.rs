@@ -1,0 +1,69 @@
+//! Other people's programs.
+
+use std::{
+    fs,
+    process::{Child, Command},
+    thread,
+};
+
+use tempfile::NamedTempFile;
+
+use super::wait_for;
+
+pub const DEPLOY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
+
+/// The path of a program from `xtask/requirements.txt`.
+#[track_caller]
+pub fn installed(program: &str) -> String {
+    let path = format!("{}/../../target/venv/bin/{program}", env!("CARGO_MANIFEST_DIR"));
+    assert!(fs::exists(&path).unwrap(), "{program} is not installed: run `cargo xtask install`");
+    path
+}
+
+/// Runs a command that must succeed.
+#[track_caller]
+pub fn output(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    let [said, complained] =
+        [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+    assert!(output.status.success(), "{command:?}: {said}{complained}");
+    said
+}
+
+/// A program that runs until this is dropped. If the test has failed, its log is then shown.
+pub struct Background {
+    process: Child,
+    stdout: NamedTempFile,
+    stderr: NamedTempFile,
+}
+
+impl Background {
+    pub fn start(command: &mut Command) -> Self {
+        let [stdout, stderr] = [(); 2].map(|()| NamedTempFile::new().unwrap());
+        command.stdout(stdout.reopen().unwrap()).stderr(stderr.reopen().unwrap());
+        Self { process: command.spawn().unwrap(), stdout, stderr }
+    }
+
+    pub fn id(&self) -> u32 {
+        self.process.id()
+    }
+
+    pub fn stdout(&self) -> String {
+        fs::read_to_string(&self.stdout).unwrap()
+    }
+
+    #[track_caller]
+    pub fn wait_for_success(&mut self) {
+        assert!(wait_for("the program to exit", || self.process.try_wait().unwrap()).success());
+    }
+}
+
+impl Drop for Background {
+    fn drop(&mut self) {
+        _ = self.process.kill();
+        _ = self.process.wait();
+        if thread::panicking() {
+            eprintln!("{}", fs::read_to_string(&self.stderr).unwrap_or_default());
+        }
+    }
+}

@@ -1,0 +1,10 @@
+# From the repository's root: docker build --file deploy/Dockerfile --tag baton .
+FROM rust:1.95-bookworm AS build
+WORKDIR /source
+COPY . .
+RUN cargo build --release --locked
+
+FROM debian:bookworm-slim
+COPY --from=build /source/target/release/baton /usr/local/bin/baton
+USER 65532:65532
+ENTRYPOINT ["baton"]

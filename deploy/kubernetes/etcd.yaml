@@ -1,0 +1,41 @@
+# One etcd with no disk is enough: requests never wait for it, and if it comes back empty the nodes
+# register again. Only a gateway that is starting needs it. If that matters, use a cluster of your own.
+apiVersion: apps/v1
+kind: Deployment
+metadata: {name: baton-etcd}
+spec:
+  strategy: {type: Recreate}
+  selector:
+    matchLabels: {app: baton-etcd}
+  template:
+    metadata:
+      labels: {app: baton-etcd}
+    spec:
+      automountServiceAccountToken: false
+      securityContext: {runAsNonRoot: true, runAsUser: 65532, fsGroup: 65532}
+      containers:
+        - name: etcd
+          image: etcd:3.5 # Name your own copy.
+          command: [etcd]
+          args:
+            - --data-dir=/data/etcd
+            - --listen-client-urls=http://0.0.0.0:2379
+            - --advertise-client-urls=http://baton-etcd:2379
+            - --listen-peer-urls=http://0.0.0.0:2380
+            - --auto-compaction-retention=1h
+          readinessProbe:
+            httpGet: {path: /health, port: 2379}
+          resources:
+            requests: {cpu: 250m, memory: 512Mi}
+          volumeMounts:
+            - {name: data, mountPath: /data}
+      volumes:
+        - {name: data, emptyDir: {}}
+---
+apiVersion: v1
+kind: Service
+metadata: {name: baton-etcd}
+spec:
+  selector: {app: baton-etcd}
+  ports:
+    - {port: 2379}

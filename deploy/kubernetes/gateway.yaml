@@ -1,0 +1,72 @@
+# For TLS, add a certificate and its key to the secret, and give --tls-cert and --tls-key.
+apiVersion: apps/v1
+kind: Deployment
+metadata: {name: baton-gateway}
+spec:
+  replicas: 2
+  strategy:
+    rollingUpdate: {maxUnavailable: 0}
+  selector:
+    matchLabels: {app: baton, role: gateway}
+  template:
+    metadata:
+      labels: {app: baton, role: gateway}
+      annotations: {prometheus.io/scrape: "true", prometheus.io/port: "7001"}
+    spec:
+      terminationGracePeriodSeconds: 135
+      automountServiceAccountToken: false
+      # They would be variables that begin with BATON_, as settings do.
+      enableServiceLinks: false
+      securityContext:
+        runAsNonRoot: true
+        seccompProfile: {type: RuntimeDefault}
+      containers:
+        - name: gateway
+          image: baton
+          args:
+            - gateway
+            - --name=$(POD_NAME)
+            - --listen=0.0.0.0:7000
+            - --advertise=$(POD_IP)
+            - --etcd=http://baton-etcd:2379
+            - --secret-file=/etc/baton/secret
+            - --log-format=json
+            - --api-keys=/etc/baton/api-keys
+            - --drain-timeout=120s
+          env:
+            - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
+          ports:
+            - {name: calls, containerPort: 7000}
+            - {name: admin, containerPort: 7001}
+            - {name: http, containerPort: 8000}
+          readinessProbe:
+            httpGet: {path: /health, port: admin}
+            periodSeconds: 2
+          # Not /health, which fails for reasons that a restart would not cure.
+          livenessProbe:
+            httpGet: {path: /metrics, port: admin}
+          # A draining gateway refuses requests, so the Service must stop sending them first.
+          lifecycle:
+            preStop:
+              sleep: {seconds: 5}
+          resources:
+            requests: {cpu: 1, memory: 2Gi}
+            limits: {memory: 2Gi}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: secret, mountPath: /etc/baton, readOnly: true}
+      volumes:
+        - name: secret
+          secret: {secretName: baton}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: baton-gateway}
+spec:
+  maxUnavailable: 25%
+  selector:
+    matchLabels: {app: baton, role: gateway}

@@ -1,0 +1,27 @@
+apiVersion: v1
+kind: Service
+metadata: {name: baton}
+spec:
+  selector: {app: baton, role: gateway}
+  ports:
+    - {name: http, port: 80, targetPort: http}
+---
+# Internal links are not encrypted, and the admin port and etcd ask for no login.
+apiVersion: networking.k8s.io/v1
+kind: NetworkPolicy
+metadata: {name: baton}
+spec:
+  podSelector:
+    matchExpressions:
+      - {key: app, operator: In, values: [baton, baton-etcd]}
+  ingress:
+    - from:
+        - podSelector:
+            matchLabels: {app: baton}
+    - ports:
+        - {port: http}
+    - from:
+        - namespaceSelector:
+            matchLabels: {kubernetes.io/metadata.name: monitoring}
+      ports:
+        - {port: admin}

@@ -1,0 +1,83 @@
+groups:
+  # One or two rules for each promise in docs/api.md. None of them should ever fire.
+  - name: baton-promises
+    rules:
+      - alert: BatonPageFailedItsCheck
+        expr: increase(baton_seal_failures_total[15m]) > 0
+        labels: {severity: critical, promise: P1}
+        annotations:
+          summary: A page on {{ $labels.instance }} held bytes that were not its request's.
+          description: Its client got an error. The fence or the memory is broken, so drain the node.
+
+      - alert: BatonCancelLate
+        expr: >
+          increase(baton_cancel_time_seconds_count[5m])
+          > ignoring (le) increase(baton_cancel_time_seconds_bucket{le="0.2"}[5m])
+        labels: {severity: warning, promise: P2}
+        annotations:
+          summary: A cancel or a deadline took over 200 ms on {{ $labels.instance }}.
+          description: A gateway waits for no worker, so it was stalled or short of processor time.
+
+      - alert: BatonQuarantineStuck
+        expr: baton_quarantine_oldest_seconds > 60
+        labels: {severity: critical, promise: P3}
+        annotations:
+          summary: Pages on {{ $labels.instance }} have waited over a minute for proof.
+          description: Its NIC has not finished a copy. Killing the NIC process is safe, and frees them.
+
+      - alert: BatonTokensOutOfOrder
+        expr: increase(baton_token_runs_out_of_order_total[15m]) > 0
+        labels: {severity: critical, promise: P4}
+        annotations:
+          summary: A decode node sent {{ $labels.instance }} tokens that were not next in their answer.
+          description: The gateway dropped them and moved the stream. It is a bug, and the log names the node.
+
+      - alert: BatonFirstTokenSlow
+        expr: >
+          sum(rate(baton_time_to_first_token_seconds_bucket{le=~"5|5.0"}[5m]))
+          / sum(rate(baton_time_to_first_token_seconds_count[5m])) < 0.99
+        for: 1m
+        labels: {severity: critical, promise: P5}
+        annotations:
+          summary: Over 1% of admitted requests wait more than 5 s for their first token.
+          description: Load alone should not do this. Look for transfers that fail, and for lost workers.
+
+      - alert: BatonBusySlow
+        expr: >
+          sum(rate(baton_time_to_busy_seconds_bucket{le=~"2|2.0"}[5m]))
+          / sum(rate(baton_time_to_busy_seconds_count[5m])) < 0.99
+        for: 1m
+        labels: {severity: critical, promise: P5}
+        annotations:
+          summary: Over 1% of refusals take more than 2 s.
+          description: The gateways themselves are overloaded. Add more.
+
+  - name: baton-health
+    rules:
+      - alert: BatonNodeDown
+        expr: up{job="baton"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+
+      - alert: BatonCancelsUnconfirmed
+        expr: increase(baton_cancels_unconfirmed_total[2m]) > 0
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} answers cancels with 503, because another gateway is silent."
+
+      - alert: BatonShedding
+        expr: sum(rate(baton_requests_total{outcome="busy"}[5m])) / sum(rate(baton_requests_total[5m])) > 0.01
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 1% of requests are refused as busy. The fleet needs more workers.
+
+      - alert: BatonUnavailable
+        expr: sum(rate(baton_requests_total{outcome="unavailable"}[5m])) / sum(rate(baton_requests_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Over 1% of requests fail as unavailable.
