@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_protocol::{BodyDigest, RequestKey};
+use baton_protocol::{BodyDigest, RequestKey, Tenant};
 use baton_runtime::Driver;
 use bytes::Bytes;
 use http::header::{CACHE_CONTROL, CONTENT_TYPE};
@@ -10,7 +10,7 @@ use http::{HeaderMap, HeaderValue, Method, Request, StatusCode};
 
 use percent_encoding::percent_decode_str;
 use serde_json::json;
-use tokio::sync::Semaphore;
+
 use tokio::time::{Instant, timeout};
 
 use super::answer::Answer;
@@ -36,12 +36,12 @@ pub(super) struct Api {
     keys: ApiKeys,
     driver: Driver<GatewayShell>,
 
-    body_bytes: Semaphore,
+    bodies: body::Budget,
 }
 
 impl Api {
     pub(super) fn new(keys: ApiKeys, driver: Driver<GatewayShell>) -> Self {
-        Self { keys, driver, body_bytes: Semaphore::new(body::BUFFERED_BYTES_MAX) }
+        Self { keys, driver, bodies: body::Budget::default() }
     }
 
     pub(super) async fn respond(
@@ -113,9 +113,9 @@ impl Api {
 
         let (ask, body) = match allowed {
             Some(allowed) => {
-                timeout(allowed, self.read_ask(body)).await.map_err(|_| Error::TIMEOUT)?
+                timeout(allowed, self.read_ask(tenant, body)).await.map_err(|_| Error::TIMEOUT)?
             }
-            None => self.read_ask(body).await,
+            None => self.read_ask(tenant, body).await,
         }?;
 
         let Ask { prompt, max_tokens, ignore_eos, stream, include_usage } = ask;
@@ -126,8 +126,13 @@ impl Api {
         Ok((chat, Renderer::new(key, include_usage), stream))
     }
 
-    async fn read_ask(&self, body: &mut impl RequestBody) -> Result<(Ask, BodyDigest), Error> {
-        let (bytes, _share) = body::read(body, &self.body_bytes).await?;
+    async fn read_ask(
+        &self,
+        tenant: Tenant,
+        body: &mut impl RequestBody,
+    ) -> Result<(Ask, BodyDigest), Error> {
+        let mut share = self.bodies.share(tenant);
+        let bytes = body::read(body, &mut share).await?;
         let is_small = bytes.len() <= INLINE_PARSE_BYTES_MAX;
         let parse = move || Ok((parse_chat(&bytes)?, BodyDigest::of(&bytes)));
         if is_small {
