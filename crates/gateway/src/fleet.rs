@@ -1,7 +1,7 @@
 //! The other nodes, and the links to them.
 //!
-//! Health is judged from the links alone, and only while it matters: a node is pinged when it has
-//! work of ours and has gone quiet. An idle fleet sends nothing.
+//! Health is judged from the links alone. A node that has gone quiet is pinged: soon if it has work
+//! of ours, and otherwise at leisure.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,6 +13,7 @@ use crate::node::Action;
 use crate::routing::Standing;
 
 const PING_AFTER: Duration = Duration::from_millis(100);
+const IDLE_PING_AFTER: Duration = Duration::from_millis(1500);
 const ANSWER_WAIT_MAX: Duration = Duration::from_millis(500);
 
 const REDIAL_MIN: Duration = Duration::from_millis(10);
@@ -177,6 +178,8 @@ impl Fleet {
     pub(crate) fn tend(&mut self, now: Duration, actions: &mut Vec<Action>) -> Vec<LinkId> {
         let (mut silent, mut someone_left) = (Vec::new(), false);
         self.peers.retain(|_, peer| {
+            let ping_after =
+                if peer.attempts > 0 || peer.draining { PING_AFTER } else { IDLE_PING_AFTER };
             match &mut peer.link {
                 Link::Down { redial_at } if *redial_at <= now => {
                     self.dials += 1;
@@ -191,8 +194,7 @@ impl Fleet {
                     silent.push(peer.id)
                 }
                 Link::Up { heard_at, asked_at: asked_at @ None }
-                    if (peer.attempts > 0 || peer.draining || peer.unlisted_since.is_some())
-                        && now - *heard_at > PING_AFTER =>
+                    if now - *heard_at > ping_after =>
                 {
                     *asked_at = Some(now);
                     actions.push(Action::Call(peer.id, Call::Ping));

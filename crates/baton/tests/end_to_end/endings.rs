@@ -178,6 +178,16 @@ fn a_stream_outlives_its_decode_machine() {
 }
 
 #[test]
+fn an_idle_gateway_notices_that_its_only_prefill_is_frozen() {
+    let fleet = start("--prefill 1");
+    let (prefill, [gateway, _]) = (fleet.node("prefill-0").unwrap().pid, both_protocols(&fleet));
+    signal(prefill, Signal::STOP).unwrap();
+    wait_until("the gateway to notice", || gateway.get("/health").status == 503);
+    signal(prefill, Signal::CONT).unwrap();
+    wait_until("the gateway to recover", || gateway.get("/health").status == 200);
+}
+
+#[test]
 fn with_no_decode_machine_a_gateway_is_unhealthy_and_says_unavailable() {
     let fleet = start("--decode 1 --no-restart decode-0");
     signal(fleet.node("decode-0").unwrap().pid, Signal::KILL).unwrap();
