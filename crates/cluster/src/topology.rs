@@ -44,25 +44,6 @@ impl Neighbourhood {
         });
         let my_row = gateways.partition_point(|&gateway| gateway < me);
 
-        match baton_runtime::trial("topology") {
-            1 => {
-                return Self {
-                    prefills: prefills.into_iter().map(|node| (node, 0)).collect(),
-                    columns: vec![decodes],
-                };
-            }
-            2 => {
-                let cells = (decodes.len() / 125).min(gateways.len()).max(1);
-                let mine =
-                    |nodes: Vec<NodeId>| nodes.into_iter().skip(my_row % cells).step_by(cells);
-                return Self {
-                    prefills: mine(prefills).map(|node| (node, 0)).collect(),
-                    columns: vec![mine(decodes).collect()],
-                };
-            }
-            _ => {}
-        }
-
         // One row for each gateway. It uses its own and the next few, so load can flow along them.
         let rows = gateways.len();
         let rows_used = (DECODES_PER_GATEWAY_MIN * rows).div_ceil(decodes.len().max(1));

@@ -55,11 +55,6 @@ impl Popularity {
         let steps =
             origins[..origins.len() - 1].iter().skip(STRIDE_PAGES - 1).step_by(STRIDE_PAGES);
         let mut prefixes = steps.map(|origin| origin.short());
-        match baton_runtime::trial("route") {
-            1 => return None,
-            2 => return prefixes.next().map(Affinity),
-            _ => {}
-        }
         let first_unpopular = prefixes.find(|&prefix| self.count(prefix) < POPULAR_COUNT)?;
         prefixes.take(LOOKAHEAD_STEPS).for_each(|prefix| _ = self.count(prefix));
         Some(Affinity(first_unpopular))

@@ -70,11 +70,7 @@ impl Shares {
         let is_excess = |stage: usize| {
             now < self.contended_until[stage] && demand[stage] > self.heavy_above[stage]
         };
-        if (0..2).any(is_excess) && baton_runtime::trial("fair") == 0 {
-            Priority::Excess
-        } else {
-            Priority::New
-        }
+        if (0..2).any(is_excess) { Priority::Excess } else { Priority::New }
     }
 
     pub(crate) fn review(&mut self, now: Duration) {

@@ -116,10 +116,6 @@ impl Fleet {
         });
 
         let (mut best, mut no_route, mut in_good_standing) = (None, NoRoute::NoWorkers, 0);
-        let worth = match baton_runtime::trial("worth") {
-            0 => CACHE_WORTH,
-            ms => Duration::from_millis(ms),
-        };
         let mut detour = Duration::ZERO;
         for (prefill, decodes) in candidates.take(CANDIDATES_MAX) {
             no_route = NoRoute::Busy;
@@ -132,7 +128,7 @@ impl Fleet {
             if best.is_none_or(|(lowest, _)| cost < lowest) {
                 best = Some((cost, Route { prefill: prefill.id, decode: decode.id }));
             }
-            detour = if demand.is_attached { worth } else { Duration::ZERO };
+            detour = if demand.is_attached { CACHE_WORTH } else { Duration::ZERO };
             in_good_standing += u8::from(doubt == 0);
             if in_good_standing == 2 {
                 break;
@@ -155,12 +151,13 @@ impl Fleet {
         let lightest = willing.clone().min_by_key(|decode| cost(decode))?;
         let (fitness, step, _) = cost(lightest);
         // Where steps take no time, they say nothing of the load.
-        let Some(Lane(lane)) =
-            demand.lane.filter(|_| step >= LANE_WORTH && baton_runtime::trial("lane") == 0)
-        else {
+        let Some(Lane(lane)) = demand.lane.filter(|_| step >= LANE_WORTH) else {
             return Some(lightest);
         };
-        let nearly_as_light = willing.filter(|decode| matches!(cost(decode), (same, other, _) if same == fitness && other <= step + LANE_WORTH));
+        let nearly_as_light = willing.filter(|decode| {
+            let (its_fitness, its_step, _) = cost(decode);
+            its_fitness == fitness && its_step <= step + LANE_WORTH
+        });
         nearly_as_light.max_by_key(|decode| mix(lane ^ decode.id.node.0))
     }
 

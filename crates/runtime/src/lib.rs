@@ -36,13 +36,3 @@ pub fn check_memory(pages: u32, page_bytes: usize) -> io::Result<()> {
         _ => Ok(()),
     }
 }
-
-/// Which variant of a design is on trial: `BATON_TRIAL=name=1,other=2`. The default is 0.
-pub fn trial(name: &str) -> u64 {
-    static TRIALS: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| {
-        let text = std::env::var("BATON_TRIAL").unwrap_or_default();
-        let pairs = text.split(',').filter_map(|pair| pair.split_once('='));
-        pairs.map(|(name, value)| (name.into(), value.parse().unwrap_or(0))).collect()
-    });
-    TRIALS.iter().find(|(trial, _)| trial == name).map_or(0, |&(_, value)| value)
-}

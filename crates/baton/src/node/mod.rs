@@ -18,7 +18,6 @@ use baton_gateway::otlp::Tracer;
 use baton_protocol::Role;
 use clap::ValueEnum;
 use serde_json::json;
-use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
@@ -33,11 +32,7 @@ use self::process::{Listed, Node, advertise, run};
 const LAST_WORDS: Duration = Duration::from_millis(250);
 
 pub fn gateway(args: GatewayArgs) -> Result<()> {
-    let threads = baton_runtime::trial("threads") as usize;
-    let mut runtime =
-        if threads == 0 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
-    runtime.worker_threads(threads.max(1));
-    run(runtime, args.common.supervised, async {
+    run(args.common.supervised, async {
         let node = Node::bind(&args.common, Role::Gateway)?;
         let address = args.http.unwrap_or((node.ports.first.ip(), 8000).into());
         let (keys, tls) = (api_keys(&args, address)?, tls(&args)?);
@@ -100,7 +95,7 @@ fn tls(args: &GatewayArgs) -> Result<Option<Tls>> {
 }
 
 pub fn prefill(PrefillArgs { common, model }: PrefillArgs) -> Result<()> {
-    run(Builder::new_current_thread(), common.supervised, async {
+    run(common.supervised, async {
         let node = Node::bind(&common, Role::Prefill)?;
         let Model { pages, page_bytes: layout, profile } = model;
         let settings = baton_prefill::Settings { layout, profile, pages };
@@ -121,7 +116,7 @@ pub fn decode(args: DecodeArgs) -> Result<()> {
     #[cfg(not(feature = "sabotage"))]
     let sabotage = baton_decode::Sabotage::default();
 
-    run(Builder::new_current_thread(), args.common.supervised, async {
+    run(args.common.supervised, async {
         let node = Node::bind(&args.common, Role::Decode)?;
         let nic_listen = args.nic_listen.unwrap_or(node.ports.after_first(2));
         let nic_listener = node.ports.listen("--nic-listen", nic_listen)?;
@@ -166,7 +161,7 @@ pub fn nic() -> Result<()> {
     let format = env::var("BATON_LOG_FORMAT").ok();
     let format = format.and_then(|format| log::Format::from_str(&format, false).ok());
     log::start(&env::var("BATON_NAME").unwrap_or_default(), format.unwrap_or(log::Format::Text));
-    run(Builder::new_current_thread(), true, async {
+    run(true, async {
         // A supervisor may signal a whole group. The NIC must serve until its decode has drained.
         let _ignored = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         Ok(baton_fabric::process::run().await?)

@@ -19,11 +19,7 @@ use super::address::Advertised;
 use super::args::Common;
 use super::log;
 
-pub(super) fn run(
-    mut runtime: Builder,
-    dies_with_parent: bool,
-    node: impl Future<Output = Result<()>>,
-) -> Result<()> {
+pub(super) fn run(dies_with_parent: bool, node: impl Future<Output = Result<()>>) -> Result<()> {
     if dies_with_parent {
         let parent = process::getppid();
         process::set_parent_process_death_signal(Some(Signal::KILL))?;
@@ -37,7 +33,7 @@ pub(super) fn run(
     }));
     let files = process::getrlimit(Resource::Nofile);
     _ = process::setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
-    let runtime = runtime.enable_all().build()?;
+    let runtime = Builder::new_current_thread().enable_all().build()?;
     let outcome = runtime.block_on(node);
     // A look-up of a host name cannot be interrupted, and must not hold up the exit.
     runtime.shutdown_background();

@@ -168,7 +168,7 @@ impl Writers {
 
     pub(crate) fn flush(&mut self) {
         let batch = mem::take(&mut self.batch);
-        if batch.len() < BATCH_WRITES_MIN || baton_runtime::trial("writers") == 1 {
+        if batch.len() < BATCH_WRITES_MIN {
             write(batch);
         } else if let Err(refused) = self.queue.try_send(batch) {
             write(refused.into_inner());
