@@ -3,7 +3,7 @@
 use std::{path::PathBuf, thread, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use baton_lab::fleet::{Fault, Fleet, Role};
+use baton_lab::fleet::{Fault, Fleet, Node, Role};
 use clap::builder::PossibleValue;
 
 use crate::state_dir;
@@ -50,9 +50,11 @@ pub fn run(args: Args) -> Result<()> {
         nodes.retain(|node| node.name == *name);
         ensure!(!nodes.is_empty(), "--node {name}: the fleet has no decode machine of that name");
     }
-    let fault = Fault { kind: args.kind.leak(), lasts: args.duration, up_to: args.up_to };
+    inject(&nodes, Fault { kind: args.kind.leak(), lasts: args.duration, up_to: args.up_to })
+}
 
-    // All at once, so that a frozen node neither delays the others nor spares them.
+/// All at once, so that a frozen node neither delays the others nor spares them.
+pub fn inject(nodes: &[Node], fault: Fault) -> Result<()> {
     thread::scope(|scope| {
         let calls: Vec<_> = nodes.iter().map(|node| scope.spawn(|| node.inject(fault))).collect();
         calls.into_iter().try_for_each(|call| call.join().expect("a call does not panic"))

@@ -1,8 +1,10 @@
 //! The command line.
 
+mod demo;
 mod fault;
 mod node;
 mod state_dir;
+mod status;
 mod up;
 
 use std::process::ExitCode;
@@ -13,8 +15,12 @@ use clap::{CommandFactory, FromArgMatches, Parser};
 #[derive(Parser)]
 #[command(name = "baton", version)]
 enum Command {
+    /// Watch a late write meet a reused page, on real processes. It takes a few seconds.
+    Demo,
     /// Run a whole fleet on this machine, each node in its own process.
     Up(up::Args),
+    /// Show each node's health and pages, and why any are in quarantine. Fails unless all are ready.
+    Status(status::Args),
     /// Make the NICs of a running fleet misbehave for a while.
     Fault(fault::Args),
     /// Put load on a fleet, check every token, and report goodput and cost.
@@ -39,6 +45,8 @@ fn main() -> ExitCode {
         Err(error) => return exit_code(Err(error)),
     };
     let outcome = match command.unwrap_or_else(|error| error.exit()) {
+        Command::Demo => demo::run(),
+        Command::Status(args) => return exit_code(status::run(args)),
         Command::Up(args) => up::run(args),
         Command::Fault(args) => fault::run(args),
         Command::Gateway(args) => node::gateway(args),

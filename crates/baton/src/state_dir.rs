@@ -94,8 +94,8 @@ impl StateDir {
         replace(&self.members_path(), &members.collect::<Vec<_>>())
     }
 
-    pub fn write_fleet(&self, nodes: Vec<Entry>) -> Result<()> {
-        replace(&self.fleet_path(), &json!({ "nodes": nodes }))
+    pub fn write_fleet(&self, nodes: Vec<Entry>, live_url: &str) -> Result<()> {
+        replace(&self.fleet_path(), &json!({ "nodes": nodes, "live_url": live_url }))
     }
 
     fn clear(&self) {

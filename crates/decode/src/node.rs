@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::batch::Batch;
 use crate::sequence::Model;
-use crate::transfers::{Arrival, NicHealth};
+use crate::transfers::{Arrival, Cause, NicHealth};
 use crate::{Counters, Sabotage};
 
 /// A good answer's tokens come 50 ms apart at most, on average.
@@ -57,7 +57,7 @@ pub struct Decode<M> {
     pub(crate) pool: Pool,
     pub(crate) model: Model<M>,
     pub(crate) arrivals: BTreeMap<Key, Arrival>,
-    pub(crate) quarantined_since: BTreeMap<Key, Duration>,
+    pub(crate) quarantined_since: BTreeMap<Key, (Duration, Cause)>,
     pub(crate) leases_checked_at: Duration,
     pub(crate) nic: NicHealth,
     pub(crate) batch: Batch,
@@ -106,14 +106,16 @@ impl<M: Memory> Decode<M> {
                     self.reply(caller, Reply::Refused { attempt, refusal });
                 }
             }
-            Call::Abort(attempt) => self.abandon(now, |owner| owner == Owner { caller, attempt }),
+            Call::Abort(attempt) => {
+                self.abandon(now, Cause::Aborted, |owner| owner == Owner { caller, attempt })
+            }
             Call::Prefill(_) | Call::Claim { .. } | Call::Recall { .. } | Call::Cancel { .. } => {}
         }
     }
 
     pub fn hang_up(&mut self, now: Duration, caller: CallerId) {
         self.callers.remove(&caller);
-        self.abandon(now, |owner| owner.caller == caller);
+        self.abandon(now, Cause::GatewayLost, |owner| owner.caller == caller);
     }
 
     /// Takes no more work, and hands the streams back a few at a time.
@@ -187,9 +189,9 @@ impl<M: Memory> Decode<M> {
         Ok(())
     }
 
-    fn abandon(&mut self, now: Duration, is_abandoned: impl Fn(Owner) -> bool) {
+    fn abandon(&mut self, now: Duration, cause: Cause, is_abandoned: impl Fn(Owner) -> bool) {
         self.arrivals.retain(|_, arrival| !is_abandoned(arrival.owner));
-        self.fence_dropped_transfers(now);
+        self.fence_dropped_transfers(now, cause);
         for pages in self.batch.remove(is_abandoned) {
             self.free(now, pages);
         }

@@ -8,6 +8,7 @@ use baton_runtime::{Histogram, Metrics};
 use serde_json::{Value, json};
 
 use crate::Decode;
+use crate::transfers::Cause;
 
 const STATUS_PAGES_MAX: usize = 16;
 
@@ -51,7 +52,7 @@ impl<M: Memory> Decode<M> {
     #[rustfmt::skip]
     pub(crate) fn metrics(&self, now: Duration, metrics: &mut Metrics) {
         let counters = &self.counters;
-        let oldest = self.quarantined_since.values().map(|&since| now - since).max().unwrap_or_default();
+        let oldest = self.quarantined_since.values().map(|&(since, _)| now - since).max().unwrap_or_default();
         metrics.gauges(("pages", "state"), "Pages of the pool, by state", self.pages_by_state());
         metrics.gauge("streams", "Streams in the batch", self.batch.len());
         metrics.gauge("nic_writes_delayed", "Writes that an injected fault is holding", counters.writes_delayed);
@@ -80,8 +81,18 @@ impl<M: Memory> Decode<M> {
         };
         let receiving = (self.arrivals.values())
             .map(|arrival| ticket("receiving", arrival.since, &arrival.transfer.ticket().pages));
-        let quarantined = (self.quarantined_since.iter())
-            .map(|(&key, &since)| ticket("quarantined", since, self.pool.quarantined(key)));
+        let proof = if self.nic.is_being_replaced() { "the NIC's exit" } else { "the NIC's word" };
+        let quarantined = self.quarantined_since.iter().map(|(&key, &(since, cause))| {
+            let mut ticket = ticket("quarantined", since, self.pool.quarantined(key));
+            ticket["cause"] = json!(match cause {
+                // A gateway does not say whether its client left or it has tried elsewhere.
+                Cause::Aborted => "cancelled or retried",
+                Cause::GatewayLost => "gateway lost",
+                Cause::LeaseExpired => "lease expired",
+            });
+            ticket["waiting_for"] = json!(proof);
+            ticket
+        });
         json!({
             "pages": Value::from_iter(self.pages_by_state()),
             "streams": self.batch.len(),

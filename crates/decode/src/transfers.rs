@@ -28,6 +28,14 @@ pub(crate) struct Arrival {
     pub(crate) since: Duration,
 }
 
+/// Why a transfer was dropped. It is kept for the operator, and decides nothing.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Cause {
+    Aborted,
+    GatewayLost,
+    LeaseExpired,
+}
+
 /// The NIC is watched only while it has a ticket.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum NicHealth {
@@ -116,20 +124,20 @@ impl<M: Memory> Decode<M> {
                 self.free(now, pages);
                 self.fail(owner, Failure::TransferBroken);
             }
-        } else if let Some(since) = self.quarantined_since.remove(&key) {
+        } else if let Some((since, _)) = self.quarantined_since.remove(&key) {
             let pages = self.pool.reclaim(proof);
             self.counters.reclaimed(now, since, pages);
         }
     }
 
     /// Follows every removal from `arrivals` that is not backed by a proof.
-    pub(crate) fn fence_dropped_transfers(&mut self, now: Duration) {
+    pub(crate) fn fence_dropped_transfers(&mut self, now: Duration, cause: Cause) {
         while let Some(key) = self.pool.next_to_fence() {
             if self.settings.sabotage.no_fence {
                 self.pool.reclaim(Proof::closed_by_nic(key));
                 continue;
             }
-            self.quarantined_since.insert(key, now);
+            self.quarantined_since.insert(key, (now, cause));
             self.counters.tickets_quarantined += 1;
             self.actions.push(Action::Nic(Command::Close(key)));
         }
@@ -166,7 +174,7 @@ impl<M: Memory> Decode<M> {
         for owner in expired.map(|(_, arrival)| arrival.owner).collect::<Vec<_>>() {
             self.fail(owner, Failure::TransferBroken);
         }
-        self.fence_dropped_transfers(now);
+        self.fence_dropped_transfers(now, Cause::LeaseExpired);
     }
 
     fn next_lease_check(&self) -> Option<Duration> {

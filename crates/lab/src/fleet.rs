@@ -14,7 +14,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, kill_process};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
 pub use rustix::process::Signal;
@@ -48,7 +48,7 @@ pub struct Node {
     pub nic_pid: Option<u32>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
     Gateway,
@@ -190,12 +190,7 @@ pub fn signal(pid: u32, signal: Signal) -> Result<()> {
 
 impl Node {
     pub fn metrics(&self) -> Result<Metrics> {
-        let text = self.call("GET /metrics", "")?;
-        let samples = text.lines().filter(|line| !line.starts_with('#')).filter_map(|line| {
-            let (name, value) = line.rsplit_once(' ')?;
-            Some((name.to_owned(), value.parse().ok()?))
-        });
-        Ok(Metrics(samples.collect()))
+        Ok(Metrics::parse(&self.call("GET /metrics", "")?))
     }
 
     pub fn status(&self) -> Result<serde_json::Value> {
@@ -233,6 +228,23 @@ pub fn call_admin(admin: &str, request: &str, body: &str) -> Result<String> {
 }
 
 impl Metrics {
+    pub fn parse(text: &str) -> Self {
+        let samples = text.lines().filter(|line| !line.starts_with('#')).filter_map(|line| {
+            let (name, value) = line.rsplit_once(' ')?;
+            Some((name.to_owned(), value.parse().ok()?))
+        });
+        Self(samples.collect())
+    }
+
+    /// The samples of `family`, by the value of their one label.
+    pub fn by_label(&self, family: &str, label: &str) -> BTreeMap<String, f64> {
+        let prefix = format!("{family}{{{label}=\"");
+        let samples = self.0.iter().filter_map(|(name, &value)| {
+            Some((name.strip_prefix(&prefix)?.strip_suffix("\"}")?.to_owned(), value))
+        });
+        samples.collect()
+    }
+
     /// Zero for a sample that is not there, as is usual for a counter that has not yet counted.
     pub fn get(&self, name: &str) -> f64 {
         self.0.get(name).copied().unwrap_or(0.0)
@@ -241,12 +253,9 @@ impl Metrics {
     /// The bound of the first bucket of `histogram` that holds this share of its observations.
     pub fn quantile(&self, histogram: &str, share: f64) -> f64 {
         let wanted = share * self.get(&format!("{histogram}_count"));
-        let prefix = format!("{histogram}_bucket{{le=\"");
-        let bounds =
-            self.0.iter().filter(|(_, count)| **count >= wanted).filter_map(|(name, _)| {
-                name.strip_prefix(&prefix)?.strip_suffix("\"}")?.parse().ok()
-            });
-        bounds.fold(f64::INFINITY, f64::min)
+        let buckets = self.by_label(&format!("{histogram}_bucket"), "le");
+        let enough = buckets.iter().filter(|(_, count)| **count >= wanted);
+        enough.filter_map(|(bound, _)| bound.parse().ok()).fold(f64::INFINITY, f64::min)
     }
 
     pub fn add(&mut self, other: &Self) {

@@ -17,5 +17,6 @@ pub mod load;
 pub mod plot;
 pub mod record;
 pub mod score;
+pub mod survey;
 pub mod traffic;
 pub mod usage;

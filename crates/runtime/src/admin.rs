@@ -53,13 +53,18 @@ async fn answer<S: Admin>(
             respond(StatusCode::OK, PROMETHEUS_TEXT, metrics.into_text())
         }
         (&Method::GET, "/status") => {
-            let status = driver.with(|shell, now| shell.status(now));
+            let (mut status, ready) =
+                driver.with(|shell, now| (shell.status(now), shell.is_ready()));
+            status["ready"] = ready.into();
             respond(StatusCode::OK, "application/json", status.to_string())
         }
         (&Method::GET, "/health") if driver.with(|shell, _| shell.is_ready()) => {
             say(StatusCode::OK, "ready")
         }
         (&Method::GET, "/health") => say(StatusCode::SERVICE_UNAVAILABLE, "not ready"),
+        (&Method::POST, _) if request.headers().contains_key(http::header::ORIGIN) => {
+            say(StatusCode::FORBIDDEN, "a web page may not post here")
+        }
         (&Method::POST, "/fault") => inject(request.into_body(), &driver).await,
         _ => say(StatusCode::NOT_FOUND, "try /metrics, /health or /status"),
     })

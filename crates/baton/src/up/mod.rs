@@ -1,6 +1,7 @@
 //! `baton up`: a whole fleet on loopback, or one host's share of a larger one.
 
 mod host;
+mod live;
 mod supervisor;
 
 use std::{
@@ -25,6 +26,7 @@ use tokio::{
 
 use self::{
     host::Host,
+    live::Live,
     supervisor::{Addresses, Node, Roster},
 };
 use crate::state_dir::{self, Entry, Role, StateDir};
@@ -51,6 +53,10 @@ pub struct Args {
     /// The first gateway's port; the others follow it. 0 picks free ports.
     #[arg(long, default_value_t = 8000)]
     port: u16,
+
+    /// The live page's port, which is always on loopback. 0 picks a free one.
+    #[arg(long, value_name = "PORT", default_value_t = 0)]
+    live_port: u16,
 
     /// The size of each machine's pool.
     #[arg(long, value_name = "N", default_value_t = 250_000, value_parser = value_parser!(u32).range(1..))]
@@ -88,7 +94,7 @@ pub struct Args {
     #[arg(long, value_name = "URL")]
     otlp_endpoint: Option<String>,
 
-    /// Accept `baton fault`.
+    /// Accept `baton fault`, and the live page's buttons for load and faults.
     #[arg(long)]
     faults: bool,
 
@@ -216,6 +222,8 @@ pub async fn run(args: Args) -> Result<()> {
     let directory = StateDir::claim(&args.state_dir)
         .with_context(|| format!("--state-dir {}", args.state_dir.display()))?;
     let nodes = args.nodes(&directory.members_path())?;
+    let live = Live::bind(&args).await?;
+    let live_url = live.url()?;
 
     let roster = Roster::new(vec![None; nodes.len()]);
     let stop = watch::Sender::new(());
@@ -240,7 +248,8 @@ pub async fn run(args: Args) -> Result<()> {
             Ok(())
         }
         Some(failure) = supervisors.join_next() => failure?,
-        failure = publish(&args, &directory, roster.subscribe()) => failure,
+        failure = publish(&args, &directory, &live_url, roster.subscribe()) => failure,
+        never = live.serve() => match never {},
     };
     drop(stop);
     supervisors.join_all().await;
@@ -251,6 +260,7 @@ pub async fn run(args: Args) -> Result<()> {
 async fn publish(
     args: &Args,
     directory: &StateDir,
+    live_url: &str,
     mut roster: watch::Receiver<Vec<Option<Entry>>>,
 ) -> Result<()> {
     let start = async {
@@ -265,14 +275,14 @@ async fn publish(
     let nodes = timeout(patience, start)
         .await
         .map_err(|_| anyhow!("the fleet could not serve within {START_PATIENCE:?}"))??;
-    directory.write_fleet(latest(&mut roster))?;
+    directory.write_fleet(latest(&mut roster), live_url)?;
     // Nobody need be reading.
-    let _ = greet(args, directory, &nodes);
+    let _ = greet(args, directory, live_url, &nodes);
 
     loop {
         roster.changed().await?;
         let _ = timeout(RESTART_PATIENCE, until_serving(&nodes)).await;
-        directory.write_fleet(latest(&mut roster))?;
+        directory.write_fleet(latest(&mut roster), live_url)?;
     }
 }
 
@@ -289,7 +299,7 @@ async fn until_serving(nodes: &[Entry]) {
     }
 }
 
-fn greet(args: &Args, directory: &StateDir, nodes: &[Entry]) -> io::Result<()> {
+fn greet(args: &Args, directory: &StateDir, live_url: &str, nodes: &[Entry]) -> io::Result<()> {
     let Args { gateways, prefill, decode, .. } = args;
     let urls: Vec<_> = nodes.iter().filter_map(|node| node.url.as_deref()).collect();
     let fleet = directory.fleet_path();
@@ -297,7 +307,8 @@ fn greet(args: &Args, directory: &StateDir, nodes: &[Entry]) -> io::Result<()> {
         let fleet = fleet.display();
         return writeln!(
             io::stdout(),
-            "{prefill} prefill and {decode} decode nodes are listed in {fleet}"
+            "{prefill} prefill and {decode} decode nodes are listed in {fleet}\n\
+             Watch them live at {live_url}"
         );
     }
     let body = format!(
@@ -308,6 +319,7 @@ fn greet(args: &Args, directory: &StateDir, nodes: &[Entry]) -> io::Result<()> {
         io::stdout(),
         "Baton is serving at {urls}\n\
          {gateways} gateway, {prefill} prefill and {decode} decode nodes are listed in {fleet}\n\
+         Watch them live at {live_url}\n\
          Ctrl-C stops them all. Try:\n\n  \
          curl -N {url}/v1/chat/completions -H 'Content-Type: application/json' -d '{body}'\n",
         urls = urls.join(" "),

@@ -5,11 +5,13 @@
 
 mod bad_input;
 mod chat;
+mod demo;
 mod drain;
 mod endings;
 mod fleet_under_load;
 mod kubernetes;
 mod late_writes;
+mod live_page;
 mod logs_and_traces;
 mod membership;
 mod openai_client;
@@ -17,6 +19,7 @@ mod prometheus;
 mod retries;
 mod security;
 mod settings;
+mod status;
 mod support;
 mod tls;
 mod up;

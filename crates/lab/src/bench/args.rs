@@ -30,6 +30,10 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS=LABEL", global = true, requires = "plot")]
     pub(super) mark: Vec<Mark>,
 
+    /// Stop when the thread that started this process exits.
+    #[arg(long, hide = true)]
+    pub(super) supervised: bool,
+
     #[command(flatten)]
     pub(super) traffic: TrafficArgs,
 

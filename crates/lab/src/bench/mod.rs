@@ -16,6 +16,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
+use rustix::process::{Signal, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 
 pub use args::{Args, seconds};
@@ -54,6 +55,9 @@ struct Results {
 
 /// Fails if any token was wrong, or if requests were sent and none was served.
 pub fn run(args: Args) -> Result<ExitCode> {
+    if args.supervised {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+    }
     let results = match &args.command {
         Some(Command::Merge { files }) => merge(files)?,
         None => measure(&args)?,

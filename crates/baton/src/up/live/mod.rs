@@ -1,0 +1,230 @@
+//! The live page. It keeps no history and has no timer: nodes are asked only when a browser asks.
+
+use std::{
+    convert::Infallible, env, ffi::OsString, net::Ipv4Addr, path::Path, process::Stdio, sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use baton_lab::{
+    fleet::{Fault, Fleet, Role, Signal, signal},
+    survey::{Contact, Survey},
+};
+use baton_runtime::net;
+use http_body_util::{BodyExt, Full, combinators::BoxBody};
+use hyper::{
+    HeaderMap, Method, Request, Response, StatusCode,
+    body::{Bytes, Incoming},
+    client,
+    header::{self, HeaderValue},
+    http::uri::Authority,
+    server,
+    service::service_fn,
+};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
+use serde_json::json;
+use tokio::{
+    net::{TcpListener, TcpStream},
+    process::Command,
+    sync::Mutex,
+    task::{JoinSet, spawn_blocking},
+};
+
+const FILES: [(&str, &str, &str); 3] = [
+    ("/", "text/html; charset=utf-8", include_str!("index.html")),
+    ("/style.css", "text/css", include_str!("style.css")),
+    ("/script.js", "text/javascript", include_str!("script.js")),
+];
+
+/// Even if text were taken for markup, it could run nothing. No other site may frame the buttons.
+const POLICY: &str = "default-src 'self'; img-src data:; base-uri 'none'; frame-ancestors 'none'";
+
+const FAULT_LENGTH: Duration = Duration::from_secs(5);
+const TICKETS_SHOWN_MAX: usize = 6;
+
+/// Each press of the button runs one `baton bench` like this.
+const LOAD_STEP: f64 = 0.25;
+const LOAD_STEPS_MAX: usize = 8;
+const LOAD_FLAGS: [&str; 4] = ["--duration=10m", "--threads=1", "--reconnect", "--supervised"];
+
+const NO_TLS: &str = "the page's chat and load need a fleet without --tls-cert";
+
+type Body = BoxBody<Bytes, hyper::Error>;
+
+pub struct Live {
+    listener: TcpListener,
+    page: Arc<Page>,
+}
+
+struct Page {
+    state_dir: Box<Path>,
+    allow_faults: bool,
+    /// Tells `baton bench` of the tenants' keys.
+    key_flags: Vec<OsString>,
+    loads: Mutex<JoinSet<()>>,
+    /// However many browsers there are, the nodes get one survey at a time.
+    surveying: Mutex<()>,
+}
+
+impl Live {
+    /// Always on loopback, whatever the nodes listen on: the page has no password.
+    pub async fn bind(args: &super::Args) -> Result<Self> {
+        let port = args.live_port;
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await;
+        let keys = args.api_keys.iter().flat_map(|file| ["--api-keys".into(), file.into()]);
+        let page = Page {
+            state_dir: args.state_dir.as_path().into(),
+            allow_faults: args.faults,
+            key_flags: keys.collect(),
+            loads: Mutex::default(),
+            surveying: Mutex::default(),
+        };
+        let advice = || format!("--live-port {port}: choose another, or 0 for a free one");
+        Ok(Self { listener: listener.with_context(advice)?, page: Arc::new(page) })
+    }
+
+    pub fn url(&self) -> Result<String> {
+        Ok(format!("http://{}", self.listener.local_addr()?))
+    }
+
+    pub async fn serve(self) -> Infallible {
+        loop {
+            let (stream, page) = (net::accept(&self.listener).await, self.page.clone());
+            let service = service_fn(move |request| page.clone().answer(request));
+            let mut builder = server::conn::http1::Builder::new();
+            tokio::spawn(
+                builder.timer(TokioTimer::new()).serve_connection(TokioIo::new(stream), service),
+            );
+        }
+    }
+}
+
+impl Page {
+    async fn answer(self: Arc<Self>, request: Request<Incoming>) -> Result<Response<Body>> {
+        let mut response = if is_our_own(request.method(), request.headers()) {
+            let outcome = self.route(request).await;
+            outcome.unwrap_or_else(|error| refuse(StatusCode::BAD_REQUEST, &format!("{error:#}")))
+        } else {
+            refuse(StatusCode::FORBIDDEN, "only the page itself, at localhost, may ask")
+        };
+        let headers = response.headers_mut();
+        headers.insert(header::CONTENT_SECURITY_POLICY, HeaderValue::from_static(POLICY));
+        headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+        headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
+        Ok(response)
+    }
+
+    async fn route(&self, request: Request<Incoming>) -> Result<Response<Body>> {
+        let path = request.uri().path();
+        if let Some((_, kind, text)) = FILES.into_iter().find(|file| file.0 == path) {
+            return Ok(respond(kind, text));
+        }
+        let fleet = Fleet::attach(&self.state_dir).context("the fleet is still starting")?;
+        match (request.method(), &Vec::from_iter(path.split('/').skip(1))[..]) {
+            (&Method::GET, ["fleet"]) => self.survey(&fleet).await,
+            (&Method::POST, ["v1", ..]) => relay(&fleet, request).await,
+            (&Method::POST, action) => {
+                ensure!(self.allow_faults, "start the fleet with `baton up --faults` for that");
+                self.act(fleet, action).await.map(|()| respond("application/json", "{}"))
+            }
+            _ => Ok(refuse(StatusCode::NOT_FOUND, "the page is at /")),
+        }
+    }
+
+    async fn survey(&self, fleet: &Fleet) -> Result<Response<Body>> {
+        let _turn = self.surveying.lock().await;
+        let contacts = Vec::from_iter(fleet.nodes()?.into_iter().map(Contact::from));
+        let Survey { nodes, quarantine } = spawn_blocking(move || Survey::take(&contacts)).await?;
+        let mut loads = self.loads.lock().await;
+        while loads.try_join_next().is_some() {}
+        let all = json!({
+            "nodes": nodes,
+            "quarantine": quarantine[..quarantine.len().min(TICKETS_SHOWN_MAX)],
+            "tickets": quarantine.len(),
+            "faults": self.allow_faults,
+            "load": loads.len() as f64 * LOAD_STEP,
+        });
+        Ok(respond("application/json", all.to_string()))
+    }
+
+    async fn act(&self, fleet: Fleet, action: &[&str]) -> Result<()> {
+        match *action {
+            ["load", "add"] => {
+                fleet.gateways().context(NO_TLS)?;
+                self.add_load().await
+            }
+            ["load", "stop"] => {
+                self.loads.lock().await.shutdown().await;
+                Ok(())
+            }
+            ["fault", name] => {
+                let kind = ["hold-writes", "stall-copies"].into_iter().find(|kind| *kind == name);
+                let kind = kind.context("the other faults are in `baton fault --help`")?;
+                let fault = Fault { kind, lasts: FAULT_LENGTH, up_to: None };
+                let nodes = fleet.nodes_of(Role::Decode)?;
+                spawn_blocking(move || crate::fault::inject(&nodes, fault)).await?
+            }
+            ["kill", name] => {
+                // The list can be behind, and a dead node's number may be a stranger's by now.
+                let pid = fleet.node(name)?.pid;
+                let child = WaitId::Pid(Pid::from_raw(pid.cast_signed()).context("process 0")?);
+                let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+                ensure!(matches!(waitid(child, peek), Ok(None)), "{name} is dead already");
+                signal(pid, Signal::KILL)
+            }
+            _ => bail!("no such action"),
+        }
+    }
+
+    async fn add_load(&self) -> Result<()> {
+        let mut loads = self.loads.lock().await;
+        ensure!(loads.len() < LOAD_STEPS_MAX, "for more load than this, use `baton bench`");
+        let mut bench = Command::new(env::current_exe()?)
+            .args(["bench", &format!("--load={LOAD_STEP}"), "--state-dir"])
+            .arg(&*self.state_dir)
+            .args(LOAD_FLAGS)
+            .args(&self.key_flags)
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .kill_on_drop(true)
+            .spawn()?;
+        loads.spawn(async move { drop(bench.wait().await) });
+        Ok(())
+    }
+}
+
+/// Any site can have a browser call this port. One that points its own name at 127.0.0.1 shows in
+/// `Host`, and one that posts from afar shows in `Origin`. The port may differ, as through a tunnel.
+fn is_our_own(method: &Method, headers: &HeaderMap) -> bool {
+    let text = |name| headers.get(name).and_then(|it| it.to_str().ok()).unwrap_or_default();
+    let (host, origin) = (text(header::HOST), text(header::ORIGIN));
+    let is_loopback = |it: Authority| matches!(it.host(), "localhost" | "127.0.0.1" | "[::1]");
+    host.parse().is_ok_and(is_loopback)
+        && (method == Method::GET || origin.strip_prefix("http://") == Some(host))
+}
+
+/// The chat box is a client like any other. It comes through here only because a browser will not
+/// let one port read another's answers.
+async fn relay(fleet: &Fleet, request: Request<Incoming>) -> Result<Response<Body>> {
+    for gateway in fleet.gateways().context(NO_TLS)? {
+        let Ok(stream) = TcpStream::connect(gateway.address).await else { continue };
+        let (mut sender, connection) = client::conn::http1::handshake(TokioIo::new(stream)).await?;
+        tokio::spawn(connection);
+        return Ok(sender.send_request(request).await?.map(BodyExt::boxed));
+    }
+    bail!("no gateway on this host is running")
+}
+
+fn refuse(status: StatusCode, message: &str) -> Response<Body> {
+    let error = json!({"error": {"message": message}});
+    let mut response = respond("application/json", error.to_string());
+    *response.status_mut() = status;
+    response
+}
+
+fn respond(kind: &'static str, body: impl Into<Bytes>) -> Response<Body> {
+    let mut response = Response::new(Full::new(body.into()).map_err(|it| match it {}).boxed());
+    response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static(kind));
+    response
+}

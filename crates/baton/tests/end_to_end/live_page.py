@@ -1,0 +1,106 @@
+"""Uses the live page as a person would. `live_page.rs` starts the fleet and runs this."""
+
+import json
+import re
+import sys
+
+from playwright.sync_api import expect, sync_playwright
+
+CHROMIUM, URL, SCREENSHOTS = sys.argv[1:]
+ABOVE_ZERO = re.compile(r"^[1-9]")
+MARKUP = "<img src=x onerror=alert(1)><b id=injected>"
+
+
+def press(page, name):
+    page.get_by_role("button", name=name).click()
+
+
+def a_stream_can_be_stopped(page):
+    press(page, "Send")
+    expect(page.locator("#answer")).to_have_text(re.compile(r"^([a-z]{6} ){60}"))
+    page.locator("#stop").click()
+    expect(page.locator("#ending")).to_contain_text("cancelled")
+    expect(page.locator("#send")).to_be_enabled()
+    expect(page.locator("#summary")).to_contain_text(" 0 streams")
+
+
+def held_writes_are_refused_or_waited_for(page):
+    press(page, "Add load")
+    expect(page.locator("#goodput b")).to_have_text(ABOVE_ZERO)
+    expect(page.locator("#first-token b")).to_have_text(ABOVE_ZERO)
+    expect(page.locator("#refused")).to_contain_text(" 0 seals broken")
+
+    press(page, "Hold writes in mid-copy")
+    expect(page.locator("#quarantined b")).to_have_text(ABOVE_ZERO)
+    expect(page.locator("#held")).to_contain_text("the NIC's word")
+    page.screenshot(path=f"{SCREENSHOTS}/live-quarantine.png")
+    expect(page.locator("#quarantined b")).to_have_text("0")
+    expect(page.locator("#held")).to_contain_text("None are")
+
+    refused = page.locator("#refused b").text_content()
+    press(page, "Hold writes on the wire")
+    expect(page.locator("#refused b")).not_to_have_text(refused)
+    press(page, "Stop load")
+    expect(page.locator("#summary")).to_contain_text(" 0 streams")
+    expect(page.locator("#quarantined b")).to_have_text("0")
+    expect(page.locator("#refused")).to_contain_text(" 0 seals broken")
+    page.screenshot(path=f"{SCREENSHOTS}/live-drained.png")
+
+
+def a_killed_node_comes_back_empty(page):
+    press(page, "prefill-0")
+    expect(page.locator("#detail")).to_contain_text(re.compile(r" [1-9][\d,]* cached"))
+    press(page, "Kill prefill-0")
+    expect(page.locator("#detail")).to_contain_text(re.compile("is ready.* 0 cached"))
+
+
+def markup_stays_text(page):
+    """No real gateway would send this, so the browser is given it in the gateway's name."""
+    events = [{"choices": [{"delta": {"content": MARKUP}}]}, {"error": {"message": MARKUP}}]
+    body = "".join(f"data: {json.dumps(event)}\n\n" for event in events)
+    page.route("**/v1/**", lambda route: route.fulfill(headers={"X-Request-Id": MARKUP}, body=body))
+    press(page, "Send")
+    expect(page.locator("#answer")).to_have_text(MARKUP)
+    expect(page.locator("#ending")).to_have_text(f"{MARKUP} · {MARKUP}")
+    expect(page.locator("img, #injected")).to_have_count(0)
+
+
+def hundreds_of_nodes_fit_on_one_screen(page):
+    """Copies of the real nodes, because a laptop cannot run so many."""
+    fleet = page.evaluate("fetch('fleet').then(response => response.json())")
+    fleet["nodes"] = [
+        {**node, "name": f"{node['name']}-{copy}"} for node in fleet["nodes"] for copy in range(75)
+    ]
+    fleet["nodes"][200].update(health="down", error="connection refused", pages={})
+    page.route("**/fleet", lambda route: route.fulfill(json=fleet))
+    page.reload()
+    expect(page.locator("#summary")).to_contain_text("449 of 450 nodes ready")
+    expect(page.locator(".node").last).to_be_in_viewport()
+    page.screenshot(path=f"{SCREENSHOTS}/live-crowd.png")
+
+
+def a_hidden_tab_asks_for_nothing(page):
+    page.add_init_script("Object.defineProperty(document, 'hidden', { value: true })")
+    page.reload()
+    page.wait_for_timeout(1500)
+    expect(page.locator("#summary")).to_have_text("Looking for the fleet…")
+
+
+with sync_playwright() as playwright:
+    expect.set_options(timeout=60_000)
+    browser = playwright.chromium.launch(executable_path=CHROMIUM, args=["--no-proxy-server"])
+    page = browser.new_page(viewport={"width": 1280, "height": 820})
+    complaints = []
+    page.on("pageerror", complaints.append)
+    page.on("console", complaints.append)
+    page.on("request", lambda it: it.url.startswith(URL) or complaints.append(it.url))
+    page.goto(URL)
+    expect(page.locator("#summary")).to_contain_text("6 of 6 nodes ready")
+
+    a_stream_can_be_stopped(page)
+    held_writes_are_refused_or_waited_for(page)
+    a_killed_node_comes_back_empty(page)
+    markup_stays_text(page)
+    hundreds_of_nodes_fit_on_one_screen(page)
+    a_hidden_tab_asks_for_nothing(page)
+    assert not complaints, [str(complaint) for complaint in complaints]

@@ -1,0 +1,183 @@
+//! A look at every node of a fleet, through its admin port. `baton status` prints it, and the live
+//! page draws it.
+
+use std::{cmp::Reverse, collections::BTreeMap, fmt, thread};
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::fleet::{Metrics, Role, call_admin};
+
+/// A frozen node keeps its caller waiting, so many are asked at once.
+const THREADS_MAX: usize = 32;
+const TICKETS_PRINTED_MAX: usize = 20;
+
+#[derive(Serialize)]
+pub struct Survey {
+    pub nodes: Vec<Seen>,
+    /// The oldest first.
+    pub quarantine: Vec<Held>,
+}
+
+/// One node. If it is down, it has no figures.
+#[derive(Default, Serialize)]
+pub struct Seen {
+    pub name: String,
+    pub role: Option<Role>,
+    pub health: Health,
+    /// Why it did not answer.
+    pub error: Option<String>,
+    /// A gateway's requests, a prefill node's prompts or a decode node's streams.
+    pub work: u64,
+    pub pages: BTreeMap<String, u64>,
+    pub tokens: f64,
+    pub stale_writes_refused: f64,
+    pub seal_failures: f64,
+    /// How many requests have ended in each way.
+    pub outcomes: BTreeMap<String, f64>,
+    /// How many first tokens came within each number of seconds.
+    pub first_tokens: BTreeMap<String, f64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Health {
+    Ready,
+    /// It is draining, or lacks workers or a NIC.
+    Unready,
+    #[default]
+    Down,
+}
+
+/// A ticket in quarantine.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Held {
+    pub node: String,
+    pub page_count: u64,
+    pub age_ms: u64,
+    pub cause: String,
+    pub waiting_for: String,
+}
+
+/// What any role's `/status` may hold.
+#[derive(Deserialize)]
+struct Status {
+    ready: bool,
+    requests_open: Option<u64>,
+    prompts: Option<u64>,
+    streams: Option<u64>,
+    #[serde(default)]
+    pages: BTreeMap<String, u64>,
+    #[serde(default)]
+    tickets: Vec<Held>,
+}
+
+/// Whom to ask. A node that answers shows its role anyway.
+pub struct Contact {
+    pub name: String,
+    pub role: Option<Role>,
+    pub admin: String,
+}
+
+impl From<crate::fleet::Node> for Contact {
+    fn from(node: crate::fleet::Node) -> Self {
+        Self { name: node.name, role: Some(node.role), admin: node.admin }
+    }
+}
+
+impl Survey {
+    pub fn take(contacts: &[Contact]) -> Self {
+        let mut answers = Vec::from_iter(contacts.iter().map(|_| Default::default()));
+        let queue = Mutex::new(contacts.iter().zip(&mut answers));
+        let next = || queue.lock().next();
+        thread::scope(|scope| {
+            for _ in 0..contacts.len().min(THREADS_MAX) {
+                scope.spawn(|| {
+                    while let Some((contact, answer)) = next() {
+                        *answer = contact.ask().unwrap_or_else(|error| contact.down(&error));
+                    }
+                });
+            }
+        });
+        let (nodes, tickets): (_, Vec<Vec<Held>>) = answers.into_iter().unzip();
+        let mut quarantine = Vec::from_iter(tickets.into_iter().flatten());
+        quarantine.sort_by_key(|ticket| Reverse(ticket.age_ms));
+        Self { nodes, quarantine }
+    }
+
+    pub fn ready(&self) -> usize {
+        self.nodes.iter().filter(|node| node.health == Health::Ready).count()
+    }
+}
+
+impl Contact {
+    fn ask(&self) -> Result<(Seen, Vec<Held>)> {
+        let status: Status = serde_json::from_str(&call_admin(&self.admin, "GET /status", "")?)?;
+        let metrics = Metrics::parse(&call_admin(&self.admin, "GET /metrics", "")?);
+        let (role, work) = match (status.requests_open, status.prompts) {
+            (Some(requests), _) => (Role::Gateway, requests),
+            (_, Some(prompts)) => (Role::Prefill, prompts),
+            _ => (Role::Decode, status.streams.unwrap_or_default()),
+        };
+        let seen = Seen {
+            name: self.name.clone(),
+            role: Some(role),
+            health: if status.ready { Health::Ready } else { Health::Unready },
+            error: None,
+            work,
+            pages: status.pages,
+            tokens: metrics.get("baton_generation_tokens_total"),
+            stale_writes_refused: metrics.get("baton_stale_writes_refused_total"),
+            seal_failures: metrics.get("baton_seal_failures_total"),
+            outcomes: metrics.by_label("baton_requests_total", "outcome"),
+            first_tokens: metrics.by_label("baton_time_to_first_token_seconds_bucket", "le"),
+        };
+        let held = status.tickets.into_iter().filter(|ticket| !ticket.cause.is_empty());
+        Ok((seen, held.map(|ticket| Held { node: self.name.clone(), ..ticket }).collect()))
+    }
+
+    fn down(&self, error: &anyhow::Error) -> (Seen, Vec<Held>) {
+        let (name, error) = (self.name.clone(), Some(format!("{error:#}")));
+        (Seen { name, role: self.role, error, ..Seen::default() }, Vec::new())
+    }
+}
+
+impl fmt::Display for Survey {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const STATES: [&str; 6] = ["free", "receiving", "live", "pinned", "cached", "quarantined"];
+        let width = self.nodes.iter().map(|node| node.name.len()).fold(4, usize::max);
+        write!(out, "{:width$}  health   requests", "node")?;
+        STATES.iter().try_for_each(|state| write!(out, "{state:>12}"))?;
+        for node in &self.nodes {
+            let health = format!("{:?}", node.health).to_lowercase();
+            write!(out, "\n{:width$}  {health:<9}", node.name)?;
+            if let Some(error) = &node.error {
+                write!(out, "{error}")?;
+                continue;
+            }
+            write!(out, "{:>8}", node.work)?;
+            for state in STATES {
+                write!(out, "{:>12}", node.pages.get(state).map_or("-".into(), u64::to_string))?;
+            }
+        }
+
+        let sum = |figure: fn(&Seen) -> f64| self.nodes.iter().map(figure).sum::<f64>() as u64;
+        let (refused, seals) = (sum(|it| it.stale_writes_refused), sum(|it| it.seal_failures));
+        write!(out, "\n\n{} of {} nodes ready, ", self.ready(), self.nodes.len())?;
+        writeln!(out, "{refused} stale writes refused, {seals} seals broken")?;
+        let pages: u64 = self.quarantine.iter().map(|ticket| ticket.page_count).sum();
+        write!(out, "in quarantine: {pages} pages, under {} tickets", self.quarantine.len())?;
+        for ticket in self.quarantine.iter().take(TICKETS_PRINTED_MAX) {
+            let Held { node, page_count, age_ms, cause, waiting_for } = ticket;
+            let seconds = *age_ms as f64 / 1e3;
+            write!(out, "\n  {node:width$} {page_count:>6} pages for {seconds:>5.1} s: ")?;
+            write!(out, "{cause}; waiting for {waiting_for}")?;
+        }
+        match self.quarantine.len().saturating_sub(TICKETS_PRINTED_MAX) {
+            0 => Ok(()),
+            more => write!(out, "\n  and {more} younger ones, which --json lists"),
+        }
+    }
+}
