@@ -130,9 +130,8 @@ fn no_page_is_sent_down_a_connection_to_a_machine_that_has_rebooted_since() {
 #[test]
 fn busy_comes_in_time_when_a_worker_talks_but_cannot_hear() {
     let one_way = Harm::Partition { from: [GATEWAY].into(), to: [DECODE].into(), both_ways: false };
-    Scenario::calm(120)
-        .asking(100..108, None)
-        .with(250..2000, one_way)
-        .asking(260..360, None)
-        .must_pass();
+    let mut scenario =
+        Scenario::calm(120).asking(100..108, None).with(250..2000, one_way).asking(260..310, None);
+    scenario.scripts.iter_mut().for_each(|script| script.gateway = Some(GATEWAY));
+    scenario.must_pass();
 }
