@@ -5,6 +5,7 @@ mod fault;
 mod node;
 mod state_dir;
 mod status;
+mod stderr;
 mod up;
 
 use std::process::ExitCode;

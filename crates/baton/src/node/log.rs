@@ -26,7 +26,7 @@ pub(super) fn start(node: &str, format: Format) {
     let filter = EnvFilter::try_from_env("BATON_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
     tracing_subscriber::fmt()
         .with_env_filter(filter)
-        .with_writer(std::io::stderr)
+        .with_writer(|| crate::stderr::Stderr)
         .with_ansi(false)
         .event_format(Lines { node: node.into(), format, allowances: Mutex::default() })
         .init();

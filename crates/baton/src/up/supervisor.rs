@@ -1,8 +1,7 @@
 //! Keeps one node running, always at the same addresses.
 
 use std::{
-    fmt,
-    io::{self, Write},
+    fmt, io,
     net::SocketAddr,
     process::{ExitStatus, Stdio},
     time::Duration,
@@ -22,6 +21,7 @@ use tokio::{
 use crate::{
     node::Advertised,
     state_dir::{Entry, Role},
+    stderr::write_line,
 };
 
 const BACK_OFF_MIN: Duration = Duration::from_millis(20);
@@ -202,7 +202,7 @@ async fn relay(name: String, stderr: ChildStderr) {
         let line = String::from_utf8_lossy(&line);
         // A line of its log names the node already, and may be JSON. A panic's does not.
         if line.contains(&name) {
-            let _ = io::stderr().write_all(format!("{line}\n").as_bytes());
+            write_line(format!("{line}\n"));
         } else {
             log(&name, line);
         }
@@ -210,6 +210,5 @@ async fn relay(name: String, stderr: ChildStderr) {
 }
 
 fn log(name: &str, line: impl fmt::Display) {
-    // A closed stderr is no reason to stop a fleet.
-    let _ = io::stderr().write_all(format!("{name}: {line}\n").as_bytes());
+    write_line(format!("{name}: {line}\n"));
 }

@@ -10,8 +10,8 @@ use std::{
 use baton_lab::fleet::{Fleet, Role, Signal, signal};
 
 use crate::support::{
-    BATON, Chat, complaint, crash, gateway, metric, start, wait_for, wait_for_delayed_writes,
-    wait_until, wait_until_idle,
+    BATON, Chat, both_protocols, complaint, crash, gateway, metric, start, wait_for,
+    wait_for_delayed_writes, wait_until, wait_until_idle,
 };
 
 /// A zombie holds no memory and no socket, and only its parent can do anything about it.
@@ -151,4 +151,22 @@ fn only_a_fleet_that_asked_for_faults_takes_them() {
     assert!(complaint(&mut fault(&fleet, "hold-writes --for 1h")).contains("--faults"));
     assert!(complaint(&mut fault(&fleet, "hold-writes --node decode-9")).contains("decode-9"));
     gateway(&fleet, 0).assert_answers(&Chat::new(1, 2));
+}
+
+#[test]
+fn a_log_that_nobody_reads_stops_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut up = Command::new(BATON);
+    up.args("up --supervised --port 0 --profile instant --state-dir".split(' '));
+    up.arg(directory.path()).env("BATON_LOG", "baton=debug");
+    let mut up = up.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let fleet = wait_for("the fleet", || Fleet::attach(directory.path()).ok());
+
+    // A line each, and more than the pipes hold.
+    let [_, gateway] = both_protocols(&fleet);
+    for _ in 0..3000 {
+        assert_eq!(gateway.ask(&Chat::new(1, 2)).ending, "length");
+    }
+    up.kill().unwrap();
+    up.wait().unwrap();
 }
