@@ -72,3 +72,34 @@ impl Popularity {
         count
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use baton_model::TokenId;
+    use baton_protocol::Tenant;
+
+    use super::*;
+
+    /// A system prompt of 512 tokens, and then `length` tokens of one conversation.
+    fn affinity(popularity: &mut Popularity, conversation: u32, length: u32) -> u64 {
+        let tokens = (0..512).chain((0..length).map(|index| conversation << 16 | index));
+        let tokens: Vec<_> = tokens.map(TokenId).collect();
+        let origins: Vec<_> = Origin::chain(Tenant::named(b""), &tokens).collect();
+        popularity.observe(Duration::ZERO, &origins).unwrap().0
+    }
+
+    #[test]
+    fn conversations_under_a_popular_prefix_spread_out_and_their_turns_stay_together() {
+        let [mut here, mut there] = [(); 2].map(|()| Popularity::default());
+        for conversation in 1..20 {
+            affinity(&mut here, conversation, 100);
+            affinity(&mut there, 100 + conversation, 100);
+        }
+        let first_turns: Vec<_> = (200..220).map(|one| affinity(&mut here, one, 100)).collect();
+        let later_turns: Vec<_> = (200..220).map(|one| affinity(&mut there, one, 900)).collect();
+        assert_eq!(first_turns, later_turns);
+        assert_eq!(BTreeSet::from_iter(first_turns).len(), 20);
+    }
+}

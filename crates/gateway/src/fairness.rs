@@ -91,3 +91,28 @@ impl Shares {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_heavy_tenant_is_excess_and_only_while_its_stage_is_short() {
+        let [chatty, wordy, modest] = [b"a", b"b", b"c"].map(|name| Tenant::named(name));
+        let (mut shares, now) = (Shares::default(), REVIEW_INTERVAL);
+        (0..100).for_each(|_| shares.opened(chatty, 10));
+        shares.opened(wordy, 30_000);
+        shares.opened(modest, 1000);
+        shares.review(now);
+        let excess = |shares: &Shares, now| {
+            [chatty, wordy, modest].map(|tenant| shares.priority(now, tenant) == Priority::Excess)
+        };
+
+        assert_eq!(excess(&shares, now), [false, false, false]);
+        shares.refused_by(now, Stage::Decode);
+        assert_eq!(excess(&shares, now), [true, false, false]);
+        let later = now + CONTENTION_MEMORY;
+        shares.refused_by(later, Stage::Prefill);
+        assert_eq!(excess(&shares, later), [false, true, false]);
+    }
+}

@@ -170,3 +170,44 @@ impl Store {
         self.counts.cached -= 1;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::Tenant;
+
+    use super::*;
+
+    fn computed(store: &mut Store, pages: usize) -> (Vec<Pin>, Vec<Origin>) {
+        let tokens = vec![TokenId(7); pages * PAGE_TOKENS];
+        let origins: Vec<_> = Origin::chain(Tenant::named(b""), &tokens).collect();
+        let pins: Vec<_> = (0..pages).map(|_| store.pin_blank().unwrap()).collect();
+        for (position, tokens) in tokens.chunks(PAGE_TOKENS).enumerate() {
+            store.compute(&pins, position, tokens, origins[position]);
+        }
+        (pins, origins)
+    }
+
+    #[test]
+    fn a_cached_page_is_not_evicted_while_anyone_has_it_pinned() {
+        let mut store = Store::new(PageLayout::default(), 1);
+        let (pins, origins) = computed(&mut store, 1);
+        let second = store.pin_cached(origins[0]).unwrap();
+        store.unpin_all(pins);
+        assert!(store.pin_blank().is_none());
+        store.unpin(second);
+        assert!(store.pin_blank().is_some());
+        assert!(store.pin_cached(origins[0]).is_none());
+    }
+
+    #[test]
+    fn a_prompt_is_evicted_from_its_end() {
+        let mut store = Store::new(PageLayout::default(), 3);
+        let (pins, origins) = computed(&mut store, 3);
+        store.unpin_all(pins);
+        store.pin_blank().unwrap();
+        assert_eq!(store.counts(), Counts { free: 0, pinned: 1, cached: 2 });
+        let hits: Vec<_> =
+            origins.iter().map(|&origin| store.pin_cached(origin).is_some()).collect();
+        assert_eq!(hits, [true, true, false]);
+    }
+}
