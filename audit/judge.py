@@ -1,0 +1,217 @@
+"""Checks a record against the promises."""
+
+import collections
+import math
+
+import model
+from fleet import pages
+
+STATUS = {
+    "invalid_request": 400,
+    "invalid_api_key": 401,
+    "model_not_found": 404,
+    "conflict": 409,
+    "superseded": 409,
+    "too_large": 413,
+    "busy": 429,
+    "cancelled": 499,
+    "integrity": 500,
+    "unavailable": 503,
+    "timeout": 504,
+}
+PROMPT_S = 0.2
+# How long after a fault has ended it may still explain an explicit error. It never excuses a token.
+AFTERMATH_S = 3
+
+
+class Verdicts:
+    def __init__(self, stalls):
+        self.stalls, self.figures = stalls, {}
+        self.checks, self.broken, self.stalled = collections.Counter(), [], []
+
+    def check(self, promise, holds, detail):
+        self.checks[promise] += 1
+        if not holds:
+            self.broken.append((promise, detail))
+        return holds
+
+    def stalled_s(self, start, end):
+        return sum(max(0, min(end, b) - max(start, a)) for a, b in self.stalls)
+
+    def timed(self, promise, start, end, limit_s, detail):
+        """A miss is set apart only if this process itself stood still for at least the time that was missed."""
+        if end - start <= limit_s:
+            return self.check(promise, True, detail)
+        stalled_s = self.stalled_s(start, end)
+        detail = f"{detail}: {1000 * (end - start):.0f} ms, while the checker stalled for {1000 * stalled_s:.0f} ms"
+        self.checks[promise] += 1
+        (self.stalled if end - start - stalled_s <= limit_s else self.broken).append((promise, detail))
+
+
+def p99(values):
+    return sorted(values)[math.ceil(0.99 * len(values)) - 1]
+
+
+def faults(record, start, end, url=None, kinds=None, slack_s=AFTERMATH_S):
+    """The faults in that time: all of them, or those of one gateway, or with `url` "any", of any gateway."""
+    return [
+        f
+        for f in record.faults
+        if f["start"] <= end
+        and start <= f["end"] + slack_s
+        and (not kinds or f["kind"] in kinds)
+        and (not url or f.get("url") == url or url == "any" and f.get("url"))
+    ]
+
+
+def down(record, start, end, url):
+    return faults(record, start, end, url, ("kill", "freeze"), slack_s=0)
+
+
+def name(call):
+    return f"{call.id} at {call.url} ({call.status}, {call.ending}, {call.text.count(' ')} tokens)"
+
+
+def tokens(call, answer, v):
+    words, finish, prompt_tokens = answer
+    got, due = call.text.split(" ")[:-1], words[call.skipped :]
+    wrong = next((i for i, word in enumerate(got) if due[i : i + 1] != [word]), None)
+    if wrong is None and call.text[-1:] not in " ":
+        wrong = len(got)
+    # Several right words in the wrong place are a gap or a duplicate. Anything else is not this prompt's.
+    misplaced = wrong is not None and " ".join(got[wrong : wrong + 3]) in " ".join(words)
+    v.check("P1", wrong is None or misplaced, f"{name(call)}: token {wrong} is wrong")
+    v.check("P4", not misplaced, f"{name(call)}: a gap or a duplicate at token {wrong}")
+    if call.ending == "done" and wrong is None:
+        v.check("P4", len(got) == len(due) and call.finish == finish, f"{name(call)}: should be {len(due)} tokens, {finish}")
+        if not call.body.get("stream") or (call.body.get("stream_options") or {}).get("include_usage"):
+            usage = call.usage or {}
+            counts = [usage.get(f"{k}_tokens") for k in ("prompt", "completion", "total")]
+            cached = usage.get("prompt_tokens_details", {}).get("cached_tokens", -1)
+            right = counts == [prompt_tokens, len(words), prompt_tokens + len(words)] and 0 <= cached <= prompt_tokens
+            v.check("streams", right, f"{name(call)}: usage {usage}")
+
+
+def ending(call, twins, cancels, record, v):
+    v.check("streams", not call.oddities, f"{name(call)}: {call.oddities}")
+    if call.status:
+        v.check("streams", call.headers.get("x-request-id") == call.id or call.expect, f"{name(call)}: ID not echoed")
+    if call.status not in (None, 200) and isinstance(call.error, dict):
+        right = STATUS.get(call.ending) == call.status and {"message", "type", "param", "code"} <= set(call.error)
+        right &= call.status not in (409, 504) or call.headers.get("x-should-retry") == "false"
+        right &= call.status != 429 or "retry-after" in call.headers
+        v.check("errors", right, f"{name(call)}: {call.error} {call.headers}")
+    span = (record, call.sent, call.ended)
+    reasons = {
+        "done": True,
+        "closed": True,
+        call.expect: True,
+        "cancelled": any(c["sent"] <= call.ended for c in cancels),
+        "timeout": call.timeout_ms and call.ended >= call.sent + call.timeout_ms / 1000 - 0.002,
+        "superseded": any(t is not call and t.sent <= call.ended for t in twins),
+        "busy": not call.text or faults(*span),
+        "unavailable": faults(*span),
+        "broken": faults(*span, call.url, ("kill",), 0.1) or not call.status and faults(*span, call.url, ("drain",), 0.1),
+    }
+    v.check("errors", call.ending == call.expect or reasons.get(call.ending), f"{name(call)}: no cause for {call.error}")
+    if call.timeout_ms and not call.stall_s and not call.expect and not down(*span, call.url):
+        if call.status or not faults(*span, call.url, slack_s=0):
+            v.timed("P2", call.sent + call.timeout_ms / 1000, call.ended, PROMPT_S, f"deadline of {name(call)}")
+
+
+def cancel(c, twins, record, v):
+    span, what = (record, c["sent"], c["ended"]), f"cancel of {c['id']} at {c['url']} ({c['status']})"
+    if down(*span, c["url"]) or not c["status"] and faults(*span, c["url"]):
+        return
+    if c["status"] == 503 and not faults(*span, "any"):
+        v.checks["cancels"] += 1
+        stalled = v.stalled_s(c["sent"], c["ended"]) > 0.05
+        (v.stalled if stalled else v.broken).append(("cancels", f"{what}: every gateway was up"))
+    else:
+        v.check("cancels", c["status"] in (200, 503) or c["status"] == 429 and not twins, what)
+    if c["status"] or not faults(*span, c["url"]):
+        v.timed("P2", c["sent"], c["ended"], PROMPT_S, what)
+    for call in twins if c["status"] == 200 else []:
+        forgotten = faults(record, c["sent"], max(c["sent"], call.first or call.ended), "any", ("kill", "drain"), 0)
+        if call.sent > c["ended"]:
+            if call.sent < c["sent"] + 60 and not forgotten and call.status:
+                refused = call.ending in ("cancelled", "timeout", "unavailable") and not call.text
+                v.check("cancels", refused, f"{name(call)} came {call.sent - c['ended']:.1f} s after the {what}")
+        elif call.ended > c["sent"] and not call.stall_s and not down(record, c["sent"], call.ended, call.url):
+            if not forgotten or call.first and call.first < c["sent"]:
+                v.timed("P2", max(c["sent"], call.sent), call.ended, PROMPT_S, f"{name(call)} after the {what}")
+
+
+def overload(record, v, binding):
+    fresh = [c for c in record.calls if not c.resume and c.status and not down(record, c.sent, c.ended, c.url)]
+    busy = [c for c in fresh if c.status == 429]
+    admitted = [c for c in fresh if c.status == 200 and c.body.get("stream")]
+    for what, calls, limit_s in ("busy", busy, 2), ("first token", admitted, 5):
+        if calls:
+            waited_s, call = p99([(c.first - c.sent, i) for i, c in enumerate(calls)])
+            v.figures[f"{what} p99 ms"] = round(1000 * waited_s)
+            if binding:
+                v.timed("P5", calls[call].sent, calls[call].first, limit_s, f"{what} at p99")
+    if binding:
+        v.check("P5", busy and admitted, "the fleet was not overloaded, or admitted nothing")
+
+
+def pools(record, v, size):
+    full, counters = [], collections.defaultdict(collections.Counter)
+    for (_, admin, sample), last in zip(record.pools, by_node_before(record.pools)):
+        held = pages(sample)
+        v.check(
+            "metrics", len(held) == 5 and sum(held.values()) == (size or sum(pages(last or sample).values())), f"{admin}: {held}"
+        )
+        full.append((held["receiving"] + held["live"] + held["quarantined"]) / sum(held.values()))
+        for k in "baton_stale_writes_refused_total", "baton_seal_failures_total", "baton_tickets_quarantined_total":
+            before, after = last.get(k, 0), sample.get(k, 0)
+            counters[k][admin] += after - before if after >= before else after
+    v.figures |= {k[6:-6].replace("_", " "): int(sum(n.values())) for k, n in counters.items()}
+    if full:
+        v.figures["pool full % (median, most)"] = [round(100 * x) for x in (sorted(full)[len(full) // 2], max(full))]
+    if full and not any(f["kind"] == "tamper" for f in record.faults):
+        v.check("metrics", not v.figures["seal failures"], f"{v.figures['seal failures']} seals failed with no tampering")
+
+
+def by_node_before(samples):
+    last = {}
+    for _, admin, sample in samples:
+        yield last.get(admin, {})
+        last[admin] = sample
+
+
+def judge(record, v, size=None, overloaded=False):
+    twins, cancels, answers = collections.defaultdict(list), collections.defaultdict(list), {}
+    for call in record.calls:
+        twins[call.tenant, call.id].append(call)
+    for c in record.cancels:
+        cancels[c["tenant"], c["id"]].append(c)
+        cancel(c, [t for t in twins.get((c["tenant"], c["id"]), []) if not t.expect], record, v)
+    for key, calls in twins.items():
+        for call in calls:
+            if call.text or call.ending == "done":
+                if id(call.body) not in answers:
+                    answers[id(call.body)] = model.answer(call.body)
+                tokens(call, answers[id(call.body)], v)
+            ending(call, calls, cancels[key], record, v)
+        if len(calls) > 1:
+            v.check("retries", any(c.ending != "superseded" for c in calls), f"every duplicate of {key} was superseded")
+    for fault in record.faults:
+        if "restarted" in fault:
+            v.check("up", fault["restarted"], f"not restarted at the same addresses: {fault}")
+    overload(record, v, overloaded)
+    pools(record, v, size)
+    answered = [
+        c["ended"] - c["sent"] for c in record.cancels if c["status"] and not down(record, c["sent"], c["ended"], c["url"])
+    ]
+    v.figures |= {
+        "calls": len(record.calls),
+        "tokens": sum(c.text.count(" ") for c in record.calls),
+        "resumed": sum(bool(c.resume and c.status == 200) for c in record.calls),
+        "faults": len(record.faults),
+        "endings": dict(collections.Counter(c.ending for c in record.calls).most_common()),
+        "cancels": dict(collections.Counter(str(c["status"]) for c in record.cancels)),
+        "slowest cancel ms": round(1000 * max(answered, default=0)),
+        "longest own stall ms": round(1000 * max((b - a for a, b in record.stalls), default=0)),
+    }

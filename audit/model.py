@@ -1,0 +1,48 @@
+"""The fake model, written from its description alone: what each answer must be."""
+
+import functools
+import re
+
+MASK = (1 << 64) - 1
+
+
+def mix(x):
+    x &= MASK
+    x = (x ^ x >> 30) * 0xBF58476D1CE4E5B9 & MASK
+    x = (x ^ x >> 27) * 0x94D049BB133111EB & MASK
+    return x ^ x >> 31
+
+
+@functools.cache
+def token_id(word):
+    digest = 0x811C9DC5
+    for byte in word.encode():
+        digest = (digest ^ byte) * 0x01000193 & 0xFFFFFFFF
+    return digest
+
+
+def prompt_states(messages):
+    words = []
+    for message in messages:
+        content = message["content"]
+        text = content if isinstance(content, str) else " ".join(part["text"] for part in content)
+        words += [f"<|{message['role']}|>", *re.findall(r"[^ \t\n\f\r]+", text)]
+    state = 0
+    return [state := mix(state + 0x9E3779B97F4A7C15 + token_id(word)) for word in [*words, "<|assistant|>"]]
+
+
+def answer(body):
+    """The answer's words, its finish reason, and the number of tokens in the prompt."""
+    states = prompt_states(body["messages"])
+    prompt_tokens, total, words = len(states), sum(states), []
+    for _ in range(body.get("max_completion_tokens") or body.get("max_tokens") or 4096):
+        page, look = mix(total) % -(-len(states) // 16), 0
+        for state in states[16 * page : 16 * page + 16]:
+            look ^= state
+        h = mix(total ^ mix(look))
+        words.append("".join("bdfghjklmnprstvz"[h >> k + 2 & 15] + "aeio"[h >> k & 3] for k in (0, 6, 12)))
+        if h >> 57 == 0 and not body.get("ignore_eos"):
+            return words, "stop", prompt_tokens
+        states.append(mix(states[-1] + 0x9E3779B97F4A7C15 + token_id(words[-1])))
+        total += states[-1]
+    return words, "length", prompt_tokens

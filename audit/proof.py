@@ -1,0 +1,65 @@
+"""Evidence that the audit can fail: sabotaged fleets, and honest records with one lie put in."""
+
+import copy
+
+from client import Record
+from judge import Verdicts, judge
+
+
+def lies():
+    def words(change):
+        return lambda record, call: setattr(call, "text", " ".join(change(call.text.split())) + " ")
+
+    def cancel(answered_s, before_s):
+        return lambda record, call: record.cancels.append(
+            {
+                "url": call.url,
+                "id": call.id,
+                "tenant": call.tenant,
+                "status": 200,
+                "sent": call.ended - before_s,
+                "ended": call.ended - before_s + answered_s,
+            }
+        )
+
+    def late_start(record, call):
+        record.calls.append(copy.copy(call))
+        vars(record.calls[1]).update(status=429, ending="busy", text="")
+        call.sent = call.first - 5.01
+
+    return [
+        ("P1", "a stranger's token", words(lambda w: [*w[:5], "stranger", *w[6:]])),
+        ("P4", "a gap", words(lambda w: w[:5] + w[6:])),
+        ("P4", "a duplicate", words(lambda w: w[:5] + w[4:])),
+        ("P4", "a success cut short", words(lambda w: w[:-1])),
+        ("P2", "a slow cancel", cancel(0.21, 0)),
+        ("P2", "a stream that outlives its cancel", cancel(0.01, 0.21)),
+        ("P2", "a late deadline", lambda record, call: setattr(call, "timeout_ms", 1000 * (call.ended - call.sent) - 210)),
+        ("P5", "a late first token", late_start),
+        ("errors", "a cancel that nobody sent", lambda record, call: setattr(call, "ending", "cancelled")),
+    ]
+
+
+def can_fail(name, record, v):
+    if name.startswith("sabotage"):
+        wrong = sum(promise in ("P1", "P4") for promise, _ in v.broken)
+        seen, v = v, Verdicts([])
+        v.figures = {"wrong answers": wrong, **seen.figures}
+        if name == "sabotage-no-seals":
+            v.check("checker", wrong, "no wrong answer was seen with neither fence nor seals")
+        else:
+            v.check("checker", seen.figures["endings"].get("integrity"), "no `integrity` was seen without the fence")
+            v.check("integrity", not wrong, f"seals alone let {wrong} wrong answers through")
+        v.broken += [miss for miss in seen.broken if miss[0] == "checker"]
+    if name.startswith("full"):
+        v.check("checker", v.figures.get("stale writes refused"), "no stale write was refused: the race never happened")
+        v.check("checker", v.figures.get("pool full % (median, most)", [0])[-1] >= 95, "no pool was ever 95% full")
+    if name == "overload-pool":
+        honest = next(c for c in record.calls if c.ending == "done" and len(c.marks) > 20 and not c.resume and not c.stall_s)
+        for promise, lie, tell in lies():
+            forged, seen = Record(), Verdicts([])
+            forged.calls = [copy.copy(honest)]
+            tell(forged, forged.calls[0])
+            judge(forged, seen, overloaded=promise == "P5")
+            v.check("checker", any(p == promise for p, _ in seen.broken), f"{lie} went unnoticed")
+    return v
