@@ -9,6 +9,7 @@ import os
 import random
 import socket
 import struct
+import subprocess
 
 import load
 import model
@@ -358,21 +359,18 @@ async def intruder(record, fleet, v, seed):
                     )
         v.figures["frames spoilt"] = sum(meddler.spoilt for meddler in meddlers)
 
+    start = now()
     await asyncio.gather(load.traffic(record, fleet, seed, 70, 10), intrude())
     v.check("attacks", fleet.pids() == pids, "a node died")
-    record.faults.append({"kind": "tamper", "start": now(), "end": now()})  # A spoilt digest does break a seal.
+    # A spoilt digest does break a seal. A spoilt address makes a gateway that cannot be told of cancels, so they may get 503.
+    record.faults.append({"kind": "tamper", "url": "intruder", "start": start, "end": now()})
+    failed = [call for call in record.calls if call.ending in ("unavailable", "busy")]
+    v.check("attacks", not failed, f"{len(failed)} of the bystanders' requests failed")
     await p.idle("the intruder's death")
     for role in "gateway", "prefill", "decode":
-        process = await asyncio.create_subprocess_exec(
-            fleet.binary, role, "--listen", "0.0.0.0:0", env={}, stderr=asyncio.subprocess.DEVNULL
-        )
-        with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(process.wait(), 3)
-        if (
-            not v.check("attacks", process.returncode, f"a {role} with no secret listens beyond loopback")
-            and process.returncode is None
-        ):
-            process.kill()
+        command = ["timeout", "3", fleet.binary, role, "--listen", "0.0.0.0:0", "--advertise", "localhost"]
+        said = subprocess.run(command, env={}, capture_output=True, text=True).stderr
+        v.check("attacks", "no cluster secret" in said, f"a {role} with no secret, beyond loopback: {said}")
 
 
 async def tamper(record, fleet, v, seed):

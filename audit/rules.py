@@ -465,6 +465,16 @@ async def readers(record, fleet, v, seed, profile):
         endings = [ending, "done"] if profile == "instant" else [ending]
         v.check("readers", (await task).ending in endings, f"{ending} while stalled, {list(how)}: {call.ending} {call.error}")
 
+    async def cut_while_reading(ending):
+        """Its window is small, so nothing much is in flight, and it never stops reading: P2 binds."""
+        call = Call(p.a, prompt(20, min(length, 20_000)), timeout_ms=2000 if ending == "timeout" else None)
+        task = await p.begun(call, via=await wire.Http2.open(p.a, 1000), pause_s=0.01)
+        await asyncio.sleep(2)
+        if ending == "cancelled":
+            await record.cancel(p.b, call.id)
+        await task
+
+    await asyncio.gather(cut_while_reading("cancelled"), cut_while_reading("timeout"))
     default = prompt()
     del default["max_tokens"]
     await asyncio.gather(
