@@ -105,6 +105,8 @@ class Call:
                 self.ending, self.usage = "done", data["usage"]
             return
         await asyncio.sleep(self.stall_s)
+        if self.stall_s and not pause_s:
+            wire.widen(reply)
         rest = b""
         while data := await reply.read():
             *blocks, rest = (rest + data).split(b"\n\n")

@@ -27,6 +27,14 @@ async def connect(url, receive_bytes=None):
     return await asyncio.open_connection(sock=sock, limit=receive_bytes or 65536)
 
 
+def widen(reply):
+    """Behind a buffer of 1 KiB, Linux may send only on its 200 ms probe timer, whoever the server is. Megabytes need more."""
+    sock = (reply.link if isinstance(reply, Stream) else reply).writer.get_extra_info("socket")
+    if sock.fileno() >= 0 and sock.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) < 65536:
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 65536)
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, 65535)
+
+
 def head(method, path, headers, version="1.1"):
     lines = [f"{method} {path} HTTP/{version}", "host: baton", *(f"{k}: {v}" for k, v in headers.items())]
     return "\r\n".join([*lines, "", ""]).encode()
