@@ -1,7 +1,6 @@
 //! A node's figures at one instant, as Prometheus text.
 //!
-//! By hand: the official crate's histogram takes a lock for every token, and it writes only
-//! OpenMetrics, which `promtool check metrics` rejects.
+//! By hand: the official crate's histogram would take a lock for every token.
 
 use std::fmt::{Display, Write};
 use std::time::Duration;
