@@ -4,12 +4,13 @@
 //! and the log so far, with a fresh ticket. Tokens are fenced as pages are: only the next position
 //! of the current attempt enters the log.
 
+use std::collections::BTreeSet;
 use std::hint::black_box;
 use std::time::Duration;
 
 use baton_model::mix;
 use baton_protocol::{
-    AttemptId, Call, Destination, Failure, Prefill, Priority, Refusal, Reserve, Step,
+    AttemptId, Call, Destination, Failure, NodeId, Prefill, Priority, Refusal, Reserve, Step,
 };
 
 use crate::affinity::Affinity;
@@ -92,13 +93,14 @@ impl Request {
         self.attempt.is_some_and(|attempt| attempt.stage == Stage::Streaming)
     }
 
-    pub(crate) fn depends_on(&self, link: LinkId) -> bool {
-        self.attempt_uses(link) || self.awaits(link.node)
+    pub(crate) fn depends_on(&self, nodes: &BTreeSet<NodeId>) -> bool {
+        self.attempt_uses(nodes) || self.awaits(nodes)
     }
 
-    fn attempt_uses(&self, link: LinkId) -> bool {
+    fn attempt_uses(&self, nodes: &BTreeSet<NodeId>) -> bool {
         self.attempt.is_some_and(|Attempt { route, stage, .. }| {
-            route.decode == link || (route.prefill == link && stage != Stage::Streaming)
+            nodes.contains(&route.decode.node)
+                || (stage != Stage::Streaming && nodes.contains(&route.prefill.node))
         })
     }
 
@@ -123,6 +125,10 @@ impl Gateway {
         let is_new = request.priority < Priority::Running;
         if is_new {
             request.priority = self.shares.priority(now, request.chat.tenant);
+        } else if self.moves_left == 0 {
+            return;
+        } else {
+            self.moves_left -= 1;
         }
         // A tenant over its share leaves half of the waiting room to the others.
         let backlog_max =
@@ -345,9 +351,14 @@ impl Gateway {
         });
     }
 
-    pub(crate) fn lose_link(&mut self, now: Duration, request: &mut Request, link: LinkId) {
-        request.stop_awaiting(link.node);
-        if request.attempt_uses(link) {
+    pub(crate) fn lose_links(
+        &mut self,
+        now: Duration,
+        request: &mut Request,
+        lost: &BTreeSet<NodeId>,
+    ) {
+        request.stop_awaiting(lost);
+        if request.attempt_uses(lost) {
             self.retry_after_fault(now, request);
         }
     }

@@ -1,7 +1,7 @@
 //! What a gateway remembers of requests that are not open here.
 
-use std::collections::hash_map::Entry;
-use std::collections::{HashMap, VecDeque};
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use baton_protocol::{BodyDigest, Log, NodeId, RequestKey, Tenant};
@@ -29,7 +29,7 @@ pub(crate) struct Ledger {
     logged_words: usize,
     /// With the tenant, if the cancel counts against its quota.
     cancels: Expiring<Option<Tenant>>,
-    unknown_cancels: HashMap<Tenant, u32>,
+    unknown_cancels: BTreeMap<Tenant, u32>,
 }
 
 pub(crate) struct Known {
@@ -147,10 +147,10 @@ fn weight((_, log): &(BodyDigest, Log)) -> usize {
     log.words.len() + LOG_OVERHEAD_WORDS
 }
 
-/// A map whose entries expire. It is never iterated, so its random hasher, which keeps clients from
-/// grinding collisions, leaves the gateway deterministic.
+/// A map whose entries expire. It is a tree, because a hash table of this size stops the gateway
+/// whenever it grows, and a cancel cannot wait for that.
 struct Expiring<V> {
-    entries: HashMap<RequestKey, Timed<V>>,
+    entries: BTreeMap<RequestKey, Timed<V>>,
     /// Each key once, with its expiry when it was queued, and so nearly in order.
     queue: VecDeque<(Milliseconds, RequestKey)>,
 }
@@ -168,7 +168,7 @@ fn milliseconds(time: Duration) -> Milliseconds {
 
 impl<V> Default for Expiring<V> {
     fn default() -> Self {
-        Self { entries: HashMap::new(), queue: VecDeque::new() }
+        Self { entries: BTreeMap::new(), queue: VecDeque::new() }
     }
 }
 

@@ -22,6 +22,10 @@ use crate::{Code, Counters, Cursor, Error};
 /// Every deadline and every wait is looked at this often.
 const TICK: Duration = Duration::from_millis(20);
 
+/// How many admitted requests may look for new workers. Thousands can lose theirs at once, and a
+/// cancel must not wait behind them all.
+const MOVES_PER_TICK_MAX: u32 = 128;
+
 /// Beyond this many duplicates, the oldest gives way.
 const READERS_MAX: usize = 8;
 
@@ -53,6 +57,7 @@ pub struct Gateway {
     pub(crate) cancels: BTreeMap<ClientId, PendingCancel>,
     pub(crate) callers: BTreeMap<CallerId, NodeId>,
     pub(crate) backlog: Backlog,
+    pub(crate) moves_left: u32,
     serials: u64,
     ticked_at: Duration,
     pub(crate) has_list: bool,
@@ -79,6 +84,7 @@ impl Gateway {
             cancels: BTreeMap::new(),
             callers: BTreeMap::new(),
             backlog: Backlog::default(),
+            moves_left: MOVES_PER_TICK_MAX,
             serials: 0,
             ticked_at: Duration::ZERO,
             has_list: false,
@@ -135,12 +141,21 @@ impl Gateway {
 
     /// `refused`: the node's machine said that nothing listens there, so the process is dead.
     pub fn link_down(&mut self, now: Duration, link: LinkId, refused: bool) {
-        if self.fleet.link_down(now, link, refused, &mut self.actions) {
-            let touched = self.requests.values().filter(|request| request.depends_on(link));
+        self.links_down(now, vec![link], refused);
+    }
+
+    /// A partition takes hundreds of links at once. They cost one look at each request, and no
+    /// request is moved from one of them to another.
+    fn links_down(&mut self, now: Duration, links: Vec<LinkId>, refused: bool) {
+        let was_up = |&link: &LinkId| self.fleet.link_down(now, link, refused, &mut self.actions);
+        let lost: BTreeSet<NodeId> =
+            links.into_iter().filter(was_up).map(|link| link.node).collect();
+        if !lost.is_empty() {
+            let touched = self.requests.values().filter(|request| request.depends_on(&lost));
             let touched: BTreeMap<_, _> =
                 touched.map(|request| (request.serial, request.chat.key)).collect();
             for key in touched.into_values() {
-                self.update(now, key, |gateway, request| gateway.lose_link(now, request, link));
+                self.update(now, key, |gateway, request| gateway.lose_links(now, request, &lost));
             }
         }
         self.settle_cancels(now);
@@ -176,6 +191,7 @@ impl Gateway {
             self.fleet.forgive_silence(now);
         }
         self.ticked_at = now;
+        self.moves_left = MOVES_PER_TICK_MAX;
 
         while let Some(&(at, client)) = self.deadlines.first().filter(|&&(at, _)| at <= now) {
             self.counters.cancel_seconds.observe(now - at);
@@ -196,7 +212,8 @@ impl Gateway {
     }
 
     pub fn wake_at(&self) -> Duration {
-        self.ticked_at + TICK
+        let oldest_cancel = self.cancels.values().next();
+        oldest_cancel.map_or(Duration::MAX, |cancel| cancel.until).min(self.ticked_at + TICK)
     }
 
     /// Takes no more requests, and lets the open ones finish.
@@ -319,9 +336,8 @@ impl Gateway {
     }
 
     fn tend_links(&mut self, now: Duration) {
-        for link in self.fleet.tend(now, &mut self.actions) {
-            self.link_down(now, link, false);
-        }
+        let silent = self.fleet.tend(now, &mut self.actions);
+        self.links_down(now, silent, false);
     }
 
     pub(crate) fn next_serial(&mut self) -> u64 {

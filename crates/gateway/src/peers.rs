@@ -31,8 +31,8 @@ const CLAIM_WAIT_MAX: Duration = Duration::from_millis(300);
 const CLAIM_RENEWAL: Duration = Duration::from_secs(15);
 const RECALL_WAIT_MAX: Duration = Duration::from_millis(400);
 
-/// The client has its answer within 200 ms: this, a tick, and its own round trip.
-const CANCEL_WAIT_MAX: Duration = Duration::from_millis(130);
+/// The client has its answer within 200 ms: this, and its own round trip through a busy machine.
+const CANCEL_WAIT_MAX: Duration = Duration::from_millis(110);
 const PENDING_CANCELS_MAX: usize = 4096;
 
 type Nodes = SmallVec<[NodeId; HOMES]>;
@@ -56,7 +56,7 @@ pub(crate) struct PendingCancel {
     unheard: BTreeSet<NodeId>,
     outcome: Cancelled,
     since: Duration,
-    until: Duration,
+    pub(crate) until: Duration,
 }
 
 impl Claim {
@@ -66,14 +66,19 @@ impl Claim {
 }
 
 impl Request {
-    pub(crate) fn awaits(&self, node: NodeId) -> bool {
-        matches!(&self.claim, Claim::Awaited { homes, .. } if homes.contains(&node))
-            || self.recall.as_ref().is_some_and(|recall| recall.holders.contains(&node))
+    pub(crate) fn awaits(&self, nodes: &BTreeSet<NodeId>) -> bool {
+        let any = |awaited: &Nodes| awaited.iter().any(|node| nodes.contains(node));
+        matches!(&self.claim, Claim::Awaited { homes, .. } if any(homes))
+            || self.recall.as_ref().is_some_and(|recall| any(&recall.holders))
     }
 
-    pub(crate) fn stop_awaiting(&mut self, node: NodeId) {
-        self.stop_awaiting_home(node);
-        self.stop_awaiting_holder(node);
+    pub(crate) fn stop_awaiting(&mut self, nodes: &BTreeSet<NodeId>) {
+        if let Claim::Awaited { homes, .. } = &mut self.claim {
+            homes.retain(|home| !nodes.contains(home));
+        }
+        if let Some(recall) = &mut self.recall {
+            recall.holders.retain(|holder| !nodes.contains(holder));
+        }
     }
 
     fn stop_awaiting_home(&mut self, node: NodeId) {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use baton_cluster::topology::Neighbourhood;
 use baton_model::{Profile, mix, pages_for};
 use baton_protocol::{Load, NodeId, Priority};
+use smallvec::SmallVec;
 
 use crate::Lane;
 use crate::affinity::Affinity;
@@ -105,13 +106,16 @@ impl Fleet {
     /// and the least loaded decode node in its column.
     pub(crate) fn route(&self, now: Duration, demand: &Demand) -> Result<Route, NoRoute> {
         let Neighbourhood { prefills, columns } = &self.neighbourhood;
-        let ranked =
-            prefills.iter().map(|&(node, column)| (mix(demand.affinity.0 ^ node.0), node, column));
+        // In a partition most columns may be out of reach, and then their prefill nodes are no use.
+        let is_staffed = |column: &Vec<NodeId>| column.iter().any(|&it| self.worker(it).is_some());
+        let staffed: SmallVec<[bool; 32]> = columns.iter().map(is_staffed).collect();
+        let ranked = prefills
+            .iter()
+            .filter(|&&(_, column)| staffed[column])
+            .map(|&(node, column)| (mix(demand.affinity.0 ^ node.0), node, column));
         let mut ranked: BinaryHeap<_> = ranked.collect();
         let candidates = std::iter::from_fn(|| ranked.pop()).filter_map(|(_, node, column)| {
-            let mut decodes =
-                columns[column].iter().filter_map(|&node| self.worker(node)).peekable();
-            decodes.peek()?;
+            let decodes = columns[column].iter().filter_map(|&node| self.worker(node));
             Some((self.worker(node)?, decodes))
         });
 
