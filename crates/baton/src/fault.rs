@@ -21,15 +21,16 @@ const KINDS: [(&str, &str); 8] = [
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// What goes wrong.
     #[arg(value_parser = KINDS.map(|(name, help)| PossibleValue::new(name).help(help)))]
     kind: String,
 
-    /// How long the fault lasts. `0s` ends it now.
+    /// How long the fault lasts. This command does not wait for that. `0s` ends it now.
     #[arg(long = "for", value_name = "TIME", default_value = "10s")]
     #[arg(value_parser = humantime::parse_duration)]
     duration: Duration,
 
-    /// The longest random delay, such as `50ms`.
+    /// The longest random delay, such as `50ms`. [default: 20ms]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     up_to: Option<Duration>,
 
@@ -44,7 +45,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let fleet = Fleet::attach(&args.state_dir)
-        .context("no fleet is running there: start one with `baton up --faults`")?;
+        .context("no fleet is running there (start one with `baton up --faults`)")?;
     let mut nodes = fleet.nodes_of(Role::Decode)?;
     if let Some(name) = &args.node {
         nodes.retain(|node| node.name == *name);

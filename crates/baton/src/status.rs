@@ -33,7 +33,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<ExitCode> {
     let contacts: Vec<Contact> = if args.admin.is_empty() {
         let fleet = Fleet::attach(&args.state_dir)
-            .context("no fleet is running there: start one with `baton up`, or give admin URLs")?;
+            .context("no fleet is running there (start one with `baton up`, or give admin URLs)")?;
         fleet.nodes()?.into_iter().map(Contact::from).collect()
     } else {
         let contact = |admin: String| Contact { name: admin.clone(), role: None, admin };

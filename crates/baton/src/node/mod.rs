@@ -39,7 +39,13 @@ pub fn gateway(args: GatewayArgs) -> Result<()> {
         let http = node.ports.listen("--http", address)?;
         let membership = match (node.etcd.clone(), args.members) {
             (Some(etcd), None) => Membership::Etcd(etcd),
-            (None, Some(path)) => Membership::File(path),
+            (None, Some(path)) => {
+                // `baton up` can write the file only once its nodes have started.
+                if !path.exists() && !args.common.supervised {
+                    tracing::warn!(path = %path.display(), "no --members file: waiting for it");
+                }
+                Membership::File(path)
+            }
             _ => bail!("a gateway needs one list of the fleet: give either --etcd or --members"),
         };
         let tracer = args.otlp_endpoint.map(|collector| {

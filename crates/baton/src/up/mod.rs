@@ -7,12 +7,13 @@ mod supervisor;
 use std::{
     env,
     io::{self, Write},
+    net::{SocketAddr, TcpListener},
     path::{Path, PathBuf},
     process::Command,
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use baton_lab::fleet::call_admin;
 use baton_model::{PageLayout, Profile};
 use clap::value_parser;
@@ -141,7 +142,7 @@ impl Args {
                 let mut addresses = Addresses { listen, admin, http: None, nic: None };
                 match role {
                     Role::Gateway => {
-                        addresses.http = Some(self.host.address(self.gateway_port(index)?));
+                        addresses.http = Some(self.gateway_address(index)?);
                         self.gateway_flags(&mut command, members);
                     }
                     Role::Prefill => self.pool_flags(&mut command),
@@ -165,12 +166,18 @@ impl Args {
         Ok(nodes)
     }
 
-    fn gateway_port(&self, index: u16) -> Result<u16> {
-        match self.port {
-            0 => Ok(0),
+    fn gateway_address(&self, index: u16) -> Result<SocketAddr> {
+        let port = match self.port {
+            0 => 0,
             first => first.checked_add(index).with_context(|| {
                 format!("--port {first}: too high for {} gateways", self.gateways)
-            }),
+            })?,
+        };
+        let address = self.host.address(port);
+        // The gateway would find this out too, but would blame a flag that `up` does not have.
+        match TcpListener::bind(address) {
+            Ok(_) => Ok(address),
+            Err(error) => bail!("{address}: {error}: choose another --port, or 0 for a free one"),
         }
     }
 

@@ -188,6 +188,7 @@ fn a_fleet_that_cannot_start_says_why() {
         ("--port 0 --api-keys /no/such/file", "/no/such/file"),
         ("--port 0 --pages 100000000 --page-bytes 1048576", "memory"),
         (&format!("--port {taken}"), &format!("{taken}: Address already in use")),
+        (&format!("--port {taken}"), "choose another --port"),
         #[cfg(not(feature = "sabotage"))]
         ("--port 0 --sabotage no-fence", "unexpected argument '--sabotage'"),
     ];

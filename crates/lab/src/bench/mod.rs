@@ -174,7 +174,8 @@ fn measure(args: &Args) -> Result<Results> {
 
 fn fleet(args: &Args) -> Result<Option<Fleet>> {
     if let Some(directory) = &args.fleet.state_dir {
-        return Fleet::attach(directory).map(Some);
+        let advice = "no fleet is running there (start one with `baton up`, or omit --state-dir)";
+        return Fleet::attach(directory).context(advice).map(Some);
     }
     if !args.fleet.url.is_empty() {
         return Ok(None);
