@@ -32,6 +32,10 @@ fn perform(task: &str) -> Result<()> {
         "test" => test(),
         "layers" => layers::check(),
         "install" => install(),
+        "help" | "--help" | "-h" => {
+            println!("{USAGE}");
+            Ok(())
+        }
         _ => bail!("no such task\n{USAGE}"),
     }
 }

@@ -41,26 +41,28 @@ const FOR_EVER: Duration = Duration::from_hours(24 * 365);
 #[command(next_help_heading = "Fleet (any of these simulates one fleet under realistic traffic)")]
 #[group(id = "fleet", multiple = true, conflicts_with = "seeds")]
 pub(crate) struct Args {
-    /// [default: 1]
+    /// How many gateways. [default: 1]
     #[arg(long, value_name = "N")]
     gateways: Option<NonZero<usize>>,
-    /// [default: 2]
+    /// How many prefill machines. [default: 2]
     #[arg(long, value_name = "N")]
     prefill: Option<NonZero<usize>>,
-    /// [default: 8]
+    /// How many decode machines. [default: 8]
     #[arg(long, value_name = "N")]
     decode: Option<NonZero<usize>>,
-    /// [default: 250000]
+    /// The size of each machine's pool. [default: 250000]
     #[arg(long, value_name = "N")]
     pages: Option<NonZero<u32>>,
-    /// Answers do not depend on it, and the simulator's memory does.
+    /// The size of a page. Answers do not depend on it, and the simulator's memory does.
     #[arg(long, value_name = "BYTES", default_value = "128")]
     page_bytes: PageLayout,
+    /// How a NIC closes a ticket: `revoke` or `drain`.
     #[arg(long, default_value_t)]
     fence: FenceKind,
     /// In units of 20 requests a second for each decode machine.
     #[arg(long, default_value_t = 1.0)]
     load: f64,
+    /// What to send.
     #[arg(long, default_value = "peak")]
     mix: Mix,
     /// How long to send for, warm-up included.
@@ -72,7 +74,7 @@ pub(crate) struct Args {
     /// How long open streams then have to finish.
     #[arg(long, value_parser = seconds, default_value = "150s")]
     drain: Duration,
-    /// Begins when scoring does.
+    /// One fault, which begins when scoring does.
     #[arg(long)]
     failure: Option<Failure>,
     /// Also work out what one unlimited cache would have hit.

@@ -48,6 +48,7 @@ pub struct Args {
 pub(super) enum Command {
     /// Make one report of the files that the shards of a run saved with --out.
     Merge {
+        /// One for each shard.
         #[arg(required = true)]
         files: Vec<PathBuf>,
     },
@@ -83,18 +84,20 @@ pub(super) struct Extra {
 #[derive(clap::Args, Debug)]
 #[command(next_help_heading = "Traffic")]
 pub(super) struct TrafficArgs {
+    /// What to send.
     #[arg(long, default_value = "peak")]
     pub mix: MixName,
 
-    /// Replay a Mooncake trace instead, at its own speed unless --load or --rate is given.
+    /// Replay a Mooncake trace instead, round and round until --duration is up. It goes at its own
+    /// speed unless --load or --rate is given.
     #[arg(long, value_name = "FILE", conflicts_with = "mix")]
     pub trace: Option<PathBuf>,
 
-    /// For `--mix fixed`.
+    /// Each prompt's length, for `--mix fixed`.
     #[arg(long, value_name = "N", default_value_t = 1000)]
     pub input_tokens: u32,
 
-    /// For `--mix fixed`.
+    /// Each answer's length, for `--mix fixed`.
     #[arg(long, value_name = "N", default_value = "256")]
     pub output_tokens: NonZero<u32>,
 
@@ -146,6 +149,7 @@ pub(super) struct TrafficArgs {
 #[derive(clap::Args, Debug)]
 #[command(next_help_heading = "Clients")]
 pub(super) struct ClientArgs {
+    /// How many threads send requests and check answers.
     #[arg(long, value_name = "N", default_value = "2")]
     pub threads: NonZero<u32>,
 
@@ -153,6 +157,7 @@ pub(super) struct ClientArgs {
     #[arg(long)]
     pub http2: bool,
 
+    /// How many requests share a connection, with --http2.
     #[arg(long, value_name = "N", default_value = "100")]
     pub streams_per_connection: NonZero<usize>,
 
@@ -168,6 +173,7 @@ pub(super) struct ClientArgs {
     #[arg(long, value_name = "FILE")]
     pub api_keys: Option<PathBuf>,
 
+    /// The model that requests ask for.
     #[arg(long, default_value = baton_model::NAME)]
     pub model: String,
 
@@ -195,23 +201,27 @@ pub(super) struct FleetArgs {
     #[arg(long, value_delimiter = ',')]
     pub pids: Vec<String>,
 
+    /// How many gateways.
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub gateways: u32,
 
+    /// How many prefill machines.
     #[arg(long, value_name = "N", default_value_t = 2)]
     pub prefill: u32,
 
-    /// With --url, or on a host with none, the number that --load is reckoned for.
+    /// How many decode machines. With --url, or on a host with none, --load is reckoned for these.
     #[arg(long, value_name = "N", default_value_t = 8)]
     pub decode: u32,
 
+    /// The size of each machine's pool.
     #[arg(long, value_name = "N", default_value_t = 250_000)]
     pub pages: u32,
 
+    /// The size of a page: a multiple of 128.
     #[arg(long, value_name = "BYTES", default_value_t)]
     pub page_bytes: PageLayout,
 
-    /// `quillmark` or `instant`.
+    /// How long the model takes: `quillmark` or `instant`.
     #[arg(long, default_value_t)]
     pub profile: Profile,
 

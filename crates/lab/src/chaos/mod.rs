@@ -43,9 +43,10 @@ const DRAIN: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args, Debug)]
 pub struct Args {
-    /// [default: all of them, one after another]
+    /// What to break. [default: all of them, one after another, for about half an hour]
     scenarios: Vec<Scenario>,
 
+    /// How a NIC shuts out late writes: ticket by ticket, or a connection at a time.
     #[arg(long, default_value = "revoke")]
     fence: Fence,
 
@@ -58,14 +59,15 @@ pub struct Args {
     #[arg(long)]
     seed: Option<u64>,
 
-    /// A scenario that needs two of a role gets two, whatever is asked for.
+    /// How many gateways. A scenario that needs two of a role gets two, whatever is asked for.
     #[arg(long, value_name = "N", default_value = "1")]
     gateways: NonZero<u32>,
 
+    /// How many prefill machines.
     #[arg(long, value_name = "N", default_value = "2")]
     prefill: NonZero<u32>,
 
-    /// The load grows with this.
+    /// How many decode machines. The load grows with this.
     #[arg(long, value_name = "N", default_value = "8")]
     decode: NonZero<u32>,
 

@@ -23,9 +23,9 @@ pub enum Mix {
     Documents,
     /// A long system prompt and ten quick turns on average, with short answers.
     Agents,
-    /// `Peak`, with the whole rate redrawn every 2 s.
+    /// `peak`, with the whole rate redrawn every 2 s.
     Bursty,
-    /// `Peak`, and for the last 20 s of each minute one tenant adds three times the load.
+    /// `peak`, and for the last 20 s of each minute one tenant adds three times the load.
     Flood,
 }
 
