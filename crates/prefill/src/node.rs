@@ -162,6 +162,7 @@ impl Prefill {
             );
             self.prompt_tokens += order.tokens.len() as u64;
             self.cached_tokens += (cached * PAGE_TOKENS) as u64;
+            let pages_sent = origins.len() - order.destination.ticket.pages.len();
             let job = Job {
                 outlet: self.outlet_to(now, &order.destination),
                 tokens: order.tokens,
@@ -172,7 +173,7 @@ impl Prefill {
 
                 pages_scheduled: cached,
                 pages_computed: cached,
-                pages_sent: 0,
+                pages_sent,
             };
             self.jobs.insert(id, job);
             self.enqueue(now, id);
@@ -191,7 +192,7 @@ impl Prefill {
     ) -> Result<(), Refusal> {
         let pages = pages_for(order.tokens.len());
         if !(1..=self.store.size()).contains(&pages)
-            || pages != order.destination.ticket.pages.len()
+            || !(1..=pages).contains(&order.destination.ticket.pages.len())
         {
             return Err(Refusal::TooLarge);
         }
