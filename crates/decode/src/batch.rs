@@ -7,7 +7,6 @@ use std::time::Duration;
 use baton_fabric::Memory;
 use baton_model::{Finish, PAGE_TOKENS, Word};
 use baton_pool::Live;
-use baton_protocol::seal::Origin;
 use baton_protocol::{CallerId, Failure, Reply, Reserve, Run, Step};
 
 use crate::node::{Decode, Owner};
@@ -90,11 +89,9 @@ impl<M: Memory> Decode<M> {
     ) {
         let Ok(sequence) = self.model.load(pages.pages(), reserve.tokens as usize, reserve.digest)
         else {
-            self.pool.withdraw(&pages);
             self.free(now, pages);
             return self.fail(owner, Failure::Integrity);
         };
-        self.pool.publish(&pages, reserve.origins.iter().map(Origin::name));
         let (tokens_left, ignore_eos) = (reserve.max_tokens.max(1), reserve.ignore_eos);
         let stream = Stream {
             owner,
@@ -151,12 +148,7 @@ impl<M: Memory> Decode<M> {
                     handovers -= 1;
                     failures.push((stream.owner, Failure::Evicted));
                 }
-                Outcome::Failed(failure) => {
-                    if failure == Failure::Integrity {
-                        self.pool.withdraw(&stream.pages);
-                    }
-                    failures.push((stream.owner, failure));
-                }
+                Outcome::Failed(failure) => failures.push((stream.owner, failure)),
                 Outcome::Finished(_) => {}
             }
             self.free(now, streams.swap_remove(index).pages);

@@ -190,9 +190,7 @@ impl<M: Memory> Decode<M> {
     }
 
     fn abandon(&mut self, now: Duration, cause: Cause, is_abandoned: impl Fn(Owner) -> bool) {
-        for (_, arrival) in self.arrivals.extract_if(.., |_, arrival| is_abandoned(arrival.owner)) {
-            self.pool.free(arrival.prefix);
-        }
+        self.arrivals.retain(|_, arrival| !is_abandoned(arrival.owner));
         self.fence_dropped_transfers(now, cause);
         for pages in self.batch.remove(is_abandoned) {
             self.free(now, pages);
@@ -206,8 +204,7 @@ impl<M: Memory> Decode<M> {
     /// What a step would take with every request that has been admitted, and some more.
     fn step_with(&self, requests: usize, tokens: usize) -> Duration {
         let counts = self.pool.counts();
-        // Every stream pays for all its tokens, shared or not.
-        let held = (counts.live + counts.receiving + self.pool.saved_by_sharing()) * PAGE_TOKENS;
+        let held = (counts.live + counts.receiving) * PAGE_TOKENS;
         self.settings.profile.step(self.requests() + requests, held + tokens)
     }
 

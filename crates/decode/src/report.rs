@@ -15,8 +15,6 @@ const STATUS_PAGES_MAX: usize = 16;
 #[derive(Debug, Default)]
 pub struct Counters {
     pub tokens: u64,
-    pub pages_transferred: u64,
-    pub pages_reused: u64,
     pub stale_writes_refused: u64,
     pub seal_failures: u64,
     pub tickets_quarantined: u64,
@@ -61,8 +59,6 @@ impl<M: Memory> Decode<M> {
         metrics.gauge("quarantine_tickets", "Tickets that are waiting for proof", self.quarantined_since.len());
         metrics.gauge("quarantine_oldest_seconds", "The longest that any of them has waited", oldest.as_secs_f64());
         metrics.counter("generation_tokens", "Tokens produced", counters.tokens);
-        metrics.counter("pages_transferred", "Prompt pages that came from prefill", counters.pages_transferred);
-        metrics.counter("pages_reused", "Prompt pages that were here already", counters.pages_reused);
         metrics.counter("stale_writes_refused", "Late writes that the fence stopped", counters.stale_writes_refused);
         metrics.counter("seal_failures", "Pages that failed their check", counters.seal_failures);
         metrics.counter("tickets_quarantined", "Transfers abandoned while writes could land", counters.tickets_quarantined);
@@ -107,10 +103,11 @@ impl<M: Memory> Decode<M> {
     fn pages_by_state(&self) -> [(&'static str, usize); 5] {
         let counts = self.pool.counts();
         [
-            ("free", counts.free - self.pool.cached()),
+            ("free", counts.free),
             ("receiving", counts.receiving),
             ("live", counts.live),
-            ("cached", self.pool.cached()),
+            // Only prefill keeps a cache.
+            ("cached", 0),
             ("quarantined", counts.quarantined),
         ]
     }

@@ -7,8 +7,7 @@ use std::time::Duration;
 use baton_fabric::Memory;
 use baton_fabric::verbs::{Command, Event, Sender};
 use baton_model::pages_for;
-use baton_pool::{Key, Live, Proof, Transfer};
-use baton_protocol::seal::Origin;
+use baton_pool::{Key, Proof, Transfer};
 use baton_protocol::{CallerId, Destination, Failure, Refusal, Reply, Reserve};
 use rand::Rng;
 
@@ -25,7 +24,6 @@ const NIC_SILENCE_MAX: Duration = Duration::from_millis(350);
 pub(crate) struct Arrival {
     pub(crate) owner: Owner,
     pub(crate) reserve: Reserve,
-    pub(crate) prefix: Live,
     pub(crate) transfer: Transfer,
     pub(crate) since: Duration,
 }
@@ -64,16 +62,11 @@ impl<M: Memory> Decode<M> {
         &mut self,
         now: Duration,
         caller: CallerId,
-        mut reserve: Reserve,
+        reserve: Reserve,
     ) -> Result<(), Refusal> {
         let key = Key(self.keys.random());
-        let pages = pages_for(reserve.tokens as usize);
-        reserve.origins.truncate(pages - 1);
-        let prefix = self.pool.share(reserve.origins.iter().map(Origin::name));
-        let Some(transfer) = self.pool.open(key, pages - prefix.pages().len()) else {
-            self.pool.free(prefix);
-            return Err(Refusal::NoRoom);
-        };
+        let transfer =
+            self.pool.open(key, pages_for(reserve.tokens as usize)).ok_or(Refusal::NoRoom)?;
         self.counters.pages_taken(now);
         if self.next_nic_check().is_none() {
             self.nic = NicHealth::Heard { at: now };
@@ -81,7 +74,7 @@ impl<M: Memory> Decode<M> {
         let (ticket, sender) = (transfer.ticket().clone(), Sender(reserve.prefill.0));
         self.actions.push(Action::Nic(Command::Bind { ticket, sender }));
         let owner = Owner { caller, attempt: reserve.attempt };
-        self.arrivals.insert(key, Arrival { owner, reserve, prefix, transfer, since: now });
+        self.arrivals.insert(key, Arrival { owner, reserve, transfer, since: now });
         Ok(())
     }
 
@@ -123,12 +116,8 @@ impl<M: Memory> Decode<M> {
 
     /// No write can land under `key` any more, so its pages can be read or reused.
     fn closed(&mut self, now: Duration, key: Key, proof: Proof, complete: bool) {
-        if let Some(Arrival { owner, reserve, prefix, transfer, .. }) = self.arrivals.remove(&key) {
-            if complete {
-                self.counters.pages_reused += prefix.pages().len() as u64;
-                self.counters.pages_transferred += transfer.ticket().pages.len() as u64;
-            }
-            let pages = prefix.followed_by(self.pool.accept(transfer, proof));
+        if let Some(Arrival { owner, reserve, transfer, .. }) = self.arrivals.remove(&key) {
+            let pages = self.pool.accept(transfer, proof);
             if complete {
                 self.join_batch(now, owner, &reserve, pages);
             } else {
@@ -182,8 +171,7 @@ impl<M: Memory> Decode<M> {
         }
         self.leases_checked_at = now;
         let expired = self.arrivals.extract_if(.., |_, arrival| now - arrival.since > TICKET_LEASE);
-        for (_, Arrival { owner, prefix, .. }) in expired.collect::<Vec<_>>() {
-            self.pool.free(prefix);
+        for owner in expired.map(|(_, arrival)| arrival.owner).collect::<Vec<_>>() {
             self.fail(owner, Failure::TransferBroken);
         }
         self.fence_dropped_transfers(now, Cause::LeaseExpired);

@@ -180,7 +180,6 @@ impl Gateway {
             prefill: route.prefill.node,
             tokens: request.tokens() as u32,
             digest: request.digest(),
-            origins: request.origins.clone(),
             max_tokens: request.chat.max_tokens - request.log.words.len() as u32,
             ignore_eos: request.chat.ignore_eos,
         };
@@ -299,7 +298,6 @@ impl Gateway {
                 self.counters.first_token(now, request);
             }
             request.retries = Retries::default();
-            request.origins = Vec::new();
             request.attempt = Some(Attempt { stage: Stage::Streaming, ..attempt });
         }
         if request.log.finish.is_some() {

@@ -62,8 +62,6 @@ pub(crate) struct Request {
     pub(crate) last_token_at: Option<Duration>,
     pub(crate) chat: Chat,
     prompt_digest: PromptDigest,
-    /// Of the prompt's pages but the last, until the first token.
-    pub(crate) origins: Vec<Origin>,
     pub(crate) affinity: Option<Affinity>,
     pub(crate) log: Log,
     pub(crate) priority: Priority,
@@ -106,8 +104,7 @@ impl Request {
             last_token_at: None,
             chat,
             affinity: popularity.observe(now, &origins),
-            prompt_digest: PromptDigest::of(origins.iter().copied()),
-            origins: origins[..origins.len() - 1].to_vec(),
+            prompt_digest: PromptDigest::of(origins),
             priority: if log.words.is_empty() { Priority::New } else { Priority::Running },
             log,
             attempt: None,

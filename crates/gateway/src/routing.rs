@@ -154,10 +154,8 @@ impl Fleet {
         };
         let lightest = willing.clone().min_by_key(|decode| cost(decode))?;
         let (fitness, step, _) = cost(lightest);
-        // A conversation keeps to one decode node as a lane does, and finds its pages there.
-        let lane = if demand.is_attached { Some(Lane(demand.affinity.0)) } else { demand.lane };
         // Where steps take no time, they say nothing of the load.
-        let Some(Lane(lane)) = lane.filter(|_| step >= LANE_WORTH) else {
+        let Some(Lane(lane)) = demand.lane.filter(|_| step >= LANE_WORTH) else {
             return Some(lightest);
         };
         let nearly_as_light = willing.filter(|decode| {

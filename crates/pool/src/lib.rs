@@ -3,10 +3,8 @@
 //! This crate does the bookkeeping and nothing else. It has no I/O, no clock and no model, and it
 //! never touches a page's bytes. Start with [`Pool`].
 
-mod cache;
 mod lifecycle;
 mod ticket;
 
-pub use cache::Name;
 pub use lifecycle::{Counts, Live, Pool, Proof, Transfer};
 pub use ticket::{Generation, Incarnation, Key, Page, PageId, Ticket};

@@ -19,7 +19,6 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use serde::Serialize;
 
-use crate::cache::{Cache, Name};
 use crate::{Generation, Incarnation, Key, Page, PageId, Ticket};
 
 /// A fixed number of pages, each in exactly one state.
@@ -55,8 +54,6 @@ pub struct Pool {
     free: Vec<PageId>,
     quarantine: BTreeMap<Key, Vec<Page>>,
     dropped: Dropped,
-    /// Its idle pages count as free.
-    cache: Cache,
     counts: Counts,
 }
 
@@ -110,7 +107,6 @@ impl Pool {
             free: (0..pages).rev().map(PageId).collect(),
             quarantine: BTreeMap::new(),
             dropped: Dropped::default(),
-            cache: Cache::new(pages),
             counts: Counts { free: pages as usize, ..Counts::default() },
         }
     }
@@ -118,7 +114,7 @@ impl Pool {
     /// free → receiving, if there are enough pages. `key` must never have been used before.
     pub fn open(&mut self, key: Key, pages: usize) -> Option<Transfer> {
         assert!(pages > 0, "a ticket names at least one page");
-        if pages > self.counts.free {
+        if pages > self.free.len() {
             return None;
         }
         let pages: Vec<Page> = (0..pages).map_while(|_| self.take()).collect();
@@ -165,40 +161,8 @@ impl Pool {
 
     /// live → free.
     pub fn free(&mut self, live: Live) {
-        let sharers = self.cache.sharers;
+        self.counts.live -= live.pages.len();
         self.give_back(&live.pages);
-        self.counts.live -= live.pages.len() - (sharers - self.cache.sharers);
-    }
-
-    /// cached → live, for the longest run of `names` that is here. Nobody may write these pages.
-    pub fn share(&mut self, names: impl Iterator<Item = Name>) -> Live {
-        let idle = self.cache.idle;
-        let ids = names.map_while(|name| self.cache.hold(name));
-        let pages =
-            ids.map(|id| Page { id, generation: self.generations[id.0 as usize] }).collect();
-        self.counts.free -= idle - self.cache.idle;
-        self.counts.live += idle - self.cache.idle;
-        Live { pages }
-    }
-
-    /// Offers the first pages, which have been checked and will not be written again, for sharing.
-    pub fn publish(&mut self, live: &Live, names: impl Iterator<Item = Name>) {
-        live.pages.iter().zip(names).for_each(|(page, name)| self.cache.name(page.id, name));
-    }
-
-    /// Nobody else will be given these pages.
-    pub fn withdraw(&mut self, live: &Live) {
-        live.pages.iter().for_each(|page| self.cache.forget(page.id));
-    }
-
-    /// How many of the free pages still hold a prefix.
-    pub fn cached(&self) -> usize {
-        self.cache.idle
-    }
-
-    /// How many more pages would be live if none were shared.
-    pub fn saved_by_sharing(&self) -> usize {
-        self.cache.sharers
     }
 
     pub fn incarnation(&self) -> Incarnation {
@@ -223,25 +187,19 @@ impl Pool {
     }
 
     fn take(&mut self) -> Option<Page> {
-        let id = self
-            .free
-            .pop()
-            .or_else(|| self.cache.evict().inspect(|id| self.generations[id.0 as usize].0 += 1))?;
+        let id = self.free.pop()?;
         self.counts.free -= 1;
         Some(Page { id, generation: self.generation(id) })
     }
 
     fn give_back(&mut self, pages: &[Page]) {
-        let sharers = self.cache.sharers;
         for page in pages.iter().rev() {
             let generation = &mut self.generations[page.id.0 as usize];
             assert_eq!(*generation, page.generation, "a page was freed twice");
-            if !self.cache.release(page.id) {
-                generation.0 += 1;
-                self.free.push(page.id);
-            }
+            generation.0 += 1;
+            self.free.push(page.id);
         }
-        self.counts.free += pages.len() - (sharers - self.cache.sharers);
+        self.counts.free += pages.len();
     }
 }
 
@@ -261,11 +219,6 @@ impl Drop for Transfer {
 }
 
 impl Live {
-    pub fn followed_by(mut self, rest: Self) -> Self {
-        self.pages.extend(rest.pages);
-        self
-    }
-
     pub fn pages(&self) -> &[Page] {
         &self.pages
     }

@@ -162,7 +162,6 @@ impl Prefill {
             );
             self.prompt_tokens += order.tokens.len() as u64;
             self.cached_tokens += (cached * PAGE_TOKENS) as u64;
-            let pages_sent = origins.len() - order.destination.ticket.pages.len();
             let job = Job {
                 outlet: self.outlet_to(now, &order.destination),
                 tokens: order.tokens,
@@ -173,7 +172,7 @@ impl Prefill {
 
                 pages_scheduled: cached,
                 pages_computed: cached,
-                pages_sent,
+                pages_sent: 0,
             };
             self.jobs.insert(id, job);
             self.enqueue(now, id);
@@ -192,7 +191,7 @@ impl Prefill {
     ) -> Result<(), Refusal> {
         let pages = pages_for(order.tokens.len());
         if !(1..=self.store.size()).contains(&pages)
-            || !(1..=pages).contains(&order.destination.ticket.pages.len())
+            || pages != order.destination.ticket.pages.len()
         {
             return Err(Refusal::TooLarge);
         }

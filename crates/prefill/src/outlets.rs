@@ -78,8 +78,7 @@ impl Prefill {
             };
             let Destination { ticket, epoch, .. } = &job.destination;
             while job.pages_sent < job.pages_computed && bytes.len() < FILL_BYTES {
-                let position = job.pages_sent + ticket.pages.len() - job.pins.len();
-                let write = Write::new(ticket, *epoch, position);
+                let write = Write::new(ticket, *epoch, job.pages_sent);
                 Packet::Write(write, self.store.sealed(&job.pins[job.pages_sent])).encode(bytes);
                 job.pages_sent += 1;
             }

@@ -8,7 +8,7 @@ use baton_model::{Finish, TokenId, Word};
 use baton_pool::Ticket;
 use serde::{Deserialize, Serialize};
 
-use crate::seal::{Origin, PromptDigest};
+use crate::seal::PromptDigest;
 use crate::{AttemptId, BodyDigest, Member, NodeId, RequestKey, Tenant};
 
 /// From a gateway.
@@ -89,8 +89,6 @@ pub struct Reserve {
     pub prefill: NodeId,
     pub tokens: u32,
     pub digest: PromptDigest,
-    /// Of every page but the last. The ticket names only the pages after those that decode has.
-    pub origins: Vec<Origin>,
     pub max_tokens: u32,
     pub ignore_eos: bool,
 }

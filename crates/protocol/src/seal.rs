@@ -23,7 +23,7 @@ pub const fn sealed_bytes(layout: PageLayout) -> usize {
 }
 
 /// Names a tenant's prompt from its start to the end of one page. Clients cannot make two collide.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Origin([u8; 16]);
 
 impl Origin {
@@ -40,10 +40,6 @@ impl Origin {
         key[..16].copy_from_slice(&self.0);
         ids.iter_mut().zip(page).for_each(|(bytes, token)| *bytes = token.0.to_le_bytes());
         Self(truncate(blake3::keyed_hash(&key, ids[..page.len()].as_flattened())))
-    }
-
-    pub fn name(&self) -> baton_pool::Name {
-        baton_pool::Name(u128::from_le_bytes(self.0))
     }
 
     /// The half that goes into a seal.

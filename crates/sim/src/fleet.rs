@@ -163,11 +163,7 @@ pub(crate) fn run(args: &Args, seed: u64, logs: bool) -> Result<ExitCode> {
         [Role::Gateway, Role::Prefill, Role::Decode].map(|role| links(setup.with_role(role)));
     let nic = links(setup.nodes().end..world.processes.len());
     let [fewest, median, most] = spread.streams.map(|total| total / spread.samples);
-    let counters = || world.decodes().map(|shell| shell.decode.counters());
-    let transferred: u64 = counters().map(|counters| counters.pages_transferred).sum();
-    let reused: u64 = counters().map(|counters| counters.pages_reused).sum();
     let mut rows = vec![
-        ("pages", format!("{transferred} transferred, {reused} reused")),
         (
             "links, at most",
             format!("gateway {gateway}, prefill {prefill}, decode {decode}, NIC {nic}"),

@@ -56,7 +56,6 @@ fn reservation() -> Vec<u8> {
         prefill: NodeId(1),
         tokens: 16,
         digest: PromptDigest::of([]),
-        origins: Vec::new(),
         max_tokens: 1,
         ignore_eos: false,
     };

@@ -115,7 +115,6 @@ impl Tiny {
                 prefill: NodeId(1),
                 tokens: tokens.len() as u32,
                 digest: PromptDigest::of(origins),
-                origins: Vec::new(),
                 max_tokens: 1,
                 ignore_eos: true,
             };
