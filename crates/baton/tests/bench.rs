@@ -65,6 +65,17 @@ fn shards_add_up_to_one_run() {
 }
 
 #[test]
+fn extra_traffic_comes_only_when_asked_for_and_pools_are_watched_throughout() {
+    let directory = tempfile::tempdir().unwrap();
+    let run = "--mix=fixed --output-tokens=5 --rate=20 --duration=3 --warmup=0 --decode=1";
+    let report = bench(directory.path(), &format!("{run} --extra=1..2=doomed:10 --watch-pools"));
+    let sent = [0, 1, 2].map(|second| report["timeline"][second]["sent"].as_u64().unwrap());
+    assert_eq!(sent.map(|count| count > 100), [false, true, false], "{sent:?}");
+    assert!(report["timeline"][1]["slowest_cancel_ms"].as_u64() > Some(0), "{report}");
+    assert_eq!(report["pools"].as_array().unwrap().len(), 3);
+}
+
+#[test]
 fn a_killed_benchmark_takes_its_fleet_with_it() {
     let directory = tempfile::tempdir().unwrap();
     let mut bench = Command::new(BATON)

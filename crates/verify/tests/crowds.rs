@@ -1,0 +1,60 @@
+//! What only a large fleet showed, set out on one gateway.
+
+use std::time::Duration;
+
+use baton_gateway::{Action, ClientId, Gateway};
+use baton_protocol::{Call, Member, Role};
+use baton_verify::chat;
+
+/// A gateway whose links to these nodes are all up.
+fn gateway_among(nodes: &[(&str, Role)]) -> Gateway {
+    let member =
+        |&(name, role): &(&str, Role)| Member { name: name.into(), role, address: name.into() };
+    let mut gateway = Gateway::new(member(&("me", Role::Gateway)));
+    gateway.set_members(Duration::ZERO, nodes.iter().map(member).collect());
+    for action in Vec::from_iter(gateway.actions()) {
+        if let Action::Dial(link, _) = action {
+            gateway.link_up(Duration::ZERO, link);
+        }
+    }
+    gateway
+}
+
+#[test]
+fn a_cancel_that_goes_unheard_is_answered_with_time_to_spare() {
+    let mut gateway = gateway_among(&[("silent", Role::Gateway)]);
+    let (chat, mut now) = (chat("cancelled", 1), Duration::ZERO);
+    gateway.cancel(now, ClientId(0), chat.tenant, chat.key);
+    while !gateway.actions().any(|action| matches!(action, Action::CancelDone(..))) {
+        now = gateway.wake_at();
+        gateway.tick(now);
+    }
+    assert!(now <= Duration::from_millis(110), "it took {now:?}");
+}
+
+#[test]
+fn requests_that_lose_their_worker_together_move_a_few_at_a_time() {
+    let nodes = [("prefill", Role::Prefill), ("one", Role::Decode), ("other", Role::Decode)];
+    let mut gateway = gateway_among(&nodes);
+    let reservations = |gateway: &mut Gateway| {
+        Vec::from_iter(gateway.actions().filter_map(|action| match action {
+            Action::Call(link, Call::Reserve(_)) => Some(link),
+            _ => None,
+        }))
+    };
+    for number in 0..2000 {
+        gateway.open(Duration::ZERO, ClientId(number), chat(&number.to_string(), 1));
+    }
+    let links = reservations(&mut gateway);
+    let touched = links.iter().filter(|&&link| link == links[0]).count();
+    assert!(touched > 500);
+
+    gateway.link_down(Duration::ZERO, links[0], false);
+    let mut moves = vec![reservations(&mut gateway).len()];
+    for _ in 0..20 {
+        gateway.tick(gateway.wake_at());
+        moves.push(reservations(&mut gateway).len());
+    }
+    assert_eq!(moves.iter().sum::<usize>(), touched);
+    assert_eq!(moves.iter().max(), Some(&128));
+}
