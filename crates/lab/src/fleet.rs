@@ -220,7 +220,9 @@ pub fn call_admin(admin: &str, request: &str, body: &str) -> Result<String> {
     let request = format!("{request} HTTP/1.0\r\nContent-Length: {length}\r\n\r\n{body}");
     stream.write_all(request.as_bytes())?;
     let mut response = String::new();
-    stream.read_to_string(&mut response)?;
+    stream
+        .read_to_string(&mut response)
+        .with_context(|| format!("no answer within {ADMIN_PATIENCE:?}: is the node frozen?"))?;
     let (head, body) = response.split_once("\r\n\r\n").context("not an HTTP response")?;
     let status = head.split(' ').nth(1).unwrap_or_default();
     ensure!(status.starts_with('2'), "status {status}: {}", body.trim_end());

@@ -1,5 +1,7 @@
 //! Every way for a request to end early, and what must not end it.
 
+use std::{thread::sleep, time::Duration};
+
 use baton_lab::fleet::{Signal, signal};
 use hyper::HeaderMap;
 
@@ -17,6 +19,26 @@ fn a_cancel_in_mid_stream_ends_the_stream_and_the_work() {
         assert_eq!(gateway.cancel(&chat), 200);
         chat.assert_cut_short(&reply.answer(), "cancelled");
         wait_until_idle(&fleet);
+    }
+}
+
+#[test]
+fn a_cancel_or_a_deadline_cuts_short_an_answer_that_is_complete_but_unread() {
+    let fleet = start("--decode 1 --profile instant");
+    let deadline = Duration::from_secs(3);
+    for gateway in both_protocols(&fleet) {
+        // More than the client's own buffers take.
+        let [cancelled, late] = [(); 2].map(|()| Chat::new(1, 260_000));
+        let cancelled_reply = gateway.open(&cancelled);
+        wait_until_idle(&fleet);
+        assert_eq!(gateway.cancel(&cancelled), 200);
+        sleep(Duration::from_millis(500));
+        cancelled.assert_cut_short(&cancelled_reply.answer(), "cancelled");
+
+        let milliseconds = deadline.as_millis().to_string();
+        let late_reply = gateway.open(&late.header("x-request-timeout-ms", &milliseconds));
+        sleep(deadline + Duration::from_millis(500));
+        late.assert_cut_short(&late_reply.answer(), "timeout");
     }
 }
 

@@ -19,7 +19,8 @@ use crate::shell::GatewayShell;
 use crate::story::Title;
 use crate::{Chat, ClientId, Cursor, Ending, Error, Update};
 
-const EVENT_WORDS_MAX: usize = 1024;
+/// An error cannot overtake an event that has been handed to the connection.
+const EVENT_WORDS_MAX: usize = 256;
 
 /// What a client has not been sent yet. For a slow reader that is four bytes a token.
 pub(crate) struct Mailbox {

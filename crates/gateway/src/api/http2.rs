@@ -24,7 +24,7 @@ use crate::Lane;
 const STREAMS_MAX: u32 = 10_000;
 
 /// h2 queues whatever it is given. After this many events, a stream waits for its client to read.
-const SHORTCUT_EVENTS_MAX: u32 = 64;
+const SHORTCUT_EVENTS_MAX: u32 = 32;
 
 pub(super) async fn serve(
     io: impl AsyncRead + AsyncWrite + Unpin,

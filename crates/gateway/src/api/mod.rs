@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_runtime::{Driver, net};
+use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -30,6 +31,9 @@ use crate::shell::GatewayShell;
 
 /// How long a client may take over its headers, stay idle, or leave its stream unread.
 const CLIENT_SILENCE_MAX: Duration = Duration::from_secs(60);
+
+/// The kernel would take megabytes for a slow reader, and a cancel would have to queue behind them.
+const UNSENT_BYTES_MAX: u32 = 32 << 10;
 
 /// After `closing` it takes no more connections, and returns when every response has been written.
 pub async fn serve(
@@ -63,6 +67,7 @@ async fn converse(
     mut closing: Closing,
 ) -> Option<()> {
     net::give_up_after(&stream, CLIENT_SILENCE_MAX).ok()?;
+    SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES_MAX).ok()?;
     if let Some(tls) = tls {
         return Box::pin(tls.serve(stream, api, closing)).await;
     }
