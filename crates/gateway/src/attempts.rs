@@ -251,6 +251,7 @@ impl Gateway {
                 request.readers.len(),
                 request.tokens(),
                 request.claim.is_settled(),
+                request.last_token_at,
             ));
         }
 

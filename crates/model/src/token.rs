@@ -37,6 +37,7 @@ impl Prompt {
     /// Ends the prompt with the cue for the answer.
     pub fn finish(mut self) -> Vec<TokenId> {
         self.role("assistant");
+        self.tokens.shrink_to_fit();
         self.tokens
     }
 }

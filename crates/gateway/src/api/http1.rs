@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::{mem, thread};
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use http::{Request, Version};
 use http_body_util::{Either, Full};
 use hyper::body::{Body, Frame, Incoming};
@@ -33,8 +33,11 @@ const QUEUED_BATCHES_MAX: usize = 1024;
 /// Fewer writes than this are not worth waking a thread for.
 const BATCH_WRITES_MIN: usize = 8;
 
-/// Hyper's buffer would otherwise grow to hold the longest prompt, and stay so.
+/// For a request's head, and for what hyper holds for a slow reader.
 const BUFFER_BYTES_MAX: usize = 16 << 10;
+
+/// A read that fills hyper's first buffer doubles it, for as long as the connection lives.
+const READ_BYTES_MAX: usize = (8 << 10) - 1;
 
 pub(super) async fn serve(stream: TcpStream, api: Arc<Api>, closing: Closing) -> hyper::Result<()> {
     let socket =
@@ -233,7 +236,9 @@ impl AsyncRead for HypersEnd {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        self.0.poll_io(context, Interest::READABLE, |stream| stream.try_read_buf(buffer).map(drop))
+        self.0.poll_io(context, Interest::READABLE, |stream| {
+            stream.try_read_buf(&mut buffer.limit(READ_BYTES_MAX)).map(drop)
+        })
     }
 }
 
