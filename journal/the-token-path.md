@@ -1,0 +1,65 @@
+# The token path, and how many threads a gateway has
+
+## The problem
+
+At the baseline a token cost 18 to 19 µs, and 14 to 15 of them were the gateway's, over HTTP/2 as much as
+over HTTP/1.1. HTTP/2 needs far fewer writes, so the cost was not the writes. Every token woke a task, and
+on a runtime with 32 threads that often woke a thread.
+
+## What we tried
+
+**One thread.** With nothing else changed, the gateway's part over HTTP/2 fell to 3.9 µs. The profile
+was then flat, and mostly cache misses: a stream is touched once in 33 ms, and nothing of it is still near.
+
+**A shortcut past the task.** A task that has caught up lends its stream to the mailbox, and tokens go
+straight to h2's queue or the socket. The task wakes for an ending, or when the reader is behind. We kept
+hyper and h2 for everything else. Our own HTTP/2 framing might save another microsecond, and would be ours to
+keep safe against every attack on that protocol; we did not build it.
+
+**Asking for the misses early.** Decode prefetches a step's pages before it reads any, which took it from
+2.4 to about 1.5 µs. The same idea in the gateway made no difference that we could measure on a busy machine.
+
+**Lanes.** A connection's streams prefer the same decode node while it is within 2 ms of the lightest, so
+that one step's tokens leave in few writes.
+
+These were then compared at `f063c25`, where `BATON_TRIAL` chose between them (the losers went in `e5c9995`).
+`baton bench --duration 50 --warmup 28 --drain 0`, three runs each on a machine that ran nothing else, in µs a
+token for the whole fleet. One bare write cost 7.6, 6.7 and 7.1 there.
+
+| Clients | Design | | | |
+|---|---|---|---|---|
+| HTTP/2 | **one thread, lanes** | 6.94 | 6.61 | 6.48 |
+| | one thread, no lanes | 7.27 | 7.11 | 7.26 |
+| | four threads around one lock, lanes | 8.24 | 8.18 | 7.44 |
+| HTTP/1.1 | **one thread, and four that only write** | 15.86 | 16.02 | 15.08 |
+| | one thread | 15.19 | 15.90 | 14.83 |
+| | four threads around one lock | 15.75 | 15.87 | 14.43 |
+
+## Why the writers, when they cost 3% more
+
+We first shipped one thread for HTTP/1.1 too, because it was cheapest. At load 1.45 that thread is 80% busy
+with writes. On a machine short of CPU, `baton chaos overload-10x` then took 7.7 s over a cancel, fell to two
+good requests a second, and had not recovered when the run ended. The shortcut had made it worse: a task that
+is behind merges tokens by itself, and the shortcut never did.
+
+Now the gateway's thread only appends to a connection's buffer, and hands a step's sockets to a writer. If the
+writers fall behind, the next token joins the same write. The same scenario then passed with a slowest cancel
+of 189 ms. It failed again in a later run on a busier machine: see [chaos.md](../docs/chaos.md).
+
+## Wrong guesses
+
+- The HTTP/1.1 shortcut at first never ran, and every test passed. We marked the connection as unflushed on
+  every poll of the body, and it stayed marked. Only `writev` in a profile gave it away.
+- The first HTTP/2 shortcut was slower than the baseline, at 15 µs. Asking h2 for room woke the task that asked.
+- mimalloc saved 1 to 3%, within the noise, and added a fifth to the memory. It is not used.
+- We expected to get HTTP/1.1 near the bare write. But that benchmark's reader never sleeps, and ours sleeps
+  between tokens. A quarter of the gateway's time is waking it, which on loopback the sender pays for.
+
+## What is left
+
+Over HTTP/2, a third of the gateway's time and much of the workers' is in the kernel, waking processes. A
+request wakes one eleven times before its first token. Merging `Accepted` into `Sent`, and not waiting for
+`Bound`, would each save one. We left both: the first makes load reports later, and the second lets a write
+overtake its bind.
+
+One gateway thread takes about 11,000 requests a second on the `instant` profile. Beyond that, run more gateways.
