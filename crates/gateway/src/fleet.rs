@@ -44,6 +44,8 @@ pub(crate) struct Peer {
     pub(crate) id: LinkId,
     link: Link,
     failed_dials: u32,
+    /// A prefill node has said who else calls it.
+    has_introduced: bool,
     /// Its process is known to have ended.
     pub(crate) is_dead: bool,
     /// When the latest dial began. A refusal says nothing of any later time.
@@ -67,6 +69,8 @@ pub(crate) struct Fleet {
     dials: u64,
     /// Every member of the first list has been tried.
     has_met_everyone: bool,
+    /// The prefill nodes have named the others. The list alone may be wiped, or half rebuilt.
+    pub(crate) knows_the_gateways: bool,
 }
 
 impl Peer {
@@ -109,6 +113,7 @@ impl Fleet {
             peers: BTreeMap::new(),
             dials: 0,
             has_met_everyone: false,
+            knows_the_gateways: false,
         }
     }
 
@@ -118,7 +123,8 @@ impl Fleet {
 
     pub(crate) fn is_ready(&self) -> bool {
         let is_staffed = |role| self.with_role(role).any(Peer::takes_work);
-        self.has_met_everyone && is_staffed(Role::Prefill) && is_staffed(Role::Decode)
+        let has_started = self.has_met_everyone && self.knows_the_gateways;
+        has_started && is_staffed(Role::Prefill) && is_staffed(Role::Decode)
     }
 
     pub(crate) fn set_members(&mut self, now: Duration, members: Vec<Member>) {
@@ -155,6 +161,26 @@ impl Fleet {
         }
     }
 
+    /// A prefill node names gateways that call it.
+    pub(crate) fn introduced(&mut self, now: Duration, by: LinkId, gateways: Vec<Member>) {
+        self.peer(by).into_iter().for_each(|peer| peer.has_introduced = true);
+        for member in gateways {
+            let node = member.id();
+            if self.link_to(node).is_none() && !self.listed.contains_key(&node) {
+                self.greeted_by(now, member);
+            }
+        }
+        self.count_introductions();
+    }
+
+    /// One is not enough if more can be had: a node that has just restarted knows nobody.
+    fn count_introductions(&mut self) {
+        let prefills = || self.with_role(Role::Prefill);
+        self.knows_the_gateways = self.knows_the_gateways
+            || (prefills().all(|peer| peer.has_introduced || peer.failed_dials > 0)
+                && prefills().any(|peer| peer.has_introduced));
+    }
+
     fn meet(&mut self, now: Duration, member: Member) -> Option<&mut Peer> {
         let node = Some(member.id()).filter(|&node| node != self.my_id)?;
         let peer = self.peers.entry(node).or_insert_with(|| Peer {
@@ -162,6 +188,7 @@ impl Fleet {
             id: LinkId { node, dial: 0 },
             link: Link::Down { redial_at: now },
             failed_dials: 0,
+            has_introduced: false,
             is_dead: false,
             dialled_at: now,
             draining: false,
@@ -212,6 +239,7 @@ impl Fleet {
         if someone_left {
             self.choose_neighbours(now);
         }
+        self.count_introductions();
         self.has_met_everyone = self.has_met_everyone
             || (!self.peers.is_empty()
                 && self.peers.values().all(|peer| peer.is_up() || peer.failed_dials > 0));
@@ -227,7 +255,9 @@ impl Fleet {
     ) -> bool {
         let is_awaited = |peer: &&mut Peer| matches!(peer.link, Link::Dialling { .. });
         let Some(peer) = self.peer(link).filter(is_awaited) else { return false };
-        peer.link = Link::Up { heard_at: now, asked_at: None };
+        // Prefill must answer the hello, or a frozen one would hold up the introductions.
+        let asked_at = (peer.member.role == Role::Prefill).then_some(now);
+        peer.link = Link::Up { heard_at: now, asked_at };
         (peer.failed_dials, peer.is_dead, peer.draining) = (0, false, false);
         peer.standing = Standing::default();
         actions.push(Action::Call(link, Call::Hello(self.me.clone())));

@@ -60,7 +60,6 @@ pub struct Gateway {
     pub(crate) moves_left: u32,
     serials: u64,
     ticked_at: Duration,
-    pub(crate) has_list: bool,
     pub(crate) draining: bool,
     pub(crate) counters: Counters,
     pub(crate) marks: Marks,
@@ -87,7 +86,6 @@ impl Gateway {
             moves_left: MOVES_PER_TICK_MAX,
             serials: 0,
             ticked_at: Duration::ZERO,
-            has_list: false,
             draining: false,
             counters: Counters::default(),
             marks: Marks::default(),
@@ -127,8 +125,6 @@ impl Gateway {
     }
 
     pub fn set_members(&mut self, now: Duration, members: Vec<Member>) {
-        // A list that has been wiped says nothing of who else must hear a cancel.
-        self.has_list |= !members.is_empty();
         self.fleet.set_members(now, members);
         self.tend_links(now);
     }
@@ -166,6 +162,7 @@ impl Gateway {
         match reply {
             Reply::Load(load) => peer.standing.report(now, load),
             Reply::Draining => peer.draining = true,
+            Reply::Gateways(members) => self.fleet.introduced(now, link, members),
             Reply::Step(step) => self.take_step(now, link, &step),
             Reply::Granted { attempt, destination } => self.granted(now, attempt, destination),
             Reply::Accepted { attempt, cached_tokens } => {
@@ -235,7 +232,7 @@ impl Gateway {
     }
 
     pub fn is_ready(&self) -> bool {
-        self.has_list && !self.draining && self.fleet.is_ready()
+        !self.draining && self.fleet.is_ready()
     }
 
     pub fn counters(&self) -> &Counters {

@@ -131,7 +131,7 @@ impl Gateway {
     /// A client asks to cancel a request, which may be running anywhere.
     pub fn cancel(&mut self, now: Duration, client: ClientId, tenant: Tenant, key: RequestKey) {
         let outcome = self.cancel_here(now, tenant, key);
-        if !self.has_list {
+        if !self.fleet.knows_the_gateways {
             let error = Code::Unavailable.because("This gateway does not know the others yet.");
             return self.actions.push(Action::CancelDone(client, Err(error)));
         }

@@ -1,13 +1,14 @@
 //! Prefill's state, its inputs and its outputs, and whom it admits.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use baton_model::{PAGE_TOKENS, PageLayout, Profile, TokenId, pages_for};
 use baton_protocol::seal::Origin;
 use baton_protocol::{
-    self as protocol, AttemptId, Call, CallerId, Destination, Load, Priority, Refusal, Reply,
+    self as protocol, AttemptId, Call, CallerId, Destination, Load, Member, Priority, Refusal,
+    Reply,
 };
 use baton_runtime::Metrics;
 
@@ -69,7 +70,7 @@ pub struct Prefill {
     pub(crate) jobs: BTreeMap<JobId, Job>,
     pub(crate) passes: Passes,
     pub(crate) outlets: Outlets,
-    callers: BTreeSet<CallerId>,
+    callers: BTreeMap<CallerId, Member>,
     draining: bool,
     prompt_tokens: u64,
     cached_tokens: u64,
@@ -84,7 +85,7 @@ impl Prefill {
             jobs: BTreeMap::new(),
             passes: Passes::default(),
             outlets: Outlets::default(),
-            callers: BTreeSet::new(),
+            callers: BTreeMap::new(),
             draining: false,
             prompt_tokens: 0,
             cached_tokens: 0,
@@ -94,8 +95,8 @@ impl Prefill {
 
     pub fn call(&mut self, now: Duration, caller: CallerId, call: Call) {
         match call {
-            Call::Hello(_) => {
-                self.callers.insert(caller);
+            Call::Hello(member) => {
+                self.introduce(caller, member);
                 self.report_load(now, caller);
             }
             Call::Ping => self.report_load(now, caller),
@@ -115,7 +116,7 @@ impl Prefill {
     pub fn drain(&mut self) {
         self.draining = true;
         self.actions
-            .extend(self.callers.iter().map(|&caller| Action::Reply(caller, Reply::Draining)));
+            .extend(self.callers.keys().map(|&caller| Action::Reply(caller, Reply::Draining)));
     }
 
     pub fn is_drained(&self) -> bool {
@@ -141,6 +142,13 @@ impl Prefill {
 
     pub fn counts(&self) -> Counts {
         self.store.counts()
+    }
+
+    fn introduce(&mut self, caller: CallerId, member: Member) {
+        let news = |&other| Action::Reply(other, Reply::Gateways(vec![member.clone()]));
+        self.actions.extend(self.callers.keys().map(news));
+        self.reply(caller, Reply::Gateways(self.callers.values().cloned().collect()));
+        self.callers.insert(caller, member);
     }
 
     fn take_order(&mut self, now: Duration, caller: CallerId, order: protocol::Prefill) {

@@ -79,6 +79,10 @@ pub enum Reply {
         serial: u64,
         cancelled: Cancelled,
     },
+
+    /// Prefill answers a hello with its other callers, and tells those of the new one. Every
+    /// gateway calls every prefill node, so they meet even if the list of members is wrong.
+    Gateways(Vec<Member>),
 }
 
 /// Asks decode for pages. It says how long the prompt is, and nothing of what it says.

@@ -17,7 +17,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 const MAGIC: &[u8; 5] = b"baton";
 
 /// Covers every message between nodes. Change it whenever one of them changes.
-const WIRE_VERSION: u16 = 1;
+const WIRE_VERSION: u16 = 2;
 
 type Nonce = [u8; 16];
 

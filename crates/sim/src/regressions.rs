@@ -89,6 +89,27 @@ fn a_gateway_that_has_read_only_a_wiped_list_vouches_for_no_cancel() {
 }
 
 #[test]
+fn a_new_gateway_cancels_at_one_that_the_list_lacks() {
+    for unlisted in [[GATEWAY, OTHER_GATEWAY].into(), [GATEWAY, OTHER_GATEWAY, PREFILL].into()] {
+        Scenario::calm(1000)
+            .with(100..1000, Harm::Kill(OTHER_GATEWAY))
+            .with(200..5000, Harm::Unlist(unlisted))
+            .asking(500..530, Some(1000))
+            .must_pass();
+    }
+}
+
+#[test]
+fn a_cancel_waits_for_a_new_gateway_that_only_prefill_can_reach() {
+    Scenario::calm(1000)
+        .with(100..1000, Harm::Kill(OTHER_GATEWAY))
+        .with(200..5000, Harm::Unlist([OTHER_GATEWAY].into()))
+        .with(900..5000, between(GATEWAY, OTHER_GATEWAY))
+        .asking(1500..1530, Some(1000))
+        .must_pass();
+}
+
+#[test]
 fn a_cancel_reaches_a_gateway_that_has_only_just_restarted() {
     Scenario::calm(1000)
         .with(100..2000, Harm::Kill(GATEWAY))

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_gateway::{Action, ClientId, Gateway};
-use baton_protocol::{Call, Member, Role};
+use baton_protocol::{Call, Member, Reply, Role};
 use baton_verify::chat;
 
 /// A gateway whose links to these nodes are all up.
@@ -15,6 +15,7 @@ fn gateway_among(nodes: &[(&str, Role)]) -> Gateway {
     for action in Vec::from_iter(gateway.actions()) {
         if let Action::Dial(link, _) = action {
             gateway.link_up(Duration::ZERO, link);
+            gateway.reply(Duration::ZERO, link, Reply::Gateways(Vec::new()));
         }
     }
     gateway
@@ -22,7 +23,7 @@ fn gateway_among(nodes: &[(&str, Role)]) -> Gateway {
 
 #[test]
 fn a_cancel_that_goes_unheard_is_answered_with_time_to_spare() {
-    let mut gateway = gateway_among(&[("silent", Role::Gateway)]);
+    let mut gateway = gateway_among(&[("silent", Role::Gateway), ("prefill", Role::Prefill)]);
     let (chat, mut now) = (chat("cancelled", 1), Duration::ZERO);
     gateway.cancel(now, ClientId(0), chat.tenant, chat.key);
     while !gateway.actions().any(|action| matches!(action, Action::CancelDone(..))) {
