@@ -26,12 +26,20 @@ them showed in 4 seeds of 100,000.
 - The final probes ran into pages that the probe before them had left in quarantine, in a pool of four.
 - To excuse a late connection the judge removed it from its record, and the rest then looked superseded.
 
-## One failure that we excused
+## One failure that we excused, and then mended
 
-Most early failures were cancels that got 200 while a gateway was missing from the member list. For a
-wiped list the gateway can tell, and now answers 503. For a list that lacks just one running gateway it
-cannot, short of having workers tell it who else calls them. We did not build that. The judge excuses
-exactly this case, and docs/simulator.md states the assumption.
+Most early failures were cancels that got 200 while a gateway was missing from the member list. For an
+empty list the gateway could tell, and answered 503. For a list that lacked a running gateway it could not,
+and at first the judge excused that. A review would not have it: after etcd is wiped, the first list that a
+new gateway reads may hold only itself.
+
+Now a prefill node answers a hello with its other callers, and tells those of the new one. A gateway is not
+ready, and answers cancels with 503, until one prefill node has done so and the rest have too or have failed.
+It costs one list for each new link, and nothing for a request. We left out gateways introducing each other,
+and decode nodes introducing them: every gateway calls every prefill node, so either would help only when all
+of those are out of reach. That case is still excused.
+
+With introductions ignored, the two tests that set this out by hand fail, but the first 1,000 seeds do not.
 
 ## The whole fleet
 

@@ -12,7 +12,7 @@ use baton_model::pages_for;
 use crate::agenda::ProcessId;
 use crate::clients::{Clients, Script};
 use crate::faults::{Fault, Harm};
-use crate::world::{MEMBERS_DELAY_MAX, World};
+use crate::world::World;
 use crate::{Hits, Scenario};
 
 /// Revoking waits for nobody, so it is held to much less than the promise allows.
@@ -22,7 +22,7 @@ const REVOKE_RECLAIM_LIMIT: Duration = Duration::from_secs(2);
 const FINISH_LIMIT: Duration = Duration::from_secs(600);
 
 /// From the last fault until every link should be back: a dial's timeout, and a redial.
-const RECOVERY: Duration = Duration::from_secs(6);
+pub(crate) const RECOVERY: Duration = Duration::from_secs(6);
 
 /// How many readers a request may have before one is superseded.
 const READERS_MAX: usize = 8;
@@ -58,6 +58,7 @@ impl Scenario {
         let mut problems = world.await_idle();
         world.run_until(healed_at + RECOVERY);
         problems.extend(self.probe(&mut world));
+        problems.extend(world.await_idle());
         if self.setup.fence == FenceKind::Revoke && reclaim.after > REVOKE_RECLAIM_LIMIT {
             problems.push(format!("revoking took too long: {reclaim:?}"));
         }
@@ -72,6 +73,8 @@ impl Scenario {
     fn check(&self, records: &[Record], reclaim: Reclaim, problems: &mut Vec<String>) -> Checker {
         let outages = self.faults.iter().filter_map(|fault| fault.outage(&self.setup));
         let mut checker = Checker::excusing(outages.collect());
+        // These two see only what binds them, so that an excuse takes nothing from the first.
+        let (mut cancels, mut calm) = (checker.clone(), checker.clone());
         checker.reclaim = Some(reclaim);
         for record in records {
             let rivals: Vec<_> = records.iter().filter(|it| self.clash(record, it)).collect();
@@ -83,44 +86,33 @@ impl Scenario {
             if let Some(rival) = rivals.iter().find(|it| self.was_let_in_beside(record, it)) {
                 problems.push(format!("one ID had two bodies: {record:?} after {rival:?}"));
             }
-            checker.add(&self.as_promised(record, !rivals.is_empty()));
+            if record.cancel.is_some_and(|it| it.status != Some(200) && !self.may_fail(it)) {
+                problems.push(format!("a cancel failed without cause: {record:?}"));
+            }
+            let bound = self.bound_by_cancel(record);
+            let mut whole = without_clashes(record, !rivals.is_empty());
+            if bound.connections.len() < whole.connections.len() {
+                whole.cancel.iter_mut().for_each(|cancel| cancel.status = None);
+                cancels.add(&bound);
+            }
+            checker.add(&whole);
+            if record.connections.iter().all(|it| self.faults_in(it.sent..it.ended).count() == 0) {
+                calm.add(&whole);
+            }
         }
 
-        let promises = [Promise::P1, Promise::P2, Promise::P3, Promise::P4, Promise::P5];
-        for promise in promises {
+        use Promise::{P1, P2, P3, P4, P5};
+        let mut duties = [P1, P2, P3, P4].map(|promise| (&checker, promise)).to_vec();
+        // No first token can come while a fault stops every transfer. Busy still must.
+        duties.extend([(&cancels, P2), (&calm, P5)]);
+        duties.extend((checker.busy.over > 0).then_some((&checker, P5)));
+        for (checker, promise) in duties {
             let verdict = checker.verdict(promise);
-            // No first token can come while a fault stops every transfer. Busy still must.
-            let is_excused =
-                promise == Promise::P5 && !self.faults.is_empty() && checker.busy.over == 0;
-            if verdict.status == Status::Broken && !is_excused {
-                let example = checker.examples.iter().find(|(broken, _)| *broken == promise);
-                problems.push(format!("{verdict}: {:?}", example.map(|(_, record)| record)));
+            if verdict.status == Status::Broken {
+                problems.push(format!("{verdict}: {:?}", verdict.example(&checker.examples)));
             }
         }
         checker
-    }
-
-    /// The record without what the promises allow and the checker cannot know of.
-    fn as_promised(&self, record: &Record, has_rivals: bool) -> Record {
-        let mut record = record.clone();
-        for connection in &mut record.connections {
-            if has_rivals && connection.outcome == Outcome::Error(ErrorCode::Conflict) {
-                connection.outcome = Outcome::Error(ErrorCode::Other);
-            }
-        }
-        if let Some(cancel) = &mut record.cancel
-            && record.connections.iter().any(|it| self.may_be_unknown(it.gateway, cancel.sent))
-        {
-            cancel.status = None;
-        }
-        // A cancel is forgotten with the gateway that remembers it, so the time of these is no test.
-        if let Some(cancel) = record.cancel.filter(|cancel| cancel.status == Some(200)) {
-            let later = record.connections.iter_mut().filter(|it| it.sent > cancel.sent);
-            later
-                .filter(|it| self.gateway_down(cancel.sent, it.sent))
-                .for_each(|it| it.ended = it.sent);
-        }
-        record
     }
 
     /// Whatever else befalls a request that has been admitted, it only pauses.
@@ -128,11 +120,7 @@ impl Scenario {
         let Outcome::Error(code) = connection.outcome else {
             return !matches!(connection.outcome, Outcome::Open | Outcome::Malformed);
         };
-        let during = |fault: &&Fault| {
-            fault.during.start <= connection.ended
-                && connection.sent <= fault.healed_at() + RECOVERY
-        };
-        let mut faults = self.faults.iter().filter(during);
+        let mut faults = self.faults_in(connection.sent..connection.ended);
         match code {
             ErrorCode::Busy => connection.tokens == 0,
             ErrorCode::Unavailable => faults.any(|fault| {
@@ -162,25 +150,6 @@ impl Scenario {
         known.contains(&record.due) && record.first_token().is_some_and(|at| known.contains(&at))
     }
 
-    /// Two gateways cannot find each other if one starts while the list lacks the other. The
-    /// promise on cancels assumes that the list names every gateway that takes clients.
-    fn may_be_unknown(&self, gateway: usize, at: Duration) -> bool {
-        self.faults.iter().any(|Fault { during, harm }| {
-            matches!(harm, Harm::Unlist(nodes) if nodes.contains(&ProcessId(gateway)))
-                && (during.start..during.end + MEMBERS_DELAY_MAX).contains(&at)
-                && (during.start < MEMBERS_DELAY_MAX
-                    || self.gateway_down(during.start - MEMBERS_DELAY_MAX, at))
-        })
-    }
-
-    fn gateway_down(&self, from: Duration, to: Duration) -> bool {
-        self.faults.iter().any(|Fault { during, harm }| {
-            matches!(harm, Harm::Kill(it) | Harm::Lose(it) | Harm::Drain(it) if it.0 < self.setup.gateways)
-                && during.start <= to + Duration::from_millis(200)
-                && from <= during.end
-        })
-    }
-
     fn script(&self, record: &Record) -> &Script {
         &self.scripts[record.id.0 as usize]
     }
@@ -194,9 +163,9 @@ impl Scenario {
     /// A fleet that has healed must serve a request, and then a cancel, at every gateway.
     fn probe(&self, world: &mut World) -> Vec<String> {
         let cancel = Some((Duration::ZERO, CancelBy::Api));
-        for (gateway, cancel) in (0..self.setup.gateways).flat_map(|it| [(it, None), (it, cancel)])
-        {
-            world.await_idle();
+        // Cancels go last, as the pages that they quarantine may be the whole pool.
+        let everywhere = |cancel| (0..self.setup.gateways).map(move |gateway| (gateway, cancel));
+        for (gateway, cancel) in everywhere(None).chain(everywhere(cancel)) {
             let plan = Plan {
                 id: PlanId(u64::MAX - world.clients.tally.records.len() as u64),
                 due: world.now(),
@@ -218,6 +187,17 @@ impl Scenario {
         let failed = world.clients.tally.records.iter().filter(|record| !went_well(record));
         failed.map(|record| format!("the fleet did not recover: {record:?}")).collect()
     }
+}
+
+/// The checker takes a conflict for a refused retry, as it cannot know of another body.
+fn without_clashes(record: &Record, has_rivals: bool) -> Record {
+    let mut record = record.clone();
+    for connection in &mut record.connections {
+        if has_rivals && connection.outcome == Outcome::Error(ErrorCode::Conflict) {
+            connection.outcome = Outcome::Error(ErrorCode::Other);
+        }
+    }
+    record
 }
 
 impl World {

@@ -11,6 +11,7 @@
 mod agenda;
 pub mod cli;
 mod clients;
+mod excuses;
 mod faults;
 mod fleet;
 mod judge;

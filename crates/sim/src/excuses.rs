@@ -1,0 +1,106 @@
+//! Where a cancel is not held to its promise. Each case is as narrow as the faults can tell.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use baton_lab::check::CANCEL_LIMIT;
+use baton_lab::record::{Cancel, Record};
+use baton_protocol::Role;
+
+use crate::Scenario;
+use crate::agenda::ProcessId;
+use crate::faults::{Fault, Harm};
+use crate::judge::RECOVERY;
+use crate::world::MEMBERS_DELAY_MAX;
+
+/// For a gateway to read the list, call a prefill node, and be named by it to the others.
+const INTRODUCTION: Duration = Duration::from_millis(120);
+
+impl Scenario {
+    /// The faults that the fleet may have felt in that time.
+    pub(crate) fn faults_in(&self, time: Range<Duration>) -> impl Iterator<Item = &Fault> {
+        let is_felt = move |fault: &&Fault| {
+            fault.during.start <= time.end && time.start <= fault.healed_at() + RECOVERY
+        };
+        self.faults.iter().filter(is_felt)
+    }
+
+    /// Whether anything but 200 will do.
+    pub(crate) fn may_fail(&self, cancel: Cancel) -> bool {
+        let mut faults = self.faults_in(cancel.sent..cancel.answered);
+        cancel.sent < INTRODUCTION || faults.any(|it| !matches!(it.harm, Harm::Nic { .. }))
+    }
+
+    /// The record with only those connections that its cancel must end.
+    pub(crate) fn bound_by_cancel(&self, record: &Record) -> Record {
+        let mut record = record.clone();
+        if let Some(cancel) = record.cancel {
+            record.connections.retain(|it| {
+                // A cancel is forgotten with the gateway that remembers it.
+                let between = cancel.sent..it.sent + CANCEL_LIMIT;
+                let is_forgotten = it.sent > cancel.sent && self.was_new(it.gateway, between);
+                !is_forgotten && !self.may_be_strangers(cancel, it.gateway)
+            });
+        }
+        record
+    }
+
+    /// A cancel can miss `holder` only if the list lacks it, one of the two gateways has started
+    /// meanwhile, and no prefill node has been in touch with both.
+    fn may_be_strangers(
+        &self,
+        Cancel { gateway, sent, answered, .. }: Cancel,
+        holder: usize,
+    ) -> bool {
+        let hidden_from = |node: usize, from: usize| {
+            self.unlisted_since(node, sent).is_some_and(|since| self.was_new(from, since..sent))
+        };
+        if gateway == holder || !(hidden_from(holder, gateway) || hidden_from(holder, holder)) {
+            return false;
+        }
+        let is_lost = |prefill: usize| {
+            let since = self.unlisted_since(prefill, sent).unwrap_or(sent);
+            let mut faults = self.faults_in(since..answered);
+            hidden_from(prefill, holder)
+                || faults.any(|it| it.parts(prefill, gateway) || it.parts(prefill, holder))
+        };
+        // A gateway that has found no prefill node at all knows that it is in the dark.
+        let prefills = || self.setup.with_role(Role::Prefill);
+        let has_nobody = prefills().all(|it| is_lost(it) || hidden_from(it, gateway));
+        (has_nobody && prefills().any(is_lost))
+            || self.was_new(holder, sent.saturating_sub(INTRODUCTION)..sent)
+    }
+
+    /// From when a gateway that started may not have seen `node`, if that can still be so `at`.
+    fn unlisted_since(&self, node: usize, at: Duration) -> Option<Duration> {
+        let unlistings = self.faults.iter().filter(|Fault { during, harm }| {
+            matches!(harm, Harm::Unlist(nodes) if nodes.contains(&ProcessId(node)))
+                && (during.start..during.end + INTRODUCTION).contains(&at)
+        });
+        unlistings.map(|fault| fault.during.start.saturating_sub(MEMBERS_DELAY_MAX)).min()
+    }
+
+    /// Whether the gateway was down or started in that time.
+    fn was_new(&self, gateway: usize, time: Range<Duration>) -> bool {
+        time.start.is_zero()
+            || self.faults.iter().any(|Fault { during, harm }| {
+                matches!(harm, Harm::Kill(it) | Harm::Lose(it) | Harm::Drain(it) if it.0 == gateway)
+                    && during.start <= time.end
+                    && time.start <= during.end
+            })
+    }
+}
+
+impl Fault {
+    fn parts(&self, prefill: usize, gateway: usize) -> bool {
+        let (prefill, gateway) = (ProcessId(prefill), ProcessId(gateway));
+        match &self.harm {
+            Harm::Kill(it) | Harm::Drain(it) | Harm::Lose(it) => *it == prefill,
+            Harm::Freeze(it) | Harm::Reset(it) => [prefill, gateway].contains(it),
+            Harm::Partition { from, to, .. } => [(from, to), (to, from)]
+                .iter()
+                .any(|(one, other)| one.contains(&prefill) && other.contains(&gateway)),
+            Harm::Unlist(_) | Harm::Nic { .. } => false,
+        }
+    }
+}
