@@ -16,6 +16,7 @@ const STATUS_PAGES_MAX: usize = 16;
 pub struct Counters {
     pub tokens: u64,
     pub stale_writes_refused: u64,
+    pub outdated_writes_refused: u64,
     pub seal_failures: u64,
     pub tickets_quarantined: u64,
     pub transfers_broken: u64,
@@ -60,6 +61,7 @@ impl<M: Memory> Decode<M> {
         metrics.gauge("quarantine_oldest_seconds", "The longest that any of them has waited", oldest.as_secs_f64());
         metrics.counter("generation_tokens", "Tokens produced", counters.tokens);
         metrics.counter("stale_writes_refused", "Late writes that the fence stopped", counters.stale_writes_refused);
+        metrics.counter("outdated_writes_refused", "Late writes that were for an earlier incarnation", counters.outdated_writes_refused);
         metrics.counter("seal_failures", "Pages that failed their check", counters.seal_failures);
         metrics.counter("tickets_quarantined", "Transfers abandoned while writes could land", counters.tickets_quarantined);
         metrics.counter("transfers_broken", "Tickets closed under a request that still wanted them", counters.transfers_broken);

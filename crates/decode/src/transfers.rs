@@ -94,8 +94,9 @@ impl<M: Memory> Decode<M> {
             Event::Closed { key, complete } => {
                 self.closed(now, key, Proof::closed_by_nic(key), complete)
             }
-            Event::Counters { refused, delayed } => {
+            Event::Counters { refused, outdated, delayed } => {
                 self.counters.stale_writes_refused += refused;
+                self.counters.outdated_writes_refused += outdated;
                 self.counters.writes_delayed = delayed;
             }
             Event::Pong => {}

@@ -148,7 +148,8 @@ impl<M: Memory> FaultyNic<M> {
     pub fn events(&mut self) -> impl Iterator<Item = Event> {
         let (refused, delayed) = (self.nic.refused(), self.delayed());
         let before = mem::replace(&mut self.reported, (refused, delayed));
-        let counters = Event::Counters { refused: refused - before.0, delayed };
+        let outdated = mem::take(&mut self.nic.outdated);
+        let counters = Event::Counters { refused: refused - before.0, outdated, delayed };
         (before != self.reported).then_some(counters).into_iter().chain(self.nic.events())
     }
 

@@ -20,6 +20,8 @@ pub struct Nic<M> {
     fence: Box<dyn Fence>,
     bindings: FxHashMap<Key, Binding>,
     refused: u64,
+    /// Those for another incarnation, since the last report.
+    pub(crate) outdated: u64,
     pub(crate) events: Vec<Event>,
 }
 
@@ -40,7 +42,7 @@ pub struct Permit(Write);
 impl<M: Memory> Nic<M> {
     pub fn new(incarnation: Incarnation, memory: M, fence: FenceKind) -> Self {
         let (fence, bindings) = (fence.build(), FxHashMap::default());
-        Self { incarnation, memory, fence, bindings, refused: 0, events: Vec::new() }
+        Self { incarnation, memory, fence, bindings, refused: 0, outdated: 0, events: Vec::new() }
     }
 
     pub fn bind(&mut self, Ticket { key, pages, .. }: Ticket, sender: Sender) {
@@ -58,6 +60,7 @@ impl<M: Memory> Nic<M> {
             && (write.page.id.0 as usize) < self.memory.pages();
         if !(ours && self.fence.admits(&write, bound.copied())) {
             self.refused += 1;
+            self.outdated += u64::from(write.incarnation != self.incarnation);
             return None;
         }
         if let Some(binding) = binding {

@@ -47,6 +47,8 @@ pub enum Event {
     /// How many more writes the fence has refused, and how many a fault is delaying now.
     Counters {
         refused: u64,
+        /// Those of the refused that were for another incarnation.
+        outdated: u64,
         delayed: usize,
     },
 }

@@ -121,7 +121,10 @@ fn a_write_must_match_what_was_bound_in_every_field() {
         bench.send(write);
     }
     assert_eq!(bench.pages_copied(), [0]);
-    assert_eq!(bench.nic.events().next(), Some(Event::Counters { refused: 6, delayed: 0 }));
+    assert_eq!(
+        bench.nic.events().next(),
+        Some(Event::Counters { refused: 6, outdated: 1, delayed: 0 })
+    );
 }
 
 #[test]

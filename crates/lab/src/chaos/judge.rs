@@ -195,6 +195,11 @@ impl<'a> Judge<'a> {
                 self.require("fault hit", refused > 0.0 || (drains && quarantined > 0.0), late);
             }
             Expect::RefusedWrites => self.require("fault hit", refused > 0.0, late),
+            Expect::OutdatedWrites => {
+                let count = self.totals.get("baton_outdated_writes_refused_total");
+                let figures = format!("{count} writes for an old incarnation; {late}");
+                self.require("fault hit", count > 0.0, figures);
+            }
             Expect::MovedStreams => {
                 let moved = self.totals.get(MOVED);
                 self.require("fault hit", moved > 0.0, format!("{moved} streams moved; {late}"));
@@ -286,18 +291,20 @@ impl<'a> Judge<'a> {
         let third = (surge.end - surge.start) / 3;
         let stretch = Duration::from_secs(third.as_secs().clamp(1, 10));
 
-        // The run's own best stretch is no yardstick: for a while, an empty batch takes in more
-        // than the fleet could ever sustain.
-        let decode = self.script.decode.min(4 * self.script.prefill);
-        let best = BEST_LOAD * PEAK_RATE * f64::from(decode);
         let rate = |from: Duration| good(from..from + stretch).part as f64 / stretch.as_secs_f64();
-        let starts =
-            (surge.start.as_secs()..=(surge.end - stretch).as_secs()).map(Duration::from_secs);
-        let worst = starts.map(rate).fold(f64::INFINITY, f64::min);
+        let rates = |from: Duration| {
+            (from.as_secs()..=(surge.end - stretch).as_secs()).map(Duration::from_secs).map(rate)
+        };
+        let worst = rates(surge.start).fold(f64::INFINITY, f64::min);
+        // The first stretch cannot be the best: an empty batch takes in more than the fleet could
+        // ever sustain. And a run that is poor throughout must not be its own yardstick.
+        let decode = self.script.decode.min(4 * self.script.prefill);
+        let least_best = BEST_LOAD * PEAK_RATE * f64::from(decode);
+        let best = rates(surge.start + stretch).fold(least_best, f64::max);
         let mean = good(surge.clone()).part as f64 / (surge.end - surge.start).as_secs_f64();
         let figures = format!(
             "{mean:.0} a second in the surge, and {worst:.0} in its worst {stretch:?}; \
-             the model allows about {best:.0}"
+             {best:.0} at best"
         );
         self.require_speed("goodput", worst >= 0.8 * best, figures);
 
@@ -316,7 +323,9 @@ impl<'a> Judge<'a> {
             "{two_thirds} MiB, then {end} in the surge's last third; before and by thirds: \
              gateway {gateway:?}, prefill {prefill:?}, decode {decode:?}"
         );
-        self.require_speed("flat memory", end <= 1.1 * two_thirds, figures);
+        // Role by role, or one that leaks could hide among the others.
+        let is_flat = [gateway, prefill, decode].iter().all(|it| 10 * it[3] <= 11 * it[2]);
+        self.require_speed("flat memory", is_flat, figures);
 
         let percent = good(surge.end + stretch..self.script.duration).percent().unwrap_or(0.0);
         let figures = format!("{percent:.2}% good from {stretch:?} after the surge; 99% wanted");

@@ -77,6 +77,8 @@ pub enum Expect {
     /// The fence stopped a write or, if it drains, waited for one.
     LateWrites,
     RefusedWrites,
+    /// Refused for their incarnation. A cancel or a moved stream is not enough.
+    OutdatedWrites,
     MovedStreams,
     FurtherConnections,
     StalledStreams,
@@ -255,7 +257,7 @@ impl Writer {
                 self.stop(at + ms(250), Victim::Decode(index), None, false);
             }
         }
-        vec![Expect::RefusedWrites, Expect::NoFailure]
+        vec![Expect::OutdatedWrites, Expect::NoFailure]
     }
 
     fn retry_storm(&mut self) -> Vec<Expect> {
