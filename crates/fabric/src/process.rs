@@ -27,6 +27,7 @@ use crate::{FaultyNic, FenceKind, Memory, Nic, SharedMemory};
 
 const READ_BYTES_MIN: usize = 16 << 10;
 const READ_BYTES_MAX: usize = 256 << 10;
+const READ_PAGES_MAX: usize = 200;
 
 /// What a NIC process is started with.
 #[derive(Serialize, Deserialize)]
@@ -148,7 +149,7 @@ async fn take_writes(
         })?;
         let (filled, used) = (buffer.len(), buffer.len() - rest.len());
         buffer.drain(..used);
-        if filled == buffer.capacity() && filled < READ_BYTES_MAX {
+        if filled == buffer.capacity() && filled < READ_BYTES_MAX.min(READ_PAGES_MAX * page_bytes) {
             buffer.reserve_exact(2 * filled - buffer.len());
         }
         if is_full {

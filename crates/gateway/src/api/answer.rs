@@ -14,7 +14,7 @@ use baton_runtime::Driver;
 use bytes::{Bytes, BytesMut};
 
 use super::render::{self, Renderer};
-use super::{http1, http2};
+use super::{chunks, http2};
 use crate::shell::GatewayShell;
 use crate::story::Title;
 use crate::{Chat, ClientId, Cursor, Ending, Error, Update};
@@ -34,19 +34,19 @@ pub(crate) struct Mailbox {
 }
 
 pub(super) enum Shortcut {
-    Http1(http1::Shortcut),
+    Http1(chunks::Shortcut),
     Http2(http2::Shortcut),
 }
 
 /// What all shortcuts share.
 pub(crate) struct Courier {
-    writers: http1::Writers,
+    writers: chunks::Writers,
     scratch: BytesMut,
 }
 
 impl Courier {
     pub(crate) fn start() -> io::Result<Self> {
-        Ok(Self { writers: http1::Writers::start()?, scratch: BytesMut::new() })
+        Ok(Self { writers: chunks::Writers::start()?, scratch: BytesMut::new() })
     }
 
     /// Follows every round of [`Mailbox::post`].

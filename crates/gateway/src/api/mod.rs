@@ -2,6 +2,7 @@
 
 mod answer;
 mod body;
+mod chunks;
 mod http1;
 mod http2;
 mod keys;
@@ -79,7 +80,7 @@ async fn converse(
         // Boxed, or every HTTP/1.1 connection would be as large.
         Box::pin(http2::serve(stream, api, closing)).await
     } else {
-        http1::serve(stream, api, closing).await.ok()
+        http1::serve(stream, api, closing).await
     }
 }
 

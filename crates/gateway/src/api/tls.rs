@@ -51,7 +51,7 @@ impl Tls {
         if stream.get_ref().1.alpn_protocol() == Some(b"h2") {
             http2::serve(stream, api, closing).await
         } else {
-            http1::serve_without_shortcut(stream, api, closing).await.ok()
+            http1::serve_encrypted(stream, api, closing).await
         }
     }
 }
