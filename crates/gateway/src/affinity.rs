@@ -20,7 +20,7 @@ const LOOKAHEAD_STEPS: usize = 16;
 /// More often than one conversation could manage.
 const POPULAR_COUNT: u16 = 12;
 const HALF_LIFE: Duration = Duration::from_secs(15);
-const COUNTERS: usize = 1 << 16;
+const ROW_COUNTERS: usize = 1 << 16;
 
 /// Prompts with the same affinity prefer the same prefill nodes, from every gateway.
 #[derive(Clone, Copy, Debug)]
@@ -40,7 +40,7 @@ struct Counter {
 
 impl Default for Popularity {
     fn default() -> Self {
-        Self { counters: vec![Counter::default(); COUNTERS], halved_at: Duration::ZERO }
+        Self { counters: vec![Counter::default(); 2 * ROW_COUNTERS], halved_at: Duration::ZERO }
     }
 }
 
@@ -60,15 +60,23 @@ impl Popularity {
         Some(Affinity(first_unpopular))
     }
 
+    /// Two rows, because among a few hundred popular prefixes some pair shares a counter, and the
+    /// loser's whole traffic would go to one machine.
     fn count(&mut self, prefix: u64) -> u16 {
-        let (counter, tag) =
-            (&mut self.counters[prefix as usize % COUNTERS], (prefix >> 48) as u16);
-        if counter.tag != tag && counter.count > 1 {
-            counter.count -= 1;
+        let [first, second, tag] = [0, 16, 32].map(|shift| (prefix >> shift) as u16);
+        let [first, second] = [usize::from(first), ROW_COUNTERS + usize::from(second)];
+        self.counters[first].count(tag).max(self.counters[second].count(tag))
+    }
+}
+
+impl Counter {
+    fn count(&mut self, tag: u16) -> u16 {
+        if self.tag != tag && self.count > 1 {
+            self.count -= 1;
             return 1;
         }
-        let count = if counter.tag == tag { counter.count.saturating_add(1) } else { 1 };
-        *counter = Counter { tag, count };
+        let count = if self.tag == tag { self.count.saturating_add(1) } else { 1 };
+        *self = Self { tag, count };
         count
     }
 }
@@ -88,6 +96,16 @@ mod tests {
         let tokens: Vec<_> = tokens.map(TokenId).collect();
         let origins: Vec<_> = Origin::chain(Tenant::named(b""), &tokens).collect();
         popularity.observe(Duration::ZERO, &origins).unwrap().0
+    }
+
+    #[test]
+    fn a_popular_prefix_is_known_even_if_a_more_popular_one_has_its_counter() {
+        let (mut popularity, greater, lesser) =
+            (Popularity::default(), 0x1_0001_0007, 0x2_0002_0007);
+        for _ in 0..POPULAR_COUNT {
+            _ = [greater, greater, greater, lesser].map(|prefix| popularity.count(prefix));
+        }
+        assert!(popularity.count(lesser) >= POPULAR_COUNT);
     }
 
     #[test]
