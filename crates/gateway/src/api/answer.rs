@@ -19,9 +19,6 @@ use crate::shell::GatewayShell;
 use crate::story::Title;
 use crate::{Chat, ClientId, Cursor, Ending, Error, Update};
 
-/// An error cannot overtake an event that has been handed to the connection.
-const EVENT_WORDS_MAX: usize = 256;
-
 /// What a client has not been sent yet. For a slow reader that is four bytes a token.
 pub(crate) struct Mailbox {
     shortcut: Option<Shortcut>,
@@ -93,10 +90,10 @@ impl Mailbox {
     }
 
     /// The next events, and whether they are the last.
-    fn take_events(&mut self) -> Option<(Bytes, bool)> {
+    fn take_events(&mut self, room: usize) -> Option<(Bytes, bool)> {
         let mut bytes = BytesMut::new();
         if let Some(cursor) = self.cursor.as_mut().filter(|_| !self.words.is_empty()) {
-            let ready = self.words.drain(..self.words.len().min(EVENT_WORDS_MAX));
+            let ready = self.words.drain(..self.words.len().min(render::words_within(room)));
             self.renderer.words(ready.as_slice(), cursor, &mut bytes);
         }
         let end = self.end.take_if(|_| self.words.is_empty());
@@ -162,14 +159,16 @@ impl Answer {
         poll_fn(|context| self.poll(context, outcome)).await
     }
 
-    /// The next events, and whether they are the last. While there are none, `shortcut` is used.
+    /// The next events, of about `room` bytes at most, and whether they are the last. While there
+    /// are none, `shortcut` is used.
     pub(super) fn poll_events(
         &self,
         context: &Context<'_>,
+        room: usize,
         shortcut: impl FnOnce() -> Option<Shortcut>,
     ) -> Poll<(Bytes, bool)> {
         self.poll(context, |mailbox| {
-            let events = mailbox.take_events();
+            let events = mailbox.take_events(room);
             if events.is_none() {
                 mailbox.shortcut = shortcut();
             }

@@ -20,6 +20,9 @@ use tokio::net::TcpStream;
 use super::answer::{self, Answer};
 use crate::event_id::hex;
 
+/// An error cannot overtake an event that has been handed to the connection.
+pub(super) const EVENT_BYTES_MAX: usize = 2 << 10;
+
 const WRITERS_MAX: usize = 4;
 const QUEUED_BATCHES_MAX: usize = 1024;
 
@@ -49,7 +52,7 @@ impl Socket {
                 (events, has_ended) = poll_fn(|context| {
                     ready!(self.poll_unsent(context))?;
                     let shortcut = || Some(answer::Shortcut::Http1(Shortcut(self.clone())));
-                    answer.poll_events(context, shortcut).map(io::Result::Ok)
+                    answer.poll_events(context, EVENT_BYTES_MAX, shortcut).map(io::Result::Ok)
                 })
                 .await?;
                 let mut unsent = self.unsent.lock();

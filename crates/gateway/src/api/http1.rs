@@ -23,7 +23,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::answer::Answer;
-use super::chunks::Socket;
+use super::chunks::{EVENT_BYTES_MAX, Socket};
 use super::routes::{Api, Content};
 use super::{CLIENT_SILENCE_MAX, Closing};
 
@@ -148,7 +148,7 @@ impl Body for Events {
         let bytes;
         (bytes, *has_ended) = match answer {
             _ if *has_ended => return Poll::Ready(None),
-            Some(answer) => ready!(answer.poll_events(context, || None)),
+            Some(answer) => ready!(answer.poll_events(context, EVENT_BYTES_MAX, || None)),
             None => return Poll::Pending,
         };
         if let Some(handover) = handover.as_ref().filter(|_| !*has_ended) {

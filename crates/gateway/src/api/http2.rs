@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use h2::server::{Builder, SendResponse};
@@ -23,8 +24,13 @@ use crate::Lane;
 /// An edge proxy should put many streams on few connections: one write then carries them all.
 const STREAMS_MAX: u32 = 10_000;
 
-/// h2 queues whatever it is given. After this many events, a stream waits for its client to read.
-const SHORTCUT_EVENTS_MAX: u32 = 32;
+/// h2 queues whatever it is given, and no error can overtake that. So a stream gives it only what
+/// flow control would let go, and looks again after this much at the latest.
+const ROOM_BYTES_MAX: usize = 8 << 10;
+
+/// Using every scrap of a window as it comes back would cut the stream into ever smaller frames.
+const ROOM_BYTES_MIN: usize = 512;
+const SCRAPS_WAIT_MAX: Duration = Duration::from_millis(50);
 
 pub(super) async fn serve(
     io: impl AsyncRead + AsyncWrite + Unpin,
@@ -82,9 +88,9 @@ async fn respond(
         Content::Events(answer) => answer,
     };
     loop {
-        wait_for_room(&mut stream).await?;
+        let room = wait_for_room(&mut stream).await?;
         let events;
-        (stream, events) = next_events(&answer, stream).await?;
+        (stream, events) = next_events(&answer, stream, room).await?;
         if let Some((bytes, is_last)) = events {
             stream.send_data(Data::Shared(bytes), is_last).ok()?;
             if is_last {
@@ -94,19 +100,25 @@ async fn respond(
     }
 }
 
-/// Waits until flow control has let everything that is queued go.
-async fn wait_for_room(stream: &mut SendStream<Data>) -> Option<()> {
-    stream.reserve_capacity(1);
-    while stream.capacity() == 0 {
-        let Ok(room) =
-            timeout(CLIENT_SILENCE_MAX, poll_fn(|context| stream.poll_capacity(context))).await
-        else {
-            stream.send_reset(Reason::CANCEL);
-            return None;
-        };
-        room?.ok()?;
-    }
+/// How many bytes flow control would let go now, after everything that is queued.
+async fn wait_for_room(stream: &mut SendStream<Data>) -> Option<usize> {
+    stream.reserve_capacity(ROOM_BYTES_MAX);
+    let Ok(scrap) = timeout(CLIENT_SILENCE_MAX, capacity_of(stream, 1)).await else {
+        stream.send_reset(Reason::CANCEL);
+        return None;
+    };
+    scrap?;
+    timeout(SCRAPS_WAIT_MAX, capacity_of(stream, ROOM_BYTES_MIN)).await.unwrap_or(Some(()))?;
+    let room = stream.capacity().max(ROOM_BYTES_MIN);
+    // The connection's window is for all its streams.
     stream.reserve_capacity(0);
+    Some(room)
+}
+
+async fn capacity_of(stream: &mut SendStream<Data>, bytes: usize) -> Option<()> {
+    while stream.capacity() < bytes {
+        poll_fn(|context| stream.poll_capacity(context)).await?.ok()?;
+    }
     Some(())
 }
 
@@ -114,8 +126,9 @@ async fn wait_for_room(stream: &mut SendStream<Data>) -> Option<()> {
 async fn next_events(
     answer: &Answer,
     stream: SendStream<Data>,
+    room: usize,
 ) -> Option<(SendStream<Data>, Option<(Bytes, bool)>)> {
-    let mut ours = Some(Shortcut { stream, events_left: SHORTCUT_EVENTS_MAX });
+    let mut ours = Some(Shortcut { stream, events_left: room / WORD_EVENT_BYTES_MAX });
     poll_fn(|context| {
         if let Some(answer::Shortcut::Http2(lent)) = answer.take_shortcut() {
             ours = Some(lent);
@@ -124,7 +137,9 @@ async fn next_events(
         let events = if shortcut.stream.poll_reset(context).is_ready() {
             return Poll::Ready(None);
         } else if shortcut.is_open() {
-            Some(ready!(answer.poll_events(context, || ours.take().map(answer::Shortcut::Http2))))
+            Some(ready!(
+                answer.poll_events(context, room, || ours.take().map(answer::Shortcut::Http2))
+            ))
         } else {
             None
         };
@@ -136,7 +151,7 @@ async fn next_events(
 /// Queues events on a stream while its task sleeps.
 pub(super) struct Shortcut {
     stream: SendStream<Data>,
-    events_left: u32,
+    events_left: usize,
 }
 
 impl Shortcut {

@@ -13,6 +13,10 @@ use crate::{Cursor, Ending, Error};
 /// The longest that an event with one word can be.
 pub(super) const WORD_EVENT_BYTES_MAX: usize = 248;
 
+pub(super) const fn words_within(event_bytes: usize) -> usize {
+    1 + event_bytes.saturating_sub(WORD_EVENT_BYTES_MAX) / 7
+}
+
 /// Small enough to share a cache line with the rest of a stream's state.
 #[derive(Clone, Copy)]
 pub(super) struct Renderer {
