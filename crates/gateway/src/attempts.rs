@@ -123,7 +123,9 @@ impl Gateway {
             return;
         }
         let is_new = request.priority < Priority::Running;
-        if is_new {
+        if is_new && self.is_saturated() {
+            return self.fail(request, &Error::BUSY);
+        } else if is_new {
             request.priority = self.shares.priority(now, request.chat.tenant);
         } else if self.moves_left == 0 {
             return;

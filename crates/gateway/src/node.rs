@@ -26,6 +26,11 @@ const TICK: Duration = Duration::from_millis(20);
 /// cancel must not wait behind them all.
 const MOVES_PER_TICK_MAX: u32 = 128;
 
+/// A cancel waits its turn several times, so a gateway that lags more takes no new requests. With
+/// few open they are not the cause, and refusing would not help.
+const LAG_MAX: Duration = Duration::from_millis(15);
+const CROWDED_REQUESTS_MIN: usize = 2000;
+
 /// Beyond this many duplicates, the oldest gives way.
 const READERS_MAX: usize = 8;
 
@@ -60,6 +65,8 @@ pub struct Gateway {
     pub(crate) moves_left: u32,
     serials: u64,
     ticked_at: Duration,
+    /// How late recent ticks were, which is how long anything waits for this process.
+    pub(crate) lag: Duration,
     pub(crate) draining: bool,
     pub(crate) counters: Counters,
     pub(crate) marks: Marks,
@@ -86,6 +93,7 @@ impl Gateway {
             moves_left: MOVES_PER_TICK_MAX,
             serials: 0,
             ticked_at: Duration::ZERO,
+            lag: Duration::ZERO,
             draining: false,
             counters: Counters::default(),
             marks: Marks::default(),
@@ -187,6 +195,8 @@ impl Gateway {
         if now - self.ticked_at > 10 * TICK {
             self.fleet.forgive_silence(now);
         }
+        // One long stall counts for little. Ticks must keep coming late.
+        self.lag = (7 * self.lag + (now - self.wake_at()).min(5 * TICK)) / 8;
         self.ticked_at = now;
         self.moves_left = MOVES_PER_TICK_MAX;
 
@@ -229,6 +239,10 @@ impl Gateway {
 
     pub fn open_requests(&self) -> usize {
         self.requests.len()
+    }
+
+    pub(crate) fn is_saturated(&self) -> bool {
+        self.lag > LAG_MAX && self.requests.len() >= CROWDED_REQUESTS_MIN
     }
 
     pub fn is_ready(&self) -> bool {

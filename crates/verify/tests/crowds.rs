@@ -59,3 +59,25 @@ fn requests_that_lose_their_worker_together_move_a_few_at_a_time() {
     assert_eq!(moves.iter().sum::<usize>(), touched);
     assert_eq!(moves.iter().max(), Some(&128));
 }
+
+#[test]
+fn a_crowded_gateway_refuses_new_requests_for_as_long_as_it_lags() {
+    let mut gateway = gateway_among(&[("prefill", Role::Prefill), ("decode", Role::Decode)]);
+    for number in 0..2000 {
+        gateway.open(Duration::ZERO, ClientId(number), chat(&number.to_string(), 1));
+    }
+    let mut clients = 2000..;
+    let mut is_refused_after = |lags_ms: &[u64]| {
+        let mut now = Duration::ZERO;
+        for &lag_ms in lags_ms {
+            now = gateway.wake_at() + Duration::from_millis(lag_ms);
+            gateway.tick(now);
+        }
+        let number = clients.next().unwrap();
+        gateway.open(now, ClientId(number), chat(&number.to_string(), 1));
+        gateway.updates().any(|(client, _)| client == ClientId(number))
+    };
+    assert!(!is_refused_after(&[100]));
+    assert!(is_refused_after(&[40; 3]));
+    assert!(!is_refused_after(&[0; 5]));
+}
