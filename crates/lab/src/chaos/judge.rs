@@ -229,7 +229,30 @@ impl<'a> Judge<'a> {
                 self.pauses();
             }
             Expect::Surge(surge) => self.surge(surge),
+            Expect::NoLeaks => self.no_leaks(),
             Expect::LongWaits => {}
+        }
+    }
+
+    fn no_leaks(&mut self) {
+        let third = self.script.duration / 3;
+        for log in self.history.logs.iter().filter(|log| log.restarts == 0) {
+            let by_thirds = |measure: fn(&Sample) -> u64| {
+                [0, 1, 2].map(|index| {
+                    let period = third * index..third * (index + 1);
+                    let samples = log.samples.iter().filter(|it| period.contains(&it.at));
+                    samples.clone().map(measure).sum::<u64>() / samples.count().max(1) as u64
+                })
+            };
+            let (kib, files) =
+                (by_thirds(|it| it.memory_bytes >> 10), by_thirds(|it| it.open_files));
+            let figures =
+                format!("{}: {kib:?} KiB and {files:?} files, on average by thirds", log.name);
+            self.require_speed(
+                "no leak",
+                [kib, files].iter().all(|it| 10 * it[2] <= 11 * it[1]),
+                figures,
+            );
         }
     }
 

@@ -43,7 +43,7 @@ const DRAIN: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args, Debug)]
 pub struct Args {
-    /// What to break. [default: all of them, one after another, for about half an hour]
+    /// What to break. [default: all but `soak`, one after another, for about half an hour]
     scenarios: Vec<Scenario>,
 
     /// How a NIC shuts out late writes: ticket by ticket, or a connection at a time.
@@ -125,9 +125,10 @@ struct History {
 pub fn run(args: Args) -> Result<ExitCode> {
     ensure!(args.duration.is_none_or(|it| it.as_secs() >= 4), "--duration: must be at least 4 s");
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
-    let all = Scenario::value_variants();
+    let all = Scenario::value_variants().iter().filter(|&&scenario| scenario != Scenario::Soak);
+    let all: Vec<_> = all.copied().collect();
     let mut passed = true;
-    for &scenario in if args.scenarios.is_empty() { all } else { &args.scenarios } {
+    for &scenario in if args.scenarios.is_empty() { &all } else { &args.scenarios } {
         let name = name_of(scenario);
         let (script, lanes) = scenario.script(&args, seed);
         let history = play(&args, &name, &script, lanes).with_context(|| name.clone())?;

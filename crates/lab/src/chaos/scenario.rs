@@ -55,6 +55,8 @@ pub enum Scenario {
     Overload10x,
     /// All of these together, at random.
     Random,
+    /// Half an hour at peak load with random faults, to find leaks. It runs only if it is named.
+    Soak,
 }
 
 pub struct Script {
@@ -90,6 +92,8 @@ pub enum Expect {
     Surge(Range<Duration>),
     /// While no write is applied, requests wait rather than fail, so P5 is not judged.
     LongWaits,
+    /// The nodes that were never killed hold no more memory or files at the end than halfway.
+    NoLeaks,
 }
 
 impl Script {
@@ -107,9 +111,12 @@ impl Script {
 
 impl Scenario {
     pub(super) fn script(self, args: &Args, seed: u64) -> (Script, Vec<Plans>) {
-        // Memory cannot level off until caches are full and the first request IDs are forgotten.
-        let is_overload = matches!(self, Self::Overload3x | Self::Overload10x);
-        let duration = args.duration.unwrap_or(ms(if is_overload { 180_000 } else { 60_000 }));
+        let duration = args.duration.unwrap_or(Duration::from_secs(match self {
+            // Memory cannot level off until caches are full and the first IDs are forgotten.
+            Self::Overload3x | Self::Overload10x => 180,
+            Self::Soak => 1800,
+            _ => 60,
+        }));
         let script = Script {
             duration,
             gateways: args.gateways.get(),
@@ -141,6 +148,7 @@ impl Scenario {
             Self::Overload3x => writer.overload(3.0),
             Self::Overload10x => writer.overload(10.0),
             Self::Random => writer.random(),
+            Self::Soak => writer.soak(),
         };
         (Script { expects, ..writer.script }, writer.lanes)
     }
@@ -291,11 +299,35 @@ impl Writer {
         self.send(PEAK, 2.4, surge..surge + self.duration / 10, |_, _| {});
         self.doomed(2.0, ms(5)..ms(80));
 
+        self.random_blows(&mut random, 0.8, 200..1500, |_| true);
+        vec![Expect::LateWrites, Expect::FurtherConnections]
+    }
+
+    fn soak(&mut self) -> Vec<Expect> {
+        self.script.gateways = self.script.gateways.max(2);
+        self.script.clients_reconnect = true;
+        let stall = self.stall_max();
+        self.send(PEAK, 1.0, self.whole(), move |plan, random| meddle(plan, random, 0.01, stall));
+        // The first node of each role lives throughout, or no leak could build up.
+        let may_die =
+            |victim| !matches!(victim, Victim::Gateway(0) | Victim::Prefill(0) | Victim::Decode(0));
+        self.random_blows(&mut SmallRng::seed_from_u64(self.seed), 0.98, 2000..12_000, may_die);
+        vec![Expect::LateWrites, Expect::MovedStreams, Expect::NoLeaks]
+    }
+
+    /// For that share of the run, a NIC fault every so often, and with some a kill or a freeze.
+    fn random_blows(
+        &mut self,
+        random: &mut SmallRng,
+        share: f64,
+        gaps_ms: Range<u64>,
+        may_die: fn(Victim) -> bool,
+    ) {
         let mut at = ms(500);
-        while at < self.duration.mul_f64(0.8) {
+        while at < self.duration.mul_f64(share) {
             let Script { gateways, prefill, decode, .. } = self.script;
             let lasts = ms(random.random_range(200..3000));
-            let kind = *NIC_FAULTS.choose(&mut random).expect("there are faults");
+            let kind = *NIC_FAULTS.choose(random).expect("there are faults");
             let fault = Fault { kind, lasts, up_to: Some(ms(random.random_range(5..200))) };
             let only = random.random_bool(0.5).then(|| random.random_range(0..decode));
             self.script.blows.push(Blow { at, kind: Kind::Nic(fault, only) });
@@ -307,11 +339,11 @@ impl Writer {
                 _ => None,
             };
             if let Some(victim) = victim {
-                self.stop(at + lasts / 2, victim, random.random_bool(0.5).then_some(lasts), false);
+                let thaws = random.random_bool(0.5) || !may_die(victim);
+                self.stop(at + lasts / 2, victim, thaws.then_some(lasts), false);
             }
-            at += ms(random.random_range(200..1500));
+            at += ms(random.random_range(gaps_ms.clone()));
         }
-        vec![Expect::LateWrites, Expect::FurtherConnections]
     }
 }
 

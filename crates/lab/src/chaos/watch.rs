@@ -39,6 +39,7 @@ pub struct Sample {
     pub quarantined_since: Option<Duration>,
     /// With its NIC's.
     pub memory_bytes: u64,
+    pub open_files: u64,
 }
 
 impl Log {
@@ -103,6 +104,7 @@ fn sample(node: &Node, start: Instant) -> Result<(Sample, Metrics)> {
         pages_quarantined,
         quarantined_since: oldest.map(|age_ms| at.saturating_sub(Duration::from_millis(age_ms))),
         memory_bytes: node.nic_pid.into_iter().chain([node.pid]).filter_map(memory_bytes).sum(),
+        open_files: std::fs::read_dir(format!("/proc/{}/fd", node.pid))?.count() as u64,
     };
     Ok((sample, metrics))
 }
