@@ -351,6 +351,7 @@ async def intruder(record, fleet, v, seed):
             heard = await hung_up_on(reader, 5)
             v.check("attacks", heard is not None and len(heard) <= 64, f"{meddler.address} answered a replay with {heard}")
             meddler.spoils = True
+        fault["start"] = now()
         for _ in range(6):
             async with gateway(secret) as url:
                 with contextlib.suppress(TimeoutError):
@@ -359,11 +360,11 @@ async def intruder(record, fleet, v, seed):
                     )
         v.figures["frames spoilt"] = sum(meddler.spoilt for meddler in meddlers)
 
-    start = now()
+    fault = {"kind": "tamper", "url": "intruder"}
     await asyncio.gather(load.traffic(record, fleet, seed, 70, 10), intrude())
     v.check("attacks", fleet.pids() == pids, "a node died")
     # A spoilt digest does break a seal. A spoilt address makes a gateway that cannot be told of cancels, so they may get 503.
-    record.faults.append({"kind": "tamper", "url": "intruder", "start": start, "end": now()})
+    record.faults.append({**fault, "end": now()})
     failed = [call for call in record.calls if call.ending in ("unavailable", "busy")]
     v.check("attacks", not failed, f"{len(failed)} of the bystanders' requests failed")
     await p.idle("the intruder's death")

@@ -180,3 +180,9 @@ class Record:
     def save(self, path):
         calls = [{**vars(call), "marks": call.marks[:1] + call.marks[-1:]} for call in self.calls]
         path.write_text(json.dumps({**vars(self), "calls": calls}))
+
+    def load(self, path):
+        saved = json.loads(path.read_text())
+        saved["calls"] = [Call(**call) for call in saved["calls"]]
+        for name, entries in saved.items():
+            getattr(self, name).extend(entries)

@@ -131,7 +131,9 @@ def cancel(c, twins, record, v):
         v.check("cancels", c["status"] in (200, 503) or c["status"] == 429 and not twins, what)
     if c["status"] or not faults(*span, c["url"]):
         v.timed("P2", c["sent"], c["ended"], PROMPT_S, what)
-    for call in twins if c["status"] == 200 else []:
+    # A 503 that only an intruder explains must still take effect, as every true gateway was up.
+    binds = c["status"] == 200 or c["status"] == 503 and {f["url"] for f in faults(*span, "any")} == {"intruder"}
+    for call in twins if binds else []:
         forgotten = faults(record, c["sent"], max(c["sent"], call.first or call.ended), "any", ("kill", "drain"), 0)
         if call.sent > c["ended"]:
             if call.sent < c["sent"] + 60 and not forgotten and call.status:

@@ -15,6 +15,7 @@ import traceback
 from functools import partial
 
 import attacks
+import insider
 import load
 import proof
 import rules
@@ -38,6 +39,7 @@ PROMISES = {
     "cancels": "the cancel route, and the memory of cancels",
     "tenants": "IDs, cancels and cached prefixes are private",
     "attacks": "junk, floods and slow senders harm nobody else",
+    "tickets": "forged and replayed writes are refused",
     "integrity": "changed memory gives an error, never a wrong token",
     "metrics": "pages add up, and no seal fails by itself",
     "up": "`baton up` restarts its nodes, and stops them all",
@@ -63,6 +65,7 @@ PARTS = {
     "workers-revoke": partial(storm, flags=WIDE, **WORKERS),
     "workers-drain": partial(storm, flags=f"{WIDE} --fence drain", **WORKERS),
     "gateways": partial(storm, flags=WIDE, roles=("gateway",), rate=40, seconds=100),
+    "etcd": insider.on_etcd,
     "full-revoke": partial(storm, flags=SMALL, **FULL),
     "full-drain": partial(storm, flags=f"{SMALL} --fence drain", **FULL),
     "memory": rules.memory,
@@ -80,6 +83,8 @@ PARTS = {
         answer=(1, 300),
     ),
     "readers-instant": partial(rules.readers, profile="instant"),
+    "forger-revoke": partial(insider.forger, fence="revoke"),
+    "forger-drain": partial(insider.forger, fence="drain"),
     "id-flood": attacks.id_flood,
     "overload-prefill": partial(storm, flags="--gateways 2 --decode 2", seconds=30, rate=60, words=(2000, 20000), answer=(1, 30)),
     "overload-pool": partial(storm, flags=SMALL, seconds=30, rate=150, words=(200, 1500), answer=(5, 100)),
@@ -91,14 +96,22 @@ PARTS = {
 }
 
 
+def logged_faults(options):
+    return [json.loads(line) for line in options.faults.read_text().splitlines()] if options.faults else []
+
+
 async def play(name, record, v, options):
     directory = options.out / name
     watchers = [asyncio.create_task(record.watch_own_stalls())]
+    if options.record:
+        record.load(options.record)
+        record.faults += logged_faults(options)
+        return None
     if name == "remote":
         fleet = Remote(options.urls, options.admins)
         watchers.append(asyncio.create_task(load.watch_pools(record, fleet)))
         await load.traffic(record, fleet, options.seed, options.seconds, options.rate, tenants=options.keys)
-        record.faults = [json.loads(line) for line in options.faults.read_text().splitlines()] if options.faults else []
+        record.faults = logged_faults(options)
         await load.recovery(record, fleet, v, options.keys[0])
         return None
     fleet = Fleet(options.sabotaged if name.startswith("sabotage") else options.baton, directory, record)
@@ -108,7 +121,7 @@ async def play(name, record, v, options):
             await asyncio.sleep(0.1)
         watchers.append(asyncio.create_task(load.watch_pools(record, fleet)))
         await asyncio.wait_for(part, 240)
-        if name != "keys":
+        if name != "keys" and not name.startswith("forger"):
             await load.recovery(record, fleet, v)
     finally:
         left = await fleet.down()
@@ -186,12 +199,16 @@ def main():
         help='read when the load ends; a line for each fault: {"kind": "kill", "freeze", '
         '"drain" or any other, "start" and "end": Unix times, "url": only if it hit that gateway}',
     )
+    add("--record", type=pathlib.Path, help="send nothing, and judge this record.json with --faults that were logged later")
     options = parser.parse_args()
-    parts = ["remote"] if options.urls else options.parts or list(PARTS)
+    is_remote = options.urls or options.record
+    parts = ["remote"] if is_remote else options.parts or list(PARTS)
+    if not shutil.which("etcd") and any(name.startswith(("etcd", "forger")) for name in parts):
+        parser.error("etcd is not on the PATH: audit/run installs it")
     options.out.mkdir(parents=True, exist_ok=True)
     if any(name.startswith("sabotage") for name in parts):
         options.sabotaged = options.sabotaged or build(options.out, "baton-sabotaged", "--features", "sabotage")
-    if not options.urls:
+    if not is_remote:
         options.baton = options.baton or build(options.out, "baton")
     with concurrent.futures.ProcessPoolExecutor(options.jobs, max_tasks_per_child=1) as pool:
         results = dict(zip(parts, pool.map(partial(run, options=options), parts)))
