@@ -319,12 +319,12 @@ impl<'a> Judge<'a> {
             (from.as_secs()..=(surge.end - stretch).as_secs()).map(Duration::from_secs).map(rate)
         };
         let worst = rates(surge.start).fold(f64::INFINITY, f64::min);
-        // The first third cannot hold the best: until the batch is full, some 20 s on, it takes in
-        // more than the fleet could ever sustain. And a run that is poor throughout must not be its
-        // own yardstick.
+        // The first two stretches cannot hold the best: until the batch is full, some 20 s on, it
+        // takes in more than the fleet could ever sustain. And a run that is poor throughout must
+        // not be its own yardstick.
         let decode = self.script.decode.min(4 * self.script.prefill);
         let least_best = BEST_LOAD * PEAK_RATE * f64::from(decode);
-        let best = rates(surge.start + third).fold(least_best, f64::max);
+        let best = rates(surge.start + 2 * stretch).fold(least_best, f64::max);
         let mean = good(surge.clone()).part as f64 / (surge.end - surge.start).as_secs_f64();
         let figures = format!(
             "{mean:.0} a second in the surge, and {worst:.0} in its worst {stretch:?}; \
