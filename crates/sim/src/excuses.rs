@@ -75,7 +75,7 @@ impl Scenario {
     fn unlisted_since(&self, node: usize, at: Duration) -> Option<Duration> {
         let unlistings = self.faults.iter().filter(|Fault { during, harm }| {
             matches!(harm, Harm::Unlist(nodes) if nodes.contains(&ProcessId(node)))
-                && (during.start..during.end + INTRODUCTION).contains(&at)
+                && (during.start..during.end + MEMBERS_DELAY_MAX).contains(&at)
         });
         unlistings.map(|fault| fault.during.start.saturating_sub(MEMBERS_DELAY_MAX)).min()
     }
