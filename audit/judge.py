@@ -111,6 +111,8 @@ def ending(call, twins, cancels, record, v):
         "superseded": any(t is not call and t.sent <= call.ended for t in twins),
         "busy": not call.text or faults(*span),
         "unavailable": faults(*span),
+        # A machine that loses power closes no connection.
+        "hung": any(f.get("silent") for f in faults(*span, call.url, ("kill",), 0)),
         "broken": faults(*span, call.url, ("kill",), 0.1) or not call.status and faults(*span, call.url, ("drain",), 0.1),
     }
     v.check("errors", call.ending == call.expect or reasons.get(call.ending), f"{name(call)}: no cause for {call.error}")

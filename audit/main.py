@@ -197,7 +197,8 @@ def main():
         "--faults",
         type=pathlib.Path,
         help='read when the load ends; a line for each fault: {"kind": "kill", "freeze", '
-        '"drain" or any other, "start" and "end": Unix times, "url": only if it hit that gateway}',
+        '"drain" or any other, "start" and "end": Unix times, "url": only if it hit that gateway, '
+        '"silent": true for lost power}',
     )
     add("--record", type=pathlib.Path, help="send nothing, and judge this record.json with --faults that were logged later")
     options = parser.parse_args()
