@@ -281,7 +281,14 @@ impl Writer {
     fn overload(&mut self, load: f64) -> Vec<Expect> {
         let surge = self.duration / 6..self.duration * 2 / 3;
         self.send(PEAK, 0.8, self.whole(), |_, _| {});
-        self.send(PEAK, load - 0.8, surge.clone(), |_, _| {});
+        // One thread cannot send and read all of a surge, and its own queue would be timed as the
+        // fleet's. Each of these makes the same plans, and takes every fourth.
+        let quarters = [0, 1, 2, 3].map(|quarter| {
+            self.send(PEAK, load - 0.8, surge.clone(), |_, _| {});
+            let plans = self.lanes.pop().expect("it was just added");
+            Box::new(plans.skip(quarter).step_by(4)) as Plans
+        });
+        self.lanes.extend(quarters);
         vec![Expect::Surge(surge), Expect::NoFailure]
     }
 
