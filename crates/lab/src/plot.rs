@@ -133,7 +133,7 @@ impl Plot<'_> {
         for value in (0..=steps as u32).map(|index| f64::from(index) * step) {
             let path = format!("M{LEFT} {:.1}H{RIGHT}", y(value));
             writeln!(svg, r##"<path d="{path}" stroke="#1f2933" opacity=".09"/>"##)?;
-            text(svg, [LEFT - 8.0, y(value) + 4.0], r#"text-anchor="end""#, &value.to_string())?;
+            text(svg, [LEFT - 8.0, y(value) + 4.0], r#"text-anchor="end""#, &axis_label(value))?;
         }
         let mut legend_x = RIGHT;
         for Line { name, colour, .. } in lines.iter().rev() {
@@ -193,6 +193,11 @@ impl fmt::Display for Plot<'_> {
 fn text(svg: &mut fmt::Formatter, [x, y]: [f64; 2], style: &str, words: &str) -> fmt::Result {
     let words = words.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;");
     writeln!(svg, r#"<text x="{x:.1}" y="{y:.1}" {style}>{words}</text>"#)
+}
+
+/// Short enough for the margin.
+fn axis_label(value: f64) -> String {
+    if value >= 1e6 { format!("{}M", value / 1e6) } else { value.to_string() }
 }
 
 /// To 1, 2 or 5 times a power of ten.
