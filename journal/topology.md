@@ -58,4 +58,8 @@ node's load only while it has a stream there, so we suppose that most of what it
 The grid quarantined 11,436 tickets in this run and the cells 2,734, which means that prefill nodes were refusing
 work at half load. At full load the first token's p99 was 696 ms. We took that for a cost of the grid, but the
 mesh had it too. Two popular prefixes shared a counter, so one was never seen to be popular, and a whole tenant
-went to one machine. No fleet small enough to test quickly could feel that. Fixed in `1978e1e`.
+went to one machine. No fleet small enough to test quickly could feel that. With `1978e1e` the same p99 is 151 ms.
+
+And we said that a change of the list moves few nodes. That is true of rows. Columns go by rank, so on real
+machines the loss of one shifted them all, and a prefill node's connections rose from 245 to 813 until the idle
+ones closed. That is not fixed.
