@@ -30,7 +30,6 @@ pub(crate) struct Affinity(pub(crate) u64);
 pub(crate) struct Popularity {
     counters: Vec<Counter>,
     halved_at: Duration,
-    prompts: usize,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -41,36 +40,22 @@ struct Counter {
 
 impl Default for Popularity {
     fn default() -> Self {
-        Self {
-            counters: vec![Counter::default(); 2 * ROW_COUNTERS],
-            halved_at: Duration::ZERO,
-            prompts: 0,
-        }
+        Self { counters: vec![Counter::default(); 2 * ROW_COUNTERS], halved_at: Duration::ZERO }
     }
 }
 
 impl Popularity {
     /// `None` if there is no cache to find: the prompt is tiny, or popular to its end.
-    pub(crate) fn observe(
-        &mut self,
-        now: Duration,
-        origins: &[Origin],
-        prefills: usize,
-    ) -> Option<Affinity> {
-        self.prompts += 1;
-        let k: usize = std::env::var("BATON_TRIAL").map_or(8, |k| k.parse().unwrap_or(8));
-        let popular =
-            (self.prompts / (k * prefills.max(1))).clamp(POPULAR_COUNT.into(), 60000) as u16;
+    pub(crate) fn observe(&mut self, now: Duration, origins: &[Origin]) -> Option<Affinity> {
         if now - self.halved_at > HALF_LIFE {
             self.halved_at = now;
-            self.prompts /= 2;
             self.counters.iter_mut().for_each(|counter| counter.count /= 2);
         }
         // The last page is different in the next turn.
         let steps =
             origins[..origins.len() - 1].iter().skip(STRIDE_PAGES - 1).step_by(STRIDE_PAGES);
         let mut prefixes = steps.map(|origin| origin.short());
-        let first_unpopular = prefixes.find(|&prefix| self.count(prefix) < popular)?;
+        let first_unpopular = prefixes.find(|&prefix| self.count(prefix) < POPULAR_COUNT)?;
         prefixes.take(LOOKAHEAD_STEPS).for_each(|prefix| _ = self.count(prefix));
         Some(Affinity(first_unpopular))
     }
@@ -110,7 +95,7 @@ mod tests {
         let tokens = (0..512).chain((0..length).map(|index| conversation << 16 | index));
         let tokens: Vec<_> = tokens.map(TokenId).collect();
         let origins: Vec<_> = Origin::chain(Tenant::named(b""), &tokens).collect();
-        popularity.observe(Duration::ZERO, &origins, 8).unwrap().0
+        popularity.observe(Duration::ZERO, &origins).unwrap().0
     }
 
     #[test]

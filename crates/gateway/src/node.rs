@@ -291,14 +291,8 @@ impl Gateway {
     fn new_request(&mut self, now: Duration, chat: Chat) -> Box<Request> {
         let log = self.ledger.log(now, chat.key, chat.body).cloned().unwrap_or_default();
         self.shares.opened(chat.tenant, chat.prompt.len());
-        let mut request = Box::new(Request::new(
-            now,
-            self.next_serial(),
-            chat,
-            log,
-            &mut self.popularity,
-            self.fleet.neighbourhood.prefills.len(),
-        ));
+        let mut request =
+            Box::new(Request::new(now, self.next_serial(), chat, log, &mut self.popularity));
         self.look_for_earlier_runs(now, &mut request);
         request
     }

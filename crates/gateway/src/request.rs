@@ -96,7 +96,6 @@ impl Request {
         chat: Chat,
         log: Log,
         popularity: &mut Popularity,
-        prefills: usize,
     ) -> Self {
         let origins: Vec<Origin> = Origin::chain(chat.tenant, &chat.prompt).collect();
         Self {
@@ -104,7 +103,7 @@ impl Request {
             opened_at: now,
             last_token_at: None,
             chat,
-            affinity: popularity.observe(now, &origins, prefills),
+            affinity: popularity.observe(now, &origins),
             prompt_digest: PromptDigest::of(origins),
             priority: if log.words.is_empty() { Priority::New } else { Priority::Running },
             log,
