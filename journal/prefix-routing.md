@@ -47,3 +47,18 @@ We expected the second to lose far more hits to spilling than it did at this siz
 A conversation that begins before its system prompt has become popular changes node once. And on a small
 fleet it is the cache's size that limits hits, not routing: two nodes at load 1.45 keep a page for about a
 minute, and found 52.1% of a possible 57.4%.
+
+## A threshold that grows with the traffic
+
+On two prefill nodes `documents` at load 1.0 is short of prefill, and popular documents take room in both caches.
+So we tried calling a prefix popular only above 1/k of one node's share of the traffic (`09eb26e`, undone in the next
+commit). `baton sim --mix documents --duration 150 --drain 20`, seeds 1 and 2:
+
+| | good | cached |
+|---|---|---|
+| **a fixed count** | 94.7%, 86.9% | 90.0%, 87.5% |
+| k = 8 | 96.5%, 88.6% | 92.1%, 89.1% |
+| k = 4 | 95.5%, 84.2% | 92.3%, 87.6% |
+
+`peak` and `agents` did not change. It gains under two points at best, and loses at a nearby setting, so we kept the
+simpler rule. Copies of popular documents are not the main reason that this mix misses.
