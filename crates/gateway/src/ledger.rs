@@ -59,7 +59,8 @@ impl Ledger {
         mut log: Log,
     ) {
         self.remember(now, now + MEMORY, key, body);
-        log.words.shrink_to_fit();
+        // Shrunk in place, it would pin the middle of a larger hole in the heap for a minute.
+        log.words = log.words.to_vec();
         let log = (body, log);
         self.logged_words += weight(&log);
         self.logged_words -= self.logs.insert(now + MEMORY, key, log).as_ref().map_or(0, weight);

@@ -37,8 +37,8 @@ impl Prompt {
     /// Ends the prompt with the cue for the answer.
     pub fn finish(mut self) -> Vec<TokenId> {
         self.role("assistant");
-        self.tokens.shrink_to_fit();
-        self.tokens
+        // A copy, because shrinking in place fragments the heap.
+        self.tokens.to_vec()
     }
 }
 
