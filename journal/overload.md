@@ -36,3 +36,20 @@ took at most 1.6 ms for the test's other thread (12 cancels) and 15.9 ms for a s
 thread was 26% busy and saw at most 10.0 ms, the probe saw 9.7 ms (37), and the slowest of all cancels and deadlines took 45.1 ms.
 
 Neither run broke P2, so the two failures were not themselves reproduced. Both failed the memory check, being only 60 s long.
+
+## Memory that crept
+
+Once a stream took half the memory, `overload-3x` failed its check of 10% growth. We guessed that the table of remembered IDs was
+still filling. But open requests were level from 20 s into the surge and IDs from 60 s, and the gateway went on growing. So we
+changed only how memory is allocated. One run of each, `--seed 1`, the gateway's peak MiB by thirds of the surge:
+
+| | | |
+|---|---|---|
+| as it was | 64, 82, 95 | failed |
+| as it was, with a surge twice as long | 85, 103, 108 | passed: the creep slows down |
+| jemalloc, preloaded | 66, 80, 87 | passed |
+| mimalloc, without huge pages | 70, 83, 90 | passed, and every role was larger |
+| **prompts and logs copied to their final size, not shrunk in place** | 59, 73, 80 | passed |
+
+A log that is shrunk in place sits for a minute in the middle of a larger hole. The copy is two lines and uses the least memory, so
+we took it. It passes with little to spare, and if that is lost a different allocator is the next step.
