@@ -1,14 +1,12 @@
 //! `baton demo`: the hazard, acted out by real processes. Every line tells of something that has
 //! just been done or seen, and if something else happens the demo fails.
 
-use std::{
-    env,
-    fmt::Display,
-    io::{Read, Write},
-    net::TcpStream,
-    thread::sleep,
-    time::{Duration, Instant},
-};
+use std::env;
+use std::fmt::Display;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use baton_lab::fleet::{Fault, Fleet, Node};

@@ -1,6 +1,8 @@
 //! `baton fault`: makes the NICs of a running fleet misbehave.
 
-use std::{path::PathBuf, thread, time::Duration};
+use std::path::PathBuf;
+use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use baton_lab::fleet::{Fault, Fleet, Node, Role};

@@ -1,12 +1,10 @@
 //! Where a running fleet describes itself: `members.json` for its gateways, and `fleet.json` for
 //! everyone else.
 
-use std::{
-    env, fmt,
-    fs::{self, DirBuilder, File, TryLockError},
-    os::unix::fs::{DirBuilderExt, MetadataExt},
-    path::{Path, PathBuf},
-};
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::{env, fmt};
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::geteuid;

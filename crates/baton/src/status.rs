@@ -1,16 +1,12 @@
 //! `baton status`: a fleet at a glance.
 
-use std::{
-    io::{self, Write},
-    path::PathBuf,
-    process::ExitCode,
-};
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use baton_lab::{
-    fleet::Fleet,
-    survey::{Contact, Survey},
-};
+use baton_lab::fleet::Fleet;
+use baton_lab::survey::{Contact, Survey};
 
 use crate::state_dir;
 

@@ -1,11 +1,9 @@
 //! The flags that make `baton up` one host of a larger fleet.
 
-use std::{
-    env,
-    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
-    path::PathBuf,
-    process::Command,
-};
+use std::env;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::PathBuf;
+use std::process::Command;
 
 use anyhow::{Context, Result};
 use baton_cluster::membership::Endpoint;

@@ -4,32 +4,26 @@ mod host;
 mod live;
 mod supervisor;
 
-use std::{
-    env,
-    io::{self, Write},
-    net::{SocketAddr, TcpListener},
-    path::{Path, PathBuf},
-    process::Command,
-    time::Duration,
-};
+use std::env;
+use std::io::{self, Write};
+use std::net::{SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use baton_lab::fleet::call_admin;
 use baton_model::{PageLayout, Profile};
 use clap::value_parser;
 use rustix::process::{Signal, getpid, set_child_subreaper, set_parent_process_death_signal};
-use tokio::{
-    signal::unix::{SignalKind, signal},
-    sync::watch,
-    task::{JoinSet, spawn_blocking},
-    time::{sleep, timeout},
-};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::{sleep, timeout};
 
-use self::{
-    host::Host,
-    live::Live,
-    supervisor::{Addresses, Node, Roster},
-};
+use self::host::Host;
+use self::live::Live;
+use self::supervisor::{Addresses, Node, Roster};
 use crate::state_dir::{self, Entry, Role, StateDir};
 
 const START_PATIENCE: Duration = Duration::from_secs(120);

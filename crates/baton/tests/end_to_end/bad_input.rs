@@ -1,14 +1,13 @@
 //! Bad input gets a clear error. It never crashes a node or loses a page.
 
-use std::{
-    fs,
-    io::{ErrorKind, Read, Write},
-    net::{Shutdown, TcpListener, TcpStream},
-    process::Command,
-};
+use std::fs;
+use std::io::{ErrorKind, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::process::Command;
 
 use baton_lab::fleet::Fleet;
-use rand::{RngCore, SeedableRng, rngs::SmallRng};
+use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
 use serde_json::{Value, json};
 
 use crate::support::{

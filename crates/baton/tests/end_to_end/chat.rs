@@ -1,6 +1,7 @@
 //! Answers, when nothing goes wrong.
 
-use std::{fs, thread, time::Duration};
+use std::time::Duration;
+use std::{fs, thread};
 
 use serde_json::{Value, json};
 

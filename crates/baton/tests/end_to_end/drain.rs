@@ -1,6 +1,7 @@
 //! SIGTERM to a gateway. Workers drain under load, in `fleet_under_load`.
 
-use std::{thread::sleep, time::Duration};
+use std::thread::sleep;
+use std::time::Duration;
 
 use baton_lab::fleet::Fleet;
 

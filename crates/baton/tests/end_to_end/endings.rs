@@ -1,6 +1,7 @@
 //! Every way for a request to end early, and what must not end it.
 
-use std::{thread::sleep, time::Duration};
+use std::thread::sleep;
+use std::time::Duration;
 
 use baton_lab::fleet::{Signal, signal};
 use hyper::HeaderMap;

@@ -4,23 +4,17 @@
 //! on 4 prefill and 16 decode machines, judge speed too, and print the figures in
 //! `docs/operating.md`.
 
-use std::{
-    env,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-    thread::sleep,
-    time::{Duration, Instant},
-};
+use std::env;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
-use baton_lab::{
-    check::Status,
-    client::{Protocol, Target},
-    fleet::{Fleet, Node, Role, Signal, signal},
-    load::{Load, Tally},
-    traffic::{Lane, Mix, PEAK_RATE, Traffic},
-};
+use baton_lab::check::Status;
+use baton_lab::client::{Protocol, Target};
+use baton_lab::fleet::{Fleet, Node, Role, Signal, signal};
+use baton_lab::load::{Load, Tally};
+use baton_lab::traffic::{Lane, Mix, PEAK_RATE, Traffic};
 
 use crate::support::{Etcd, Lone, peers_up, start, wait_for, wait_until, wait_until_idle};
 

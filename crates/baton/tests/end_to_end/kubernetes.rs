@@ -1,6 +1,8 @@
 //! The manifests, as far as they can be tried without a cluster.
 
-use std::{fs, net::Ipv4Addr, process::Command};
+use std::fs;
+use std::net::Ipv4Addr;
+use std::process::Command;
 
 use baton_lab::fleet::{Signal, call_admin, signal};
 use hyper::Version;

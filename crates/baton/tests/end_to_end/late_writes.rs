@@ -2,13 +2,11 @@
 //!
 //! Random faults almost never hit this race, so these tests aim at it.
 
-use std::{
-    collections::BTreeMap,
-    fs::{self, File},
-    os::unix::fs::FileExt,
-    thread,
-    time::Duration,
-};
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::thread;
+use std::time::Duration;
 
 use baton_lab::fleet::{Fleet, Role};
 use serde::Deserialize;

@@ -1,12 +1,10 @@
 //! The live page.
 
-use std::{
-    env, fs,
-    io::{self, Read, Write},
-    net::TcpStream,
-    path::Path,
-    process::Command,
-};
+use std::io::{self, Read, Write};
+use std::net::TcpStream;
+use std::path::Path;
+use std::process::Command;
+use std::{env, fs};
 
 use baton_lab::fleet::Fleet;
 use serde_json::Value;

@@ -1,6 +1,7 @@
 //! What a gateway says of each request.
 
-use std::{fs, process::Command};
+use std::fs;
+use std::process::Command;
 
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;

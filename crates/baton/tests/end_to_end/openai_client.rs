@@ -1,6 +1,7 @@
 //! OpenAI's own Python client, unchanged.
 
-use std::{path::Path, process::Command};
+use std::path::Path;
+use std::process::Command;
 
 use crate::support::{gateway, start};
 

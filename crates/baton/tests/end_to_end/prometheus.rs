@@ -1,13 +1,11 @@
 //! The metrics, the alert rules and the dashboard, with a real Prometheus.
 
-use std::{
-    env, fs,
-    io::{self, Write},
-    net::Ipv4Addr,
-    process::Command,
-    thread::sleep,
-    time::Duration,
-};
+use std::io::{self, Write};
+use std::net::Ipv4Addr;
+use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
+use std::{env, fs};
 
 use baton_lab::fleet::{Fleet, Signal, call_admin, signal};
 use serde_json::{Value, json};

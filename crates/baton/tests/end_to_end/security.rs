@@ -1,19 +1,15 @@
 //! Who gets in, and what gets out.
 
-use std::{
-    fs,
-    io::{Read, Write},
-    net::{TcpListener, TcpStream},
-    time::Duration,
-};
+use std::fs;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::time::Duration;
 
 use baton_fabric::wire::{self, Packet};
 use baton_lab::fleet::call_admin;
 use baton_model::PageLayout;
-use baton_protocol::{
-    AttemptId, Call, Destination, NodeId, Priority, Reply, Reserve,
-    seal::{PromptDigest, sealed_bytes},
-};
+use baton_protocol::seal::{PromptDigest, sealed_bytes};
+use baton_protocol::{AttemptId, Call, Destination, NodeId, Priority, Reply, Reserve};
 use baton_runtime::{Purpose, Secret, decode_frames, encode_frame, net};
 use serde_json::json;
 use tempfile::NamedTempFile;

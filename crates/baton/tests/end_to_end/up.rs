@@ -1,11 +1,9 @@
 //! `baton up` and `baton fault`.
 
-use std::{
-    collections::BTreeSet,
-    fs,
-    io::{BufRead, BufReader},
-    process::{Command, Stdio},
-};
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
 
 use baton_lab::fleet::{Fleet, Role, Signal, signal};
 

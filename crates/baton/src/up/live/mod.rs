@@ -1,35 +1,32 @@
 //! The live page. It keeps no history and has no timer: nodes are asked only when a browser asks.
 
-use std::{
-    convert::Infallible, env, ffi::OsString, net::Ipv4Addr, path::Path, process::Stdio, sync::Arc,
-    time::Duration,
-};
+use std::convert::Infallible;
+use std::env;
+use std::ffi::OsString;
+use std::net::Ipv4Addr;
+use std::path::Path;
+use std::process::Stdio;
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_lab::{
-    fleet::{Fault, Fleet, Role, Signal, signal},
-    survey::{Contact, Survey},
-};
+use baton_lab::fleet::{Fault, Fleet, Role, Signal, signal};
+use baton_lab::survey::{Contact, Survey};
 use baton_runtime::net;
-use http_body_util::{BodyExt, Full, combinators::BoxBody};
-use hyper::{
-    HeaderMap, Method, Request, Response, StatusCode,
-    body::{Bytes, Incoming},
-    client,
-    header::{self, HeaderValue},
-    http::uri::Authority,
-    server,
-    service::service_fn,
-};
+use http_body_util::combinators::BoxBody;
+use http_body_util::{BodyExt, Full};
+use hyper::body::{Bytes, Incoming};
+use hyper::header::{self, HeaderValue};
+use hyper::http::uri::Authority;
+use hyper::service::service_fn;
+use hyper::{HeaderMap, Method, Request, Response, StatusCode, client, server};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 use serde_json::json;
-use tokio::{
-    net::{TcpListener, TcpStream},
-    process::Command,
-    sync::Mutex,
-    task::{JoinSet, spawn_blocking},
-};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::process::Command;
+use tokio::sync::Mutex;
+use tokio::task::{JoinSet, spawn_blocking};
 
 const FILES: [(&str, &str, &str); 3] = [
     ("/", "text/html; charset=utf-8", include_str!("index.html")),

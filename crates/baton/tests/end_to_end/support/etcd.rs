@@ -1,10 +1,8 @@
 //! A real etcd server.
 
-use std::{
-    fs,
-    net::Ipv4Addr,
-    process::{Child, Command, Stdio},
-};
+use std::fs;
+use std::net::Ipv4Addr;
+use std::process::{Child, Command, Stdio};
 
 use tempfile::TempDir;
 

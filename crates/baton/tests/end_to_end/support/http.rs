@@ -1,21 +1,18 @@
 //! A blocking HTTP client, with a connection for each request so that dropping one hangs up.
 
-use std::{net::SocketAddr, sync::LazyLock};
+use std::net::SocketAddr;
+use std::sync::LazyLock;
 
 use http_body_util::BodyExt;
-use hyper::{
-    HeaderMap, Request, Response, Version,
-    body::Incoming,
-    client::conn::{http1, http2},
-};
+use hyper::body::Incoming;
+use hyper::client::conn::{http1, http2};
+use hyper::{HeaderMap, Request, Response, Version};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use serde_json::Value;
-use tokio::{
-    net::TcpStream,
-    runtime::{Builder, Runtime},
-    task::JoinHandle,
-    time::timeout,
-};
+use tokio::net::TcpStream;
+use tokio::runtime::{Builder, Runtime};
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
 
 use super::PATIENCE;
 

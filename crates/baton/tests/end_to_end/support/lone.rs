@@ -1,11 +1,9 @@
 //! A node that is started by itself, as a service manager would start it.
 
-use std::{
-    fs,
-    io::{BufRead, BufReader},
-    ops::Deref,
-    process::{Child, Command, Stdio},
-};
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::ops::Deref;
+use std::process::{Child, Command, Stdio};
 
 use baton_lab::fleet::{Node, Signal, signal};
 use hyper::Version;

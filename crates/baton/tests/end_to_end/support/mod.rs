@@ -6,23 +6,19 @@ mod http;
 mod lone;
 mod programs;
 
-use std::{
-    path::Path,
-    process::{Command, Stdio},
-    thread::sleep,
-    time::{Duration, Instant},
-};
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use baton_lab::fleet::{Fault, Fleet, Role, Signal, signal};
 use hyper::Version;
 
-pub use self::{
-    chat::{Answer, Chat},
-    etcd::Etcd,
-    http::Gateway,
-    lone::{Lone, SECRET, baton, peers_up},
-    programs::{Background, DEPLOY, installed, output},
-};
+pub use self::chat::{Answer, Chat};
+pub use self::etcd::Etcd;
+pub use self::http::Gateway;
+pub use self::lone::{Lone, SECRET, baton, peers_up};
+pub use self::programs::{Background, DEPLOY, installed, output};
 
 pub const BATON: &str = env!("CARGO_BIN_EXE_baton");
 

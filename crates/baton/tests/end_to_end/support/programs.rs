@@ -1,10 +1,7 @@
 //! Other people's programs.
 
-use std::{
-    fs,
-    process::{Child, Command},
-    thread,
-};
+use std::process::{Child, Command};
+use std::{fs, thread};
 
 use tempfile::NamedTempFile;
 
