@@ -56,6 +56,12 @@ struct Stage {
 /// A request that has been sent.
 struct Pending(TcpStream);
 
+struct Reply {
+    status: u16,
+    /// The answer, or else the error's code.
+    text: String,
+}
+
 pub fn run() -> Result<()> {
     println!(
         "Each act starts four processes: a gateway, a prefill node, a decode node and its NIC.\n\
@@ -75,7 +81,7 @@ pub fn run() -> Result<()> {
 fn late_write_is_refused() -> Result<()> {
     let stage = Stage::set("A write arrives after its page has gone to someone else", &[])?;
     let bob = stage.race()?;
-    let refused = stage.wait_for("a refusal", || Ok(stage.metric(REFUSED)?.checked_sub(1)))? + 1;
+    let refused = stage.wait_until(REFUSED, 1)?;
     stage.say("NIC", format!("refuses Alice's write: its ticket is closed ({refused} refused)"));
     stage.expect_right(bob)
 }
@@ -108,7 +114,7 @@ mod sabotage {
     pub fn run() -> Result<()> {
         let title = "SABOTAGE: the first act again, with neither fence nor seals";
         let stage = Stage::set(title, &["--sabotage=no-fence,no-seals"])?;
-        let (status, text) = stage.hear(BOB, stage.race()?)?;
+        let Reply { status, text } = stage.hear(BOB, stage.race()?)?;
         ensure!(status == 200 && text != BOB.answer(), "the late write did no harm");
         let whose =
             if text == ALICE.answer() { "That is the answer to Alice's prompt. " } else { "" };
@@ -116,8 +122,7 @@ mod sabotage {
 
         let title = "SABOTAGE: and with no fence, but with seals";
         let stage = Stage::set(title, &["--sabotage=no-fence"])?;
-        let (_, code) = stage.hear(BOB, stage.race()?)?;
-        ensure!(code == "integrity", "no seal broke");
+        ensure!(stage.hear(BOB, stage.race()?)?.text == "integrity", "no seal broke");
         stage.say("check", "an error, and not a leak: seals are the second line");
         Ok(())
     }
@@ -148,8 +153,7 @@ impl Stage {
         let alice = self.ask_until_stuck(ALICE)?;
         self.post(ALICE, &format!("/v1/requests/{}/cancel", ALICE.name), "")?.finish()?;
         self.say(ALICE.name, "cancels");
-        let (_, code) = self.hear(ALICE, alice)?;
-        ensure!(code == "cancelled", "Alice was not cancelled");
+        ensure!(self.hear(ALICE, alice)?.text == "cancelled", "Alice was not cancelled");
         Ok(())
     }
 
@@ -177,17 +181,14 @@ impl Stage {
         self.post(user, "/v1/chat/completions", &body.to_string())
     }
 
-    /// The status, and the answer or else the error's code.
-    fn hear(&self, user: User, pending: Pending) -> Result<(u16, String)> {
-        let (status, body) = pending.finish()?;
-        let text = body.pointer("/choices/0/message/content").or(body.pointer("/error/code"));
-        let text = text.and_then(Value::as_str).unwrap_or_default().trim_end();
-        self.say(user.name, format!("gets status {status}, {text:?}"));
-        Ok((status, text.to_owned()))
+    fn hear(&self, user: User, pending: Pending) -> Result<Reply> {
+        let reply = pending.finish()?;
+        self.say(user.name, format!("gets status {}, {:?}", reply.status, reply.text));
+        Ok(reply)
     }
 
     fn expect_right(&self, bob: Pending) -> Result<()> {
-        let (status, text) = self.hear(BOB, bob)?;
+        let Reply { status, text } = self.hear(BOB, bob)?;
         ensure!(status == 200 && text == BOB.answer(), "Bob's answer is {:?}", BOB.answer());
         self.say("check", "RIGHT. That is what the model makes of Bob's prompt alone");
         Ok(())
@@ -218,8 +219,9 @@ impl Stage {
         Ok(self.decode.metrics()?.get(name) as u64)
     }
 
-    fn wait_until(&self, metric: &str, least: u64) -> Result<()> {
-        self.wait_for(metric, || Ok((self.metric(metric)? >= least).then_some(())))
+    /// Returns what the metric had reached.
+    fn wait_until(&self, metric: &str, least: u64) -> Result<u64> {
+        self.wait_for(metric, || Ok(Some(self.metric(metric)?).filter(|&value| value >= least)))
     }
 
     fn wait_for<T>(&self, what: &str, look: impl Fn() -> Result<Option<T>>) -> Result<T> {
@@ -238,11 +240,15 @@ impl Stage {
 }
 
 impl Pending {
-    fn finish(mut self) -> Result<(u16, Value)> {
+    fn finish(mut self) -> Result<Reply> {
         let mut response = String::new();
         self.0.read_to_string(&mut response)?;
         let (head, body) = response.split_once("\r\n\r\n").context("the gateway hung up")?;
-        Ok((head.split(' ').nth(1).unwrap_or_default().parse()?, serde_json::from_str(body)?))
+        let status = head.split(' ').nth(1).unwrap_or_default().parse()?;
+        let body: Value = serde_json::from_str(body)?;
+        let text = body.pointer("/choices/0/message/content").or(body.pointer("/error/code"));
+        let text = text.and_then(Value::as_str).unwrap_or_default();
+        Ok(Reply { status, text: text.trim_end().to_owned() })
     }
 }
 

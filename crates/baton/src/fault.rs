@@ -36,7 +36,7 @@ pub struct Args {
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     up_to: Option<Duration>,
 
-    /// Only this decode machine, instead of all of them.
+    /// Only this decode node, instead of all of them.
     #[arg(long, value_name = "NAME")]
     node: Option<String>,
 
@@ -51,7 +51,7 @@ pub fn run(args: Args) -> Result<()> {
     let mut nodes = fleet.nodes_of(Role::Decode)?;
     if let Some(name) = &args.node {
         nodes.retain(|node| node.name == *name);
-        ensure!(!nodes.is_empty(), "--node {name}: the fleet has no decode machine of that name");
+        ensure!(!nodes.is_empty(), "--node {name}: the fleet has no decode node of that name");
     }
     inject(&nodes, Fault { kind: args.kind.leak(), lasts: args.duration, up_to: args.up_to })
 }

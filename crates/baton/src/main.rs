@@ -10,6 +10,7 @@ mod up;
 
 use std::process::ExitCode;
 
+use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser};
 
 /// Two-stage chat serving in which a late write can never land on a reused page.
@@ -36,34 +37,33 @@ enum Command {
     Prefill(node::PrefillArgs),
     /// Run one decode node and its NIC: it turns pages into tokens.
     Decode(node::DecodeArgs),
+    /// Run the NIC of the decode node that starts this.
     #[command(hide = true)]
     Nic,
 }
 
 fn main() -> ExitCode {
-    let command = match node::with_settings(Command::command()) {
-        Ok(parser) => Command::from_arg_matches(&parser.get_matches()),
-        Err(error) => return exit_code(Err(error)),
-    };
-    let outcome = match command.unwrap_or_else(|error| error.exit()) {
-        Command::Demo => demo::run(),
-        Command::Status(args) => return exit_code(status::run(args)),
-        Command::Up(args) => up::run(args),
-        Command::Fault(args) => fault::run(args),
-        Command::Gateway(args) => node::gateway(args),
-        Command::Prefill(args) => node::prefill(args),
-        Command::Decode(args) => node::decode(args),
-        Command::Sim(args) => return exit_code(baton_sim::cli::run(args)),
-        Command::Nic => node::nic(),
-        Command::Bench(args) => return exit_code(baton_lab::bench::run(*args)),
-        Command::Chaos(args) => return exit_code(baton_lab::chaos::run(args)),
-    };
-    exit_code(outcome.map(|()| ExitCode::SUCCESS))
-}
-
-fn exit_code(outcome: anyhow::Result<ExitCode>) -> ExitCode {
-    outcome.unwrap_or_else(|error| {
+    run().unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE
     })
+}
+
+fn run() -> Result<ExitCode> {
+    let matches = node::with_settings(Command::command())?.get_matches();
+    match Command::from_arg_matches(&matches).unwrap_or_else(|error| error.exit()) {
+        Command::Demo => demo::run()?,
+        Command::Up(args) => up::run(args)?,
+        Command::Fault(args) => fault::run(args)?,
+        Command::Gateway(args) => node::gateway(args)?,
+        Command::Prefill(args) => node::prefill(args)?,
+        Command::Decode(args) => node::decode(args)?,
+        Command::Nic => node::nic()?,
+        // These judge a fleet, and the exit code is their verdict.
+        Command::Status(args) => return status::run(args),
+        Command::Bench(args) => return baton_lab::bench::run(*args),
+        Command::Chaos(args) => return baton_lab::chaos::run(args),
+        Command::Sim(args) => return baton_sim::cli::run(args),
+    }
+    Ok(ExitCode::SUCCESS)
 }

@@ -1,32 +1,19 @@
 //! Where a running fleet describes itself: `members.json` for its gateways, and `fleet.json` for
 //! everyone else.
 
+use std::env;
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::{env, fmt};
 
 use anyhow::{Context, Result, bail, ensure};
+use baton_protocol::Role;
 use rustix::process::geteuid;
 use serde::Serialize;
 use serde_json::json;
 
 const FLEET: &str = "fleet.json";
 const MEMBERS: &str = "members.json";
-
-#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Role {
-    Gateway,
-    Prefill,
-    Decode,
-}
-
-impl fmt::Display for Role {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.serialize(formatter)
-    }
-}
 
 /// One node in `fleet.json`.
 #[derive(Clone, Serialize)]
@@ -42,7 +29,7 @@ pub struct Entry {
     pub url: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub nic_pid: Option<u32>,
-    /// Where prefill machines reach a decode machine's NIC.
+    /// Where prefill nodes reach a decode node's NIC.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub nic_address: Option<String>,
 }
@@ -98,7 +85,7 @@ impl StateDir {
 
     fn clear(&self) {
         for path in [self.fleet_path(), self.members_path()] {
-            let _ = fs::remove_file(path);
+            _ = fs::remove_file(path);
         }
     }
 }

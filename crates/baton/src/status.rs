@@ -38,6 +38,6 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let survey = Survey::take(&contacts);
     let text = if args.json { serde_json::to_string(&survey)? } else { survey.to_string() };
     // Whoever is reading may have seen enough.
-    let _ = writeln!(io::stdout(), "{text}");
+    _ = writeln!(io::stdout(), "{text}");
     Ok(if survey.ready() == contacts.len() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -44,7 +44,7 @@ pub(super) struct Common {
     #[arg(value_parser = humantime::parse_duration)]
     pub drain_timeout: Duration,
     /// How the log is written. BATON_LOG says how much: `warn`, `info` or `baton=debug`.
-    #[arg(long, value_name = "FORMAT", default_value = "text")]
+    #[arg(long, value_name = "FORMAT", value_enum, default_value_t)]
     pub log_format: log::Format,
     /// Die with the parent process, and tell it this node's addresses on standard output.
     #[arg(long, hide = true)]
@@ -52,16 +52,28 @@ pub(super) struct Common {
 }
 
 #[derive(clap::Args)]
-pub(super) struct Model {
-    /// The size of the pool.
-    #[arg(long, default_value_t = 250_000, value_parser = clap::value_parser!(u32).range(1..))]
-    pub pages: u32,
-    /// The size of a page of 16 tokens. It must be the same on every node.
+pub struct Model {
+    /// The size of a node's pool.
+    #[arg(long, value_name = "N", default_value_t = 250_000)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    pub(super) pages: u32,
+    /// The size of a page of 16 tokens: a multiple of 128, and the same on every node.
+    #[arg(long, value_name = "BYTES", default_value_t)]
+    pub(super) page_bytes: PageLayout,
+    /// How long the model takes: `quillmark` or `instant`.
     #[arg(long, default_value_t)]
-    pub page_bytes: PageLayout,
-    /// How long the model sleeps: `quillmark` or `instant`.
-    #[arg(long, default_value_t)]
-    pub profile: Profile,
+    pub(super) profile: Profile,
+}
+
+impl Model {
+    /// The flags that give another process these settings.
+    pub fn flags(&self) -> [String; 3] {
+        [
+            format!("--pages={}", self.pages),
+            format!("--page-bytes={}", self.page_bytes),
+            format!("--profile={}", self.profile),
+        ]
+    }
 }
 
 #[derive(clap::Args)]
@@ -116,7 +128,7 @@ pub struct DecodeArgs {
     /// Where this node's NIC takes writes. [default: the second port after --listen]
     #[arg(long, value_name = "IP:PORT")]
     pub(super) nic_listen: Option<SocketAddr>,
-    /// How prefill machines reach --nic-listen. [default: the host of --advertise]
+    /// How prefill nodes reach --nic-listen. [default: the host of --advertise]
     #[arg(long, value_name = "HOST[:PORT]")]
     pub(super) nic_advertise: Option<Advertised>,
     /// How the NIC closes a ticket: `revoke` or `drain`.

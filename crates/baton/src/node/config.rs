@@ -1,30 +1,38 @@
 //! Where a node's settings come from: a flag, or else the environment, or else a file.
 //!
 //! `--page-bytes 512` is also `BATON_PAGE_BYTES=512`, and `page-bytes = 512` in the file. The file
-//! only changes the flags' defaults, so all three are checked by the same parsers.
+//! only changes the flags' defaults, so all three are checked by the same parsers. A configuration
+//! crate would need every setting declared a second time.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use baton_protocol::Role;
 use clap::{Arg, Command};
 use toml::{Table, Value};
 
-const ROLES: [&str; 3] = ["gateway", "prefill", "decode"];
+use super::subcommand;
+
+const ROLES: [Role; 3] = [Role::Gateway, Role::Prefill, Role::Decode];
 
 /// Lets the environment and the `--config` file set the flags of the nodes' subcommands.
-pub fn with_settings(mut command: Command) -> Result<Command> {
-    for role in ROLES {
-        command = command.mut_subcommand(role, |node| node.mut_args(with_variable));
-    }
+pub fn with_settings(command: Command) -> Result<Command> {
+    let command = change_flags(command, with_variable);
+    // A bad command line is reported when it is parsed in earnest.
     let Ok(first_look) = command.clone().try_get_matches() else { return Ok(command) };
-    let path = ROLES.iter().find_map(|role| first_look.subcommand_matches(role)?.get_one("config"));
-    match path as Option<&PathBuf> {
-        Some(path) => {
-            with_file(command, path).with_context(|| format!("--config {}", path.display()))
-        }
-        None => Ok(command),
+    let node = ROLES.into_iter().find_map(|role| first_look.subcommand_matches(subcommand(role)));
+    let Some(path) = node.and_then(|node| node.get_one::<PathBuf>("config")) else {
+        return Ok(command);
+    };
+    with_file(command, path).with_context(|| format!("--config {}", path.display()))
+}
+
+fn change_flags(mut command: Command, mut change: impl FnMut(Arg) -> Arg) -> Command {
+    for role in ROLES {
+        command = command.mut_subcommand(subcommand(role), |node| node.mut_args(&mut change));
     }
+    command
 }
 
 fn with_variable(flag: Arg) -> Arg {
@@ -34,26 +42,25 @@ fn with_variable(flag: Arg) -> Arg {
 
 /// One file can serve a whole fleet: each role passes over the settings of the others.
 fn with_file(mut command: Command, path: &Path) -> Result<Command> {
-    let text = fs::read_to_string(path)?;
-    // The usual message quotes the line, and someone will have put a secret there.
-    let table = text.parse::<Table>().map_err(|error| {
-        let before = &text.as_bytes()[..error.span().map_or(0, |span| span.start)];
-        anyhow!("line {}: {}", before.split(|&byte| byte == b'\n').count(), error.message())
-    })?;
-    for (name, value) in table {
+    for (name, value) in read(path)? {
         let (id, mut is_known) = (name.replace('-', "_"), false);
-        for role in ROLES {
-            command = command.mut_subcommand(role, |node| {
-                node.mut_args(|flag| {
-                    let is_named = *flag.get_id() == id && id != "config";
-                    is_known |= is_named;
-                    if is_named { flag.default_values(words(&value)) } else { flag }
-                })
-            });
-        }
+        command = change_flags(command, |flag| {
+            let is_named = *flag.get_id() == id && id != "config";
+            is_known |= is_named;
+            if is_named { flag.default_values(words(&value)) } else { flag }
+        });
         ensure!(is_known, "no setting is called `{name}`: they are named as the flags in --help");
     }
     Ok(command)
+}
+
+fn read(path: &Path) -> Result<Table> {
+    let text = fs::read_to_string(path)?;
+    // The usual message quotes the line, and someone will have put a secret there.
+    text.parse::<Table>().map_err(|error| {
+        let before = &text.as_bytes()[..error.span().map_or(0, |span| span.start)];
+        anyhow!("line {}: {}", before.split(|&byte| byte == b'\n').count(), error.message())
+    })
 }
 
 fn words(value: &Value) -> Vec<String> {

@@ -1,4 +1,6 @@
 //! A node's log: one line for each event on standard error, as text or as JSON.
+//!
+//! `tracing-subscriber`'s own formats can neither name the node on every line nor limit a flood.
 
 use std::collections::HashMap;
 use std::fmt;
@@ -8,7 +10,7 @@ use std::time::{Duration, Instant, SystemTime};
 use serde_json::{Map, Value};
 use tracing::callsite::Identifier;
 use tracing::field::{Field, Visit};
-use tracing::{Event, Level, Subscriber};
+use tracing::{Event, Level, Metadata, Subscriber};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::{FmtContext, FormatEvent, FormatFields};
@@ -17,8 +19,9 @@ use tracing_subscriber::registry::LookupSpan;
 /// For each kind of line by itself, so that a flood of one cannot hide another.
 const LINES_A_SECOND_MAX: u32 = 10;
 
-#[derive(Clone, Copy, clap::ValueEnum)]
+#[derive(Clone, Copy, Default, clap::ValueEnum)]
 pub(super) enum Format {
+    #[default]
     Text,
     Json,
 }
@@ -27,7 +30,7 @@ pub(super) fn start(node: &str, format: Format) {
     let filter = EnvFilter::try_from_env("BATON_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
     tracing_subscriber::fmt()
         .with_env_filter(filter)
-        .with_writer(|| crate::stderr::Stderr)
+        .with_writer(crate::stderr::writer)
         .with_ansi(false)
         .event_format(Lines { node: node.into(), format, allowances: Mutex::default() })
         .init();
@@ -64,6 +67,18 @@ impl Allowance {
     }
 }
 
+impl Lines {
+    /// As [`Allowance::take`], for this kind of line. Whoever asks for debug lines wants them all.
+    fn admit(&self, kind: &Metadata<'_>) -> Option<u64> {
+        if *kind.level() > Level::INFO {
+            return Some(0);
+        }
+        let now = Instant::now();
+        let mut allowances = self.allowances.lock().expect("a panic ends the process");
+        allowances.entry(kind.callsite()).or_insert_with(|| Allowance::new(now)).take(now)
+    }
+}
+
 impl<S, N> FormatEvent<S, N> for Lines
 where
     S: Subscriber + for<'a> LookupSpan<'a>,
@@ -76,16 +91,7 @@ where
         event: &Event<'_>,
     ) -> fmt::Result {
         let level = *event.metadata().level();
-        // Whoever asks for debug lines wants them all.
-        let dropped = if level > Level::INFO {
-            0
-        } else {
-            let (now, kind) = (Instant::now(), event.metadata().callsite());
-            let mut allowances = self.allowances.lock().expect("a panic ends the process");
-            let allowance = allowances.entry(kind).or_insert_with(|| Allowance::new(now));
-            let Some(dropped) = allowance.take(now) else { return Ok(()) };
-            dropped
-        };
+        let Some(dropped) = self.admit(event.metadata()) else { return Ok(()) };
         let time = humantime::format_rfc3339_millis(SystemTime::now());
         match self.format {
             Format::Text => {

@@ -1,6 +1,5 @@
 //! What every role has: a name, the cluster secret, its ports, and a place in the list.
 
-use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::{env, fs};
 
@@ -10,15 +9,17 @@ use baton_cluster::{Callee, answer_calls};
 use baton_protocol::{Member, Role};
 use baton_runtime::{Driver, Secret, admin, net};
 use rustix::process::{self, Resource, Rlimit, Signal};
-use serde_json::{Value, json};
+use serde_json::json;
 use tokio::net::TcpListener;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::address::Advertised;
+use super::announce::{Addresses, Announcement};
 use super::args::Common;
-use super::log;
+use super::{log, subcommand};
 
+/// Prepares this process, and runs `node` on its one thread.
 pub(super) fn run(dies_with_parent: bool, node: impl Future<Output = Result<()>>) -> Result<()> {
     if dies_with_parent {
         let parent = process::getppid();
@@ -45,6 +46,7 @@ pub(super) struct Node {
     pub secret: Secret,
     pub etcd: Option<Etcd>,
     pub ports: Ports,
+    pub addresses: Addresses,
     calls: TcpListener,
     admin: TcpListener,
     supervised: bool,
@@ -98,49 +100,55 @@ fn read_secret(common: &Common) -> Result<String> {
 
 impl Node {
     pub fn bind(common: &Common, role: Role) -> Result<Self> {
-        let (word, port) = match role {
-            Role::Gateway => ("gateway", 7100),
-            Role::Prefill => ("prefill", 7200),
-            Role::Decode => ("decode", 7300),
+        let port = match role {
+            Role::Gateway => 7100,
+            Role::Prefill => 7200,
+            Role::Decode => 7300,
         };
-        let text = read_secret(common)?;
+        let secret = read_secret(common)?;
         let ports = Ports {
             first: common.listen.unwrap_or((Ipv4Addr::LOCALHOST, port).into()),
-            may_leave_loopback: !text.trim().is_empty() || common.insecure_without_secret,
+            may_leave_loopback: !secret.trim().is_empty() || common.insecure_without_secret,
         };
         let calls = ports.listen("--listen", ports.first)?;
         let admin = ports.listen("--admin", common.admin.unwrap_or(ports.after_first(1)))?;
         let address = advertise(&calls, common.advertise.as_ref())?;
-        let name = common.name.clone().unwrap_or_else(|| format!("{word}@{address}"));
+        let name = common.name.clone().unwrap_or_else(|| format!("{}@{address}", subcommand(role)));
         log::start(&name, common.log_format);
-        let secret = Secret::new(text.trim());
+        let secret = Secret::new(secret.trim());
         Ok(Self {
             me: Member { name: name.into(), role, address: address.into() },
             etcd: Etcd::new(common.etcd.clone(), secret.clone()),
             secret,
             ports,
+            addresses: Addresses {
+                listen: calls.local_addr()?,
+                admin: admin.local_addr()?,
+                http: None,
+                nic: None,
+            },
             calls,
             admin,
             supervised: common.supervised,
         })
     }
 
-    /// Tells a supervisor, or else the log, what port 0 turned into, and the NIC's process id.
-    pub fn announcer(&self, mut line: Value) -> Result<impl Fn(Option<u32>) + use<>> {
-        line["listen"] = json!(self.calls.local_addr()?);
-        line["admin"] = json!(self.admin.local_addr()?);
-        let supervised = self.supervised;
+    /// Tells a supervisor, or else the log, where this node listens.
+    pub fn announce(&self) {
+        self.announcer()(None);
+    }
+
+    /// As [`Node::announce`], but a supervisor is told at each call, with the NIC's process id.
+    pub fn announcer(&self) -> impl Fn(Option<u32>) + use<> {
+        let Self { addresses, supervised, .. } = *self;
         if !supervised {
-            tracing::info!(advertised = %self.me.address, "started at {line}");
+            tracing::info!(advertised = %self.me.address, "started at {}", json!(addresses));
         }
-        Ok(move |nic_pid| {
-            let mut line = line.clone();
-            line["nic_pid"] = json!(nic_pid);
-            // A supervisor that has gone before this node could ask to die with it is noticed here.
-            if supervised && writeln!(std::io::stdout(), "{line}").is_err() {
-                std::process::exit(1);
+        move |nic_pid| {
+            if supervised {
+                Announcement { addresses, nic_pid }.tell_supervisor();
             }
-        })
+        }
     }
 
     /// Returns on SIGTERM or SIGINT. The ports stay open and the node listed, for the drain.

@@ -7,8 +7,9 @@ use std::process::Command;
 
 use anyhow::{Context, Result};
 use baton_cluster::membership::Endpoint;
+use baton_protocol::Role;
 
-use crate::node::Advertised;
+use crate::node::{Addresses, Advertised};
 
 /// Below the ports that a kernel gives to outgoing connections, even with a widened range.
 const BASE_PORT: u16 = 10_000;
@@ -71,16 +72,21 @@ impl Host {
         (ip, port).into()
     }
 
-    /// For the node at `place`: its links, its admin port and its NIC.
-    pub fn internal_addresses(&self, place: usize) -> Result<[SocketAddr; PORTS_PER_NODE]> {
+    /// All but the public port, for the node at `place` among this host's.
+    pub fn internal_addresses(&self, role: Role, place: usize) -> Result<Addresses> {
+        let [listen, admin, nic] = self.internal_ports(place)?.map(|port| self.address(port));
+        Ok(Addresses { listen, admin, http: None, nic: (role == Role::Decode).then_some(nic) })
+    }
+
+    fn internal_ports(&self, place: usize) -> Result<[u16; PORTS_PER_NODE]> {
         let base = self.base_port.unwrap_or(if self.advertised.is_some() { BASE_PORT } else { 0 });
         if base == 0 {
-            return Ok([self.address(0); PORTS_PER_NODE]);
+            return Ok([0; PORTS_PER_NODE]);
         }
         let last = u16::try_from(usize::from(base) + (place + 1) * PORTS_PER_NODE - 1).ok();
         let last =
             last.with_context(|| format!("--base-port {base}: too high for so many nodes"))?;
-        Ok([last - 2, last - 1, last].map(|port| self.address(port)))
+        Ok([last - 2, last - 1, last])
     }
 
     pub fn flags(&self, command: &mut Command) {

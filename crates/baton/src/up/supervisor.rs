@@ -1,22 +1,22 @@
 //! Keeps one node running, always at the same addresses.
 
-use std::net::SocketAddr;
+use std::fmt;
+use std::io::{self, Write};
 use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
-use std::{fmt, io};
 
 use anyhow::{Context, Result, bail};
-use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
-use serde::Deserialize;
+use baton_lab::fleet::signal;
+use baton_protocol::Role;
+use rustix::process::{Pid, Signal, WaitOptions, waitpid};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 use tokio::process::{Child, ChildStderr, Command};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::node::Advertised;
-use crate::state_dir::{Entry, Role};
-use crate::stderr::write_line;
+use crate::node::{Addresses, Advertised, Announcement};
+use crate::state_dir::Entry;
 
 const BACK_OFF_MIN: Duration = Duration::from_millis(20);
 const BACK_OFF_MAX: Duration = Duration::from_secs(2);
@@ -27,35 +27,7 @@ const LAST_WORDS_PATIENCE: Duration = Duration::from_millis(250);
 /// The latest process of every node that has started.
 pub type Roster = watch::Sender<Vec<Option<Entry>>>;
 
-#[derive(Clone, Copy, Deserialize)]
-pub struct Addresses {
-    pub listen: SocketAddr,
-    pub admin: SocketAddr,
-    pub http: Option<SocketAddr>,
-    pub nic: Option<SocketAddr>,
-}
-
-impl Addresses {
-    fn flags(self) -> impl Iterator<Item = String> {
-        let flags = [
-            ("--listen", Some(self.listen)),
-            ("--admin", Some(self.admin)),
-            ("--http", self.http),
-            ("--nic-listen", self.nic),
-        ];
-        flags.into_iter().filter_map(|(flag, address)| Some(format!("{flag}={}", address?)))
-    }
-}
-
-/// The line that a node prints once its ports are bound, and again whenever it replaces its NIC.
-#[derive(Deserialize)]
-struct Report {
-    #[serde(flatten)]
-    addresses: Addresses,
-    nic_pid: Option<u32>,
-}
-
-pub struct Node {
+pub struct Supervisor {
     pub name: String,
     pub role: Role,
     /// All but the addresses.
@@ -65,13 +37,13 @@ pub struct Node {
     pub host: Option<Advertised>,
     /// Of a gateway's public port.
     pub scheme: &'static str,
-    pub restart: bool,
+    pub restarts: bool,
 }
 
-impl Node {
+impl Supervisor {
     /// Runs the node, and lists it at `place` in the roster. A message on `stop` drains it, and
     /// dropping the sender kills it. Fails only if the node cannot start the first time.
-    pub async fn supervise(
+    pub async fn run(
         mut self,
         roster: Roster,
         place: usize,
@@ -80,7 +52,7 @@ impl Node {
         let mut back_off = BACK_OFF_MIN;
         loop {
             let born = Instant::now();
-            let ending = self.live(&roster, place, stop.clone()).await;
+            let ending = self.run_once(&roster, place, stop.clone()).await;
             if stop.has_changed().unwrap_or(true) {
                 return Ok(());
             }
@@ -94,14 +66,14 @@ impl Node {
             }
             tokio::select! {
                 _ = stop.changed() => return Ok(()),
-                () = sleep(back_off), if self.restart => log(&self.name, "starting again"),
+                () = sleep(back_off), if self.restarts => log(&self.name, "starting again"),
             }
             back_off = (back_off * 2).min(BACK_OFF_MAX);
         }
     }
 
     /// One life of the node. When this returns, its process and its NIC's are both gone.
-    async fn live(
+    async fn run_once(
         &mut self,
         roster: &Roster,
         place: usize,
@@ -109,15 +81,16 @@ impl Node {
     ) -> Result<ExitStatus> {
         let mut child = self.spawn().context("cannot start a process")?;
         let pid = child.id().expect("not yet waited for");
-        let mut reports = BufReader::new(child.stdout.take().expect("piped")).lines();
+        let mut announcements = BufReader::new(child.stdout.take().expect("piped")).lines();
         // Left unread until the node has started, because until then it holds the reason why not.
         let mut stderr = child.stderr.take();
         let mut nic_pid = None;
 
         let follow = async {
-            while let Some(line) = reports.next_line().await? {
-                let report: Report = serde_json::from_str(&line).context("bad report")?;
-                (self.addresses, nic_pid) = (report.addresses, report.nic_pid);
+            while let Some(line) = announcements.next_line().await? {
+                let heard: Announcement =
+                    serde_json::from_str(&line).context("bad announcement")?;
+                (self.addresses, nic_pid) = (heard.addresses, heard.nic_pid);
                 roster.send_modify(|nodes| nodes[place] = Some(self.entry(pid, nic_pid)));
                 if let Some(stderr) = stderr.take() {
                     tokio::spawn(relay(self.name.clone(), stderr));
@@ -127,7 +100,7 @@ impl Node {
         };
         let obey = async {
             while stop.changed().await.is_ok() {
-                Pid::from_raw(pid.cast_signed()).map(|pid| kill_process(pid, Signal::TERM));
+                _ = signal(pid, Signal::TERM);
             }
         };
         let followed = tokio::select! {
@@ -137,11 +110,11 @@ impl Node {
         };
 
         // Nodes keep nothing on disk, and a frozen one would heed no gentler signal.
-        let _ = child.start_kill();
+        _ = child.start_kill();
         let status = child.wait().await?;
         if let Some(nic) = nic_pid.and_then(|pid| Pid::from_raw(pid.cast_signed())) {
             // The kernel is killing it. This fails, harmlessly, if its decode saw it die first.
-            let _ = spawn_blocking(move || waitpid(Some(nic), WaitOptions::empty())).await;
+            _ = spawn_blocking(move || waitpid(Some(nic), WaitOptions::empty())).await;
         }
         followed?;
         match stderr {
@@ -182,9 +155,9 @@ impl Node {
 
 /// Why a node that never started says it did not.
 async fn last_words(mut stderr: ChildStderr) -> Option<String> {
-    // The node has gone, but a NIC that it never reported may still hold the pipe open.
+    // The node has gone, but a NIC that it never announced may still hold the pipe open.
     let mut bytes = Vec::new();
-    let _ = timeout(LAST_WORDS_PATIENCE, stderr.read_to_end(&mut bytes)).await;
+    _ = timeout(LAST_WORDS_PATIENCE, stderr.read_to_end(&mut bytes)).await;
     let text = String::from_utf8_lossy(&bytes);
     let error = text.lines().find_map(|line| line.strip_prefix("error: "));
     error.or(text.lines().last()).map(str::to_owned)
@@ -196,7 +169,7 @@ async fn relay(name: String, stderr: ChildStderr) {
         let line = String::from_utf8_lossy(&line);
         // A line of its log names the node already, and may be JSON. A panic's does not.
         if line.contains(&name) {
-            write_line(format!("{line}\n"));
+            write_line(line);
         } else {
             log(&name, line);
         }
@@ -204,5 +177,9 @@ async fn relay(name: String, stderr: ChildStderr) {
 }
 
 fn log(name: &str, line: impl fmt::Display) {
-    write_line(format!("{name}: {line}\n"));
+    write_line(format_args!("{name}: {line}"));
+}
+
+fn write_line(line: impl fmt::Display) {
+    _ = crate::stderr::writer().write_all(format!("{line}\n").as_bytes());
 }

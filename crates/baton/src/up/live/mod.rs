@@ -2,15 +2,14 @@
 
 use std::convert::Infallible;
 use std::env;
-use std::ffi::OsString;
 use std::net::Ipv4Addr;
-use std::path::Path;
+use std::path::PathBuf;
 use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_lab::fleet::{Fault, Fleet, Role, Signal, signal};
+use baton_lab::fleet::{Fault, Fleet, Node, Role, Signal, signal};
 use baton_lab::survey::{Contact, Survey};
 use baton_runtime::net;
 use http_body_util::combinators::BoxBody;
@@ -28,12 +27,6 @@ use tokio::process::Command;
 use tokio::sync::Mutex;
 use tokio::task::{JoinSet, spawn_blocking};
 
-const FILES: [(&str, &str, &str); 3] = [
-    ("/", "text/html; charset=utf-8", include_str!("index.html")),
-    ("/style.css", "text/css", include_str!("style.css")),
-    ("/script.js", "text/javascript", include_str!("script.js")),
-];
-
 /// Even if text were taken for markup, it could run nothing. No other site may frame the buttons.
 const POLICY: &str = "default-src 'self'; img-src data:; base-uri 'none'; frame-ancestors 'none'";
 
@@ -49,36 +42,34 @@ const NO_TLS: &str = "the page's chat and load need a fleet without --tls-cert";
 
 type Body = BoxBody<Bytes, hyper::Error>;
 
-pub struct Live {
+pub struct LivePage {
     listener: TcpListener,
-    page: Arc<Page>,
+    site: Arc<Site>,
 }
 
-struct Page {
-    state_dir: Box<Path>,
+struct Site {
+    state_dir: PathBuf,
     allow_faults: bool,
-    /// Tells `baton bench` of the tenants' keys.
-    key_flags: Vec<OsString>,
+    api_keys: Option<PathBuf>,
     loads: Mutex<JoinSet<()>>,
     /// However many browsers there are, the nodes get one survey at a time.
     surveying: Mutex<()>,
 }
 
-impl Live {
+impl LivePage {
     /// Always on loopback, whatever the nodes listen on: the page has no password.
     pub async fn bind(args: &super::Args) -> Result<Self> {
         let port = args.live_port;
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await;
-        let keys = args.api_keys.iter().flat_map(|file| ["--api-keys".into(), file.into()]);
-        let page = Page {
-            state_dir: args.state_dir.as_path().into(),
+        let site = Site {
+            state_dir: args.state_dir.clone(),
             allow_faults: args.faults,
-            key_flags: keys.collect(),
+            api_keys: args.api_keys.clone(),
             loads: Mutex::default(),
             surveying: Mutex::default(),
         };
         let advice = || format!("--live-port {port}: choose another, or 0 for a free one");
-        Ok(Self { listener: listener.with_context(advice)?, page: Arc::new(page) })
+        Ok(Self { listener: listener.with_context(advice)?, site: Arc::new(site) })
     }
 
     pub fn url(&self) -> Result<String> {
@@ -87,8 +78,8 @@ impl Live {
 
     pub async fn serve(self) -> Infallible {
         loop {
-            let (stream, page) = (net::accept(&self.listener).await, self.page.clone());
-            let service = service_fn(move |request| page.clone().answer(request));
+            let (stream, site) = (net::accept(&self.listener).await, self.site.clone());
+            let service = service_fn(move |request| site.clone().answer(request));
             let mut builder = server::conn::http1::Builder::new();
             tokio::spawn(
                 builder.timer(TokioTimer::new()).serve_connection(TokioIo::new(stream), service),
@@ -97,7 +88,7 @@ impl Live {
     }
 }
 
-impl Page {
+impl Site {
     async fn answer(self: Arc<Self>, request: Request<Incoming>) -> Result<Response<Body>> {
         let mut response = if is_our_own(request.method(), request.headers()) {
             let outcome = self.route(request).await;
@@ -114,8 +105,8 @@ impl Page {
 
     async fn route(&self, request: Request<Incoming>) -> Result<Response<Body>> {
         let path = request.uri().path();
-        if let Some((_, kind, text)) = FILES.into_iter().find(|file| file.0 == path) {
-            return Ok(respond(kind, text));
+        if let Some(response) = file(path) {
+            return Ok(response);
         }
         let fleet = Fleet::attach(&self.state_dir).context("the fleet is still starting")?;
         match (request.method(), &Vec::from_iter(path.split('/').skip(1))[..]) {
@@ -162,14 +153,7 @@ impl Page {
                 let nodes = fleet.nodes_of(Role::Decode)?;
                 spawn_blocking(move || crate::fault::inject(&nodes, fault)).await?
             }
-            ["kill", name] => {
-                // The list can be behind, and a dead node's number may be a stranger's by now.
-                let pid = fleet.node(name)?.pid;
-                let child = WaitId::Pid(Pid::from_raw(pid.cast_signed()).context("process 0")?);
-                let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-                ensure!(matches!(waitid(child, peek), Ok(None)), "{name} is dead already");
-                signal(pid, Signal::KILL)
-            }
+            ["kill", name] => kill(&fleet.node(name)?),
             _ => bail!("no such action"),
         }
     }
@@ -179,9 +163,9 @@ impl Page {
         ensure!(loads.len() < LOAD_STEPS_MAX, "for more load than this, use `baton bench`");
         let mut bench = Command::new(env::current_exe()?)
             .args(["bench", &format!("--load={LOAD_STEP}"), "--state-dir"])
-            .arg(&*self.state_dir)
+            .arg(&self.state_dir)
             .args(LOAD_FLAGS)
-            .args(&self.key_flags)
+            .args(self.api_keys.iter().flat_map(|file| ["--api-keys".as_ref(), file.as_os_str()]))
             .stdout(Stdio::null())
             .stderr(Stdio::null())
             .kill_on_drop(true)
@@ -189,6 +173,23 @@ impl Page {
         loads.spawn(async move { drop(bench.wait().await) });
         Ok(())
     }
+}
+
+fn file(path: &str) -> Option<Response<Body>> {
+    Some(match path {
+        "/" => respond("text/html; charset=utf-8", include_str!("index.html")),
+        "/style.css" => respond("text/css", include_str!("style.css")),
+        "/script.js" => respond("text/javascript", include_str!("script.js")),
+        _ => return None,
+    })
+}
+
+/// The list can be behind, and a dead node's process id may be a stranger's by now.
+fn kill(node: &Node) -> Result<()> {
+    let child = WaitId::Pid(Pid::from_raw(node.pid.cast_signed()).context("process 0")?);
+    let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+    ensure!(matches!(waitid(child, peek), Ok(None)), "{} is dead already", node.name);
+    signal(node.pid, Signal::KILL)
 }
 
 /// Any site can have a browser call this port. One that points its own name at 127.0.0.1 shows in
@@ -220,8 +221,8 @@ fn refuse(status: StatusCode, message: &str) -> Response<Body> {
     response
 }
 
-fn respond(kind: &'static str, body: impl Into<Bytes>) -> Response<Body> {
+fn respond(content_type: &'static str, body: impl Into<Bytes>) -> Response<Body> {
     let mut response = Response::new(Full::new(body.into()).map_err(|it| match it {}).boxed());
-    response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static(kind));
+    response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static(content_type));
     response
 }

@@ -1,0 +1,90 @@
+//! A gateway's process.
+
+use std::fs;
+use std::net::SocketAddr;
+
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
+use baton_cluster::membership::{Etcd, Membership};
+use baton_gateway::api::{self, ApiKeys, Tls};
+use baton_gateway::otlp::Tracer;
+use baton_protocol::Role;
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+
+use super::process::{Node, run};
+use super::{GatewayArgs, LINGER};
+
+const HTTP_PORT: u16 = 8000;
+
+pub fn gateway(args: GatewayArgs) -> Result<()> {
+    run(args.common.supervised, async {
+        let mut node = Node::bind(&args.common, Role::Gateway)?;
+        let address = args.http.unwrap_or((node.ports.first.ip(), HTTP_PORT).into());
+        let (keys, tls) = (api_keys(&args, address)?, tls(&args)?);
+        let http = node.ports.listen("--http", address)?;
+        node.addresses.http = Some(http.local_addr()?);
+        let membership = membership(&args, node.etcd.clone())?;
+        let tracer = args.otlp_endpoint.map(|collector| {
+            Tracer::start(collector, args.otlp_percent / 100.0, node.me.name.clone())
+        });
+        let driver = baton_gateway::shell::start(node.me.clone(), node.secret.clone(), tracer)?;
+        node.announce();
+        let (close, closing) = oneshot::channel();
+        let api = tokio::spawn(api::serve(http, tls, keys, driver.clone(), closing));
+        let watcher = driver.clone();
+        tokio::spawn(membership.watch(move |members| {
+            watcher.with(|shell, now| shell.gateway.set_members(now, members));
+        }));
+
+        let listed = node.serve_until_stopped(&driver).await?;
+        driver.with(|shell, _| shell.gateway.drain());
+        let finish = async {
+            driver.until(|shell| shell.gateway.open_requests() == 0).await;
+            // Every answer has been made, but a slow reader does not have all of it yet.
+            _ = close.send(());
+            api.await
+        };
+        _ = timeout(args.common.drain_timeout, finish).await;
+        driver.with(|shell, now| shell.gateway.stop(now));
+        // Only now, because a gateway that joins must send its cancels here too.
+        tokio::join!(listed.leave(), sleep(LINGER));
+        Ok(())
+    })
+}
+
+fn membership(args: &GatewayArgs, etcd: Option<Etcd>) -> Result<Membership> {
+    match (etcd, &args.members) {
+        (Some(etcd), None) => Ok(Membership::Etcd(etcd)),
+        (None, Some(path)) => {
+            // `baton up` can write the file only once its nodes have started.
+            if !path.exists() && !args.common.supervised {
+                tracing::warn!(path = %path.display(), "no --members file: waiting for it");
+            }
+            Ok(Membership::File(path.clone()))
+        }
+        _ => bail!("a gateway needs one list of the fleet: give either --etcd or --members"),
+    }
+}
+
+fn api_keys(args: &GatewayArgs, address: SocketAddr) -> Result<ApiKeys> {
+    let Some(path) = &args.api_keys else {
+        ensure!(
+            address.ip().is_loopback() || args.insecure_without_api_keys,
+            "--http {address}: other machines could reach it, and there are no API keys: give \
+             --api-keys, or say --insecure-without-api-keys"
+        );
+        return Ok(ApiKeys::default());
+    };
+    let flag = || format!("--api-keys {}", path.display());
+    fs::read_to_string(path).with_context(flag)?.parse().map_err(Error::msg).with_context(flag)
+}
+
+fn tls(args: &GatewayArgs) -> Result<Option<Tls>> {
+    match (&args.tls_cert, &args.tls_key) {
+        (None, None) => Ok(None),
+        (Some(chain), Some(key)) => Tls::from_files(chain, key).map(Some).map_err(|error| {
+            anyhow!("--tls-cert {} --tls-key {}: {error}", chain.display(), key.display())
+        }),
+        _ => bail!("TLS needs both --tls-cert and --tls-key"),
+    }
+}

@@ -1,0 +1,181 @@
+//! The flags of `baton up`, and the command line that they make for each node.
+
+use std::env;
+use std::net::{SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, bail, ensure};
+use baton_protocol::Role;
+
+use super::host::Host;
+use super::supervisor::Supervisor;
+use crate::node::{Model, subcommand};
+use crate::state_dir;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// How many gateways.
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    pub(super) gateways: u16,
+
+    /// How many prefill nodes.
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    pub(super) prefill: u16,
+
+    /// How many decode nodes, each with a NIC process.
+    #[arg(long, value_name = "N", default_value_t = 4)]
+    pub(super) decode: u16,
+
+    /// The first gateway's port; the others follow it. 0 picks free ports.
+    #[arg(long, default_value_t = 8000)]
+    port: u16,
+
+    /// The live page's port, which is always on loopback. 0 picks a free one.
+    #[arg(long, value_name = "PORT", default_value_t = 0)]
+    pub(super) live_port: u16,
+
+    #[command(flatten)]
+    model: Model,
+
+    /// How a NIC shuts out late writes: ticket by ticket, or a connection at a time.
+    #[arg(long, default_value = "revoke", value_parser = ["revoke", "drain"])]
+    fence: String,
+
+    /// Where to write fleet.json, which lists every node's process and addresses.
+    #[arg(long, value_name = "DIR", default_value_os_t = state_dir::default_path())]
+    pub(super) state_dir: PathBuf,
+
+    /// Accept only these keys: one `TENANT KEY` a line.
+    #[arg(long, value_name = "FILE")]
+    pub(super) api_keys: Option<PathBuf>,
+
+    /// Speak only TLS to clients, with this PEM chain of certificates.
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_cert: Option<PathBuf>,
+
+    /// The PEM private key of --tls-cert.
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    tls_key: Option<PathBuf>,
+
+    /// Send traces to this OpenTelemetry collector, over HTTP.
+    #[arg(long, value_name = "URL")]
+    otlp_endpoint: Option<String>,
+
+    /// Accept `baton fault`, and the live page's buttons for load and faults.
+    #[arg(long)]
+    pub(super) faults: bool,
+
+    /// Switch off safeguards, to prove that the tests can fail.
+    #[cfg(feature = "sabotage")]
+    #[arg(long, value_name = "WHAT", value_parser = ["no-fence", "no-fence,no-seals"])]
+    sabotage: Option<String>,
+
+    /// Leave this node dead if it dies.
+    #[arg(long, value_name = "NAME", hide = true)]
+    no_restart: Vec<String>,
+
+    /// Stop when the thread that started this process exits.
+    #[arg(long, hide = true)]
+    pub(super) supervised: bool,
+
+    #[command(flatten)]
+    pub(super) host: Host,
+}
+
+impl Args {
+    /// One for each node: the gateways, then prefill, and then decode.
+    pub(super) fn supervisors(&self, members: &Path) -> Result<Vec<Supervisor>> {
+        let program = env::current_exe().context("cannot find this program's file")?;
+        let secret = self.host.made_up_secret();
+        let mut supervisors = Vec::new();
+        for (place, (role, index)) in self.nodes()?.into_iter().enumerate() {
+            let name = self.host.name(format!("{}-{index}", subcommand(role)));
+            let mut command = Command::new(&program);
+            command.args([subcommand(role), "--name", &name]);
+            command.envs(secret.iter().map(|secret| ("BATON_SECRET", secret)));
+            self.host.flags(&mut command);
+            let mut addresses = self.host.internal_addresses(role, place)?;
+            match role {
+                Role::Gateway => {
+                    addresses.http = Some(self.gateway_address(index)?);
+                    self.gateway_flags(&mut command, members);
+                }
+                Role::Prefill => _ = command.args(self.model.flags()),
+                Role::Decode => self.decode_flags(command.args(self.model.flags())),
+            }
+            supervisors.push(Supervisor {
+                restarts: !self.no_restart.contains(&name),
+                name,
+                role,
+                command,
+                addresses,
+                host: self.host.advertised(),
+                scheme: if self.tls_cert.is_some() { "https" } else { "http" },
+            });
+        }
+        for name in &self.no_restart {
+            let is_known = supervisors.iter().any(|supervisor| supervisor.name == *name);
+            ensure!(is_known, "--no-restart {name}: the fleet has no node of that name");
+        }
+        Ok(supervisors)
+    }
+
+    /// Each node's role, and its number among those of that role.
+    fn nodes(&self) -> Result<Vec<(Role, u16)>> {
+        let mut nodes = Vec::new();
+        for (role, flag, count) in [
+            (Role::Gateway, "--gateways", self.gateways),
+            (Role::Prefill, "--prefill", self.prefill),
+            (Role::Decode, "--decode", self.decode),
+        ] {
+            ensure!(
+                count > 0 || self.host.is_one_of_many(),
+                "{flag} 0: a fleet needs at least one, unless --etcd lists others"
+            );
+            nodes.extend((0..count).map(|index| (role, index)));
+        }
+        ensure!(!nodes.is_empty(), "every count is 0, so there is nothing to run");
+        Ok(nodes)
+    }
+
+    fn gateway_address(&self, index: u16) -> Result<SocketAddr> {
+        let port = match self.port {
+            0 => 0,
+            first => first.checked_add(index).with_context(|| {
+                format!("--port {first}: too high for {} gateways", self.gateways)
+            })?,
+        };
+        let address = self.host.address(port);
+        // The gateway would find this out too, but would blame a flag that `up` does not have.
+        match TcpListener::bind(address) {
+            Ok(_) => Ok(address),
+            Err(error) => bail!("{address}: {error}: choose another --port, or 0 for a free one"),
+        }
+    }
+
+    fn gateway_flags(&self, command: &mut Command, members: &Path) {
+        if !self.host.is_one_of_many() {
+            command.arg("--members").arg(members);
+        }
+        command.args(self.host.insecure_without_api_keys.then_some("--insecure-without-api-keys"));
+        if let Some(file) = &self.api_keys {
+            command.arg("--api-keys").arg(file);
+        }
+        if let (Some(chain), Some(key)) = (&self.tls_cert, &self.tls_key) {
+            command.arg("--tls-cert").arg(chain).arg("--tls-key").arg(key);
+        }
+        if let Some(url) = &self.otlp_endpoint {
+            command.args(["--otlp-endpoint", url]);
+        }
+    }
+
+    fn decode_flags(&self, command: &mut Command) {
+        command.args(["--fence", &self.fence]);
+        command.args(self.faults.then_some("--faults"));
+        #[cfg(feature = "sabotage")]
+        if let Some(what) = &self.sabotage {
+            command.args(["--sabotage", what]);
+        }
+    }
+}
