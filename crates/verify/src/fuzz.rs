@@ -1,4 +1,4 @@
-//! What must hold for any bytes at all. The targets in `fuzz/` and the everyday tests both run these.
+//! What must hold for any bytes at all. The targets in `fuzz/` and the everyday tests run these.
 
 use baton_fabric::verbs::{Command, Event};
 use baton_fabric::{FaultKind, FenceKind, wire::Packet};
@@ -65,6 +65,7 @@ pub fn packets(mut bytes: &[u8]) {
     assert_eq!(bytes.len(), left);
 }
 
+/// Its numbers are bytes, so that most inputs decode.
 #[derive(Deserialize)]
 enum Step {
     Wait { milliseconds: u8 },
@@ -72,7 +73,7 @@ enum Step {
     Cancel { name: u8 },
     Hold(u8),
     Release(u8),
-    Inject { kind: FaultKind, for_cs: u8, up_to_ms: Option<u8> },
+    Inject { kind: FaultKind, for_centiseconds: u8, up_to_ms: Option<u8> },
     BreakLink(Role),
     Restart { prefill: bool },
     KillNic,
@@ -125,8 +126,11 @@ pub fn nodes(bytes: &[u8]) {
         (steps, script) = (steps + 1, rest);
     }
 
-    rig.answers.keys().copied().collect::<Vec<_>>().into_iter().for_each(|one| rig.close(one));
-    [Role::Prefill, Role::Decode].into_iter().for_each(|role| rig.break_link(role));
+    for client in Vec::from_iter(rig.answers.keys().copied()) {
+        rig.close(client);
+    }
+    rig.break_link(Role::Prefill);
+    rig.break_link(Role::Decode);
     if is_honest {
         rig.finish(&[])
     } else {
@@ -149,8 +153,8 @@ fn play(rig: &mut Rig, step: Step) {
         Step::Cancel { name } => rig.cancel(&named(name, 0)),
         Step::Hold(lane) => rig.hold(LANES[usize::from(lane) % LANES.len()]),
         Step::Release(lane) => rig.release(LANES[usize::from(lane) % LANES.len()]),
-        Step::Inject { kind, for_cs, up_to_ms } => {
-            rig.inject(kind, 10 * u32::from(for_cs), up_to_ms.map(u32::from));
+        Step::Inject { kind, for_centiseconds, up_to_ms } => {
+            rig.inject(kind, 10 * u32::from(for_centiseconds), up_to_ms.map(u32::from));
         }
         Step::BreakLink(role) => rig.break_link(role),
         Step::Restart { prefill: true } => rig.restart(Role::Prefill),
@@ -160,13 +164,14 @@ fn play(rig: &mut Rig, step: Step) {
     }
 }
 
+/// None if there is nobody to tell it to, or nothing to say again.
 fn tell(rig: &mut Rig, lie: Lie) -> Option<()> {
     let message = match lie {
         Lie::Call(Role::Gateway, call) => {
             rig.gateway.call(rig.now, CallerId(0), call);
-            return None;
+            return Some(());
         }
-        Lie::Call(role, call) => Message::Call(role, rig.link(role)?.0, call),
+        Lie::Call(role, call) => Message::Call(role, rig.caller(role)?, call),
         Lie::Reply(role, mut reply) => {
             // No fuzzer would guess these hashes.
             if let Reply::Claimed { key, .. } | Reply::Recalled { key, .. } = &mut reply {
@@ -175,11 +180,11 @@ fn tell(rig: &mut Rig, lie: Lie) -> Option<()> {
             if let Reply::Recalled { body, .. } = &mut reply {
                 *body = chat("0", 1).body;
             }
-            Message::Reply(role, rig.link(role)?.0, reply)
+            Message::Reply(role, rig.caller(role)?, reply)
         }
         Lie::Again { back, offset, change } => {
             match rig.history.iter().nth_back(back.into())?.clone() {
-                Message::Call(role, _, call) => Message::Call(role, rig.link(role)?.0, call),
+                Message::Call(role, _, call) => Message::Call(role, rig.caller(role)?, call),
                 Message::Packet(outlet, mut bytes) => {
                     *bytes.get_mut(usize::from(offset))? ^= change;
                     Message::Packet(outlet, bytes)

@@ -6,9 +6,13 @@
 
 mod client;
 pub mod fuzz;
+mod lanes;
+mod nodes;
 mod ram;
 mod rig;
 
 pub use client::{Answer, chat};
+pub use lanes::{Lane, Message};
+pub use nodes::{decode_node, member, page_bytes};
 pub use ram::Ram;
-pub use rig::{Lane, Message, Rig, decode_node, page_bytes};
+pub use rig::Rig;

@@ -1,4 +1,4 @@
-//! A pool's memory, with a witness.
+//! A pool's memory that notes what the NIC copies and decode reads, to catch a stale write in the act.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -20,6 +20,7 @@ pub struct Ram {
 struct Shared {
     pages: Vec<Vec<u8>>,
     read: BTreeSet<Page>,
+    /// By the NIC, since [`Ram::stray_copies`] was last called.
     copied: Vec<Page>,
     uses_by_decode: usize,
 }

@@ -1,59 +1,26 @@
 //! A gateway, a prefill node, a decode node and its NIC, joined by lanes that a test can hold.
+//!
+//! A test [holds](Rig::hold) a lane to open a race, acts, and [finishes](Rig::finish). Every step
+//! delivers all that is not held before it returns, and time passes only in [`Rig::run_ms`].
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use baton_decode::{self as decode, Decode, Sabotage};
-use baton_fabric::verbs::{Command, Event};
-use baton_fabric::{Fault, FaultKind, FaultyNic, FenceKind, Memory, Nic, wire::Packet};
+use baton_decode::{self as decode, Decode};
+use baton_fabric::verbs::Command;
+use baton_fabric::{Fault, FaultKind, FaultyNic, FenceKind, Memory, wire::Packet};
 use baton_gateway::{self as gateway, Chat, ClientId, Gateway, LinkId};
-use baton_model::{PageLayout, Profile};
+use baton_model::Profile;
 use baton_pool::{Counts, Ticket};
 use baton_prefill::{self as prefill, OutletId, Prefill};
-use baton_protocol::{Call, CallerId, Member, Reply, Role, seal};
+use baton_protocol::{CallerId, Role};
 
-use crate::{Answer, Ram};
+use crate::nodes::{nic_for, prefill_node};
+use crate::{Answer, Lane, Message, Ram, decode_node, member, page_bytes};
 
-/// Messages in one lane keep their order, and take no time unless the lane is held.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lane {
-    To(Role),
-    From(Role),
-    /// Held, prefill's connection has no room, so its pages cannot leave.
-    Socket,
-    /// Held, pages have left prefill and have not reached the NIC.
-    Writes,
-    Commands,
-    Events,
-    /// Held, a NIC that decode has killed goes on running.
-    NicExit,
-}
-
-#[derive(Clone, Debug)]
-pub enum Message {
-    Call(Role, CallerId, Call),
-    HangUp(Role, CallerId),
-    Reply(Role, CallerId, Reply),
-    Room(OutletId),
-    Packet(OutletId, Vec<u8>),
-    Command(Command),
-    Event(Event),
-    NicExit,
-}
-
-impl Message {
-    fn lane(&self) -> Lane {
-        match *self {
-            Self::Call(role, ..) | Self::HangUp(role, _) => Lane::To(role),
-            Self::Reply(role, ..) => Lane::From(role),
-            Self::Room(_) => Lane::Socket,
-            Self::Packet(..) => Lane::Writes,
-            Self::Command(_) => Lane::Commands,
-            Self::Event(_) => Lane::Events,
-            Self::NicExit => Lane::NicExit,
-        }
-    }
-}
+/// Whom the gateway can call, by name. The peer is listed only on request.
+const MEMBERS: [(&str, Role); 3] =
+    [("peer", Role::Gateway), ("prefill", Role::Prefill), ("decode", Role::Decode)];
 
 pub struct Rig {
     pub now: Duration,
@@ -61,50 +28,29 @@ pub struct Rig {
     pub prefill: Prefill,
     pub decode: Decode<Ram>,
     pub ram: Ram,
-    pub in_flight: VecDeque<Message>,
+    in_flight: VecDeque<Message>,
     /// Every message that has been sent, for a test to inspect or to send again.
     pub history: Vec<Message>,
     pub answers: BTreeMap<ClientId, Answer>,
-    pub stray_copies: usize,
+    /// How many of the NIC's copies have landed where a fence should have stopped them.
+    pub(crate) stray_copies: usize,
     nic: FaultyNic<Ram>,
     fence: FenceKind,
     held: Vec<Lane>,
+    /// The gateway's links, by the names that their far ends have for them.
     links: BTreeMap<CallerId, (Role, LinkId)>,
     broken_outlets: BTreeSet<OutletId>,
     serial: u64,
 }
-
-pub fn page_bytes() -> usize {
-    seal::sealed_bytes(PageLayout::default())
-}
-
-pub fn decode_node(ram: &Ram, profile: Profile, seed: u8) -> Decode<Ram> {
-    let (layout, sabotage) = (PageLayout::default(), Sabotage::default());
-    let settings = decode::Settings { layout, profile, nic_address: "nic".into(), sabotage };
-    Decode::new(settings, ram.clone(), [seed; 32])
-}
-
-fn prefill_node(pages: u32) -> Prefill {
-    let (layout, profile) = (PageLayout::default(), Profile::Quillmark);
-    Prefill::new(prefill::Settings { layout, profile, pages })
-}
-
-fn nic_for(decode: &Decode<Ram>, ram: &Ram, fence: FenceKind) -> FaultyNic<Ram> {
-    FaultyNic::new(Nic::new(decode.pool().incarnation(), ram.for_nic(), fence), 0)
-}
-
-const MEMBERS: [(&str, Role); 3] =
-    [("peer", Role::Gateway), ("prefill", Role::Prefill), ("decode", Role::Decode)];
 
 impl Rig {
     /// Each worker has `pages` pages. Keep them few, so that everything collides.
     pub fn new(fence: FenceKind, pages: u32) -> Self {
         let ram = Ram::new(pages);
         let decode = decode_node(&ram, Profile::Quillmark, 0);
-        let me = Member { name: "gateway".into(), role: Role::Gateway, address: "gateway".into() };
         let mut rig = Self {
             now: Duration::ZERO,
-            gateway: Gateway::new(me),
+            gateway: Gateway::new(member("gateway", Role::Gateway)),
             prefill: prefill_node(pages),
             nic: nic_for(&decode, &ram, fence),
             decode,
@@ -159,9 +105,8 @@ impl Rig {
 
     /// Takes away whatever a lane is holding, and releases it.
     pub fn intercept(&mut self, lane: Lane) -> Vec<Message> {
-        let taken: Vec<Message>;
-        let kept: Vec<Message>;
-        (taken, kept) = self.in_flight.drain(..).partition(|message| message.lane() == lane);
+        let (taken, kept): (Vec<_>, Vec<_>) =
+            self.in_flight.drain(..).partition(|message| message.lane() == lane);
         self.in_flight = kept.into();
         self.release(lane);
         taken
@@ -193,7 +138,8 @@ impl Rig {
     }
 
     pub fn break_link(&mut self, role: Role) {
-        if let Some((_, link)) = self.link(role) {
+        if let Some(caller) = self.caller(role) {
+            let (_, link) = self.links[&caller];
             self.gateway.link_down(self.now, link, false);
         }
         self.settle();
@@ -263,18 +209,18 @@ impl Rig {
         self.history.iter().filter(|message| message.lane() == lane).cloned().collect()
     }
 
-    /// The gateway's current link to a node, by the names that the two ends have for it.
-    pub fn link(&self, role: Role) -> Option<(CallerId, LinkId)> {
-        self.links.iter().find_map(|(&caller, &(to, link))| (to == role).then_some((caller, link)))
+    /// What that node calls the gateway's current link to it.
+    pub fn caller(&self, role: Role) -> Option<CallerId> {
+        self.links.iter().find_map(|(&caller, &(to, _))| (to == role).then_some(caller))
     }
 
     fn list(&mut self, members: &[(&str, Role)]) {
-        let member =
-            |&(name, role): &(&str, _)| Member { name: name.into(), role, address: name.into() };
-        self.gateway.set_members(self.now, members.iter().map(member).collect());
+        let members = members.iter().map(|&(name, role)| member(name, role));
+        self.gateway.set_members(self.now, members.collect());
         self.settle();
     }
 
+    /// Delivers messages, oldest first, until all that are left are held.
     fn settle(&mut self) {
         loop {
             self.collect();
@@ -321,6 +267,7 @@ impl Rig {
         self.in_flight.retain(|message| !matches!(message.lane(), Lane::Commands | Lane::Events));
     }
 
+    /// Each packet becomes a message of its own, so that a test can reorder them.
     fn empty_outlet(&mut self, outlet: OutletId) {
         let mut bytes = Vec::new();
         self.prefill.fill(self.now, outlet, &mut bytes);

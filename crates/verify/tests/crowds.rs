@@ -3,15 +3,14 @@
 use std::time::Duration;
 
 use baton_gateway::{Action, ClientId, Gateway};
-use baton_protocol::{Call, Member, Reply, Role};
-use baton_verify::chat;
+use baton_protocol::{Call, Reply, Role};
+use baton_verify::{chat, member};
 
 /// A gateway whose links to these nodes are all up.
 fn gateway_among(nodes: &[(&str, Role)]) -> Gateway {
-    let member =
-        |&(name, role): &(&str, Role)| Member { name: name.into(), role, address: name.into() };
-    let mut gateway = Gateway::new(member(&("me", Role::Gateway)));
-    gateway.set_members(Duration::ZERO, nodes.iter().map(member).collect());
+    let mut gateway = Gateway::new(member("me", Role::Gateway));
+    let members = nodes.iter().map(|&(name, role)| member(name, role));
+    gateway.set_members(Duration::ZERO, members.collect());
     for action in Vec::from_iter(gateway.actions()) {
         if let Action::Dial(link, _) = action {
             gateway.link_up(Duration::ZERO, link);

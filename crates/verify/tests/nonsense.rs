@@ -9,7 +9,7 @@ use baton_protocol::{Call, Claimed, Load, Log, Reply, Role};
 use baton_verify::{Lane, Message, Rig, chat};
 
 fn say(rig: &mut Rig, role: Role, reply: Reply) {
-    rig.send([Message::Reply(role, rig.link(role).unwrap().0, reply)]);
+    rig.send([Message::Reply(role, rig.caller(role).unwrap(), reply)]);
 }
 
 #[test]

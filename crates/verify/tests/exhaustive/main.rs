@@ -4,45 +4,22 @@
 //! times or never, which covers delay, reordering, duplicates and loss. A write that has passed its
 //! check may wait for ever for its copy. Commands and events wait in queues. A request may be
 //! cancelled, and the NIC killed, at any point.
-//!
-//! The nodes cannot be cloned or hashed. So a state is the moves that led to it, played again from
-//! the start, and two states are the same if all that went into the nodes and came out of them is.
 
-mod moves;
+mod model;
+mod world;
 
-use std::collections::VecDeque;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
-
-use baton_decode::Decode;
-use baton_fabric::verbs::{Command, Epoch, Event};
-use baton_fabric::{FenceKind, Nic, Permit, wire::Write};
-use baton_model::{PAGE_TOKENS, Profile, TokenId};
-use baton_pool::{Counts, Ticket};
+use baton_fabric::FenceKind;
+use baton_model::{PAGE_TOKENS, TokenId};
 use baton_protocol::seal::{self, Origin, PromptDigest};
 use baton_protocol::{AttemptId, NodeId, Priority, Reserve, Tenant};
-use baton_verify::{Ram, decode_node, page_bytes};
-use stateright::{Checker, HasDiscoveries, Model, Property};
+use baton_verify::page_bytes;
+use stateright::{Checker, HasDiscoveries, Model};
 
-const NO_STRAY: &str = "no copy lands on a page that is live or has another generation";
+use model::NO_STRAY;
+use world::Move;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Move {
-    Reserve,
-    Cancel(usize),
-    DeliverCommand,
-    DeliverEvent,
-    Check {
-        request: usize,
-        position: usize,
-    },
-    Copy(usize),
-    /// Drain only: the sender's word, behind its last write, that it will write no more.
-    End(usize),
-    /// Drain only.
-    LosePatience,
-    Step,
-    KillNic,
-}
+/// How many writes may wait between their check and their copy.
+const COPIES_UNDER_WAY_MAX: usize = 2;
 
 /// A wrong fence, made by handing decode a forged proof.
 #[derive(Clone, Copy, PartialEq)]
@@ -51,55 +28,17 @@ enum Mistake {
     CheckButDoNotWaitForCopies,
 }
 
+/// What stays the same in every order of events.
 struct Tiny {
     fence: FenceKind,
     pages: u32,
     prompts: Vec<Prompt>,
-    copies_under_way_max: usize,
     mistake: Option<Mistake>,
 }
 
 struct Prompt {
     reserve: Reserve,
     sealed: Vec<Vec<u8>>,
-}
-
-struct World<'a> {
-    tiny: &'a Tiny,
-    decode: Decode<Ram>,
-    nic: Nic<Ram>,
-    ram: Ram,
-    permits: Vec<(Write, Permit)>,
-    seen: Seen,
-}
-
-/// With the pool, this determines what the nodes will do next.
-#[derive(Default, Hash)]
-struct Seen {
-    requests: Vec<Request>,
-    commands: VecDeque<Command>,
-    events: VecDeque<Event>,
-    open_epoch: Option<Epoch>,
-    nic_was_killed: bool,
-    stray_copies: usize,
-}
-
-#[derive(Default, Hash)]
-struct Request {
-    ticket: Option<Ticket>,
-    /// Its sender has the ticket, and has not sent `End`.
-    may_write: Option<Epoch>,
-    is_wanted: bool,
-    /// What the NIC has been told since it bound the ticket, until it reports it closed.
-    at_nic: Option<AtNic>,
-}
-
-#[derive(Default, Hash)]
-struct AtNic {
-    copied: u8,
-    closed: bool,
-    ended: bool,
-    patience_lost: bool,
 }
 
 impl Tiny {
@@ -120,100 +59,12 @@ impl Tiny {
             };
             Prompt { reserve, sealed }
         });
-        Self { fence, pages, prompts: prompts.collect(), copies_under_way_max: 2, mistake: None }
-    }
-
-    fn replay(&self, moves: &[Move]) -> World<'_> {
-        let ram = Ram::new(self.pages);
-        let decode = decode_node(&ram, Profile::Instant, 0);
-        let nic = Nic::new(decode.pool().incarnation(), ram.for_nic(), self.fence);
-        let (permits, seen) = (Vec::new(), Seen::default());
-        let mut world = World { tiny: self, decode, nic, ram, permits, seen };
-        moves.iter().for_each(|&next| world.play(next));
-        world
-    }
-
-    fn state(&self, moves: Vec<Move>) -> State {
-        let world = self.replay(&moves);
-        let writes: Vec<&Write> = world.permits.iter().map(|(write, _)| write).collect();
-        let decode = (format!("{:?}", world.decode.pool()), world.decode.wake_at());
-        let all = (&world.seen, writes, decode, world.decode.counters().seal_failures);
-        State { fingerprint: BuildHasherDefault::<DefaultHasher>::new().hash_one(all), moves }
+        Self { fence, pages, prompts: prompts.collect(), mistake: None }
     }
 
     fn check(self) -> impl Checker<Self> {
         let checker = self.checker().threads(2).finish_when(HasDiscoveries::AnyFailures);
         checker.spawn_bfs().join()
-    }
-}
-
-#[derive(Clone, Debug)]
-struct State {
-    moves: Vec<Move>,
-    fingerprint: u64,
-}
-
-impl Hash for State {
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        self.fingerprint.hash(hasher);
-    }
-}
-
-impl PartialEq for State {
-    fn eq(&self, other: &Self) -> bool {
-        self.fingerprint == other.fingerprint
-    }
-}
-
-impl Model for Tiny {
-    type State = State;
-    type Action = Move;
-
-    fn init_states(&self) -> Vec<State> {
-        vec![self.state(Vec::new())]
-    }
-
-    fn actions(&self, state: &State, moves: &mut Vec<Move>) {
-        let world = self.replay(&state.moves);
-        if world.seen.stray_copies == 0 {
-            moves.extend(world.moves());
-        }
-    }
-
-    fn next_state(&self, state: &State, next: Move) -> Option<State> {
-        Some(self.state([&state.moves[..], &[next]].concat()))
-    }
-
-    fn properties(&self) -> Vec<Property<Self>> {
-        vec![
-            Property::<Self>::always(NO_STRAY, |tiny, state| {
-                tiny.replay(&state.moves).seen.stray_copies == 0
-            }),
-            Property::<Self>::always(
-                "pages add up, pass their seals and can all come back",
-                |tiny, state| {
-                    let (world, pages) = (tiny.replay(&state.moves), tiny.pages as usize);
-                    let Counts { free, receiving, live, quarantined } = world.counts();
-                    free + receiving + live + quarantined == pages
-                        && world.decode.counters().seal_failures == 0
-                        && world.wind_down().free == pages
-                },
-            ),
-            // Without this, a world in which nothing happens would pass.
-            Property::<Self>::sometimes(
-                "a late write is refused beside a live stranger",
-                |tiny, state| {
-                    let mut world = tiny.replay(&state.moves);
-                    let late = Move::Check { request: 0, position: 0 };
-                    if !world.moves().contains(&late) || world.seen.requests[0].is_wanted {
-                        return false;
-                    }
-                    let refused = world.nic.refused();
-                    world.play(late);
-                    world.counts().live > 0 && world.nic.refused() > refused
-                },
-            ),
-        ]
     }
 }
 
@@ -228,8 +79,8 @@ fn holds(fence: FenceKind, pages: u32, prompt_pages: &[usize]) {
 
 fn counterexample(mistake: Mistake) -> Vec<Move> {
     let tiny = Tiny { mistake: Some(mistake), ..Tiny::new(FenceKind::Revoke, 2, &[2, 2]) };
-    let moves = tiny.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
-    moves.assert_any_discovery(NO_STRAY).into_actions()
+    let checker = tiny.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+    checker.assert_any_discovery(NO_STRAY).into_actions()
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_fabric::FaultKind;
+use baton_fabric::{FaultKind, FenceKind};
 use baton_gateway::{Chat, Code};
 use baton_protocol::{RequestKey, Role, Tenant};
 use baton_verify::{Lane, Rig, chat};
@@ -26,7 +26,7 @@ fn a_retry_that_races_its_original_gets_the_same_answer() {
 
 #[test]
 fn a_gateway_that_never_saw_a_request_can_resume_it() {
-    let mut first = Rig::new(Default::default(), 2);
+    let mut first = Rig::new(FenceKind::default(), 2);
     let original = open_and_stream(&mut first, "only");
     let resume_after = first.answers[&original].cursor.map(|cursor| cursor.id());
     with_each_fence(2, |mut rig| {

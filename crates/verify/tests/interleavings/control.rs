@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_fabric::{FaultKind, FenceKind};
 use baton_gateway::Code;
-use baton_protocol::{AttemptId, Call, CallerId, Reply, Role};
+use baton_protocol::{AttemptId, Call, CallerId, Reply, Reserve, Role};
 use baton_verify::{Lane, Message, Rig, chat};
 
 use crate::{late_writes, open_and_intercept, open_and_stream, refused, with_each_fence};
@@ -179,7 +179,7 @@ fn a_forgotten_ticket_is_fenced_whether_the_node_is_idle_or_busy() {
             Message::Call(_, _, Call::Reserve(reserve)) => Some(reserve.clone()),
             _ => None,
         });
-        let reserve = baton_protocol::Reserve { attempt: AttemptId(0), ..reserve.unwrap() };
+        let reserve = Reserve { attempt: AttemptId(0), ..reserve.unwrap() };
         rig.send([Message::Call(Role::Decode, CallerId(0), Call::Reserve(reserve))]);
         for request in 0..500 {
             if is_busy {
@@ -196,7 +196,8 @@ fn a_forgotten_ticket_is_fenced_whether_the_node_is_idle_or_busy() {
 fn a_jump_of_the_clock_frees_nothing() {
     with_each_fence(2, |mut rig| {
         open_and_intercept(&mut rig, "only");
-        [Lane::Events, Lane::NicExit].into_iter().for_each(|lane| rig.hold(lane));
+        rig.hold(Lane::Events);
+        rig.hold(Lane::NicExit);
         for _ in 0..3 {
             rig.now += Duration::from_secs(86_400);
             rig.run_ms(1000);

@@ -1,7 +1,7 @@
 //! Races at the pages that are being written.
 
 use baton_fabric::{FaultKind, FenceKind, wire::HEADER_BYTES};
-use baton_gateway::Code;
+use baton_gateway::{Chat, Code};
 use baton_pool::PageId;
 use baton_protocol::Role;
 use baton_verify::{Lane, Message, Rig, chat};
@@ -187,8 +187,7 @@ fn a_nic_that_does_not_answer_is_killed_and_its_pages_wait_for_its_exit() {
 fn a_cancel_at_any_moment_spoils_no_prefix_that_others_share() {
     for after_ms in 0..8 {
         with_each_fence(16, |mut rig| {
-            let sharer =
-                |name| baton_gateway::Chat { prompt: chat("first", 4).prompt, ..chat(name, 4) };
+            let sharer = |name| Chat { prompt: chat("first", 4).prompt, ..chat(name, 4) };
             rig.open(chat("first", 4));
             let beside = rig.open(sharer("beside"));
             rig.run_ms(after_ms);

@@ -4,7 +4,7 @@ use baton_fabric::FenceKind;
 use baton_protocol::Role;
 use baton_verify::{Lane, Rig, chat};
 
-use crate::with_each_fence;
+use crate::{refused, with_each_fence};
 
 #[test]
 fn a_page_stays_pinned_until_its_bytes_have_left() {
@@ -30,7 +30,7 @@ fn an_aborted_prompts_pages_never_leave_under_its_ticket_once_they_are_reused() 
         let next = rig.open(chat("next", 2));
         rig.run_ms(50);
         rig.finish(&[next]);
-        assert_eq!(crate::refused(&rig), 0);
+        assert_eq!(refused(&rig), 0);
     });
 }
 

@@ -1,0 +1,93 @@
+//! The tiny world as stateright sees it, and what must hold in it.
+//!
+//! The nodes cannot be cloned or hashed. So a state is the moves that led to it, played again from
+//! the start, and two states are the same if all that went into the nodes and came out of them is.
+
+use std::hash::{Hash, Hasher};
+
+use baton_pool::Counts;
+use stateright::{Model, Property};
+
+use crate::Tiny;
+use crate::world::{Move, World};
+
+pub(crate) const NO_STRAY: &str = "no copy lands on a page that is live or has another generation";
+
+#[derive(Clone, Debug)]
+pub(crate) struct State {
+    moves: Vec<Move>,
+    fingerprint: u64,
+}
+
+impl State {
+    fn new(tiny: &Tiny, moves: Vec<Move>) -> Self {
+        Self { fingerprint: World::after(tiny, &moves).fingerprint(), moves }
+    }
+}
+
+impl Hash for State {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.fingerprint.hash(hasher);
+    }
+}
+
+impl PartialEq for State {
+    fn eq(&self, other: &Self) -> bool {
+        self.fingerprint == other.fingerprint
+    }
+}
+
+impl Model for Tiny {
+    type State = State;
+    type Action = Move;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::new(self, Vec::new())]
+    }
+
+    fn actions(&self, state: &State, moves: &mut Vec<Move>) {
+        let world = World::after(self, &state.moves);
+        if world.stray_copies() == 0 {
+            moves.extend(world.moves());
+        }
+    }
+
+    fn next_state(&self, state: &State, next: Move) -> Option<State> {
+        Some(State::new(self, [&state.moves[..], &[next]].concat()))
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(NO_STRAY, no_copy_strays),
+            Property::always(
+                "pages add up, pass their seals and can all come back",
+                pages_are_sound,
+            ),
+            Property::sometimes("a late write is refused beside a live stranger", the_race_happens),
+        ]
+    }
+}
+
+fn no_copy_strays(tiny: &Tiny, state: &State) -> bool {
+    World::after(tiny, &state.moves).stray_copies() == 0
+}
+
+fn pages_are_sound(tiny: &Tiny, state: &State) -> bool {
+    let (world, pages) = (World::after(tiny, &state.moves), tiny.pages as usize);
+    let Counts { free, receiving, live, quarantined } = world.counts();
+    free + receiving + live + quarantined == pages
+        && world.seal_failures() == 0
+        && world.wind_down().free == pages
+}
+
+/// Without this, a world in which nothing happens would pass.
+fn the_race_happens(tiny: &Tiny, state: &State) -> bool {
+    let mut world = World::after(tiny, &state.moves);
+    let late = Move::Check { request: 0, position: 0 };
+    if !world.moves().contains(&late) || world.is_wanted(0) {
+        return false;
+    }
+    let refused = world.refused();
+    world.play(late);
+    world.counts().live > 0 && world.refused() > refused
+}
