@@ -4,11 +4,15 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::{Method, Request, Response, StatusCode, header::CONTENT_TYPE};
+use http::header::{CONTENT_TYPE, ORIGIN};
+use http::{Method, Request, Response, StatusCode};
 use http_body_util::{BodyExt, Full, Limited};
-use hyper::{body::Incoming, server::conn::http1, service::service_fn};
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use tokio::{net::TcpListener, time::timeout};
+use tokio::net::TcpListener;
+use tokio::time::timeout;
 
 use crate::{Driver, Metrics, Shell, net};
 
@@ -62,7 +66,7 @@ async fn answer<S: Admin>(
             say(StatusCode::OK, "ready")
         }
         (&Method::GET, "/health") => say(StatusCode::SERVICE_UNAVAILABLE, "not ready"),
-        (&Method::POST, _) if request.headers().contains_key(http::header::ORIGIN) => {
+        (&Method::POST, _) if request.headers().contains_key(ORIGIN) => {
             say(StatusCode::FORBIDDEN, "a web page may not post here")
         }
         (&Method::POST, "/fault") => inject(request.into_body(), &driver).await,

@@ -1,6 +1,6 @@
 //! A node's figures at one instant, as Prometheus text.
 //!
-//! By hand: the official crate's histogram would take a lock for every token.
+//! By hand, because `prometheus-client`'s histogram would take a lock for every token.
 
 use std::fmt::{Display, Write};
 use std::time::Duration;
@@ -46,7 +46,8 @@ impl Histogram {
     }
 }
 
-/// State machines keep plain numbers, and write them in here when scraped.
+/// State machines keep plain numbers, and write them in here when scraped. Every name gains
+/// `baton_`, and a counter's gains `_total`.
 #[derive(Default)]
 pub struct Metrics(String);
 
@@ -59,6 +60,7 @@ impl Metrics {
         self.family(name, "gauge", help, [("", value)]);
     }
 
+    /// One series for each value of the one label.
     pub fn counters(
         &mut self,
         (name, label): (&str, &'static str),
@@ -68,6 +70,7 @@ impl Metrics {
         self.family(&format!("{name}_total"), "counter", help, labelled(label, values));
     }
 
+    /// As [`Metrics::counters`].
     pub fn gauges(
         &mut self,
         (name, label): (&str, &'static str),

@@ -10,7 +10,11 @@ use tokio::time::{sleep, timeout};
 
 use crate::{Purpose, Secret};
 
+const BACKLOG_CONNECTIONS: u32 = 4096;
+const ACCEPT_BACK_OFF: Duration = Duration::from_millis(100);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(60);
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// TCP backs off exponentially during a partition, and would stay quiet long after it healed.
 /// A new connection recovers at once.
@@ -23,7 +27,7 @@ pub fn listen(flag: &str, address: SocketAddr) -> io::Result<TcpListener> {
         socket.set_reuseaddr(true)?;
         socket.set_nodelay(true)?;
         socket.bind(address)?;
-        socket.listen(4096)
+        socket.listen(BACKLOG_CONNECTIONS)
     };
     bind().map_err(|error| {
         io::Error::new(error.kind(), format!("{flag} {address}: {error}: choose another address"))
@@ -37,7 +41,7 @@ pub async fn accept(listener: &TcpListener) -> TcpStream {
             Ok((stream, _)) => return stream,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
-                sleep(Duration::from_millis(100)).await;
+                sleep(ACCEPT_BACK_OFF).await;
             }
         }
     }
@@ -84,8 +88,8 @@ pub async fn serve<F>(
 pub fn give_up_after(stream: &TcpStream, silence: Duration) -> io::Result<()> {
     sockopt::set_tcp_user_timeout(stream, silence.as_millis() as u32)?;
     sockopt::set_socket_keepalive(stream, true)?;
-    sockopt::set_tcp_keepidle(stream, Duration::from_secs(60))?;
-    Ok(sockopt::set_tcp_keepintvl(stream, Duration::from_secs(5))?)
+    sockopt::set_tcp_keepidle(stream, KEEP_ALIVE_AFTER)?;
+    Ok(sockopt::set_tcp_keepintvl(stream, KEEP_ALIVE_INTERVAL)?)
 }
 
 /// Connections break all the time. Only a peer that talks nonsense needs an operator.

@@ -47,6 +47,7 @@ impl Secret {
         blake3::keyed_hash(&blake3::derive_key("baton signature", &self.0), bytes)
     }
 
+    /// The dialler's half of the handshake.
     pub(crate) async fn introduce(
         &self,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
@@ -59,6 +60,7 @@ impl Secret {
         expect_mac(stream, self.mac(Side::Listener, purpose, nonces)).await
     }
 
+    /// The listener's half.
     pub(crate) async fn challenge(
         &self,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
@@ -87,11 +89,11 @@ async fn read_greeting(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Nonc
     let (mut magic, mut nonce) = ([0; MAGIC.len()], Nonce::default());
     stream.read_exact(&mut magic).await?;
     if magic != *MAGIC {
-        return Err(refusal("the peer does not speak Baton's internal protocol".into()));
+        return Err(refusal("the peer does not speak Baton's internal protocol"));
     }
     let version = stream.read_u16_le().await?;
     if version != WIRE_VERSION {
-        return Err(refusal(format!(
+        return Err(refusal(&format!(
             "the peer speaks wire version {version} and this node {WIRE_VERSION}: run one release on both"
         )));
     }
@@ -104,13 +106,11 @@ async fn expect_mac(stream: &mut (impl AsyncRead + Unpin), mac: blake3::Hash) ->
     stream.read_exact(&mut theirs).await?;
     // `Hash` compares in constant time.
     if mac != theirs {
-        return Err(refusal(
-            "the peer has another cluster secret, or this is the wrong port".into(),
-        ));
+        return Err(refusal("the peer has another cluster secret, or this is the wrong port"));
     }
     Ok(())
 }
 
-fn refusal(reason: String) -> io::Error {
+fn refusal(reason: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, reason)
 }

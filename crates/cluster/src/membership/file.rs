@@ -6,6 +6,9 @@ use std::time::Duration;
 use std::{fs, io};
 
 use baton_protocol::Member;
+use tokio::time::sleep;
+
+use super::FIRST_LIST_INTERVAL;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -22,8 +25,7 @@ pub(super) async fn watch(path: &Path, mut changed: impl FnMut(Vec<Member>)) {
                 }
             }
         }
-        // Until the first list has come, the node is of no use.
-        tokio::time::sleep(if seen.is_some() { POLL_INTERVAL } else { POLL_INTERVAL / 20 }).await;
+        sleep(if seen.is_some() { POLL_INTERVAL } else { FIRST_LIST_INTERVAL }).await;
     }
 }
 

@@ -7,10 +7,14 @@ mod etcd;
 mod file;
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use baton_protocol::Member;
 
 pub use etcd::{Endpoint, Etcd, Registration};
+
+/// Until its first list has come a gateway is of no use, so it looks often.
+const FIRST_LIST_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Clone)]
 pub enum Membership {

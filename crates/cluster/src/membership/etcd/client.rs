@@ -1,17 +1,23 @@
-//! The little of etcd's API that membership needs, through its JSON gateway.
+//! The little of etcd's API that membership needs, as JSON over HTTP.
+//!
+//! By hand, because `etcd-client` cannot be built without `protoc`.
 
 use std::str::FromStr;
 use std::time::Duration;
 use std::{fmt, io};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use http::{Request, Uri, header::HOST};
+use http::header::HOST;
+use http::{Request, Uri};
 use http_body_util::{BodyExt, Limited};
-use hyper::{body::Incoming, client::conn::http1};
+use hyper::body::Incoming;
+use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
-use serde::{Deserialize, Deserializer, de::DeserializeOwned, de::Error};
+use serde::de::{DeserializeOwned, Error};
+use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
-use tokio::{net::TcpStream, time::timeout};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const CALL_TIMEOUT: Duration = Duration::from_secs(4);
@@ -39,7 +45,7 @@ impl fmt::Display for Endpoint {
     }
 }
 
-/// The gateway writes 64-bit numbers as strings, and leaves out every field that is zero or empty.
+/// etcd writes 64-bit numbers as strings, and leaves out every field that is zero or empty.
 #[derive(Clone, Deserialize)]
 pub(super) struct Lease(String);
 
@@ -73,9 +79,9 @@ impl Connection {
     pub(super) async fn open(endpoint: &Endpoint) -> io::Result<Self> {
         let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(&endpoint.0)).await??;
         stream.set_nodelay(true)?;
-        let (sender, driver) =
+        let (sender, connection) =
             http1::handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
-        tokio::spawn(driver);
+        tokio::spawn(connection);
         Ok(Self { endpoint: endpoint.clone(), sender })
     }
 

@@ -10,7 +10,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use super::client::{Connection, Endpoint, Lease};
-use super::{Attempts, Etcd, jittered};
+use super::{Etcd, Rota, jittered};
 
 /// It can be long, because it only tidies up: gateways see a death on their own links.
 const LEASE_LIFETIME: Duration = Duration::from_secs(20);
@@ -40,11 +40,11 @@ impl Etcd {
     pub fn register(self, me: Member) -> Registration {
         let (leave, leaving) = oneshot::channel();
         let task = tokio::spawn(async move {
-            let (mut attempts, mut lease) = (Attempts::new(&self.endpoints), None);
+            let (mut rota, mut lease) = (Rota::new(&self.endpoints), None);
             let stay = async {
                 loop {
-                    let Err(error) = self.stay_listed(attempts.endpoint(), &me, &mut lease).await;
-                    attempts.failed(error).await;
+                    let Err(error) = self.stay_listed(rota.endpoint(), &me, &mut lease).await;
+                    rota.failed(error).await;
                 }
             };
             tokio::select! {
@@ -53,7 +53,7 @@ impl Etcd {
             }
             // A successor of the same name has put the record under its own lease, and keeps it.
             if let Some(lease) = lease
-                && let Ok(mut etcd) = Connection::open(attempts.endpoint()).await
+                && let Ok(mut etcd) = Connection::open(rota.endpoint()).await
             {
                 _ = etcd.revoke(&lease).await;
             }

@@ -10,7 +10,8 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::client::{Connection, Endpoint, Entry};
-use super::{Attempts, DIRECTORY, Etcd};
+use super::{DIRECTORY, Etcd, Rota};
+use crate::membership::FIRST_LIST_INTERVAL;
 
 /// Thousands of nodes may start at once, and a gateway should not redraw its topology for each.
 const DELIVERY_INTERVAL: Duration = Duration::from_millis(200);
@@ -23,16 +24,22 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 struct List {
-    /// By key. A member that the last listing lacked has the time at which its grace ends.
-    members: BTreeMap<Vec<u8>, (Member, Option<Instant>)>,
+    /// By key.
+    members: BTreeMap<Vec<u8>, Listed>,
     has_changed: bool,
+}
+
+struct Listed {
+    member: Member,
+    /// Only if the last listing lacked it.
+    grace_ends: Option<Instant>,
 }
 
 impl List {
     fn start_afresh(&mut self, now: Instant) {
         self.has_changed = true;
-        for (_, grace_ends) in self.members.values_mut() {
-            *grace_ends = Some(now + GRACE);
+        for listed in self.members.values_mut() {
+            listed.grace_ends = Some(now + GRACE);
         }
     }
 
@@ -41,7 +48,7 @@ impl List {
             if value.is_empty() {
                 self.has_changed |= self.members.remove(&key).is_some();
             } else if let Some(member) = etcd.verify(&key, &value) {
-                self.members.insert(key, (member, None));
+                self.members.insert(key, Listed { member, grace_ends: None });
                 self.has_changed = true;
             } else {
                 let key = String::from_utf8_lossy(&key);
@@ -55,9 +62,9 @@ impl List {
 
     fn take_news(&mut self, now: Instant) -> Option<Vec<Member>> {
         let count = self.members.len();
-        self.members.retain(|_, (_, grace_ends)| grace_ends.is_none_or(|end| now < end));
+        self.members.retain(|_, listed| listed.grace_ends.is_none_or(|end| now < end));
         let has_changed = std::mem::take(&mut self.has_changed) || self.members.len() < count;
-        has_changed.then(|| self.members.values().map(|(member, _)| member.clone()).collect())
+        has_changed.then(|| self.members.values().map(|listed| listed.member.clone()).collect())
     }
 }
 
@@ -65,15 +72,14 @@ impl Etcd {
     pub(in crate::membership) async fn watch(self, mut changed: impl FnMut(Vec<Member>)) {
         let list = Mutex::new(List::default());
         let follow = async {
-            let mut attempts = Attempts::new(&self.endpoints);
+            let mut rota = Rota::new(&self.endpoints);
             loop {
-                let Err(error) = self.follow(attempts.endpoint(), &list).await;
-                attempts.failed(error).await;
+                let Err(error) = self.follow(rota.endpoint(), &list).await;
+                rota.failed(error).await;
             }
         };
         let deliver = async {
-            // Until the first list has come, the node is of no use.
-            let mut interval = DELIVERY_INTERVAL / 20;
+            let mut interval = FIRST_LIST_INTERVAL;
             loop {
                 sleep(interval).await;
                 let news = list.lock().take_news(Instant::now());

@@ -1,0 +1,29 @@
+//! Whether a pool fits in this machine.
+
+use std::{fs, io};
+
+/// Memory is handed out lazily, so a pool that is too large would work until the kernel killed it
+/// under load. This says so at the start instead.
+pub fn check_memory(pages: u32, page_bytes: usize) -> io::Result<()> {
+    let needed = u64::from(pages) * page_bytes as u64;
+    match available_bytes() {
+        Some(available) if needed > available => Err(io::Error::other(format!(
+            "the pool needs {} MiB of memory, and {} MiB is available: lower --pages or --page-bytes",
+            needed >> 20,
+            available >> 20
+        ))),
+        _ => Ok(()),
+    }
+}
+
+fn available_bytes() -> Option<u64> {
+    let machine = number_after("MemAvailable:", "/proc/meminfo").map(|kib| kib << 10);
+    let container = number_after("", "/sys/fs/cgroup/memory.max");
+    machine.into_iter().chain(container).min()
+}
+
+fn number_after(prefix: &str, path: &str) -> Option<u64> {
+    let text = fs::read_to_string(path).ok()?;
+    let line = text.lines().find_map(|line| line.strip_prefix(prefix))?;
+    line.split_whitespace().next()?.parse().ok()
+}
