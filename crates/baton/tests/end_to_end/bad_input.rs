@@ -1,6 +1,5 @@
 //! Bad input gets a clear error. It never crashes a node or loses a page.
 
-use std::fs;
 use std::io::{ErrorKind, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::Command;
@@ -8,10 +7,10 @@ use std::process::Command;
 use baton_lab::fleet::Fleet;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::support::{
-    BATON, Chat, PATIENCE, both_protocols, complaint, gateway, start, wait_until_idle,
+    BATON, Chat, PATIENCE, both_protocols, complaint, fleet_json, gateway, start, wait_until_idle,
 };
 
 const BODY_BYTES_MAX: usize = 8 << 20;
@@ -33,7 +32,7 @@ fn connect_and_send(address: &str, bytes: &[u8]) -> TcpStream {
     let mut socket = TcpStream::connect(address.trim_start_matches("http://")).unwrap();
     socket.set_read_timeout(Some(PATIENCE)).unwrap();
     socket.set_write_timeout(Some(PATIENCE)).unwrap();
-    let _ = socket.write_all(bytes);
+    _ = socket.write_all(bytes);
     socket
 }
 
@@ -157,8 +156,7 @@ fn garbage_on_any_port_is_hung_up_on() {
     let garbage: [&[u8]; 7] =
         [b"", b"x", b"GET / HTTP/1.0\r\n\r\n", &[0; 4096], &[0xff; 4096], &noise, &after_preface];
     survives(|fleet| {
-        let json = fs::read(fleet.state_dir().join("fleet.json")).unwrap();
-        let json: Value = serde_json::from_slice(&json).unwrap();
+        let json = fleet_json(fleet);
         let addresses: Vec<_> = (json["nodes"].as_array().unwrap().iter())
             .flat_map(|node| ["address", "nic_address", "admin", "url"].map(|it| node[it].as_str()))
             .flatten()
@@ -167,7 +165,7 @@ fn garbage_on_any_port_is_hung_up_on() {
         for address in addresses {
             for bytes in garbage {
                 let socket = connect_and_send(address, bytes);
-                let _ = socket.shutdown(Shutdown::Write);
+                _ = socket.shutdown(Shutdown::Write);
                 read_until_closed(socket);
             }
         }

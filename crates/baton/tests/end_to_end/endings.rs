@@ -191,7 +191,7 @@ fn an_admitted_request_never_fails_because_the_pool_filled_up() {
 }
 
 #[test]
-fn a_stream_outlives_its_decode_machine() {
+fn a_stream_outlives_its_decode_node() {
     let fleet = start("--decode 1");
     let chat = Chat::new(4, 100);
     let reply = gateway(&fleet, 0).open(&chat);
@@ -211,7 +211,7 @@ fn an_idle_gateway_notices_that_its_only_prefill_is_frozen() {
 }
 
 #[test]
-fn with_no_decode_machine_a_gateway_is_unhealthy_and_says_unavailable() {
+fn with_no_decode_node_a_gateway_is_unhealthy_and_says_unavailable() {
     let fleet = start("--decode 1 --no-restart decode-0");
     signal(fleet.node("decode-0").unwrap().pid, Signal::KILL).unwrap();
     for gateway in both_protocols(&fleet) {

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::Ipv4Addr;
+use std::path::PathBuf;
 use std::process::Command;
 
 use baton_lab::fleet::{Signal, call_admin, signal};
@@ -10,15 +11,25 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::support::{
-    BATON, Background, Chat, DEPLOY, Gateway, SECRET, installed, output, wait_until,
+    BATON, Background, Chat, DEPLOY, Gateway, SECRET, installed, output, own_loopback, wait_until,
 };
 
-fn manifests() -> impl Iterator<Item = std::path::PathBuf> {
+fn manifests() -> impl Iterator<Item = PathBuf> {
     fs::read_dir(format!("{DEPLOY}/kubernetes")).unwrap().map(|entry| entry.unwrap().path())
 }
 
 fn list(value: &Value) -> impl Iterator<Item = &Value> {
     value.as_array().into_iter().flatten()
+}
+
+fn container_of(deployment: &str) -> Value {
+    const TO_JSON: &str = "import json, sys, yaml
+print(json.dumps([it for path in sys.argv[1:] for it in yaml.safe_load_all(open(path))]))";
+    let mut python = Command::new(installed("python"));
+    let objects = output(python.args(["-c", TO_JSON]).args(manifests()));
+    let objects: Value = serde_json::from_str(&objects).unwrap();
+    let is_it = |it: &&Value| it["kind"] == "Deployment" && it["metadata"]["name"] == deployment;
+    list(&objects).find(is_it).unwrap()["spec"]["template"]["spec"]["containers"][0].clone()
 }
 
 /// A deployment's container, with a loopback address for its network and a directory for its volume.
@@ -31,15 +42,7 @@ struct Pod {
 
 impl Pod {
     fn start(name: &str, ip: Ipv4Addr, etcd: Ipv4Addr) -> Self {
-        const TO_JSON: &str = "import json, sys, yaml
-print(json.dumps([it for path in sys.argv[1:] for it in yaml.safe_load_all(open(path))]))";
-        let mut python = Command::new(installed("python"));
-        let objects = output(python.args(["-c", TO_JSON]).args(manifests()));
-        let objects: Value = serde_json::from_str(&objects).unwrap();
-        let is_it = |it: &&Value| it["kind"] == "Deployment" && it["metadata"]["name"] == name;
-        let container =
-            &list(&objects).find(is_it).unwrap()["spec"]["template"]["spec"]["containers"][0];
-
+        let container = container_of(name);
         let volume = tempfile::tempdir().unwrap();
         fs::write(volume.path().join("secret"), SECRET).unwrap();
         fs::write(volume.path().join("api-keys"), "tenant key\n").unwrap();
@@ -63,7 +66,7 @@ print(json.dumps([it for path in sys.argv[1:] for it in yaml.safe_load_all(open(
         });
         let program = container["command"][0].as_str().map_or(BATON.into(), installed);
         let process = Background::start(Command::new(program).env_clear().args(arguments));
-        Self { ip, container: container.clone(), process, _volume: volume }
+        Self { ip, container, process, _volume: volume }
     }
 
     fn port(&self, name_or_number: &Value) -> u16 {
@@ -88,8 +91,8 @@ fn the_manifests_fit_the_schemas_of_kubernetes() {
 
 #[test]
 fn the_command_lines_in_the_manifests_make_a_fleet_that_serves_and_drains() {
-    let network = (rand::random_range(1..255), rand::random());
-    let ip = |host| Ipv4Addr::new(127, network.0, network.1, host);
+    let [a, b, c, _] = own_loopback().octets();
+    let ip = |host| Ipv4Addr::new(a, b, c, host);
     let etcd = Pod::start("baton-etcd", ip(1), ip(1));
     let mut pods = [("baton-gateway", 2), ("baton-prefill", 3), ("baton-decode", 4)]
         .map(|(name, host)| Pod::start(name, ip(host), etcd.ip));

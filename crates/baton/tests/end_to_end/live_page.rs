@@ -1,19 +1,15 @@
 //! The live page.
 
-use std::io::{self, Read, Write};
+use std::env;
+use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::path::Path;
-use std::process::Command;
-use std::{env, fs};
 
 use baton_lab::fleet::Fleet;
-use serde_json::Value;
 
-use crate::support::{gateway, start};
+use crate::support::{fleet_json, gateway, output, script, skip_for_want_of, start};
 
 fn live_url(fleet: &Fleet) -> String {
-    let file = fs::read(fleet.state_dir().join("fleet.json")).unwrap();
-    serde_json::from_slice::<Value>(&file).unwrap()["live_url"].as_str().unwrap().into()
+    fleet_json(fleet)["live_url"].as_str().unwrap().into()
 }
 
 fn status(url: &str, request: &str, host: &str, origin: Option<&str>) -> u16 {
@@ -61,18 +57,9 @@ fn in_a_real_browser_it_chats_stops_and_shows_quarantine_fill_and_drain() {
     let mut places = env::split_paths(&path)
         .flat_map(|directory| ["chromium", "chromium-browser"].map(|name| directory.join(name)));
     let Some(chromium) = places.find(|place| place.is_file()) else {
-        assert!(env::var_os("CI").is_none(), "no Chromium is on PATH");
-        // Not `eprintln!`, which the harness hides when a test passes.
-        let notice = b"SKIPPED: the live page's browser test, because no Chromium is on PATH\n";
-        return io::stderr().write_all(notice).unwrap();
+        return skip_for_want_of("chromium");
     };
-    let package = Path::new(env!("CARGO_MANIFEST_DIR"));
     let fleet = start("--faults --pages 40000");
-    let output = Command::new(package.join("../../target/venv/bin/python"))
-        .arg(package.join("tests/end_to_end/live_page.py"))
-        .arg(chromium)
-        .args([&live_url(&fleet), env!("CARGO_TARGET_TMPDIR")])
-        .output()
-        .expect("Playwright is not installed: run `cargo xtask install`");
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let screenshots = env!("CARGO_TARGET_TMPDIR");
+    output(script("live_page.py").arg(chromium).args([&live_url(&fleet), screenshots]));
 }

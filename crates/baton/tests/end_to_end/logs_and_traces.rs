@@ -1,13 +1,12 @@
 //! What a gateway says of each request.
 
 use std::fs;
-use std::process::Command;
 
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
 
 use crate::support::{
-    Background, Chat, ENDLESS, Lone, baton, crash, gateway, installed, start, wait_for,
+    Background, Chat, ENDLESS, Lone, baton, crash, gateway, script, start, wait_for,
 };
 
 fn json_lines(text: &str) -> Vec<Value> {
@@ -17,8 +16,7 @@ fn json_lines(text: &str) -> Vec<Value> {
 
 #[test]
 fn a_trace_follows_traceparent_through_every_stage_of_every_attempt() {
-    let mut python = Command::new(installed("python"));
-    let receiver = Background::start(python.arg("tests/end_to_end/otlp_receiver.py"));
+    let receiver = Background::start(&mut script("otlp_receiver.py"));
     let port = wait_for("its port", || json_lines(&receiver.stdout()).pop());
     let fleet = start(&format!("--decode 1 --otlp-endpoint http://127.0.0.1:{port}"));
     let api = gateway(&fleet, 0);
@@ -63,7 +61,10 @@ fn a_trace_follows_traceparent_through_every_stage_of_every_attempt() {
 fn the_log_names_the_request_and_the_node_and_keeps_prompts_and_keys_out() {
     let workers = [Lone::start("prefill"), Lone::start("decode")];
     let members = NamedTempFile::new().unwrap();
-    let member = |node: &Lone| json!({"name": node.name, "role": node.name, "address": node.address("listen")});
+    let member = |node: &Lone| {
+        let address = node.address("listen");
+        json!({"name": node.name, "role": node.role, "address": address})
+    };
     fs::write(&members, Value::from_iter(workers.iter().map(member)).to_string()).unwrap();
     let flags = "--name edge --listen 127.0.0.1:0 --http 127.0.0.1:0 --log-format json";
     let mut command = baton(&format!("gateway {flags} --members {}", members.path().display()));

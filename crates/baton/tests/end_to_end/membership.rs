@@ -1,6 +1,6 @@
 //! Nodes that find each other through etcd, and hosts that each run some of them.
 
-use baton_lab::fleet::{Role, Signal, signal};
+use baton_lab::fleet::{Fleet, Role, Signal, signal};
 
 use crate::support::{
     Chat, ENDLESS, Etcd, Lone, baton, complaint, gateway, peers_up, start, wait_until,
@@ -97,7 +97,7 @@ fn hosts_that_each_run_some_roles_make_one_fleet() {
     assert_eq!(workers.nodes_of(Role::Decode).unwrap()[1].name, "127.0.0.2-decode-1");
     gateway(&front, 0).assert_answers(&Chat::new(2, 4));
 
-    let on = |host: &baton_lab::fleet::Fleet, arguments: &str| {
+    let on = |host: &Fleet, arguments: &str| {
         baton(&format!("{arguments} --state-dir {}", host.state_dir().display()))
     };
     let succeeds = |host, arguments: &str| on(host, arguments).output().unwrap().status.success();

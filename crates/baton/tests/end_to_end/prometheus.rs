@@ -1,28 +1,26 @@
 //! The metrics, the alert rules and the dashboard, with a real Prometheus.
 
-use std::io::{self, Write};
-use std::net::Ipv4Addr;
+use std::fs;
 use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
-use std::{env, fs};
 
 use baton_lab::fleet::{Fleet, Signal, call_admin, signal};
 use serde_json::{Value, json};
 use tempfile::{NamedTempFile, TempDir};
 
-use crate::support::{Background, Chat, DEPLOY, ENDLESS, gateway, output, start, wait_until};
+use crate::support::{
+    Background, Chat, DEPLOY, ENDLESS, gateway, output, own_loopback, skip_for_want_of, start,
+    wait_until,
+};
 
-/// Prometheus comes from the system's packages, so only CI insists on it.
 fn is_installed() -> bool {
     let runs = |program| Command::new(program).arg("--version").output().is_ok();
-    if runs("prometheus") && runs("promtool") {
-        return true;
+    let is_installed = runs("prometheus") && runs("promtool");
+    if !is_installed {
+        skip_for_want_of("prometheus and promtool");
     }
-    assert!(env::var_os("CI").is_none(), "prometheus and promtool must be on the PATH");
-    // Not `eprintln!`, which the harness would swallow.
-    _ = writeln!(io::stderr(), "SKIPPED a test that needs prometheus and promtool on the PATH");
-    false
+    is_installed
 }
 
 struct Prometheus {
@@ -44,7 +42,7 @@ impl Prometheus {
             ],
         });
         fs::write(data.path().join("prometheus.yml"), config.to_string()).unwrap();
-        let ip = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 1);
+        let ip = own_loopback();
         let process = Background::start(
             Command::new("prometheus")
                 .args(["--config.file=prometheus.yml", "--storage.tsdb.path=data"])

@@ -1,8 +1,9 @@
 //! Who gets in, and what gets out.
 
 use std::fs;
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::thread::sleep;
 use std::time::Duration;
 
 use baton_fabric::wire::{self, Packet};
@@ -39,7 +40,7 @@ fn barge_in(address: &str, bytes: &[u8]) {
     stream.write_all(&[&greeting, &[0; 32][..], bytes].concat()).unwrap();
     let mut heard = Vec::new();
     if let Err(error) = stream.read_to_end(&mut heard) {
-        assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset);
+        assert_eq!(error.kind(), ErrorKind::ConnectionReset);
     }
     assert!(heard.iter().all(|&byte| byte == 0), "a stranger was told something");
 }
@@ -93,7 +94,7 @@ fn without_the_secret_nobody_reserves_a_page_or_writes_one_even_with_its_ticket(
     let (_link, destination) = reserve(&decode);
     assert!(destination.nic.starts_with("localhost:"));
     barge_in(&destination.nic, &bad_page(&destination));
-    std::thread::sleep(Duration::from_millis(200));
+    sleep(Duration::from_millis(200));
     assert_eq!(metric(r#"baton_pages{state="receiving"}"#), 1.0);
     assert_eq!(metric("baton_seal_failures_total"), 0.0);
 

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use baton_lab::fleet::call_admin;
 use tempfile::NamedTempFile;
 
 use crate::support::{Lone, baton, complaint};
@@ -29,7 +30,7 @@ fn a_flag_overrides_the_environment_which_overrides_the_file() {
         let node = Lone::run(&mut command);
         node.wait_for_log("cannot use etcd");
         let fault = r#"{"kind": "hold-writes", "for_ms": 0}"#;
-        baton_lab::fleet::call_admin(&node.admin, "POST /fault", fault).unwrap();
+        call_admin(&node.admin, "POST /fault", fault).unwrap();
         node.status().unwrap()["pages"]["free"].as_u64().unwrap()
     };
     assert_eq!(

@@ -4,7 +4,7 @@ use std::process::Command;
 
 use tempfile::TempDir;
 
-use crate::support::{Chat, baton, complaint, installed, output, start};
+use crate::support::{Chat, baton, complaint, installed, output, script, start};
 
 /// `server.pem`, `server.key`, and the authority that signed them in `client.pem`.
 fn certificates() -> TempDir {
@@ -22,8 +22,7 @@ fn answers_stream_over_tls_in_both_protocols_and_plain_text_is_refused() {
     let fleet = start(&format!("--tls-cert {path}/server.pem --tls-key {path}/server.key"));
     let chat = Chat::new(300, 20);
     output(
-        Command::new(installed("python"))
-            .arg("tests/end_to_end/tls_client.py")
+        script("tls_client.py")
             .env("URL", fleet.node("gateway-0").unwrap().url.unwrap())
             .env("AUTHORITY", format!("{path}/client.pem"))
             .envs([("CHAT", chat.body.to_string()), ("ANSWER", chat.expected())]),

@@ -6,12 +6,10 @@ use std::process::{Child, Command, Stdio};
 
 use tempfile::TempDir;
 
-use super::{SECRET, wait_until};
-
-const PROGRAMS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/venv/bin");
+use super::{SECRET, installed, own_loopback, wait_until};
 
 pub struct Etcd {
-    /// A loopback address of its own, so that nobody takes its port while it is stopped.
+    /// Its own, so that nobody takes its port while it is stopped.
     ip: Ipv4Addr,
     cluster: String,
     data: TempDir,
@@ -20,8 +18,7 @@ pub struct Etcd {
 
 impl Etcd {
     pub fn cluster<const SERVERS: usize>() -> [Self; SERVERS] {
-        let ips = [(); SERVERS]
-            .map(|()| Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 1));
+        let ips = [(); SERVERS].map(|()| own_loopback());
         let cluster = ips.map(|ip| format!("{ip}=http://{ip}:2480")).join(",");
         let servers = ips.map(|ip| {
             let data = tempfile::tempdir().unwrap();
@@ -50,7 +47,7 @@ impl Etcd {
     pub fn start(&mut self) {
         let Self { ip, cluster, .. } = &*self;
         let (clients, peers) = (self.url(), format!("http://{ip}:2480"));
-        let process = Command::new(format!("{PROGRAMS}/etcd"))
+        let process = Command::new(installed("etcd"))
             .args(["--name", &ip.to_string(), "--initial-cluster", cluster, "--unsafe-no-fsync"])
             .args(["--listen-client-urls", &clients, "--advertise-client-urls", &clients])
             .args(["--listen-peer-urls", &peers, "--initial-advertise-peer-urls", &peers])
@@ -59,7 +56,7 @@ impl Etcd {
             .env_clear()
             .stderr(Stdio::null())
             .spawn();
-        self.process = Some(process.expect("etcd is not installed: run `cargo xtask install`"));
+        self.process = Some(process.unwrap());
     }
 
     pub fn kill(&mut self) {
@@ -75,7 +72,7 @@ impl Etcd {
 
     /// What `etcdctl` prints, if it succeeds.
     pub fn control(&self, arguments: &str) -> Option<String> {
-        let mut command = Command::new(format!("{PROGRAMS}/etcdctl"));
+        let mut command = Command::new(installed("etcdctl"));
         command.env_clear().args(["--endpoints", &self.url()]).args(arguments.split(' '));
         let output = command.output().unwrap();
         output.status.success().then(|| String::from_utf8(output.stdout).unwrap())

@@ -7,7 +7,7 @@ use std::process::{Child, Command, Stdio};
 
 use baton_lab::fleet::{Node, Signal, signal};
 use hyper::Version;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tempfile::NamedTempFile;
 
 use super::{BATON, Gateway, wait_for, wait_until};
@@ -45,8 +45,7 @@ impl Lone {
         let ports: Value = serde_json::from_str(&line).unwrap();
         let role = command.get_args().next().unwrap().to_str().unwrap();
         let admin = format!("http://{}", ports["admin"].as_str().unwrap());
-        let node =
-            serde_json::json!({"name": role, "role": role, "pid": process.id(), "admin": admin});
+        let node = json!({"name": role, "role": role, "pid": process.id(), "admin": admin});
         Self { node: serde_json::from_value(node).unwrap(), ports, process, log }
     }
 

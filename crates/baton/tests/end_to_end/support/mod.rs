@@ -6,6 +6,8 @@ mod http;
 mod lone;
 mod programs;
 
+use std::fs;
+use std::net::Ipv4Addr;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::thread::sleep;
@@ -13,12 +15,13 @@ use std::time::{Duration, Instant};
 
 use baton_lab::fleet::{Fault, Fleet, Role, Signal, signal};
 use hyper::Version;
+use serde_json::Value;
 
 pub use self::chat::{Answer, Chat};
 pub use self::etcd::Etcd;
 pub use self::http::Gateway;
 pub use self::lone::{Lone, SECRET, baton, peers_up};
-pub use self::programs::{Background, DEPLOY, installed, output};
+pub use self::programs::{Background, DEPLOY, installed, output, script, skip_for_want_of};
 
 pub const BATON: &str = env!("CARGO_BIN_EXE_baton");
 
@@ -31,6 +34,16 @@ pub const ENDLESS: u32 = 10_000;
 /// `baton up` with these flags.
 pub fn start(flags: &str) -> Fleet {
     Fleet::start(Path::new(BATON), flags.split_whitespace()).unwrap()
+}
+
+/// The whole file, of which [`Fleet`] reads only a part.
+pub fn fleet_json(fleet: &Fleet) -> Value {
+    serde_json::from_slice(&fs::read(fleet.state_dir().join("fleet.json")).unwrap()).unwrap()
+}
+
+/// A loopback address that no other test is likely to have, for a program with fixed ports.
+pub fn own_loopback() -> Ipv4Addr {
+    Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 1)
 }
 
 /// The gateway with that number, over HTTP/1.1.
@@ -60,7 +73,7 @@ pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
     wait_for(what, || holds().then_some(()));
 }
 
-/// Summed over the decode machines.
+/// Summed over the decode nodes.
 #[track_caller]
 pub fn metric(fleet: &Fleet, name: &str) -> u64 {
     fleet.metrics(Role::Decode).unwrap().0[name] as u64

@@ -1,7 +1,8 @@
 //! Other people's programs.
 
+use std::io::{self, Write};
 use std::process::{Child, Command};
-use std::{fs, thread};
+use std::{env, fs, thread};
 
 use tempfile::NamedTempFile;
 
@@ -15,6 +16,22 @@ pub fn installed(program: &str) -> String {
     let path = format!("{}/../../target/venv/bin/{program}", env!("CARGO_MANIFEST_DIR"));
     assert!(fs::exists(&path).unwrap(), "{program} is not installed: run `cargo xtask install`");
     path
+}
+
+/// One of the Python scripts that lie beside the tests.
+#[track_caller]
+pub fn script(name: &str) -> Command {
+    let mut python = Command::new(installed("python"));
+    python.arg(format!("{}/tests/end_to_end/{name}", env!("CARGO_MANIFEST_DIR")));
+    python
+}
+
+/// For a test whose programs come from the system's packages. Only CI insists on those.
+#[track_caller]
+pub fn skip_for_want_of(programs: &str) {
+    assert!(env::var_os("CI").is_none(), "{programs} must be on the PATH");
+    // Not `eprintln!`, which the harness hides when a test passes.
+    _ = writeln!(io::stderr(), "SKIPPED a test that needs {programs} on the PATH");
 }
 
 /// Runs a command that must succeed.
