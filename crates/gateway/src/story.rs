@@ -69,7 +69,7 @@ struct Story {
 pub(crate) struct Stories {
     open: FxHashMap<ClientId, Story>,
     tracer: Option<Tracer>,
-    whole_seconds: Histogram,
+    answer_seconds: Histogram,
     busy_seconds: Histogram,
 }
 
@@ -108,7 +108,7 @@ impl Stories {
         let took_ms = took.as_millis() as u64;
         match last {
             Some(Update::Finished(ending)) => {
-                self.whole_seconds.observe(took);
+                self.answer_seconds.observe(took);
                 let (prompt_tokens, tokens) = (ending.prompt_tokens, ending.completion_tokens);
                 debug!(request_id, took_ms, prompt_tokens, tokens, "request answered");
             }
@@ -127,7 +127,7 @@ impl Stories {
 
     #[rustfmt::skip]
     pub(crate) fn metrics(&self, metrics: &mut Metrics) {
-        metrics.histogram("e2e_request_latency_seconds", "Time until an answer's last token", &self.whole_seconds);
+        metrics.histogram("e2e_request_latency_seconds", "Time until an answer's last token", &self.answer_seconds);
         metrics.histogram("time_to_busy_seconds", "Time until a request was refused as busy", &self.busy_seconds);
         if let Some(tracer) = &self.tracer {
             metrics.counter("traces_dropped", "Traces that did not reach the collector", tracer.dropped());

@@ -1,0 +1,131 @@
+//! A trace as OTLP's JSON: one span for the request, and under it one for each stage of each attempt.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use serde::Serialize;
+use serde_json::{Value, json};
+
+use super::{Finished, Trace};
+use crate::story::{Mark, Turn};
+use crate::{Code, Update};
+
+/// The protocol's numbers for two kinds of span, and for a failure.
+const INTERNAL: u8 = 1;
+const SERVER: u8 = 2;
+const FAILED: u8 = 2;
+
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+struct Span {
+    trace_id: String,
+    span_id: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    parent_span_id: Option<String>,
+    name: &'static str,
+    kind: u8,
+    start_time_unix_nano: String,
+    end_time_unix_nano: String,
+    attributes: Vec<Value>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    status: Option<Value>,
+}
+
+pub(super) fn encode(gateway: &str, batch: &[Finished]) -> String {
+    let resource = [text("service.name", "baton"), text("service.instance.id", gateway)];
+    let spans = Vec::from_iter(batch.iter().flat_map(Finished::spans));
+    json!({"resourceSpans": [{
+        "resource": {"attributes": resource},
+        "scopeSpans": [{"scope": {"name": "baton"}, "spans": spans}],
+    }]})
+    .to_string()
+}
+
+impl Finished {
+    fn spans(&self) -> Vec<Span> {
+        let (root, marks) = (self.root(), &self.trace.marks);
+        let stage = |(place, mark)| self.stage(&root, mark, marks.get(place + 1));
+        let mut spans = Vec::from_iter(marks.iter().enumerate().filter_map(stage));
+        spans.push(root);
+        spans
+    }
+
+    /// Its attributes follow OpenTelemetry's conventions for generative AI.
+    fn root(&self) -> Span {
+        let Trace { parent, began, .. } = *self.trace;
+        let mut status = None;
+        let mut attributes = vec![
+            text("gen_ai.operation.name", "chat"),
+            text("gen_ai.request.model", baton_model::NAME),
+            text("gen_ai.request.id", &self.request_id),
+        ];
+        match &self.last {
+            Some(Update::Finished(ending)) => attributes.extend([
+                text("baton.outcome", "ok"),
+                number("gen_ai.usage.input_tokens", ending.prompt_tokens),
+                number("gen_ai.usage.output_tokens", ending.completion_tokens),
+            ]),
+            Some(Update::Failed(error)) => {
+                attributes.push(text("baton.outcome", error.code.as_str()));
+                if error.code != Code::Cancelled {
+                    attributes.push(text("error.type", error.code.as_str()));
+                    status = Some(json!({"code": FAILED}));
+                }
+            }
+            _ => attributes.push(text("baton.outcome", "closed")),
+        }
+        Span {
+            trace_id: format!("{:032x}", parent.map_or_else(rand::random, |parent| parent.trace)),
+            span_id: span_id(rand::random()),
+            parent_span_id: parent.map(|parent| span_id(parent.span)),
+            name: "gateway",
+            kind: SERVER,
+            start_time_unix_nano: self.unix_nanoseconds(began),
+            end_time_unix_nano: self.unix_nanoseconds(self.ended),
+            attributes,
+            status,
+        }
+    }
+
+    /// The stage that `mark` begins, if it begins one.
+    fn stage(&self, root: &Span, mark: &Mark, next: Option<&Mark>) -> Option<Span> {
+        let name = match mark.turn {
+            Turn::Reserve => "reserve",
+            Turn::Prefill => "prefill",
+            Turn::Transfer => "transfer",
+            Turn::Decode => "decode",
+            Turn::Moved(_) => return None,
+        };
+        let status = match next.map(|next| next.turn) {
+            Some(Turn::Moved(reason)) => Some(json!({"code": FAILED, "message": reason})),
+            _ => None,
+        };
+        Some(Span {
+            trace_id: root.trace_id.clone(),
+            span_id: span_id(rand::random()),
+            parent_span_id: Some(root.span_id.clone()),
+            name,
+            kind: INTERNAL,
+            start_time_unix_nano: self.unix_nanoseconds(mark.at),
+            end_time_unix_nano: self.unix_nanoseconds(next.map_or(self.ended, |next| next.at)),
+            attributes: vec![text("baton.node", &mark.node)],
+            status,
+        })
+    }
+
+    fn unix_nanoseconds(&self, time: Duration) -> String {
+        let time = self.trace.began_on_the_calendar + (time - self.trace.began);
+        time.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos().to_string()
+    }
+}
+
+fn span_id(id: u64) -> String {
+    format!("{id:016x}")
+}
+
+fn text(key: &str, value: &str) -> Value {
+    json!({"key": key, "value": {"stringValue": value}})
+}
+
+fn number(key: &str, value: u32) -> Value {
+    json!({"key": key, "value": {"intValue": value.to_string()}})
+}
