@@ -176,10 +176,16 @@ impl Site {
 }
 
 fn file(path: &str) -> Option<Response<Body>> {
+    let script = |text| respond("text/javascript", text);
     Some(match path {
         "/" => respond("text/html; charset=utf-8", include_str!("index.html")),
         "/style.css" => respond("text/css", include_str!("style.css")),
-        "/script.js" => respond("text/javascript", include_str!("script.js")),
+        "/chart.js" => script(include_str!("chart.js")),
+        "/chat.js" => script(include_str!("chat.js")),
+        "/common.js" => script(include_str!("common.js")),
+        "/history.js" => script(include_str!("history.js")),
+        "/main.js" => script(include_str!("main.js")),
+        "/nodes.js" => script(include_str!("nodes.js")),
         _ => return None,
     })
 }

@@ -1,0 +1,85 @@
+// Asks for the fleet's figures, draws them, and works the buttons.
+
+import { drawChart, marks } from './chart.js';
+import { chat } from './chat.js';
+import { $, element, failure, number, post, sum } from './common.js';
+import { sample } from './history.js';
+import { drawNodes, picked } from './nodes.js';
+
+const POLL_MS = 500;
+
+function drawQuarantine({ quarantine, tickets }) {
+  const row = ({ node, page_count, age_ms, cause, waiting_for }) => {
+    const cells = [node, number(page_count), `${(age_ms / 1000).toFixed(1)} s`, cause, waiting_for];
+    return element('tr', '', ...cells.map(cell => element('td', '', cell)));
+  };
+  $('#held tbody').replaceChildren(...quarantine.map(row));
+  const more = tickets - quarantine.length;
+  const none = 'None are. A page waits here until there is proof that no write can land on it.';
+  const rest = more ? `and ${number(more)} younger tickets` : '';
+  $('#held p').textContent = tickets ? rest : none;
+}
+
+function draw(fleet) {
+  const { nodes } = fleet;
+  const now = sample(nodes, performance.now());
+  drawChart('goodput', 'goodput', now.goodput, ', late ones included');
+  drawChart('first-token', 'firstTokenMs', now.firstTokenMs, ' in the last minute');
+  drawChart('quarantined', 'quarantined', now.quarantined, ' in the last minute');
+  drawChart(
+    'refused',
+    'refused',
+    now.stale_writes_refused,
+    ` at once, ${now.seal_failures} seals broken`,
+  );
+  drawNodes(nodes);
+  drawQuarantine(fleet);
+  $('#summary').textContent = [
+    `${nodes.filter(node => node.health === 'ready').length} of ${nodes.length} nodes ready`,
+    `${number(sum(nodes, node => (node.role === 'decode' ? node.work : 0)))} streams`,
+    `${number(now.tokenRate)} tokens/s`,
+    `${number(now.busyRate)} busy/s`,
+  ].join(' · ');
+  $('#no-faults').hidden = fleet.faults;
+  $('fieldset').disabled = !fleet.faults;
+  $('#load').textContent = fleet.load
+    ? `${fleet.load * 100}% of peak traffic, for ten minutes.`
+    : 'Begin here: faults need traffic to meet.';
+}
+
+// A hidden tab asks for nothing, and a large or slow fleet is asked less often.
+async function watch() {
+  const began = performance.now();
+  try {
+    if (!document.hidden) {
+      const fleet = await (await fetch('fleet')).json();
+      if (fleet.error) throw failure(fleet.error);
+      draw(fleet);
+      document.body.className = '';
+    }
+  } catch (error) {
+    document.body.className = 'lost';
+    $('#summary').textContent = `No word from baton up: ${error.message}`;
+  }
+  setTimeout(watch, Math.max(POLL_MS, 2 * (performance.now() - began)));
+}
+
+const actions = {
+  'add-load': () => 'load/add',
+  'stop-load': () => 'load/stop',
+  'hold-writes': () => 'fault/hold-writes',
+  'stall-copies': () => 'fault/stall-copies',
+  kill: () => `kill/${picked}`,
+};
+for (const [id, path] of Object.entries(actions)) {
+  $(`#${id}`).onclick = async () => {
+    marks.push(performance.now());
+    $('#complaint').textContent = await post(path()).then(
+      () => '',
+      error => error.message,
+    );
+  };
+}
+
+$('form').onsubmit = chat;
+watch();

@@ -1,0 +1,66 @@
+// A tile for each node, with its pool.
+
+import { $, element, number, sum } from './common.js';
+
+// A role with more nodes than this gets small tiles.
+const CROWD = 24;
+const STATES = ['quarantined', 'receiving', 'pinned', 'live', 'cached', 'free'];
+const WORK = { gateway: 'requests', prefill: 'prompts', decode: 'streams' };
+
+const tiles = new Map();
+let nodes = [];
+export let picked;
+
+function describe(node) {
+  const states = STATES.filter(state => state in node.pages);
+  const pages = states.map(state => `${number(node.pages[state])} ${state}`);
+  const figures = node.error ?? [`${node.work} ${WORK[node.role]}`, ...pages].join(', ');
+  return `${node.name} is ${node.health}: ${figures}`;
+}
+
+// Tiles are kept, so that a redraw loses neither a click nor the focus.
+function addTile({ name, role }) {
+  const tile = element('button', '', element('span', 'name', name));
+  tile.append(element('span', 'quiet'), element('span', 'pool'));
+  tile.onclick = () => {
+    picked = name;
+    drawNodes(nodes);
+  };
+  tiles.set(name, tile);
+  return $(`#${role}`).appendChild(tile);
+}
+
+function drawNode(node) {
+  const tile = tiles.get(node.name) ?? addTile(node);
+  const [, work, pool] = tile.children;
+  Object.assign(tile, {
+    className: `node ${node.health}`,
+    title: describe(node),
+    ariaPressed: node.name === picked,
+  });
+  work.textContent = node.health === 'ready' ? number(node.work) : node.health;
+  pool.replaceChildren(
+    ...STATES.filter(state => node.pages[state]).map(state => {
+      const part = element('i', state);
+      part.style.flexGrow = node.pages[state];
+      return part;
+    }),
+  );
+}
+
+export function drawNodes(latest) {
+  nodes = latest;
+  const chosen = nodes.find(node => node.name === picked) ?? nodes.at(-1);
+  picked = chosen.name;
+  nodes.forEach(drawNode);
+  for (const role in WORK) {
+    const ours = nodes.filter(node => node.role === role);
+    $(`#${role}`).classList.toggle('crowd', ours.length > CROWD);
+    const states = STATES.filter(state => ours.some(node => state in node.pages)).reverse();
+    const total = state =>
+      element('span', state, `${number(sum(ours, it => it.pages[state]))} ${state}`);
+    $(`#${role}-pages`)?.replaceChildren(...states.map(total));
+  }
+  $('#detail').textContent = describe(chosen);
+  $('#kill').textContent = `Kill ${picked}`;
+}
