@@ -20,16 +20,35 @@ pub(crate) struct Life {
     pub(crate) number: u32,
 }
 
+/// The large ones are boxed, as the heap moves its entries about.
 pub(crate) enum Event {
     Input(Life, Box<Input>),
-    /// With the time that it was set for, by the process's own clock.
-    Timer(Life, Duration),
-    /// A dial reaches the machine that it is for. It began at that time.
-    Dial(Socket, Duration),
+    Timer {
+        life: Life,
+        /// By the process's own clock.
+        set_for: Duration,
+    },
+    /// A dial reaches the machine that it is for.
+    Dial {
+        socket: Socket,
+        began: Duration,
+    },
     /// Frames reach a socket.
     Arrival(Socket),
     Client(Act),
     Operation(Box<Operation>),
+}
+
+impl From<Act> for Event {
+    fn from(act: Act) -> Self {
+        Self::Client(act)
+    }
+}
+
+impl From<Operation> for Event {
+    fn from(operation: Operation) -> Self {
+        Self::Operation(Box::new(operation))
+    }
 }
 
 #[derive(Default)]
@@ -51,12 +70,12 @@ impl Agenda {
         self.now
     }
 
-    pub(crate) fn at(&mut self, at: Duration, event: Event) {
+    pub(crate) fn at(&mut self, at: Duration, event: impl Into<Event>) {
         self.added += 1;
-        self.entries.push(Entry { at: at.max(self.now), serial: self.added, event });
+        self.entries.push(Entry { at: at.max(self.now), serial: self.added, event: event.into() });
     }
 
-    pub(crate) fn after(&mut self, delay: Duration, event: Event) {
+    pub(crate) fn after(&mut self, delay: Duration, event: impl Into<Event>) {
         self.at(self.now + delay, event);
     }
 
@@ -76,6 +95,7 @@ impl Agenda {
     }
 }
 
+/// Backwards, so that the heap has the earliest on top.
 impl Ord for Entry {
     fn cmp(&self, other: &Self) -> Ordering {
         (other.at, other.serial).cmp(&(self.at, self.serial))

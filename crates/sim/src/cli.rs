@@ -1,4 +1,4 @@
-//! `baton sim`.
+//! `baton sim`: one seed, a search through many, or a fleet.
 
 use std::num::NonZero;
 use std::process::ExitCode;
@@ -58,9 +58,9 @@ fn search(first: u64, count: u64, threads: usize) -> bool {
     let report_panic = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
         report_panic(panic);
-        SEED.get()
-            .into_iter()
-            .for_each(|seed| eprintln!("replay it: baton sim --seed {seed} --log"));
+        if let Some(seed) = SEED.get() {
+            eprintln!("replay it: baton sim --seed {seed} --log");
+        }
     }));
     let (bar, began) = (ProgressBar::new(count), Instant::now());
     let sweep = sweep(first..first.saturating_add(count), threads, || bar.inc(1));

@@ -1,4 +1,4 @@
-//! Where a cancel is not held to its promise. Each case is as narrow as the faults can tell.
+//! Where a cancel is not held to its promise: when it may fail, and whom its 200 may miss.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use crate::Scenario;
 use crate::agenda::ProcessId;
 use crate::faults::{Fault, Harm};
 use crate::judge::RECOVERY;
-use crate::world::MEMBERS_DELAY_MAX;
+use crate::processes::MEMBERS_DELAY_MAX;
 
 /// For a gateway to read the list, call a prefill node, and be named by it to the others.
 const INTRODUCTION: Duration = Duration::from_millis(120);
@@ -37,9 +37,10 @@ impl Scenario {
         if let Some(cancel) = record.cancel {
             record.connections.retain(|it| {
                 // A cancel is forgotten with the gateway that remembers it.
+                let holder = ProcessId(it.gateway);
                 let between = cancel.sent..it.sent + CANCEL_LIMIT;
-                let is_forgotten = it.sent > cancel.sent && self.was_new(it.gateway, between);
-                !is_forgotten && !self.may_be_strangers(cancel, it.gateway)
+                let is_forgotten = it.sent > cancel.sent && self.was_new(holder, between);
+                !is_forgotten && !self.may_be_strangers(cancel, holder)
             });
         }
         record
@@ -47,18 +48,15 @@ impl Scenario {
 
     /// A cancel can miss `holder` only if the list lacks it, one of the two gateways has started
     /// meanwhile, and no prefill node has been in touch with both.
-    fn may_be_strangers(
-        &self,
-        Cancel { gateway, sent, answered, .. }: Cancel,
-        holder: usize,
-    ) -> bool {
-        let hidden_from = |node: usize, from: usize| {
+    fn may_be_strangers(&self, cancel: Cancel, holder: ProcessId) -> bool {
+        let (gateway, Cancel { sent, answered, .. }) = (ProcessId(cancel.gateway), cancel);
+        let hidden_from = |node: ProcessId, from: ProcessId| {
             self.unlisted_since(node, sent).is_some_and(|since| self.was_new(from, since..sent))
         };
         if gateway == holder || !(hidden_from(holder, gateway) || hidden_from(holder, holder)) {
             return false;
         }
-        let is_lost = |prefill: usize| {
+        let is_lost = |prefill: ProcessId| {
             let since = self.unlisted_since(prefill, sent).unwrap_or(sent);
             let mut faults = self.faults_in(since..answered);
             hidden_from(prefill, holder)
@@ -72,19 +70,19 @@ impl Scenario {
     }
 
     /// From when a gateway that started may not have seen `node`, if that can still be so `at`.
-    fn unlisted_since(&self, node: usize, at: Duration) -> Option<Duration> {
+    fn unlisted_since(&self, node: ProcessId, at: Duration) -> Option<Duration> {
         let unlistings = self.faults.iter().filter(|Fault { during, harm }| {
-            matches!(harm, Harm::Unlist(nodes) if nodes.contains(&ProcessId(node)))
+            matches!(harm, Harm::Unlist(nodes) if nodes.contains(&node))
                 && (during.start..during.end + MEMBERS_DELAY_MAX).contains(&at)
         });
         unlistings.map(|fault| fault.during.start.saturating_sub(MEMBERS_DELAY_MAX)).min()
     }
 
     /// Whether the gateway was down or started in that time.
-    fn was_new(&self, gateway: usize, time: Range<Duration>) -> bool {
+    fn was_new(&self, gateway: ProcessId, time: Range<Duration>) -> bool {
         time.start.is_zero()
             || self.faults.iter().any(|Fault { during, harm }| {
-                matches!(harm, Harm::Kill(it) | Harm::Lose(it) | Harm::Drain(it) if it.0 == gateway)
+                matches!(harm, Harm::Kill(it) | Harm::Lose(it) | Harm::Drain(it) if *it == gateway)
                     && during.start <= time.end
                     && time.start <= during.end
             })
@@ -92,8 +90,8 @@ impl Scenario {
 }
 
 impl Fault {
-    fn parts(&self, prefill: usize, gateway: usize) -> bool {
-        let (prefill, gateway) = (ProcessId(prefill), ProcessId(gateway));
+    /// Whether it can keep the two from talking.
+    fn parts(&self, prefill: ProcessId, gateway: ProcessId) -> bool {
         match &self.harm {
             Harm::Kill(it) | Harm::Drain(it) | Harm::Lose(it) => *it == prefill,
             Harm::Freeze(it) | Harm::Reset(it) => [prefill, gateway].contains(it),

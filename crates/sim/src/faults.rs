@@ -1,4 +1,4 @@
-//! What can be done to a world.
+//! What can be done to a world. A [`Fault`] is planned, and then unfolds as [`Operation`]s.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -10,8 +10,10 @@ use baton_protocol::Role;
 
 use crate::agenda::{Event, Life, ProcessId};
 use crate::network::Cut;
+use crate::processes::{Running, Stage};
+use crate::setup::Setup;
 use crate::shells::Input;
-use crate::world::{Running, Setup, Stage, World};
+use crate::world::World;
 
 /// A thawed process finds its timer and its sockets ready, and gets to them in any order.
 const THAW_SPREAD: Duration = Duration::from_millis(2);
@@ -56,6 +58,7 @@ pub(crate) struct NicFault {
     until: Duration,
 }
 
+/// What is done to processes from outside, at one instant.
 #[derive(Debug)]
 pub(crate) enum Operation {
     Begin(Fault),
@@ -63,6 +66,7 @@ pub(crate) enum Operation {
     Thaw(ProcessId),
     List(BTreeSet<ProcessId>),
     ReadMembers(ProcessId),
+    /// A node has drained, and said its last words.
     Exit(Life),
     /// A NIC that its decode has killed is gone at last.
     Reap {
@@ -74,9 +78,9 @@ pub(crate) enum Operation {
 impl Fault {
     /// A frozen gateway can keep no promise about time.
     pub(crate) fn outage(&self, setup: &Setup) -> Option<Outage> {
-        let Harm::Freeze(ProcessId(gateway)) = self.harm else { return None };
+        let Harm::Freeze(process) = self.harm else { return None };
         let during = self.during.start..self.during.end + THAW_SPREAD;
-        (gateway < setup.gateways).then_some(Outage { gateway, during })
+        setup.is_gateway(process).then_some(Outage { gateway: process.0, during })
     }
 
     /// When the last of what it delayed has happened.
@@ -88,11 +92,7 @@ impl Fault {
 
 impl World {
     pub(crate) fn plan(&mut self, fault: Fault) {
-        self.schedule(fault.during.start, Operation::Begin(fault));
-    }
-
-    fn schedule(&mut self, at: Duration, operation: Operation) {
-        self.network.agenda.at(at, Event::Operation(Box::new(operation)));
+        self.network.agenda.at(fault.during.start, Operation::Begin(fault));
     }
 
     pub(crate) fn operate(&mut self, operation: Operation) {
@@ -102,16 +102,7 @@ impl World {
         match operation {
             Operation::Begin(fault) => self.begin(fault),
             Operation::Restart(node) => self.restart(node),
-            Operation::Thaw(process) => {
-                let running = self.processes[process.0].running.as_mut();
-                for event in running.and_then(|it| it.frozen.take()).into_iter().flatten() {
-                    // A client's open and its close share a connection, and so keep their order.
-                    let is_ordered = matches!(event, Event::Input(..));
-                    let delay =
-                        self.network.up_to(if is_ordered { Duration::ZERO } else { THAW_SPREAD });
-                    self.network.agenda.after(delay, event);
-                }
-            }
+            Operation::Thaw(process) => self.thaw(process),
             Operation::List(nodes) => self.list(&nodes, true),
             Operation::ReadMembers(gateway) => {
                 let listed = self.processes.iter().filter(|process| process.is_listed);
@@ -134,22 +125,22 @@ impl World {
         match harm {
             Harm::Kill(process) => {
                 self.kill(process);
-                if self.setup.nodes().contains(&process.0) {
-                    self.schedule(until, Operation::Restart(process));
+                if self.setup.is_node(process) {
+                    self.network.agenda.at(until, Operation::Restart(process));
                 }
             }
             Harm::Freeze(process) => {
                 if let Some(running) = &mut self.processes[process.0].running {
                     running.frozen.get_or_insert_default();
                 }
-                self.schedule(until, Operation::Thaw(process));
+                self.network.agenda.at(until, Operation::Thaw(process));
             }
             Harm::Drain(node) => {
                 self.network.post(node, Duration::ZERO, Input::Drain);
-                self.schedule(until, Operation::Restart(node));
+                self.network.agenda.at(until, Operation::Restart(node));
             }
             Harm::Lose(node) => {
-                let to = self.setup.nodes().map(ProcessId).filter(|&it| it != node).collect();
+                let to = self.setup.nodes().filter(|&it| it != node).collect();
                 let harm = Harm::Partition { from: [node].into(), to, both_ways: true };
                 self.begin(Fault { during: during.clone(), harm });
                 self.begin(Fault { during, harm: Harm::Kill(node) });
@@ -161,7 +152,7 @@ impl World {
             Harm::Reset(process) => self.network.reset_some(process),
             Harm::Unlist(nodes) => {
                 self.list(&nodes, false);
-                self.schedule(until, Operation::List(nodes));
+                self.network.agenda.at(until, Operation::List(nodes));
             }
             Harm::Nic { decode, kind, up_to_ms } => {
                 let fault = NicFault { nic: self.setup.nic_of(decode), kind, up_to_ms, until };
@@ -181,6 +172,17 @@ impl World {
         }
     }
 
+    fn thaw(&mut self, process: ProcessId) {
+        let running = self.processes[process.0].running.as_mut();
+        for event in running.and_then(|it| it.frozen.take()).into_iter().flatten() {
+            // A client's open and its close share a connection, and so keep their order.
+            let is_ordered = matches!(event, Event::Input(..));
+            let delay = self.network.up_to(if is_ordered { Duration::ZERO } else { THAW_SPREAD });
+            self.network.agenda.after(delay, event);
+        }
+    }
+
+    /// Leaves alone a node that is serving, as an overlapping fault has restarted it already.
     fn restart(&mut self, node: ProcessId) {
         match self.processes[node.0].running {
             Some(Running { stage: Stage::Serving, frozen: None, .. }) => return,
@@ -196,6 +198,6 @@ impl World {
 
     fn list(&mut self, nodes: &BTreeSet<ProcessId>, is_listed: bool) {
         nodes.iter().for_each(|node| self.processes[node.0].is_listed = is_listed);
-        self.setup.with_role(Role::Gateway).for_each(|it| self.announce_members(ProcessId(it)));
+        self.setup.with_role(Role::Gateway).for_each(|it| self.read_members_soon(it));
     }
 }

@@ -1,4 +1,7 @@
 //! Runs a scenario to its end, and says what went wrong.
+//!
+//! The lab's checker holds the records to the promises, as it would a real fleet's. What is added
+//! here is what only a simulation knows: whether each error had a cause, and what the nodes hold.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -6,10 +9,10 @@ use std::time::Duration;
 use baton_fabric::FenceKind;
 use baton_lab::check::{Checker, Promise, RECLAIM_LIMIT, Reclaim, Status};
 use baton_lab::record::{Connection, ErrorCode, Fate, Outcome, Record};
-use baton_lab::traffic::{CancelBy, Conduct, Part, Plan, PlanId, Role, Tenant};
+use baton_lab::traffic::{CancelBy, Conduct, Part, Plan, PlanId, Role as Speaker, Tenant};
 use baton_model::pages_for;
+use baton_protocol::Role;
 
-use crate::agenda::ProcessId;
 use crate::clients::{Clients, Script};
 use crate::faults::{Fault, Harm};
 use crate::world::World;
@@ -23,6 +26,9 @@ const FINISH_LIMIT: Duration = Duration::from_secs(600);
 
 /// From the last fault until every link should be back: a dial's timeout, and a redial.
 pub(crate) const RECOVERY: Duration = Duration::from_secs(6);
+
+/// A second short of the minute for which an ID must be remembered.
+const ID_MEMORY: Duration = Duration::from_secs(59);
 
 /// How many readers a request may have before one is superseded.
 const READERS_MAX: usize = 8;
@@ -73,22 +79,13 @@ impl Scenario {
     fn check(&self, records: &[Record], reclaim: Reclaim, problems: &mut Vec<String>) -> Checker {
         let outages = self.faults.iter().filter_map(|fault| fault.outage(&self.setup));
         let mut checker = Checker::excusing(outages.collect());
-        // These two see only what binds them, so that an excuse takes nothing from the first.
+        // `cancels` gets the connections that a partly excused cancel must still end, and `calm`
+        // the requests that met no fault. So an excuse takes nothing else from `checker`.
         let (mut cancels, mut calm) = (checker.clone(), checker.clone());
         checker.reclaim = Some(reclaim);
         for record in records {
             let rivals: Vec<_> = records.iter().filter(|it| self.clash(record, it)).collect();
-            for connection in &record.connections {
-                if !self.may_end_so(record, connection, &rivals) {
-                    problems.push(format!("{:?} without cause: {record:?}", connection.outcome));
-                }
-            }
-            if let Some(rival) = rivals.iter().find(|it| self.was_let_in_beside(record, it)) {
-                problems.push(format!("one ID had two bodies: {record:?} after {rival:?}"));
-            }
-            if record.cancel.is_some_and(|it| it.status != Some(200) && !self.may_fail(it)) {
-                problems.push(format!("a cancel failed without cause: {record:?}"));
-            }
+            self.find_causes(record, &rivals, problems);
             let bound = self.bound_by_cancel(record);
             let mut whole = without_clashes(record, !rivals.is_empty());
             if bound.connections.len() < whole.connections.len() {
@@ -115,6 +112,21 @@ impl Scenario {
         checker
     }
 
+    /// `rivals` are the records with the same ID and another body.
+    fn find_causes(&self, record: &Record, rivals: &[&Record], problems: &mut Vec<String>) {
+        for connection in &record.connections {
+            if !self.may_end_so(record, connection, rivals) {
+                problems.push(format!("{:?} without cause: {record:?}", connection.outcome));
+            }
+        }
+        if let Some(rival) = rivals.iter().find(|it| self.was_let_in_beside(record, it)) {
+            problems.push(format!("one ID had two bodies: {record:?} after {rival:?}"));
+        }
+        if record.cancel.is_some_and(|it| it.status != Some(200) && !self.may_fail(it)) {
+            problems.push(format!("a cancel failed without cause: {record:?}"));
+        }
+    }
+
     /// Whatever else befalls a request that has been admitted, it only pauses.
     fn may_end_so(&self, record: &Record, connection: &Connection, rivals: &[&Record]) -> bool {
         let Outcome::Error(code) = connection.outcome else {
@@ -125,7 +137,7 @@ impl Scenario {
             ErrorCode::Busy => connection.tokens == 0,
             ErrorCode::Unavailable => faults.any(|fault| {
                 connection.tokens == 0
-                    || matches!(fault.harm, Harm::Drain(ProcessId(it)) if it == connection.gateway)
+                    || matches!(fault.harm, Harm::Drain(it) if it.0 == connection.gateway)
             }),
             ErrorCode::Timeout => {
                 record.conduct.timeout.is_some_and(|it| connection.ended >= connection.sent + it)
@@ -146,7 +158,7 @@ impl Scenario {
         let Some(known_from) = rival.first_token().filter(|_| self.faults.is_empty()) else {
             return false;
         };
-        let known = known_from..known_from + Duration::from_secs(59);
+        let known = known_from..known_from + ID_MEMORY;
         known.contains(&record.due) && record.first_token().is_some_and(|at| known.contains(&at))
     }
 
@@ -164,18 +176,19 @@ impl Scenario {
     fn probe(&self, world: &mut World) -> Vec<String> {
         let cancel = Some((Duration::ZERO, CancelBy::Api));
         // Cancels go last, as the pages that they quarantine may be the whole pool.
-        let everywhere = |cancel| (0..self.setup.gateways).map(move |gateway| (gateway, cancel));
+        let everywhere =
+            |cancel| self.setup.with_role(Role::Gateway).map(move |gateway| (gateway, cancel));
         for (gateway, cancel) in everywhere(None).chain(everywhere(cancel)) {
             let plan = Plan {
                 id: PlanId(u64::MAX - world.clients.tally.records.len() as u64),
                 due: world.now(),
                 tenant: Tenant(0),
-                prompt: vec![Part::Role(Role::User)],
+                prompt: vec![Part::Role(Speaker::User)],
                 max_tokens: 1,
                 ignore_eos: true,
                 conduct: Conduct { cancel, ..Conduct::default() },
             };
-            let script = Script { gateway: Some(ProcessId(gateway)), ..plan.into() };
+            let script = Script { gateway: Some(gateway), ..plan.into() };
             world.clients.add([script].into_iter(), &mut world.network);
             world.wait(RECOVERY, |world| world.clients.are_done());
             world.clients.give_up(world.now());
@@ -201,10 +214,6 @@ fn without_clashes(record: &Record, has_rivals: bool) -> Record {
 }
 
 impl World {
-    pub(crate) fn pages_quarantined(&self) -> u64 {
-        self.decodes().map(|shell| shell.decode.pool().counts().quarantined as u64).sum()
-    }
-
     pub(crate) fn await_reclaim(&mut self) -> Reclaim {
         let after = self.wait(RECLAIM_LIMIT, |world| world.pages_quarantined() == 0);
         Reclaim { pages_left: self.pages_quarantined(), after }

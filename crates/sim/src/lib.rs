@@ -7,6 +7,9 @@
 //!
 //! One thread takes events from one queue, and all chance comes from the seed, so a run replays
 //! exactly.
+//!
+//! Read `scenario` for what a seed does, `world` for how it runs, and `judge` for what fails it.
+//! `fleet` puts realistic traffic on the same kind of world, and scores it instead.
 
 mod agenda;
 pub mod cli;
@@ -14,17 +17,20 @@ mod clients;
 mod excuses;
 mod faults;
 mod fleet;
+mod hits;
 mod judge;
 mod memory;
 mod network;
+mod processes;
 #[cfg(test)]
 mod regressions;
 mod scenario;
+mod setup;
 mod shells;
 mod sweep;
 mod world;
 
+pub use hits::Hits;
 pub use judge::Run;
 pub use scenario::Scenario;
-pub use shells::Hits;
 pub use sweep::{Sweep, sweep};

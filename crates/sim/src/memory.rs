@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 /// Before each page's bytes: the generation of its last write, and who has had it since.
 const STAMP_BYTES: usize = 16;
 
+/// The low byte of a stamp. A stamp of zero is a page that nobody has touched.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Party {
     Nic = 1,
@@ -27,6 +28,7 @@ pub(crate) struct CheckedMemory {
 struct Shared {
     /// Grows with use, so that thousands of mostly empty pools fit in one machine.
     slots: Vec<u8>,
+    /// What the NIC has written since the last audit.
     unaudited: Vec<Page>,
 }
 
@@ -44,7 +46,7 @@ impl CheckedMemory {
         Self { party: Party::Nic, shared: self.shared.clone(), ..*self }
     }
 
-    /// Holds the NIC's latest writes against the pool's own books. Call it before decode can hear of them.
+    /// Holds the NIC's latest writes against the pool's books. Call it before decode hears of them.
     pub(crate) fn audit(&self, pool: &Pool) {
         for page in self.shared.lock().unaudited.drain(..) {
             let current = pool.generation(page.id);

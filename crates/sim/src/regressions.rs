@@ -10,9 +10,11 @@ use baton_lab::traffic::{self, CancelBy, Conduct, Part, Plan, PlanId};
 use baton_model::{PageLayout, Profile};
 use baton_protocol::{Member, RequestKey, Role, Tenant};
 
+use crate::Scenario;
 use crate::agenda::ProcessId;
 use crate::faults::{Fault, Harm};
-use crate::{Scenario, fleet::CONDITIONS, world::Setup};
+use crate::network::Conditions;
+use crate::setup::Setup;
 
 const GATEWAY: ProcessId = ProcessId(0);
 const OTHER_GATEWAY: ProcessId = ProcessId(1);
@@ -31,7 +33,7 @@ impl Scenario {
             profile: Profile::Quillmark,
             fence: FenceKind::Revoke,
             sabotage: Sabotage::default(),
-            conditions: CONDITIONS,
+            conditions: Conditions::DATA_CENTRE,
         };
         Self { seed: 0, setup, scripts: Vec::new(), faults: Vec::new() }
     }

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
-use std::ops::Range;
 use std::time::Duration;
 
 use baton_decode::Sabotage;
@@ -19,7 +18,7 @@ use crate::agenda::ProcessId;
 use crate::clients::Script;
 use crate::faults::{Fault, Harm};
 use crate::network::Conditions;
-use crate::world::Setup;
+use crate::setup::Setup;
 
 const NIC_FAULTS: [FaultKind; 8] = [
     FaultKind::HoldWrites,
@@ -30,6 +29,35 @@ const NIC_FAULTS: [FaultKind; 8] = [
     FaultKind::StallCopies,
     FaultKind::DelayFences,
     FaultKind::BreakOnRefusal,
+];
+
+#[derive(Clone, Copy)]
+enum Trouble {
+    Kill,
+    Freeze,
+    Drain,
+    Lose,
+    Partition,
+    Reset,
+    Unlist,
+    /// Writes for one NIC that reach the next, and are late even then.
+    NicSuccession,
+    NicFaults,
+}
+
+/// The NIC's faults are what the fences are for, so they have three chances.
+const TROUBLES: [Trouble; 11] = [
+    Trouble::Kill,
+    Trouble::Freeze,
+    Trouble::Drain,
+    Trouble::Lose,
+    Trouble::Partition,
+    Trouble::Reset,
+    Trouble::Unlist,
+    Trouble::NicSuccession,
+    Trouble::NicFaults,
+    Trouble::NicFaults,
+    Trouble::NicFaults,
 ];
 
 /// Pools of this size get prompts that take prefill more than one pass.
@@ -60,6 +88,16 @@ impl Scenario {
     }
 }
 
+/// One in how many clients does each thing.
+struct Odds {
+    cancel: u32,
+    timeout: u32,
+    retry: u32,
+    duplicate: u32,
+    clash: u32,
+}
+
+/// Every roll moves all the later ones, so a new roll gives every seed another world.
 struct Dice(SmallRng);
 
 impl Dice {
@@ -85,12 +123,12 @@ impl Dice {
         milliseconds(self.scale(limit_ms)) + self.time(milliseconds(1))
     }
 
-    fn process(&mut self, among: Range<usize>) -> ProcessId {
-        ProcessId(self.0.random_range(among))
+    fn process(&mut self, among: impl Iterator<Item = ProcessId>) -> ProcessId {
+        self.pick(Vec::from_iter(among))
     }
 
-    fn some(&mut self, among: Range<usize>) -> BTreeSet<ProcessId> {
-        among.filter(|_| self.one_in(2)).map(ProcessId).collect()
+    fn some(&mut self, among: impl Iterator<Item = ProcessId>) -> BTreeSet<ProcessId> {
+        among.filter(|_| self.one_in(2)).collect()
     }
 
     fn setup(&mut self) -> Setup {
@@ -127,10 +165,15 @@ impl Dice {
     }
 
     fn scripts(&mut self, setup: &Setup, span: Duration) -> Vec<Script> {
-        // One in how many clients does each thing.
-        let [cancels, timeouts, retries, duplicates, clashes] =
-            [(); 5].map(|()| self.pick([2, 5, 20, u32::MAX]));
-        let room = match setup.decode_pages {
+        let mut roll = || self.pick([2, 5, 20, u32::MAX]);
+        let odds = Odds {
+            cancel: roll(),
+            timeout: roll(),
+            retry: roll(),
+            duplicate: roll(),
+            clash: roll(),
+        };
+        let room_tokens = match setup.decode_pages {
             LONG_PAGES => 24_000,
             pages => (pages as usize * PAGE_TOKENS).min(600) as u64,
         };
@@ -141,35 +184,8 @@ impl Dice {
         for (due, id) in dues.into_iter().zip(0..) {
             // Some come hard on the heels of the one before.
             let due = scripts.last().filter(|_| self.one_in(3)).map_or(due, |last| last.plan.due);
-            let max_tokens = 1 + self.scale(room.min(120)) as u32;
-            let shared =
-                Part::Words { seed: self.pick([1, 2 << 32]), count: self.scale(room / 2) as u32 };
-            let own = Part::Words { seed: self.0.random(), count: self.scale(room / 2) as u32 };
-            let by = self.pick([CancelBy::Close, CancelBy::Api]);
-            let conduct = Conduct {
-                cancel: self.one_in(cancels).then(|| (self.short_time(2000), by)),
-                timeout: self.one_in(timeouts).then(|| self.short_time(2000)),
-                retry_after_tokens: self
-                    .one_in(retries)
-                    .then(|| self.0.random_range(1..=max_tokens)),
-                duplicate_after: self.one_in(duplicates).then(|| self.short_time(2000)),
-                read_stall: None,
-            };
-            let mut script = Script::from(Plan {
-                id: PlanId(id),
-                due,
-                tenant: Tenant(self.0.random_range(0..3)),
-                prompt: vec![Part::Role(Speaker::User), shared, own],
-                max_tokens,
-                ignore_eos: self.one_in(2),
-                conduct,
-            });
-            if self.one_in(2) {
-                script.aim = Some(self.short_time(30));
-                script.plan.conduct.cancel = conduct.cancel.map(|_| (milliseconds(2000), by));
-            }
-            script.duplicates = if self.one_in(20) { 12 } else { self.pick([1, 1, 2]) };
-            if !scripts.is_empty() && self.one_in(clashes) {
+            let mut script = self.script(PlanId(id), due, room_tokens, &odds);
+            if !scripts.is_empty() && self.one_in(odds.clash) {
                 // Under another tenant it is no clash, and must not be taken for one.
                 let back = self.scale(scripts.len() as u64) as usize;
                 script.request_id = scripts[scripts.len() - 1 - back].request_id;
@@ -179,58 +195,96 @@ impl Dice {
         scripts
     }
 
+    fn script(&mut self, id: PlanId, due: Duration, room_tokens: u64, odds: &Odds) -> Script {
+        let max_tokens = 1 + self.scale(room_tokens.min(120)) as u32;
+        let shared = Part::Words {
+            seed: self.pick([1, 2 << 32]),
+            count: self.scale(room_tokens / 2) as u32,
+        };
+        let own = Part::Words { seed: self.0.random(), count: self.scale(room_tokens / 2) as u32 };
+        let by = self.pick([CancelBy::Close, CancelBy::Api]);
+        let conduct = Conduct {
+            cancel: self.one_in(odds.cancel).then(|| (self.short_time(2000), by)),
+            timeout: self.one_in(odds.timeout).then(|| self.short_time(2000)),
+            retry_after_tokens: self
+                .one_in(odds.retry)
+                .then(|| self.0.random_range(1..=max_tokens)),
+            duplicate_after: self.one_in(odds.duplicate).then(|| self.short_time(2000)),
+            read_stall: None,
+        };
+        let mut script = Script::from(Plan {
+            id,
+            due,
+            tenant: Tenant(self.0.random_range(0..3)),
+            prompt: vec![Part::Role(Speaker::User), shared, own],
+            max_tokens,
+            ignore_eos: self.one_in(2),
+            conduct,
+        });
+        if self.one_in(2) {
+            script.aim = Some(self.short_time(30));
+            script.plan.conduct.cancel = conduct.cancel.map(|_| (milliseconds(2000), by));
+        }
+        script.duplicates = if self.one_in(20) { 12 } else { self.pick([1, 1, 2]) };
+        script
+    }
+
     fn faults(&mut self, setup: &Setup, span: Duration) -> Vec<Fault> {
-        let kinds: Vec<u8> = (0..11).filter(|_| self.one_in(3)).collect();
-        let count = if kinds.is_empty() { 0 } else { self.pick([0, 1, 2, 4, 8, 16]) };
+        let troubles: Vec<_> = TROUBLES.into_iter().filter(|_| self.one_in(3)).collect();
+        let count = if troubles.is_empty() { 0 } else { self.pick([0, 1, 2, 4, 8, 16]) };
         let mut faults = Vec::new();
         for _ in 0..count {
             let start = self.time(span);
             let limit_ms =
                 if span > milliseconds(10_000) { 25_000 } else { self.pick([100, 1000, 7000]) };
             let during = start..start + self.time(milliseconds(limit_ms));
-            let kind = self.pick(&kinds);
-            let harms = self.harms(kind, setup);
+            let trouble = self.pick(&troubles);
+            let harms = self.harms(trouble, setup);
             faults.extend(harms.into_iter().map(|harm| Fault { during: during.clone(), harm }));
         }
         faults.sort_by_key(|fault| fault.during.start);
         faults
     }
 
-    fn harms(&mut self, kind: u8, setup: &Setup) -> Vec<Harm> {
+    fn harms(&mut self, trouble: Trouble, setup: &Setup) -> Vec<Harm> {
         let (node, decode) =
             (self.process(setup.nodes()), self.process(setup.with_role(Role::Decode)));
         let process = if self.one_in(4) { setup.nic_of(decode) } else { node };
-        match kind {
-            0 => vec![Harm::Kill(process)],
-            1 => vec![Harm::Freeze(process)],
-            2 if self.one_in(2) => vec![Harm::Drain(node)],
-            2 => vec![Harm::Drain(node), Harm::Unlist([node].into())],
-            3 => vec![Harm::Lose(node)],
-            4 => {
-                let from = if self.one_in(2) { [node].into() } else { self.some(setup.nodes()) };
-                let all = setup.nodes().map(ProcessId).collect();
-                let to = &if self.one_in(2) { all } else { self.some(setup.nodes()) } - &from;
-                let (from, to) = if self.one_in(2) { (from, to) } else { (to, from) };
-                vec![Harm::Partition { from, to, both_ways: self.one_in(2) }]
-            }
-            5 => vec![Harm::Reset(process)],
-            6 if self.one_in(2) => vec![Harm::Unlist(self.some(setup.nodes()))],
-            6 => vec![Harm::Unlist(setup.nodes().map(ProcessId).collect())],
-            // Writes for one NIC that reach the next, and are late even then.
-            7 => vec![
+        match trouble {
+            Trouble::Kill => vec![Harm::Kill(process)],
+            Trouble::Freeze => vec![Harm::Freeze(process)],
+            Trouble::Drain if self.one_in(2) => vec![Harm::Drain(node)],
+            Trouble::Drain => vec![Harm::Drain(node), Harm::Unlist([node].into())],
+            Trouble::Lose => vec![Harm::Lose(node)],
+            Trouble::Partition => vec![self.partition(node, setup)],
+            Trouble::Reset => vec![Harm::Reset(process)],
+            Trouble::Unlist if self.one_in(2) => vec![Harm::Unlist(self.some(setup.nodes()))],
+            Trouble::Unlist => vec![Harm::Unlist(setup.nodes().collect())],
+            Trouble::NicSuccession => vec![
                 Harm::Kill(setup.nic_of(decode)),
                 Harm::Nic { decode, kind: FaultKind::DelayWrites, up_to_ms: Some(200) },
             ],
-            _ => {
-                let everywhere = self.one_in(2);
-                let kinds: Vec<_> = NIC_FAULTS.into_iter().filter(|_| self.one_in(3)).collect();
-                let up_to_ms = self.pick([None, Some(5), Some(50), Some(800)]);
-                let decodes = setup.with_role(Role::Decode).map(ProcessId);
-                let harms =
-                    |decode| kinds.iter().map(move |&kind| Harm::Nic { decode, kind, up_to_ms });
-                decodes.filter(|&it| everywhere || it == decode).flat_map(harms).collect()
-            }
+            Trouble::NicFaults => self.nic_faults(decode, setup),
         }
+    }
+
+    /// Around `node` or some nodes, from all the others or some.
+    fn partition(&mut self, node: ProcessId, setup: &Setup) -> Harm {
+        let from = if self.one_in(2) { [node].into() } else { self.some(setup.nodes()) };
+        let all = setup.nodes().collect();
+        let to = &if self.one_in(2) { all } else { self.some(setup.nodes()) } - &from;
+        let (from, to) = if self.one_in(2) { (from, to) } else { (to, from) };
+        Harm::Partition { from, to, both_ways: self.one_in(2) }
+    }
+
+    /// Any combination, at `decode` or everywhere.
+    fn nic_faults(&mut self, decode: ProcessId, setup: &Setup) -> Vec<Harm> {
+        let everywhere = self.one_in(2);
+        let kinds: Vec<_> = NIC_FAULTS.into_iter().filter(|_| self.one_in(3)).collect();
+        let up_to_ms = self.pick([None, Some(5), Some(50), Some(800)]);
+        let decodes = setup.with_role(Role::Decode);
+        let harms = |decode| kinds.iter().map(move |&kind| Harm::Nic { decode, kind, up_to_ms });
+        decodes.filter(|&it| everywhere || it == decode).flat_map(harms).collect()
     }
 }
 

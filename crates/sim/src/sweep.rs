@@ -1,13 +1,14 @@
 //! Many seeds, on many threads.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::panic;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
 use baton_lab::check::Checker;
+use parking_lot::Mutex;
 
 use crate::{Hits, Scenario};
 
@@ -25,8 +26,8 @@ pub struct Sweep {
     pub requests: usize,
     pub checker: Checker,
     pub hits: Hits,
-    /// Each with its first problem, lowest seed first.
-    pub failures: Vec<(u64, String)>,
+    /// The first problem of each seed that failed.
+    pub failures: BTreeMap<u64, String>,
 }
 
 /// Calls `progress` after each seed.
@@ -40,12 +41,12 @@ pub fn sweep(seeds: Range<u64>, threads: usize, progress: impl Fn() + Sync) -> S
             }
             SEED.set(Some(seed));
             let run = panic::catch_unwind(|| Scenario::from_seed(seed).run(false));
-            let mut sweep = sweep.lock().expect("nothing panics with the lock");
+            let mut sweep = sweep.lock();
             sweep.seeds += 1;
             let problem = run.map_or(Some("it panicked".into()), |run| {
                 sweep.requests += run.requests;
                 sweep.checker.merge(&run.checker);
-                sweep.hits.add(run.hits);
+                sweep.hits += run.hits;
                 run.problems.into_iter().next()
             });
             sweep.failures.extend(problem.map(|problem| (seed, problem)));
@@ -55,8 +56,7 @@ pub fn sweep(seeds: Range<u64>, threads: usize, progress: impl Fn() + Sync) -> S
             }
         }
     };
+    // Not rayon's threads, which would start another seed while they wait inside a large world.
     thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(work)));
-    let mut sweep = sweep.into_inner().expect("nothing panics with the lock");
-    sweep.failures.sort();
-    sweep
+    sweep.into_inner()
 }

@@ -8,7 +8,11 @@ use baton_sim::{Hits, Scenario, sweep};
 fn a_thousand_seeds_keep_every_promise() {
     let threads = thread::available_parallelism().map_or(1, usize::from);
     let sweep = sweep(0..1000, threads, || ());
-    assert_eq!(sweep.failures, [], "replay one with `baton sim --seed N --log`");
+    assert!(
+        sweep.failures.is_empty(),
+        "replay with `baton sim --seed N --log`: {:?}",
+        sweep.failures
+    );
 
     let Hits { stale_writes_refused, streams_moved, streams_evicted, nic_restarts, .. } =
         sweep.hits;

@@ -11,7 +11,7 @@ use baton_lab::score::Score;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use super::CallId;
+use super::RequestNumber;
 use crate::agenda::ProcessId;
 
 #[derive(Default)]
@@ -26,7 +26,7 @@ pub(crate) struct Desk {
 
 /// One reading of an answer, which goes on from one connection to the next.
 pub(super) struct Stream {
-    pub(super) call: CallId,
+    pub(super) request: RequestNumber,
     pub(super) recorder: Arc<Mutex<Recorder>>,
     pub(super) connection: ConnectionId,
     pub(super) is_left_alone: bool,
@@ -79,8 +79,8 @@ impl Desk {
 
 impl Stream {
     /// Lets go of the recorder.
-    pub(super) fn into_call(self) -> CallId {
-        self.call
+    pub(super) fn into_request(self) -> RequestNumber {
+        self.request
     }
 
     /// Some if that ends the connection.

@@ -1,13 +1,15 @@
+//! A decode node, which also starts and kills its NIC.
+
 use std::mem;
 use std::time::Duration;
 
 use baton_decode::{Action, Decode, Settings};
-use baton_fabric::{FaultyNic, FenceKind, Nic};
+use baton_fabric::{FaultyNic, FenceKind, Memory, Nic};
 use baton_protocol::{Reply, seal};
 use rand::Rng;
 
 use super::{Callers, Heard, Input, NicShell};
-use crate::agenda::{Event, ProcessId};
+use crate::agenda::ProcessId;
 use crate::faults::Operation;
 use crate::memory::CheckedMemory;
 use crate::network::{Frame, Network, Socket};
@@ -31,14 +33,14 @@ pub(crate) struct DecodeShell {
 
 impl DecodeShell {
     pub(crate) fn new(
-        [me, nic]: [ProcessId; 2],
+        me: ProcessId,
+        nic: ProcessId,
         settings: Settings,
         pages: u32,
         network: &mut Network,
     ) -> Self {
         let memory = CheckedMemory::new(pages, seal::sealed_bytes(settings.layout));
         let decode = Decode::new(settings, memory.for_decode(), network.random.random());
-        let callers = Callers::default();
         Self {
             decode,
             me,
@@ -46,7 +48,7 @@ impl DecodeShell {
             memory,
             verbs: None,
             has_lost_nic: false,
-            callers,
+            callers: Callers::default(),
             step_frames: 0,
             streams: 0,
         }
@@ -56,7 +58,7 @@ impl DecodeShell {
         let (ours, theirs) = network.pair(self.me, self.nic);
         self.verbs = Some(ours);
         let nic = Nic::new(self.decode.pool().incarnation(), self.memory.for_nic(), fence);
-        let page_bytes = baton_fabric::Memory::page_bytes(&self.memory);
+        let page_bytes = self.memory.page_bytes();
         NicShell::new(FaultyNic::new(nic, network.random.random()), theirs, page_bytes)
     }
 
@@ -117,8 +119,8 @@ impl DecodeShell {
         network.close(socket);
         let exit = network.up_to(NIC_EXIT_MAX);
         let wake = network.up_to(exit);
-        network.agenda.after(wake, Event::Operation(Box::new(Operation::Thaw(self.nic))));
+        network.agenda.after(wake, Operation::Thaw(self.nic));
         let reap = Operation::Reap { decode: network.life(self.me), nic: self.nic };
-        network.agenda.after(exit, Event::Operation(Box::new(reap)));
+        network.agenda.after(exit, reap);
     }
 }

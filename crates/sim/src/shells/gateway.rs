@@ -1,3 +1,5 @@
+//! A gateway. Its clients do without HTTP, and read its updates directly.
+
 use std::time::Duration;
 
 use baton_gateway::{Action, Gateway, LinkId};

@@ -1,3 +1,5 @@
+//! A NIC, which finds packets in the bytes that its senders send.
+
 use std::time::Duration;
 
 use baton_fabric::{FaultyNic, verbs::Command, wire::Packet};
@@ -14,8 +16,13 @@ pub(crate) struct NicShell {
     page_bytes: usize,
     /// By the numbers that the NIC knows them by.
     accepted: Vec<Socket>,
-    /// Each sender's number, and the start of a packet of which the rest has yet to come.
-    senders: FxHashMap<Socket, (u64, Vec<u8>)>,
+    senders: FxHashMap<Socket, Sender>,
+}
+
+struct Sender {
+    number: u64,
+    /// The start of a packet of which the rest has yet to come.
+    unread: Vec<u8>,
 }
 
 impl NicShell {
@@ -29,22 +36,26 @@ impl NicShell {
             Input::Inject(fault) => self.nic.command(now, Command::Inject(fault)),
             Input::Frame(_, Frame::Command(command)) => self.nic.command(now, command),
             Input::Frame(socket, Frame::Accepted) => {
-                self.senders.insert(socket, (self.accepted.len() as u64, Vec::new()));
+                let number = self.accepted.len() as u64;
+                self.senders.insert(socket, Sender { number, unread: Vec::new() });
                 self.accepted.push(socket);
             }
-            Input::Frame(socket, Frame::Bytes(mut bytes)) => {
-                let (number, unread) = self.senders.get_mut(&socket).expect("it was accepted");
-                bytes.splice(..0, unread.drain(..));
-                let mut rest = bytes.as_slice();
-                while let Some(packet) = Packet::decode(&mut rest, self.page_bytes).expect("valid")
-                {
-                    self.nic.receive(now, *number, packet);
-                }
-                *unread = rest.to_vec();
-            }
+            Input::Frame(socket, Frame::Bytes(bytes)) => self.receive(now, socket, bytes),
             Input::Frame(socket, Frame::Ended { .. }) => _ = self.senders.remove(&socket),
             _ => {}
         }
+    }
+
+    fn receive(&mut self, now: Duration, socket: Socket, mut bytes: Vec<u8>) {
+        let sender = self.senders.get_mut(&socket).expect("it was accepted");
+        bytes.splice(..0, sender.unread.drain(..));
+        let mut rest = bytes.as_slice();
+        while let Some(packet) =
+            Packet::decode(&mut rest, self.page_bytes).expect("prefill made it")
+        {
+            self.nic.receive(now, sender.number, packet);
+        }
+        sender.unread = rest.to_vec();
     }
 
     pub(super) fn settle(&mut self, network: &mut Network) -> Option<Duration> {

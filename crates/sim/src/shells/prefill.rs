@@ -1,3 +1,5 @@
+//! A prefill node, with a writer for each of its connections to a NIC.
+
 use std::time::Duration;
 
 use baton_prefill::{Action, OutletId, Prefill, Settings};
@@ -13,6 +15,7 @@ pub(crate) struct PrefillShell {
     callers: Callers,
     sockets: FxHashMap<OutletId, Socket>,
     writers: FxHashMap<Socket, Writer>,
+    /// Taken from prefill in this round, to be sent at its end.
     filled: Vec<(Socket, Vec<u8>)>,
 }
 

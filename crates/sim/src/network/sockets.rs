@@ -1,48 +1,35 @@
 //! Connections that behave as TCP's do. What arrives, arrives in order and once. But it may be
 //! late, the tail may be lost with the connection, and the two ends may disagree on whether it is up.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::mem;
-use std::sync::Arc;
 use std::time::Duration;
 
 use baton_fabric::verbs;
 use baton_protocol::{Call, Reply};
-use rand::{Rng, SeedableRng, rngs::SmallRng};
-use rustc_hash::FxHashMap;
+use rand::Rng;
 
-use crate::agenda::{Agenda, Event, Life, ProcessId};
+use super::Network;
+use crate::agenda::{Event, ProcessId};
 use crate::shells::Input;
 
 /// As the runtime sets them.
 const DIAL_MAX: Duration = Duration::from_secs(3);
 const SILENCE_MAX: Duration = Duration::from_secs(5);
 
+/// As the kernel does.
 const RETRANSMIT_MIN: Duration = Duration::from_millis(200);
-const BACKLOG_POLL: Duration = Duration::from_millis(10);
+const SYN_RETRANSMIT: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Conditions {
-    /// Processes take their inputs, and their outputs leave, at the end of a round this long. The
-    /// longer it is, the more of them can run at once.
-    pub(crate) round: Duration,
-    /// One way, between machines.
-    pub(crate) latency: Duration,
-    /// Up to this much more, on every frame and every timer.
-    pub(crate) jitter: Duration,
-    /// What one machine can send of pages.
-    pub(crate) bytes_per_s: u64,
-    /// Pages travel in pieces of this size, cut anywhere.
-    pub(crate) segment_bytes: usize,
-    /// A sender blocks while its peer has this much unread.
-    pub(crate) window_bytes: usize,
-}
+/// How often a dial that waits in a backlog looks for a process to accept it.
+const BACKLOG_POLL: Duration = Duration::from_millis(10);
 
 /// One end of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Socket(usize);
 
 impl Socket {
+    /// The two ends are made together, so their numbers differ in the last bit.
     fn peer(self) -> Self {
         Self(self.0 ^ 1)
     }
@@ -64,35 +51,8 @@ pub(crate) enum Frame {
     },
 }
 
-/// Nothing gets from these machines to those until then.
-#[derive(Clone, Debug)]
-pub(crate) struct Cut {
-    pub(crate) from: BTreeSet<ProcessId>,
-    pub(crate) to: BTreeSet<ProcessId>,
-    pub(crate) until: Duration,
-}
-
-pub(crate) struct Network {
-    pub(crate) agenda: Agenda,
-    pub(crate) random: SmallRng,
-    pub(crate) conditions: Conditions,
-    pub(crate) cuts: Vec<Cut>,
-    hosts: Vec<Host>,
-    addresses: FxHashMap<Arc<str>, ProcessId>,
-    ends: Vec<End>,
-}
-
-/// What the kernel knows of a process.
-struct Host {
-    /// Named after its node, which also holds the port of its NIC.
-    machine: ProcessId,
-    life: u32,
-    sockets: BTreeSet<Socket>,
-    sockets_max: usize,
-    sending_until: Duration,
-}
-
-struct End {
+/// What the kernel keeps for a socket.
+pub(super) struct End {
     process: ProcessId,
     is_open: bool,
     has_heard: bool,
@@ -110,61 +70,6 @@ pub(crate) enum Listener {
 }
 
 impl Network {
-    pub(crate) fn new(seed: u64, conditions: Conditions) -> Self {
-        Self {
-            agenda: Agenda::default(),
-            random: SmallRng::seed_from_u64(seed),
-            conditions,
-            cuts: Vec::new(),
-            hosts: Vec::new(),
-            addresses: FxHashMap::default(),
-            ends: Vec::new(),
-        }
-    }
-
-    /// A process with a machine of its own, or one `beside` another.
-    pub(crate) fn add(&mut self, address: Arc<str>, beside: Option<ProcessId>) {
-        let process = ProcessId(self.hosts.len());
-        self.addresses.insert(address, process);
-        self.hosts.push(Host {
-            machine: beside.unwrap_or(process),
-            life: 0,
-            sockets: BTreeSet::new(),
-            sockets_max: 0,
-            sending_until: Duration::ZERO,
-        });
-    }
-
-    pub(crate) fn now(&self) -> Duration {
-        self.agenda.now()
-    }
-
-    pub(crate) fn up_to(&mut self, most: Duration) -> Duration {
-        Duration::from_nanos(self.random.random_range(0..=most.as_nanos() as u64))
-    }
-
-    pub(crate) fn jitter(&mut self) -> Duration {
-        self.up_to(self.conditions.jitter)
-    }
-
-    pub(crate) fn trip(&mut self) -> Duration {
-        self.conditions.latency + self.jitter()
-    }
-
-    pub(crate) fn life(&self, process: ProcessId) -> Life {
-        Life { process, number: self.hosts[process.0].life }
-    }
-
-    /// Closes all that the process had open, and drops all that was on its way to it.
-    pub(crate) fn next_life(&mut self, process: ProcessId) {
-        self.hosts[process.0].life += 1;
-        mem::take(&mut self.hosts[process.0].sockets).into_iter().for_each(|it| self.close(it));
-    }
-
-    pub(crate) fn post(&mut self, process: ProcessId, delay: Duration, input: Input) {
-        self.agenda.after(delay, Event::Input(self.life(process), Box::new(input)));
-    }
-
     pub(crate) fn owner(&self, socket: Socket) -> ProcessId {
         self.ends[socket.0].process
     }
@@ -173,20 +78,11 @@ impl Network {
         self.owner(socket.peer())
     }
 
-    pub(crate) fn machine(&self, process: ProcessId) -> ProcessId {
-        self.hosts[process.0].machine
-    }
-
-    /// The most connections that the process has had at once.
-    pub(crate) fn links_max(&self, process: ProcessId) -> usize {
-        self.hosts[process.0].sockets_max
-    }
-
     /// The dialler hears [`Frame::Connected`] or [`Frame::Ended`].
     pub(crate) fn dial(&mut self, from: ProcessId, address: &str) -> Socket {
         let socket = self.connection(from, self.addresses[address]);
         let trip = self.trip();
-        self.agenda.after(trip, Event::Dial(socket, self.now()));
+        self.agenda.after(trip, Event::Dial { socket, began: self.now() });
         socket
     }
 
@@ -197,18 +93,19 @@ impl Network {
         (socket, socket.peer())
     }
 
+    /// Called again and again, until the dialler has heard something or has given up.
     pub(crate) fn answer(&mut self, socket: Socket, began: Duration, listener: Listener) {
         let is_cut = self.is_cut(socket) || self.is_cut(socket.peer());
         let reply = |network: &mut Self, frame| {
             network.carry(socket, frame);
             // The reply may be lost too.
-            network.agenda.at(began + DIAL_MAX, Event::Dial(socket, began));
+            network.agenda.at(began + DIAL_MAX, Event::Dial { socket, began });
         };
         match listener {
             _ if !self.ends[socket.0].is_open || self.ends[socket.0].has_heard => {}
             _ if self.now() - began >= DIAL_MAX => self.abort(socket),
-            _ if is_cut => self.agenda.after(Duration::from_secs(1), Event::Dial(socket, began)),
-            Listener::Waits => self.agenda.after(BACKLOG_POLL, Event::Dial(socket, began)),
+            _ if is_cut => self.agenda.after(SYN_RETRANSMIT, Event::Dial { socket, began }),
+            Listener::Waits => self.agenda.after(BACKLOG_POLL, Event::Dial { socket, began }),
             Listener::Refuses => reply(self, Frame::Ended { refused: true }),
             Listener::Accepts => {
                 self.open(socket.peer());

@@ -1,0 +1,55 @@
+//! What one client sets out to do.
+
+use std::time::Duration;
+
+use baton_gateway::{Chat, EventId};
+use baton_lab::traffic::Plan;
+use baton_model::TokenId;
+use baton_protocol::{BodyDigest, RequestKey, Tenant};
+
+use crate::agenda::ProcessId;
+
+/// A plan, and what only a simulated client can add to one.
+#[derive(Clone, Debug)]
+pub(crate) struct Script {
+    pub(crate) plan: Plan,
+    /// Two scripts of one tenant with one request ID clash.
+    pub(crate) request_id: u64,
+    /// Cancel this long after prefill is given the ticket, if that is sooner than the plan says.
+    pub(crate) aim: Option<Duration>,
+    /// How many duplicates, if the plan has any.
+    pub(crate) duplicates: u32,
+    /// None for a different one each time.
+    pub(crate) gateway: Option<ProcessId>,
+}
+
+impl From<Plan> for Script {
+    fn from(plan: Plan) -> Self {
+        Self { request_id: plan.id.0, plan, aim: None, duplicates: 1, gateway: None }
+    }
+}
+
+impl Script {
+    pub(super) fn names(&self) -> (Tenant, RequestKey) {
+        let tenant = Tenant::named(&self.plan.tenant.0.to_le_bytes());
+        (tenant, RequestKey::new(tenant, &self.request_id.to_string()))
+    }
+
+    /// What a gateway would parse from it. No two plans have the same body.
+    pub(super) fn chat(&self, prompt: Vec<TokenId>, resume_after: Option<EventId>) -> Chat {
+        let (tenant, key) = self.names();
+        let Plan { id, max_tokens, ignore_eos, conduct, .. } = self.plan;
+        let (body, timeout) = (BodyDigest::of(&id.0.to_le_bytes()), conduct.timeout);
+        Chat {
+            lane: None,
+            tenant,
+            key,
+            body,
+            prompt,
+            max_tokens,
+            ignore_eos,
+            resume_after,
+            timeout,
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! How a client connects, and what it does when its connection ends.
+
+use std::mem;
+use std::time::Duration;
+
+use baton_gateway::ClientId;
+use baton_lab::record::{ErrorCode, Outcome};
+use baton_model::TokenId;
+
+use super::desk::Stream;
+use super::{Act, Clients, Request, RequestNumber};
+use crate::agenda::ProcessId;
+use crate::network::Network;
+use crate::shells::Input;
+
+const RECONNECT_PAUSE_MAX: Duration = Duration::from_millis(200);
+const RECONNECTS_MAX: u32 = 100;
+
+impl Clients {
+    /// Acts on the connections that have ended at that gateway.
+    pub(crate) fn follow_up(&mut self, gateway: ProcessId, network: &mut Network) {
+        for (client, stream, outcome) in mem::take(&mut self.desk(gateway).ended) {
+            self.ended(client, stream, outcome, network);
+        }
+    }
+
+    pub(super) fn read_from_the_start(
+        &mut self,
+        request: RequestNumber,
+        prompt: Vec<TokenId>,
+        hang_up_at: Option<u32>,
+        network: &mut Network,
+    ) {
+        let (gateway, now) = (self.choose_gateway(request, network), network.now());
+        let Request { script, recorder, .. } = self.request(request);
+        let connection = recorder.lock().open(now, gateway.0);
+        let stream = Stream {
+            request,
+            recorder: recorder.clone(),
+            connection,
+            is_left_alone: script.plan.conduct.leaves_alone(),
+            gateway,
+            reaches_at: now,
+            cursor: None,
+            last_event: None,
+            hang_up_at,
+            reconnects: 0,
+        };
+        self.connect(stream, prompt, network);
+    }
+
+    pub(super) fn resume(&mut self, stream: Stream, network: &mut Network) {
+        let (gateway, now) = (self.choose_gateway(stream.request, network), network.now());
+        let request = self.request(stream.request);
+        if request.has_cancelled {
+            return self.end_part(stream.into_request(), now);
+        }
+        let connection = request.recorder.lock().resume(now, gateway.0, stream.connection);
+        let (prompt, reconnects) = (request.script.plan.tokens(), stream.reconnects + 1);
+        let stream = Stream { connection, gateway, cursor: None, reconnects, ..stream };
+        self.connect(stream, prompt, network);
+    }
+
+    fn connect(&mut self, stream: Stream, prompt: Vec<TokenId>, network: &mut Network) {
+        let (client, gateway, trip) = (ClientId(self.number()), stream.gateway, network.trip());
+        let Request { script, clients, .. } = self.request(stream.request);
+        clients.push((gateway, client));
+        let chat = script.chat(prompt, stream.last_event);
+        network.post(gateway, trip, Input::Open(client, chat));
+        let stream = Stream { reaches_at: network.now() + trip, ..stream };
+        self.desk(gateway).streams.insert(client, stream);
+        if !self.desk(gateway).is_up {
+            self.end(gateway, client, Outcome::Broken, network);
+        }
+    }
+
+    pub(super) fn end(
+        &mut self,
+        gateway: ProcessId,
+        client: ClientId,
+        outcome: Outcome,
+        network: &mut Network,
+    ) {
+        self.desk(gateway).end(client, network.now(), outcome);
+        self.follow_up(gateway, network);
+    }
+
+    /// Resumes the stream after a pause, or is done with it.
+    fn ended(&mut self, client: ClientId, stream: Stream, outcome: Outcome, network: &mut Network) {
+        let now = network.now();
+        if matches!(outcome, Outcome::Closed | Outcome::Malformed) {
+            let delay = stream.reaches_at.saturating_sub(now) + network.trip();
+            network.post(stream.gateway, delay, Input::Close(client));
+        }
+        let pause = match outcome {
+            Outcome::Closed => Some(Duration::ZERO),
+            Outcome::Broken => Some(RECONNECT_PAUSE_MAX),
+            // Half an answer is worth another try.
+            Outcome::Error(ErrorCode::Busy | ErrorCode::Unavailable) => {
+                stream.last_event.map(|_| RECONNECT_PAUSE_MAX)
+            }
+            _ => None,
+        };
+        match pause.filter(|_| stream.reconnects < RECONNECTS_MAX) {
+            Some(pause) => {
+                let pause = network.up_to(pause);
+                network.agenda.after(pause, Act::Resume(client));
+                self.pausing.insert(client, stream);
+            }
+            None => self.end_part(stream.into_request(), now),
+        }
+    }
+}

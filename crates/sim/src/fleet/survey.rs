@@ -1,0 +1,64 @@
+//! What a fleet's report has beyond `baton bench`'s, from looking inside the nodes.
+
+use baton_protocol::Role;
+
+use crate::agenda::ProcessId;
+use crate::world::World;
+
+/// What the decode nodes did while the load lasted.
+#[derive(Default)]
+pub(super) struct Survey {
+    samples: f64,
+    /// Totals of the fewest, the median and the most streams.
+    streams: [f64; 3],
+    fullest_percent: f64,
+    tokens_per_frame: f64,
+}
+
+impl Survey {
+    pub(super) fn sample(&mut self, world: &World) {
+        let mut streams: Vec<usize> = world.decodes().map(|shell| shell.streams).collect();
+        streams.sort_unstable();
+        let Some(last) = streams.len().checked_sub(1) else { return };
+        self.samples += 1.0;
+        for (total, rank) in self.streams.iter_mut().zip([0, last / 2, last]) {
+            *total += streams[rank] as f64;
+        }
+        for pool in world.decodes().map(|shell| shell.decode.pool()) {
+            let used = pool.size() - pool.counts().free;
+            self.fullest_percent =
+                self.fullest_percent.max(100.0 * used as f64 / pool.size() as f64);
+        }
+    }
+
+    /// Call it when the load ends, before the batches thin out.
+    pub(super) fn count_frames(&mut self, world: &World) {
+        let frames: u64 = world.decodes().map(|shell| shell.step_frames).sum();
+        let tokens: u64 = world.decodes().map(|shell| shell.decode.counters().tokens).sum();
+        self.tokens_per_frame = tokens as f64 / frames.max(1) as f64;
+    }
+
+    /// Each with its name.
+    pub(super) fn rows(&self, world: &World) -> Vec<(&'static str, String)> {
+        let [fewest, median, most] = self.streams.map(|total| total / self.samples);
+        vec![
+            ("links, at most", links(world)),
+            ("step frames", format!("{:.1} tokens each", self.tokens_per_frame)),
+            ("decode streams", format!("fewest {fewest:.0}, median {median:.0}, most {most:.0}")),
+            ("fullest pool", format!("{:.1}%", self.fullest_percent)),
+            ("nodes", world.hits().to_string()),
+        ]
+    }
+}
+
+fn links(world: &World) -> String {
+    let setup = &world.setup;
+    let [gateway, prefill, decode] = [Role::Gateway, Role::Prefill, Role::Decode]
+        .map(|role| links_max(world, setup.with_role(role)));
+    let nic = links_max(world, setup.with_role(Role::Decode).map(|it| setup.nic_of(it)));
+    format!("gateway {gateway}, prefill {prefill}, decode {decode}, NIC {nic}")
+}
+
+fn links_max(world: &World, processes: impl Iterator<Item = ProcessId>) -> usize {
+    processes.map(|process| world.network.links_max(process)).max().unwrap_or_default()
+}

@@ -1,0 +1,42 @@
+//! The nodes' own counters: proof that the faults hit something.
+
+use std::fmt;
+use std::ops::AddAssign;
+
+/// Totals over all the processes of a run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Hits {
+    pub tickets_quarantined: u64,
+    pub stale_writes_refused: u64,
+    pub streams_moved: u64,
+    pub streams_evicted: u64,
+    pub nic_restarts: u64,
+    pub seal_failures: u64,
+}
+
+impl AddAssign for Hits {
+    fn add_assign(&mut self, other: Self) {
+        self.tickets_quarantined += other.tickets_quarantined;
+        self.stale_writes_refused += other.stale_writes_refused;
+        self.streams_moved += other.streams_moved;
+        self.streams_evicted += other.streams_evicted;
+        self.nic_restarts += other.nic_restarts;
+        self.seal_failures += other.seal_failures;
+    }
+}
+
+impl fmt::Display for Hits {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "{} tickets quarantined, {} stale writes refused, {} streams moved, {} evicted, \
+             {} NICs replaced, {} seal failures",
+            self.tickets_quarantined,
+            self.stale_writes_refused,
+            self.streams_moved,
+            self.streams_evicted,
+            self.nic_restarts,
+            self.seal_failures
+        )
+    }
+}

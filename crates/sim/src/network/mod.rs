@@ -1,0 +1,141 @@
+//! The machines, and all that lies between their processes: the agenda, chance, and [`sockets`].
+
+mod sockets;
+
+use std::collections::BTreeSet;
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use rustc_hash::FxHashMap;
+
+use crate::agenda::{Agenda, Event, Life, ProcessId};
+use crate::shells::Input;
+use sockets::End;
+pub(crate) use sockets::{Frame, Listener, Socket};
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Conditions {
+    /// Processes take their inputs, and their outputs leave, at the end of a round this long. The
+    /// longer it is, the more of them can run at once.
+    pub(crate) round: Duration,
+    /// One way, between machines.
+    pub(crate) latency: Duration,
+    /// Up to this much more, on every frame and every timer.
+    pub(crate) jitter: Duration,
+    /// What one machine can send of pages.
+    pub(crate) bytes_per_s: u64,
+    /// Pages travel in pieces of this size, cut anywhere.
+    pub(crate) segment_bytes: usize,
+    /// A sender blocks while its peer has this much unread.
+    pub(crate) window_bytes: usize,
+}
+
+impl Conditions {
+    /// A data centre: 1 ms there and back on average, and 25 Gbit/s.
+    pub(crate) const DATA_CENTRE: Self = Self {
+        round: Duration::from_micros(500),
+        latency: Duration::from_micros(200),
+        jitter: Duration::from_micros(100),
+        bytes_per_s: 3_125_000_000,
+        segment_bytes: 256 << 10,
+        window_bytes: 4 << 20,
+    };
+}
+
+/// Nothing gets from these machines to those until then.
+#[derive(Clone, Debug)]
+pub(crate) struct Cut {
+    pub(crate) from: BTreeSet<ProcessId>,
+    pub(crate) to: BTreeSet<ProcessId>,
+    pub(crate) until: Duration,
+}
+
+pub(crate) struct Network {
+    pub(crate) agenda: Agenda,
+    pub(crate) random: SmallRng,
+    pub(crate) conditions: Conditions,
+    pub(crate) cuts: Vec<Cut>,
+    hosts: Vec<Host>,
+    addresses: FxHashMap<Arc<str>, ProcessId>,
+    ends: Vec<End>,
+}
+
+/// What the kernel knows of a process.
+struct Host {
+    /// A machine goes by its node's number. The node also holds the port of its NIC.
+    machine: ProcessId,
+    life: u32,
+    sockets: BTreeSet<Socket>,
+    sockets_max: usize,
+    /// When the last of the pages that it has sent will have left.
+    sending_until: Duration,
+}
+
+impl Network {
+    pub(crate) fn new(seed: u64, conditions: Conditions) -> Self {
+        Self {
+            agenda: Agenda::default(),
+            random: SmallRng::seed_from_u64(seed),
+            conditions,
+            cuts: Vec::new(),
+            hosts: Vec::new(),
+            addresses: FxHashMap::default(),
+            ends: Vec::new(),
+        }
+    }
+
+    /// A process with a machine of its own, or one `beside` another.
+    pub(crate) fn add(&mut self, address: Arc<str>, beside: Option<ProcessId>) {
+        let process = ProcessId(self.hosts.len());
+        self.addresses.insert(address, process);
+        self.hosts.push(Host {
+            machine: beside.unwrap_or(process),
+            life: 0,
+            sockets: BTreeSet::new(),
+            sockets_max: 0,
+            sending_until: Duration::ZERO,
+        });
+    }
+
+    pub(crate) fn now(&self) -> Duration {
+        self.agenda.now()
+    }
+
+    pub(crate) fn up_to(&mut self, most: Duration) -> Duration {
+        Duration::from_nanos(self.random.random_range(0..=most.as_nanos() as u64))
+    }
+
+    pub(crate) fn jitter(&mut self) -> Duration {
+        self.up_to(self.conditions.jitter)
+    }
+
+    pub(crate) fn trip(&mut self) -> Duration {
+        self.conditions.latency + self.jitter()
+    }
+
+    pub(crate) fn life(&self, process: ProcessId) -> Life {
+        Life { process, number: self.hosts[process.0].life }
+    }
+
+    /// Closes all that the process had open, and drops all that was on its way to it.
+    pub(crate) fn next_life(&mut self, process: ProcessId) {
+        self.hosts[process.0].life += 1;
+        mem::take(&mut self.hosts[process.0].sockets).into_iter().for_each(|it| self.close(it));
+    }
+
+    /// An input that needs no socket. It is dropped if the process ends first.
+    pub(crate) fn post(&mut self, process: ProcessId, delay: Duration, input: Input) {
+        self.agenda.after(delay, Event::Input(self.life(process), Box::new(input)));
+    }
+
+    pub(crate) fn machine(&self, process: ProcessId) -> ProcessId {
+        self.hosts[process.0].machine
+    }
+
+    /// The most connections that the process has had at once.
+    pub(crate) fn links_max(&self, process: ProcessId) -> usize {
+        self.hosts[process.0].sockets_max
+    }
+}
