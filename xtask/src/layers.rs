@@ -1,62 +1,88 @@
-//! What each crate must never know.
+//! What each crate must never know, as the code map in `ARCHITECTURE.md` has it.
 
-use std::{fs, path::Path, process::Command};
+use std::fs;
 
-use anyhow::{Context, Result, ensure};
-use serde_json::Value;
+use anyhow::{Context, Result, bail, ensure};
+use cargo_metadata::camino::Utf8Path;
+use cargo_metadata::{DependencyKind, MetadataCommand, Package};
 
-fn may_depend(user: &str, used: &str) -> bool {
-    match user {
-        "model" | "pool" | "runtime" => false,
+/// Words that a crate's code must not have.
+struct Ban {
+    words: &'static [&'static str],
+    why: &'static str,
+}
+
+/// The workspace denies it, but any crate or file could allow it again.
+const UNSAFE: Ban = Ban { words: &["unsafe", "unsafe_code"], why: "only fabric may use `unsafe`" };
+
+const THE_OUTSIDE: Ban = Ban {
+    words: &["env", "fs", "io", "net", "os", "process", "thread", "time", "println", "eprintln"],
+    why: "pool must know nothing of I/O or the time",
+};
+
+/// Whether one of our crates may depend on another, even in its tests.
+fn may_depend(user: &str, used: &str) -> Result<bool> {
+    let is_below_nodes =
+        matches!(used, "model" | "pool" | "runtime" | "fabric" | "protocol" | "cluster");
+    Ok(match user {
+        "model" | "pool" | "runtime" | "xtask" => false,
         "fabric" => matches!(used, "pool" | "runtime"),
+        // Nodes know each other only by their messages, and no crate below them knows any.
+        "protocol" | "cluster" | "gateway" | "prefill" | "decode" => is_below_nodes,
         // It judges a fleet from outside, so it must not share the fleet's mistakes.
         "lab" => used == "model",
-        "baton" | "sim" | "verify" => true,
-        // Nodes know each other only by their messages, and no crate below them knows any.
-        _ => !matches!(used, "gateway" | "prefill" | "decode"),
-    }
+        // The compiler keeps from these what is private to a node.
+        "sim" | "verify" | "baton" => true,
+        _ => bail!("{user} is new: give it a row in ARCHITECTURE.md, and a rule in {}", file!()),
+    })
 }
 
 pub fn check() -> Result<()> {
-    let output =
-        Command::new("cargo").args(["metadata", "--no-deps", "--format-version=1"]).output()?;
-    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    let metadata: Value = serde_json::from_slice(&output.stdout)?;
+    MetadataCommand::new().no_deps().exec()?.packages.iter().try_for_each(check_crate)?;
+    check_code("fuzz/targets".into(), &UNSAFE)
+}
 
-    for package in list(&metadata["packages"]) {
-        let user = short_name(package);
-        for dependency in list(&package["dependencies"]) {
-            let ours = dependency["path"].is_string() && dependency["kind"] != "dev";
-            let used = short_name(dependency);
-            ensure!(!ours || may_depend(user, used), "{user} must not depend on {used}");
-        }
-        if !matches!(user, "fabric" | "xtask") {
-            let manifest = Path::new(package["manifest_path"].as_str().context("no manifest")?);
-            check_safe(manifest.parent().context("no directory")?)?;
-        }
+fn check_crate(package: &Package) -> Result<()> {
+    let user = short_name(&package.name);
+    for dependency in &package.dependencies {
+        let used = short_name(&dependency.name);
+        let is_allowed = match dependency.path {
+            Some(_) => may_depend(user, used)?,
+            // Any other library could bring I/O or a clock with it.
+            None if user == "pool" => {
+                used == "serde" || dependency.kind == DependencyKind::Development
+            }
+            None => true,
+        };
+        ensure!(is_allowed, "{user} must not depend on {used}");
+    }
+
+    let directory = package.manifest_path.parent().context("a manifest is in a directory")?;
+    if user == "pool" {
+        check_code(&directory.join("src"), &THE_OUTSIDE)?;
+    }
+    // This file has to spell the word.
+    if !matches!(user, "fabric" | "xtask") {
+        check_code(directory, &UNSAFE)?;
     }
     Ok(())
 }
 
-/// The workspace denies `unsafe`, but any file could allow it again.
-fn check_safe(path: &Path) -> Result<()> {
+fn check_code(path: &Utf8Path, ban: &Ban) -> Result<()> {
     if path.is_dir() {
-        return fs::read_dir(path)?.try_for_each(|entry| check_safe(&entry?.path()));
+        return path.read_dir_utf8()?.try_for_each(|entry| check_code(entry?.path(), ban));
     }
-    if path.extension().is_some_and(|extension| extension == "rs") {
+    if path.extension() == Some("rs") {
         for (line, number) in fs::read_to_string(path)?.lines().zip(1..) {
             let code = line.split_once("//").map_or(line, |(code, _)| code);
-            let safe = !code.contains("unsafe ") && !code.contains("unsafe_code");
-            ensure!(safe, "{}:{number}: only fabric may use `unsafe`", path.display());
+            // With hyphens, as etcd has a flag called `--unsafe-no-fsync`.
+            let mut words = code.split(|it: char| !it.is_alphanumeric() && !"_-".contains(it));
+            ensure!(!words.any(|it| ban.words.contains(&it)), "{path}:{number}: {}", ban.why);
         }
     }
     Ok(())
 }
 
-fn list(value: &Value) -> impl Iterator<Item = &Value> {
-    value.as_array().into_iter().flatten()
-}
-
-fn short_name(package: &Value) -> &str {
-    package["name"].as_str().unwrap_or_default().trim_start_matches("baton-")
+fn short_name(package: &str) -> &str {
+    package.trim_start_matches("baton-")
 }

@@ -2,18 +2,16 @@
 
 mod layers;
 
-use std::{
-    env, fs,
-    path::Path,
-    process::{Command, ExitCode},
-};
+use std::path::Path;
+use std::process::{Command, ExitCode};
+use std::{env, fs};
 
 use anyhow::{Context, Result, bail, ensure};
 
 const USAGE: &str = "\
 usage: cargo xtask TASK
   test      both tasks below, then every test
-  layers    check which crates depend on which, and where `unsafe` is
+  layers    check what each crate knows, and where `unsafe` is
   install   put the Python packages that tests use in target/venv";
 
 fn main() -> ExitCode {
