@@ -6,6 +6,7 @@
 
 mod faults;
 mod fence;
+pub mod heap;
 mod memory;
 mod nic;
 pub mod process;

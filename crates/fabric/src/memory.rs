@@ -1,4 +1,4 @@
-//! The pool's bytes. This is the only `unsafe` code in Baton.
+//! The pool's bytes. But for one call in [`crate::heap`], this is the only `unsafe` code in Baton.
 
 #![allow(unsafe_code)]
 

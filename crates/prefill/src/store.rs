@@ -5,11 +5,12 @@
 //! stays, under its [`Origin`], until its memory is needed. An origin starts from the tenant, so no
 //! tenant can hit, or time, another's pages.
 
-use std::collections::hash_map::Entry;
+use std::hash::BuildHasher;
 
 use baton_model::{INITIAL_STATE, PAGE_TOKENS, PageLayout, TokenId, next_state};
 use baton_protocol::seal::{self, Origin};
-use foldhash::HashMap;
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Counts {
@@ -28,7 +29,10 @@ pub(crate) struct Store {
     /// The pages that have been used so far, after a sentinel at [`RING`].
     pages: Vec<Page>,
     free: Vec<u32>,
-    by_origin: HashMap<Origin, u32>,
+    /// The pages that have an origin. Evictions leave tombstones, and a table that is over half full
+    /// clears those by doubling, perhaps hours after the cache has filled. So it starts twice as large.
+    by_origin: HashTable<u32>,
+    hasher: RandomState,
     counts: Counts,
 }
 
@@ -50,7 +54,8 @@ impl Store {
             bytes: vec![0; pages as usize * seal::sealed_bytes(layout)],
             pages: vec![Page::default()],
             free: Vec::new(),
-            by_origin: HashMap::default(),
+            by_origin: HashTable::with_capacity(2 * pages as usize),
+            hasher: RandomState::default(),
             counts: Counts { free: pages as usize, pinned: 0, cached: 0 },
         }
     }
@@ -64,7 +69,7 @@ impl Store {
     }
 
     pub(crate) fn pin_cached(&mut self, origin: Origin) -> Option<Pin> {
-        let page = *self.by_origin.get(&origin)?;
+        let page = self.find(origin)?;
         if self.page(page).pins == 0 {
             self.leave_ring(page);
             self.counts.pinned += 1;
@@ -84,7 +89,8 @@ impl Store {
         } else {
             let oldest = self.page(RING).next;
             let origin = self.page(oldest).origin.take()?;
-            self.by_origin.remove(&origin);
+            let entry = self.by_origin.find_entry(self.hash(origin), |&page| page == oldest);
+            entry.expect("a page with an origin is in the table").remove();
             self.leave_ring(oldest);
             oldest
         };
@@ -136,16 +142,30 @@ impl Store {
         }
         seal::seal(bytes, position, origin);
 
-        if tokens.len() == PAGE_TOKENS
-            && let Entry::Vacant(entry) = self.by_origin.entry(origin)
-        {
-            entry.insert(*page);
-            self.page(*page).origin = Some(origin);
+        if tokens.len() == PAGE_TOKENS && self.find(origin).is_none() {
+            self.cache(*page, origin);
         }
     }
 
     pub(crate) fn sealed(&self, Pin(page): &Pin) -> &[u8] {
         &self.bytes[self.range(*page)]
+    }
+
+    fn find(&self, origin: Origin) -> Option<u32> {
+        let has_origin = |&page: &u32| self.pages[page as usize].origin == Some(origin);
+        self.by_origin.find(self.hash(origin), has_origin).copied()
+    }
+
+    fn cache(&mut self, page: u32, origin: Origin) {
+        self.page(page).origin = Some(origin);
+        let hash = |&page: &u32| {
+            self.hasher.hash_one(self.pages[page as usize].origin.expect("it is in the table"))
+        };
+        self.by_origin.insert_unique(hash(&page), page, hash);
+    }
+
+    fn hash(&self, origin: Origin) -> u64 {
+        self.hasher.hash_one(origin)
     }
 
     fn range(&self, page: u32) -> std::ops::Range<usize> {
@@ -197,6 +217,19 @@ mod tests {
         store.unpin(second);
         assert!(store.pin_blank().is_some());
         assert!(store.pin_cached(origins[0]).is_none());
+    }
+
+    #[test]
+    fn the_table_of_origins_does_not_grow_however_long_the_cache_churns() {
+        let mut store = Store::new(PageLayout::default(), 100);
+        let bytes = store.by_origin.allocation_size();
+        let tokens = vec![TokenId(7); 100_000 * PAGE_TOKENS];
+        for origin in Origin::chain(Tenant::named(b""), &tokens) {
+            let pins = vec![store.pin_blank().unwrap()];
+            store.compute(&pins, 0, &tokens[..PAGE_TOKENS], origin);
+            store.unpin_all(pins);
+        }
+        assert_eq!((store.by_origin.len(), store.by_origin.allocation_size()), (100, bytes));
     }
 
     #[test]

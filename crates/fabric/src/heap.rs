@@ -1,0 +1,32 @@
+//! Gives freed memory back to the kernel.
+//!
+//! glibc keeps whatever is freed below the last block in use. Left alone, a process stays as large
+//! as its worst moment, such as a NIC holding writes or a gateway moving a dead node's streams, and
+//! the longer it runs, the worse that moment is.
+
+#![allow(unsafe_code)]
+
+use std::time::{Duration, Instant};
+
+/// Nothing else runs during a trim, so a large heap is trimmed less often than a small one.
+const REST_PER_TRIM: u32 = 1000;
+const REST_MIN: Duration = Duration::from_secs(1);
+const REST_MAX: Duration = Duration::from_secs(10);
+
+/// Never returns. Every node's process runs this.
+pub async fn keep_trimmed() {
+    loop {
+        let began = Instant::now();
+        trim();
+        tokio::time::sleep((began.elapsed() * REST_PER_TRIM).clamp(REST_MIN, REST_MAX)).await;
+    }
+}
+
+/// Other C libraries have no such call.
+fn trim() {
+    // SAFETY: it takes the allocator's own locks, and touches only memory that has been freed.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
