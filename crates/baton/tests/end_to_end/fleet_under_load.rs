@@ -1,7 +1,7 @@
 //! What an operator does to a fleet while it serves.
 //!
 //! Every day these run small and short, and judge correctness. With `BATON_FULL_LENGTH=1` they run
-//! on 4 prefill and 16 decode machines, judge speed too, and print the figures in
+//! on 4 prefill and 16 decode nodes, judge speed too, and print the figures in
 //! `docs/operating.md`.
 
 use std::env;
