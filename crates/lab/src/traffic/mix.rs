@@ -5,9 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rand_distr::{Exp1, Gamma, StandardNormal};
 
-use super::{Conduct, Lane, Part, Plan, PlanId, Role, Tenant, derive};
-
-pub(super) const TENANTS: u32 = 50;
+use super::{Conduct, Lane, Part, Plan, PlanId, Role, TENANTS, Tenant, derive};
 
 /// Plans are made ahead of the answers, so "mid-stream" and "after the answer" assume this pace.
 const TOKEN_TIME: Duration = Duration::from_millis(33);
@@ -29,13 +27,16 @@ pub enum Mix {
     Flood,
 }
 
-/// A lognormal distribution: its median, its sigma, and the most that it may give.
 #[derive(Clone, Copy)]
-struct LogNormal(f64, f64, f64);
+struct LogNormal {
+    median: f64,
+    sigma: f64,
+    max: f64,
+}
 
 impl LogNormal {
     fn draw(self, random: &mut SmallRng) -> f64 {
-        let Self(median, sigma, max) = self;
+        let Self { median, sigma, max } = self;
         (median * (sigma * random.sample::<f64, _>(StandardNormal)).exp()).min(max)
     }
 
@@ -44,11 +45,13 @@ impl LogNormal {
     }
 }
 
+/// What a mix's conversations look like. Lengths are in tokens.
 struct Shape {
     system_tokens: u32,
     document: Option<LogNormal>,
     first_message: LogNormal,
     answer: LogNormal,
+    /// The chance that an answer is followed up, and how long after.
     another_turn: f64,
     pause_s: LogNormal,
     later_message: LogNormal,
@@ -57,26 +60,26 @@ struct Shape {
 const PEAK: Shape = Shape {
     system_tokens: 512,
     document: None,
-    first_message: LogNormal(400.0, 1.2, 32_000.0),
-    answer: LogNormal(200.0, 0.9, 4096.0),
+    first_message: LogNormal { median: 400.0, sigma: 1.2, max: 32_000.0 },
+    answer: LogNormal { median: 200.0, sigma: 0.9, max: 4096.0 },
     another_turn: 0.4,
-    pause_s: LogNormal(10.0, 1.0, 3600.0),
-    later_message: LogNormal(100.0, 1.2, 32_000.0),
+    pause_s: LogNormal { median: 10.0, sigma: 1.0, max: 3600.0 },
+    later_message: LogNormal { median: 100.0, sigma: 1.2, max: 32_000.0 },
 };
 
 const DOCUMENTS: Shape = Shape {
-    document: Some(LogNormal(12_000.0, 0.6, 64_000.0)),
-    first_message: LogNormal(40.0, 0.8, 1000.0),
-    later_message: LogNormal(40.0, 0.8, 1000.0),
+    document: Some(LogNormal { median: 12_000.0, sigma: 0.6, max: 64_000.0 }),
+    first_message: LogNormal { median: 40.0, sigma: 0.8, max: 1000.0 },
+    later_message: LogNormal { median: 40.0, sigma: 0.8, max: 1000.0 },
     ..PEAK
 };
 
 const AGENTS: Shape = Shape {
     system_tokens: 4096,
-    answer: LogNormal(80.0, 0.8, 4096.0),
+    answer: LogNormal { median: 80.0, sigma: 0.8, max: 4096.0 },
     another_turn: 0.9,
-    pause_s: LogNormal(1.0, 1.0, 3600.0),
-    later_message: LogNormal(200.0, 1.0, 32_000.0),
+    pause_s: LogNormal { median: 1.0, sigma: 1.0, max: 3600.0 },
+    later_message: LogNormal { median: 200.0, sigma: 1.0, max: 32_000.0 },
     ..PEAK
 };
 
@@ -102,7 +105,14 @@ pub(super) struct Conversations {
     /// Running totals of the tenants' shares of `rate`, which hold until `shares_until_s`.
     shares: Vec<f64>,
     shares_until_s: u64,
-    follow_ups: BTreeMap<(Duration, u64), (Tenant, Vec<Part>)>,
+    /// By when they are ready, and which request they follow.
+    follow_ups: BTreeMap<(Duration, PlanId), Turn>,
+}
+
+/// A request that has not yet been given its time.
+struct Turn {
+    tenant: Tenant,
+    prompt: Vec<Part>,
 }
 
 impl Conversations {
@@ -117,7 +127,7 @@ impl Conversations {
             seed,
             lane,
             rate: rate / f64::from(lane.count),
-            random: lane_random(seed, lane),
+            random: lane.random(seed),
             now_s: 0.0,
             planned: 0,
             shares: vec![0.0; TENANTS as usize],
@@ -130,6 +140,7 @@ impl Conversations {
         derive(self.seed, [what as u64, tenant.into(), number])
     }
 
+    /// Tenants' shares follow Zipf's law. Each drifts every 5 s, and not all at the same moment.
     fn begin_next_second(&mut self) {
         let second = self.shares_until_s;
         (self.now_s, self.shares_until_s) = (second as f64, second + 1);
@@ -138,6 +149,7 @@ impl Conversations {
             Mix::Bursty => multiplier(self.shared_seed(Shared::Burst, 0, second / 2), 0.8),
             _ => 1.0,
         };
+        // What the total starts from goes to the first tenant.
         let mut total = if self.mix == Mix::Flood && second % 60 >= 40 { 3.0 } else { 0.0 };
         for tenant in 0..TENANTS {
             let period = (second + u64::from(tenant)) / 5;
@@ -162,7 +174,7 @@ impl Conversations {
         }
     }
 
-    fn new_conversation(&mut self) -> (Tenant, Vec<Part>) {
+    fn new_conversation(&mut self) -> Turn {
         let point = self.random.random::<f64>() * self.total_share();
         let tenant = self.shares.partition_point(|&share| share < point) as u32;
         let seed = self.shared_seed(Shared::SystemPrompt, tenant, 0);
@@ -176,7 +188,7 @@ impl Conversations {
             prompt.push(Part::Words { seed, count });
         }
         prompt.push(self.message(self.shape.first_message));
-        (Tenant(tenant), prompt)
+        Turn { tenant: Tenant(tenant), prompt }
     }
 
     fn message(&mut self, length: LogNormal) -> Part {
@@ -198,15 +210,15 @@ impl Conversations {
 
     fn plan_follow_up(&mut self, plan: &Plan) {
         let pause = Duration::from_secs_f64(self.shape.pause_s.draw(&mut self.random));
-        let turn = [
+        let more = [
             Part::Role(Role::Assistant),
             Part::Answer { count: plan.max_tokens },
             Part::Role(Role::User),
             self.message(self.shape.later_message),
         ];
         let ready = plan.due + TOKEN_TIME * plan.max_tokens + pause;
-        self.follow_ups
-            .insert((ready, plan.id.0), (plan.tenant, [&plan.prompt, &turn[..]].concat()));
+        let turn = Turn { tenant: plan.tenant, prompt: [&plan.prompt, &more[..]].concat() };
+        self.follow_ups.insert((ready, plan.id), turn);
     }
 }
 
@@ -215,7 +227,7 @@ impl Iterator for Conversations {
 
     fn next(&mut self) -> Option<Plan> {
         let due = self.next_arrival();
-        let (tenant, prompt) = match self.follow_ups.first_entry() {
+        let Turn { tenant, prompt } = match self.follow_ups.first_entry() {
             Some(follow_up) if follow_up.key().0 <= due => follow_up.remove(),
             _ => self.new_conversation(),
         };
@@ -232,43 +244,6 @@ impl Iterator for Conversations {
         }
         Some(plan)
     }
-}
-
-pub(super) fn fixed(
-    input_tokens: u32,
-    output_tokens: u32,
-    seed: u64,
-    rate: f64,
-    lane: Lane,
-) -> impl Iterator<Item = Plan> {
-    let mut random = lane_random(seed, lane);
-    let mut now_s = 0.0;
-    (0..).map(move |number| {
-        now_s += random.sample::<f64, _>(Exp1) * f64::from(lane.count) / rate;
-        // The role and the cue for the answer are two of the tokens.
-        let words = Part::Words { seed: random.random(), count: input_tokens.saturating_sub(2) };
-        Plan {
-            id: PlanId::new(lane, number),
-            due: Duration::from_secs_f64(now_s),
-            tenant: Tenant(random.random_range(0..TENANTS)),
-            prompt: vec![Part::Role(Role::User), words],
-            max_tokens: output_tokens,
-            ignore_eos: true,
-            conduct: Conduct::default(),
-        }
-    })
-}
-
-pub(super) fn doomed(seed: u64, rate: f64, lane: Lane) -> impl Iterator<Item = Plan> {
-    let mut random = lane_random(!seed, lane);
-    fixed(128, 100, seed, rate, lane).map(move |plan| {
-        let after = Duration::from_millis(random.random_range(40..80));
-        Plan { conduct: Conduct::ending_early(after, &mut random), ..plan }
-    })
-}
-
-fn lane_random(seed: u64, lane: Lane) -> SmallRng {
-    SmallRng::seed_from_u64(derive(seed, [0, lane.index.into()]))
 }
 
 /// A gamma variate with a mean of 1 and the given coefficient of variation.

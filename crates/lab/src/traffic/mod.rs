@@ -1,5 +1,9 @@
 //! What to send and when: endless iterators of plans, fixed by a seed, with no I/O.
+//!
+//! Results from different versions are compared seed for seed, so even the order in which random
+//! numbers are drawn here must not change.
 
+mod fixed;
 mod mix;
 mod plan;
 mod trace;
@@ -7,6 +11,7 @@ mod trace;
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use baton_model::{INITIAL_STATE, PAGE_TOKENS, next_state};
+use rand::{SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashSet;
 
 pub use mix::Mix;
@@ -15,6 +20,9 @@ pub use trace::Trace;
 
 /// Requests a second for each decode machine at load 1.0.
 pub const PEAK_RATE: f64 = 20.0;
+
+/// In all traffic but a trace, which names its own.
+const TENANTS: u32 = 50;
 
 /// Plans in the order in which they are due.
 pub type Plans = Box<dyn Iterator<Item = Plan> + Send>;
@@ -46,6 +54,10 @@ impl Lane {
         (0..ways)
             .map(move |way| Self { index: self.index + way * self.count, count: self.count * ways })
     }
+
+    fn random(self, seed: u64) -> SmallRng {
+        SmallRng::seed_from_u64(derive(seed, [0, self.index.into()]))
+    }
 }
 
 impl Traffic {
@@ -55,9 +67,9 @@ impl Traffic {
             _ if rate <= 0.0 => Box::new(std::iter::empty()),
             Self::Mix(mix) => Box::new(mix::Conversations::new(*mix, seed, rate, lane)),
             Self::Fixed { input_tokens, output_tokens } => {
-                Box::new(mix::fixed(*input_tokens, *output_tokens, seed, rate, lane))
+                Box::new(fixed::plans(*input_tokens, *output_tokens, seed, rate, lane))
             }
-            Self::Doomed => Box::new(mix::doomed(seed, rate, lane)),
+            Self::Doomed => Box::new(fixed::doomed(seed, rate, lane)),
             Self::Trace(trace) => Box::new(trace.clone().replay(seed, rate, lane)),
         }
     }
@@ -66,7 +78,7 @@ impl Traffic {
     pub fn tenants(&self) -> Vec<String> {
         match self {
             Self::Trace(trace) => trace.tenants().to_vec(),
-            _ => (0..mix::TENANTS).map(|tenant| format!("tenant-{tenant}")).collect(),
+            _ => (0..TENANTS).map(|tenant| format!("tenant-{tenant}")).collect(),
         }
     }
 }

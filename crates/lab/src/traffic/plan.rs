@@ -22,7 +22,7 @@ pub struct Plan {
 }
 
 /// Unique among all the lanes of one traffic.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PlanId(pub u64);
 
 impl PlanId {
@@ -31,7 +31,7 @@ impl PlanId {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Tenant(pub u32);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,7 +68,9 @@ pub struct Conduct {
 #[serde(rename_all = "lowercase")]
 pub enum CancelBy {
     #[default]
+    /// Hanging up.
     Close,
+    /// Calling the cancel route.
     Api,
 }
 
@@ -82,25 +84,37 @@ impl Conduct {
         }
     }
 
+    /// Whether the client simply reads its answer.
     pub fn leaves_alone(&self) -> bool {
         *self == Self::default()
     }
 }
 
 impl Role {
-    /// The role's name, and the token that opens its messages.
-    fn spelling(self) -> (&'static str, TokenId) {
+    fn name(self) -> &'static str {
         match self {
-            Self::System => ("system", TokenId::of(b"<|system|>")),
-            Self::User => ("user", TokenId::of(b"<|user|>")),
-            Self::Assistant => ("assistant", TokenId::of(b"<|assistant|>")),
+            Self::System => "system",
+            Self::User => "user",
+            Self::Assistant => "assistant",
         }
+    }
+
+    /// The token that opens its messages.
+    fn token(self) -> TokenId {
+        TokenId::of(match self {
+            Self::System => b"<|system|>".as_slice(),
+            Self::User => b"<|user|>",
+            Self::Assistant => b"<|assistant|>",
+        })
     }
 }
 
+/// The longest word of the vocabulary, with its space.
+const SPELLING_BYTES: usize = 7;
+
 /// A word and its space, padded so that writing one is a copy of fixed size.
 struct Spelling {
-    text: [u8; 7],
+    text: [u8; SPELLING_BYTES],
     bytes: u8,
     id: TokenId,
 }
@@ -109,7 +123,7 @@ struct Spelling {
 static VOCABULARY: LazyLock<Vec<Spelling>> = LazyLock::new(|| {
     let spell = |number| {
         let word = format!("w{number}");
-        let mut text = [b' '; 7];
+        let mut text = [b' '; SPELLING_BYTES];
         text[..word.len()].copy_from_slice(word.as_bytes());
         Spelling { text, bytes: word.len() as u8 + 1, id: TokenId::of(word.as_bytes()) }
     };
@@ -124,7 +138,18 @@ fn words(seed: u64, count: u32) -> impl Iterator<Item = &'static Spelling> {
     })
 }
 
+fn write_words(body: &mut Vec<u8>, seed: u64, count: u32) {
+    let mut end = body.len();
+    body.resize(end + SPELLING_BYTES * count as usize, 0);
+    for word in words(seed, count) {
+        body[end..end + SPELLING_BYTES].copy_from_slice(&word.text);
+        end += usize::from(word.bytes);
+    }
+    body.truncate(end);
+}
+
 impl Plan {
+    /// With the cue for the answer, which a gateway adds.
     pub fn prompt_tokens(&self) -> u32 {
         let tokens = self.prompt.iter().map(|part| match *part {
             Part::Role(_) => 1,
@@ -138,7 +163,7 @@ impl Plan {
         let mut tokens = Vec::with_capacity(self.prompt_tokens() as usize);
         for part in &self.prompt {
             match *part {
-                Part::Role(role) => tokens.push(role.spelling().1),
+                Part::Role(role) => tokens.push(role.token()),
                 Part::Words { seed, count } => {
                     tokens.extend(words(seed, count).map(|word| word.id))
                 }
@@ -147,7 +172,7 @@ impl Plan {
                 }
             }
         }
-        tokens.push(Role::Assistant.spelling().1);
+        tokens.push(Role::Assistant.token());
         tokens
     }
 
@@ -158,7 +183,8 @@ impl Plan {
 
     /// The body of a streamed chat request. `tokens` is what [`Self::tokens`] gave.
     pub fn body(&self, model: &str, tokens: &[TokenId]) -> Vec<u8> {
-        let mut body = Vec::with_capacity(7 * tokens.len() + 32 * self.prompt.len() + 256);
+        let mut body =
+            Vec::with_capacity(SPELLING_BYTES * tokens.len() + 32 * self.prompt.len() + 256);
         write!(
             body,
             r#"{{"model":{},"max_tokens":{},"ignore_eos":{},"stream":true,"stream_options":{{"include_usage":true}},"messages":["#,
@@ -172,19 +198,13 @@ impl Plan {
             position += match *part {
                 Part::Role(role) => {
                     let close = if position == 0 { "" } else { r#""},"# };
-                    for piece in [close, r#"{"role":""#, role.spelling().0, r#"","content":""#] {
+                    for piece in [close, r#"{"role":""#, role.name(), r#"","content":""#] {
                         body.extend_from_slice(piece.as_bytes());
                     }
                     1
                 }
                 Part::Words { seed, count } => {
-                    let mut end = body.len();
-                    body.resize(end + 7 * count as usize, 0);
-                    for word in words(seed, count) {
-                        body[end..end + 7].copy_from_slice(&word.text);
-                        end += usize::from(word.bytes);
-                    }
-                    body.truncate(end);
+                    write_words(&mut body, seed, count);
                     count as usize
                 }
                 Part::Answer { count } => {

@@ -15,11 +15,13 @@ const BLOCK_TOKENS: u32 = 512;
 pub struct Trace {
     lines: Vec<(Tenant, Line)>,
     tenants: Vec<String>,
+    /// How long one lap takes, as recorded.
     span_ms: f64,
 }
 
 #[derive(Debug, Deserialize)]
 struct Line {
+    /// In milliseconds.
     timestamp: f64,
     input_length: u32,
     output_length: u32,
@@ -121,6 +123,7 @@ impl Trace {
 }
 
 impl Line {
+    /// A block with no ID gets text of its own, from the line's `index`.
     fn prompt(&self, seed: u64, index: u64) -> Vec<Part> {
         let mut prompt = vec![Part::Role(Role::User)];
         // The role is the first token of the first block, and the cue for the answer is the last.
