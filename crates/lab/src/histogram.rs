@@ -9,11 +9,14 @@ use serde::{Deserialize, Serialize};
 #[serde(from = "Saved", into = "Saved")]
 pub struct Histogram<const DIGITS: u8 = 2> {
     counts: hdrhistogram::Histogram<u64>,
+    /// Exact, where the buckets would round it up.
     max_us: u64,
 }
 
+/// Only the buckets that are in use, since a timeline holds a histogram for every second.
 #[derive(Serialize, Deserialize)]
 struct Saved {
+    /// Each bucket's highest value, in microseconds, and its count.
     counts: Vec<(u64, u64)>,
     max_us: u64,
 }

@@ -22,7 +22,9 @@ const BLUE: &str = "#3b74d9";
 const VIOLET: &str = "#9466cc";
 const AMBER: &str = "#dd8f12";
 const RED: &str = "#cf4444";
+const STRONG: &str = r##"font-weight="600" fill="#1f2933""##;
 
+/// It displays as SVG: the marks' labels, and under them panels that share one axis of time.
 pub struct Plot<'a> {
     pub title: String,
     pub score: &'a Score,
@@ -36,6 +38,18 @@ pub struct Plot<'a> {
 pub struct Mark {
     pub during: Range<Duration>,
     pub label: String,
+}
+
+/// A mark, with a place for its label.
+struct Placed<'a> {
+    mark: &'a Mark,
+    label_x: f64,
+    row: usize,
+}
+
+struct Panel {
+    heading: &'static str,
+    lines: Vec<Line>,
 }
 
 struct Line {
@@ -64,16 +78,13 @@ impl Plot<'_> {
         fs::write(path, self.to_string()).with_context(|| format!("--plot {}", path.display()))
     }
 
-    fn panels(&self) -> Vec<(&'static str, Vec<Line>)> {
+    fn panels(&self) -> Vec<Panel> {
         let run = Duration::ZERO..self.end();
         let line = |name, colour, value: fn(&Second) -> Option<f64>| {
             let middles = (0..).map(|index| Duration::from_millis(1000 * index + 500));
             let values = self.score.seconds(&run).map(value);
             Line { name, colour, points: middles.zip(values).collect() }
         };
-        fn milliseconds(time: Duration) -> Option<f64> {
-            (!time.is_zero()).then_some(time.as_secs_f64() * 1e3)
-        }
         let requests = vec![
             line("sent", GREY, |it| Some(it.sent as f64)),
             line("good", GREEN, |it| Some(it.good.part as f64)),
@@ -84,18 +95,17 @@ impl Plot<'_> {
             line("first token, p99", BLUE, |it| milliseconds(it.first_token.percentile(99.0))),
             line("longest gap", VIOLET, |it| milliseconds(it.longest_gap)),
         ];
+        let tokens = vec![line("", GREEN, |it| Some(it.tokens as f64))];
         let mut panels = vec![
-            ("Requests a second, by when they were due", requests),
-            ("Tokens a second", vec![line("", GREEN, |it| Some(it.tokens as f64))]),
-            ("Waits, in milliseconds", waits),
+            Panel { heading: "Requests a second, by when they were due", lines: requests },
+            Panel { heading: "Tokens a second", lines: tokens },
+            Panel { heading: "Waits, in milliseconds", lines: waits },
         ];
         if !self.quarantine.is_empty() {
             let points = self.quarantine.iter().filter(|(at, _)| *at <= self.end());
             let points = points.map(|&(at, pages)| (at, Some(pages))).collect();
-            panels.push((
-                "Pages in quarantine, sampled",
-                vec![Line { name: "", colour: AMBER, points }],
-            ));
+            let lines = vec![Line { name: "", colour: AMBER, points }];
+            panels.push(Panel { heading: "Pages in quarantine, sampled", lines });
         }
         panels
     }
@@ -108,8 +118,8 @@ impl Plot<'_> {
         LEFT + (RIGHT - LEFT) * time.div_duration_f64(self.end()).min(1.0)
     }
 
-    /// Gives each mark the first row in which its label has room, and says where the label starts.
-    fn placed_marks(&self) -> Vec<(&Mark, f64, usize)> {
+    /// Gives each mark the first row in which its label has room.
+    fn placed_marks(&self) -> Vec<Placed<'_>> {
         let mut marks = Vec::from_iter(self.marks.iter().filter(|it| it.during.start < self.end()));
         marks.sort_by_key(|mark| mark.during.start);
         let mut row_ends = vec![0.0; marks.len()];
@@ -119,12 +129,12 @@ impl Plot<'_> {
             let x = self.x(mark.during.start).min(WIDTH - width).max(0.0);
             let row = row_ends.iter().position(|&end| end <= x).expect("a row for each mark");
             row_ends[row] = (x + width).max(self.x(mark.during.end));
-            placed.push((mark, x, row));
+            placed.push(Placed { mark, label_x: x, row });
         }
         placed
     }
 
-    fn panel(&self, svg: &mut fmt::Formatter, bottom: f64, lines: &[Line]) -> fmt::Result {
+    fn draw_panel(&self, svg: &mut fmt::Formatter, bottom: f64, lines: &[Line]) -> fmt::Result {
         let values = lines.iter().flat_map(|line| &line.points).filter_map(|point| point.1);
         let highest = values.fold(1.0, f64::max);
         let step = round_up(highest / 4.0).max(1.0);
@@ -141,25 +151,32 @@ impl Plot<'_> {
             text(svg, [legend_x, bottom - PANEL_HEIGHT - 10.0], &style, name)?;
             legend_x -= CHARACTER_WIDTH * name.len() as f64 + 20.0;
         }
-        for Line { colour, points, .. } in lines {
-            write!(svg, r#"<path fill="none" stroke="{colour}" stroke-width="1.6" d=""#)?;
-            for stretch in points.split(|point| point.1.is_none()) {
-                for (index, &(at, value)) in stretch.iter().enumerate() {
-                    let point = format!("{:.1} {:.1}", self.x(at), y(value.unwrap_or_default()));
-                    if index == 0 { write!(svg, "M{point}h0") } else { write!(svg, "L{point}") }?;
-                }
+        lines.iter().try_for_each(|line| self.draw_line(svg, line, y))
+    }
+
+    fn draw_line(
+        &self,
+        svg: &mut fmt::Formatter,
+        line: &Line,
+        y: impl Fn(f64) -> f64,
+    ) -> fmt::Result {
+        let Line { colour, points, .. } = line;
+        write!(svg, r#"<path fill="none" stroke="{colour}" stroke-width="1.6" d=""#)?;
+        for stretch in points.split(|point| point.1.is_none()) {
+            for (index, &(at, value)) in stretch.iter().enumerate() {
+                let point = format!("{:.1} {:.1}", self.x(at), y(value.unwrap_or_default()));
+                // `h0` gives a lone point a dot.
+                if index == 0 { write!(svg, "M{point}h0") } else { write!(svg, "L{point}") }?;
             }
-            writeln!(svg, r#"" stroke-linejoin="round" stroke-linecap="round"/>"#)?;
         }
-        Ok(())
+        writeln!(svg, r#"" stroke-linejoin="round" stroke-linecap="round"/>"#)
     }
 }
 
 impl fmt::Display for Plot<'_> {
     fn fmt(&self, svg: &mut fmt::Formatter) -> fmt::Result {
-        const STRONG: &str = r##"font-weight="600" fill="#1f2933""##;
         let (marks, panels) = (self.placed_marks(), self.panels());
-        let rows = marks.iter().map(|(.., row)| row + 1).max().unwrap_or_default();
+        let rows = marks.iter().map(|mark| mark.row + 1).max().unwrap_or_default();
         let top = TITLE_HEIGHT + MARK_HEIGHT * rows as f64 - 8.0;
         let bottom = |panels: usize| top + (HEADING_HEIGHT + PANEL_HEIGHT) * panels as f64;
         let axis = bottom(panels.len());
@@ -169,7 +186,7 @@ impl fmt::Display for Plot<'_> {
         writeln!(svg, r#"<svg xmlns="http://www.w3.org/2000/svg" {size} {font}>"#)?;
         writeln!(svg, r#"<rect width="100%" height="100%" rx="8" fill="white"/>"#)?;
         text(svg, [LEFT, 28.0], &format!(r#"font-size="15" {STRONG}"#), &self.title)?;
-        for (mark, label_x, row) in marks {
+        for Placed { mark, label_x, row } in marks {
             let (from, to) = (self.x(mark.during.start), self.x(mark.during.end));
             let y = TITLE_HEIGHT + MARK_HEIGHT * row as f64 - 4.0;
             let edge = format!("M{from:.1} {y}V{axis}");
@@ -177,9 +194,9 @@ impl fmt::Display for Plot<'_> {
             writeln!(svg, r#"<path d="{edge}" stroke="{RED}" opacity=".5"/>"#)?;
             text(svg, [label_x + 4.0, y + 12.0], &format!(r#"fill="{RED}""#), &mark.label)?;
         }
-        for (index, (heading, lines)) in panels.iter().enumerate() {
+        for (index, Panel { heading, lines }) in panels.iter().enumerate() {
             text(svg, [LEFT, bottom(index) + HEADING_HEIGHT - 10.0], STRONG, heading)?;
-            self.panel(svg, bottom(index + 1), lines)?;
+            self.draw_panel(svg, bottom(index + 1), lines)?;
         }
         let step = round_up(self.end().as_secs_f64() / 12.0).max(1.0) as usize;
         for second in (0..=self.end().as_secs()).step_by(step) {
@@ -193,6 +210,11 @@ impl fmt::Display for Plot<'_> {
 fn text(svg: &mut fmt::Formatter, [x, y]: [f64; 2], style: &str, words: &str) -> fmt::Result {
     let words = words.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;");
     writeln!(svg, r#"<text x="{x:.1}" y="{y:.1}" {style}>{words}</text>"#)
+}
+
+/// None for a second in which there was nothing to time.
+fn milliseconds(time: Duration) -> Option<f64> {
+    (!time.is_zero()).then_some(time.as_secs_f64() * 1e3)
 }
 
 /// Short enough for the margin.
@@ -216,7 +238,7 @@ mod tests {
         let marks = marks.map(|mark| mark.parse().unwrap()).into();
         let score = &Score::new(Duration::ZERO..Duration::from_secs(60));
         let plot = Plot { title: String::new(), score, marks, quarantine: Vec::new() };
-        assert_eq!(Vec::from_iter(plot.placed_marks().iter().map(|it| it.2)), [0, 1, 0]);
+        assert_eq!(Vec::from_iter(plot.placed_marks().iter().map(|it| it.row)), [0, 1, 0]);
         assert!(plot.to_string().contains("&lt;cut&gt;"));
     }
 }

@@ -1,0 +1,241 @@
+//! Judges records against Baton's five promises.
+//!
+//! | | |
+//! |---|---|
+//! | P1 | Every token comes from the client's own prompt. |
+//! | P2 | A cancel or timeout reaches the client within 200 ms. |
+//! | P3 | Within 60 s after faults heal, every quarantined page is back. |
+//! | P4 | A stream arrives in order, with no gaps or duplicates, across retries too. |
+//! | P5 | At p99, busy comes within 2 s and an admitted request's first token within 5 s. |
+//!
+//! A [`Checker`] counts what each record shows, and `verdict.rs` says which counts break a promise.
+
+mod verdict;
+
+use std::{fmt, ops::Range, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+pub use verdict::{Status, Verdict};
+
+use crate::{
+    histogram::Histogram,
+    record::{Connection, ErrorCode, Fate, Flaw, Outcome, Record},
+};
+
+pub const CANCEL_LIMIT: Duration = Duration::from_millis(200);
+pub const RECLAIM_LIMIT: Duration = Duration::from_secs(60);
+pub const BUSY_LIMIT: Duration = Duration::from_secs(2);
+pub const FIRST_TOKEN_LIMIT: Duration = Duration::from_secs(5);
+
+/// How many violating records are kept for each promise.
+const EXAMPLES_MAX: usize = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Promise {
+    P1,
+    P2,
+    P3,
+    P4,
+    P5,
+}
+
+/// P2 and P5 bind only a running gateway, so they are not judged on calls that met an outage.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Outage {
+    pub gateway: usize,
+    pub during: Range<Duration>,
+}
+
+/// What P3 is judged on. No client can see it, so it comes from the pools' own figures.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Reclaim {
+    pub pages_left: u64,
+    /// From the healing until no page was left, or until the observer gave up.
+    pub after: Duration,
+}
+
+/// Holds only counts, histograms and a few examples, so that those of many threads can be merged.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Checker {
+    outages: Vec<Outage>,
+    pub tokens_checked: u64,
+    /// Streams whose first flaw was a foreign token. `skipped` and `repeated` count likewise.
+    pub foreign: u64,
+    pub integrity_errors: u64,
+    pub skipped: u64,
+    pub repeated: u64,
+    /// Truncated or malformed streams, refused retries, and duplicates that all gave way.
+    pub bad_endings: u64,
+    /// Retries and duplicates.
+    pub further_connections: u64,
+    /// From a cancel or a deadline to the end of the stream.
+    pub cancel: Limited,
+    pub cancel_route: Limited,
+    pub busy: Limited,
+    pub first_token: Limited,
+    /// Set by whoever watched the pools.
+    pub reclaim: Option<Reclaim>,
+    /// The first few records that broke each promise.
+    pub examples: Vec<(Promise, Record)>,
+}
+
+/// Latencies with a limit. Those over it are counted exactly.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Limited {
+    pub latencies: Histogram,
+    pub over: u64,
+}
+
+impl Limited {
+    /// Whether `latency` is over `limit`.
+    fn add(&mut self, latency: Duration, limit: Duration) -> bool {
+        self.latencies.add(latency);
+        self.over += u64::from(latency > limit);
+        latency > limit
+    }
+
+    fn merge(&mut self, other: &Self) {
+        self.latencies.merge(&other.latencies);
+        self.over += other.over;
+    }
+
+    fn over_at_p99(&self) -> bool {
+        self.over * 100 > self.latencies.count()
+    }
+}
+
+impl Checker {
+    pub fn excusing(outages: Vec<Outage>) -> Self {
+        Self { outages, ..Self::default() }
+    }
+
+    pub fn add(&mut self, record: &Record) {
+        let broken = [
+            (Promise::P1, self.breaks_isolation(record)),
+            (Promise::P2, self.breaks_cancellation(record)),
+            (Promise::P4, self.breaks_order(record)),
+            (Promise::P5, self.is_slow_to_answer(record)),
+        ];
+        for (promise, _) in broken.into_iter().filter(|(_, broken)| *broken) {
+            self.keep(promise, record);
+        }
+    }
+
+    fn keep(&mut self, promise: Promise, record: &Record) {
+        if self.examples.iter().filter(|(kept, _)| *kept == promise).count() < EXAMPLES_MAX {
+            self.examples.push((promise, record.clone()));
+        }
+    }
+
+    fn is_excused(&self, gateway: usize, from: Duration, to: Duration) -> bool {
+        self.outages.iter().any(|outage| {
+            outage.gateway == gateway && outage.during.start <= to && from <= outage.during.end
+        })
+    }
+
+    fn breaks_isolation(&mut self, record: &Record) -> bool {
+        let before = self.foreign;
+        for connection in &record.connections {
+            self.tokens_checked += if record.checked { connection.tokens.into() } else { 0 };
+            self.foreign += u64::from(matches!(connection.flaw, Some(Flaw::Foreign { .. })));
+            self.integrity_errors +=
+                u64::from(connection.outcome == Outcome::Error(ErrorCode::Integrity));
+        }
+        self.foreign > before
+    }
+
+    fn breaks_cancellation(&mut self, record: &Record) -> bool {
+        let mut late = false;
+        let cancel = record.cancel.filter(|it| !self.is_excused(it.gateway, it.sent, it.answered));
+        if let Some(cancel) = cancel {
+            late |= self.cancel_route.add(cancel.answered - cancel.sent, CANCEL_LIMIT);
+        }
+        // A client that is not reading cannot tell when its stream ended.
+        if record.conduct.read_stall.is_some() {
+            return late;
+        }
+        for connection in &record.connections {
+            if let Some(stop) = record.stop_of(connection, cancel)
+                && !self.is_excused(connection.gateway, connection.sent, connection.ended)
+            {
+                late |= self.cancel.add(connection.ended - stop, CANCEL_LIMIT);
+            }
+        }
+        late
+    }
+
+    fn breaks_order(&mut self, record: &Record) -> bool {
+        let before = self.skipped + self.repeated + self.bad_endings;
+        self.further_connections += record.connections.len().saturating_sub(1) as u64;
+        for Connection { flaw, outcome, .. } in &record.connections {
+            match (flaw, outcome) {
+                (Some(Flaw::Skipped { .. }), _) => self.skipped += 1,
+                (Some(Flaw::Repeated { .. }), _) => self.repeated += 1,
+                (Some(Flaw::WrongEnding { .. }), _)
+                | (None, Outcome::Malformed | Outcome::Error(ErrorCode::Conflict)) => {
+                    self.bad_endings += 1;
+                }
+                _ => {}
+            }
+        }
+        let superseded = |it: &Connection| it.outcome == Outcome::Error(ErrorCode::Superseded);
+        if record.fate() != Fate::Complete && record.connections.iter().all(superseded) {
+            self.bad_endings += 1;
+        }
+        self.skipped + self.repeated + self.bad_endings > before
+    }
+
+    fn is_slow_to_answer(&mut self, record: &Record) -> bool {
+        let mut slow = false;
+        for (index, connection) in record.connections.iter().enumerate() {
+            let answered = connection.first_token.unwrap_or(connection.ended);
+            let wait = answered - connection.sent;
+            if self.is_excused(connection.gateway, connection.sent, answered) {
+                continue;
+            }
+            if connection.outcome == Outcome::Error(ErrorCode::Busy) {
+                slow |= self.busy.add(wait, BUSY_LIMIT);
+            } else if index == 0 && (connection.first_token.is_some() || wait > FIRST_TOKEN_LIMIT) {
+                // Only the first: a retry may take as long as the answer so far took.
+                slow |= self.first_token.add(wait, FIRST_TOKEN_LIMIT);
+            }
+        }
+        slow
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.tokens_checked += other.tokens_checked;
+        self.foreign += other.foreign;
+        self.integrity_errors += other.integrity_errors;
+        self.skipped += other.skipped;
+        self.repeated += other.repeated;
+        self.bad_endings += other.bad_endings;
+        self.further_connections += other.further_connections;
+        self.cancel.merge(&other.cancel);
+        self.cancel_route.merge(&other.cancel_route);
+        self.busy.merge(&other.busy);
+        self.first_token.merge(&other.first_token);
+        self.reclaim = self.reclaim.max(other.reclaim);
+        other.examples.iter().for_each(|(promise, record)| self.keep(*promise, record));
+    }
+
+    /// Streams that had a wrong token.
+    pub fn wrong(&self) -> u64 {
+        self.foreign + self.skipped + self.repeated
+    }
+}
+
+impl fmt::Display for Limited {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let all = self.latencies.percentiles();
+        match all.count {
+            0 => formatter.write_str("none"),
+            count => write!(
+                formatter,
+                "p99 {:.1} ms, max {:.1} ms, {} of {count} late",
+                all.p99_ms, all.max_ms, self.over
+            ),
+        }
+    }
+}
