@@ -6,11 +6,16 @@
 //! ```
 //!
 //! Only the client does I/O, so a simulator can take its place and be judged by the same rules.
+//!
+//! Read [`traffic`], [`record`], [`check`] and [`score`] in that order. [`load`] runs clients on
+//! threads, and [`fleet`] starts and watches real processes. Two commands put these together:
+//! [`mod@bench`] measures a fleet, and [`chaos`] breaks one.
 
 pub mod bench;
 pub mod chaos;
 pub mod check;
 pub mod client;
+mod clock;
 pub mod fleet;
 pub mod histogram;
 pub mod load;

@@ -8,10 +8,14 @@ use serde::{Deserialize, Serialize};
 use crate::{
     histogram::Histogram,
     record::{Arrival, Fate, Record},
+    traffic::Tenant,
 };
 
+/// A good request has its first token within this, and a little more for each token of its prompt.
 const FIRST_TOKEN_BASE: Duration = Duration::from_secs(1);
 const FIRST_TOKEN_PER_PROMPT_TOKEN: Duration = Duration::from_micros(25);
+
+/// The gaps between its tokens are then within these, on average and at worst.
 const MEAN_GAP_MAX: Duration = Duration::from_millis(50);
 const GAP_MAX: Duration = Duration::from_millis(500);
 
@@ -36,7 +40,7 @@ pub struct Score {
     /// Good requests among those that their clients left alone.
     pub good: Share,
     pub good_long: Share,
-    pub good_by_tenant: BTreeMap<u32, Share>,
+    pub good_by_tenant: BTreeMap<Tenant, Share>,
     /// Of the prompt tokens of complete requests.
     pub cached: Share,
     pub first_token: Histogram,
@@ -49,6 +53,7 @@ pub struct Score {
     pub timeline: Vec<Second>,
 }
 
+/// So many out of so many. Unlike percentages, shares can be merged.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Share {
     pub part: u64,
@@ -72,7 +77,7 @@ pub struct Second {
 }
 
 impl Share {
-    pub fn add(&mut self, other: Self) {
+    pub fn merge(&mut self, other: Self) {
         self.part += other.part;
         self.whole += other.whole;
     }
@@ -85,8 +90,22 @@ impl Share {
 impl std::iter::Sum for Share {
     fn sum<I: Iterator<Item = Self>>(shares: I) -> Self {
         let mut sum = Self::default();
-        shares.for_each(|share| sum.add(share));
+        shares.for_each(|share| sum.merge(share));
         sum
+    }
+}
+
+impl Second {
+    fn merge(&mut self, other: &Self) {
+        self.sent += other.sent;
+        self.good.merge(other.good);
+        self.busy += other.busy;
+        self.failed += other.failed;
+        self.first_token.merge(&other.first_token);
+        self.tokens += other.tokens;
+        self.longest_gap = self.longest_gap.max(other.longest_gap);
+        self.slowest_cancel = self.slowest_cancel.max(other.slowest_cancel);
+        self.cancels_refused += other.cancels_refused;
     }
 }
 
@@ -101,13 +120,13 @@ pub fn is_good(record: &Record) -> Option<bool> {
     };
     let allowed = FIRST_TOKEN_BASE + FIRST_TOKEN_PER_PROMPT_TOKEN * record.prompt_tokens;
     let last_token = record.connections.iter().map(|it| it.last_token).fold(first, Duration::max);
-    let so_far = record.flaws().next().is_none()
+    let is_good_so_far = record.flaws().next().is_none()
         && first - record.due <= allowed
         && last_token - first <= MEAN_GAP_MAX * last.position().saturating_sub(1)
         && record.connections.iter().all(|it| it.longest_gap.length <= GAP_MAX);
     match record.fate() {
-        Fate::Complete => Some(so_far),
-        Fate::Unfinished if so_far && last.ended - last_token <= GAP_MAX => None,
+        Fate::Complete => Some(is_good_so_far),
+        Fate::Unfinished if is_good_so_far && last.ended - last_token <= GAP_MAX => None,
         _ => Some(false),
     }
 }
@@ -146,46 +165,51 @@ impl Score {
         }
     }
 
+    /// Takes a request that has ended. Its tokens were added as they came.
     pub fn add(&mut self, record: &Record) {
-        let fate = record.fate();
-        let good = is_good(record)
-            .map_or_else(Share::default, |good| Share { part: good.into(), whole: 1 });
-        let first_token = record.first_token().map(|first| first - record.due);
         for connection in &record.connections {
             let from = connection.sent.max(self.window.start);
             self.open_time += connection.ended.min(self.window.end).saturating_sub(from);
         }
-
         self.add_cancels(record);
 
+        let fate = record.fate();
+        let good = is_good(record)
+            .map_or_else(Share::default, |good| Share { part: good.into(), whole: 1 });
         let second = self.second(record.due);
         second.sent += 1;
-        second.good.add(good);
+        second.good.merge(good);
         second.busy += u64::from(fate == Fate::Busy);
         second.failed += u64::from(matches!(fate, Fate::Failed(_)));
-        first_token.into_iter().for_each(|wait| second.first_token.add(wait));
-        if !self.window.contains(&record.due) {
-            return;
+        if let Some(first) = record.first_token() {
+            second.first_token.add(first - record.due);
         }
+        if self.window.contains(&record.due) {
+            self.add_to_window(record, fate, good);
+        }
+    }
 
+    fn add_to_window(&mut self, record: &Record, fate: Fate, good: Share) {
         self.requests += 1;
         match fate {
             Fate::Complete => {
                 self.complete += 1;
                 let (part, whole) = (record.cached_tokens.into(), record.prompt_tokens.into());
-                self.cached.add(Share { part, whole });
+                self.cached.merge(Share { part, whole });
             }
             Fate::Busy => self.busy += 1,
             Fate::EndedEarly => self.ended_early += 1,
             Fate::Unfinished => self.unfinished += 1,
             Fate::Failed(outcome) => *self.failed.entry(format!("{outcome:?}")).or_default() += 1,
         }
-        self.good.add(good);
-        self.good_by_tenant.entry(record.tenant.0).or_default().add(good);
+        self.good.merge(good);
+        self.good_by_tenant.entry(record.tenant).or_default().merge(good);
         if record.prompt_tokens > LONG_PROMPT_TOKENS {
-            self.good_long.add(good);
+            self.good_long.merge(good);
         }
-        first_token.into_iter().for_each(|wait| self.first_token.add(wait));
+        if let Some(first) = record.first_token() {
+            self.first_token.add(first - record.due);
+        }
         if let Some(first) = record.connections.first() {
             self.lateness.add(first.sent - record.due);
         }
@@ -213,28 +237,19 @@ impl Score {
         for (outcome, count) in &other.failed {
             *self.failed.entry(outcome.clone()).or_default() += count;
         }
-        self.good.add(other.good);
-        self.good_long.add(other.good_long);
+        self.good.merge(other.good);
+        self.good_long.merge(other.good_long);
         for (&tenant, &good) in &other.good_by_tenant {
-            self.good_by_tenant.entry(tenant).or_default().add(good);
+            self.good_by_tenant.entry(tenant).or_default().merge(good);
         }
-        self.cached.add(other.cached);
+        self.cached.merge(other.cached);
         self.first_token.merge(&other.first_token);
         self.gaps.merge(&other.gaps);
         self.short_gaps += other.short_gaps;
         self.lateness.merge(&other.lateness);
         self.open_time += other.open_time;
         for (theirs, index) in other.timeline.iter().zip(0..) {
-            let ours = self.second(Duration::from_secs(index));
-            ours.sent += theirs.sent;
-            ours.good.add(theirs.good);
-            ours.busy += theirs.busy;
-            ours.failed += theirs.failed;
-            ours.first_token.merge(&theirs.first_token);
-            ours.tokens += theirs.tokens;
-            ours.longest_gap = ours.longest_gap.max(theirs.longest_gap);
-            ours.slowest_cancel = ours.slowest_cancel.max(theirs.slowest_cancel);
-            ours.cancels_refused += theirs.cancels_refused;
+            self.second(Duration::from_secs(index)).merge(theirs);
         }
     }
 

@@ -7,7 +7,10 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::fleet::{Metrics, Role, call_admin};
+use crate::fleet::{
+    Metrics, Node, Role, call_admin,
+    metrics::{SEAL_FAILURES, STALE_WRITES_REFUSED},
+};
 
 /// A frozen node keeps its caller waiting, so many are asked at once.
 const THREADS_MAX: usize = 32;
@@ -17,7 +20,7 @@ const TICKETS_PRINTED_MAX: usize = 20;
 pub struct Survey {
     pub nodes: Vec<Seen>,
     /// The oldest first.
-    pub quarantine: Vec<Held>,
+    pub quarantine: Vec<Ticket>,
 }
 
 /// One node. If it is down, it has no figures.
@@ -50,10 +53,10 @@ pub enum Health {
     Down,
 }
 
-/// A ticket in quarantine.
+/// A ticket, as decode describes it. Only one in quarantine has a cause.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
-pub struct Held {
+pub struct Ticket {
     pub node: String,
     pub page_count: u64,
     pub age_ms: u64,
@@ -71,7 +74,13 @@ struct Status {
     #[serde(default)]
     pages: BTreeMap<String, u64>,
     #[serde(default)]
-    tickets: Vec<Held>,
+    tickets: Vec<Ticket>,
+}
+
+#[derive(Default)]
+struct Answer {
+    seen: Seen,
+    quarantine: Vec<Ticket>,
 }
 
 /// Whom to ask. A node that answers shows its role anyway.
@@ -81,15 +90,15 @@ pub struct Contact {
     pub admin: String,
 }
 
-impl From<crate::fleet::Node> for Contact {
-    fn from(node: crate::fleet::Node) -> Self {
+impl From<Node> for Contact {
+    fn from(node: Node) -> Self {
         Self { name: node.name, role: Some(node.role), admin: node.admin }
     }
 }
 
 impl Survey {
     pub fn take(contacts: &[Contact]) -> Self {
-        let mut answers = Vec::from_iter(contacts.iter().map(|_| Default::default()));
+        let mut answers = Vec::from_iter(contacts.iter().map(|_| Answer::default()));
         let queue = Mutex::new(contacts.iter().zip(&mut answers));
         let next = || queue.lock().next();
         thread::scope(|scope| {
@@ -101,19 +110,23 @@ impl Survey {
                 });
             }
         });
-        let (nodes, tickets): (_, Vec<Vec<Held>>) = answers.into_iter().unzip();
-        let mut quarantine = Vec::from_iter(tickets.into_iter().flatten());
+        let (mut nodes, mut quarantine) = (Vec::new(), Vec::new());
+        for answer in answers {
+            nodes.push(answer.seen);
+            quarantine.extend(answer.quarantine);
+        }
         quarantine.sort_by_key(|ticket| Reverse(ticket.age_ms));
         Self { nodes, quarantine }
     }
 
+    /// How many nodes are ready.
     pub fn ready(&self) -> usize {
         self.nodes.iter().filter(|node| node.health == Health::Ready).count()
     }
 }
 
 impl Contact {
-    fn ask(&self) -> Result<(Seen, Vec<Held>)> {
+    fn ask(&self) -> Result<Answer> {
         let status: Status = serde_json::from_str(&call_admin(&self.admin, "GET /status", "")?)?;
         let metrics = Metrics::parse(&call_admin(&self.admin, "GET /metrics", "")?);
         let (role, work) = match (status.requests_open, status.prompts) {
@@ -129,25 +142,38 @@ impl Contact {
             work,
             pages: status.pages,
             tokens: metrics.get("baton_generation_tokens_total"),
-            stale_writes_refused: metrics.get("baton_stale_writes_refused_total"),
-            seal_failures: metrics.get("baton_seal_failures_total"),
+            stale_writes_refused: metrics.get(STALE_WRITES_REFUSED),
+            seal_failures: metrics.get(SEAL_FAILURES),
             outcomes: metrics.by_label("baton_requests_total", "outcome"),
             first_tokens: metrics.by_label("baton_time_to_first_token_seconds_bucket", "le"),
         };
-        let held = status.tickets.into_iter().filter(|ticket| !ticket.cause.is_empty());
-        Ok((seen, held.map(|ticket| Held { node: self.name.clone(), ..ticket }).collect()))
+        let tickets = status.tickets.into_iter().filter(|ticket| !ticket.cause.is_empty());
+        let quarantine = tickets.map(|ticket| Ticket { node: self.name.clone(), ..ticket });
+        Ok(Answer { seen, quarantine: quarantine.collect() })
     }
 
-    fn down(&self, error: &anyhow::Error) -> (Seen, Vec<Held>) {
+    fn down(&self, error: &anyhow::Error) -> Answer {
         let (name, error) = (self.name.clone(), Some(format!("{error:#}")));
-        (Seen { name, role: self.role, error, ..Seen::default() }, Vec::new())
+        let seen = Seen { name, role: self.role, error, ..Seen::default() };
+        Answer { seen, quarantine: Vec::new() }
     }
 }
 
 impl fmt::Display for Survey {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        const STATES: [&str; 6] = ["free", "receiving", "live", "pinned", "cached", "quarantined"];
         let width = self.nodes.iter().map(|node| node.name.len()).fold(4, usize::max);
+        self.print_nodes(out, width)?;
+        let sum = |figure: fn(&Seen) -> f64| self.nodes.iter().map(figure).sum::<f64>() as u64;
+        let (refused, seals) = (sum(|it| it.stale_writes_refused), sum(|it| it.seal_failures));
+        write!(out, "\n\n{} of {} nodes ready, ", self.ready(), self.nodes.len())?;
+        writeln!(out, "{refused} stale writes refused, {seals} seals broken")?;
+        self.print_quarantine(out, width)
+    }
+}
+
+impl Survey {
+    fn print_nodes(&self, out: &mut fmt::Formatter<'_>, width: usize) -> fmt::Result {
+        const STATES: [&str; 6] = ["free", "receiving", "live", "pinned", "cached", "quarantined"];
         write!(out, "{:width$}  health   requests", "node")?;
         STATES.iter().try_for_each(|state| write!(out, "{state:>12}"))?;
         for node in &self.nodes {
@@ -162,15 +188,14 @@ impl fmt::Display for Survey {
                 write!(out, "{:>12}", node.pages.get(state).map_or("-".into(), u64::to_string))?;
             }
         }
+        Ok(())
+    }
 
-        let sum = |figure: fn(&Seen) -> f64| self.nodes.iter().map(figure).sum::<f64>() as u64;
-        let (refused, seals) = (sum(|it| it.stale_writes_refused), sum(|it| it.seal_failures));
-        write!(out, "\n\n{} of {} nodes ready, ", self.ready(), self.nodes.len())?;
-        writeln!(out, "{refused} stale writes refused, {seals} seals broken")?;
+    fn print_quarantine(&self, out: &mut fmt::Formatter<'_>, width: usize) -> fmt::Result {
         let pages: u64 = self.quarantine.iter().map(|ticket| ticket.page_count).sum();
         write!(out, "in quarantine: {pages} pages, under {} tickets", self.quarantine.len())?;
         for ticket in self.quarantine.iter().take(TICKETS_PRINTED_MAX) {
-            let Held { node, page_count, age_ms, cause, waiting_for } = ticket;
+            let Ticket { node, page_count, age_ms, cause, waiting_for } = ticket;
             let seconds = *age_ms as f64 / 1e3;
             write!(out, "\n  {node:width$} {page_count:>6} pages for {seconds:>5.1} s: ")?;
             write!(out, "{cause}; waiting for {waiting_for}")?;

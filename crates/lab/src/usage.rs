@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, fs, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
+/// A process to measure. Those with the same `role` are reported together.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Process {
     pub role: String,
@@ -19,13 +20,14 @@ impl Process {
         let ticks = fields.next()?.parse::<u64>().ok()? + fields.next()?.parse::<u64>().ok()?;
         Some(Duration::from_micros(ticks * 1_000_000 / rustix::param::clock_ticks_per_second()))
     }
+}
 
-    /// Resident anonymous memory, which leaves out the binary and the shared pool.
-    pub fn memory_bytes(&self) -> Option<u64> {
-        let status = fs::read_to_string(format!("/proc/{}/status", self.pid)).ok()?;
-        let kib = status.split_once("RssAnon:")?.1.split_ascii_whitespace().next()?;
-        Some(kib.parse::<u64>().ok()? * 1024)
-    }
+/// Resident anonymous memory, which leaves out the binary and the shared pool. None once the
+/// process has exited.
+pub(crate) fn memory_bytes(pid: u32) -> Option<u64> {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let kib = status.split_once("RssAnon:")?.1.split_ascii_whitespace().next()?;
+    Some(kib.parse::<u64>().ok()? * 1024)
 }
 
 /// What each process cost during the scored window. A process is named with its host, so one that
@@ -40,6 +42,12 @@ pub struct Cost {
     pub growth_bytes: f64,
 }
 
+impl Cost {
+    pub fn plus(self, other: Self) -> Self {
+        Self { cpu: self.cpu + other.cpu, growth_bytes: self.growth_bytes + other.growth_bytes }
+    }
+}
+
 impl Usage {
     pub fn merge(&mut self, other: Self) {
         self.0.extend(other.0);
@@ -49,8 +57,7 @@ impl Usage {
         let mut roles = BTreeMap::<_, Cost>::new();
         for ((_, process), cost) in &self.0 {
             let total = roles.entry(process.role.as_str()).or_default();
-            total.cpu += cost.cpu;
-            total.growth_bytes += cost.growth_bytes;
+            *total = total.plus(*cost);
         }
         roles
     }
@@ -75,7 +82,7 @@ impl Meter {
     /// Call it before there is any load.
     pub fn idle(processes: Vec<Process>) -> Self {
         let read = |process: Process| {
-            let idle_bytes = process.memory_bytes().unwrap_or(0);
+            let idle_bytes = memory_bytes(process.pid).unwrap_or(0);
             (process, Reading { idle_bytes, ..Reading::default() })
         };
         Self { readings: processes.into_iter().map(read).collect(), samples: 0 }
@@ -83,7 +90,7 @@ impl Meter {
 
     pub fn sample(&mut self, processes: Vec<Process>) {
         for process in processes {
-            let (Some(cpu), Some(bytes)) = (process.cpu(), process.memory_bytes()) else {
+            let (Some(cpu), Some(bytes)) = (process.cpu(), memory_bytes(process.pid)) else {
                 continue;
             };
             let reading = self.readings.entry(process).or_default();

@@ -1,21 +1,18 @@
 //! What one host's pools say about themselves, second by second. Hosts add up.
 
-use std::{
-    collections::BTreeMap,
-    thread::sleep,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    fleet::{Fleet, Metrics, PAGES_QUARANTINED, Role},
+    clock::sleep_until,
+    fleet::{Fleet, Metrics, Role, metrics},
     load::Load,
 };
 
 /// Gauges at the end of a second, and what the counters gained during it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Pools {
+pub struct Pools {
     /// How many answered. The other figures leave out the rest.
     pub count: u64,
     pub pages_free: u64,
@@ -28,21 +25,20 @@ pub(super) struct Pools {
 
 impl Pools {
     fn between(before: &Metrics, now: &Metrics) -> Self {
-        let pages = |state| now.get(&format!(r#"baton_pages{{state="{state}"}}"#)) as u64;
+        let gauge = |name| now.get(name) as u64;
         let gained = |counter| (now.get(counter) - before.get(counter)) as u64;
-        let pages_quarantined = now.get(PAGES_QUARANTINED) as u64;
         Self {
             count: 1,
-            pages_free: pages("free") + pages("cached"),
-            pages_in_use: pages("receiving") + pages("live") + pages_quarantined,
-            pages_quarantined,
-            tickets_quarantined: gained("baton_tickets_quarantined_total"),
-            stale_writes_refused: gained("baton_stale_writes_refused_total"),
-            seal_failures: gained("baton_seal_failures_total"),
+            pages_free: gauge(metrics::PAGES_FREE) + gauge(metrics::PAGES_CACHED),
+            pages_in_use: now.pages_in_use() as u64,
+            pages_quarantined: gauge(metrics::PAGES_QUARANTINED),
+            tickets_quarantined: gained(metrics::TICKETS_QUARANTINED),
+            stale_writes_refused: gained(metrics::STALE_WRITES_REFUSED),
+            seal_failures: gained(metrics::SEAL_FAILURES),
         }
     }
 
-    fn add(&mut self, other: Self) {
+    fn merge(&mut self, other: Self) {
         self.count += other.count;
         self.pages_free += other.pages_free;
         self.pages_in_use += other.pages_in_use;
@@ -54,27 +50,28 @@ impl Pools {
 }
 
 /// Returns when `load` stops sending. A second that a slow node made it miss is left empty.
-pub(super) fn watch(fleet: &Fleet, load: &Load) -> Vec<Pools> {
+pub fn watch(fleet: &Fleet, load: &Load) -> Vec<Pools> {
     let mut latest = BTreeMap::new();
     let mut read = || {
         let mut total = Pools::default();
         for node in fleet.nodes_of(Role::Decode).unwrap_or_default() {
             let Ok(now) = node.metrics() else { continue };
             let before = latest.insert(node.pid, now.clone()).unwrap_or_default();
-            total.add(Pools::between(&before, &now));
+            total.merge(Pools::between(&before, &now));
         }
         total
     };
     let seconds = (0..=load.window.end.as_secs()).map(|second| {
         let due = load.start + Duration::from_secs(second);
-        sleep(due.saturating_duration_since(Instant::now()));
+        sleep_until(due);
         if due.elapsed() < Duration::from_secs(1) { read() } else { Pools::default() }
     });
     // The first reading only finds where the counters start.
     seconds.collect::<Vec<_>>().split_off(1)
 }
 
-pub(super) fn merge(ours: &mut Vec<Pools>, theirs: Vec<Pools>) {
+/// Second by second.
+pub fn merge(ours: &mut Vec<Pools>, theirs: Vec<Pools>) {
     ours.resize(ours.len().max(theirs.len()), Pools::default());
-    ours.iter_mut().zip(theirs).for_each(|(ours, theirs)| ours.add(theirs));
+    ours.iter_mut().zip(theirs).for_each(|(ours, theirs)| ours.merge(theirs));
 }

@@ -1,22 +1,24 @@
 //! A run's figures, as a table, as JSON and as one line.
 
-use std::{collections::BTreeMap, fmt, time::Duration};
+use std::{collections::BTreeMap, fmt};
 
 use serde::Serialize;
 
-use super::{CLIENT_ROLE, Results, pools::Pools};
+use super::{CLIENT_ROLE, pools::Pools, results::Results};
 use crate::{
     check::{Promise, Status, Verdict},
     histogram::Percentiles,
     record::Record,
-    score::{Second, Share},
+    score::{Score, Second, Share},
+    usage::Cost,
 };
 
 /// Later than this at p99, and the load generator is part of what was measured.
 const LATENESS_MS_MAX: f64 = 20.0;
 
+/// Its fields are the keys of --json.
 #[derive(Serialize)]
-pub(super) struct Report<'a> {
+pub struct Report<'a> {
     seed: u64,
     shards: usize,
     shard_count: u32,
@@ -44,8 +46,8 @@ pub(super) struct Report<'a> {
     cached_percent: Option<f64>,
     ideal_cached_percent: Option<f64>,
     /// All the measured processes but the load generators.
-    cost: Option<Cost>,
-    cost_by_role: BTreeMap<&'a str, Cost>,
+    cost: Option<UnitCost>,
+    cost_by_role: BTreeMap<&'a str, UnitCost>,
     promises: [Verdict; 5],
     violations: &'a [(Promise, Record)],
     connection_errors: &'a BTreeMap<String, u64>,
@@ -53,8 +55,9 @@ pub(super) struct Report<'a> {
     pools: &'a [Pools],
 }
 
+/// A [`Cost`], divided by the work that it paid for.
 #[derive(Clone, Copy, Serialize)]
-struct Cost {
+struct UnitCost {
     cores: f64,
     cpu_us_per_token: f64,
     kib_per_stream: f64,
@@ -99,19 +102,13 @@ impl<'a> Report<'a> {
         let (tokens, open_streams) =
             (score.tokens() as f64, score.open_time.as_secs_f64() / seconds);
 
-        let cost = |cpu: Duration, growth_bytes: f64| Cost {
+        let unit_cost = |Cost { cpu, growth_bytes }| UnitCost {
             cores: cpu.as_secs_f64() / seconds,
             cpu_us_per_token: cpu.as_secs_f64() * 1e6 / tokens,
             kib_per_stream: growth_bytes / 1024.0 / open_streams,
         };
         let roles = results.usage.by_role();
         let servers = roles.iter().filter(|(role, _)| **role != CLIENT_ROLE);
-        let total =
-            servers.map(|(_, it)| (it.cpu, it.growth_bytes)).reduce(|a, b| (a.0 + b.0, a.1 + b.1));
-
-        let mut tenants: Vec<_> = score.good_by_tenant.values().copied().collect();
-        tenants.sort_by_key(|good| good.whole);
-        tenants.pop();
 
         Self {
             seed: results.seed,
@@ -127,7 +124,7 @@ impl<'a> Report<'a> {
             wrong: checker.wrong(),
             good_percent: score.good.percent(),
             good_long_percent: score.good_long.percent(),
-            good_without_busiest_tenant_percent: tenants.into_iter().sum::<Share>().percent(),
+            good_without_busiest_tenant_percent: good_without_busiest_tenant(score).percent(),
             goodput_per_s: score.good.part as f64 / seconds,
             complete_per_s: score.complete as f64 / seconds,
             tokens_per_s: tokens / seconds,
@@ -140,11 +137,8 @@ impl<'a> Report<'a> {
             lateness: score.lateness.percentiles(),
             cached_percent: score.cached.percent(),
             ideal_cached_percent: results.ideal_cache.percent(),
-            cost: total.map(|(cpu, growth_bytes)| cost(cpu, growth_bytes)),
-            cost_by_role: roles
-                .iter()
-                .map(|(role, it)| (*role, cost(it.cpu, it.growth_bytes)))
-                .collect(),
+            cost: servers.map(|(_, &cost)| cost).reduce(Cost::plus).map(unit_cost),
+            cost_by_role: roles.iter().map(|(&role, &cost)| (role, unit_cost(cost))).collect(),
             promises: checker.verdicts(),
             violations: &checker.examples,
             connection_errors: &results.tally.errors,
@@ -153,6 +147,7 @@ impl<'a> Report<'a> {
         }
     }
 
+    /// Whether the figures are worthless, because answers were wrong or there were none.
     pub fn is_void(&self) -> bool {
         let [isolation, _, _, order, _] = &self.promises;
         isolation.status == Status::Broken
@@ -162,7 +157,7 @@ impl<'a> Report<'a> {
 
     /// Scripts read this. Keys may be added before `wrong`, and none may change.
     pub fn last_line(&self) -> String {
-        let cost = |figure: fn(Cost) -> f64| Figure(self.cost.map(figure));
+        let cost = |figure: fn(UnitCost) -> f64| Figure(self.cost.map(figure));
         let ms = |all: Percentiles, value| Figure((all.count > 0).then_some(value));
         [
             format!("good={:.2}%", Figure(self.good_percent)),
@@ -187,6 +182,13 @@ impl<'a> Report<'a> {
     }
 }
 
+fn good_without_busiest_tenant(score: &Score) -> Share {
+    let mut tenants: Vec<_> = score.good_by_tenant.values().copied().collect();
+    tenants.sort_by_key(|good| good.whole);
+    tenants.pop();
+    tenants.into_iter().sum()
+}
+
 /// A number, or a dash where there is none.
 struct Figure(Option<f64>);
 
@@ -199,7 +201,7 @@ impl fmt::Display for Figure {
     }
 }
 
-impl fmt::Display for Cost {
+impl fmt::Display for UnitCost {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (cpu, memory) =
             (Figure(Some(self.cpu_us_per_token)), Figure(Some(self.kib_per_stream)));
@@ -209,8 +211,23 @@ impl fmt::Display for Cost {
 
 impl fmt::Display for Report<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.print_service(formatter)?;
+        self.print_costs(formatter)?;
+        writeln!(formatter)?;
+        for verdict in &self.promises {
+            writeln!(formatter, "{verdict}")?;
+            if let Some(record) = verdict.example(self.violations) {
+                writeln!(formatter, "  for example   {record:?}")?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Report<'_> {
+    fn print_service(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { seed, requests, complete, busy, ended_early, unfinished, .. } = self;
-        let mut row = |name: &str, text: String| writeln!(formatter, "{name:<16}{text}");
+        let mut row = |name: &str, text| row(formatter, name, text);
         let [from, to] = self.scored_s;
         row("run", format!("seed {seed}, scored from {from} s to {to} s"))?;
         if self.shard_count > 1 {
@@ -238,6 +255,11 @@ impl fmt::Display for Report<'_> {
         if let Some(ideal) = self.ideal_cached_percent {
             row("", format!("{ideal:.1}% with one unlimited cache"))?;
         }
+        Ok(())
+    }
+
+    fn print_costs(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut row = |name: &str, text| row(formatter, name, text);
         if let Some(cost) = self.cost {
             row("cost", cost.to_string())?;
         }
@@ -254,14 +276,10 @@ impl fmt::Display for Report<'_> {
         for (error, count) in self.connection_errors {
             row("broken", format!("{count}: {error}"))?;
         }
-
-        writeln!(formatter)?;
-        for verdict in &self.promises {
-            writeln!(formatter, "{verdict}")?;
-            if let Some(record) = verdict.example(self.violations) {
-                writeln!(formatter, "  for example   {record:?}")?;
-            }
-        }
         Ok(())
     }
+}
+
+fn row(formatter: &mut fmt::Formatter<'_>, name: &str, text: String) -> fmt::Result {
+    writeln!(formatter, "{name:<16}{text}")
 }

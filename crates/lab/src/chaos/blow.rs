@@ -8,14 +8,14 @@ use std::{
 
 use anyhow::Result;
 
-use super::watch::{PAGES_PINNED, WRITES_DELAYED};
 use crate::{
-    fleet::{Fault, Fleet, Node, Role, Signal, signal},
+    clock::sleep_until,
+    fleet::{Fault, Fleet, Node, Role, Signal, metrics::PAGES_PINNED, signal},
     plot::Mark,
 };
 
 /// The prompts that are sent for a blow at a prefill machine to be aimed at: three passes long.
-pub const LONG_PROMPT_TOKENS: u32 = 24_000;
+pub const AIMING_PROMPT_TOKENS: u32 = 24_000;
 
 /// By then the first pass of a long prompt has been sent, and the last has not.
 const HALFWAY: Duration = Duration::from_millis(80);
@@ -34,12 +34,20 @@ pub struct Blow {
 
 #[derive(Clone, Copy, Debug)]
 pub enum Kind {
-    /// One decode machine's NIC misbehaves, or every one's.
-    Nic(Fault, Option<u32>),
-    /// A process is killed or, given a time, frozen and then thawed.
-    Stop { victim: Victim, frozen_for: Option<Duration>, aimed: bool },
+    /// Every decode machine's NIC misbehaves, or `only` that of the one with this number.
+    Nic { fault: Fault, only: Option<u32> },
+    /// A process is stopped: if `aimed`, not until it is in the middle of a transfer.
+    Stop { victim: Victim, harm: Harm, aimed: bool },
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Harm {
+    Kill,
+    /// For this long, and then it is thawed.
+    Freeze(Duration),
+}
+
+/// A process, by its node's number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Victim {
     Gateway(u32),
@@ -59,10 +67,10 @@ pub struct Struck {
 impl Struck {
     pub fn mark(&self) -> Mark {
         let label = match self.kind {
-            Kind::Nic(fault, None) => fault.kind.to_owned(),
-            Kind::Nic(fault, Some(index)) => format!("{} at decode-{index}", fault.kind),
-            Kind::Stop { victim, frozen_for, .. } => {
-                let verb = frozen_for.map_or("kill", |_| "freeze");
+            Kind::Nic { fault, only: None } => fault.kind.to_owned(),
+            Kind::Nic { fault, only: Some(index) } => format!("{} at decode-{index}", fault.kind),
+            Kind::Stop { victim, harm, .. } => {
+                let verb = if harm == Harm::Kill { "kill" } else { "freeze" };
                 let part = if matches!(victim, Victim::Nic(_)) { "'s NIC" } else { "" };
                 format!("{verb} {}{part}", victim.node_name())
             }
@@ -86,14 +94,14 @@ impl Victim {
         match self {
             Self::Gateway(_) => {}
             Self::Prefill(_) => {
-                let long_prompt = baton_model::pages_for(LONG_PROMPT_TOKENS as usize) as f64;
+                let long_prompt = baton_model::pages_for(AIMING_PROMPT_TOKENS as usize) as f64;
                 wait_until(|| gauge(PAGES_PINNED) < long_prompt);
                 wait_until(|| gauge(PAGES_PINNED) >= long_prompt);
                 sleep(HALFWAY);
             }
             Self::Decode(_) | Self::Nic(_) => wait_until(|| {
                 let hold = Fault { kind: "hold-writes", lasts: AIMING_HOLD, up_to: None };
-                node.inject(hold).is_ok() && gauge(WRITES_DELAYED) > 0.0
+                node.inject(hold).is_ok() && gauge("baton_nic_writes_delayed") > 0.0
             }),
         }
     }
@@ -102,39 +110,56 @@ impl Victim {
 impl Blow {
     /// Waits for its time, falls, and returns when it has healed.
     pub fn strike(&self, fleet: &Fleet, start: Instant) -> Result<Struck> {
-        sleep((start + self.at).saturating_duration_since(Instant::now()));
-        let mut began = start.elapsed();
-        match self.kind {
-            Kind::Nic(fault, only) => {
-                let name = only.map(|index| Victim::Nic(index).node_name());
-                for node in fleet.nodes_of(Role::Decode)? {
-                    // Another blow may have this node down, and then it is spared.
-                    if name.as_ref().is_none_or(|name| *name == node.name) {
-                        let _ = node.inject(fault);
-                    }
-                }
-                sleep(fault.lasts);
-            }
-            Kind::Stop { victim, frozen_for, aimed } => {
+        sleep_until(start + self.at);
+        let began = match self.kind {
+            Kind::Nic { fault, only } => misbehave(fleet, fault, only)?,
+            Kind::Stop { victim, harm, aimed } => {
                 if aimed {
                     victim.aim(&fleet.node(&victim.node_name())?);
                 }
-                let node = fleet.node(&victim.node_name())?;
-                let pid = node.nic_pid.filter(|_| matches!(victim, Victim::Nic(_)));
-                let pid = pid.unwrap_or(node.pid);
-                began = start.elapsed();
-                // It may be gone already: decode kills a NIC that stays frozen.
-                let _ = signal(pid, frozen_for.map_or(Signal::KILL, |_| Signal::STOP));
-                if let Some(time) = frozen_for {
-                    sleep(time);
-                    let _ = signal(pid, Signal::CONT);
-                } else if matches!(victim, Victim::Gateway(_)) {
-                    wait_until(|| fleet.node(&node.name).is_ok_and(|node| node.pid != pid));
-                }
+                stop(fleet, victim, harm)?
+            }
+        };
+        Ok(Struck { kind: self.kind, during: began - start..start.elapsed() })
+    }
+}
+
+/// Returns when the fault is over, and says when it began.
+fn misbehave(fleet: &Fleet, fault: Fault, only: Option<u32>) -> Result<Instant> {
+    let began = Instant::now();
+    let name = only.map(|index| Victim::Nic(index).node_name());
+    for node in fleet.nodes_of(Role::Decode)? {
+        if name.as_ref().is_none_or(|name| *name == node.name) {
+            // Another blow may have this node down, and then it is spared.
+            let _ = node.inject(fault);
+        }
+    }
+    sleep(fault.lasts);
+    Ok(began)
+}
+
+/// Says when it began. A freeze lasts until the thaw, and a gateway's death until it is replaced,
+/// since its clients are excused meanwhile. Any other kill is over at once.
+fn stop(fleet: &Fleet, victim: Victim, harm: Harm) -> Result<Instant> {
+    let node = fleet.node(&victim.node_name())?;
+    let pid = node.nic_pid.filter(|_| matches!(victim, Victim::Nic(_))).unwrap_or(node.pid);
+    let began = Instant::now();
+    // It may be gone already: decode kills a NIC that stays frozen.
+    let send = |kind| _ = signal(pid, kind);
+    match harm {
+        Harm::Freeze(time) => {
+            send(Signal::STOP);
+            sleep(time);
+            send(Signal::CONT);
+        }
+        Harm::Kill => {
+            send(Signal::KILL);
+            if matches!(victim, Victim::Gateway(_)) {
+                wait_until(|| fleet.node(&node.name).is_ok_and(|node| node.pid != pid));
             }
         }
-        Ok(Struck { kind: self.kind, during: began..start.elapsed() })
     }
+    Ok(began)
 }
 
 fn wait_until(mut condition: impl FnMut() -> bool) {

@@ -2,115 +2,58 @@
 //!
 //! A scenario is a script of traffic and blows. Its run leaves a history: every client's record,
 //! every node's figures, and when each blow fell. Verdicts are made from the history alone.
+//!
+//! ```text
+//! Scenario ─▶ Script ─play─▶ History ─▶ Judge ─▶ Report
+//! ```
 
+mod args;
 mod blow;
 mod judge;
+mod report;
 mod scenario;
+mod script;
 mod watch;
 
 use std::{
     env,
-    fs::File,
-    io::{BufWriter, Write},
-    num::NonZero,
-    path::PathBuf,
+    fs::{self, File},
+    io::{self, BufWriter, Write},
+    path::Path,
     process::ExitCode,
     sync::atomic::{AtomicBool, Ordering},
-    thread::{self, sleep},
+    thread::{self, ScopedJoinHandle},
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 
+pub use args::Args;
+
 use crate::{
-    bench::{progress_bar, seconds},
-    check::RECLAIM_LIMIT,
+    bench::progress_bar,
     client::{Protocol, Target},
-    fleet::Fleet,
-    load::{Load, Tally},
+    clock::sleep_until,
+    fleet::{Fleet, Role},
+    load::{Load, Running, Tally},
     plot::Plot,
-    traffic::{Mix, Plans, Traffic},
+    traffic::Plans,
     usage::{Meter, Usage},
 };
+use args::name_of;
 use blow::Struck;
-use judge::Report;
-use scenario::{Scenario, Script};
-use watch::{Leftovers, Log};
+use judge::Judge;
+use report::Report;
+use scenario::{PEAK, Scenario};
+use script::Script;
+use watch::{Leftovers, Log, Sample};
+
+/// Time for the clients and the watchers to start before the first request is due.
+const HEAD_START: Duration = Duration::from_millis(200);
 
 /// Longer than any answer takes, so a stream that is still open after it has hung.
 const DRAIN: Duration = Duration::from_secs(120);
-
-#[derive(clap::Args, Debug)]
-pub struct Args {
-    /// What to break. [default: all but `soak`, one after another, for about half an hour]
-    scenarios: Vec<Scenario>,
-
-    /// How a NIC shuts out late writes: ticket by ticket, or a connection at a time.
-    #[arg(long, default_value = "revoke")]
-    fence: Fence,
-
-    /// How long to send for, in whole seconds. Faults and answers shrink with it.
-    /// [default: 60s, and 180s for overload]
-    #[arg(long, value_parser = seconds)]
-    duration: Option<Duration>,
-
-    /// Fixes the traffic and the choice of faults. [default: a fresh one]
-    #[arg(long)]
-    seed: Option<u64>,
-
-    /// How many gateways. A scenario that needs two of a role gets two, whatever is asked for.
-    #[arg(long, value_name = "N", default_value = "1")]
-    gateways: NonZero<u32>,
-
-    /// How many prefill machines.
-    #[arg(long, value_name = "N", default_value = "2")]
-    prefill: NonZero<u32>,
-
-    /// How many decode machines. The load grows with this.
-    #[arg(long, value_name = "N", default_value = "8")]
-    decode: NonZero<u32>,
-
-    /// One more argument for `baton up`. May be repeated.
-    #[arg(long, value_name = "ARG", allow_hyphen_values = true)]
-    up_arg: Vec<String>,
-
-    /// Use HTTP/2 without TLS.
-    #[arg(long)]
-    http2: bool,
-
-    /// Judge only correctness, and not speed: for a machine that is small or busy.
-    #[arg(long)]
-    untimed: bool,
-
-    /// Save what every client sent and got, as DIR/SCENARIO.jsonl.
-    #[arg(long, value_name = "DIR")]
-    records: Option<PathBuf>,
-
-    /// Draw the timeline, as SVG. With several scenarios, each one's name is added to FILE's.
-    #[arg(long, value_name = "FILE")]
-    plot: Option<PathBuf>,
-
-    /// Print each scenario's report as a line of JSON.
-    #[arg(long)]
-    json: bool,
-}
-
-#[derive(ValueEnum, Clone, Copy, Debug, PartialEq, Eq)]
-enum Fence {
-    Revoke,
-    Drain,
-}
-
-impl Fence {
-    /// How soon after healing every quarantined page must be back.
-    fn reclaim_limit(self) -> Duration {
-        match self {
-            Self::Revoke => Duration::from_secs(2),
-            Self::Drain => RECLAIM_LIMIT,
-        }
-    }
-}
 
 /// Everything that a run leaves to be judged.
 struct History {
@@ -129,47 +72,38 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let all: Vec<_> = all.copied().collect();
     let mut passed = true;
     for &scenario in if args.scenarios.is_empty() { &all } else { &args.scenarios } {
-        let name = name_of(scenario);
-        let (script, lanes) = scenario.script(&args, seed);
-        let history = play(&args, &name, &script, lanes).with_context(|| name.clone())?;
-        if let Some(directory) = &args.records {
-            let path = directory.join(format!("{name}.jsonl"));
-            let save = || {
-                std::fs::create_dir_all(directory)?;
-                let mut file = BufWriter::new(File::create(&path)?);
-                for record in &history.tally.records {
-                    writeln!(file, "{}", serde_json::to_string(record)?)?;
-                }
-                file.flush()
-            };
-            save().with_context(|| format!("cannot write {}", path.display()))?;
-        }
-        let report = Report::new(name.clone(), seed, &args, &script, &history);
-        if args.json {
-            println!("{}", serde_json::to_string(&report)?);
-        } else {
-            println!("{report}");
-        }
-        if let Some(path) = &args.plot {
-            let verdict = if report.passed { "passed" } else { "FAILED" };
-            let plot = Plot {
-                title: format!("baton chaos {name}, seed {seed}: {verdict}"),
-                score: &history.tally.score,
-                marks: history.struck.iter().map(Struck::mark).collect(),
-                quarantine: watch::quarantine(&history.logs),
-            };
-            let own_path = path.with_extension(format!("{name}.svg"));
-            plot.save(if args.scenarios.len() == 1 { path } else { &own_path })?;
-        }
-        passed &= report.passed;
+        passed &= run_scenario(&args, scenario, seed)?;
     }
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn name_of(value: impl ValueEnum) -> String {
-    value.to_possible_value().expect("no value is skipped").get_name().to_owned()
+/// Whether it passed.
+fn run_scenario(args: &Args, scenario: Scenario, seed: u64) -> Result<bool> {
+    let name = name_of(scenario);
+    let (script, lanes) = scenario.script(args, seed);
+    let history = play(args, &name, &script, lanes).with_context(|| name.clone())?;
+    if let Some(directory) = &args.records {
+        let path = directory.join(format!("{name}.jsonl"));
+        fs::create_dir_all(directory)
+            .and_then(|()| history.save_records(&path))
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    let report = Report::new(name.clone(), seed, Judge::hear(args, &script, &history));
+    if args.json {
+        println!("{}", serde_json::to_string(&report)?);
+    } else {
+        println!("{report}");
+    }
+    if let Some(path) = &args.plot {
+        let verdict = if report.passed { "passed" } else { "FAILED" };
+        let plot = history.plot(format!("baton chaos {name}, seed {seed}: {verdict}"));
+        let own_path = path.with_extension(format!("{name}.svg"));
+        plot.save(if args.scenarios.len() == 1 { path } else { &own_path })?;
+    }
+    Ok(report.passed)
 }
 
+/// Starts a fleet and runs the script against it, with a thread for each blow and each node.
 fn play(args: &Args, name: &str, script: &Script, lanes: Vec<Plans>) -> Result<History> {
     let mut arguments = script.up_arguments();
     arguments.extend(["--faults".into(), format!("--fence={}", name_of(args.fence))]);
@@ -180,12 +114,12 @@ fn play(args: &Args, name: &str, script: &Script, lanes: Vec<Plans>) -> Result<H
         gateways: fleet.gateways()?,
         protocol: if args.http2 { http2 } else { Protocol::Http1 },
         model: baton_model::NAME.into(),
-        keys: Traffic::Mix(Mix::Peak).tenants(),
+        keys: PEAK.tenants(),
         check: true,
         reconnect: script.clients_reconnect,
         retry_unavailable: false,
     };
-    let start = Instant::now() + Duration::from_millis(200);
+    let start = Instant::now() + HEAD_START;
     let window = Duration::ZERO..script.duration;
     let load = Load { target, start, window, drain: DRAIN, concurrency: None, keep_records: true };
     let mut meter = Meter::idle(fleet.processes()?);
@@ -198,28 +132,62 @@ fn play(args: &Args, name: &str, script: &Script, lanes: Vec<Plans>) -> Result<H
         let strikes =
             script.blows.iter().map(|blow| scope.spawn(move || blow.strike(fleet, start)));
         let strikes: Vec<_> = strikes.collect();
+        show_progress(name, &load, &running, || {
+            meter.sample(fleet.processes().unwrap_or_default())
+        });
 
-        let bar = progress_bar(script.duration).with_prefix(name.to_owned());
-        for now in (0..).map(Duration::from_secs) {
-            sleep((start + now).saturating_duration_since(Instant::now()));
-            if now <= script.duration {
-                meter.sample(fleet.processes().unwrap_or_default());
-                bar.set_position(now.as_secs());
-            }
-            bar.set_message(running.progress().to_string());
-            if now >= script.duration && running.is_finished() {
-                break;
-            }
-        }
-        bar.finish_and_clear();
-
+        // No error may return before `stop` is set, or the scope would wait for ever.
         let tally = running.join();
-        let struck: Result<Vec<_>> =
-            strikes.into_iter().map(|it| it.join().expect("a blow does not panic")).collect();
+        let struck: Result<_> = strikes.into_iter().map(join).collect();
         let leftovers = Leftovers::await_none(fleet, script.never_back.as_deref());
         stop.store(true, Ordering::Relaxed);
-        let logs = watchers.into_iter().map(|it| it.join().expect("a watcher does not panic"));
-        let (logs, usage) = (logs.collect(), meter.finish());
-        Ok(History { tally, struck: struck?, logs, usage, leftovers: leftovers? })
+        let logs = watchers.into_iter().map(join).collect();
+        Ok(History { tally, struck: struck?, logs, usage: meter.finish(), leftovers: leftovers? })
     })
+}
+
+/// Returns when the clients have finished. Calls `sample` on each second while they are sending.
+fn show_progress(name: &str, load: &Load, running: &Running, mut sample: impl FnMut()) {
+    let end = load.window.end;
+    let bar = progress_bar(end).with_prefix(name.to_owned());
+    for now in (0..).map(Duration::from_secs) {
+        sleep_until(load.start + now);
+        if now <= end {
+            sample();
+            bar.set_position(now.as_secs());
+        }
+        bar.set_message(running.progress().to_string());
+        if now >= end && running.is_finished() {
+            break;
+        }
+    }
+    bar.finish_and_clear();
+}
+
+fn join<T>(thread: ScopedJoinHandle<T>) -> T {
+    thread.join().expect("blows and watchers do not panic")
+}
+
+impl History {
+    fn save_records(&self, path: &Path) -> io::Result<()> {
+        let mut file = BufWriter::new(File::create(path)?);
+        for record in &self.tally.records {
+            writeln!(file, "{}", serde_json::to_string(record)?)?;
+        }
+        file.flush()
+    }
+
+    fn plot(&self, title: String) -> Plot<'_> {
+        let marks = self.struck.iter().map(Struck::mark).collect();
+        Plot { title, score: &self.tally.score, marks, quarantine: watch::quarantine(&self.logs) }
+    }
+
+    /// Every look at every decode node.
+    fn decode_samples(&self) -> impl Iterator<Item = &Sample> {
+        self.logs_of(Role::Decode).flat_map(|log| &log.samples)
+    }
+
+    fn logs_of(&self, role: Role) -> impl Iterator<Item = &Log> {
+        self.logs.iter().filter(move |log| log.role == role)
+    }
 }

@@ -10,14 +10,12 @@ use anyhow::Result;
 
 use crate::{
     check::RECLAIM_LIMIT,
-    fleet::{Fleet, Metrics, Node, PAGES_QUARANTINED, Role},
-    usage::Process,
+    fleet::{
+        Fleet, Metrics, Node, Role,
+        metrics::{PAGES_LIVE, PAGES_PINNED, PAGES_QUARANTINED, PAGES_RECEIVING},
+    },
+    usage::memory_bytes,
 };
-
-pub const PAGES_PINNED: &str = r#"baton_prefill_pages{state="pinned"}"#;
-pub const WRITES_DELAYED: &str = "baton_nic_writes_delayed";
-const PAGES_RECEIVING: &str = r#"baton_pages{state="receiving"}"#;
-const PAGES_LIVE: &str = r#"baton_pages{state="live"}"#;
 
 const PERIOD: Duration = Duration::from_millis(100);
 
@@ -54,12 +52,13 @@ impl Log {
             stopping = stop.load(Ordering::Relaxed);
             if let Ok(listed) = fleet.node(&name) {
                 if listed.pid != node.pid {
-                    totals.add(&std::mem::take(&mut latest));
+                    totals.merge(&std::mem::take(&mut latest));
                     restarts += 1;
                 }
                 node = listed;
             }
-            // A node can answer before it is listed, and must not be taken for its last life.
+            // A node can answer before it is listed, and must not be taken for its last life. So
+            // the listed process must still be alive.
             if let Ok((sample, metrics)) = sample(&node, start)
                 && memory_bytes(node.pid).is_some()
             {
@@ -67,7 +66,7 @@ impl Log {
                 latest = metrics;
             }
         }
-        totals.add(&latest);
+        totals.merge(&latest);
         Self { name, role, samples, totals, restarts }
     }
 }
@@ -83,30 +82,27 @@ pub fn quarantine(logs: &[Log]) -> Vec<(Duration, f64)> {
     times.map(|at| (at, logs.iter().map(|log| pages(log, at)).sum())).collect()
 }
 
-fn memory_bytes(pid: u32) -> Option<u64> {
-    Process { role: String::new(), pid }.memory_bytes()
-}
-
 fn sample(node: &Node, start: Instant) -> Result<(Sample, Metrics)> {
     let metrics = node.metrics()?;
     let at = start.elapsed();
     let pages_quarantined = metrics.get(PAGES_QUARANTINED);
-    let mut oldest = None;
-    if pages_quarantined > 0.0 {
-        let status = node.status()?;
-        let tickets = status["tickets"].as_array().into_iter().flatten();
-        let quarantined = tickets.filter(|ticket| ticket["state"] == "quarantined");
-        oldest = quarantined.filter_map(|ticket| ticket["age_ms"].as_u64()).max();
-    }
+    let oldest = if pages_quarantined > 0.0 { longest_quarantine(node)? } else { None };
     let sample = Sample {
         at,
-        pages_in_use: metrics.get(PAGES_RECEIVING) + metrics.get(PAGES_LIVE) + pages_quarantined,
+        pages_in_use: metrics.pages_in_use(),
         pages_quarantined,
-        quarantined_since: oldest.map(|age_ms| at.saturating_sub(Duration::from_millis(age_ms))),
+        quarantined_since: oldest.map(|age| at.saturating_sub(age)),
         memory_bytes: node.nic_pid.into_iter().chain([node.pid]).filter_map(memory_bytes).sum(),
         open_files: std::fs::read_dir(format!("/proc/{}/fd", node.pid))?.count() as u64,
     };
     Ok((sample, metrics))
+}
+
+fn longest_quarantine(node: &Node) -> Result<Option<Duration>> {
+    let status = node.status()?;
+    let tickets = status["tickets"].as_array().into_iter().flatten();
+    let quarantined = tickets.filter(|ticket| ticket["state"] == "quarantined");
+    Ok(quarantined.filter_map(|ticket| ticket["age_ms"].as_u64()).max().map(Duration::from_millis))
 }
 
 /// What a fleet still held once its clients had gone.
@@ -117,6 +113,7 @@ pub struct Leftovers {
     pub quarantined: u64,
     pub pinned: u64,
     pub requests: u64,
+    /// From the end of the load until this count.
     pub after: Duration,
 }
 
@@ -131,7 +128,7 @@ impl Leftovers {
         let count = || {
             let mut total = Metrics::default();
             for node in fleet.nodes()?.iter().filter(|node| Some(node.name.as_str()) != dead) {
-                total.add(&node.metrics()?);
+                total.merge(&node.metrics()?);
             }
             anyhow::Ok(Self {
                 receiving: total.get(PAGES_RECEIVING) as u64,

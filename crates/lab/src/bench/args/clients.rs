@@ -1,0 +1,73 @@
+//! How requests are sent.
+
+use std::{fs, num::NonZero, path::PathBuf};
+
+use anyhow::{Context, Result, ensure};
+
+use crate::client::{Endpoint, Protocol, Target};
+
+#[derive(clap::Args, Debug)]
+#[command(next_help_heading = "Clients")]
+pub struct ClientArgs {
+    /// How many threads send requests and check answers.
+    #[arg(long, value_name = "N", default_value = "2")]
+    pub threads: NonZero<u32>,
+
+    /// Use HTTP/2 without TLS, as an edge proxy would.
+    #[arg(long)]
+    http2: bool,
+
+    /// How many requests share a connection, with --http2.
+    #[arg(long, value_name = "N", default_value = "100")]
+    streams_per_connection: NonZero<usize>,
+
+    /// Resume at another gateway when a connection breaks.
+    #[arg(long)]
+    reconnect: bool,
+
+    /// Also resume at another gateway after `unavailable`, which a draining one answers.
+    #[arg(long, requires = "reconnect")]
+    retry_unavailable: bool,
+
+    /// The tenants' keys: one `TENANT KEY` a line.
+    #[arg(long, value_name = "FILE")]
+    pub api_keys: Option<PathBuf>,
+
+    /// The model that requests ask for.
+    #[arg(long, default_value = baton_model::NAME)]
+    model: String,
+
+    /// Count tokens without comparing them with the fake model's.
+    #[arg(long)]
+    no_check: bool,
+}
+
+impl ClientArgs {
+    /// A tenant that the file does not name borrows the key on the line with its number.
+    pub fn keys(&self, tenants: Vec<String>) -> Result<Vec<String>> {
+        let Some(path) = &self.api_keys else { return Ok(tenants) };
+        let flag = || format!("--api-keys {}", path.display());
+        let text = fs::read_to_string(path).with_context(flag)?;
+        let lines = text.lines().map(str::trim).filter(|line| !line.starts_with('#'));
+        let known: Vec<_> = lines.filter_map(|line| line.split_once(char::is_whitespace)).collect();
+        ensure!(!known.is_empty(), "{}: needs one `TENANT KEY` a line", flag());
+        let keys = tenants.iter().zip(known.iter().cycle()).map(|(tenant, spare)| {
+            known.iter().find(|(name, _)| name == tenant).unwrap_or(spare).1.trim().to_owned()
+        });
+        Ok(keys.collect())
+    }
+
+    pub fn target(&self, gateways: Vec<Endpoint>, keys: Vec<String>) -> Target {
+        let streams_per_connection = self.streams_per_connection.get();
+        let http2 = Protocol::Http2 { streams_per_connection };
+        Target {
+            gateways,
+            protocol: if self.http2 { http2 } else { Protocol::Http1 },
+            model: self.model.clone(),
+            keys,
+            check: !self.no_check,
+            reconnect: self.reconnect,
+            retry_unavailable: self.retry_unavailable,
+        }
+    }
+}

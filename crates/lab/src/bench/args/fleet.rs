@@ -1,0 +1,123 @@
+//! Where requests go, and which processes are measured.
+
+use std::{
+    env, fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use baton_model::{PageLayout, Profile};
+
+use crate::{
+    client::Endpoint,
+    fleet::{Fleet, Role},
+    usage::Process,
+};
+
+#[derive(clap::Args, Debug)]
+#[command(next_help_heading = "Fleet (one is started, unless --state-dir or --url is given)")]
+pub struct FleetArgs {
+    /// Use the fleet that `baton up` runs there. With --url, only measure its processes.
+    #[arg(long, value_name = "DIR")]
+    state_dir: Option<PathBuf>,
+
+    /// Add the fleet's pools to the timeline: pages in quarantine, late writes refused and more.
+    #[arg(long)]
+    pub watch_pools: bool,
+
+    /// Use any OpenAI-compatible server. Repeat it to spread the load.
+    #[arg(long, value_delimiter = ',')]
+    url: Vec<Endpoint>,
+
+    /// Measure these processes: each PID, ROLE=PID, or a file with `ROLE PID` on each line.
+    #[arg(long, value_delimiter = ',')]
+    pids: Vec<String>,
+
+    /// How many gateways.
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    gateways: u32,
+
+    /// How many prefill machines.
+    #[arg(long, value_name = "N", default_value_t = 2)]
+    prefill: u32,
+
+    /// How many decode machines. With --url, or on a host with none, --load is reckoned for these.
+    #[arg(long, value_name = "N", default_value_t = 8)]
+    decode: u32,
+
+    /// The size of each machine's pool.
+    #[arg(long, value_name = "N", default_value_t = 250_000)]
+    pages: u32,
+
+    /// The size of a page: a multiple of 128.
+    #[arg(long, value_name = "BYTES", default_value_t)]
+    page_bytes: PageLayout,
+
+    /// How long the model takes: `quillmark` or `instant`.
+    #[arg(long, default_value_t)]
+    profile: Profile,
+
+    /// One more argument for `baton up`, as in --up-arg=--fence=drain. May be repeated.
+    #[arg(long, value_name = "ARG", allow_hyphen_values = true)]
+    up_arg: Vec<String>,
+}
+
+impl FleetArgs {
+    /// Attaches to a fleet or starts one. None if there is only a --url.
+    pub fn fleet(&self, api_keys: Option<&Path>) -> Result<Option<Fleet>> {
+        if let Some(directory) = &self.state_dir {
+            let advice =
+                "no fleet is running there (start one with `baton up`, or omit --state-dir)";
+            return Fleet::attach(directory).context(advice).map(Some);
+        }
+        if !self.url.is_empty() {
+            return Ok(None);
+        }
+        let mut arguments = vec![
+            format!("--gateways={}", self.gateways),
+            format!("--prefill={}", self.prefill),
+            format!("--decode={}", self.decode),
+            format!("--pages={}", self.pages),
+            format!("--page-bytes={}", self.page_bytes),
+            format!("--profile={}", self.profile),
+        ];
+        arguments.extend(self.up_arg.iter().cloned());
+        arguments.extend(api_keys.map(|path| format!("--api-keys={}", path.display())));
+        Fleet::start(&env::current_exe()?, arguments).map(Some)
+    }
+
+    pub fn gateways(&self, fleet: Option<&Fleet>) -> Result<Vec<Endpoint>> {
+        self.called(fleet).map_or(Ok(self.url.clone()), Fleet::gateways)
+    }
+
+    /// How many decode machines --load is reckoned for.
+    pub fn decode_machines(&self, fleet: Option<&Fleet>) -> Result<usize> {
+        let listed = match self.called(fleet) {
+            Some(fleet) => fleet.nodes_of(Role::Decode)?.len(),
+            None => 0,
+        };
+        Ok(if listed > 0 { listed } else { self.decode as usize })
+    }
+
+    /// With --url, a fleet is only measured.
+    fn called<'a>(&self, fleet: Option<&'a Fleet>) -> Option<&'a Fleet> {
+        fleet.filter(|_| self.url.is_empty())
+    }
+
+    /// Those that --pids names.
+    pub fn processes(&self) -> Result<Vec<Process>> {
+        let parse = |text: &str| {
+            let (role, pid) = text.trim().rsplit_once(['=', ' ']).unwrap_or(("server", text));
+            Some(Process { role: role.to_owned(), pid: pid.parse().ok()? })
+        };
+        let mut processes = Vec::new();
+        for argument in &self.pids {
+            let text = fs::read_to_string(argument).unwrap_or_else(|_| argument.clone());
+            for line in text.lines() {
+                let process = parse(line).filter(|process| process.cpu().is_some());
+                processes.push(process.with_context(|| format!("--pids {line}: no such process"))?);
+            }
+        }
+        Ok(processes)
+    }
+}

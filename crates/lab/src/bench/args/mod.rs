@@ -1,0 +1,61 @@
+//! The flags of `baton bench`. Old versions are compared with new ones through them, so none may
+//! change its meaning.
+
+mod clients;
+mod fleet;
+mod traffic;
+
+use std::path::PathBuf;
+
+pub use traffic::seconds;
+
+use crate::plot::Mark;
+use clients::ClientArgs;
+use fleet::FleetArgs;
+use traffic::TrafficArgs;
+
+#[derive(clap::Args, Debug)]
+#[command(args_conflicts_with_subcommands = true)]
+pub struct Args {
+    #[command(subcommand)]
+    pub(super) command: Option<Command>,
+
+    /// Print the report as JSON, with a timeline, before the last line.
+    #[arg(long, global = true)]
+    pub(super) json: bool,
+
+    /// Save the results for `baton bench merge`.
+    #[arg(long, value_name = "FILE", global = true)]
+    pub(super) out: Option<PathBuf>,
+
+    /// Draw the run's timeline, as SVG.
+    #[arg(long, value_name = "FILE", global = true)]
+    pub(super) plot: Option<PathBuf>,
+
+    /// Mark a fault on the plot, as in "30=kill decode-0" or "30..40=partition". May be repeated.
+    #[arg(long, value_name = "SECONDS=LABEL", global = true, requires = "plot")]
+    pub(super) mark: Vec<Mark>,
+
+    /// Stop when the thread that started this process exits.
+    #[arg(long, hide = true)]
+    pub(super) supervised: bool,
+
+    #[command(flatten)]
+    pub(super) traffic: TrafficArgs,
+
+    #[command(flatten)]
+    pub(super) client: ClientArgs,
+
+    #[command(flatten)]
+    pub(super) fleet: FleetArgs,
+}
+
+#[derive(clap::Subcommand, Debug)]
+pub(super) enum Command {
+    /// Make one report of the files that the shards of a run saved with --out.
+    Merge {
+        /// One for each shard.
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+    },
+}

@@ -1,0 +1,141 @@
+//! From a run's history to its verdicts. Here is what every scenario must show: the five promises,
+//! and that the fleet came through whole. What only some must show is in `expect.rs`.
+
+mod expect;
+mod pause;
+mod surge;
+
+use std::time::Duration;
+
+use super::{
+    Args, History,
+    blow::{Harm, Kind, Victim},
+    script::{Expect, Script},
+    watch::{Leftovers, Log, Sample},
+};
+use crate::{
+    check::{Checker, Outage, Reclaim, Status, Verdict},
+    fleet::{Metrics, Role, metrics::SEAL_FAILURES},
+};
+
+pub(super) struct Judge<'a> {
+    pub args: &'a Args,
+    script: &'a Script,
+    pub history: &'a History,
+    /// Of every node, over all its lives.
+    pub totals: Metrics,
+    pub checker: Checker,
+    pub verdicts: Vec<Verdict>,
+}
+
+impl<'a> Judge<'a> {
+    /// Comes to every verdict.
+    pub fn hear(args: &'a Args, script: &'a Script, history: &'a History) -> Self {
+        let mut totals = Metrics::default();
+        history.logs.iter().for_each(|log| totals.merge(&log.totals));
+        let outages = history.struck.iter().filter_map(|struck| match struck.kind {
+            Kind::Stop { victim: Victim::Gateway(index), .. } => {
+                Some(Outage { gateway: index as usize, during: struck.during.clone() })
+            }
+            _ => None,
+        });
+        let mut checker = Checker::excusing(outages.collect());
+        history.tally.records.iter().for_each(|record| checker.add(record));
+
+        let mut judge = Self { args, script, history, totals, checker, verdicts: Vec::new() };
+        judge.promises();
+        judge.seals();
+        judge.nothing_held();
+        judge.no_crash();
+        script.expects.iter().for_each(|expect| judge.expectation(expect));
+        judge
+    }
+
+    fn require(&mut self, name: &str, held: bool, figures: String) {
+        self.verdicts.push(Verdict { name: name.into(), status: Status::of(held), figures });
+    }
+
+    /// For what a slow machine could break with no fault of Baton's.
+    fn require_speed(&mut self, name: &str, held: bool, figures: String) {
+        let status = if self.args.untimed { Status::Unjudged } else { Status::of(held) };
+        self.verdicts.push(Verdict { name: name.into(), status, figures });
+    }
+
+    fn promises(&mut self) {
+        let after = self.slowest_reclaim();
+        self.checker.reclaim =
+            Some(Reclaim { pages_left: self.history.leftovers.quarantined, after });
+        let [p1, mut p2, p3, p4, mut p5] = self.checker.verdicts();
+        if self.args.untimed {
+            p2.status = Status::Unjudged;
+        }
+        if self.args.untimed || self.script.expects.contains(&Expect::LongWaits) {
+            p5.status = Status::Unjudged;
+        }
+        self.verdicts.extend([p1, p2, p3, p4, p5]);
+        let limit = self.args.fence.reclaim_limit();
+        let figures = format!("within {} ms of healing; {limit:?} allowed", after.as_millis());
+        self.require_speed("pages back", after <= limit, figures);
+    }
+
+    /// Over every moment at which all faults had healed, the longest that a page then in
+    /// quarantine stayed there. It is an upper bound, as nodes are sampled every 100 ms.
+    fn slowest_reclaim(&self) -> Duration {
+        let blows = || self.history.struck.iter().map(|struck| &struck.during);
+        let mut slowest = Duration::ZERO;
+        for healed in blows().map(|during| during.end) {
+            let next_blow = blows().filter(|it| it.end > healed).map(|it| it.start).min();
+            let is_calm = |sample: &&Sample| next_blow.is_none_or(|next| sample.at < next);
+            for log in self.history.logs_of(Role::Decode) {
+                let later = log.samples.iter().filter(|it| it.at >= healed).take_while(is_calm);
+                for sample in later {
+                    slowest = slowest.max(sample.at - healed);
+                    if sample.quarantined_since.is_none_or(|since| since > healed) {
+                        break;
+                    }
+                }
+            }
+        }
+        slowest
+    }
+
+    fn seals(&mut self) {
+        let failures = self.totals.get(SEAL_FAILURES);
+        let sound = failures == 0.0 && self.checker.integrity_errors == 0;
+        self.require("seals", sound, format!("{failures} failures"));
+    }
+
+    fn nothing_held(&mut self) {
+        let leftovers = &self.history.leftovers;
+        let Leftovers { receiving, live, quarantined, pinned, requests, after } = leftovers;
+        let in_time = self.args.untimed || *after <= self.args.fence.reclaim_limit();
+        let figures = format!(
+            "{receiving} pages receiving, {live} live, {quarantined} quarantined, {pinned} pinned \
+             and {requests} requests open, {} ms after the load",
+            after.as_millis()
+        );
+        self.require("nothing held", leftovers.is_none() && in_time, figures);
+    }
+
+    fn no_crash(&mut self) {
+        let kills = |log: &Log| {
+            let killed = self.history.struck.iter().filter(|struck| match struck.kind {
+                Kind::Stop { victim: Victim::Nic(_), .. } | Kind::Nic { .. } => false,
+                Kind::Stop { victim, harm, .. } => {
+                    harm == Harm::Kill && victim.node_name() == log.name
+                }
+            });
+            killed.count()
+        };
+        let logs = self.history.logs.iter();
+        let crashes: usize = logs.map(|log| log.restarts.saturating_sub(kills(log))).sum();
+        let hung = self.history.tally.score.unfinished;
+        let figures = format!("{crashes} nodes died by themselves, {hung} requests hung");
+        self.require("no crash", crashes == 0 && hung == 0, figures);
+    }
+}
+
+/// Growth of up to a tenth is noise.
+fn is_flat(earlier: u64, later: u64) -> bool {
+    10 * later <= 11 * earlier
+}

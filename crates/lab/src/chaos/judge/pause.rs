@@ -1,0 +1,74 @@
+//! How long streams stood still when a worker was stopped, beyond what the model needs to compute
+//! them again.
+
+use std::time::Duration;
+
+use baton_model::{PASS_TOKENS_MAX, Profile};
+
+use super::Judge;
+use crate::{
+    chaos::blow::{Harm, Kind, Victim},
+    record::Record,
+};
+
+const PAUSE_AFTER_KILL_MAX: Duration = Duration::from_millis(200);
+const PAUSE_AFTER_FREEZE_MAX: Duration = Duration::from_secs(1);
+
+/// Longer than any decode step, so a gap like this that spans a blow belongs to a moved stream.
+const INTERRUPTION: Duration = Duration::from_millis(100);
+
+/// One request's gap across a blow or, if it had no token yet, its wait from the blow.
+struct Pause {
+    length: Duration,
+    /// How many had to be computed again.
+    tokens: u32,
+}
+
+impl Pause {
+    fn of(record: &Record, blow: Duration) -> Option<Self> {
+        let connection = record.connections.first()?;
+        let (first, gap) = (connection.first_token?, connection.longest_gap);
+        let spans_blow = gap.began < blow + INTERRUPTION && blow < gap.began + gap.length;
+        if connection.sent <= blow && blow < first {
+            Some(Self { length: first - blow, tokens: record.prompt_tokens })
+        } else if spans_blow && gap.length > INTERRUPTION {
+            Some(Self { length: gap.length, tokens: record.prompt_tokens + gap.position })
+        } else {
+            None
+        }
+    }
+
+    fn prefill_time(&self) -> Duration {
+        let tokens = self.tokens as usize;
+        let passes = (tokens / PASS_TOKENS_MAX) as u32;
+        Profile::Quillmark.chunk(tokens, 0) + Profile::Quillmark.pass_overhead() * passes
+    }
+}
+
+impl Judge<'_> {
+    /// The model's time is for all the paused requests' tokens, shared evenly by the prefill
+    /// machines that are left.
+    pub(super) fn pauses(&mut self) {
+        for struck in &self.history.struck {
+            let Kind::Stop { victim, harm, .. } = struck.kind else { continue };
+            let blow = struck.during.start;
+            let records = self.history.tally.records.iter();
+            let paused: Vec<_> = records.filter_map(|record| Pause::of(record, blow)).collect();
+            let times = || paused.iter().map(Pause::prefill_time);
+            let machines = self.script.prefill - u32::from(matches!(victim, Victim::Prefill(_)));
+            let model = times().fold(times().sum::<Duration>() / machines, Duration::max);
+            let longest = paused.iter().map(|pause| pause.length).max().unwrap_or_default();
+            let limit = match harm {
+                Harm::Kill => PAUSE_AFTER_KILL_MAX,
+                Harm::Freeze(_) => PAUSE_AFTER_FREEZE_MAX,
+            };
+            let figures = format!(
+                "{} ms beyond the model's {} ms, for {} requests at {blow:.1?}; {limit:?} allowed",
+                longest.saturating_sub(model).as_millis(),
+                model.as_millis(),
+                paused.len(),
+            );
+            self.require_speed("longest pause", longest < model + limit, figures);
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! What a scenario comes to: a fleet's size, its traffic, its blows, and what must then be true.
+
+use std::{ops::Range, time::Duration};
+
+use baton_model::PAGE_TOKENS;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+use super::{
+    Args,
+    blow::{Blow, Harm, Kind, Victim},
+};
+use crate::{
+    fleet::{Fault, Role},
+    traffic::{Conduct, Lane, PEAK_RATE, Plan, PlanId, Plans, Traffic, derive},
+};
+
+/// The prompts of requests that are sent only to be cancelled.
+pub const DOOMED_TOKENS: u32 = 128;
+
+pub struct Script {
+    pub duration: Duration,
+    pub gateways: u32,
+    pub prefill: u32,
+    pub decode: u32,
+    /// In each pool.
+    pub pages: u32,
+    /// The node that is not restarted when it dies.
+    pub never_back: Option<String>,
+    pub clients_reconnect: bool,
+    pub blows: Vec<Blow>,
+    pub expects: Vec<Expect>,
+}
+
+/// What a scenario must show, besides the promises and that every page comes back.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Expect {
+    /// So many cancels a second found writes outstanding.
+    RacingCancels(f64),
+    /// The fence stopped a write or, if it drains, waited for one.
+    LateWrites,
+    /// The fence stopped a write, even if it drains.
+    RefusedWrites,
+    /// Refused for their incarnation. A cancel or a moved stream is not enough.
+    OutdatedWrites,
+    /// A gateway moved a stream to other workers.
+    MovedStreams,
+    /// A client retried, or sent a duplicate.
+    FurtherConnections,
+    /// A stream stopped for a second or more.
+    StalledStreams,
+    /// Pools stay 95% full, and a freed page is soon reused.
+    FullPools,
+    /// No request fails, though some may be refused as busy.
+    NoFailure,
+    /// No request fails or is refused, and streams pause only briefly.
+    SpareCapacity,
+    /// Through this period goodput and memory hold level, and after it all is well again.
+    Surge(Range<Duration>),
+    /// While no write is applied, requests wait rather than fail, so P5 is not judged.
+    LongWaits,
+    /// The nodes that were never killed hold no more memory or files at the end than halfway.
+    NoLeaks,
+}
+
+impl Script {
+    pub fn up_arguments(&self) -> Vec<String> {
+        let mut arguments = vec![
+            format!("--gateways={}", self.gateways),
+            format!("--prefill={}", self.prefill),
+            format!("--decode={}", self.decode),
+            format!("--pages={}", self.pages),
+        ];
+        arguments.extend(self.never_back.iter().map(|name| format!("--no-restart={name}")));
+        arguments
+    }
+}
+
+pub const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// Changes each plan of a lane before it is sent.
+pub trait Alter: FnMut(&mut Plan, &mut SmallRng) + Send + 'static {}
+
+impl<F: FnMut(&mut Plan, &mut SmallRng) + Send + 'static> Alter for F {}
+
+/// A script that is being written, and the words that it is written with.
+pub struct Writer {
+    pub script: Script,
+    /// Each is sent from a thread of its own.
+    pub lanes: Vec<Plans>,
+    pub seed: u64,
+}
+
+impl Writer {
+    pub fn new(args: &Args, duration: Duration, seed: u64) -> Self {
+        let script = Script {
+            duration,
+            gateways: args.gateways.get(),
+            prefill: args.prefill.get(),
+            decode: args.decode.get(),
+            pages: 250_000,
+            never_back: None,
+            clients_reconnect: false,
+            blows: Vec::new(),
+            expects: Vec::new(),
+        };
+        Self { script, lanes: Vec::new(), seed }
+    }
+
+    /// The fleet has at least two nodes with this role, whatever was asked for.
+    pub fn needs_two(&mut self, role: Role) {
+        let count = match role {
+            Role::Gateway => &mut self.script.gateways,
+            Role::Prefill => &mut self.script.prefill,
+            Role::Decode => &mut self.script.decode,
+        };
+        *count = (*count).max(2);
+    }
+
+    /// About a third of what peak traffic would like, which depends on how long answers are.
+    pub fn small_pools(&mut self) {
+        self.script.pages = (200 * self.duration().as_secs() as u32).min(12_000);
+    }
+
+    pub fn duration(&self) -> Duration {
+        self.script.duration
+    }
+
+    pub fn whole(&self) -> Range<Duration> {
+        Duration::ZERO..self.duration()
+    }
+
+    /// When processes are stopped: three times, if the fleet has time to recover in between.
+    pub fn moments(&self) -> Vec<Duration> {
+        match self.duration().as_secs() {
+            ..30 => vec![self.duration() / 4],
+            _ => (1..4).map(|quarter| self.duration() * quarter / 4).collect(),
+        }
+    }
+
+    /// The longest that a client stops reading for.
+    pub fn stall_max(&self) -> Duration {
+        (self.duration() / 2).min(ms(29_000))
+    }
+
+    pub fn send(&mut self, traffic: Traffic, load: f64, during: Range<Duration>) {
+        self.send_altered(traffic, load, during, |_, _| {});
+    }
+
+    pub fn send_altered(
+        &mut self,
+        traffic: Traffic,
+        load: f64,
+        during: Range<Duration>,
+        alter: impl Alter,
+    ) {
+        self.lanes.push(self.next_lane(traffic, load, during, alter));
+    }
+
+    /// One thread cannot send and read all of a surge, and its own queue would be timed as the
+    /// fleet's. So four make the same plans, and each takes every fourth.
+    pub fn send_in_quarters(&mut self, traffic: Traffic, load: f64, during: Range<Duration>) {
+        let quarters = [0, 1, 2, 3].map(|quarter| {
+            let plans = self.next_lane(traffic.clone(), load, during.clone(), |_, _| {});
+            Box::new(plans.skip(quarter).step_by(4)) as Plans
+        });
+        self.lanes.extend(quarters);
+    }
+
+    /// It is fitted to the fleet as written so far, and seeded by how many lanes came before it.
+    fn next_lane(
+        &self,
+        traffic: Traffic,
+        load: f64,
+        during: Range<Duration>,
+        mut alter: impl Alter,
+    ) -> Plans {
+        let lane = self.lanes.len() as u64;
+        let seed = derive(self.seed, [lane]);
+        let mut random = SmallRng::seed_from_u64(seed);
+        // Answers are cut short so that the run ends soon after its load does.
+        let answer_tokens_max = 20 * self.duration().as_secs() as u32;
+        let tokens_max = self.script.pages * PAGE_TOKENS as u32 / 2;
+        let plans = traffic
+            .plans(seed, load * PEAK_RATE * f64::from(self.script.decode), Lane::WHOLE)
+            .map(move |mut plan| {
+                plan.id = PlanId(lane << 32 | plan.id.0);
+                plan.due += during.start;
+                plan.max_tokens = plan.max_tokens.min(answer_tokens_max);
+                alter(&mut plan, &mut random);
+                plan
+            })
+            .take_while(move |plan| plan.due < during.end)
+            .filter(move |plan| plan.prompt_tokens() + plan.max_tokens <= tokens_max);
+        Box::new(plans)
+    }
+
+    /// `count` requests at equal intervals.
+    pub fn send_evenly(&mut self, traffic: Traffic, during: Range<Duration>, count: u32) {
+        let (mut due, step) = (during.start, (during.end - during.start).div_f64(count.into()));
+        self.send_altered(traffic, 1.0, during, move |plan, _| {
+            plan.due = due;
+            due += step;
+        });
+    }
+
+    /// Requests that all end early: equally by deadline, by closing and by the cancel route.
+    pub fn send_doomed(&mut self, load: f64, after: Range<Duration>) {
+        let traffic = Traffic::Fixed { input_tokens: DOOMED_TOKENS, output_tokens: 100 };
+        self.send_altered(traffic, load, self.whole(), move |plan, random| {
+            plan.conduct = Conduct::ending_early(random.random_range(after.clone()), random);
+        });
+    }
+
+    /// Every NIC has this fault.
+    pub fn misbehave(
+        &mut self,
+        kind: &'static str,
+        during: Range<Duration>,
+        up_to: Option<Duration>,
+    ) {
+        let fault = Fault { kind, lasts: during.end - during.start, up_to };
+        self.script.blows.push(Blow { at: during.start, kind: Kind::Nic { fault, only: None } });
+    }
+
+    pub fn stop(&mut self, at: Duration, victim: Victim, harm: Harm) {
+        self.script.blows.push(Blow { at, kind: Kind::Stop { victim, harm, aimed: false } });
+    }
+
+    pub fn stop_mid_transfer(&mut self, at: Duration, victim: Victim, harm: Harm) {
+        self.script.blows.push(Blow { at, kind: Kind::Stop { victim, harm, aimed: true } });
+    }
+}

@@ -1,0 +1,62 @@
+//! What a node's `/metrics` says, and the names of the samples that several readers share.
+
+use std::collections::BTreeMap;
+
+pub const PAGES_FREE: &str = r#"baton_pages{state="free"}"#;
+pub const PAGES_CACHED: &str = r#"baton_pages{state="cached"}"#;
+pub const PAGES_RECEIVING: &str = r#"baton_pages{state="receiving"}"#;
+pub const PAGES_LIVE: &str = r#"baton_pages{state="live"}"#;
+pub const PAGES_QUARANTINED: &str = r#"baton_pages{state="quarantined"}"#;
+pub const PAGES_PINNED: &str = r#"baton_prefill_pages{state="pinned"}"#;
+pub const TICKETS_QUARANTINED: &str = "baton_tickets_quarantined_total";
+pub const STALE_WRITES_REFUSED: &str = "baton_stale_writes_refused_total";
+pub const SEAL_FAILURES: &str = "baton_seal_failures_total";
+pub const STREAMS_MOVED: &str = "baton_streams_moved_total";
+
+/// Prometheus samples, by name and labels as written: `baton_pages{state="free"}`.
+#[derive(Clone, Debug, Default)]
+pub struct Metrics(pub BTreeMap<String, f64>);
+
+impl Metrics {
+    pub fn parse(text: &str) -> Self {
+        let samples = text.lines().filter(|line| !line.starts_with('#')).filter_map(|line| {
+            let (name, value) = line.rsplit_once(' ')?;
+            Some((name.to_owned(), value.parse().ok()?))
+        });
+        Self(samples.collect())
+    }
+
+    /// The samples of `family`, by the value of their one label.
+    pub fn by_label(&self, family: &str, label: &str) -> BTreeMap<String, f64> {
+        let prefix = format!("{family}{{{label}=\"");
+        let samples = self.0.iter().filter_map(|(name, &value)| {
+            Some((name.strip_prefix(&prefix)?.strip_suffix("\"}")?.to_owned(), value))
+        });
+        samples.collect()
+    }
+
+    /// Zero for a sample that is not there, as is usual for a counter that has not yet counted.
+    pub fn get(&self, name: &str) -> f64 {
+        self.0.get(name).copied().unwrap_or(0.0)
+    }
+
+    /// The bound of the first bucket of `histogram` that holds this share of its observations.
+    pub fn quantile(&self, histogram: &str, share: f64) -> f64 {
+        let wanted = share * self.get(&format!("{histogram}_count"));
+        let buckets = self.by_label(&format!("{histogram}_bucket"), "le");
+        let enough = buckets.iter().filter(|(_, count)| **count >= wanted);
+        enough.filter_map(|(bound, _)| bound.parse().ok()).fold(f64::INFINITY, f64::min)
+    }
+
+    /// Decode's pages that no new request could be given.
+    pub fn pages_in_use(&self) -> f64 {
+        self.get(PAGES_RECEIVING) + self.get(PAGES_LIVE) + self.get(PAGES_QUARANTINED)
+    }
+
+    /// Adds up sample by sample, as for several nodes or several lives of one.
+    pub fn merge(&mut self, other: &Self) {
+        for (name, value) in &other.0 {
+            *self.0.entry(name.clone()).or_default() += value;
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! One node of a running fleet, and calls to its admin port.
+
+use std::{
+    io::{Read, Write},
+    net::TcpStream,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use super::Metrics;
+use crate::client::Endpoint;
+
+const ADMIN_PATIENCE: Duration = Duration::from_secs(2);
+
+/// An entry of `fleet.json`.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub role: Role,
+    pub pid: u32,
+    /// The URL of its admin port.
+    pub admin: String,
+    /// Where clients call, if it is a gateway.
+    pub url: Option<String>,
+    pub nic_pid: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Gateway,
+    Prefill,
+    Decode,
+}
+
+/// A way for a NIC to misbehave, named as `baton fault` names it.
+#[derive(Clone, Copy, Debug)]
+pub struct Fault {
+    pub kind: &'static str,
+    pub lasts: Duration,
+    pub up_to: Option<Duration>,
+}
+
+impl Role {
+    pub(super) fn name(self) -> &'static str {
+        match self {
+            Self::Gateway => "gateway",
+            Self::Prefill => "prefill",
+            Self::Decode => "decode",
+        }
+    }
+}
+
+impl Node {
+    pub fn metrics(&self) -> Result<Metrics> {
+        Ok(Metrics::parse(&self.call("GET /metrics", "")?))
+    }
+
+    pub fn status(&self) -> Result<serde_json::Value> {
+        Ok(serde_json::from_str(&self.call("GET /status", "")?)?)
+    }
+
+    pub fn inject(&self, fault: Fault) -> Result<()> {
+        let body = serde_json::json!({
+            "kind": fault.kind,
+            "for_ms": fault.lasts.as_millis(),
+            "up_to_ms": fault.up_to.map(|up_to| up_to.as_millis()),
+        });
+        self.call("POST /fault", &body.to_string()).map(drop)
+    }
+
+    fn call(&self, request: &str, body: &str) -> Result<String> {
+        call_admin(&self.admin, request, body).with_context(|| format!("{}: {request}", self.name))
+    }
+}
+
+/// Makes a `request` such as `GET /status`, and returns the body of a success. It is HTTP/1.0, so
+/// that the body is simply whatever comes before the connection closes.
+pub fn call_admin(admin: &str, request: &str, body: &str) -> Result<String> {
+    let address = admin.parse::<Endpoint>()?.address;
+    let mut stream = TcpStream::connect_timeout(&address, ADMIN_PATIENCE)?;
+    stream.set_read_timeout(Some(ADMIN_PATIENCE))?;
+    let length = body.len();
+    let request = format!("{request} HTTP/1.0\r\nContent-Length: {length}\r\n\r\n{body}");
+    stream.write_all(request.as_bytes())?;
+    let mut response = String::new();
+    stream
+        .read_to_string(&mut response)
+        .with_context(|| format!("no answer within {ADMIN_PATIENCE:?}: is the node frozen?"))?;
+    let (head, body) = response.split_once("\r\n\r\n").context("not an HTTP response")?;
+    let status = head.split(' ').nth(1).unwrap_or_default();
+    ensure!(status.starts_with('2'), "status {status}: {}", body.trim_end());
+    Ok(body.to_owned())
+}
