@@ -38,8 +38,8 @@ fn peak_has_its_published_averages_and_follow_ups_count_towards_the_load() {
 #[test]
 fn an_unlimited_cache_would_hit_56_percent_of_peak() {
     let lanes = Lane::WHOLE.split(2).map(|lane| PEAK.plans(7, 20.0, lane)).collect();
-    let (hits, tokens) = ideal_cache_hits(lanes, seconds(120)..seconds(300));
-    assert_near(hits as f64 / tokens as f64, 0.56, 0.05);
+    let hits = ideal_cache_hits(lanes, seconds(120)..seconds(300));
+    assert_near(hits.percent().unwrap(), 56.0, 0.05);
 }
 
 #[test]

@@ -121,10 +121,9 @@ fn measure(args: &Args) -> Result<Results> {
         tally.checker.reclaim = fleet.await_reclaim().inspect_err(|it| eprintln!("{it:#}")).ok();
     }
 
-    let (part, whole) =
-        if args.traffic.ideal_cache { ideal_cache_hits(lanes(), window) } else { (0, 0) };
+    let ideal_cache = args.traffic.ideal_cache.then(|| ideal_cache_hits(lanes(), window));
+    let ideal_cache = ideal_cache.unwrap_or_default();
     let (shards, shard_count) = (vec![shard.index], shard.count);
-    let ideal_cache = Share { part, whole };
     Ok(Results { seed, shards, shard_count, tally, usage: meter.finish(), ideal_cache, pools })
 }
 

@@ -4,16 +4,16 @@
 //! numbers are drawn here must not change.
 
 mod fixed;
+mod ideal_cache;
 mod mix;
 mod plan;
 mod trace;
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use baton_model::{INITIAL_STATE, PAGE_TOKENS, next_state};
 use rand::{SeedableRng, rngs::SmallRng};
-use rustc_hash::FxHashSet;
 
+pub use ideal_cache::ideal_cache_hits;
 pub use mix::Mix;
 pub use plan::{CancelBy, Conduct, Part, Plan, PlanId, Role, Tenant};
 pub use trace::Trace;
@@ -90,35 +90,6 @@ pub fn interleave(first: Plans, second: Plans) -> Plans {
         let is_sooner = |plan: &Plan| first.peek().is_none_or(|other| plan.due < other.due);
         second.next_if(is_sooner).or_else(|| first.next())
     }))
-}
-
-/// How many of the prompt tokens due in `window` a cache would hit if it kept every page of every
-/// tenant for ever, and how many there are.
-pub fn ideal_cache_hits(lanes: Vec<Plans>, window: Range<Duration>) -> (u64, u64) {
-    let mut seen = FxHashSet::default();
-    let mut hit_tokens = |plan: &Plan| {
-        let mut state = INITIAL_STATE;
-        let tokens = plan.tokens();
-        let hits = tokens.chunks_exact(PAGE_TOKENS).filter(|page| {
-            state = page.iter().fold(state, |state, &token| next_state(state, token));
-            !seen.insert((plan.tenant, state))
-        });
-        (hits.count() * PAGE_TOKENS) as u64
-    };
-    // Within each of the two periods, the order of requests does not change the number of hits.
-    let mut lanes: Vec<_> = lanes.into_iter().map(Iterator::peekable).collect();
-    let mut until = |end: Duration| {
-        let (mut hits, mut tokens) = (0, 0);
-        for lane in &mut lanes {
-            while let Some(plan) = lane.next_if(|plan| plan.due < end) {
-                hits += hit_tokens(&plan);
-                tokens += u64::from(plan.prompt_tokens());
-            }
-        }
-        (hits, tokens)
-    };
-    until(window.start);
-    until(window.end)
 }
 
 /// A seed of its own for the thing that `path` names.

@@ -16,7 +16,6 @@ use baton_decode::Sabotage;
 use baton_fabric::FenceKind;
 use baton_lab::bench::{self, seconds};
 use baton_lab::plot::Plot;
-use baton_lab::score::Share;
 use baton_lab::traffic::{Lane, Mix, PEAK_RATE, Plan, Plans, Traffic, ideal_cache_hits};
 use baton_model::{PageLayout, Profile};
 
@@ -117,7 +116,7 @@ pub(crate) fn run(args: &Args, seed: u64, logs: bool) -> Result<ExitCode> {
         Plot { title, score: &tally.score, marks, quarantine }.save(path)?;
     }
     let ideal = args.ideal_cache.then(|| ideal_cache_hits(vec![args.plans(seed, 1.0)], window));
-    let ideal_cache = ideal.map_or_else(Share::default, |(part, whole)| Share { part, whole });
+    let ideal_cache = ideal.unwrap_or_default();
     let code = bench::report(seed, tally, ideal_cache, args.json)?;
     Ok(if is_sound { code } else { ExitCode::FAILURE })
 }
