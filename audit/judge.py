@@ -22,6 +22,8 @@ STATUS = {
 PROMPT_S = 0.2
 # How long after a fault has ended it may still explain an explicit error. It never excuses a token.
 AFTERMATH_S = 3
+# How long a first token may take, and a later one on average.
+SILENCE_S, GAP_S = 5, 0.05
 
 
 class Verdicts:
@@ -92,6 +94,16 @@ def tokens(call, answer, v):
             v.check("streams", right, f"{name(call)}: usage {usage}")
 
 
+def lost_power(call, cancels, record):
+    """A machine that loses power closes no connection. That explains a hang only if nothing was overdue by then."""
+    heard = call.marks[-1][2] if call.marks else call.first or call.sent
+    whole_s = 0 if call.body.get("stream") else GAP_S * call.body.get("max_tokens", 4096)
+    dues = [call.ended, heard + whole_s + SILENCE_S]
+    dues += [call.sent + call.timeout_ms / 1000 + PROMPT_S] if call.timeout_ms else []
+    dues += [c["sent"] + PROMPT_S for c in cancels if c["status"] == 200 and c["sent"] >= call.sent]
+    return any(f.get("silent") for f in faults(record, call.sent, min(dues), call.url, ("kill",), 0))
+
+
 def ending(call, twins, cancels, record, v):
     v.check("streams", not call.oddities, f"{name(call)}: {call.oddities}")
     if call.status:
@@ -111,8 +123,7 @@ def ending(call, twins, cancels, record, v):
         "superseded": any(t is not call and t.sent <= call.ended for t in twins),
         "busy": not call.text or faults(*span),
         "unavailable": faults(*span),
-        # A machine that loses power closes no connection.
-        "hung": any(f.get("silent") for f in faults(*span, call.url, ("kill",), 0)),
+        "hung": call.ending == "hung" and lost_power(call, cancels, record),
         "broken": faults(*span, call.url, ("kill",), 0.1) or not call.status and faults(*span, call.url, ("drain",), 0.1),
     }
     v.check("errors", call.ending == call.expect or reasons.get(call.ending), f"{name(call)}: no cause for {call.error}")

@@ -27,6 +27,10 @@ def lies():
         vars(record.calls[1]).update(status=429, ending="busy", text="")
         call.sent = call.first - 5.01
 
+    def early_hang(record, call):
+        call.ending, call.ended = "hung", call.sent + 100
+        record.faults.append({"kind": "kill", "silent": True, "url": call.url, "start": call.ended - 1, "end": call.ended})
+
     return [
         ("P1", "a stranger's token", words(lambda w: [*w[:5], "stranger", *w[6:]])),
         ("P4", "a gap", words(lambda w: w[:5] + w[6:])),
@@ -37,6 +41,7 @@ def lies():
         ("P2", "a late deadline", lambda record, call: setattr(call, "timeout_ms", 1000 * (call.ended - call.sent) - 210)),
         ("P5", "a late first token", late_start),
         ("errors", "a cancel that nobody sent", lambda record, call: setattr(call, "ending", "cancelled")),
+        ("errors", "a hang long before the power was lost", early_hang),
     ]
 
 
