@@ -34,7 +34,7 @@ pub(super) enum Failure {
 }
 
 impl Failure {
-    /// None for those that are a matter of the traffic or the setup.
+    /// There are none if it is a matter of the traffic or the setup.
     pub(super) fn faults(self, setup: &Setup, failing: &Range<Duration>) -> Vec<Fault> {
         let every = |role, step, harm: &dyn Fn(ProcessId) -> Harm, during: Range<Duration>| {
             let nodes = setup.with_role(role).step_by(step);
