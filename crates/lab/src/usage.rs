@@ -24,7 +24,7 @@ impl Process {
 
 /// Resident anonymous memory, which leaves out the binary and the shared pool. None once the
 /// process has exited.
-pub(crate) fn memory_bytes(pid: u32) -> Option<u64> {
+pub fn memory_bytes(pid: u32) -> Option<u64> {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     let kib = status.split_once("RssAnon:")?.1.split_ascii_whitespace().next()?;
     Some(kib.parse::<u64>().ok()? * 1024)

@@ -14,6 +14,7 @@ mod late_writes;
 mod live_page;
 mod logs_and_traces;
 mod membership;
+mod memory;
 mod openai_client;
 mod prometheus;
 mod retries;
