@@ -41,8 +41,14 @@ struct Stream {
     tokens_left: u32,
     ignore_eos: bool,
     joined_at: Duration,
-    /// The last word, if the pool had no page for its state, and since when.
-    unstored: Option<(Word, Duration)>,
+    unstored: Option<Unstored>,
+}
+
+/// A word that has been sent, and whose state is waiting for a page.
+#[derive(Clone, Copy)]
+struct Unstored {
+    word: Word,
+    since: Duration,
 }
 
 enum Outcome {
@@ -118,10 +124,11 @@ impl<M: Memory> Decode<M> {
 
     fn begin_step(&mut self, at: Duration) {
         let Batch { stepping, joining, step_ends_at, .. } = &mut self.batch;
-        let at = joining
-            .first()
-            .filter(|_| stepping.is_empty())
-            .map_or(at, |first| at.max(first.joined_at));
+        // `at` may be in the past, and no stream may gain a step that began before it came.
+        let at = match joining.first() {
+            Some(first) if stepping.is_empty() => at.max(first.joined_at),
+            _ => at,
+        };
         stepping.extend(joining.extract_if(.., |stream| stream.joined_at <= at));
         let tokens = stepping.iter().map(|stream| stream.sequence.tokens).sum();
         let duration = self.settings.profile.step(stepping.len(), tokens);
@@ -136,7 +143,8 @@ impl<M: Memory> Decode<M> {
         for stream in &streams {
             self.model.prefetch(&stream.sequence, stream.pages.pages());
         }
-        let (mut index, burst) = (0, self.burst(streams.len()));
+        let burst = self.burst(streams.len());
+        let mut index = 0;
         while let Some(stream) = streams.get_mut(index) {
             let step = steps.entry(stream.owner.caller).or_default();
             match self.run_stream(now, stream, burst, step) {
@@ -160,9 +168,13 @@ impl<M: Memory> Decode<M> {
             self.reply(caller, Reply::Step(step));
             self.report_load(caller);
         }
-        failures.into_iter().for_each(|(owner, failure)| self.fail(owner, failure));
+        // After the steps, so that a stream which is handed over keeps its last token.
+        for (owner, failure) in failures {
+            self.fail(owner, failure);
+        }
     }
 
+    /// How many steps to run at once.
     fn burst(&self, streams: usize) -> usize {
         if !self.settings.profile.step(streams, 0).is_zero() {
             return 1;
@@ -201,7 +213,7 @@ impl<M: Memory> Decode<M> {
         words: &mut Vec<Word>,
     ) -> Result<Outcome, BrokenSeal> {
         self.store_last_word(now, stream)?;
-        if let Some((_, since)) = stream.unstored {
+        if let Some(Unstored { since, .. }) = stream.unstored {
             let gives_up = now - since > STARVATION_MAX;
             return Ok(if gives_up { Outcome::Failed(Failure::Evicted) } else { Outcome::GoesOn });
         }
@@ -216,13 +228,13 @@ impl<M: Memory> Decode<M> {
         if let Some(finish) = finish {
             return Ok(Outcome::Finished(finish));
         }
-        stream.unstored = Some((sample.word, now));
+        stream.unstored = Some(Unstored { word: sample.word, since: now });
         self.store_last_word(now, stream).map(|()| Outcome::GoesOn)
     }
 
     /// Leaves the word unstored if it needs a page and the pool has none.
     fn store_last_word(&mut self, now: Duration, stream: &mut Stream) -> Result<(), BrokenSeal> {
-        let Some((word, _)) = stream.unstored else { return Ok(()) };
+        let Some(Unstored { word, .. }) = stream.unstored else { return Ok(()) };
         if stream.sequence.tokens.is_multiple_of(PAGE_TOKENS) {
             if self.pool.grow(&mut stream.pages).is_none() {
                 return Ok(());

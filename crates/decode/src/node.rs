@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::batch::Batch;
 use crate::sequence::Model;
-use crate::transfers::{Arrival, Cause, NicHealth};
+use crate::transfers::{Arrival, Cause, NicHealth, Quarantined};
 use crate::{Counters, Sabotage};
 
 /// A good answer's tokens come 50 ms apart at most, on average.
@@ -57,7 +57,7 @@ pub struct Decode<M> {
     pub(crate) pool: Pool,
     pub(crate) model: Model<M>,
     pub(crate) arrivals: BTreeMap<Key, Arrival>,
-    pub(crate) quarantined_since: BTreeMap<Key, (Duration, Cause)>,
+    pub(crate) quarantined: BTreeMap<Key, Quarantined>,
     pub(crate) leases_checked_at: Duration,
     pub(crate) nic: NicHealth,
     pub(crate) batch: Batch,
@@ -78,7 +78,7 @@ impl<M: Memory> Decode<M> {
             model: Model::new(memory, settings.layout, !settings.sabotage.no_seals),
             settings,
             arrivals: BTreeMap::new(),
-            quarantined_since: BTreeMap::new(),
+            quarantined: BTreeMap::new(),
             leases_checked_at: Duration::ZERO,
             nic: NicHealth::default(),
             batch: Batch::default(),
@@ -97,15 +97,7 @@ impl<M: Memory> Decode<M> {
                 self.report_load(caller);
             }
             Call::Ping => self.report_load(caller),
-            Call::Reserve(reserve) => {
-                let attempt = reserve.attempt;
-                if let Err(refusal) =
-                    self.admit(&reserve).and_then(|()| self.open(now, caller, reserve))
-                {
-                    self.report_load(caller);
-                    self.reply(caller, Reply::Refused { attempt, refusal });
-                }
-            }
+            Call::Reserve(reserve) => self.reserve(now, caller, reserve),
             Call::Abort(attempt) => {
                 self.abandon(now, Cause::Aborted, |owner| owner == Owner { caller, attempt })
             }
@@ -121,8 +113,9 @@ impl<M: Memory> Decode<M> {
     /// Takes no more work, and hands the streams back a few at a time.
     pub fn drain(&mut self) {
         self.draining = true;
-        self.actions
-            .extend(self.callers.iter().map(|&caller| Action::Reply(caller, Reply::Draining)));
+        for &caller in &self.callers {
+            self.actions.push(Action::Reply(caller, Reply::Draining));
+        }
     }
 
     pub fn is_drained(&self) -> bool {
@@ -152,6 +145,15 @@ impl<M: Memory> Decode<M> {
 
     pub fn is_ready(&self) -> bool {
         !self.draining && !self.nic.is_being_replaced()
+    }
+
+    fn reserve(&mut self, now: Duration, caller: CallerId, reserve: Reserve) {
+        let attempt = reserve.attempt;
+        let opened = self.admit(&reserve).and_then(|()| self.open(now, caller, reserve));
+        if let Err(refusal) = opened {
+            self.report_load(caller);
+            self.reply(caller, Reply::Refused { attempt, refusal });
+        }
     }
 
     fn admit(&self, reserve: &Reserve) -> Result<(), Refusal> {
@@ -189,6 +191,7 @@ impl<M: Memory> Decode<M> {
         Ok(())
     }
 
+    /// A stream's pages are freed at once. A transfer's may still be written, and are quarantined.
     fn abandon(&mut self, now: Duration, cause: Cause, is_abandoned: impl Fn(Owner) -> bool) {
         self.arrivals.retain(|_, arrival| !is_abandoned(arrival.owner));
         self.fence_dropped_transfers(now, cause);
@@ -218,11 +221,7 @@ impl<M: Memory> Decode<M> {
     }
 
     pub(crate) fn fail(&mut self, Owner { caller, attempt }: Owner, failure: Failure) {
-        *match failure {
-            Failure::TransferBroken => &mut self.counters.transfers_broken,
-            Failure::Evicted => &mut self.counters.streams_evicted,
-            Failure::Integrity => &mut self.counters.seal_failures,
-        } += 1;
+        self.counters.failed(failure);
         self.reply(caller, Reply::Failed { attempt, failure });
     }
 

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use baton_fabric::Memory;
 use baton_pool::Page;
+use baton_protocol::Failure;
 use baton_runtime::{Histogram, Metrics};
 use serde_json::{Value, json};
 
 use crate::Decode;
-use crate::transfers::Cause;
+use crate::transfers::{Cause, Quarantined};
 
 const STATUS_PAGES_MAX: usize = 16;
 
@@ -30,6 +31,14 @@ pub struct Counters {
 }
 
 impl Counters {
+    pub(crate) fn failed(&mut self, failure: Failure) {
+        match failure {
+            Failure::TransferBroken => self.transfers_broken += 1,
+            Failure::Evicted => self.streams_evicted += 1,
+            Failure::Integrity => self.seal_failures += 1,
+        }
+    }
+
     pub(crate) fn reclaimed(&mut self, now: Duration, quarantined_at: Duration, pages: usize) {
         let held = now - quarantined_at;
         self.reclaim_seconds.observe(held);
@@ -53,11 +62,11 @@ impl<M: Memory> Decode<M> {
     #[rustfmt::skip]
     pub(crate) fn metrics(&self, now: Duration, metrics: &mut Metrics) {
         let counters = &self.counters;
-        let oldest = self.quarantined_since.values().map(|&(since, _)| now - since).max().unwrap_or_default();
+        let oldest = self.quarantined.values().map(|ticket| now - ticket.since).max().unwrap_or_default();
         metrics.gauges(("pages", "state"), "Pages of the pool, by state", self.pages_by_state());
         metrics.gauge("streams", "Streams in the batch", self.batch.len());
         metrics.gauge("nic_writes_delayed", "Writes that an injected fault is holding", counters.writes_delayed);
-        metrics.gauge("quarantine_tickets", "Tickets that are waiting for proof", self.quarantined_since.len());
+        metrics.gauge("quarantine_tickets", "Tickets that are waiting for proof", self.quarantined.len());
         metrics.gauge("quarantine_oldest_seconds", "The longest that any of them has waited", oldest.as_secs_f64());
         metrics.counter("generation_tokens", "Tokens produced", counters.tokens);
         metrics.counter("stale_writes_refused", "Late writes that the fence stopped", counters.stale_writes_refused);
@@ -84,7 +93,7 @@ impl<M: Memory> Decode<M> {
         let receiving = (self.arrivals.values())
             .map(|arrival| ticket("receiving", arrival.since, &arrival.transfer.ticket().pages));
         let proof = if self.nic.is_being_replaced() { "the NIC's exit" } else { "the NIC's word" };
-        let quarantined = self.quarantined_since.iter().map(|(&key, &(since, cause))| {
+        let quarantined = self.quarantined.iter().map(|(&key, &Quarantined { since, cause })| {
             let mut ticket = ticket("quarantined", since, self.pool.quarantined(key));
             ticket["cause"] = json!(match cause {
                 // A gateway does not say whether its client left or it has tried elsewhere.

@@ -53,6 +53,7 @@ impl<M: Memory> Model<M> {
             self.memory.read(page, &mut self.copy);
             let unsealed = seal::unseal(&self.copy, position);
             self.require(unsealed.is_some())?;
+            // Only sabotage gets this far without a seal.
             let (checksum, origin) = unsealed.unwrap_or((Checksum::of(&[], position), 0));
             sequence.checksums.push(checksum);
             found = found.then(origin);
@@ -109,6 +110,7 @@ impl<M: Memory> Model<M> {
         Ok(())
     }
 
+    /// A step reads only two pages, so all are checked before an answer counts as a success.
     pub(crate) fn check_all(
         &mut self,
         sequence: &Sequence,
@@ -118,6 +120,7 @@ impl<M: Memory> Model<M> {
         (0..sequence.checksums.len()).try_for_each(|position| self.read(sequence, pages, position))
     }
 
+    /// Leaves the page in `self.copy`.
     fn read(
         &mut self,
         sequence: &Sequence,

@@ -17,6 +17,7 @@ use crate::node::{Action, Decode, Owner};
 const TICKET_LEASE: Duration = Duration::from_secs(20);
 const LEASE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
+/// A quiet NIC is pinged, and replaced if it still says nothing.
 const NIC_PING_AFTER: Duration = Duration::from_millis(100);
 const NIC_SILENCE_MAX: Duration = Duration::from_millis(350);
 
@@ -26,6 +27,12 @@ pub(crate) struct Arrival {
     pub(crate) reserve: Reserve,
     pub(crate) transfer: Transfer,
     pub(crate) since: Duration,
+}
+
+/// A ticket whose pages are waiting for proof.
+pub(crate) struct Quarantined {
+    pub(crate) since: Duration,
+    pub(crate) cause: Cause,
 }
 
 /// Why a transfer was dropped. It is kept for the operator, and decides nothing.
@@ -68,6 +75,7 @@ impl<M: Memory> Decode<M> {
         let transfer =
             self.pool.open(key, pages_for(reserve.tokens as usize)).ok_or(Refusal::NoRoom)?;
         self.counters.pages_taken(now);
+        // A NIC with no ticket has had nothing to say, so its silence counts from now.
         if self.next_nic_check().is_none() {
             self.nic = NicHealth::Heard { at: now };
         }
@@ -105,8 +113,7 @@ impl<M: Memory> Decode<M> {
 
     /// The NIC has been seen to exit, and commands go to a new one from now on.
     pub fn nic_replaced(&mut self, now: Duration) {
-        let keys: Vec<Key> =
-            self.arrivals.keys().chain(self.quarantined_since.keys()).copied().collect();
+        let keys: Vec<Key> = self.arrivals.keys().chain(self.quarantined.keys()).copied().collect();
         for key in keys {
             self.closed(now, key, Proof::nic_exited(key), false);
         }
@@ -125,7 +132,7 @@ impl<M: Memory> Decode<M> {
                 self.free(now, pages);
                 self.fail(owner, Failure::TransferBroken);
             }
-        } else if let Some((since, _)) = self.quarantined_since.remove(&key) {
+        } else if let Some(Quarantined { since, .. }) = self.quarantined.remove(&key) {
             let pages = self.pool.reclaim(proof);
             self.counters.reclaimed(now, since, pages);
         }
@@ -138,7 +145,7 @@ impl<M: Memory> Decode<M> {
                 self.pool.reclaim(Proof::closed_by_nic(key));
                 continue;
             }
-            self.quarantined_since.insert(key, (now, cause));
+            self.quarantined.insert(key, Quarantined { since: now, cause });
             self.counters.tickets_quarantined += 1;
             self.actions.push(Action::Nic(Command::Close(key)));
         }
@@ -184,7 +191,7 @@ impl<M: Memory> Decode<M> {
 
     fn next_nic_check(&self) -> Option<Duration> {
         match self.nic {
-            _ if self.arrivals.is_empty() && self.quarantined_since.is_empty() => None,
+            _ if self.arrivals.is_empty() && self.quarantined.is_empty() => None,
             NicHealth::Heard { at } => Some(at + NIC_PING_AFTER),
             NicHealth::Pinged { at } => Some(at + NIC_SILENCE_MAX),
             NicHealth::BeingReplaced => None,

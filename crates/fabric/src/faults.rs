@@ -52,10 +52,18 @@ pub struct FaultyNic<M> {
     active: BTreeMap<FaultKind, Active>,
     held: VecDeque<Delayed>,
     stalled: Vec<Delayed>,
+    /// By when they are due, and then by serial. A reordered write's is negated: last in, first out.
     scheduled: BTreeMap<(Duration, i64), Delayed>,
     serial: i64,
     connections_to_break: Vec<u64>,
-    reported: (u64, usize),
+    reported: Counters,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Counters {
+    refused: u64,
+    outdated: u64,
+    delayed: usize,
 }
 
 struct Active {
@@ -63,6 +71,7 @@ struct Active {
     up_to_ms: Option<u32>,
 }
 
+/// What is still to be done to a packet or a command.
 enum Delayed {
     Check { connection: u64, write: Write, bytes: Vec<u8> },
     Copy { permit: Permit, offset: usize, bytes: Vec<u8> },
@@ -81,7 +90,7 @@ impl<M: Memory> FaultyNic<M> {
             scheduled: BTreeMap::new(),
             serial: 0,
             connections_to_break: Vec::new(),
-            reported: (0, 0),
+            reported: Counters::default(),
         }
     }
 
@@ -146,18 +155,23 @@ impl<M: Memory> FaultyNic<M> {
     }
 
     pub fn events(&mut self) -> impl Iterator<Item = Event> {
-        let (refused, delayed) = (self.nic.refused(), self.delayed());
-        let before = mem::replace(&mut self.reported, (refused, delayed));
-        let outdated = mem::take(&mut self.nic.outdated);
-        let counters = Event::Counters { refused: refused - before.0, outdated, delayed };
-        (before != self.reported).then_some(counters).into_iter().chain(self.nic.events())
+        let (refused, outdated, delayed) =
+            (self.nic.refused(), self.nic.outdated(), self.delayed());
+        let before = mem::replace(&mut self.reported, Counters { refused, outdated, delayed });
+        let news = (before != self.reported).then(|| Event::Counters {
+            refused: refused - before.refused,
+            outdated: outdated - before.outdated,
+            delayed,
+        });
+        news.into_iter().chain(self.nic.events())
     }
 
     pub fn connections_to_break(&mut self) -> impl Iterator<Item = u64> {
         self.connections_to_break.drain(..)
     }
 
-    pub fn is_full(&self) -> bool {
+    /// The caller must stop reading until this is false again.
+    pub(crate) fn is_full(&self) -> bool {
         self.delayed() * self.nic.memory().page_bytes() > DELAYED_BYTES_MAX
     }
 

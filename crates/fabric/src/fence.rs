@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::verbs::{Epoch, Sender};
 use crate::wire::Write;
 
+/// How long the drain fence waits for a sender's last write.
+const SENDER_PATIENCE: Duration = Duration::from_secs(1);
+
 /// A key is *barred* once [`Fence::admits`] will never again be true for a write under it.
 pub(crate) trait Fence: Send {
     fn bind(&mut self, key: Key, sender: Sender) -> Epoch;
@@ -63,12 +66,12 @@ struct Drain {
 struct Draining {
     epoch: Epoch,
     sender_finished: bool,
+    /// Set once the ticket is being closed.
     close_epoch_at: Option<Duration>,
 }
 
-const SENDER_PATIENCE: Duration = Duration::from_secs(1);
-
 impl Drain {
+    /// True if the key is now barred: it is being closed, and its sender has finished.
     fn update(&mut self, key: Key, change: impl FnOnce(&mut Draining)) -> bool {
         let Some(ticket) = self.tickets.get_mut(&key) else { return false };
         change(ticket);

@@ -9,9 +9,10 @@ use std::time::Duration;
 use baton_pool::{Incarnation, Key, Page, Ticket};
 use rustc_hash::FxHashMap;
 
+use crate::Memory;
 use crate::fence::{Fence, FenceKind};
 use crate::verbs::{Event, Sender};
-use crate::{Memory, wire::Write};
+use crate::wire::Write;
 
 /// A NIC that behaves. [`crate::FaultyNic`] makes it misbehave.
 pub struct Nic<M> {
@@ -20,8 +21,7 @@ pub struct Nic<M> {
     fence: Box<dyn Fence>,
     bindings: FxHashMap<Key, Binding>,
     refused: u64,
-    /// Those for another incarnation, since the last report.
-    pub(crate) outdated: u64,
+    outdated: u64,
     pub(crate) events: Vec<Event>,
 }
 
@@ -41,13 +41,25 @@ pub struct Permit(Write);
 
 impl<M: Memory> Nic<M> {
     pub fn new(incarnation: Incarnation, memory: M, fence: FenceKind) -> Self {
-        let (fence, bindings) = (fence.build(), FxHashMap::default());
-        Self { incarnation, memory, fence, bindings, refused: 0, outdated: 0, events: Vec::new() }
+        Self {
+            incarnation,
+            memory,
+            fence: fence.build(),
+            bindings: FxHashMap::default(),
+            refused: 0,
+            outdated: 0,
+            events: Vec::new(),
+        }
     }
 
     pub fn bind(&mut self, Ticket { key, pages, .. }: Ticket, sender: Sender) {
-        let (arrived, missing) = (vec![false; pages.len()], pages.len());
-        let binding = Binding { pages, arrived, missing, copies_under_way: 0, barred: false };
+        let binding = Binding {
+            arrived: vec![false; pages.len()],
+            missing: pages.len(),
+            pages,
+            copies_under_way: 0,
+            barred: false,
+        };
         assert!(self.bindings.insert(key, binding).is_none(), "a key was bound twice");
         self.events.push(Event::Bound { key, epoch: self.fence.bind(key, sender) });
     }
@@ -90,19 +102,22 @@ impl<M: Memory> Nic<M> {
     }
 
     pub fn close(&mut self, now: Duration, key: Key) {
-        let barred = self.fence.close(now, key);
-        self.bar(barred.then_some(key));
+        if self.fence.close(now, key) {
+            self.bar(key);
+        }
     }
 
     /// Every write that the sender sent under `key` has been checked, and it will send no more.
     pub fn sender_finished(&mut self, key: Key) {
-        let barred = self.fence.sender_finished(key);
-        self.bar(barred.then_some(key));
+        if self.fence.sender_finished(key) {
+            self.bar(key);
+        }
     }
 
     pub fn tick(&mut self, now: Duration) {
-        let barred = self.fence.tick(now);
-        self.bar(barred);
+        for key in self.fence.tick(now) {
+            self.bar(key);
+        }
     }
 
     pub fn wake_at(&self) -> Option<Duration> {
@@ -118,16 +133,19 @@ impl<M: Memory> Nic<M> {
         self.refused
     }
 
-    pub fn memory(&self) -> &M {
+    /// How many of those were for another incarnation.
+    pub(crate) fn outdated(&self) -> u64 {
+        self.outdated
+    }
+
+    pub(crate) fn memory(&self) -> &M {
         &self.memory
     }
 
-    fn bar(&mut self, keys: impl IntoIterator<Item = Key>) {
-        for key in keys {
-            if let Some(binding) = self.bindings.get_mut(&key) {
-                binding.barred = true;
-                self.report_if_closed(key);
-            }
+    fn bar(&mut self, key: Key) {
+        if let Some(binding) = self.bindings.get_mut(&key) {
+            binding.barred = true;
+            self.report_if_closed(key);
         }
     }
 

@@ -25,6 +25,7 @@ use tokio::sync::oneshot;
 use crate::wire::{HEADER_BYTES, Packet};
 use crate::{FaultyNic, FenceKind, Memory, Nic, SharedMemory};
 
+/// A connection's buffer starts small, and doubles whenever a read fills it.
 const READ_BYTES_MIN: usize = 16 << 10;
 const READ_BYTES_MAX: usize = 256 << 10;
 const READ_PAGES_MAX: usize = 200;
@@ -84,6 +85,7 @@ pub async fn run() -> io::Result<()> {
     Ok(())
 }
 
+/// The other end of [`spawn`].
 fn inherit(verbs: &StdUnixStream) -> Option<(Setup, [OwnedFd; 2])> {
     let mut setup = [0; 1024];
     let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
@@ -135,6 +137,7 @@ async fn take_writes(
     page_bytes: usize,
     driver: &Driver<NicShell>,
 ) -> io::Result<()> {
+    let read_bytes_max = READ_BYTES_MAX.min(READ_PAGES_MAX * page_bytes);
     let mut buffer = Vec::with_capacity(READ_BYTES_MIN.max(HEADER_BYTES + page_bytes));
     loop {
         if stream.read_buf(&mut buffer).await? == 0 {
@@ -149,7 +152,7 @@ async fn take_writes(
         })?;
         let (filled, used) = (buffer.len(), buffer.len() - rest.len());
         buffer.drain(..used);
-        if filled == buffer.capacity() && filled < READ_BYTES_MAX.min(READ_PAGES_MAX * page_bytes) {
+        if filled == buffer.capacity() && filled < read_bytes_max {
             buffer.reserve_exact(2 * filled - buffer.len());
         }
         if is_full {

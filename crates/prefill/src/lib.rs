@@ -5,6 +5,7 @@
 mod node;
 mod outlets;
 mod passes;
+mod report;
 pub mod shell;
 mod store;
 

@@ -10,10 +10,10 @@ use baton_protocol::{
     self as protocol, AttemptId, Call, CallerId, Destination, Load, Member, Priority, Refusal,
     Reply,
 };
-use baton_runtime::Metrics;
 
 use crate::outlets::{OutletId, Outlets};
 use crate::passes::{Passes, time_left};
+use crate::report::Counters;
 use crate::store::{Counts, Pin, Store};
 
 /// A stream that has lost its machine may wait this long for its turn.
@@ -72,8 +72,7 @@ pub struct Prefill {
     pub(crate) outlets: Outlets,
     callers: BTreeMap<CallerId, Member>,
     draining: bool,
-    prompt_tokens: u64,
-    cached_tokens: u64,
+    pub(crate) counters: Counters,
     pub(crate) actions: Vec<Action>,
 }
 
@@ -87,8 +86,7 @@ impl Prefill {
             outlets: Outlets::default(),
             callers: BTreeMap::new(),
             draining: false,
-            prompt_tokens: 0,
-            cached_tokens: 0,
+            counters: Counters::default(),
             actions: Vec::new(),
         }
     }
@@ -115,8 +113,9 @@ impl Prefill {
     /// Takes no more prompts, and finishes those that it has.
     pub fn drain(&mut self) {
         self.draining = true;
-        self.actions
-            .extend(self.callers.keys().map(|&caller| Action::Reply(caller, Reply::Draining)));
+        for &caller in self.callers.keys() {
+            self.actions.push(Action::Reply(caller, Reply::Draining));
+        }
     }
 
     pub fn is_drained(&self) -> bool {
@@ -144,6 +143,7 @@ impl Prefill {
         self.store.counts()
     }
 
+    /// Every gateway calls every prefill node, so they meet here even if the list of members is wrong.
     fn introduce(&mut self, caller: CallerId, member: Member) {
         let news = |&other| Action::Reply(other, Reply::Gateways(vec![member.clone()]));
         self.actions.extend(self.callers.keys().map(news));
@@ -152,42 +152,56 @@ impl Prefill {
     }
 
     fn take_order(&mut self, now: Duration, caller: CallerId, order: protocol::Prefill) {
-        let (attempt, id) = (order.attempt, JobId { caller, attempt: order.attempt });
+        let attempt = order.attempt;
+        let id = JobId { caller, attempt };
         let origins: Vec<Origin> = Origin::chain(order.tenant, &order.tokens).collect();
         // As with a real model, even a prompt that has been seen whole needs a pass over its end.
         let reusable = &origins[..origins.len().saturating_sub(1)];
-        let mut pins: Vec<Pin> =
+        let cached: Vec<Pin> =
             reusable.iter().map_while(|&origin| self.store.pin_cached(origin)).collect();
-        let cached = pins.len();
 
-        let reply = if let Err(refusal) = self.admit(now, id, &order, cached) {
-            self.store.unpin_all(pins);
-            self.end_writes(now, &order.destination);
-            Reply::Refused { attempt, refusal }
-        } else {
-            pins.extend(
-                (cached..origins.len()).map(|_| self.store.pin_blank().expect("it was admitted")),
-            );
-            self.prompt_tokens += order.tokens.len() as u64;
-            self.cached_tokens += (cached * PAGE_TOKENS) as u64;
-            let job = Job {
-                outlet: self.outlet_to(now, &order.destination),
-                tokens: order.tokens,
-                origins,
-                pins,
-                destination: order.destination,
-                due_at: now.saturating_add(order.due_in),
-
-                pages_scheduled: cached,
-                pages_computed: cached,
-                pages_sent: 0,
-            };
-            self.jobs.insert(id, job);
-            self.enqueue(now, id);
-            Reply::Accepted { attempt, cached_tokens: (cached * PAGE_TOKENS) as u32 }
+        let reply = match self.admit(now, id, &order, cached.len()) {
+            Ok(()) => {
+                let cached_tokens = (cached.len() * PAGE_TOKENS) as u32;
+                self.counters.prompt_tokens += order.tokens.len() as u64;
+                self.counters.cached_tokens += u64::from(cached_tokens);
+                self.start_job(now, id, order, origins, cached);
+                Reply::Accepted { attempt, cached_tokens }
+            }
+            Err(refusal) => {
+                self.store.unpin_all(cached);
+                self.end_writes(now, &order.destination);
+                Reply::Refused { attempt, refusal }
+            }
         };
         self.report_load(now, caller);
         self.reply(caller, reply);
+    }
+
+    /// `pins` holds the start of the prompt, as far as it was found in the cache.
+    fn start_job(
+        &mut self,
+        now: Duration,
+        id: JobId,
+        order: protocol::Prefill,
+        origins: Vec<Origin>,
+        mut pins: Vec<Pin>,
+    ) {
+        let cached = pins.len();
+        pins.resize_with(origins.len(), || self.store.pin_blank().expect("it was admitted"));
+        let job = Job {
+            outlet: self.outlet_to(now, &order.destination),
+            tokens: order.tokens,
+            origins,
+            pins,
+            destination: order.destination,
+            due_at: now.saturating_add(order.due_in),
+            pages_scheduled: cached,
+            pages_computed: cached,
+            pages_sent: 0,
+        };
+        self.jobs.insert(id, job);
+        self.enqueue(now, id);
     }
 
     fn admit(
@@ -216,7 +230,7 @@ impl Prefill {
             Priority::New => self.has_time_for(now, time, due_at, Duration::ZERO),
             Priority::Running => self.backlog(now) <= RUNNING_WAIT_MAX,
         };
-        if !has_time || pages - cached > self.store.size() - self.counts().pinned {
+        if !has_time || pages - cached > self.store.unpinned() {
             return Err(Refusal::NoRoom);
         }
         Ok(())
@@ -240,25 +254,12 @@ impl Prefill {
         let load = Load {
             busy_for: self.backlog(now),
             requests: self.jobs.len() as u32,
-            free_pages: (self.store.size() - self.counts().pinned) as u32,
+            free_pages: self.store.unpinned() as u32,
         };
         self.reply(caller, if self.draining { Reply::Draining } else { Reply::Load(load) });
     }
 
     pub(crate) fn reply(&mut self, caller: CallerId, reply: Reply) {
         self.actions.push(Action::Reply(caller, reply));
-    }
-
-    pub(crate) fn pages_by_state(&self) -> [(&'static str, usize); 3] {
-        let Counts { free, pinned, cached } = self.counts();
-        [("free", free), ("pinned", pinned), ("cached", cached)]
-    }
-
-    #[rustfmt::skip]
-    pub(crate) fn metrics(&self, metrics: &mut Metrics) {
-        metrics.gauges(("prefill_pages", "state"), "Pages of prefill's pool, by state", self.pages_by_state());
-        metrics.gauge("prefill_prompts", "Prompts that are queued, being computed or being sent", self.jobs.len());
-        metrics.counter("prompt_tokens", "Prompt tokens accepted", self.prompt_tokens);
-        metrics.counter("prefix_cache_hits", "Prompt tokens found in the cache", self.cached_tokens);
     }
 }

@@ -18,6 +18,7 @@ use crate::node::{Action, JobId, Prefill};
 /// How much one call of [`Prefill::fill`] copies, give or take a page.
 const FILL_BYTES: usize = 256 << 10;
 
+/// A connection is given up if its bytes have not moved for so long, or it has had none to move.
 const STALL_MAX: Duration = Duration::from_millis(600);
 const IDLE_MAX: Duration = Duration::from_secs(120);
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -36,7 +37,11 @@ pub(crate) struct Outlets {
 
 /// A NIC's address, and its pool's incarnation. A machine that reboots does not close its old
 /// connections, and the first pages sent down one would be lost.
-type Target = (Arc<str>, Incarnation);
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Target {
+    nic: Arc<str>,
+    incarnation: Incarnation,
+}
 
 struct Outlet {
     target: Target,
@@ -56,6 +61,15 @@ impl Outlets {
     pub(crate) fn next_check(&self) -> Option<Duration> {
         (!self.by_id.is_empty()).then_some(self.checked_at + CHECK_INTERVAL)
     }
+
+    fn open(&mut self, now: Duration, target: Target) -> OutletId {
+        self.opened += 1;
+        let id = OutletId(self.opened);
+        self.by_target.insert(target.clone(), id);
+        let outlet = Outlet { target, ready: VecDeque::new(), endings: Vec::new(), moved_at: now };
+        self.by_id.insert(id, outlet);
+        id
+    }
 }
 
 impl Outlet {
@@ -66,8 +80,8 @@ impl Outlet {
 
 impl Prefill {
     /// Appends the next packets for that connection to `bytes`.
-    pub fn fill(&mut self, now: Duration, id: OutletId, bytes: &mut Vec<u8>) {
-        let Some(outlet) = self.outlets.by_id.get_mut(&id) else { return };
+    pub fn fill(&mut self, now: Duration, outlet: OutletId, bytes: &mut Vec<u8>) {
+        let Some(outlet) = self.outlets.by_id.get_mut(&outlet) else { return };
         outlet.moved_at = now;
         let mut sent = Vec::new();
         while let Some(&id) = outlet.ready.front().filter(|_| bytes.len() < FILL_BYTES) {
@@ -103,28 +117,22 @@ impl Prefill {
         let broken = self.jobs.iter().filter(|(_, job)| job.outlet == outlet).map(|(&id, _)| id);
         for id in broken.collect::<Vec<_>>() {
             self.remove(id);
-            self.reply(
-                id.caller,
-                Reply::Failed { attempt: id.attempt, failure: Failure::TransferBroken },
-            );
+            let failure = Failure::TransferBroken;
+            self.reply(id.caller, Reply::Failed { attempt: id.attempt, failure });
         }
     }
 
+    /// Connects if need be.
     pub(crate) fn outlet_to(&mut self, now: Duration, destination: &Destination) -> OutletId {
-        let target = (destination.nic.clone(), destination.ticket.incarnation);
-        let Outlets { by_id, by_target, opened, .. } = &mut self.outlets;
-        let id = *by_target.entry(target.clone()).or_insert_with(|| {
-            *opened += 1;
-            self.actions.push(Action::Connect(OutletId(*opened), destination.nic.clone()));
-            OutletId(*opened)
-        });
-        let outlet = by_id.entry(id).or_insert_with(|| Outlet {
-            target,
-            ready: VecDeque::new(),
-            endings: Vec::new(),
-            moved_at: now,
-        });
-        if outlet.is_idle() {
+        let Destination { nic, ticket, .. } = destination;
+        let target = Target { nic: nic.clone(), incarnation: ticket.incarnation };
+        let Some(&id) = self.outlets.by_target.get(&target) else {
+            let id = self.outlets.open(now, target);
+            self.actions.push(Action::Connect(id, nic.clone()));
+            return id;
+        };
+        // It is about to be used, and must not be closed as idle.
+        if let Some(outlet) = self.outlets.by_id.get_mut(&id).filter(|outlet| outlet.is_idle()) {
             outlet.moved_at = now;
         }
         id

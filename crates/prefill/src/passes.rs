@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_model::{PAGE_TOKENS, PASS_TOKENS_MAX, Profile};
+use baton_model::{PAGE_TOKENS, PASS_TOKENS_MAX, Profile, pages_for};
 
 use crate::node::{Job, JobId, Prefill};
 
@@ -58,7 +58,7 @@ fn chunk_time(profile: Profile, tokens: usize, first: usize, end: usize) -> Dura
 /// As [`chunk_time`] to the prompt's end, with its share of the passes' overhead.
 pub(crate) fn time_left(profile: Profile, tokens: usize, first: usize) -> Duration {
     let overhead = profile.pass_overhead() * tokens.saturating_sub(first * PAGE_TOKENS) as u32;
-    chunk_time(profile, tokens, first, tokens) + overhead / PASS_TOKENS_MAX as u32
+    chunk_time(profile, tokens, first, pages_for(tokens)) + overhead / PASS_TOKENS_MAX as u32
 }
 
 impl Prefill {
@@ -86,9 +86,11 @@ impl Prefill {
         let mut queued =
             self.passes.queue.iter().map(|(&(due_at, _), &time)| (due_at, time)).peekable();
         let soonest = queued.peek().map_or(due_at, |&(first, _)| first.min(due_at));
+        // Short of overload there is time for everything before the first deadline.
         if now + self.backlog(now) + time + slack <= soonest {
             return true;
         }
+        // Play the queue through, with the new work in its place.
         let mut clock = now + self.pass_left(now);
         while let Some((_, earlier)) = queued.next_if(|&(other_due_at, _)| other_due_at <= due_at) {
             clock += earlier;

@@ -8,7 +8,6 @@ use baton_cluster::{Callee, Callers};
 use baton_protocol::{Call, CallerId, seal};
 use baton_runtime::{Driver, Metrics, Purpose, Secret, Shell, admin::Admin, net};
 use rustc_hash::FxHashMap;
-use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::{sync::Notify, task::AbortHandle};
 
@@ -21,6 +20,7 @@ pub struct PrefillShell {
     writers: FxHashMap<OutletId, Writer>,
 }
 
+/// The task behind an outlet. Dropping it closes the connection.
 struct Writer {
     has_work: Arc<Notify>,
     task: AbortHandle,
@@ -42,8 +42,8 @@ impl Shell for PrefillShell {
             match action {
                 Action::Reply(caller, reply) => self.callers.reply(caller, &reply),
                 Action::Connect(outlet, address) => {
-                    self.writers
-                        .insert(outlet, Writer::spawn(outlet, address, &self.secret, driver));
+                    let writer = Writer::spawn(outlet, address, &self.secret, driver);
+                    self.writers.insert(outlet, writer);
                 }
                 Action::Flush(outlet) => self.writers[&outlet].has_work.notify_one(),
                 Action::Disconnect(outlet) => drop(self.writers.remove(&outlet)),
@@ -123,12 +123,8 @@ impl Admin for PrefillShell {
         metrics.gauge("links", "Connections to other nodes", links);
     }
 
-    fn status(&self, now: Duration) -> Value {
-        json!({
-            "pages": Value::from_iter(self.prefill.pages_by_state()),
-            "prompts": self.prefill.jobs.len(),
-            "backlog_ms": self.prefill.backlog(now).as_millis() as u64,
-        })
+    fn status(&self, now: Duration) -> serde_json::Value {
+        self.prefill.status(now)
     }
 
     fn is_ready(&self) -> bool {

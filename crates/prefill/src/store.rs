@@ -64,6 +64,11 @@ impl Store {
         self.counts.free + self.counts.pinned + self.counts.cached
     }
 
+    /// How many pages [`Store::pin_blank`] could give.
+    pub(crate) fn unpinned(&self) -> usize {
+        self.counts.free + self.counts.cached
+    }
+
     pub(crate) fn counts(&self) -> Counts {
         self.counts
     }
