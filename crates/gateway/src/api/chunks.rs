@@ -60,7 +60,10 @@ impl Socket {
                 unsent.extend_from_slice(&events);
                 unsent.extend_from_slice(if has_ended { b"\r\n0\r\n\r\n" } else { b"\r\n" });
             }
-            poll_fn(|context| self.poll_unsent(context)).await
+            poll_fn(|context| self.poll_unsent(context)).await?;
+            // The connection may last for hours, and must not keep the room that one backlog took.
+            *self.unsent.lock() = BytesMut::new();
+            Ok(())
         };
         let hang_up = async {
             match self.stream.peek(&mut [0]).await? {
