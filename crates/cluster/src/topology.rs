@@ -5,9 +5,9 @@
 //! decode node where that prefill's column crosses its own rows.
 //!
 //! ```text
-//!                  prefill 0, 3, …   prefill 1, 4, …   prefill 2, 5, …
-//!  gateways 0, 1   decode 0, 3       decode 1, 4       decode 2, 5
-//!  gateways 1, 2   decode 6, 9       decode 7, 10      decode 8, 11
+//!                  prefill 0, 1   prefill 2, 3   prefill 4, 5
+//!  gateways 0, 1   decode 0, 2    decode 4, 6    decode 8, 10
+//!  gateways 1, 2   decode 1, 3    decode 5, 7    decode 9, 11
 //! ```
 //!
 //! Every gateway works this out from its own list. If lists differ, a few more links are opened,
@@ -53,14 +53,22 @@ impl Neighbourhood {
             .min(prefills.len())
             .max(1);
 
-        let mut columns = vec![Vec::new(); column_count];
-        for (rank, &decode) in decodes.iter().enumerate() {
-            let row = rank * rows / decodes.len();
-            if (row + rows - my_row) % rows < rows_used {
-                columns[rank % column_count].push(decode);
-            }
-        }
-        Self { prefills: prefills.into_iter().zip((0..column_count).cycle()).collect(), columns }
+        // Columns are runs of IDs, and rows are runs in an order that has nothing to do with that
+        // one. So a change of the list moves only the nodes at the ends of runs.
+        let mine = |(index, column): (usize, &[NodeId])| {
+            let mut column = column.to_vec();
+            column.sort_unstable_by_key(|node| node.0.reverse_bits());
+            // Staggered, so that the rounding does not favour one row in every column.
+            let places = (index..).step_by(column_count);
+            let row_of = |place| place * rows / (column.len() * column_count);
+            let is_mine = |place| (row_of(place) + rows - my_row) % rows < rows_used;
+            places.zip(&column).filter(|&(place, _)| is_mine(place)).map(|(_, &it)| it).collect()
+        };
+        let columns = runs(&decodes, column_count).enumerate().map(mine).collect();
+        let prefills = runs(&prefills, column_count)
+            .enumerate()
+            .flat_map(|(index, run)| run.iter().map(move |&prefill| (prefill, index)));
+        Self { prefills: prefills.collect(), columns }
     }
 
     pub fn decodes(&self) -> impl Iterator<Item = NodeId> {
@@ -72,38 +80,76 @@ impl Neighbourhood {
     }
 }
 
+/// Cuts `nodes` into `count` runs whose lengths differ by one at most.
+fn runs(nodes: &[NodeId], count: usize) -> impl Iterator<Item = &[NodeId]> {
+    let start = move |index| index * nodes.len() / count;
+    (0..count).map(move |index| &nodes[start(index)..start(index + 1)])
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::{BTreeMap, BTreeSet};
+    use std::iter::repeat_n;
+
+    use baton_protocol::Member;
 
     use super::*;
 
-    fn fleet(gateways: u64, prefills: u64, decodes: u64) -> Vec<Neighbourhood> {
+    fn members(gateways: usize, prefills: usize, decodes: usize) -> Vec<(NodeId, Role)> {
         let roles = [(Role::Gateway, gateways), (Role::Prefill, prefills), (Role::Decode, decodes)];
-        let roles = roles.into_iter().flat_map(|(role, count)| (0..count).map(move |_| role));
-        let members: Vec<_> = (0..).map(NodeId).zip(roles).collect();
-        (0..gateways).map(|me| Neighbourhood::of(NodeId(me), members.clone())).collect()
+        let roles = roles.into_iter().flat_map(|(role, count)| repeat_n(role, count));
+        let id = |number: usize, role| {
+            Member { name: number.to_string().into(), role, address: "".into() }.id()
+        };
+        roles.enumerate().map(|(number, role)| (id(number, role), role)).collect()
+    }
+
+    fn neighbourhoods(members: &[(NodeId, Role)]) -> impl Iterator<Item = Neighbourhood> {
+        let gateways = members.iter().filter(|(_, role)| *role == Role::Gateway);
+        gateways.map(|&(me, _)| Neighbourhood::of(me, members.to_vec()))
+    }
+
+    /// The most decode nodes that any prefill node is asked to write to.
+    fn most_outlets(neighbourhoods: impl Iterator<Item = Neighbourhood>) -> usize {
+        let mut decodes_of = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
+        for Neighbourhood { prefills, columns } in neighbourhoods {
+            for (prefill, column) in prefills {
+                decodes_of.entry(prefill).or_default().extend(&columns[column]);
+            }
+        }
+        decodes_of.values().map(BTreeSet::len).max().unwrap()
     }
 
     #[test]
     fn a_small_fleet_is_a_full_mesh() {
-        for neighbourhood in fleet(5, 12, 48) {
+        for neighbourhood in neighbourhoods(&members(5, 12, 48)) {
             assert_eq!((neighbourhood.workers().count(), neighbourhood.columns.len()), (60, 1));
         }
     }
 
     #[test]
     fn links_stay_bounded_and_even_at_full_size() {
+        let members = members(64, 500, 2000);
         let mut gateways_of = BTreeMap::<NodeId, usize>::new();
-        let mut decodes_of = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
-        for neighbourhood in fleet(64, 500, 2000) {
+        for neighbourhood in neighbourhoods(&members) {
             assert!(neighbourhood.columns.iter().all(|column| column.len() >= CHOICES_MIN));
+            assert!((60..=65).contains(&neighbourhood.decodes().count()));
             neighbourhood.decodes().for_each(|decode| *gateways_of.entry(decode).or_default() += 1);
-            for &(prefill, column) in &neighbourhood.prefills {
-                decodes_of.entry(prefill).or_default().extend(&neighbourhood.columns[column]);
-            }
         }
         assert_eq!(gateways_of.into_values().collect::<Vec<_>>(), [2; 2000]);
-        assert!(decodes_of.values().all(|decodes| decodes.len() <= 134));
+        assert!(most_outlets(neighbourhoods(&members)) <= 134);
+    }
+
+    #[test]
+    fn losing_a_machine_node_by_node_leaves_the_columns_nearly_as_they_were() {
+        let members = members(102, 500, 2000);
+        let after_losing = |lost: usize| {
+            let (gateways, workers) = members.split_at(102);
+            [gateways, &workers[lost / 4..workers.len() - lost]].concat()
+        };
+        let lists: Vec<_> = (0..=72).step_by(12).map(after_losing).collect();
+        let before = most_outlets(neighbourhoods(&members));
+        let meanwhile = most_outlets(lists.iter().flat_map(|list| neighbourhoods(list)));
+        assert!(meanwhile <= 5 * before / 2, "from {before} to {meanwhile}");
     }
 }
