@@ -6,10 +6,12 @@
 mod affinity;
 pub mod api;
 mod attempts;
+mod clients;
 mod error;
 mod event_id;
 mod fairness;
 mod fleet;
+mod inbox;
 mod ledger;
 mod node;
 pub mod otlp;

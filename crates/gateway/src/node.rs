@@ -11,8 +11,10 @@ use rustc_hash::FxHashMap;
 
 use crate::affinity::Popularity;
 use crate::attempts::Backlog;
+use crate::clients::Clients;
 use crate::fairness::Shares;
 use crate::fleet::{Fleet, LinkId};
+use crate::inbox::{Inbox, News};
 use crate::ledger::Ledger;
 use crate::peers::{Claim, PendingCancel};
 use crate::request::{Chat, ClientId, Reader, Request, Update};
@@ -26,9 +28,9 @@ const TICK: Duration = Duration::from_millis(20);
 /// cancel must not wait behind them all.
 const MOVES_PER_TICK_MAX: u32 = 128;
 
-/// A cancel waits its turn several times, so a gateway that lags more takes no new requests. With
-/// few open they are not the cause, and refusing would not help.
-const LAG_MAX: Duration = Duration::from_millis(15);
+/// A gateway that lags more has no time to spare, and takes no new requests. With few open they are
+/// not the cause, and refusing would not help.
+const LAG_MAX: Duration = Duration::from_millis(5);
 const CROWDED_REQUESTS_MIN: usize = 2000;
 
 /// Beyond this many duplicates, the oldest gives way.
@@ -50,14 +52,14 @@ pub enum Action {
 pub struct Gateway {
     pub(crate) fleet: Fleet,
     pub(crate) ledger: Ledger,
+    inbox: Inbox,
     popularity: Popularity,
     pub(crate) shares: Shares,
     pub(crate) requests: FxHashMap<RequestKey, Box<Request>>,
     /// The requests that are waiting for something other than their next token, oldest first.
     unsettled: BTreeMap<u64, RequestKey>,
     pub(crate) attempts: FxHashMap<AttemptId, RequestKey>,
-    pub(crate) clients: FxHashMap<ClientId, (RequestKey, Option<Duration>)>,
-    deadlines: BTreeSet<(Duration, ClientId)>,
+    pub(crate) clients: Clients,
     pub(crate) claim_renewals: VecDeque<(Duration, u64, RequestKey)>,
     pub(crate) cancels: BTreeMap<ClientId, PendingCancel>,
     pub(crate) callers: BTreeMap<CallerId, NodeId>,
@@ -65,7 +67,7 @@ pub struct Gateway {
     pub(crate) moves_left: u32,
     serials: u64,
     ticked_at: Duration,
-    /// How late recent ticks were, which is how long anything waits for this process.
+    /// How long work has lately waited for this process.
     pub(crate) lag: Duration,
     pub(crate) draining: bool,
     pub(crate) counters: Counters,
@@ -79,13 +81,13 @@ impl Gateway {
         Self {
             fleet: Fleet::new(me),
             ledger: Ledger::default(),
+            inbox: Inbox::default(),
             popularity: Popularity::default(),
             shares: Shares::default(),
             requests: FxHashMap::default(),
             unsettled: BTreeMap::new(),
             attempts: FxHashMap::default(),
-            clients: FxHashMap::default(),
-            deadlines: BTreeSet::new(),
+            clients: Clients::default(),
             claim_renewals: VecDeque::new(),
             cancels: BTreeMap::new(),
             callers: BTreeMap::new(),
@@ -108,9 +110,7 @@ impl Gateway {
             return self.updates.push((client, Update::Failed(error)));
         }
         let (key, reader) = (chat.key, Reader::new(client, chat.resume_after));
-        let deadline = chat.timeout.map(|timeout| now.saturating_add(timeout));
-        self.clients.insert(client, (key, deadline));
-        self.deadlines.extend(deadline.map(|deadline| (deadline, client)));
+        self.clients.add(client, key, chat.timeout.map(|timeout| now.saturating_add(timeout)));
 
         if !self.requests.contains_key(&key) {
             let request = self.new_request(now, chat);
@@ -125,9 +125,10 @@ impl Gateway {
         });
     }
 
-    /// The client has gone away. The work stops, but the ID is not cancelled.
-    pub fn close(&mut self, now: Duration, client: ClientId) {
-        if self.detach(now, client) {
+    /// The client has read its answer, or has gone away. The work stops, but the ID is not cancelled.
+    pub fn close(&mut self, now: Duration, id: ClientId) {
+        if let Some(client) = self.clients.remove(id).filter(|client| !client.is_finished) {
+            self.detach(now, id, client.key);
             self.counters.count("closed");
         }
     }
@@ -171,38 +172,61 @@ impl Gateway {
             Reply::Load(load) => peer.standing.report(now, load),
             Reply::Draining => peer.draining = true,
             Reply::Gateways(members) => self.fleet.introduced(now, link, members),
-            Reply::Step(step) => self.take_step(now, link, &step),
+            Reply::Step(step) => self.inbox.push(now, link, News::Step(step)),
             Reply::Granted { attempt, destination } => self.granted(now, attempt, destination),
             Reply::Accepted { attempt, cached_tokens } => {
                 self.accepted(now, attempt, cached_tokens)
             }
             Reply::Sent { attempt } => self.sent(now, attempt),
             Reply::Refused { attempt, refusal } => self.refused(now, link, attempt, refusal),
-            Reply::Failed { attempt, failure } => self.failed(now, link, attempt, failure),
+            Reply::Failed { attempt, failure } => {
+                self.inbox.push(now, link, News::Failed(attempt, failure))
+            }
             Reply::Claimed { key, claimed } => self.claimed(now, link, key, claimed),
             Reply::Recalled { key, body, log } => self.recalled(now, link, key, body, log),
             Reply::Cancelled { serial, cancelled } => {
                 self.cancel_heard(now, link, ClientId(serial), cancelled);
             }
         }
+        self.read_inbox(now);
     }
 
     pub fn tick(&mut self, now: Duration) {
-        if now < self.wake_at() {
-            return;
+        if now >= self.review_at() {
+            self.review(now);
         }
+        self.inbox.begin_turn();
+        self.read_inbox(now);
+    }
+
+    /// In the past while tokens are waiting: at once, but after whatever else is ready.
+    pub fn wake_at(&self) -> Duration {
+        self.inbox.waiting_since().unwrap_or(Duration::MAX).min(self.review_at())
+    }
+
+    fn read_inbox(&mut self, now: Duration) {
+        while let Some((link, news)) = self.inbox.pop(now) {
+            match news {
+                News::Step(step) => self.take_step(now, link, &step),
+                News::Failed(attempt, failure) => self.failed(now, link, attempt, failure),
+            }
+        }
+    }
+
+    /// Looks at every deadline and every wait.
+    fn review(&mut self, now: Duration) {
         // If this process was frozen, the silence of the others was its own.
         if now - self.ticked_at > 10 * TICK {
             self.fleet.forgive_silence(now);
         }
-        // One long stall counts for little. Ticks must keep coming late.
-        self.lag = (7 * self.lag + (now - self.wake_at()).min(5 * TICK)) / 8;
+        // One long stall counts for little. Work must keep coming late.
+        self.lag = (7 * self.lag + (now - self.wake_at()).min(TICK)) / 8;
         self.ticked_at = now;
         self.moves_left = MOVES_PER_TICK_MAX;
 
-        while let Some(&(at, client)) = self.deadlines.first().filter(|&&(at, _)| at <= now) {
-            self.counters.cancel_seconds.observe(now - at);
-            self.detach(now, client);
+        while let Some((deadline, client, key)) = self.clients.pop_overdue(now) {
+            self.counters.cancel_seconds.observe(now - deadline);
+            self.detach(now, client, key);
             self.updates.push((client, Update::Failed(Error::TIMEOUT)));
         }
         self.tend_links(now);
@@ -218,7 +242,7 @@ impl Gateway {
         self.backlog = Backlog::of(unsettled.iter().filter_map(|key| self.requests.get(key)));
     }
 
-    pub fn wake_at(&self) -> Duration {
+    fn review_at(&self) -> Duration {
         let oldest_cancel = self.cancels.values().next();
         oldest_cancel.map_or(Duration::MAX, |cancel| cancel.until).min(self.ticked_at + TICK)
     }
@@ -257,16 +281,19 @@ impl Gateway {
         self.actions.drain(..)
     }
 
-    /// A client is forgotten once its last update has been taken from here.
+    /// A client is forgotten when it is told that it failed. One that is told that it finished may
+    /// yet fail, until it is [closed](Gateway::close).
     pub fn updates(&mut self) -> impl Iterator<Item = (ClientId, Update)> {
-        self.updates.drain(..).inspect(|(client, update)| {
-            self.counters.count(match update {
-                Update::Start(_) | Update::Words(_) => return,
-                Update::Finished(_) => "ok",
-                Update::Failed(error) => error.code.as_str(),
-            });
-            if let Some((_, Some(deadline))) = self.clients.remove(client) {
-                self.deadlines.remove(&(deadline, *client));
+        self.updates.drain(..).inspect(|&(id, ref update)| match update {
+            Update::Start(_) | Update::Words(_) => {}
+            Update::Finished(_) => {
+                self.clients.finish(id);
+                self.counters.count("ok");
+            }
+            Update::Failed(error) => {
+                if self.clients.remove(id).is_none_or(|client| !client.is_finished) {
+                    self.counters.count(error.code.as_str());
+                }
             }
         })
     }
@@ -336,14 +363,10 @@ impl Gateway {
         self.updates.extend(readers.map(|reader| (reader.client, Update::Failed(error.clone()))));
     }
 
-    /// False if the client had gone already.
-    fn detach(&mut self, now: Duration, client: ClientId) -> bool {
-        let Some((key, deadline)) = self.clients.remove(&client) else { return false };
-        deadline.map(|deadline| self.deadlines.remove(&(deadline, client)));
+    fn detach(&mut self, now: Duration, client: ClientId, key: RequestKey) {
         self.update(now, key, |_, request| {
-            request.readers.retain(|reader| reader.client != client)
+            request.readers.retain(|reader| reader.client != client);
         });
-        true
     }
 
     fn tend_links(&mut self, now: Duration) {

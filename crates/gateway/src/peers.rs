@@ -22,7 +22,7 @@ use crate::fleet::{Fleet, LinkId};
 use crate::ledger::MEMORY;
 use crate::node::{Action, Gateway};
 use crate::request::{ClientId, Request};
-use crate::{Code, Error};
+use crate::{Code, Error, Update};
 
 /// With two, a gateway can join, leave or restart without an ID being forgotten.
 const HOMES: usize = 2;
@@ -324,6 +324,8 @@ impl Gateway {
     fn cancel_here(&mut self, now: Duration, tenant: Tenant, key: RequestKey) -> Cancelled {
         let is_known = self.known_body(now, key).is_some();
         self.update(now, key, |gateway, request| gateway.fail(request, &Error::CANCELLED));
+        let unread = self.clients.finished_with(key);
+        self.updates.extend(unread.map(|client| (client, Update::Failed(Error::CANCELLED))));
         match (self.ledger.remember_cancel(now, tenant, key, is_known), is_known) {
             (false, _) => Cancelled::TooMany,
             (true, false) => Cancelled::Unknown,

@@ -37,7 +37,8 @@ pub struct Chat {
     pub lane: Option<Lane>,
 }
 
-/// What a client is told: `Start`, `Words`… and `Finished`, or at any point `Failed`.
+/// What a client is told: `Start`, `Words`… and `Finished`. `Failed` can come at any point, even
+/// after those, and overtakes whatever is still unread.
 #[derive(Clone, Debug)]
 pub enum Update {
     /// The words that follow come after this place in the answer.

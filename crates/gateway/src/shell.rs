@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 use crate::api::{Courier, Mailbox};
 use crate::otlp::Tracer;
 use crate::story::{Stories, Title, log_failure};
-use crate::{Action, Chat, ClientId, Error, Gateway, LinkId, Update};
+use crate::{Action, Chat, ClientId, Error, Gateway, LinkId};
 
 /// Answers that are open, or have ended and are still unread.
 const ANSWERS_MAX: usize = 100_000;
@@ -25,8 +25,7 @@ pub struct GatewayShell {
     links: FxHashMap<LinkId, Link>,
     callers: Callers,
     mailboxes: FxHashMap<ClientId, Mailbox>,
-    /// Clients whose answers are complete, and perhaps still unread.
-    finished: Vec<(ClientId, RequestKey, Option<Duration>)>,
+
     courier: Courier,
     stories: Stories,
     cancels: FxHashMap<ClientId, oneshot::Sender<Result<(), Error>>>,
@@ -46,7 +45,7 @@ pub fn start(
         links: FxHashMap::default(),
         callers: Callers::default(),
         mailboxes: FxHashMap::default(),
-        finished: Vec::new(),
+
         courier: Courier::start()?,
         stories: Stories::new(tracer),
         cancels: FxHashMap::default(),
@@ -110,17 +109,6 @@ impl GatewayShell {
 impl Shell for GatewayShell {
     fn tick(&mut self, now: Duration) {
         self.gateway.tick(now);
-        // The state machine is done with these, but a reader that is behind can still be cut short.
-        self.finished.retain(|&(client, key, deadline)| {
-            let Some(mailbox) = self.mailboxes.get_mut(&client) else { return false };
-            let error = match deadline {
-                _ if self.gateway.ledger.is_cancelled(now, key) => Error::CANCELLED,
-                Some(deadline) if deadline <= now => Error::TIMEOUT,
-                _ => return true,
-            };
-            mailbox.post(Update::Failed(error), &mut self.courier);
-            false
-        });
     }
 
     fn settle(&mut self, now: Duration, driver: &Driver<Self>) -> Option<Duration> {
@@ -128,12 +116,8 @@ impl Shell for GatewayShell {
             self.stories.mark(client, mark);
         }
         // As in `take_step`, a short loop first lets the cache misses overlap.
-        for (client, update) in &self.gateway.updates {
+        for (client, _) in &self.gateway.updates {
             self.mailboxes.get(client).map(Mailbox::prefetch);
-            if let Update::Finished(_) = update {
-                let terms = self.gateway.clients.get(client);
-                self.finished.extend(terms.map(|&(key, deadline)| (*client, key, deadline)));
-            }
         }
         // Updates go first, so that a stream ends before its cancel is acknowledged.
         for (client, update) in self.gateway.updates() {

@@ -110,7 +110,9 @@ impl World {
             for (at, input) in running.inbox.drain(..) {
                 running.shell.take(at - running.started_at, input);
                 if let Shell::Gateway(shell) = &mut running.shell {
-                    desks[process.0].lock().read(at, shell.gateway.updates());
+                    for client in desks[process.0].lock().read(at, shell.gateway.updates()) {
+                        shell.gateway.close(at - running.started_at, client);
+                    }
                 }
             }
         };

@@ -29,15 +29,18 @@ pub struct Answer {
     pub words: Vec<Word>,
     pub cursor: Option<Cursor>,
     pub ending: Option<Result<Finish, Code>>,
+    /// The client is slow, and will not have read to the end when it has been told of it.
+    pub is_unread: bool,
 }
 
 impl Answer {
     pub(crate) fn to(chat: Chat) -> Self {
-        Self { chat, words: Vec::new(), cursor: None, ending: None }
+        Self { chat, words: Vec::new(), cursor: None, ending: None, is_unread: false }
     }
 
     pub(crate) fn hear(&mut self, update: Update) {
-        assert!(self.ending.is_none(), "{update:?} came after the end");
+        let cuts_short = self.is_unread && self.succeeded() && matches!(update, Update::Failed(_));
+        assert!(self.ending.is_none() || cuts_short, "{update:?} came after the end");
         match update {
             Update::Start(cursor) => assert!(self.cursor.replace(cursor).is_none()),
             Update::Words(words) => {

@@ -307,8 +307,12 @@ impl Rig {
             actions.extend(self.gateway.actions());
         }
         messages.into_iter().for_each(|message| self.post(message));
-        for (client, update) in self.gateway.updates() {
-            self.answers.get_mut(&client).expect("only clients get updates").hear(update);
+        for (client, update) in Vec::from_iter(self.gateway.updates()) {
+            let answer = self.answers.get_mut(&client).expect("only clients get updates");
+            answer.hear(update);
+            if answer.succeeded() && !answer.is_unread {
+                self.gateway.close(self.now, client);
+            }
         }
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_gateway::{Action, ClientId, Gateway};
-use baton_protocol::{Call, Reply, Role};
+use baton_protocol::{AttemptId, Call, Reply, Role, Run, Step};
 use baton_verify::{chat, member};
 
 /// A gateway whose links to these nodes are all up.
@@ -79,4 +79,25 @@ fn a_crowded_gateway_refuses_new_requests_for_as_long_as_it_lags() {
     assert!(!is_refused_after(&[100]));
     assert!(is_refused_after(&[40; 3]));
     assert!(!is_refused_after(&[0; 5]));
+}
+
+#[test]
+fn a_cancel_does_not_wait_behind_a_backlog_of_tokens() {
+    let mut gateway = gateway_among(&[("prefill", Role::Prefill), ("decode", Role::Decode)]);
+    let (now, chat) = (Duration::ZERO, chat("cancelled", 1));
+    gateway.open(now, ClientId(0), chat.clone());
+    let Some(Action::Call(decode, _)) = gateway.actions().next() else { panic!("no reservation") };
+    let run = Run { attempt: AttemptId(0), position: 0, count: 0, finish: None };
+    for _ in 0..100 {
+        gateway.reply(now, decode, Reply::Step(Step { runs: vec![run; 256], words: Vec::new() }));
+    }
+
+    gateway.cancel(now, ClientId(1), chat.tenant, chat.key);
+    assert!(gateway.actions().any(|action| matches!(action, Action::CancelDone(_, Ok(())))));
+    let mut turns = 1;
+    while gateway.wake_at() <= now {
+        gateway.tick(now);
+        turns += 1;
+    }
+    assert_eq!(turns, 50);
 }

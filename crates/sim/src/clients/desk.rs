@@ -44,17 +44,21 @@ impl Desk {
         Self { score: Score::new(window), ..Self::default() }
     }
 
+    /// Returns the clients that have read to the end of an answer.
     pub(crate) fn read(
         &mut self,
         now: Duration,
         updates: impl Iterator<Item = (ClientId, Update)>,
-    ) {
+    ) -> Vec<ClientId> {
+        let mut finished = Vec::new();
         for (client, update) in updates {
+            finished.extend(matches!(update, Update::Finished(_)).then_some(client));
             let stream = self.streams.get_mut(&client);
             if let Some(outcome) = stream.and_then(|it| it.read(now, update, &mut self.score)) {
                 self.end(client, now, outcome);
             }
         }
+        finished
     }
 
     pub(super) fn end(&mut self, client: ClientId, now: Duration, outcome: Outcome) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_fabric::{FaultKind, FenceKind};
 use baton_gateway::{Chat, Code};
 use baton_protocol::{RequestKey, Role, Tenant};
-use baton_verify::{Lane, Rig, chat};
+use baton_verify::{Answer, Lane, Rig, chat};
 
 use crate::{open_and_intercept, open_and_stream, with_each_fence};
 
@@ -89,5 +89,23 @@ fn a_pool_that_is_all_in_quarantine_says_busy_and_still_recovers() {
         rig.heal();
         let next = rig.open(chat("next", 2));
         rig.finish(&[next]);
+    });
+}
+
+#[test]
+fn a_cancel_or_a_deadline_cuts_short_an_answer_that_is_complete_but_unread() {
+    with_each_fence(8, |mut rig| {
+        let timeout = Some(Duration::from_secs(2));
+        let chats = [chat("cancelled", 2), Chat { timeout, ..chat("late", 2) }, chat("slow", 2)];
+        let clients = chats.clone().map(|chat| rig.open(chat));
+        rig.answers.values_mut().for_each(|answer| answer.is_unread = true);
+        rig.run_ms(1000);
+        assert!(rig.answers.values().all(Answer::succeeded));
+
+        rig.cancel(&chats[0]);
+        let errors = |rig: &Rig| clients.map(|client| rig.answers[&client].error());
+        assert_eq!(errors(&rig), [Some(Code::Cancelled), None, None]);
+        rig.run_ms(1020);
+        assert_eq!(errors(&rig), [Some(Code::Cancelled), Some(Code::Timeout), None]);
     });
 }
