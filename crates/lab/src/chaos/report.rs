@@ -7,7 +7,7 @@ use serde::Serialize;
 use super::{args::name_of, judge::Judge};
 use crate::{
     check::{Promise, Status, Verdict},
-    fleet::metrics::{STALE_WRITES_REFUSED, STREAMS_MOVED},
+    fleet::metrics::{NIC_RESTARTS, STALE_WRITES_REFUSED, STREAMS_MOVED},
     record::Record,
 };
 
@@ -59,7 +59,7 @@ fn figures(judge: &Judge) -> Vec<(&'static str, String)> {
         ("reclaim_mean", format!("{reclaim_mean_ms:.2}ms")),
         ("reclaim_p99_under", format!("{reclaim_p99_ms}ms")),
         ("transfers_broken", totals.get("baton_transfers_broken_total").to_string()),
-        ("nic_restarts", totals.get("baton_nic_restarts_total").to_string()),
+        ("nic_restarts", totals.get(NIC_RESTARTS).to_string()),
         ("ttft_p99", format!("{}ms", score.first_token.percentile(99.0).as_millis())),
         ("late_max", format!("{}ms", score.lateness.max().as_millis())),
         ("cpu", format!("{:.1}us/token", cpu.as_secs_f64() * 1e6 / score.tokens() as f64)),

@@ -10,6 +10,7 @@ pub const PAGES_QUARANTINED: &str = r#"baton_pages{state="quarantined"}"#;
 pub const PAGES_PINNED: &str = r#"baton_prefill_pages{state="pinned"}"#;
 pub const TICKETS_QUARANTINED: &str = "baton_tickets_quarantined_total";
 pub const STALE_WRITES_REFUSED: &str = "baton_stale_writes_refused_total";
+pub const NIC_RESTARTS: &str = "baton_nic_restarts_total";
 pub const SEAL_FAILURES: &str = "baton_seal_failures_total";
 pub const STREAMS_MOVED: &str = "baton_streams_moved_total";
 

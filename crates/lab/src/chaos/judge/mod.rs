@@ -15,7 +15,10 @@ use super::{
 };
 use crate::{
     check::{Checker, Outage, Reclaim, Status, Verdict},
-    fleet::{Metrics, Role, metrics::SEAL_FAILURES},
+    fleet::{
+        Metrics, Role,
+        metrics::{NIC_RESTARTS, SEAL_FAILURES},
+    },
 };
 
 pub(super) struct Judge<'a> {
@@ -47,6 +50,7 @@ impl<'a> Judge<'a> {
         judge.seals();
         judge.nothing_held();
         judge.no_crash();
+        judge.no_nic_lost();
         script.expects.iter().for_each(|expect| judge.expectation(expect));
         judge
     }
@@ -132,6 +136,21 @@ impl<'a> Judge<'a> {
         let hung = self.history.tally.score.unfinished;
         let figures = format!("{crashes} nodes died by themselves, {hung} requests hung");
         self.require("no crash", crashes == 0 && hung == 0, figures);
+    }
+
+    /// Each kill or freeze of a NIC explains one replacement. This counts as speed, because decode
+    /// also replaces a NIC that a stalled machine has kept silent, and counts both alike.
+    fn no_nic_lost(&mut self) {
+        let unexplained = |log: &Log| {
+            let blows = self.history.struck.iter().filter(|struck| {
+                matches!(struck.kind, Kind::Stop { victim: victim @ Victim::Nic(_), .. }
+                    if victim.node_name() == log.name)
+            });
+            (log.totals.get(NIC_RESTARTS) as usize).saturating_sub(blows.count())
+        };
+        let lost: usize = self.history.logs_of(Role::Decode).map(unexplained).sum();
+        let figures = format!("{lost} NICs died or fell silent by themselves");
+        self.require_speed("no NIC lost", lost == 0, figures);
     }
 }
 
