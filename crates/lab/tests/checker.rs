@@ -127,6 +127,19 @@ fn a_late_cancel_or_timeout_breaks_p2() {
 }
 
 #[test]
+fn a_cancel_that_is_turned_down_breaks_p2_unless_the_api_allows_that_status() {
+    let conduct = Conduct { cancel: Some((ms(50), CancelBy::Api)), ..Conduct::default() };
+    let ignored = |status| {
+        let stage = Stage::new(conduct).tokens(0..1).wait(50).cancel(1).wait(5000);
+        let mut record = stage.tokens(1..20).end(SUCCESS);
+        record.cancel.as_mut().unwrap().status = Some(status);
+        broken(record)
+    };
+    assert_eq!([200, 202, 404, 500].map(ignored), ["P2"; 4]);
+    assert_eq!([429, 503].map(ignored), [""; 2]);
+}
+
+#[test]
 fn an_outage_excuses_only_its_own_gateway_and_time() {
     let deadline = Stage::new(Conduct { timeout: Some(ms(50)), ..Conduct::default() });
     let records = [deadline.wait(900).end(Outcome::Error(ErrorCode::Timeout))];

@@ -71,6 +71,7 @@ pub struct Checker {
     pub further_connections: u64,
     /// From a cancel or a deadline to the end of the stream.
     pub cancel: Limited,
+    /// An answer with a status that the route may not give is no answer, and so counts as late.
     pub cancel_route: Limited,
     pub busy: Limited,
     pub first_token: Limited,
@@ -148,7 +149,11 @@ impl Checker {
     fn breaks_cancellation(&mut self, record: &Record) -> bool {
         let mut late = false;
         let cancel = record.cancel.filter(|it| !self.is_excused(it.gateway, it.sent, it.answered));
-        if let Some(cancel) = cancel {
+        if let Some(wrong) = record.cancel.filter(|it| it.has_wrong_status()) {
+            self.cancel_route.latencies.add(wrong.answered - wrong.sent);
+            self.cancel_route.over += 1;
+            late = true;
+        } else if let Some(cancel) = cancel {
             late |= self.cancel_route.add(cancel.answered - cancel.sent, CANCEL_LIMIT);
         }
         // A client that is not reading cannot tell when its stream ended.

@@ -167,6 +167,13 @@ impl Record {
     }
 }
 
+impl Cancel {
+    /// The route may say yes, that too many IDs are unknown, or that a gateway is out of reach.
+    pub fn has_wrong_status(self) -> bool {
+        self.status.is_some_and(|status| ![200, 429, 503].contains(&status))
+    }
+}
+
 impl Connection {
     /// How much of the answer the client has.
     pub fn position(&self) -> u32 {

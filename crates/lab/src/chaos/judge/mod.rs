@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::{
     Args, History,
-    blow::{Harm, Kind, Victim},
+    blow::{Harm, Kind, Struck, Victim},
     script::{Expect, Script},
     watch::{Leftovers, Log, Sample},
 };
@@ -19,7 +19,11 @@ use crate::{
         Metrics, Role,
         metrics::{NIC_RESTARTS, SEAL_FAILURES},
     },
+    record::Cancel,
 };
+
+/// For the other gateways to get back in touch with one that has been thawed or replaced.
+const REUNION: Duration = Duration::from_secs(1);
 
 pub(super) struct Judge<'a> {
     pub args: &'a Args,
@@ -47,6 +51,7 @@ impl<'a> Judge<'a> {
 
         let mut judge = Self { args, script, history, totals, checker, verdicts: Vec::new() };
         judge.promises();
+        judge.cancels_heard();
         judge.seals();
         judge.nothing_held();
         judge.no_crash();
@@ -101,6 +106,31 @@ impl<'a> Judge<'a> {
             }
         }
         slowest
+    }
+
+    /// P2 times a stream only after a 200, so a cancel must not get out of it with another answer.
+    /// Only a blow at a gateway, or a slow machine, explains a 503 or a broken connection.
+    fn cancels_heard(&mut self) {
+        let met_outage = |cancel: &Cancel| {
+            self.history.struck.iter().any(|Struck { kind, during }| {
+                matches!(kind, Kind::Stop { victim: Victim::Gateway(_), .. })
+                    && during.start <= cancel.answered
+                    && cancel.sent <= during.end + REUNION
+            })
+        };
+        let cancels = || self.history.tally.records.iter().filter_map(|record| record.cancel);
+        let wrong = cancels().filter(|it| it.has_wrong_status()).count();
+        let unheard = || cancels().filter(|it| matches!(it.status, None | Some(503)));
+        let unexplained = unheard().filter(|it| !met_outage(it)).count();
+        let figures = format!(
+            "{} unheard, {unexplained} of them with every gateway up; {wrong} with a wrong status",
+            unheard().count()
+        );
+        self.require(
+            "cancels heard",
+            wrong == 0 && (self.args.untimed || unexplained == 0),
+            figures,
+        );
     }
 
     fn seals(&mut self) {
