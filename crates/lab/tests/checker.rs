@@ -183,6 +183,13 @@ fn gaps_duplicates_and_bad_endings_break_p4() {
 }
 
 #[test]
+fn a_connection_that_finishes_does_not_hide_one_that_hangs() {
+    let twice = |second| Stage::plain().tokens(0..20).duplicate(SUCCESS).tokens(0..20).end(second);
+    assert!(twice(Outcome::Open).has_hung());
+    assert!(!twice(SUCCESS).has_hung());
+}
+
+#[test]
 fn more_than_one_slow_answer_in_a_hundred_breaks_p5() {
     let busy = |wait_ms| Stage::plain().wait(wait_ms).end(Outcome::Error(ErrorCode::Busy));
     let served = |wait_ms| Stage::plain().wait(wait_ms).tokens(0..20).end(SUCCESS);

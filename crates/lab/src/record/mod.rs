@@ -146,6 +146,11 @@ impl Record {
         }
     }
 
+    /// Whether any connection never ended, whatever became of the others.
+    pub fn has_hung(&self) -> bool {
+        self.connections.iter().any(|it| it.outcome == Outcome::Open)
+    }
+
     /// When `connection` was told to end, by its deadline or by `cancel`, if it was still open.
     pub fn stop_of(&self, connection: &Connection, cancel: Option<Cancel>) -> Option<Duration> {
         let deadline = self.conduct.timeout.map(|timeout| connection.sent + timeout);

@@ -163,7 +163,7 @@ impl<'a> Judge<'a> {
         };
         let logs = self.history.logs.iter();
         let crashes: usize = logs.map(|log| log.restarts.saturating_sub(kills(log))).sum();
-        let hung = self.history.tally.score.unfinished;
+        let hung = self.history.tally.records.iter().filter(|record| record.has_hung()).count();
         let figures = format!("{crashes} nodes died by themselves, {hung} requests hung");
         self.require("no crash", crashes == 0 && hung == 0, figures);
     }
