@@ -190,6 +190,21 @@ fn a_connection_that_finishes_does_not_hide_one_that_hangs() {
 }
 
 #[test]
+fn a_connection_that_is_refused_or_finishes_does_not_hide_one_that_fails() {
+    let [busy, unavailable, superseded] =
+        [ErrorCode::Busy, ErrorCode::Unavailable, ErrorCode::Superseded].map(Outcome::Error);
+    let after = |first| Stage::plain().wait(1).duplicate(first).wait(1);
+    assert_eq!(after(unavailable).end(busy).failure(), Some(unavailable));
+    assert_eq!(after(superseded).end(busy).failure(), Some(superseded));
+    assert_eq!(after(busy).end(Outcome::Broken).failure(), Some(Outcome::Broken));
+    assert_eq!(after(unavailable).tokens(0..20).end(SUCCESS).failure(), Some(unavailable));
+
+    assert_eq!(after(busy).end(busy).failure(), None);
+    assert_eq!(after(Outcome::Broken).end(busy).failure(), None);
+    assert_eq!(after(superseded).tokens(0..20).end(SUCCESS).failure(), None);
+}
+
+#[test]
 fn more_than_one_slow_answer_in_a_hundred_breaks_p5() {
     let busy = |wait_ms| Stage::plain().wait(wait_ms).end(Outcome::Error(ErrorCode::Busy));
     let served = |wait_ms| Stage::plain().wait(wait_ms).tokens(0..20).end(SUCCESS);

@@ -50,7 +50,7 @@ fn figures(judge: &Judge) -> Vec<(&'static str, String)> {
         ("requests", score.requests.to_string()),
         ("good", format!("{:.2}%", score.good.percent().unwrap_or(0.0))),
         ("busy", score.busy.to_string()),
-        ("failed", score.failed.values().sum::<u64>().to_string()),
+        ("failed", history.tally.records.iter().filter_map(Record::failure).count().to_string()),
         ("wrong", checker.wrong().to_string()),
         ("moved", totals.get(STREAMS_MOVED).to_string()),
         ("refused_writes", totals.get(STALE_WRITES_REFUSED).to_string()),

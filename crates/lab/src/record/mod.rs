@@ -151,6 +151,28 @@ impl Record {
         self.connections.iter().any(|it| it.outcome == Outcome::Open)
     }
 
+    /// An ending that the client did not ask for and may not be given. Unlike in [`Self::fate`],
+    /// no connection's success or refusal makes up for another's failure.
+    pub fn failure(&self) -> Option<Outcome> {
+        let fate = self.fate();
+        if let Fate::Failed(outcome) = fate {
+            return Some(outcome);
+        }
+        let is_resumed = |broken: &Connection| {
+            self.connections.iter().any(|it| it.sent > broken.sent && it.sent >= broken.ended)
+        };
+        let has_failed = |connection: &&Connection| match connection.outcome {
+            Outcome::Open | Outcome::Finished(_) | Outcome::Closed => false,
+            Outcome::Broken => !self.hung_up && !is_resumed(connection),
+            Outcome::Error(ErrorCode::Busy) => connection.tokens > 0,
+            Outcome::Error(ErrorCode::Superseded) => fate == Fate::Busy,
+            Outcome::Error(ErrorCode::Timeout) => self.conduct.timeout.is_none(),
+            Outcome::Error(ErrorCode::Cancelled) => self.cancel.is_none(),
+            Outcome::Error(_) | Outcome::Malformed => true,
+        };
+        self.connections.iter().find(has_failed).map(|connection| connection.outcome)
+    }
+
     /// When `connection` was told to end, by its deadline or by `cancel`, if it was still open.
     pub fn stop_of(&self, connection: &Connection, cancel: Option<Cancel>) -> Option<Duration> {
         let deadline = self.conduct.timeout.map(|timeout| connection.sent + timeout);

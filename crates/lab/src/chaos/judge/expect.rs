@@ -1,6 +1,8 @@
 //! What a scenario expects of its own. Most often that is proof that its fault hit something, since
 //! a run in which nothing went wrong shows nothing.
 
+use std::collections::BTreeMap;
+
 use baton_model::pages_for;
 
 use super::{Judge, is_flat};
@@ -11,6 +13,7 @@ use crate::{
         watch::Sample,
     },
     fleet::metrics::{STALE_WRITES_REFUSED, STREAMS_MOVED, TICKETS_QUARANTINED},
+    record::Record,
 };
 
 impl Judge<'_> {
@@ -84,9 +87,13 @@ impl Judge<'_> {
     }
 
     fn no_failure(&mut self) {
-        let score = &self.history.tally.score;
-        let figures = format!("{} requests, of which failed {:?}", score.requests, score.failed);
-        self.require("no failure", score.failed.is_empty(), figures);
+        let records = &self.history.tally.records;
+        let mut failed = BTreeMap::<_, u64>::new();
+        for outcome in records.iter().filter_map(Record::failure) {
+            *failed.entry(format!("{outcome:?}")).or_default() += 1;
+        }
+        let figures = format!("{} requests, of which failed {failed:?}", records.len());
+        self.require("no failure", failed.is_empty(), figures);
     }
 
     fn no_leaks(&mut self) {
