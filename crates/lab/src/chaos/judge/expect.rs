@@ -99,15 +99,20 @@ impl Judge<'_> {
     fn no_leaks(&mut self) {
         let third = self.script.duration / 3;
         for log in self.history.logs.iter().filter(|log| log.restarts == 0) {
-            let by_thirds = |measure: fn(&Sample) -> u64| {
-                [0, 1, 2].map(|index| {
-                    let period = third * index..third * (index + 1);
-                    let samples = log.samples.iter().filter(|it| period.contains(&it.at));
-                    samples.clone().map(measure).sum::<u64>() / samples.count().max(1) as u64
-                })
+            let thirds = [0, 1, 2].map(|index| {
+                let period = third * index..third * (index + 1);
+                Vec::from_iter(log.samples.iter().filter(|it| period.contains(&it.at)))
+            });
+            if thirds.iter().any(Vec::is_empty) {
+                self.require_speed("no leak", false, format!("{}: silent for a third", log.name));
+                continue;
+            }
+            let means = |measure: fn(&Sample) -> u64| {
+                thirds
+                    .each_ref()
+                    .map(|it| it.iter().copied().map(measure).sum::<u64>() / it.len() as u64)
             };
-            let (kib, files) =
-                (by_thirds(|it| it.memory_bytes >> 10), by_thirds(|it| it.open_files));
+            let (kib, files) = (means(|it| it.memory_bytes >> 10), means(|it| it.open_files));
             let figures =
                 format!("{}: {kib:?} KiB and {files:?} files, on average by thirds", log.name);
             let held = [kib, files].into_iter().all(|[_, middle, last]| is_flat(middle, last));
@@ -128,7 +133,12 @@ impl Judge<'_> {
 
         let [median, p99] =
             [0.5, 0.99].map(|it| self.totals.quantile("baton_page_reuse_seconds", it));
-        let figures = format!("free to reuse: p50 ≤ {} ms, p99 ≤ {} ms", median * 1e3, p99 * 1e3);
-        self.require_speed("quick reuse", median <= 0.01, figures);
+        let reuses = self.totals.get("baton_page_reuse_seconds_count");
+        let figures = format!(
+            "free to reuse: p50 ≤ {} ms, p99 ≤ {} ms, of {reuses}",
+            median * 1e3,
+            p99 * 1e3
+        );
+        self.require_speed("quick reuse", reuses > 0.0 && median <= 0.01, figures);
     }
 }
