@@ -12,6 +12,7 @@ use crate::agenda::ProcessId;
 use crate::faults::{Fault, Harm};
 use crate::judge::RECOVERY;
 use crate::processes::MEMBERS_DELAY_MAX;
+use crate::setup::Setup;
 
 /// For a gateway to read the list, call a prefill node, and be named by it to the others.
 const INTRODUCTION: Duration = Duration::from_millis(120);
@@ -25,10 +26,30 @@ impl Scenario {
         self.faults.iter().filter(is_felt)
     }
 
-    /// Whether anything but 200 will do.
+    /// Whether a 503 or a broken connection will do: only if some gateway could not be told.
     pub(crate) fn may_fail(&self, cancel: Cancel) -> bool {
+        let gateway = ProcessId(cancel.gateway);
         let mut faults = self.faults_in(cancel.sent..cancel.answered);
-        cancel.sent < INTRODUCTION || faults.any(|it| !matches!(it.harm, Harm::Nic { .. }))
+        matches!(cancel.status, None | Some(503))
+            && (faults.any(|it| it.parts_gateways(gateway, &self.setup))
+                || self.may_be_in_the_dark(gateway, cancel.sent..cancel.answered))
+    }
+
+    /// A gateway vouches for no cancel until the prefill nodes have named the others. It can still
+    /// be waiting only if it was kept from one of them both when it started and in that time.
+    fn may_be_in_the_dark(&self, gateway: ProcessId, time: Range<Duration>) -> bool {
+        let is_hindered = |time| {
+            self.faults_in(time).any(|fault| {
+                self.setup.with_role(Role::Prefill).any(|prefill| {
+                    fault.parts(prefill, gateway)
+                        || matches!(&fault.harm, Harm::Unlist(nodes) if nodes.contains(&prefill))
+                })
+            })
+        };
+        let restarts = self.faults.iter().filter(|it| it.restarts(gateway)).map(|it| it.during.end);
+        let mut starts = restarts.chain([Duration::ZERO]).filter(|&start| start <= time.end);
+        time.start < INTRODUCTION
+            || (is_hindered(time.clone()) && starts.any(|at| is_hindered(at..at + INTRODUCTION)))
     }
 
     /// The record with only those connections that its cancel must end.
@@ -81,15 +102,34 @@ impl Scenario {
     /// Whether the gateway was down or started in that time.
     fn was_new(&self, gateway: ProcessId, time: Range<Duration>) -> bool {
         time.start.is_zero()
-            || self.faults.iter().any(|Fault { during, harm }| {
-                matches!(harm, Harm::Kill(it) | Harm::Lose(it) | Harm::Drain(it) if *it == gateway)
-                    && during.start <= time.end
-                    && time.start <= during.end
+            || self.faults.iter().any(|it| {
+                it.restarts(gateway) && it.during.start <= time.end && time.start <= it.during.end
             })
     }
 }
 
 impl Fault {
+    fn restarts(&self, node: ProcessId) -> bool {
+        matches!(self.harm, Harm::Kill(it) | Harm::Lose(it) | Harm::Drain(it) if it == node)
+    }
+
+    /// Whether it stops any gateway, or can keep this one from talking to another.
+    fn parts_gateways(&self, gateway: ProcessId, setup: &Setup) -> bool {
+        match &self.harm {
+            Harm::Kill(it)
+            | Harm::Drain(it)
+            | Harm::Lose(it)
+            | Harm::Freeze(it)
+            | Harm::Reset(it) => setup.is_gateway(*it),
+            Harm::Partition { from, to, .. } => {
+                [(from, to), (to, from)].iter().any(|(one, other)| {
+                    one.contains(&gateway) && other.iter().any(|&it| setup.is_gateway(it))
+                })
+            }
+            Harm::Unlist(_) | Harm::Nic { .. } => false,
+        }
+    }
+
     /// Whether it can keep the two from talking.
     fn parts(&self, prefill: ProcessId, gateway: ProcessId) -> bool {
         match &self.harm {

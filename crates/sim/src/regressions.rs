@@ -6,6 +6,7 @@ use std::time::Duration;
 use baton_decode::Sabotage;
 use baton_fabric::FenceKind;
 use baton_gateway::{Action, ClientId, Gateway};
+use baton_lab::record::Cancel;
 use baton_lab::traffic::{self, CancelBy, Conduct, Part, Plan, PlanId};
 use baton_model::{PageLayout, Profile};
 use baton_protocol::{Member, RequestKey, Role, Tenant};
@@ -157,4 +158,19 @@ fn busy_comes_in_time_when_a_worker_talks_but_cannot_hear() {
         Scenario::calm(120).asking(100..108, None).with(250..2000, one_way).asking(260..310, None);
     scenario.scripts.iter_mut().for_each(|script| script.gateway = Some(GATEWAY));
     scenario.must_pass();
+}
+
+#[test]
+fn only_a_fault_that_keeps_a_gateway_from_hearing_excuses_a_failed_cancel() {
+    let sent = Duration::from_millis(1500);
+    let excuses = |harm, status| {
+        let cancel = Cancel { gateway: GATEWAY.0, sent, answered: sent, status: Some(status) };
+        Scenario::calm(1000).with(1000..2000, harm).may_fail(cancel)
+    };
+    assert!(excuses(Harm::Freeze(OTHER_GATEWAY), 503));
+    assert!(excuses(between(OTHER_GATEWAY, GATEWAY), 503));
+    assert!(!excuses(Harm::Freeze(OTHER_GATEWAY), 500));
+    for harm in [Harm::Kill(DECODE), Harm::Kill(PREFILL), between(GATEWAY, DECODE)] {
+        assert!(!excuses(harm, 503));
+    }
 }
