@@ -59,15 +59,19 @@ impl Counters {
 }
 
 impl<M: Memory> Decode<M> {
+    /// How long the oldest ticket in quarantine has waited for its proof, or zero if there is none.
+    pub fn longest_quarantine(&self, now: Duration) -> Duration {
+        self.quarantined.values().map(|ticket| now - ticket.since).max().unwrap_or_default()
+    }
+
     #[rustfmt::skip]
     pub(crate) fn metrics(&self, now: Duration, metrics: &mut Metrics) {
         let counters = &self.counters;
-        let oldest = self.quarantined.values().map(|ticket| now - ticket.since).max().unwrap_or_default();
         metrics.gauges(("pages", "state"), "Pages of the pool, by state", self.pages_by_state());
         metrics.gauge("streams", "Streams in the batch", self.batch.len());
         metrics.gauge("nic_writes_delayed", "Writes that an injected fault is holding", counters.writes_delayed);
         metrics.gauge("quarantine_tickets", "Tickets that are waiting for proof", self.quarantined.len());
-        metrics.gauge("quarantine_oldest_seconds", "The longest that any of them has waited", oldest.as_secs_f64());
+        metrics.gauge("quarantine_oldest_seconds", "The longest that any of them has waited", self.longest_quarantine(now).as_secs_f64());
         metrics.counter("generation_tokens", "Tokens produced", counters.tokens);
         metrics.counter("stale_writes_refused", "Late writes that the fence stopped", counters.stale_writes_refused);
         metrics.counter("outdated_writes_refused", "Late writes that were for an earlier incarnation", counters.outdated_writes_refused);

@@ -15,7 +15,7 @@ use baton_protocol::Role;
 
 use crate::clients::{Clients, Script};
 use crate::faults::{Fault, Harm};
-use crate::world::World;
+use crate::world::{WAIT_STEP, World};
 use crate::{Hits, Scenario};
 
 /// Revoking waits for nobody, so it is held to much less than the promise allows.
@@ -55,9 +55,8 @@ impl Scenario {
 
         let healed_at = self.faults.iter().map(Fault::healed_at).max().unwrap_or_default();
         let last_due = self.scripts.last().map_or(Duration::ZERO, |script| script.plan.due);
-        world.run_until(healed_at.max(last_due));
-        let reclaim = world.await_reclaim();
-        world.wait(FINISH_LIMIT, |world| world.clients.are_done());
+        world.run_until(healed_at);
+        let reclaim = world.await_clients(last_due);
         world.clients.give_up(world.now());
         let records = std::mem::take(&mut world.clients.tally.records);
 
@@ -214,6 +213,30 @@ fn without_clashes(record: &Record, has_rivals: bool) -> Record {
 }
 
 impl World {
+    /// Runs from the healing until the clients are done. Every page is timed from the healing or,
+    /// if it came later, from its entering quarantine. Once the last request is due, the whole
+    /// quarantine must also empty in time.
+    pub(crate) fn await_clients(&mut self, last_due: Duration) -> Reclaim {
+        let (healed_at, mut longest) = (self.now(), Duration::ZERO);
+        let mut watch = |world: &Self| {
+            longest = longest.max(world.longest_quarantine().min(world.now() - healed_at));
+        };
+        while self.now() < last_due {
+            self.run_until(last_due.min(self.now() + WAIT_STEP));
+            watch(self);
+        }
+        let emptied_after = self.wait(RECLAIM_LIMIT, |world| {
+            watch(world);
+            world.pages_quarantined() == 0
+        });
+        let pages_left = self.pages_quarantined();
+        self.wait(FINISH_LIMIT, |world| {
+            watch(world);
+            world.clients.are_done()
+        });
+        Reclaim { pages_left, after: emptied_after.max(longest) }
+    }
+
     pub(crate) fn await_reclaim(&mut self) -> Reclaim {
         let after = self.wait(RECLAIM_LIMIT, |world| world.pages_quarantined() == 0);
         Reclaim { pages_left: self.pages_quarantined(), after }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use baton_decode::Sabotage;
-use baton_fabric::FenceKind;
+use baton_fabric::{FaultKind, FenceKind};
 use baton_gateway::{Action, ClientId, Gateway};
 use baton_lab::record::Cancel;
 use baton_lab::traffic::{self, CancelBy, Conduct, Part, Plan, PlanId};
@@ -13,9 +13,11 @@ use baton_protocol::{Member, RequestKey, Role, Tenant};
 
 use crate::Scenario;
 use crate::agenda::ProcessId;
+use crate::clients::Clients;
 use crate::faults::{Fault, Harm};
 use crate::network::Conditions;
 use crate::setup::Setup;
+use crate::world::World;
 
 const GATEWAY: ProcessId = ProcessId(0);
 const OTHER_GATEWAY: ProcessId = ProcessId(1);
@@ -173,4 +175,17 @@ fn only_a_fault_that_keeps_a_gateway_from_hearing_excuses_a_failed_cancel() {
     for harm in [Harm::Kill(DECODE), Harm::Kill(PREFILL), between(GATEWAY, DECODE)] {
         assert!(!excuses(harm, 503));
     }
+}
+
+#[test]
+fn a_page_that_is_back_before_the_last_request_is_due_is_still_timed() {
+    let stall = Harm::Nic { decode: DECODE, kind: FaultKind::StallCopies, up_to_ms: None };
+    let Scenario { setup, scripts, faults, .. } =
+        Scenario::calm(1000).with(500..4000, stall).asking(1000..1001, Some(100));
+    let mut world = World::new(0, setup, Clients::new(setup.gateways, Range::default()));
+    world.clients.add(scripts.into_iter(), &mut world.network);
+    // The judge is not told of the fault, so the page is held for no reason that it knows.
+    faults.into_iter().for_each(|fault| world.plan(fault));
+    let reclaim = world.await_clients(Duration::from_secs(10));
+    assert!(reclaim.after > Duration::from_secs(2), "{reclaim:?}");
 }

@@ -28,7 +28,7 @@ const LAST_WORDS: Duration = Duration::from_millis(250);
 const WORTH_THREADS_MIN: usize = 24;
 
 /// How often a wait looks at its condition.
-const WAIT_STEP: Duration = Duration::from_millis(10);
+pub(crate) const WAIT_STEP: Duration = Duration::from_millis(10);
 
 const LOG_LINE_CHARACTERS_MAX: usize = 240;
 
@@ -131,7 +131,11 @@ impl World {
     }
 
     /// Runs until `is_done`, but for no longer than `limit`. Says how long it ran.
-    pub(crate) fn wait(&mut self, limit: Duration, is_done: impl Fn(&Self) -> bool) -> Duration {
+    pub(crate) fn wait(
+        &mut self,
+        limit: Duration,
+        mut is_done: impl FnMut(&Self) -> bool,
+    ) -> Duration {
         let began = self.now();
         while !is_done(self) && self.now() - began <= limit {
             self.run_until(self.now() + WAIT_STEP);
@@ -152,6 +156,16 @@ impl World {
 
     pub(crate) fn pages_quarantined(&self) -> u64 {
         self.decodes().map(|shell| shell.decode.pool().counts().quarantined as u64).sum()
+    }
+
+    /// Of the pages that are in quarantine now.
+    pub(crate) fn longest_quarantine(&self) -> Duration {
+        let running = self.processes.iter().filter_map(|it| it.running.as_ref());
+        let waits = running.filter_map(|Running { shell, started_at, .. }| match shell {
+            Shell::Decode(shell) => Some(shell.decode.longest_quarantine(self.now() - *started_at)),
+            _ => None,
+        });
+        waits.max().unwrap_or_default()
     }
 
     pub(crate) fn hits(&self) -> Hits {
