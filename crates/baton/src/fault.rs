@@ -5,27 +5,14 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use baton_lab::fleet::{Fault, Fleet, Node, Role};
-use clap::builder::PossibleValue;
+use baton_lab::fleet::{Fault, FaultKind, Fleet, Node, Role};
 
 use crate::state_dir;
-
-const KINDS: [(&str, &str); 8] = [
-    ("hold-writes", "Apply no write, and then all of them in one burst"),
-    ("delay-writes", "Delay each write at random"),
-    ("reorder-writes", "Gather writes, and apply them last first"),
-    ("duplicate-writes", "Apply each write again later"),
-    ("tear-writes", "Copy half of each page, and the other half later"),
-    ("stall-copies", "Check each write now and copy it later: without --up-to, at the end"),
-    ("delay-fences", "Delay each fence at random"),
-    ("break-on-refusal", "Break the connection of a refused write, as reliable RDMA does"),
-];
 
 #[derive(clap::Args)]
 pub struct Args {
     /// What goes wrong.
-    #[arg(value_parser = KINDS.map(|(name, help)| PossibleValue::new(name).help(help)))]
-    kind: String,
+    kind: FaultKind,
 
     /// How long the fault lasts. This command does not wait for that. `0s` ends it now.
     #[arg(long = "for", value_name = "TIME", default_value = "10s")]
@@ -53,7 +40,7 @@ pub fn run(args: Args) -> Result<()> {
         nodes.retain(|node| node.name == *name);
         ensure!(!nodes.is_empty(), "--node {name}: the fleet has no decode node of that name");
     }
-    inject(&nodes, Fault { kind: args.kind.leak(), lasts: args.duration, up_to: args.up_to })
+    inject(&nodes, Fault { kind: args.kind, lasts: args.duration, up_to: args.up_to })
 }
 
 /// All at once, so that a frozen node neither delays the others nor spares them.

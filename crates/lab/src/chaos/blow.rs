@@ -8,9 +8,10 @@ use std::{
 
 use anyhow::Result;
 
+use super::args::name_of;
 use crate::{
     clock::sleep_until,
-    fleet::{Fault, Fleet, Node, Role, Signal, metrics::PAGES_PINNED, signal},
+    fleet::{Fault, FaultKind, Fleet, Node, Role, Signal, metrics::PAGES_PINNED, signal},
     plot::Mark,
 };
 
@@ -67,8 +68,10 @@ pub struct Struck {
 impl Struck {
     pub fn mark(&self) -> Mark {
         let label = match self.kind {
-            Kind::Nic { fault, only: None } => fault.kind.to_owned(),
-            Kind::Nic { fault, only: Some(index) } => format!("{} at decode-{index}", fault.kind),
+            Kind::Nic { fault, only: None } => name_of(fault.kind),
+            Kind::Nic { fault, only: Some(index) } => {
+                format!("{} at decode-{index}", name_of(fault.kind))
+            }
             Kind::Stop { victim, harm, .. } => {
                 let verb = if harm == Harm::Kill { "kill" } else { "freeze" };
                 let part = if matches!(victim, Victim::Nic(_)) { "'s NIC" } else { "" };
@@ -100,7 +103,7 @@ impl Victim {
                 sleep(HALFWAY);
             }
             Self::Decode(_) | Self::Nic(_) => wait_until(|| {
-                let hold = Fault { kind: "hold-writes", lasts: AIMING_HOLD, up_to: None };
+                let hold = Fault { kind: FaultKind::HoldWrites, lasts: AIMING_HOLD, up_to: None };
                 node.inject(hold).is_ok() && gauge("baton_nic_writes_delayed") > 0.0
             }),
         }

@@ -2,6 +2,7 @@
 
 use std::{ops::Range, time::Duration};
 
+use clap::ValueEnum;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
 use super::{
@@ -10,24 +11,13 @@ use super::{
     script::{DOOMED_TOKENS, Expect, Script, Writer, ms},
 };
 use crate::{
-    fleet::{Fault, Role},
+    fleet::{Fault, FaultKind, Role},
     traffic::{Mix, Plan, Plans, Traffic},
 };
 
 pub const PEAK: Traffic = Traffic::Mix(Mix::Peak);
 
-const NIC_FAULTS: [&str; 8] = [
-    "hold-writes",
-    "delay-writes",
-    "reorder-writes",
-    "duplicate-writes",
-    "tear-writes",
-    "stall-copies",
-    "delay-fences",
-    "break-on-refusal",
-];
-
-#[derive(clap::ValueEnum, Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(ValueEnum, Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Scenario {
     /// 800 cancellations a second that find writes outstanding.
     CancelRace,
@@ -110,7 +100,7 @@ impl Writer {
         let bystanders = Traffic::Fixed { input_tokens: 256, output_tokens: 100 };
         self.send(bystanders, 1.0, self.whole());
         self.send_doomed(6.5, ms(20)..ms(40));
-        self.misbehave("delay-writes", self.whole(), Some(ms(200)));
+        self.misbehave(FaultKind::DelayWrites, self.whole(), Some(ms(200)));
         vec![Expect::RacingCancels(100.0 * f64::from(self.script.decode)), Expect::NoFailure]
     }
 
@@ -118,27 +108,31 @@ impl Writer {
         self.small_pools();
         self.send(PEAK, 1.5, self.whole());
         self.send_doomed(2.0, ms(20)..ms(80));
-        self.misbehave("delay-writes", self.whole(), Some(ms(50)));
+        self.misbehave(FaultKind::DelayWrites, self.whole(), Some(ms(50)));
         vec![Expect::FullPools, Expect::LateWrites, Expect::NoFailure]
     }
 
     fn pause(&mut self) -> Vec<Expect> {
         self.send(PEAK, 1.0, self.whole());
         let from = self.duration() / 3;
-        self.misbehave("hold-writes", from..from + ms(10_000).min(self.duration() / 2), None);
+        self.misbehave(
+            FaultKind::HoldWrites,
+            from..from + ms(10_000).min(self.duration() / 2),
+            None,
+        );
         vec![Expect::RefusedWrites, Expect::NoFailure, Expect::LongWaits]
     }
 
     fn bad_network(&mut self) -> Vec<Expect> {
         self.send(PEAK, 1.0, self.whole());
-        self.misbehave("delay-writes", self.whole(), Some(ms(50)));
-        for kind in ["reorder-writes", "tear-writes"] {
+        self.misbehave(FaultKind::DelayWrites, self.whole(), Some(ms(50)));
+        for kind in [FaultKind::ReorderWrites, FaultKind::TearWrites] {
             self.misbehave(kind, self.whole(), Some(ms(10)));
         }
         // Apart, because together they would break a connection after every transfer.
         let half = self.duration() / 2;
-        self.misbehave("duplicate-writes", ms(0)..half - ms(500), Some(ms(50)));
-        self.misbehave("break-on-refusal", half..self.duration(), None);
+        self.misbehave(FaultKind::DuplicateWrites, ms(0)..half - ms(500), Some(ms(50)));
+        self.misbehave(FaultKind::BreakOnRefusal, half..self.duration(), None);
         vec![Expect::LateWrites, Expect::NoFailure]
     }
 
@@ -171,7 +165,7 @@ impl Writer {
         self.needs_two(Role::Gateway);
         self.script.clients_reconnect = true;
         self.send(PEAK, 0.5, self.whole());
-        self.misbehave("delay-writes", self.whole(), Some(ms(50)));
+        self.misbehave(FaultKind::DelayWrites, self.whole(), Some(ms(50)));
         for (at, round) in self.moments().into_iter().zip(0..) {
             self.stop(at, Victim::Gateway(round % self.script.gateways), harm);
         }
@@ -212,7 +206,7 @@ impl Writer {
         self.send_altered(PEAK, 0.5, self.whole(), move |plan, random| {
             meddle(plan, random, if storm.contains(&plan.due) { 0.9 } else { 0.2 }, stall);
         });
-        self.misbehave("delay-writes", self.whole(), Some(ms(50)));
+        self.misbehave(FaultKind::DelayWrites, self.whole(), Some(ms(50)));
         vec![Expect::FurtherConnections, Expect::NoFailure]
     }
 
@@ -267,7 +261,7 @@ impl Writer {
         while at < self.duration().mul_f64(share) {
             let Script { gateways, prefill, decode, .. } = self.script;
             let lasts = ms(random.random_range(200..3000));
-            let kind = *NIC_FAULTS.choose(random).expect("there are faults");
+            let kind = *FaultKind::value_variants().choose(random).expect("there are faults");
             let fault = Fault { kind, lasts, up_to: Some(ms(random.random_range(5..200))) };
             let only = random.random_bool(0.5).then(|| random.random_range(0..decode));
             self.script.blows.push(Blow { at, kind: Kind::Nic { fault, only } });

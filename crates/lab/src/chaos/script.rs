@@ -10,7 +10,7 @@ use super::{
     blow::{Blow, Harm, Kind, Victim},
 };
 use crate::{
-    fleet::{Fault, Role},
+    fleet::{Fault, FaultKind, Role},
     traffic::{Conduct, Lane, PEAK_RATE, Plan, PlanId, Plans, Traffic, derive},
 };
 
@@ -214,12 +214,7 @@ impl Writer {
     }
 
     /// Every NIC has this fault.
-    pub fn misbehave(
-        &mut self,
-        kind: &'static str,
-        during: Range<Duration>,
-        up_to: Option<Duration>,
-    ) {
+    pub fn misbehave(&mut self, kind: FaultKind, during: Range<Duration>, up_to: Option<Duration>) {
         let fault = Fault { kind, lasts: during.end - during.start, up_to };
         self.script.blows.push(Blow { at: during.start, kind: Kind::Nic { fault, only: None } });
     }

@@ -18,7 +18,7 @@ use serde::Deserialize;
 use tempfile::TempDir;
 
 pub use metrics::Metrics;
-pub use node::{Fault, Node, Role, call_admin};
+pub use node::{Fault, FaultKind, Node, Role, call_admin};
 pub use rustix::process::Signal;
 
 use crate::{

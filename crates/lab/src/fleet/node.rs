@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
 use super::Metrics;
@@ -35,10 +36,32 @@ pub enum Role {
     Decode,
 }
 
-/// A way for a NIC to misbehave, named as `baton fault` names it.
+/// A way for a NIC to misbehave. The admin port and `baton fault` spell them alike.
+#[derive(ValueEnum, Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum FaultKind {
+    /// Apply no write, and then all of them in one burst.
+    HoldWrites,
+    /// Delay each write at random.
+    DelayWrites,
+    /// Gather writes, and apply them last first.
+    ReorderWrites,
+    /// Apply each write again later.
+    DuplicateWrites,
+    /// Copy half of each page, and the other half later.
+    TearWrites,
+    /// Check each write now and copy it later: without --up-to, at the end.
+    StallCopies,
+    /// Delay each fence at random.
+    DelayFences,
+    /// Break the connection of a refused write, as reliable RDMA does.
+    BreakOnRefusal,
+}
+
+/// What is done to a NIC, and for how long.
 #[derive(Clone, Copy, Debug)]
 pub struct Fault {
-    pub kind: &'static str,
+    pub kind: FaultKind,
     pub lasts: Duration,
     pub up_to: Option<Duration>,
 }

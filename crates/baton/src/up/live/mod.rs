@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_lab::fleet::{Fault, Fleet, Node, Role, Signal, signal};
+use baton_lab::fleet::{Fault, FaultKind, Fleet, Node, Role, Signal, signal};
 use baton_lab::survey::{Contact, Survey};
 use baton_runtime::net;
 use http_body_util::combinators::BoxBody;
@@ -147,8 +147,11 @@ impl Site {
                 Ok(())
             }
             ["fault", name] => {
-                let kind = ["hold-writes", "stall-copies"].into_iter().find(|kind| *kind == name);
-                let kind = kind.context("the other faults are in `baton fault --help`")?;
+                let kind = match name {
+                    "hold-writes" => FaultKind::HoldWrites,
+                    "stall-copies" => FaultKind::StallCopies,
+                    _ => bail!("the other faults are in `baton fault --help`"),
+                };
                 let fault = Fault { kind, lasts: FAULT_LENGTH, up_to: None };
                 let nodes = fleet.nodes_of(Role::Decode)?;
                 spawn_blocking(move || crate::fault::inject(&nodes, fault)).await?
