@@ -1,7 +1,7 @@
 use std::{sync::Arc, time::Duration};
 
 use baton_lab::traffic::{
-    CancelBy, Conduct, Lane, Mix, Part, Plan, Role, Tenant, Trace, Traffic, ideal_cache_hits,
+    CancelBy, Conduct, Lane, Mix, Part, Plan, Speaker, Tenant, Trace, Traffic, ideal_cache_hits,
 };
 use baton_model::Prompt;
 use serde_json::Value;
@@ -31,7 +31,11 @@ fn peak_has_its_published_averages_and_follow_ups_count_towards_the_load() {
     assert_near(plans.len() as f64 / 180.0, 160.0, 0.04);
     assert_near(mean(Plan::prompt_tokens), 1600.0, 0.05);
     assert_near(mean(|plan| plan.max_tokens), 300.0, 0.03);
-    assert_near(mean(|plan| plan.prompt.contains(&Part::Role(Role::Assistant)).into()), 0.4, 0.06);
+    assert_near(
+        mean(|plan| plan.prompt.contains(&Part::Role(Speaker::Assistant)).into()),
+        0.4,
+        0.06,
+    );
     assert_near(mean(|plan| (!plan.conduct.leaves_alone()).into()), 0.02, 0.15);
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use baton_fabric::FenceKind;
 use baton_lab::check::{Checker, Promise, RECLAIM_LIMIT, Reclaim, Status};
 use baton_lab::record::{Connection, ErrorCode, Fate, Outcome, Record};
-use baton_lab::traffic::{CancelBy, Conduct, Part, Plan, PlanId, Role as Speaker, Tenant};
+use baton_lab::traffic::{CancelBy, Conduct, Part, Plan, PlanId, Speaker, Tenant};
 use baton_model::pages_for;
 use baton_protocol::Role;
 

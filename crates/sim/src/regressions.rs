@@ -7,7 +7,7 @@ use baton_decode::Sabotage;
 use baton_fabric::{FaultKind, FenceKind};
 use baton_gateway::{Action, ClientId, Gateway};
 use baton_lab::record::Cancel;
-use baton_lab::traffic::{self, CancelBy, Conduct, Part, Plan, PlanId};
+use baton_lab::traffic::{self, CancelBy, Conduct, Part, Plan, PlanId, Speaker};
 use baton_model::{PageLayout, Profile};
 use baton_protocol::{Member, RequestKey, Role, Tenant};
 
@@ -55,7 +55,7 @@ impl Scenario {
                 id: PlanId(self.scripts.len() as u64),
                 due: Duration::from_millis(due_ms),
                 tenant: traffic::Tenant(0),
-                prompt: vec![Part::Role(traffic::Role::User), Part::Words { seed: 0, count: 60 }],
+                prompt: vec![Part::Role(Speaker::User), Part::Words { seed: 0, count: 60 }],
                 max_tokens: 150,
                 ignore_eos: true,
                 conduct: Conduct { cancel, ..Conduct::default() },

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use baton_decode::Sabotage;
 use baton_fabric::{FaultKind, FenceKind};
-use baton_lab::traffic::{CancelBy, Conduct, Part, Plan, PlanId, Role as Speaker, Tenant};
+use baton_lab::traffic::{CancelBy, Conduct, Part, Plan, PlanId, Speaker, Tenant};
 use baton_model::{PAGE_TOKENS, Profile};
 use baton_protocol::Role;
 use rand::{Rng, SeedableRng, rngs::SmallRng};

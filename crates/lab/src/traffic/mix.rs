@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rand_distr::{Exp1, Gamma, StandardNormal};
 
-use super::{Conduct, Lane, Part, Plan, PlanId, Role, TENANTS, Tenant, derive};
+use super::{Conduct, Lane, Part, Plan, PlanId, Speaker, TENANTS, Tenant, derive};
 
 /// Plans are made ahead of the answers, so "mid-stream" and "after the answer" assume this pace.
 const TOKEN_TIME: Duration = Duration::from_millis(33);
@@ -179,7 +179,7 @@ impl Conversations {
         let tenant = self.shares.partition_point(|&share| share < point) as u32;
         let seed = self.shared_seed(Shared::SystemPrompt, tenant, 0);
         let system = Part::Words { seed, count: self.shape.system_tokens };
-        let mut prompt = vec![Part::Role(Role::System), system, Part::Role(Role::User)];
+        let mut prompt = vec![Part::Role(Speaker::System), system, Part::Role(Speaker::User)];
         if let Some(length) = self.shape.document {
             // A tenant has eight documents in use, and replaces one every 30 s.
             let number = self.now_s as u64 / 30 + self.random.random_range(0..8);
@@ -211,9 +211,9 @@ impl Conversations {
     fn plan_follow_up(&mut self, plan: &Plan) {
         let pause = Duration::from_secs_f64(self.shape.pause_s.draw(&mut self.random));
         let more = [
-            Part::Role(Role::Assistant),
+            Part::Role(Speaker::Assistant),
             Part::Answer { count: plan.max_tokens },
-            Part::Role(Role::User),
+            Part::Role(Speaker::User),
             self.message(self.shape.later_message),
         ];
         let ready = plan.due + TOKEN_TIME * plan.max_tokens + pause;

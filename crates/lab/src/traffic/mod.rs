@@ -15,7 +15,7 @@ use rand::{SeedableRng, rngs::SmallRng};
 
 pub use ideal_cache::ideal_cache_hits;
 pub use mix::Mix;
-pub use plan::{CancelBy, Conduct, Part, Plan, PlanId, Role, Tenant};
+pub use plan::{CancelBy, Conduct, Part, Plan, PlanId, Speaker, Tenant};
 pub use trace::Trace;
 
 /// Requests a second for each decode machine at load 1.0.

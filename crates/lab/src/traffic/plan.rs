@@ -37,7 +37,7 @@ pub struct Tenant(pub u32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Part {
     /// Starts a message.
-    Role(Role),
+    Role(Speaker),
     /// Random words. Of two runs with one seed, the shorter is a prefix of the longer.
     Words { seed: u64, count: u32 },
     /// What the model answers to everything before it.
@@ -45,7 +45,7 @@ pub enum Part {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
+pub enum Speaker {
     System,
     User,
     Assistant,
@@ -90,7 +90,7 @@ impl Conduct {
     }
 }
 
-impl Role {
+impl Speaker {
     fn name(self) -> &'static str {
         match self {
             Self::System => "system",
@@ -172,7 +172,7 @@ impl Plan {
                 }
             }
         }
-        tokens.push(Role::Assistant.token());
+        tokens.push(Speaker::Assistant.token());
         tokens
     }
 

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use serde::Deserialize;
 use serde_json::Value;
 
-use super::{CancelBy, Conduct, Lane, Part, Plan, PlanId, Role, Tenant, derive};
+use super::{CancelBy, Conduct, Lane, Part, Plan, PlanId, Speaker, Tenant, derive};
 
 /// Each of a line's `hash_ids` stands for this many tokens.
 const BLOCK_TOKENS: u32 = 512;
@@ -125,7 +125,7 @@ impl Trace {
 impl Line {
     /// A block with no ID gets text of its own, from the line's `index`.
     fn prompt(&self, seed: u64, index: u64) -> Vec<Part> {
-        let mut prompt = vec![Part::Role(Role::User)];
+        let mut prompt = vec![Part::Role(Speaker::User)];
         // The role is the first token of the first block, and the cue for the answer is the last.
         let (mut position, end) = (1, self.input_length.max(3) - 1);
         while position < end {
