@@ -29,11 +29,11 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value = "1")]
     pub(super) gateways: NonZero<u32>,
 
-    /// How many prefill machines.
+    /// How many prefill nodes.
     #[arg(long, value_name = "N", default_value = "2")]
     pub(super) prefill: NonZero<u32>,
 
-    /// How many decode machines. The load grows with this.
+    /// How many decode nodes. The load grows with this.
     #[arg(long, value_name = "N", default_value = "8")]
     pub(super) decode: NonZero<u32>,
 

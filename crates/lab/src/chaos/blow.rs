@@ -15,7 +15,7 @@ use crate::{
     plot::Mark,
 };
 
-/// The prompts that are sent for a blow at a prefill machine to be aimed at: three passes long.
+/// The prompts that are sent for a blow at a prefill node to be aimed at: three passes long.
 pub const AIMING_PROMPT_TOKENS: u32 = 24_000;
 
 /// By then the first pass of a long prompt has been sent, and the last has not.
@@ -35,7 +35,7 @@ pub struct Blow {
 
 #[derive(Clone, Copy, Debug)]
 pub enum Kind {
-    /// Every decode machine's NIC misbehaves, or `only` that of the one with this number.
+    /// Every decode node's NIC misbehaves, or `only` that of the one with this number.
     Nic { fault: Fault, only: Option<u32> },
     /// A process is stopped: if `aimed`, not until it is in the middle of a transfer.
     Stop { victim: Victim, harm: Harm, aimed: bool },

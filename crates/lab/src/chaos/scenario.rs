@@ -27,13 +27,13 @@ pub enum Scenario {
     Pause,
     /// Peak traffic while writes are delayed, reordered, duplicated and torn.
     BadNetwork,
-    /// A prefill machine is killed halfway through a transfer, and never comes back.
+    /// A prefill node is killed halfway through a transfer, and never comes back.
     PrefillCrash,
-    /// Prefill machines are frozen halfway through a transfer, and thawed.
+    /// Prefill nodes are frozen halfway through a transfer, and thawed.
     PrefillFreeze,
-    /// Decode machines are killed with writes outstanding, and restarted.
+    /// Decode nodes are killed with writes outstanding, and restarted.
     DecodeCrash,
-    /// Decode machines are frozen with writes outstanding, and thawed.
+    /// Decode nodes are frozen with writes outstanding, and thawed.
     DecodeFreeze,
     /// NICs are killed while they hold writes.
     NicCrash,
@@ -43,7 +43,7 @@ pub enum Scenario {
     GatewayCrash,
     /// Gateways are frozen, and thawed.
     GatewayFreeze,
-    /// Writes for a dead decode machine reach the one that has taken its address.
+    /// Writes for a dead decode node reach the one that has taken its address.
     OldIncarnation,
     /// Clients hang up and resume, send duplicates, and stop reading.
     RetryStorm,
@@ -176,7 +176,7 @@ impl Writer {
         vec![hit, Expect::NoFailure]
     }
 
-    /// Orders pile up at a frozen prefill machine, and their gateway is frozen before it can take
+    /// Orders pile up at a frozen prefill node, and their gateway is frozen before it can take
     /// them back. Decode restarts, the other gateway fills its new pool, and then prefill wakes.
     /// It must hold no connection to the old NIC, or the orders would die with that. So the NIC is
     /// killed just before, during a lull in the traffic.

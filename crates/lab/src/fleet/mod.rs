@@ -131,7 +131,7 @@ impl Fleet {
         Ok(total)
     }
 
-    /// Applies `fault` to every decode machine.
+    /// Applies `fault` to every decode node.
     pub fn inject(&self, fault: Fault) -> Result<()> {
         self.nodes_of(Role::Decode)?.iter().try_for_each(|node| node.inject(fault))
     }

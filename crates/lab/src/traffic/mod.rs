@@ -18,7 +18,7 @@ pub use mix::Mix;
 pub use plan::{CancelBy, Conduct, Part, Plan, PlanId, Speaker, Tenant};
 pub use trace::Trace;
 
-/// Requests a second for each decode machine at load 1.0.
+/// Requests a second for each decode node at load 1.0.
 pub const PEAK_RATE: f64 = 20.0;
 
 /// In all traffic but a trace, which names its own.

@@ -33,13 +33,13 @@ pub(crate) struct Args {
     /// How many gateways. [default: 1]
     #[arg(long, value_name = "N")]
     gateways: Option<NonZero<usize>>,
-    /// How many prefill machines. [default: 2]
+    /// How many prefill nodes. [default: 2]
     #[arg(long, value_name = "N")]
     prefill: Option<NonZero<usize>>,
-    /// How many decode machines. [default: 8]
+    /// How many decode nodes. [default: 8]
     #[arg(long, value_name = "N")]
     decode: Option<NonZero<usize>>,
-    /// The size of each machine's pool. [default: 250000]
+    /// The size of each node's pool. [default: 250000]
     #[arg(long, value_name = "N")]
     pages: Option<NonZero<u32>>,
     /// The size of a page. Answers do not depend on it, and the simulator's memory does.
@@ -48,7 +48,7 @@ pub(crate) struct Args {
     /// How a NIC closes a ticket: `revoke` or `drain`.
     #[arg(long, default_value_t)]
     fence: FenceKind,
-    /// In units of 20 requests a second for each decode machine.
+    /// In units of 20 requests a second for each decode node.
     #[arg(long, default_value_t = 1.0)]
     load: f64,
     /// What to send.
@@ -174,7 +174,7 @@ impl Args {
 
     fn setup(&self) -> Setup {
         let pages = self.pages.map_or(250_000, NonZero::get);
-        // Peak traffic holds about 22,000 pages on a decode machine.
+        // Peak traffic holds about 22,000 pages on a decode node.
         let is_squeezed = self.is(Failure::PoolFull) && self.pages.is_none();
         Setup {
             gateways: self.gateways.map_or(1, NonZero::get),

@@ -37,15 +37,15 @@ pub struct FleetArgs {
     #[arg(long, value_name = "N", default_value_t = 1)]
     gateways: u32,
 
-    /// How many prefill machines.
+    /// How many prefill nodes.
     #[arg(long, value_name = "N", default_value_t = 2)]
     prefill: u32,
 
-    /// How many decode machines. With --url, or on a host with none, --load is reckoned for these.
+    /// How many decode nodes. With --url, or on a host with none, --load is reckoned for these.
     #[arg(long, value_name = "N", default_value_t = 8)]
     decode: u32,
 
-    /// The size of each machine's pool.
+    /// The size of each node's pool.
     #[arg(long, value_name = "N", default_value_t = 250_000)]
     pages: u32,
 
@@ -90,7 +90,7 @@ impl FleetArgs {
         self.called(fleet).map_or(Ok(self.url.clone()), Fleet::gateways)
     }
 
-    /// How many decode machines --load is reckoned for.
+    /// How many decode nodes --load is reckoned for.
     pub fn decode_machines(&self, fleet: Option<&Fleet>) -> Result<usize> {
         let listed = match self.called(fleet) {
             Some(fleet) => fleet.nodes_of(Role::Decode)?.len(),

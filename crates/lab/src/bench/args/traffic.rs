@@ -36,7 +36,7 @@ pub struct TrafficArgs {
     #[arg(long, value_name = "N", default_value = "256")]
     output_tokens: NonZero<u32>,
 
-    /// In units of 20 requests a second for each decode machine. [default: 1.0]
+    /// In units of 20 requests a second for each decode node. [default: 1.0]
     #[arg(long, value_parser = rate)]
     load: Option<f64>,
 
@@ -133,7 +133,7 @@ impl TrafficArgs {
         }
     }
 
-    /// Requests a second over all shards, for a fleet with so many `decode` machines.
+    /// Requests a second over all shards, for a fleet with so many `decode` nodes.
     pub fn rate(&self, traffic: &Traffic, decode: usize) -> f64 {
         match (self.rate, self.load, traffic) {
             (Some(rate), ..) => rate,

@@ -47,7 +47,7 @@ impl Pause {
 
 impl Judge<'_> {
     /// The model's time is for all the paused requests' tokens, shared evenly by the prefill
-    /// machines that are left.
+    /// nodes that are left.
     pub(super) fn pauses(&mut self) {
         for struck in &self.history.struck {
             let Kind::Stop { victim, harm, .. } = struck.kind else { continue };
@@ -55,8 +55,8 @@ impl Judge<'_> {
             let records = self.history.tally.records.iter();
             let paused: Vec<_> = records.filter_map(|record| Pause::of(record, blow)).collect();
             let times = || paused.iter().map(Pause::prefill_time);
-            let machines = self.script.prefill - u32::from(matches!(victim, Victim::Prefill(_)));
-            let model = times().fold(times().sum::<Duration>() / machines, Duration::max);
+            let nodes = self.script.prefill - u32::from(matches!(victim, Victim::Prefill(_)));
+            let model = times().fold(times().sum::<Duration>() / nodes, Duration::max);
             let longest = paused.iter().map(|pause| pause.length).max().unwrap_or_default();
             let limit = match harm {
                 Harm::Kill => PAUSE_AFTER_KILL_MAX,
