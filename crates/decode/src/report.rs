@@ -67,7 +67,7 @@ impl<M: Memory> Decode<M> {
     #[rustfmt::skip]
     pub(crate) fn metrics(&self, now: Duration, metrics: &mut Metrics) {
         let counters = &self.counters;
-        metrics.gauges(("pages", "state"), "Pages of the pool, by state", self.pages_by_state());
+        metrics.gauges("pages", "state", "Pages of the pool, by state", self.pages_by_state());
         metrics.gauge("streams", "Streams in the batch", self.batch.len());
         metrics.gauge("nic_writes_delayed", "Writes that an injected fault is holding", counters.writes_delayed);
         metrics.gauge("quarantine_tickets", "Tickets that are waiting for proof", self.quarantined.len());

@@ -56,7 +56,7 @@ impl Gateway {
         metrics.gauge("requests_waiting", "New requests that are waiting for room", self.backlog.waiting);
         metrics.gauge("requests_stuck", "Requests with two faults or more since their last token", self.backlog.stuck);
         metrics.gauge("request_ids_known", "IDs remembered for retries", self.ledger.ids());
-        metrics.counters(("requests", "outcome"), "Requests that have ended", counters.outcomes());
+        metrics.counters("requests", "outcome", "Requests that have ended", counters.outcomes());
         metrics.counter("streams_moved", "Attempts given up after a fault, and started again", counters.streams_moved);
         metrics.counter("token_runs_out_of_order", "Runs of tokens refused for not being next in their answer", counters.runs_out_of_order);
         metrics.counter("cancels_unconfirmed", "Cancels that some gateway did not acknowledge in time", counters.cancels_unconfirmed);

@@ -16,7 +16,7 @@ pub(crate) struct Counters {
 impl Prefill {
     #[rustfmt::skip]
     pub(crate) fn metrics(&self, metrics: &mut Metrics) {
-        metrics.gauges(("prefill_pages", "state"), "Pages of prefill's pool, by state", self.pages_by_state());
+        metrics.gauges("prefill_pages", "state", "Pages of prefill's pool, by state", self.pages_by_state());
         metrics.gauge("prefill_prompts", "Prompts that are queued, being computed or being sent", self.jobs.len());
         metrics.counter("prompt_tokens", "Prompt tokens accepted", self.counters.prompt_tokens);
         metrics.counter("prefix_cache_hits", "Prompt tokens found in the cache", self.counters.cached_tokens);

@@ -63,7 +63,8 @@ impl Metrics {
     /// One series for each value of the one label.
     pub fn counters(
         &mut self,
-        (name, label): (&str, &'static str),
+        name: &str,
+        label: &'static str,
         help: &str,
         values: impl IntoIterator<Item = (&'static str, u64)>,
     ) {
@@ -73,7 +74,8 @@ impl Metrics {
     /// As [`Metrics::counters`].
     pub fn gauges(
         &mut self,
-        (name, label): (&str, &'static str),
+        name: &str,
+        label: &'static str,
         help: &str,
         values: impl IntoIterator<Item = (&'static str, usize)>,
     ) {
