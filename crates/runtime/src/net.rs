@@ -2,8 +2,10 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::time::Duration;
 
+use nix::{setsockopt_impl, sockopt_impl};
 use rustix::net::sockopt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
@@ -20,12 +22,20 @@ const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// A new connection recovers at once.
 const INTERNAL_SILENCE_MAX: Duration = Duration::from_secs(5);
 
+/// Linux waits 200 ms before it sends a lone lost packet again, which is all that a cancel has. This
+/// is still longer than it delays an acknowledgement.
+const RESEND_AFTER_MIN: Duration = Duration::from_millis(50);
+
+const TCP_RTO_MIN_US: i32 = 45;
+sockopt_impl!(ResendAfterMin, SetOnly, libc::IPPROTO_TCP, TCP_RTO_MIN_US, usize);
+
 /// `flag` names the option that set the address, for the error message.
 pub fn listen(flag: &str, address: SocketAddr) -> io::Result<TcpListener> {
     let bind = || {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.set_nodelay(true)?;
+        resend_soon(&socket);
         socket.bind(address)?;
         socket.listen(BACKLOG_CONNECTIONS)
     };
@@ -52,6 +62,7 @@ pub async fn dial(address: &str, secret: &Secret, purpose: Purpose) -> io::Resul
     let connect = async {
         let mut stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
+        resend_soon(&stream);
         give_up_after(&stream, INTERNAL_SILENCE_MAX)?;
         secret.introduce(&mut stream, purpose).await?;
         Ok(stream)
@@ -90,6 +101,12 @@ pub fn give_up_after(stream: &TcpStream, silence: Duration) -> io::Result<()> {
     sockopt::set_socket_keepalive(stream, true)?;
     sockopt::set_tcp_keepidle(stream, KEEP_ALIVE_AFTER)?;
     Ok(sockopt::set_tcp_keepintvl(stream, KEEP_ALIVE_INTERVAL)?)
+}
+
+/// Connections inherit this from their listener. Kernels before 6.15 refuse it, and keep to 200 ms.
+fn resend_soon(socket: &impl AsFd) {
+    let microseconds = RESEND_AFTER_MIN.as_micros() as usize;
+    _ = nix::sys::socket::setsockopt(socket, ResendAfterMin, &microseconds);
 }
 
 /// Connections break all the time. Only a peer that talks nonsense needs an operator.
