@@ -4,6 +4,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use baton_model::{Finish, PackedWords};
 use baton_protocol::{BodyDigest, Log, NodeId, RequestKey, Tenant};
 use smallvec::SmallVec;
 
@@ -24,8 +25,7 @@ const HOLDERS_MAX: usize = 4;
 #[derive(Default)]
 pub(crate) struct Ledger {
     ids: Expiring<Known>,
-    /// With the body that it answers, because a log may outlive an ID that was forgotten early.
-    logs: Expiring<(BodyDigest, Log)>,
+    logs: Expiring<PackedLog>,
     logged_words: usize,
     /// With the tenant, if the cancel counts against its quota.
     cancels: Expiring<Option<Tenant>>,
@@ -38,13 +38,27 @@ pub(crate) struct Known {
     pub(crate) holders: SmallVec<[NodeId; 2]>,
 }
 
+/// A minute of logs is a large part of a busy gateway's memory, and few are ever read.
+struct PackedLog {
+    /// The body that it answers, because a log may outlive an ID that was forgotten early.
+    body: BodyDigest,
+    words: PackedWords,
+    finish: Option<Finish>,
+    cached_tokens: u32,
+}
+
 impl Ledger {
     pub(crate) fn known(&self, now: Duration, key: RequestKey) -> Option<&Known> {
         self.ids.get(now, key)
     }
 
-    pub(crate) fn log(&self, now: Duration, key: RequestKey, body: BodyDigest) -> Option<&Log> {
-        self.logs.get(now, key).filter(|(answered, _)| *answered == body).map(|(_, log)| log)
+    pub(crate) fn log(&self, now: Duration, key: RequestKey, body: BodyDigest) -> Option<Log> {
+        let log = self.logs.get(now, key).filter(|log| log.body == body)?;
+        Some(Log {
+            words: log.words.to_vec(),
+            finish: log.finish,
+            cached_tokens: log.cached_tokens,
+        })
     }
 
     pub(crate) fn is_cancelled(&self, now: Duration, key: RequestKey) -> bool {
@@ -56,12 +70,10 @@ impl Ledger {
         now: Duration,
         key: RequestKey,
         body: BodyDigest,
-        mut log: Log,
+        Log { words, finish, cached_tokens }: Log,
     ) {
         self.remember(now, now + MEMORY, key, body);
-        // Shrunk in place, it would pin the middle of a larger hole in the heap for a minute.
-        log.words = log.words.to_vec();
-        let log = (body, log);
+        let log = PackedLog { body, words: PackedWords::new(&words), finish, cached_tokens };
         self.logged_words += weight(&log);
         self.logged_words -= self.logs.insert(now + MEMORY, key, log).as_ref().map_or(0, weight);
         while self.logged_words > LOGGED_WORDS_MAX {
@@ -144,8 +156,8 @@ impl Ledger {
     }
 }
 
-fn weight((_, log): &(BodyDigest, Log)) -> usize {
-    log.words.len() + LOG_OVERHEAD_WORDS
+fn weight(log: &PackedLog) -> usize {
+    log.words.count() + LOG_OVERHEAD_WORDS
 }
 
 /// A map whose entries expire. It is a tree, because a hash table of this size stops the gateway

@@ -316,7 +316,7 @@ impl Gateway {
     }
 
     fn new_request(&mut self, now: Duration, chat: Chat) -> Box<Request> {
-        let log = self.ledger.log(now, chat.key, chat.body).cloned().unwrap_or_default();
+        let log = self.ledger.log(now, chat.key, chat.body).unwrap_or_default();
         self.shares.opened(chat.tenant, chat.prompt.len());
         let mut request =
             Box::new(Request::new(now, self.next_serial(), chat, log, &mut self.popularity));

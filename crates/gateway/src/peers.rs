@@ -173,8 +173,9 @@ impl Gateway {
             }
             Call::Recall { key, body } => {
                 let open = self.requests.get(&key).filter(|request| request.chat.body == body);
-                let log = open.map(|request| &request.log).or(self.ledger.log(now, key, body));
-                Reply::Recalled { key, body, log: log.cloned().unwrap_or_default() }
+                let log = open.map(|request| request.log.clone());
+                let log = log.or_else(|| self.ledger.log(now, key, body)).unwrap_or_default();
+                Reply::Recalled { key, body, log }
             }
             Call::Cancel { serial, tenant, key } => {
                 Reply::Cancelled { serial, cancelled: self.cancel_here(now, tenant, key) }

@@ -11,7 +11,7 @@ mod token;
 pub use page::{BadPageBytes, PAGE_TOKENS, PageLayout, pages_for};
 pub use profile::{PASS_TOKENS_MAX, Profile};
 pub use reference::Reference;
-pub use token::{Finish, Prompt, TokenId, Word};
+pub use token::{Finish, PackedWords, Prompt, TokenId, Word};
 
 /// The model's name in the API.
 pub const NAME: &str = "baton-fake";

@@ -47,8 +47,10 @@ impl Prompt {
 pub struct Word(u32);
 
 impl Word {
+    const BITS: u32 = 18;
+
     pub(crate) const fn from_hash(hash: u64) -> Self {
-        Self(hash as u32 & 0x3_ffff)
+        Self(hash as u32 & ((1 << Self::BITS) - 1))
     }
 
     pub const fn bits(self) -> u32 {
@@ -72,6 +74,35 @@ impl Word {
     }
 }
 
+/// Words at rest, with no unused bits: four in nine bytes.
+#[derive(Debug)]
+pub struct PackedWords {
+    fours: Box<[[u8; 9]]>,
+    count: usize,
+}
+
+impl PackedWords {
+    pub fn new(words: &[Word]) -> Self {
+        let pack = |four: &[Word]| {
+            let bits = four.iter().rfold(0, |bits, word| bits << Word::BITS | u128::from(word.0));
+            *bits.to_le_bytes().first_chunk().expect("nine of sixteen")
+        };
+        Self { fours: words.chunks(4).map(pack).collect(), count: words.len() }
+    }
+
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    pub fn to_vec(&self) -> Vec<Word> {
+        let unpack = |four: &[u8; 9]| {
+            let bits = four.iter().rfold(0, |bits, &byte| bits << 8 | u128::from(byte));
+            [0, 1, 2, 3].map(|place| Word::from_hash((bits >> (place * Word::BITS)) as u64))
+        };
+        self.fours.iter().flat_map(unpack).take(self.count).collect()
+    }
+}
+
 /// Why an answer ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -85,6 +116,20 @@ impl Finish {
         match self {
             Self::Stop => "stop",
             Self::Length => "length",
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn packed_words_come_back_as_they_were() {
+        let hashes = [u64::MAX, 0].into_iter().chain((1..12).map(crate::mix));
+        let words: Vec<Word> = hashes.map(Word::from_hash).collect();
+        for count in 0..=words.len() {
+            assert_eq!(PackedWords::new(&words[..count]).to_vec(), words[..count]);
         }
     }
 }
