@@ -24,6 +24,10 @@ const EXCESS_STEP_MAX: Duration = Duration::from_micros(48_600);
 /// For a stream that has lost its machine, slow is better than stopped.
 const RUNNING_STEP_MAX: Duration = Duration::from_millis(80);
 
+/// A long stream that needs a new home would never find room if short prompts took every page as
+/// it came free. Its gateway asks again well within this time.
+const ROOM_SAVED_FOR: Duration = Duration::from_millis(200);
+
 /// The bound that is left when steps take no time.
 const STREAMS_MAX: usize = 4096;
 
@@ -62,6 +66,7 @@ pub struct Decode<M> {
     pub(crate) nic: NicHealth,
     pub(crate) batch: Batch,
     pub(crate) callers: BTreeSet<CallerId>,
+    saves_room_until: Duration,
     pub(crate) draining: bool,
     pub(crate) keys: StdRng,
     pub(crate) counters: Counters,
@@ -83,6 +88,7 @@ impl<M: Memory> Decode<M> {
             nic: NicHealth::default(),
             batch: Batch::default(),
             callers: BTreeSet::new(),
+            saves_room_until: Duration::ZERO,
             draining: false,
             keys,
             counters: Counters::default(),
@@ -148,15 +154,18 @@ impl<M: Memory> Decode<M> {
     }
 
     fn reserve(&mut self, now: Duration, caller: CallerId, reserve: Reserve) {
-        let attempt = reserve.attempt;
-        let opened = self.admit(&reserve).and_then(|()| self.open(now, caller, reserve));
+        let Reserve { attempt, priority, .. } = reserve;
+        let opened = self.admit(now, &reserve).and_then(|()| self.open(now, caller, reserve));
         if let Err(refusal) = opened {
+            if (priority, refusal) == (Priority::Running, Refusal::NoRoom) {
+                self.saves_room_until = now + ROOM_SAVED_FOR;
+            }
             self.report_load(caller);
             self.reply(caller, Reply::Refused { attempt, refusal });
         }
     }
 
-    fn admit(&self, reserve: &Reserve) -> Result<(), Refusal> {
+    fn admit(&self, now: Duration, reserve: &Reserve) -> Result<(), Refusal> {
         let tokens = reserve.tokens as usize;
         // The last token is never stored.
         let certain_growth =
@@ -168,9 +177,10 @@ impl<M: Memory> Decode<M> {
         }
         // Pages are grown as they are needed, because most clients ask for far more tokens than
         // they get. New requests leave a little for that, and nothing while a stream is waiting.
+        let is_stream_waiting = self.batch.is_starved() || now < self.saves_room_until;
         let growth = self.requests().min(self.pool.size() / 50);
         let (step_max, spare_pages) = match reserve.priority {
-            Priority::Excess | Priority::New if self.batch.is_starved() => {
+            Priority::Excess | Priority::New if is_stream_waiting => {
                 return Err(Refusal::Busy);
             }
             Priority::Excess if self.requests() > 0 => {
