@@ -1,6 +1,6 @@
 //! Which part of a prompt decides its prefill node.
 //!
-//! Routing by a prompt's start would put a popular system prompt's traffic on one machine, and
+//! Routing by a prompt's start would put a popular system prompt's traffic on one node, and
 //! routing by all of it would separate a conversation's turns. So the *affinity* is the shortest
 //! prefix that is not popular. A popular prefix soon gets cached everywhere by itself, and what
 //! follows it names the conversation. Gateways see the same mix of traffic, so they agree on what
@@ -61,7 +61,7 @@ impl Popularity {
     }
 
     /// Two rows, because among a few hundred popular prefixes some pair shares a counter, and the
-    /// loser's whole traffic would go to one machine.
+    /// loser's whole traffic would go to one node.
     fn count(&mut self, prefix: u64) -> u16 {
         let [first, second, tag] = [0, 16, 32].map(|shift| (prefix >> shift) as u16);
         let [first, second] = [usize::from(first), ROW_COUNTERS + usize::from(second)];

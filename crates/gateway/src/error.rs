@@ -76,7 +76,7 @@ impl Error {
     pub(crate) const STOPPING: Self =
         Code::Unavailable.because("This gateway is stopping. Retry through another.");
     pub(crate) const NO_WORKERS: Self =
-        Code::Unavailable.because("No prefill or no decode machine is working. Try again later.");
+        Code::Unavailable.because("No prefill or no decode node is working. Try again later.");
     pub(crate) const OTHER_BODY: Self =
         Code::Conflict.because("This request ID was used with another body. Choose a new ID.");
     pub(crate) const FOREIGN_EVENT: Self =

@@ -6,6 +6,8 @@
 mod affinity;
 pub mod api;
 mod attempts;
+mod cancels;
+mod claims;
 mod clients;
 mod error;
 mod event_id;
@@ -15,7 +17,8 @@ mod inbox;
 mod ledger;
 mod node;
 pub mod otlp;
-mod peers;
+mod retries;
+
 mod report;
 mod request;
 mod routing;

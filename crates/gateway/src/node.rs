@@ -6,17 +6,19 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_protocol::{AttemptId, Call, CallerId, Member, NodeId, Reply, RequestKey};
+use baton_protocol::{AttemptId, Call, CallerId, Load, Member, NodeId, Reply, RequestKey};
 use rustc_hash::FxHashMap;
 
 use crate::affinity::Popularity;
-use crate::attempts::Backlog;
+use crate::cancels::PendingCancel;
+use crate::claims::Claim;
 use crate::clients::Clients;
 use crate::fairness::Shares;
 use crate::fleet::{Fleet, LinkId};
 use crate::inbox::{Inbox, News};
 use crate::ledger::Ledger;
-use crate::peers::{Claim, PendingCancel};
+use crate::retries::Backlog;
+
 use crate::request::{Chat, ClientId, Reader, Request, Update};
 use crate::story::Marks;
 use crate::{Code, Counters, Cursor, Error};
@@ -189,6 +191,36 @@ impl Gateway {
             }
         }
         self.read_inbox(now);
+    }
+
+    /// Another gateway calls.
+    pub fn call(&mut self, now: Duration, caller: CallerId, call: Call) {
+        let reply = match call {
+            Call::Hello(member) => {
+                self.callers.insert(caller, member.id());
+                self.fleet.greeted_by(now, member);
+                if !self.draining {
+                    return;
+                }
+                Reply::Draining
+            }
+            Call::Ping => Reply::Load(Load::default()),
+            Call::Claim { key, body } => {
+                Reply::Claimed { key, claimed: self.judge_claim(now, caller, key, body) }
+            }
+            Call::Recall { key, body } => {
+                Reply::Recalled { key, body, log: self.log_for(now, key, body) }
+            }
+            Call::Cancel { serial, tenant, key } => {
+                Reply::Cancelled { serial, cancelled: self.cancel_here(now, tenant, key) }
+            }
+            Call::Reserve(_) | Call::Prefill(_) | Call::Abort(_) => return,
+        };
+        self.actions.push(Action::Reply(caller, reply));
+    }
+
+    pub fn hang_up(&mut self, caller: CallerId) {
+        self.callers.remove(&caller);
     }
 
     pub fn tick(&mut self, now: Duration) {

@@ -11,8 +11,9 @@ use baton_protocol::{BodyDigest, Log, Priority, RequestKey, Tenant};
 use smallvec::SmallVec;
 
 use crate::affinity::{Affinity, Popularity};
-use crate::attempts::{Attempt, Retries};
-use crate::peers::{Claim, Recall};
+use crate::attempts::Attempt;
+use crate::claims::{Claim, Recall};
+use crate::retries::Retries;
 use crate::{Cursor, Error, EventId};
 
 /// One connection's wait for one reply. The caller numbers them, and never reuses a number.

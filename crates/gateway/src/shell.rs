@@ -7,7 +7,6 @@ use std::time::Duration;
 use baton_cluster::{Callee, Callers};
 use baton_protocol::{Call, CallerId, Member, Reply, RequestKey, Tenant};
 use baton_runtime::{Driver, Link, Metrics, Pump, Purpose, Secret, Shell, admin::Admin, net};
-
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 

@@ -17,7 +17,7 @@ use crate::{ClientId, Code, Error, Gateway, Update};
 
 /// The start of a stage of an attempt, or its early end.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Turn {
+pub(crate) enum Milestone {
     Reserve,
     Prefill,
     Transfer,
@@ -28,11 +28,11 @@ pub(crate) enum Turn {
 
 pub(crate) struct Mark {
     pub(crate) at: Duration,
-    pub(crate) turn: Turn,
+    pub(crate) milestone: Milestone,
     pub(crate) node: Arc<str>,
 }
 
-/// The turns that the gateway has taken since they were last collected. By default it keeps none.
+/// The milestones passed since they were last collected. By default it keeps none.
 #[derive(Default)]
 pub(crate) struct Marks {
     pub(crate) keeps_moves: bool,
@@ -41,13 +41,20 @@ pub(crate) struct Marks {
 }
 
 impl Gateway {
-    pub(crate) fn mark(&mut self, now: Duration, request: &Request, turn: Turn, link: LinkId) {
+    pub(crate) fn mark(
+        &mut self,
+        now: Duration,
+        request: &Request,
+        milestone: Milestone,
+        link: LinkId,
+    ) {
         let Marks { keeps_moves, keeps_stages, fresh } = &mut self.marks;
-        let is_kept = if matches!(turn, Turn::Moved(_)) { keeps_moves } else { keeps_stages };
+        let is_kept =
+            if matches!(milestone, Milestone::Moved(_)) { keeps_moves } else { keeps_stages };
         if *is_kept {
             let peer = self.fleet.peers.get(&link.node);
             let node = peer.map(|peer| peer.member.name.clone()).unwrap_or_default();
-            let mark = |client| (client, Mark { at: now, turn, node: node.clone() });
+            let mark = |client| (client, Mark { at: now, milestone, node: node.clone() });
             fresh.extend(request.readers.iter().map(|reader| mark(reader.client)));
         }
     }
@@ -85,7 +92,7 @@ impl Stories {
 
     pub(crate) fn mark(&mut self, client: ClientId, mark: Mark) {
         let Some(Story { id, trace, .. }) = self.open.get_mut(&client) else { return };
-        if let Turn::Moved(reason) = mark.turn {
+        if let Milestone::Moved(reason) = mark.milestone {
             info!(request_id = &**id, from = &*mark.node, reason, "stream moved");
         }
         if let Some(trace) = trace {

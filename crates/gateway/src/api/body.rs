@@ -8,7 +8,6 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::Body;
 use parking_lot::Mutex;
-
 use tokio::time::timeout;
 
 use crate::{Code, Error};

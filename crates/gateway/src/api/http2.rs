@@ -58,13 +58,13 @@ pub(super) async fn serve(
             Some(())
         };
         tokio::select! {
-                   accepted = connection.accept() => {
-                       let (request, reply) = accepted?.ok()?;
-                       streams.spawn(respond(request, reply, lane, api.clone()));
-                   }
-                   in_use = next => in_use?,
-        Ok(()) = closing.changed() => connection.graceful_shutdown(),
-               }
+            accepted = connection.accept() => {
+                let (request, reply) = accepted?.ok()?;
+                streams.spawn(respond(request, reply, lane, api.clone()));
+            }
+            in_use = next => in_use?,
+            Ok(()) = closing.changed() => connection.graceful_shutdown(),
+        }
     }
 }
 

@@ -7,10 +7,8 @@ use baton_runtime::Driver;
 use bytes::Bytes;
 use http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use http::{HeaderMap, HeaderValue, Method, Request, StatusCode};
-
 use percent_encoding::percent_decode_str;
 use serde_json::json;
-
 use tokio::time::{Instant, timeout};
 
 use super::answer::Answer;
@@ -35,7 +33,6 @@ const INLINE_PARSE_BYTES_MAX: usize = 256 << 10;
 pub(super) struct Api {
     keys: ApiKeys,
     driver: Driver<GatewayShell>,
-
     bodies: body::Budget,
 }
 

@@ -6,7 +6,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::{Finished, Trace};
-use crate::story::{Mark, Turn};
+use crate::story::{Mark, Milestone};
 use crate::{Code, Update};
 
 /// The protocol's numbers for two kinds of span, and for a failure.
@@ -88,15 +88,15 @@ impl Finished {
 
     /// The stage that `mark` begins, if it begins one.
     fn stage(&self, root: &Span, mark: &Mark, next: Option<&Mark>) -> Option<Span> {
-        let name = match mark.turn {
-            Turn::Reserve => "reserve",
-            Turn::Prefill => "prefill",
-            Turn::Transfer => "transfer",
-            Turn::Decode => "decode",
-            Turn::Moved(_) => return None,
+        let name = match mark.milestone {
+            Milestone::Reserve => "reserve",
+            Milestone::Prefill => "prefill",
+            Milestone::Transfer => "transfer",
+            Milestone::Decode => "decode",
+            Milestone::Moved(_) => return None,
         };
-        let status = match next.map(|next| next.turn) {
-            Some(Turn::Moved(reason)) => Some(json!({"code": FAILED, "message": reason})),
+        let status = match next.map(|next| next.milestone) {
+            Some(Milestone::Moved(reason)) => Some(json!({"code": FAILED, "message": reason})),
             _ => None,
         };
         Some(Span {

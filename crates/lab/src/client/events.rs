@@ -27,12 +27,12 @@ pub struct Events {
     buffer: Vec<u8>,
     consumed: usize,
     last_id: Vec<u8>,
-    frame: Frame,
+    template: Template,
 }
 
 /// An event that held content and nothing else, with the content cut out at `split`.
 #[derive(Default)]
-struct Frame {
+struct Template {
     bytes: Vec<u8>,
     split: usize,
 }
@@ -111,14 +111,14 @@ impl Events {
                     self.last_id.extend_from_slice(id);
                 }
                 if let Some(data) = data {
-                    return Some(self.frame.read(&self.buffer[data]));
+                    return Some(self.template.read(&self.buffer[data]));
                 }
             }
         }
     }
 }
 
-impl Frame {
+impl Template {
     fn read<'a>(&mut self, data: &'a [u8]) -> Event<'a> {
         let (before, after) = self.bytes.split_at(self.split);
         if !before.is_empty()

@@ -54,7 +54,7 @@ pub enum Protocol {
     },
 }
 
-pub struct Pool {
+pub struct Connections {
     endpoint: Endpoint,
     protocol: Protocol,
     idle: RefCell<Vec<http1::SendRequest<Full<Bytes>>>>,
@@ -72,7 +72,7 @@ pub enum Lease {
     Stream { _connection: Rc<Shared> },
 }
 
-impl Pool {
+impl Connections {
     pub fn new(endpoint: Endpoint, protocol: Protocol) -> Self {
         let (idle, shared, cursor) = Default::default();
         Self { endpoint, protocol, idle, shared, cursor }

@@ -1,11 +1,9 @@
-//! Retries and cancels across gateways, with no shared database.
+//! Retries across gateways, with no shared database.
 //!
-//! A request runs on the gateway that its client reached, so no token takes an extra hop.
-//!
-//! - It is *claimed* at its two homes, which every gateway can work out from its key. They turn
-//!   away a clash of IDs, and tell a retry where it ran before, so that it can *recall* the log.
-//!   If they cannot be reached, the request runs anyway, and is still right.
-//! - A cancel goes to every gateway. Cancels are rare, and that way no change of homes can lose one.
+//! A request runs on the gateway that its client reached, so no token takes an extra hop. It is
+//! *claimed* at its two homes, which every gateway can work out from its key. They turn away a clash
+//! of IDs, and tell a retry where it ran before, so that it can *recall* the log. If they cannot be
+//! reached, the request runs anyway, and is still right.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -13,16 +11,15 @@ use std::time::Duration;
 
 use baton_model::mix;
 use baton_protocol::{
-    BodyDigest, Call, CallerId, Cancelled, Claimed, Load, Log, NodeId, Priority, Reply, RequestKey,
-    Role, Tenant,
+    BodyDigest, Call, CallerId, Claimed, Log, NodeId, Priority, RequestKey, Role,
 };
 use smallvec::SmallVec;
 
+use crate::Error;
 use crate::fleet::{Fleet, LinkId};
 use crate::ledger::MEMORY;
-use crate::node::{Action, Gateway};
-use crate::request::{ClientId, Request};
-use crate::{Code, Error, Update};
+use crate::node::Gateway;
+use crate::request::Request;
 
 /// With two, a gateway can join, leave or restart without an ID being forgotten.
 const HOMES: usize = 2;
@@ -30,10 +27,6 @@ const HOMES: usize = 2;
 const CLAIM_WAIT_MAX: Duration = Duration::from_millis(300);
 const CLAIM_RENEWAL: Duration = Duration::from_secs(15);
 const RECALL_WAIT_MAX: Duration = Duration::from_millis(400);
-
-/// The client has its answer within 200 ms: this, and its own round trip through a busy machine.
-const CANCEL_WAIT_MAX: Duration = Duration::from_millis(110);
-const PENDING_CANCELS_MAX: usize = 4096;
 
 type Nodes = SmallVec<[NodeId; HOMES]>;
 
@@ -48,15 +41,6 @@ pub(crate) enum Claim {
 pub(crate) struct Recall {
     holders: Nodes,
     until: Duration,
-}
-
-pub(crate) struct PendingCancel {
-    tenant: Tenant,
-    key: RequestKey,
-    unheard: BTreeSet<NodeId>,
-    outcome: Cancelled,
-    since: Duration,
-    pub(crate) until: Duration,
 }
 
 impl Claim {
@@ -128,67 +112,6 @@ impl Fleet {
 }
 
 impl Gateway {
-    /// A client asks to cancel a request, which may be running anywhere.
-    pub fn cancel(&mut self, now: Duration, client: ClientId, tenant: Tenant, key: RequestKey) {
-        let outcome = self.cancel_here(now, tenant, key);
-        if !self.fleet.knows_the_gateways {
-            let error = Code::Unavailable.because("This gateway does not know the others yet.");
-            return self.actions.push(Action::CancelDone(client, Err(error)));
-        }
-        let unheard: BTreeSet<NodeId> =
-            self.fleet.with_role(Role::Gateway).map(|peer| peer.id.node).collect();
-        for &node in &unheard {
-            if let Some(link) = self.fleet.link_to(node) {
-                self.fleet.ask(
-                    now,
-                    link,
-                    Call::Cancel { serial: client.0, tenant, key },
-                    &mut self.actions,
-                );
-            }
-        }
-        let wait =
-            if self.cancels.len() < PENDING_CANCELS_MAX { CANCEL_WAIT_MAX } else { Duration::ZERO };
-        self.cancels.insert(
-            client,
-            PendingCancel { tenant, key, unheard, outcome, since: now, until: now + wait },
-        );
-        self.settle_cancel(now, client);
-    }
-
-    /// Another gateway calls.
-    pub fn call(&mut self, now: Duration, caller: CallerId, call: Call) {
-        let reply = match call {
-            Call::Hello(member) => {
-                self.callers.insert(caller, member.id());
-                self.fleet.greeted_by(now, member);
-                if !self.draining {
-                    return;
-                }
-                Reply::Draining
-            }
-            Call::Ping => Reply::Load(Load::default()),
-            Call::Claim { key, body } => {
-                Reply::Claimed { key, claimed: self.judge_claim(now, caller, key, body) }
-            }
-            Call::Recall { key, body } => {
-                let open = self.requests.get(&key).filter(|request| request.chat.body == body);
-                let log = open.map(|request| request.log.clone());
-                let log = log.or_else(|| self.ledger.log(now, key, body)).unwrap_or_default();
-                Reply::Recalled { key, body, log }
-            }
-            Call::Cancel { serial, tenant, key } => {
-                Reply::Cancelled { serial, cancelled: self.cancel_here(now, tenant, key) }
-            }
-            Call::Reserve(_) | Call::Prefill(_) | Call::Abort(_) => return,
-        };
-        self.actions.push(Action::Reply(caller, reply));
-    }
-
-    pub fn hang_up(&mut self, caller: CallerId) {
-        self.callers.remove(&caller);
-    }
-
     pub(crate) fn known_body(&self, now: Duration, key: RequestKey) -> Option<BodyDigest> {
         let open = self.requests.get(&key).map(|request| request.chat.body);
         open.or_else(|| self.ledger.known(now, key).map(|known| known.body))
@@ -240,7 +163,7 @@ impl Gateway {
         homes.iter().map(|home| home.node).collect()
     }
 
-    fn judge_claim(
+    pub(crate) fn judge_claim(
         &mut self,
         now: Duration,
         caller: CallerId,
@@ -299,6 +222,13 @@ impl Gateway {
         }
     }
 
+    /// What this gateway has of that answer, for another that is resuming it.
+    pub(crate) fn log_for(&self, now: Duration, key: RequestKey, body: BodyDigest) -> Log {
+        let open = self.requests.get(&key).filter(|request| request.chat.body == body);
+        let log = open.map(|request| request.log.clone());
+        log.or_else(|| self.ledger.log(now, key, body)).unwrap_or_default()
+    }
+
     pub(crate) fn recalled(
         &mut self,
         now: Duration,
@@ -320,75 +250,5 @@ impl Gateway {
             }
             request.stop_awaiting_holder(holder.node);
         });
-    }
-
-    fn cancel_here(&mut self, now: Duration, tenant: Tenant, key: RequestKey) -> Cancelled {
-        let is_known = self.known_body(now, key).is_some();
-        self.update(now, key, |gateway, request| gateway.fail(request, &Error::CANCELLED));
-        let unread = self.clients.finished_with(key);
-        self.updates.extend(unread.map(|client| (client, Update::Failed(Error::CANCELLED))));
-        match (self.ledger.remember_cancel(now, tenant, key, is_known), is_known) {
-            (false, _) => Cancelled::TooMany,
-            (true, false) => Cancelled::Unknown,
-            (true, true) => Cancelled::Known,
-        }
-    }
-
-    pub(crate) fn cancel_heard(
-        &mut self,
-        now: Duration,
-        link: LinkId,
-        client: ClientId,
-        cancelled: Cancelled,
-    ) {
-        let Some(cancel) = self.cancels.get_mut(&client) else { return };
-        cancel.unheard.remove(&link.node);
-        cancel.outcome = cancel.outcome.max(cancelled);
-        self.settle_cancel(now, client);
-    }
-
-    /// A link has come up, in time for the cancels that are still waiting for that node.
-    pub(crate) fn repeat_cancels(&mut self, now: Duration, link: LinkId) {
-        for (client, &PendingCancel { tenant, key, ref unheard, .. }) in &self.cancels {
-            if unheard.contains(&link.node) {
-                self.fleet.ask(
-                    now,
-                    link,
-                    Call::Cancel { serial: client.0, tenant, key },
-                    &mut self.actions,
-                );
-            }
-        }
-    }
-
-    pub(crate) fn settle_cancels(&mut self, now: Duration) {
-        for client in self.cancels.keys().copied().collect::<Vec<_>>() {
-            self.settle_cancel(now, client);
-        }
-    }
-
-    fn settle_cancel(&mut self, now: Duration, client: ClientId) {
-        let cancel = self.cancels.get_mut(&client).expect("it is pending");
-        // A dead gateway's streams died with it.
-        cancel.unheard.retain(|node| {
-            self.fleet
-                .peers
-                .get_mut(node)
-                .is_some_and(|peer| !peer.confirm_dead_since(cancel.since))
-        });
-        let result =
-            match (!cancel.unheard.is_empty(), cancel.outcome) {
-                (true, _) if now < cancel.until => return,
-                (true, _) => Err(Code::Unavailable.because(
-                    "A gateway that may be running the request did not answer. Cancel it again.",
-                )),
-                (false, Cancelled::TooMany) => Err(Code::Busy
-                    .because("Too many cancels of unknown request IDs. Try again shortly.")),
-                (false, Cancelled::Known | Cancelled::Unknown) => Ok(()),
-            };
-        self.counters.cancels_unconfirmed += u64::from(!cancel.unheard.is_empty());
-        self.counters.cancel_seconds.observe(now - cancel.since);
-        self.cancels.remove(&client);
-        self.actions.push(Action::CancelDone(client, result));
     }
 }

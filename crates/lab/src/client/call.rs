@@ -1,0 +1,220 @@
+//! One request: its connections, its cancel, and what they saw.
+
+use std::{cell::RefCell, time::Duration};
+
+use bytes::Bytes;
+use http::{HeaderMap, HeaderValue, StatusCode, header};
+use http_body_util::{BodyExt, Limited};
+use hyper::body::Incoming;
+use serde_json::Value;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::{
+    Client,
+    events::{Event, Events, error_code},
+};
+use crate::{
+    record::{Cancel, ConnectionId, ErrorCode, Outcome, Recorder},
+    traffic::{CancelBy, Conduct},
+};
+
+const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
+const RECONNECTS_MAX: u32 = 100;
+const SMALL_BODY_BYTES_MAX: usize = 1 << 20;
+
+/// What a cancel has taken until it is answered, so that one which never is counts as late.
+const NEVER: Duration = Duration::from_hours(1);
+
+/// One request, over however many connections it takes.
+pub(super) struct Call<'a> {
+    pub client: &'a Client,
+    pub request_id: String,
+    pub key: &'a str,
+    pub conduct: Conduct,
+    pub recorder: RefCell<Recorder>,
+}
+
+impl Call<'_> {
+    /// As [`Call::follow`], for a plan that cancels, duplicates or hangs up.
+    pub async fn interfere(&self, body: Bytes) {
+        let began = Instant::now();
+        let streams = async {
+            let first = self.follow(body.clone(), self.conduct.retry_after_tokens);
+            tokio::pin!(first);
+            let Some(after) = self.conduct.duplicate_after else { return first.await };
+            if tokio::time::timeout_at(began + after, &mut first).await.is_err() {
+                tokio::join!(first, self.follow(body, None));
+            }
+        };
+        tokio::pin!(streams);
+        let Some((after, by)) = self.conduct.cancel else { return streams.await };
+        tokio::select! {
+            biased;
+            () = &mut streams => return,
+            () = sleep_until(began + after) => {}
+        }
+        match by {
+            CancelBy::Close => {
+                self.recorder.borrow_mut().end_all(self.client.now(), Outcome::Closed)
+            }
+            CancelBy::Api => _ = tokio::join!(streams, self.cancel()),
+        }
+    }
+
+    /// Reads the answer, resuming after a planned hang-up or a broken connection.
+    pub async fn follow(&self, mut body: Bytes, mut hang_up_at: Option<u32>) {
+        let client = self.client;
+        let mut gateway = client.any_gateway();
+        let mut id = self.recorder.borrow_mut().open(client.now(), gateway);
+        let mut last_event = None;
+        let mut reconnects = if client.target.reconnect { RECONNECTS_MAX } else { 0 };
+        loop {
+            // Most bodies are needed only once, and all those of open streams would be gigabytes.
+            let once = reconnects == 0 && hang_up_at.is_none();
+            let body = if once { std::mem::take(&mut body) } else { body.clone() };
+            let mut events = Events::default();
+            let headers = self.chat_headers(last_event.clone());
+            let outcome = self.stream(id, headers, body, &mut events, hang_up_at).await;
+            self.recorder.borrow_mut().end(id, client.now(), outcome);
+            let is_worth_retrying = outcome == Outcome::Broken
+                || (outcome == Outcome::Error(ErrorCode::Unavailable)
+                    && client.target.retry_unavailable);
+            match outcome {
+                Outcome::Closed => hang_up_at = None,
+                _ if is_worth_retrying && reconnects > 0 => {
+                    if reconnects < RECONNECTS_MAX {
+                        sleep(RECONNECT_PAUSE).await;
+                    }
+                    reconnects -= 1;
+                }
+                _ => return,
+            }
+            last_event = events.last_id().and_then(|id| id.try_into().ok()).or(last_event);
+            gateway = client.any_gateway();
+            id = self.recorder.borrow_mut().resume(client.now(), gateway, id);
+        }
+    }
+
+    fn headers(&self) -> HeaderMap {
+        let mut headers = HeaderMap::with_capacity(8);
+        let key = format!("Bearer {}", self.key).try_into();
+        headers.extend(key.ok().map(|key| (header::AUTHORIZATION, key)));
+        headers
+    }
+
+    fn chat_headers(&self, last_event: Option<HeaderValue>) -> HeaderMap {
+        let mut headers = self.headers();
+        headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
+        headers.insert("x-request-id", self.request_id.parse().expect("an ID is hexadecimal"));
+        if let Some(timeout) = self.conduct.timeout {
+            headers.insert("x-request-timeout-ms", (timeout.as_millis() as u64).max(1).into());
+        }
+        if let Some(last_event) = last_event {
+            headers.insert("last-event-id", last_event);
+        }
+        headers
+    }
+
+    /// One connection, from the request to its outcome.
+    async fn stream(
+        &self,
+        id: ConnectionId,
+        headers: HeaderMap,
+        body: Bytes,
+        events: &mut Events,
+        hang_up_at: Option<u32>,
+    ) -> Outcome {
+        let connections = &self.client.connections[self.recorder.borrow().connection(id).gateway];
+        // Boxed so that an open stream does not go on paying for the memory that connecting took.
+        let (status, mut body, lease) =
+            match Box::pin(connections.post("/v1/chat/completions", headers, body)).await {
+                Ok((response, lease)) => (response.status(), response.into_body(), lease),
+                Err(error) => return self.client.broken(error),
+            };
+        let outcome = match status {
+            StatusCode::OK => self.read(id, &mut body, events, hang_up_at).await,
+            _ => refusal(status, &mut body).await,
+        };
+        if matches!(outcome, Outcome::Finished(_) | Outcome::Error(_)) {
+            connections.give_back(lease);
+        }
+        outcome
+    }
+
+    async fn read(
+        &self,
+        id: ConnectionId,
+        body: &mut Incoming,
+        events: &mut Events,
+        hang_up_at: Option<u32>,
+    ) -> Outcome {
+        let (mut reason, mut ending, mut stall) = (None, None, self.conduct.read_stall);
+        let paced =
+            self.conduct.leaves_alone() && self.recorder.borrow().connection(id).resumed_at == 0;
+        let mut position = 0;
+        while let Some(frame) = body.frame().await {
+            match frame {
+                Ok(frame) => events.push(frame.data_ref().map_or(&[], |data| data)),
+                Err(error) => return ending.unwrap_or_else(|| self.client.broken(error)),
+            }
+            let now = self.client.now();
+            while let Some(event) = events.pop() {
+                match (event, reason) {
+                    _ if ending.is_some() => return Outcome::Malformed,
+                    (Event::Delta { text, finish, cached_tokens }, _) => {
+                        let mut recorder = self.recorder.borrow_mut();
+                        reason = reason.or(finish);
+                        cached_tokens.into_iter().for_each(|count| recorder.cached_tokens(count));
+                        if !text.is_empty() {
+                            let arrival = recorder.text(id, now, &text);
+                            self.client.score.borrow_mut().add_tokens(now, arrival, paced);
+                            position = recorder.connection(id).position();
+                            if hang_up_at.is_some_and(|tokens| position >= tokens) {
+                                return Outcome::Closed;
+                            }
+                        }
+                    }
+                    (Event::Done, Some(reason)) => ending = Some(Outcome::Finished(reason)),
+                    (Event::Error(code), None) => ending = Some(Outcome::Error(code)),
+                    _ => return Outcome::Malformed,
+                }
+            }
+            if let Some(stall) = stall.take_if(|_| position > 0) {
+                Box::pin(sleep(stall)).await;
+            }
+        }
+        ending.unwrap_or(Outcome::Malformed)
+    }
+
+    async fn cancel(&self) {
+        let (gateway, sent) = (self.client.any_gateway(), self.client.now());
+        let (connections, path) =
+            (&self.client.connections[gateway], format!("/v1/requests/{}/cancel", self.request_id));
+        let mut cancel = Cancel { gateway, sent, answered: sent + NEVER, status: None };
+        self.recorder.borrow_mut().cancel(cancel);
+        let result = connections.post(&path, self.headers(), Bytes::new()).await;
+        cancel.answered = self.client.now();
+        cancel.status = result.as_ref().ok().map(|(response, _)| response.status().as_u16());
+        self.recorder.borrow_mut().cancel(cancel);
+        match result {
+            Ok((mut response, lease)) => {
+                small_body(response.body_mut()).await;
+                connections.give_back(lease);
+            }
+            Err(error) => _ = self.client.broken(error),
+        }
+    }
+}
+
+async fn small_body(body: &mut Incoming) -> Bytes {
+    let collected = Limited::new(body, SMALL_BODY_BYTES_MAX).collect().await;
+    collected.map(|body| body.to_bytes()).unwrap_or_default()
+}
+
+async fn refusal(status: StatusCode, body: &mut Incoming) -> Outcome {
+    let body: Value = serde_json::from_slice(&small_body(body).await).unwrap_or_default();
+    Outcome::Error(match error_code(&body["error"]) {
+        ErrorCode::Other if status == StatusCode::TOO_MANY_REQUESTS => ErrorCode::Busy,
+        code => code,
+    })
+}
