@@ -61,6 +61,13 @@ impl Judge<'_> {
         // Role by role, or one that leaks could hide among the others.
         let held =
             [gateway, prefill, decode].into_iter().all(|[.., before, last]| is_flat(before, last));
+        let last_third = start + 2 * third..start + 3 * third;
+        let was_watched = |role| {
+            let mut samples = self.history.logs_of(role).flat_map(|log| &log.samples);
+            samples.any(|it| last_third.contains(&it.at))
+        };
+        let held =
+            held && [Role::Gateway, Role::Prefill, Role::Decode].into_iter().all(was_watched);
         self.require_speed("flat memory", held, figures);
     }
 
