@@ -60,6 +60,15 @@ work at half load. At full load the first token's p99 was 696 ms. We took that f
 mesh had it too. Two popular prefixes shared a counter, so one was never seen to be popular, and a whole tenant
 went to one machine. No fleet small enough to test quickly could feel that. With `1978e1e` the same p99 is 151 ms.
 
-And we said that a change of the list moves few nodes. That is true of rows. Columns go by rank, so on real
-machines the loss of one shifted them all, and a prefill node's connections rose from 245 to 813 until the idle
-ones closed. That is not fixed.
+And we said that a change of the list moves few nodes. That was true of rows. But a node's column was its rank modulo the
+number of columns, so on real machines the loss of one shifted them all, and a prefill node's connections rose from 245 to 813.
+
+| Columns | Most NICs that a prefill node is sent to, while 90 nodes leave the list | Why not |
+|---|---|---|
+| rank modulo their number | from 143 to 825 | |
+| a hash of the node | not tried | Nothing would move, but with 36 prefill nodes in each, columns would differ in load by a sixth. |
+| **runs of IDs** | from 143 to 290 | |
+
+Runs are as even as ranks, and only the nodes at their ends move. Rows are runs too, within each column and in an unrelated
+order. Those figures are [a test's](../crates/cluster/src/topology.rs) arithmetic. On real machines the most connections
+after the same loss fell from 813 to 388, with a mean of 255.

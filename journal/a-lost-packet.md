@@ -1,0 +1,48 @@
+# A lost packet and the 200 ms
+
+## The problem
+
+In [the audit on separate machines](../docs/audit.md), 3 of 2,311 cancels took 213 to 265 ms on a fleet that was nearly
+idle. The gateway's log had the reply finished about 200 ms before the client saw it. A second run, with TCP's counters
+watched, had no late cancel and no retransmission, so it proved nothing.
+
+The suspect was Linux's shortest retransmission timeout, which is 200 ms. A packet that is followed by others is resent
+at once, because their acknowledgements show the hole. But a cancel's reply is often the last thing on its connection.
+If that is lost, the promise is broken before TCP even looks.
+
+## Making it happen
+
+Waiting for a rare loss was the mistake. We dropped 1% of the packets that the gateway's machine sent, and ran old and new
+side by side, three times for 40 s:
+
+    baton bench --url URL [--http2] --rate 20 --extra 0..40=doomed:2 --duration 40 --warmup 1 --drain 3 --seed N
+
+| Late, of about 1,600 timings a run | Linux's 200 ms | 50 ms |
+|---|---|---|
+| HTTP/2 | 1, 2, 0, taking 209 and 227 ms | 0, 0, 0 |
+| HTTP/1.1 | 22, 25, 14 | 3, 6, 5 |
+
+That is the audit's symptom, to within a few milliseconds. It does not prove that the audit met the same thing.
+
+## The choice
+
+Every socket sets `TCP_RTO_MIN_US` to 50 ms ([`net.rs`](../crates/runtime/src/net.rs)). Listeners pass it on, so it
+costs a connection nothing.
+
+| Option | Why not |
+|---|---|
+| Tell operators to set the sysctl | It changes every program on the machine, and would be forgotten. |
+| Less than 50 ms | Linux delays an acknowledgement by 40 ms, so a stream's every token might be sent twice. |
+| Follow each ending with a packet of padding | It needs something harmless to send, for each protocol, and HTTP/1.1 has nothing. |
+
+With no loss, at 60 requests a second, nothing was resent among 690,000 segments. A client that delays its acknowledgements
+for longer than Linux does will get some packets twice, which is harmless. We did not measure one.
+
+## What is left
+
+- In each HTTP/1.1 run the slowest still took a second. That is the time after which a lost handshake is tried again, and a
+  cancel often needs a new connection.
+- A lost *request* is resent by the client's kernel, after its own 200 ms.
+- Kernels before 6.15 do not have the option.
+
+So P2 holds over a lossy path only for a client that keeps its connections open and shortens its own timeout.
