@@ -52,4 +52,4 @@ changed only how memory is allocated. One run of each, `--seed 1`, the gateway's
 | **prompts and logs copied to their final size, not shrunk in place** | 59, 73, 80 | passed |
 
 A log that is shrunk in place sits for a minute in the middle of a larger hole. The copy is two lines and uses the least memory, so
-we took it. It passes with little to spare, and if that is lost a different allocator is the next step.
+we took it. It passes with little to spare. The growth that was left [turned out to be live](memory-in-a-long-run.md#overload).

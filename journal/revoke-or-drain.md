@@ -43,9 +43,13 @@ no per-transfer keys. It stays, and every scenario runs under both.
 ## What we had wrong
 
 We expected drain to break transfers only when a sender had stopped. It also broke 126 in `cancel-race`,
-428 in `pool-full` and 6,467 in `overload-10x`, where none had. We have not traced these. The likely cause is a
-request that is cancelled between its grant and its order to prefill: no sender ever hears of that
-ticket, so none ends it, and a second later its whole epoch is closed.
+428 in `pool-full` and 6,467 in `overload-10x`, where none had. The cause is an attempt that ends while it
+is still reserving: no sender ever hears of that ticket, so none ends it, and a second later its whole epoch is closed.
+
+To confirm it, we had the gateway tell decode that it had given such a ticket to nobody, and decode end it at the NIC. With
+`--fence drain --seed 1`, one run of each, broken transfers went from 1,071 to none in `cancel-race`, and from 8 to none in
+`pool-full`. We did not keep it. A page would be freed on a gateway's word, which neither the safety argument nor the
+exhaustive check covers, and all that it saves is some retries under the fallback fence.
 
 Drain also leaves less evidence. Its late writes land harmlessly on quarantined pages, so
 `baton_stale_writes_refused_total` can stay at zero through a real race. Under drain, `baton chaos` accepts
