@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::time::Duration;
 
-use nix::{setsockopt_impl, sockopt_impl};
+use nix::{getsockopt_impl, setsockopt_impl, sockopt_impl};
 use rustix::net::sockopt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
@@ -26,8 +26,9 @@ const INTERNAL_SILENCE_MAX: Duration = Duration::from_secs(5);
 /// is still longer than it delays an acknowledgement.
 const RESEND_AFTER_MIN: Duration = Duration::from_millis(50);
 
+// No crate names this option yet.
 const TCP_RTO_MIN_US: i32 = 45;
-sockopt_impl!(ResendAfterMin, SetOnly, libc::IPPROTO_TCP, TCP_RTO_MIN_US, usize);
+sockopt_impl!(ResendAfterMin, Both, libc::IPPROTO_TCP, TCP_RTO_MIN_US, usize);
 
 /// `flag` names the option that set the address, for the error message.
 pub fn listen(flag: &str, address: SocketAddr) -> io::Result<TcpListener> {
@@ -115,5 +116,24 @@ fn report(peer: &str, error: &io::Error) {
         tracing::warn!(peer, %error, "connection refused");
     } else {
         tracing::debug!(peer, %error, "connection ended");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nix::errno::Errno;
+    use nix::sys::socket::getsockopt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_lost_packet_is_sent_again_in_time_for_a_cancel() {
+        let listener = listen("--test", ([127, 0, 0, 1], 0).into()).unwrap();
+        let _client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        match getsockopt(&accept(&listener).await, ResendAfterMin) {
+            // The kernel rounds it up to a whole tick.
+            Ok(microseconds) => assert!((50_000..=60_000).contains(&microseconds)),
+            Err(error) => assert_eq!(error, Errno::ENOPROTOOPT, "only an old kernel may refuse"),
+        }
     }
 }
