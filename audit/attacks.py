@@ -226,6 +226,7 @@ async def cancel_flood(p):
             (await task).ending == "cancelled",
             f"after a flood from {who}, an open request's cancel gave {call.ending}",
         )
+    p.v.check("cancels", set(statuses) == {200, 429}, f"120,000 unknown IDs from one tenant, and as many from all: {statuses}")
     p.v.figures["flood of cancels"] = dict(statuses)
 
 

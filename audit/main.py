@@ -15,6 +15,7 @@ import traceback
 from functools import partial
 
 import attacks
+import corners
 import insider
 import load
 import proof
@@ -90,10 +91,16 @@ PARTS = {
     "overload-pool": partial(storm, flags=SMALL, seconds=30, rate=150, words=(200, 1500), answer=(5, 100)),
     "sabotage-no-seals": partial(storm, flags=f"{SMALL} --sabotage no-fence,no-seals", **RACE),
     "sabotage-no-fence": partial(storm, flags=f"{SMALL} --sabotage no-fence", **RACE),
+    "no-room": corners.no_room,
+    "replays": partial(corners.endings, profile="quillmark"),
+    "unread": partial(corners.endings, profile="instant"),
     "rules": rules.rules,
     "keys": rules.keys,
     "tamper": attacks.tamper,
+    "saturated": corners.saturated,
 }
+# These take several cores, and so wait for the rest to end.
+GREEDY = {"saturated"}
 
 
 def logged_faults(options):
@@ -211,8 +218,10 @@ def main():
         options.sabotaged = options.sabotaged or build(options.out, "baton-sabotaged", "--features", "sabotage")
     if not is_remote:
         options.baton = options.baton or build(options.out, "baton")
+    results = {}
     with concurrent.futures.ProcessPoolExecutor(options.jobs, max_tasks_per_child=1) as pool:
-        results = dict(zip(parts, pool.map(partial(run, options=options), parts)))
+        for batch in [name for name in parts if name not in GREEDY], [name for name in parts if name in GREEDY]:
+            results |= zip(batch, pool.map(partial(run, options=options), batch))
     sys.exit(report(results, options.out))
 
 
