@@ -76,7 +76,7 @@ impl Gateway {
             return;
         }
         let is_new = request.priority < Priority::Running;
-        if is_new && self.is_saturated() {
+        if is_new && self.is_saturated(now) {
             return self.fail(request, &Error::BUSY);
         } else if is_new {
             request.priority = self.shares.priority(now, request.chat.tenant);

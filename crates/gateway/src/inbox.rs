@@ -11,11 +11,16 @@ use baton_protocol::{AttemptId, Failure, Step};
 
 use crate::fleet::LinkId;
 
-/// About two milliseconds of work, with the writes that follow.
-const RUNS_PER_TURN: usize = 512;
+/// About two milliseconds, with the writes that follow. One run of one token is one unit of work.
+const WORK_PER_TURN: usize = 512;
+const WORDS_PER_WORK: usize = 32;
 
-/// What has waited this long goes ahead regardless, which bounds the queue.
+/// A gateway whose tokens wait longer is behind. It takes longer turns, and no new requests.
 const WAIT_MAX: Duration = Duration::from_millis(250);
+const WORK_PER_TURN_WHEN_BEHIND: usize = 4 * WORK_PER_TURN;
+
+/// Several seconds of work. What is over goes ahead regardless, as a last bound on memory.
+const WORK_WAITING_MAX: usize = 1 << 21;
 
 /// What a worker has to say of its attempts.
 pub(crate) enum News {
@@ -24,33 +29,49 @@ pub(crate) enum News {
     Failed(AttemptId, Failure),
 }
 
+impl News {
+    fn work(&self) -> usize {
+        match self {
+            Self::Step(step) => step.runs.len().max(1) + step.words.len() / WORDS_PER_WORK,
+            Self::Failed(..) => 1,
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Inbox {
     waiting: VecDeque<(Duration, LinkId, News)>,
-    runs_this_turn: usize,
+    work_waiting: usize,
+    work_this_turn: usize,
 }
 
 impl Inbox {
     pub(crate) fn push(&mut self, now: Duration, link: LinkId, news: News) {
+        self.work_waiting += news.work();
         self.waiting.push_back((now, link, news));
     }
 
     pub(crate) fn begin_turn(&mut self) {
-        self.runs_this_turn = 0;
+        self.work_this_turn = 0;
     }
 
     /// The oldest, unless this turn is over.
     pub(crate) fn pop(&mut self, now: Duration) -> Option<(LinkId, News)> {
-        let has_turn = self.runs_this_turn < RUNS_PER_TURN;
-        let (_, link, news) =
-            self.waiting.pop_front_if(|(since, ..)| has_turn || now - *since > WAIT_MAX)?;
-        if let News::Step(step) = &news {
-            self.runs_this_turn += step.runs.len();
+        let turn = if self.is_behind(now) { WORK_PER_TURN_WHEN_BEHIND } else { WORK_PER_TURN };
+        if self.work_this_turn >= turn && self.work_waiting <= WORK_WAITING_MAX {
+            return None;
         }
+        let (_, link, news) = self.waiting.pop_front()?;
+        self.work_waiting -= news.work();
+        self.work_this_turn += news.work();
         Some((link, news))
     }
 
     pub(crate) fn waiting_since(&self) -> Option<Duration> {
         self.waiting.front().map(|&(since, ..)| since)
+    }
+
+    pub(crate) fn is_behind(&self, now: Duration) -> bool {
+        self.waiting_since().is_some_and(|since| now - since > WAIT_MAX)
     }
 }

@@ -54,7 +54,7 @@ pub enum Action {
 pub struct Gateway {
     pub(crate) fleet: Fleet,
     pub(crate) ledger: Ledger,
-    inbox: Inbox,
+    pub(crate) inbox: Inbox,
     popularity: Popularity,
     pub(crate) shares: Shares,
     pub(crate) requests: FxHashMap<RequestKey, Box<Request>>,
@@ -297,8 +297,9 @@ impl Gateway {
         self.requests.len()
     }
 
-    pub(crate) fn is_saturated(&self) -> bool {
-        self.lag > LAG_MAX && self.requests.len() >= CROWDED_REQUESTS_MIN
+    pub(crate) fn is_saturated(&self, now: Duration) -> bool {
+        let is_crowded = self.requests.len() >= CROWDED_REQUESTS_MIN;
+        (is_crowded && self.lag > LAG_MAX) || self.inbox.is_behind(now)
     }
 
     pub fn is_ready(&self) -> bool {

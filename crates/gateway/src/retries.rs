@@ -156,8 +156,10 @@ impl Gateway {
             return self.fail(request, &Error::BUSY);
         }
         let patience = TRANSFER_PATIENCE * (1 << request.retries.faults.min(3));
+        // The first token may have come in time, and be waiting in the inbox.
+        let read_up_to = self.inbox.waiting_since().unwrap_or(now);
         if let Some(Attempt { stage: Stage::Transferring { since }, .. }) = request.attempt
-            && now - since > patience
+            && read_up_to > since + patience
         {
             self.retry_after_fault(now, request);
         }

@@ -81,23 +81,39 @@ fn a_crowded_gateway_refuses_new_requests_for_as_long_as_it_lags() {
     assert!(!is_refused_after(&[0; 5]));
 }
 
-#[test]
-fn a_cancel_does_not_wait_behind_a_backlog_of_tokens() {
+/// A gateway with one request open, which has just been sent 100 steps of 256 tokens.
+fn gateway_with_a_backlog() -> Gateway {
     let mut gateway = gateway_among(&[("prefill", Role::Prefill), ("decode", Role::Decode)]);
-    let (now, chat) = (Duration::ZERO, chat("cancelled", 1));
-    gateway.open(now, ClientId(0), chat.clone());
+    gateway.open(Duration::ZERO, ClientId(0), chat("first", 1));
     let Some(Action::Call(decode, _)) = gateway.actions().next() else { panic!("no reservation") };
     let run = Run { attempt: AttemptId(0), position: 0, count: 0, finish: None };
     for _ in 0..100 {
-        gateway.reply(now, decode, Reply::Step(Step { runs: vec![run; 256], words: Vec::new() }));
+        let step = Step { runs: vec![run; 256], words: Vec::new() };
+        gateway.reply(Duration::ZERO, decode, Reply::Step(step));
     }
+    gateway
+}
 
-    gateway.cancel(now, ClientId(1), chat.tenant, chat.key);
+fn turns_to_catch_up(gateway: &mut Gateway, now: Duration) -> usize {
+    std::iter::from_fn(|| (gateway.wake_at() <= now).then(|| gateway.tick(now))).count()
+}
+
+#[test]
+fn a_cancel_does_not_wait_behind_a_backlog_of_tokens() {
+    let (mut gateway, chat) = (gateway_with_a_backlog(), chat("first", 1));
+    gateway.cancel(Duration::ZERO, ClientId(1), chat.tenant, chat.key);
     assert!(gateway.actions().any(|action| matches!(action, Action::CancelDone(_, Ok(())))));
-    let mut turns = 1;
-    while gateway.wake_at() <= now {
-        gateway.tick(now);
-        turns += 1;
-    }
-    assert_eq!(turns, 50);
+    assert_eq!(turns_to_catch_up(&mut gateway, Duration::ZERO), 49);
+}
+
+#[test]
+fn a_gateway_that_is_far_behind_refuses_new_requests_and_still_takes_turns() {
+    let (mut gateway, now) = (gateway_with_a_backlog(), Duration::from_millis(300));
+    let is_refused = |gateway: &mut Gateway, number| {
+        gateway.open(now, ClientId(number), chat(&number.to_string(), 1));
+        gateway.updates().any(|(client, _)| client == ClientId(number))
+    };
+    assert!(is_refused(&mut gateway, 1));
+    assert_eq!(turns_to_catch_up(&mut gateway, now), 13);
+    assert!(!is_refused(&mut gateway, 2));
 }
