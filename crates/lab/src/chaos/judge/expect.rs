@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 
 use baton_model::pages_for;
 
-use super::Judge;
+use super::{Judge, is_flat};
 use crate::{
     chaos::{
         args::Fence,
         script::{DOOMED_TOKENS, Expect},
+        watch::Sample,
     },
     fleet::metrics::{STALE_WRITES_REFUSED, STREAMS_MOVED, TICKETS_QUARANTINED},
     record::Record,
@@ -93,6 +94,30 @@ impl Judge<'_> {
         }
         let figures = format!("{} requests, of which failed {failed:?}", records.len());
         self.require("no failure", failed.is_empty(), figures);
+    }
+
+    fn no_leaks(&mut self) {
+        let third = self.script.duration / 3;
+        for log in self.history.logs.iter().filter(|log| log.restarts == 0) {
+            let thirds = [0, 1, 2].map(|index| {
+                let period = third * index..third * (index + 1);
+                Vec::from_iter(log.samples.iter().filter(|it| period.contains(&it.at)))
+            });
+            if thirds.iter().any(Vec::is_empty) {
+                self.require_speed("no leak", false, format!("{}: silent for a third", log.name));
+                continue;
+            }
+            let means = |measure: fn(&Sample) -> u64| {
+                thirds
+                    .each_ref()
+                    .map(|it| it.iter().copied().map(measure).sum::<u64>() / it.len() as u64)
+            };
+            let (kib, files) = (means(|it| it.memory_bytes >> 10), means(|it| it.open_files));
+            let figures =
+                format!("{}: {kib:?} KiB and {files:?} files, on average by thirds", log.name);
+            let held = [kib, files].into_iter().all(|[_, middle, last]| is_flat(middle, last));
+            self.require_speed("no leak", held, figures);
+        }
     }
 
     fn full_pools(&mut self) {

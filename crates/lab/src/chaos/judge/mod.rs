@@ -2,7 +2,6 @@
 //! and that the fleet came through whole. What only some must show is in `expect.rs`.
 
 mod expect;
-mod leaks;
 mod pause;
 mod surge;
 
