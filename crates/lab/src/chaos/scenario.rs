@@ -246,7 +246,29 @@ impl Writer {
         let may_die =
             |victim| !matches!(victim, Victim::Gateway(0) | Victim::Prefill(0) | Victim::Decode(0));
         self.random_blows(&mut SmallRng::seed_from_u64(self.seed), 0.98, 2000..12_000, may_die);
+        self.echo_gateway_kills();
         vec![Expect::LateWrites, Expect::MovedStreams, Expect::NoLeaks]
+    }
+
+    /// A leak is growth from the middle third to the last, so they must ask the same of a node. But
+    /// a gateway is twice as busy while it serves a dead one's clients. So each such kill in one of
+    /// those thirds is repeated in the other, unless it would fall on another blow to a gateway.
+    fn echo_gateway_kills(&mut self) {
+        let third = self.duration() / 3;
+        let at_gateways = |blow: &Blow| match blow.kind {
+            Kind::Stop { victim: victim @ Victim::Gateway(_), harm, .. } => {
+                Some((blow.at, victim, harm))
+            }
+            _ => None,
+        };
+        let blows = Vec::from_iter(self.script.blows.iter().filter_map(at_gateways));
+        for &(at, victim, harm) in blows.iter().filter(|(at, ..)| *at >= third) {
+            let echo = if at < 2 * third { at + third } else { at - third };
+            let is_clear = blows.iter().all(|(other, ..)| other.abs_diff(echo) > ms(4000));
+            if harm == Harm::Kill && is_clear {
+                self.stop(echo, victim, harm);
+            }
+        }
     }
 
     /// For that share of the run, a NIC fault every so often, and with some a kill or a freeze.
