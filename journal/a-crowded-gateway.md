@@ -59,6 +59,23 @@ and refused 1,300 more requests of 810,000. At full size the surge's slowest can
 
 What it costs: a gateway now sheds a little even when the fleet has room, about 0.03% of requests at full size.
 
+## The bound that undid it
+
+A queue needs a bound, and ours was age: what had waited 250 ms went ahead regardless. So just when a gateway was furthest
+behind, it stopped taking turns. No run with the model's time got there. [The audit](../docs/audit.md) did, with no model time and
+1,500 long answers at one gateway, which is too few to count as crowded.
+
+| `audit/run saturated` | Late cancels | First token, p99 |
+|---|---|---|
+| what is 250 ms old goes ahead (0632926), three runs | 1, 1 and 6, up to 318 ms | 0.4 s |
+| no bound at all | none outside the checker's own stalls | 2.7 s |
+| **turns four times as long, and busy, while it is behind** (cbe0832) | none | 0.5 s |
+
+Refusing is what bounds the queue now, since the streams that were admitted must end. A limit of two million tokens' work
+remains as a last resort. And a transfer's patience now runs by how far the inbox has been read, or a first token that was
+waiting there would be taken for a failed transfer. We did not build the other cure, which is to stop reading the links. It would
+move the queue into TCP, where pings and tickets would wait behind it.
+
 ## Not built, and wrong guesses
 
 **A thread or a port for cancels** would not help a cancel that comes on the same HTTP/2 connection as the streams.
