@@ -57,7 +57,17 @@ The queue's age is also the honest measure of lag that we lacked. With turns alo
 load generator, on the same saturated machine, was behind in its reading. Refusing at 5 ms keeps a machine off that edge,
 and refused 1,300 more requests of 810,000. At full size the surge's slowest cancel went from 293 to 142 ms.
 
-What it costs: a gateway now sheds a little even when the fleet has room, about 0.03% of requests at full size.
+**What it costs was more than that run showed.** A gateway on a slow machine now refuses requests that it could have served:
+
+| Load 1.0, with no fault | Requests a second for each gateway | Busy, before | Busy, at 5 ms |
+|---|---|---|---|
+| the whole fleet, 102 gateways | 390 | not counted | about 0.03% |
+| the whole fleet, 78 gateways | 510 | 0.002% | 0.7%, all on 14 of their 26 machines |
+| a tenth of it, 6 gateways | 670 | none | 2.9%, all on one of their two machines |
+
+Before and after were on different machines. In the last row, the one that refused had 0.7 of a core stolen by its host, and its
+load generator ran 20 ms late at p99. We kept 5 ms, because P2 is a promise and goodput is not, and at 15 ms the margin was 1 ms. A
+value in between was not tried, and is the first thing to try.
 
 ## The bound that undid it
 

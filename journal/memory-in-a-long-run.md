@@ -27,7 +27,7 @@ glibc then kept most of that. Resident MiB from 400 s to 500 s of that soak, one
 
 We took the trim ([`heap.rs`](../crates/fabric/src/heap.rs), 02c7531). It stops the process: on average for 0.1 ms in a NIC, 1 ms in
 this gateway and 2 ms in an overloaded one, whose longest took 9 ms of CPU. So a process rests for a thousand times as long as its
-last trim took, between 1 and 10 s. We have not measured it on a gateway of the whole fleet, which is three times as large.
+last trim took, between 1 and 10 s. In a surge at a quarter of the whole fleet, with 9,000 streams at each gateway, its longest also took 9 ms.
 
 ## Prefill's table doubled after 14 minutes
 
@@ -54,7 +54,13 @@ The three ran at once, beside builds. We did not trace the late cancels, and so 
 
 With seed 41 the other gateway was killed 0, 0 and 3 times by thirds. Each time the survivor takes over its streams and their
 connections, and remembers them for a minute, which adds about 3% to a third's mean. In the runs that we followed it then went back
-to where it was. That is work and not a leak, but the check cannot tell them apart, so some seeds will fail it.
+to where it was. That is work and not a leak, but the check could not tell them apart.
+
+| Way out | What came of it |
+|---|---|
+| Leave out a gateway's samples for 90 s after such a kill (9f0a6ba) | An independent check found it less strict, as a takeover could leak unseen. Withdrawn in 09ea641. |
+| Close idle connections sooner | Not tried. It would suit the test, and trouble any load balancer that keeps them for a minute. |
+| **Repeat each such kill in the other third** (c491821) | The check is untouched, and compares like with like. [Five seeds passed](../docs/audit.md#the-soak) on quiet machines, with no late cancel. |
 
 ## Overload
 
