@@ -55,7 +55,7 @@ It is in the state machine and counts tokens, not time, so the simulator runs it
 
 The queue's age is also the honest measure of lag that we lacked. With turns alone the 199 ms was 49 in and 137 out: the
 load generator, on the same saturated machine, was behind in its reading. Refusing at 5 ms keeps a machine off that edge,
-and refused 1,300 more requests of 810,000. At full size the surge's slowest cancel went from 293 to 142 ms.
+and refused 1,300 more requests of 810,000. At full size the surge's slowest cancel went from 293 ms to 142 and 155.
 
 **What it costs was more than that run showed.** A gateway on a slow machine now refuses requests that it could have served:
 
@@ -63,6 +63,7 @@ and refused 1,300 more requests of 810,000. At full size the surge's slowest can
 |---|---|---|---|
 | the whole fleet, 102 gateways | 390 | not counted | about 0.03% |
 | the whole fleet, 78 gateways | 510 | 0.002% | 0.7%, all on 14 of their 26 machines |
+| a quarter of it, 15 gateways | 670 | not counted | 0.5% |
 | a tenth of it, 6 gateways | 670 | none | 2.9%, all on one of their two machines |
 
 Before and after were on different machines. In the last row, the one that refused had 0.7 of a core stolen by its host, and its
