@@ -10,7 +10,7 @@ second in the worst 10 s. `AFTER_PREFILL` is now 350 ms (45b0b33).
 cancel and never caught up. The writes now have [threads of their own](the-token-path.md) (f063c25).
 
 **Shedding on lag.** Admission asked whether the workers had room, and never whether the gateway had. With 2,000 requests
-open and its ticks over 15 ms late, a gateway now answers busy (175fa72). In a surge on the whole fleet, late cancels went
+open and its ticks over 15 ms late, a gateway then answered busy (175fa72). In a surge on the whole fleet, late cancels went
 from 29 to 3. That is [one run each](a-crowded-gateway.md), and P2 was still broken until tokens were made to wait their turn.
 
 **The yardstick for goodput.** The surge's worst 10 s must reach 80% of the best. The 80% never changed, but "best" did:

@@ -32,5 +32,8 @@ The price is real. One frozen gateway turns every cancel's 200 into a 503, until
 port refuses connections, or it has been off the member list for a minute. The cancel still takes effect
 on every gateway that heard it.
 
+It shows at full size too. With no fault, some gateway was slow to answer often enough that 1.0% of
+cancels got 503 in one run, and 0.07% in another.
+
 Claims fail open in return: with both homes unreachable, a request runs, and is right. What is lost is
 only the `conflict` for a reused ID.
