@@ -12,7 +12,6 @@ use crate::agenda::ProcessId;
 use crate::faults::{Fault, Harm};
 use crate::judge::RECOVERY;
 use crate::processes::MEMBERS_DELAY_MAX;
-use crate::setup::Setup;
 
 /// For a gateway to read the list, call a prefill node, and be named by it to the others.
 const INTRODUCTION: Duration = Duration::from_millis(120);
@@ -30,8 +29,11 @@ impl Scenario {
     pub(crate) fn may_fail(&self, cancel: Cancel) -> bool {
         let gateway = ProcessId(cancel.gateway);
         let mut faults = self.faults_in(cancel.sent..cancel.answered);
+        let parts_gateways = |fault: &Fault| {
+            self.setup.with_role(Role::Gateway).any(|other| fault.parts(other, gateway))
+        };
         matches!(cancel.status, None | Some(503))
-            && (faults.any(|it| it.parts_gateways(gateway, &self.setup))
+            && (faults.any(parts_gateways)
                 || self.may_be_in_the_dark(gateway, cancel.sent..cancel.answered))
     }
 
@@ -113,31 +115,14 @@ impl Fault {
         matches!(self.harm, Harm::Kill(it) | Harm::Lose(it) | Harm::Drain(it) if it == node)
     }
 
-    /// Whether it stops any gateway, or can keep this one from talking to another.
-    fn parts_gateways(&self, gateway: ProcessId, setup: &Setup) -> bool {
+    /// Whether it can keep `node` from talking to the gateway.
+    fn parts(&self, node: ProcessId, gateway: ProcessId) -> bool {
         match &self.harm {
-            Harm::Kill(it)
-            | Harm::Drain(it)
-            | Harm::Lose(it)
-            | Harm::Freeze(it)
-            | Harm::Reset(it) => setup.is_gateway(*it),
-            Harm::Partition { from, to, .. } => {
-                [(from, to), (to, from)].iter().any(|(one, other)| {
-                    one.contains(&gateway) && other.iter().any(|&it| setup.is_gateway(it))
-                })
-            }
-            Harm::Unlist(_) | Harm::Nic { .. } => false,
-        }
-    }
-
-    /// Whether it can keep the two from talking.
-    fn parts(&self, prefill: ProcessId, gateway: ProcessId) -> bool {
-        match &self.harm {
-            Harm::Kill(it) | Harm::Drain(it) | Harm::Lose(it) => *it == prefill,
-            Harm::Freeze(it) | Harm::Reset(it) => [prefill, gateway].contains(it),
+            Harm::Kill(it) | Harm::Drain(it) | Harm::Lose(it) => *it == node,
+            Harm::Freeze(it) | Harm::Reset(it) => [node, gateway].contains(it),
             Harm::Partition { from, to, .. } => [(from, to), (to, from)]
                 .iter()
-                .any(|(one, other)| one.contains(&prefill) && other.contains(&gateway)),
+                .any(|(one, other)| one.contains(&node) && other.contains(&gateway)),
             Harm::Unlist(_) | Harm::Nic { .. } => false,
         }
     }

@@ -20,6 +20,12 @@ fn gateway_among(nodes: &[(&str, Role)]) -> Gateway {
     gateway
 }
 
+/// Opens a request, and says whether it was turned away at once.
+fn is_refused(gateway: &mut Gateway, now: Duration, number: u64) -> bool {
+    gateway.open(now, ClientId(number), chat(&number.to_string(), 1));
+    gateway.updates().any(|(client, _)| client == ClientId(number))
+}
+
 #[test]
 fn a_cancel_that_goes_unheard_is_answered_with_time_to_spare() {
     let mut gateway = gateway_among(&[("silent", Role::Gateway), ("prefill", Role::Prefill)]);
@@ -72,9 +78,7 @@ fn a_crowded_gateway_refuses_new_requests_for_as_long_as_it_lags() {
             now = gateway.wake_at() + Duration::from_millis(lag_ms);
             gateway.tick(now);
         }
-        let number = clients.next().unwrap();
-        gateway.open(now, ClientId(number), chat(&number.to_string(), 1));
-        gateway.updates().any(|(client, _)| client == ClientId(number))
+        is_refused(&mut gateway, now, clients.next().unwrap())
     };
     assert!(!is_refused_after(&[100]));
     assert!(is_refused_after(&[40; 3]));
@@ -109,11 +113,7 @@ fn a_cancel_does_not_wait_behind_a_backlog_of_tokens() {
 #[test]
 fn a_gateway_that_is_far_behind_refuses_new_requests_and_still_takes_turns() {
     let (mut gateway, now) = (gateway_with_a_backlog(), Duration::from_millis(300));
-    let is_refused = |gateway: &mut Gateway, number| {
-        gateway.open(now, ClientId(number), chat(&number.to_string(), 1));
-        gateway.updates().any(|(client, _)| client == ClientId(number))
-    };
-    assert!(is_refused(&mut gateway, 1));
+    assert!(is_refused(&mut gateway, now, 1));
     assert_eq!(turns_to_catch_up(&mut gateway, now), 13);
-    assert!(!is_refused(&mut gateway, 2));
+    assert!(!is_refused(&mut gateway, now, 2));
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::{
     Args, History,
-    blow::{Harm, Kind, Struck, Victim},
+    blow::{Harm, Kind, Victim},
     script::{Expect, Script},
     watch::{Leftovers, Log, Sample},
 };
@@ -40,13 +40,7 @@ impl<'a> Judge<'a> {
     pub fn hear(args: &'a Args, script: &'a Script, history: &'a History) -> Self {
         let mut totals = Metrics::default();
         history.logs.iter().for_each(|log| totals.merge(&log.totals));
-        let outages = history.struck.iter().filter_map(|struck| match struck.kind {
-            Kind::Stop { victim: Victim::Gateway(index), .. } => {
-                Some(Outage { gateway: index as usize, during: struck.during.clone() })
-            }
-            _ => None,
-        });
-        let mut checker = Checker::excusing(outages.collect());
+        let mut checker = Checker::excusing(outages(history).collect());
         history.tally.records.iter().for_each(|record| checker.add(record));
 
         let mut judge = Self { args, script, history, totals, checker, verdicts: Vec::new() };
@@ -112,10 +106,8 @@ impl<'a> Judge<'a> {
     /// Only a blow at a gateway, or a slow machine, explains a 503 or a broken connection.
     fn cancels_heard(&mut self) {
         let met_outage = |cancel: &Cancel| {
-            self.history.struck.iter().any(|Struck { kind, during }| {
-                matches!(kind, Kind::Stop { victim: Victim::Gateway(_), .. })
-                    && during.start <= cancel.answered
-                    && cancel.sent <= during.end + REUNION
+            outages(self.history).any(|Outage { during, .. }| {
+                during.start <= cancel.answered && cancel.sent <= during.end + REUNION
             })
         };
         let cancels = || self.history.tally.records.iter().filter_map(|record| record.cancel);
@@ -182,6 +174,16 @@ impl<'a> Judge<'a> {
         let figures = format!("{lost} NICs died or fell silent by themselves");
         self.require_speed("no NIC lost", lost == 0, figures);
     }
+}
+
+/// The times when a gateway was dead or frozen.
+fn outages(history: &History) -> impl Iterator<Item = Outage> {
+    history.struck.iter().filter_map(|struck| match struck.kind {
+        Kind::Stop { victim: Victim::Gateway(index), .. } => {
+            Some(Outage { gateway: index as usize, during: struck.during.clone() })
+        }
+        _ => None,
+    })
 }
 
 /// Growth of up to a tenth is noise.
