@@ -27,6 +27,14 @@ whose `Drop` moves the pages to quarantine, removing a request from a map is the
 and the worst that a forgotten path can do is delay the fence until the next call of `next_to_fence`.
 The price is one shared list behind a mutex, touched only on a cancel.
 
+**That was wrong, and `Pool::cancel` has replaced it.** Between the drop and `next_to_fence` the pages were in no
+state that `reclaim` knew. A proof that came then was taken for a repeat, and the pages entered quarantine after
+their only proof had been spent. Decode never made the calls in that order, but the guide allowed it, and an
+independent check did. Having `reclaim` empty the list first would have mended it, and kept a fifth, hidden state.
+With an explicit cancel there is none, and no mutex. A forgotten handle now leaks its pages as *receiving*, as a
+forgotten `Live` always has. Decode has one place that cancels, and every seed of the simulator ends by checking
+that each pool is entirely free.
+
 ## Memory with no name
 
 A file in `/dev/shm` outlives SIGKILL, and an old NIC could still have it mapped when a new decode opens

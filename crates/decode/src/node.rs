@@ -203,8 +203,7 @@ impl<M: Memory> Decode<M> {
 
     /// A stream's pages are freed at once. A transfer's may still be written, and are quarantined.
     fn abandon(&mut self, now: Duration, cause: Cause, is_abandoned: impl Fn(Owner) -> bool) {
-        self.arrivals.retain(|_, arrival| !is_abandoned(arrival.owner));
-        self.fence_dropped_transfers(now, cause);
+        self.cancel_transfers(now, cause, |arrival| is_abandoned(arrival.owner));
         for pages in self.batch.remove(is_abandoned) {
             self.free(now, pages);
         }

@@ -35,7 +35,7 @@ pub(crate) struct Quarantined {
     pub(crate) cause: Cause,
 }
 
-/// Why a transfer was dropped. It is kept for the operator, and decides nothing.
+/// Why a transfer was cancelled. It is kept for the operator, and decides nothing.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Cause {
     Aborted,
@@ -138,9 +138,18 @@ impl<M: Memory> Decode<M> {
         }
     }
 
-    /// Follows every removal from `arrivals` that is not backed by a proof.
-    pub(crate) fn fence_dropped_transfers(&mut self, now: Duration, cause: Cause) {
-        while let Some(key) = self.pool.next_to_fence() {
+    /// Quarantines the transfers that `is_abandoned` picks, and returns their owners. This is the
+    /// only way out of `arrivals` without a proof.
+    pub(crate) fn cancel_transfers(
+        &mut self,
+        now: Duration,
+        cause: Cause,
+        is_abandoned: impl Fn(&Arrival) -> bool,
+    ) -> Vec<Owner> {
+        let mut owners = Vec::new();
+        for (_, arrival) in self.arrivals.extract_if(.., |_, arrival| is_abandoned(arrival)) {
+            owners.push(arrival.owner);
+            let key = self.pool.cancel(arrival.transfer);
             if self.settings.sabotage.no_fence {
                 self.pool.reclaim(Proof::closed_by_nic(key));
                 continue;
@@ -149,6 +158,7 @@ impl<M: Memory> Decode<M> {
             self.counters.tickets_quarantined += 1;
             self.actions.push(Action::Nic(Command::Close(key)));
         }
+        owners
     }
 
     pub(crate) fn watch_transfers(&mut self, now: Duration) {
@@ -178,11 +188,10 @@ impl<M: Memory> Decode<M> {
             return;
         }
         self.leases_checked_at = now;
-        let expired = self.arrivals.extract_if(.., |_, arrival| now - arrival.since > TICKET_LEASE);
-        for owner in expired.map(|(_, arrival)| arrival.owner).collect::<Vec<_>>() {
+        let has_expired = |arrival: &Arrival| now - arrival.since > TICKET_LEASE;
+        for owner in self.cancel_transfers(now, Cause::LeaseExpired, has_expired) {
             self.fail(owner, Failure::TransferBroken);
         }
-        self.fence_dropped_transfers(now, Cause::LeaseExpired);
     }
 
     fn next_lease_check(&self) -> Option<Duration> {

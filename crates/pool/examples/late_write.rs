@@ -43,8 +43,7 @@ fn main() {
     let hers = transfer.ticket().pages[0];
     println!("Alice gets {hers:?}");
 
-    drop(transfer);
-    let abandoned = pool.next_to_fence().expect("a transfer was dropped");
+    let abandoned = pool.cancel(transfer);
     println!("She cancels: {:?}", pool.counts());
     assert!(pool.open(bob, 1).is_none(), "her write could still land");
     pool.reclaim(nic.close(abandoned));

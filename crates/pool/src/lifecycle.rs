@@ -4,7 +4,7 @@
 //!              open               accept(Proof)
 //!     free ──────────▶ receiving ───────────────▶ live ──┐
 //!     ▲  ▲                 │                             │
-//!     │  │                 │ the Transfer is dropped     │ free
+//!     │  │                 │ cancel                      │ free
 //!     │  │ reclaim(Proof)  ▼                             │
 //!     │  └──────────── quarantined                       │
 //!     └──────────────────────────────────────────────────┘
@@ -14,8 +14,6 @@
 //! states take a [`Proof`], and every way back to free advances the page's generation.
 
 use std::collections::BTreeMap;
-use std::mem;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use serde::Serialize;
 
@@ -29,8 +27,7 @@ use crate::{Generation, Incarnation, Key, Page, PageId, Ticket};
 /// let mut pool = Pool::new(Incarnation(1), 4);
 /// let transfer = pool.open(Key([7; 16]), 4).unwrap();
 ///
-/// drop(transfer); // The request is cancelled, but its writes may still be on their way.
-/// let key = pool.next_to_fence().unwrap();
+/// let key = pool.cancel(transfer); // Its writes may still be on their way.
 /// assert!(pool.open(Key([8; 16]), 1).is_none());
 ///
 /// pool.reclaim(Proof::closed_by_nic(key)); // The NIC has answered.
@@ -53,7 +50,6 @@ pub struct Pool {
     /// better be the everyday one.
     free: Vec<PageId>,
     quarantine: BTreeMap<Key, Vec<Page>>,
-    dropped: Dropped,
     counts: Counts,
 }
 
@@ -66,12 +62,11 @@ pub struct Counts {
     pub quarantined: usize,
 }
 
-/// Pages that a remote machine may be writing. Dropping this quarantines them.
+/// Pages that a remote machine may be writing.
 #[derive(Debug)]
-#[must_use = "dropping a transfer quarantines its pages"]
+#[must_use = "a transfer's pages stay receiving until `Pool::accept` or `Pool::cancel`"]
 pub struct Transfer {
     ticket: Ticket,
-    dropped: Dropped,
 }
 
 /// Pages that only this machine can write.
@@ -106,7 +101,6 @@ impl Pool {
             generations: vec![Generation(0); pages as usize],
             free: (0..pages).rev().map(PageId).collect(),
             quarantine: BTreeMap::new(),
-            dropped: Dropped::default(),
             counts: Counts { free: pages as usize, ..Counts::default() },
         }
     }
@@ -120,27 +114,28 @@ impl Pool {
         let pages: Vec<Page> = (0..pages).map_while(|_| self.take()).collect();
         self.counts.receiving += pages.len();
         let ticket = Ticket { incarnation: self.incarnation, key, pages };
-        Some(Transfer { ticket, dropped: self.dropped.clone() })
+        Some(Transfer { ticket })
     }
 
     /// receiving → live. Success needs proof too, or a duplicate write could land afterwards.
-    pub fn accept(&mut self, mut transfer: Transfer, Proof(key): Proof) -> Live {
+    pub fn accept(&mut self, transfer: Transfer, Proof(key): Proof) -> Live {
         assert_eq!(transfer.ticket.incarnation, self.incarnation, "another pool's transfer");
         assert_eq!(transfer.ticket.key, key, "another ticket's proof");
-        let pages = mem::take(&mut transfer.ticket.pages);
+        let pages = transfer.ticket.pages;
         self.counts.receiving -= pages.len();
         self.counts.live += pages.len();
         Live { pages }
     }
 
-    /// receiving → quarantined, for one dropped [`Transfer`]. The caller must have the NIC close
-    /// the returned key, and bring the proof to [`Pool::reclaim`].
-    pub fn next_to_fence(&mut self) -> Option<Key> {
-        let Ticket { key, pages, .. } = self.dropped.lock().pop()?;
+    /// receiving → quarantined.
+    #[must_use = "have the NIC close this key, and bring the proof to `Pool::reclaim`"]
+    pub fn cancel(&mut self, transfer: Transfer) -> Key {
+        let Ticket { incarnation, key, pages } = transfer.ticket;
+        assert_eq!(incarnation, self.incarnation, "another pool's transfer");
         self.counts.receiving -= pages.len();
         self.counts.quarantined += pages.len();
         assert!(self.quarantine.insert(key, pages).is_none(), "a key was used twice");
-        Some(key)
+        key
     }
 
     /// quarantined → free. Returns how many pages that was: none, if the proof is a repeat.
@@ -209,27 +204,8 @@ impl Transfer {
     }
 }
 
-impl Drop for Transfer {
-    fn drop(&mut self) {
-        let pages = mem::take(&mut self.ticket.pages);
-        if !pages.is_empty() {
-            self.dropped.lock().push(Ticket { pages, ..self.ticket });
-        }
-    }
-}
-
 impl Live {
     pub fn pages(&self) -> &[Page] {
         &self.pages
-    }
-}
-
-/// Where dropped transfers leave their tickets for the pool to find.
-#[derive(Clone, Debug, Default)]
-struct Dropped(Arc<Mutex<Vec<Ticket>>>);
-
-impl Dropped {
-    fn lock(&self) -> MutexGuard<'_, Vec<Ticket>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

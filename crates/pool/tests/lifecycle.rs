@@ -9,11 +9,24 @@ fn pool() -> Pool {
     Pool::new(Incarnation(1), PAGES as u32)
 }
 
+fn open_and_cancel(pool: &mut Pool, key: Key) -> Key {
+    let transfer = pool.open(key, PAGES).unwrap();
+    pool.cancel(transfer)
+}
+
+#[test]
+fn a_proof_that_comes_straight_after_the_cancel_frees_the_pages() {
+    let (mut pool, key) = (pool(), Key([1; 16]));
+    open_and_cancel(&mut pool, key);
+    assert_eq!(pool.reclaim(Proof::closed_by_nic(key)), PAGES);
+}
+
 #[test]
 fn a_reclaimed_page_goes_out_first_and_under_the_next_generation() {
     let mut pool = pool();
-    let first = pool.open(Key([1; 16]), 1).unwrap().ticket().pages[0];
-    let key = pool.next_to_fence().unwrap();
+    let transfer = pool.open(Key([1; 16]), 1).unwrap();
+    let first = transfer.ticket().pages[0];
+    let key = pool.cancel(transfer);
     assert_eq!(pool.reclaim(Proof::closed_by_nic(key)), 1);
 
     let second = pool.open(Key([2; 16]), 1).unwrap().ticket().pages[0];
@@ -23,11 +36,9 @@ fn a_reclaimed_page_goes_out_first_and_under_the_next_generation() {
 #[test]
 fn a_repeated_proof_does_not_free_the_next_owners_pages() {
     let mut pool = pool();
-    drop(pool.open(Key([1; 16]), PAGES));
-    let key = pool.next_to_fence().unwrap();
+    let key = open_and_cancel(&mut pool, Key([1; 16]));
     pool.reclaim(Proof::closed_by_nic(key));
-    drop(pool.open(Key([2; 16]), PAGES));
-    pool.next_to_fence().unwrap();
+    open_and_cancel(&mut pool, Key([2; 16]));
 
     assert_eq!(pool.reclaim(Proof::closed_by_nic(key)), 0);
     assert_eq!(pool.counts().quarantined, PAGES);
@@ -61,8 +72,7 @@ proptest! {
                     live.push(pool.accept(transfer, proof));
                 }
                 2 if pick < receiving.len() => {
-                    drop(receiving.swap_remove(pick));
-                    quarantined.extend(pool.next_to_fence());
+                    quarantined.push(pool.cancel(receiving.swap_remove(pick)));
                 }
                 3 if pick < quarantined.len() => {
                     pool.reclaim(Proof::nic_exited(quarantined.swap_remove(pick)));
