@@ -50,7 +50,7 @@ impl Callers {
 }
 
 pub async fn answer_calls<S: Callee>(listener: TcpListener, secret: Secret, driver: Driver<S>) {
-    let connection = move |stream| async move {
+    let answer = move |connection| async move {
         let (link, pump) = Link::new();
         let caller = driver.with(|shell, _| shell.callers().accept(link));
         let deliver = |calls: Vec<Call>| {
@@ -63,12 +63,12 @@ pub async fn answer_calls<S: Callee>(listener: TcpListener, secret: Secret, driv
                 }
             });
         };
-        let error = pump.run(stream, deliver).await;
+        let error = pump.run(connection, deliver).await;
         driver.with(|shell, now| {
             shell.callers().links.remove(&caller);
             shell.hang_up(now, caller);
         });
         error
     };
-    net::serve(listener, secret, Purpose::Calls, connection).await;
+    net::serve(listener, secret, Purpose::Calls, answer).await;
 }

@@ -75,7 +75,7 @@ impl NicKeeper {
                     events.into_iter().for_each(|event| shell.decode.nic_event(now, event));
                 });
             };
-            let error = pump.run(socket, deliver).await;
+            let error = pump.run_local(socket, deliver).await;
 
             // A closed socket proves nothing: the process may be in the middle of a copy. This
             // returns when the kernel has reaped it.

@@ -75,13 +75,13 @@ pub async fn run() -> io::Result<()> {
     let driver = Driver::start(NicShell { nic, owner, connections, connections_opened: 0 })?;
 
     let (listener, receiver) = (TcpListener::from_std(listener.into())?, driver.clone());
-    tokio::spawn(net::serve(listener, setup.secret, Purpose::Writes, move |stream| {
-        serve_sender(stream, page_bytes, receiver)
+    tokio::spawn(net::serve(listener, setup.secret, Purpose::Writes, move |connection| {
+        serve_sender(connection.stream, page_bytes, receiver)
     }));
     let commands = |commands: Vec<_>| {
         driver.with(|shell, now| commands.into_iter().for_each(|one| shell.nic.command(now, one)));
     };
-    pump.run(UnixStream::from_std(verbs)?, commands).await;
+    pump.run_local(UnixStream::from_std(verbs)?, commands).await;
     Ok(())
 }
 

@@ -153,14 +153,14 @@ async fn run_link(
     driver: Driver<GatewayShell>,
 ) {
     let error = match net::dial(&address, &secret, Purpose::Calls).await {
-        Ok(stream) => {
+        Ok(connection) => {
             driver.with(|shell, now| shell.gateway.link_up(now, id));
             let deliver = |replies: Vec<Reply>| {
                 driver.with(|shell, now| {
                     replies.into_iter().for_each(|reply| shell.gateway.reply(now, id, reply));
                 });
             };
-            let error = pump.run(stream, deliver).await;
+            let error = pump.run(connection, deliver).await;
             tracing::info!(%address, %error, "link lost");
             error
         }

@@ -83,7 +83,7 @@ async fn write_pages(
     has_work: &Notify,
     driver: &Driver<PrefillShell>,
 ) -> io::Result<()> {
-    let mut stream = net::dial(address, secret, Purpose::Writes).await?;
+    let mut stream = net::dial(address, secret, Purpose::Writes).await?.stream;
     loop {
         tokio::select! {
             () = has_work.notified() => {}

@@ -14,7 +14,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::net::TcpListener;
 use tokio::time::timeout;
 
-use crate::{Driver, Metrics, Shell, net};
+use crate::{Driver, Metrics, Shell, link, net};
 
 const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
 const BODY_BYTES_MAX: usize = 4096;
@@ -54,6 +54,7 @@ async fn answer<S: Admin>(
         (&Method::GET, "/metrics") => {
             let mut metrics = Metrics::default();
             driver.with(|shell, now| shell.metrics(now, &mut metrics));
+            link::metrics(&mut metrics);
             respond(StatusCode::OK, PROMETHEUS_TEXT, metrics.into_text())
         }
         (&Method::GET, "/status") => {

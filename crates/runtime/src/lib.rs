@@ -1,17 +1,22 @@
-//! The thin shell around a node's state machine: a clock, authenticated links and an admin port.
+//! The thin shell around a node's state machine: a clock, encrypted links and an admin port.
 //!
 //! Nothing here knows what the nodes say to each other.
 
 pub mod admin;
+mod cipher;
 mod driver;
+mod handshake;
 mod link;
 mod memory;
 mod metrics;
 pub mod net;
 mod secret;
 
+pub use cipher::{Cipher, Session, TAG_BYTES, Tag};
 pub use driver::{Driver, Shell};
+pub use handshake::Purpose;
 pub use link::{FRAME_BYTES_MAX, Link, Pump, decode_frames, encode_frame};
 pub use memory::check_memory;
 pub use metrics::{Histogram, Metrics};
-pub use secret::{Purpose, Secret};
+pub use net::Connection;
+pub use secret::Secret;

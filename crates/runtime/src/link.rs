@@ -1,13 +1,18 @@
-//! Messages over a byte stream: each is a little-endian `u32` length and then postcard.
+//! Messages over a byte stream: each is a little-endian `u32` length and then postcard. Between
+//! nodes, that stream travels in the encrypted records of [`crate::cipher`].
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::{io, mem};
 
-use bytes::{Buf, BytesMut};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::UnixStream;
 use tokio::sync::Notify;
+
+use crate::cipher::{RecordReader, encrypt_records};
+use crate::{Cipher, Connection, Metrics};
 
 /// Room for the longest prompt and its ticket.
 pub const FRAME_BYTES_MAX: usize = 4 << 20;
@@ -18,6 +23,12 @@ const OUTBOX_BYTES_MAX: usize = 64 << 20;
 /// A buffer that one large message blew up is let go, because a node may have hundreds of links.
 const IDLE_BUFFER_BYTES_MAX: usize = 128 << 10;
 const READ_BYTES_MIN: usize = 4 << 10;
+
+/// A backlog is encrypted as the socket takes it, and not copied whole.
+const WRITE_BYTES_MAX: usize = 256 << 10;
+
+/// Of all this process's links.
+static BAD_FRAMES: AtomicU64 = AtomicU64::new(0);
 
 /// The sending end of a link. Sending never blocks, and dropping this closes the link.
 pub struct Link(Arc<Outbox>);
@@ -59,24 +70,54 @@ impl Pump {
     /// Runs until the link breaks or is closed, and says why. `deliver` gets each read's messages.
     pub async fn run<M: DeserializeOwned>(
         self,
-        stream: impl AsyncRead + AsyncWrite,
+        Connection { mut stream, session }: Connection,
         deliver: impl FnMut(Vec<M>),
     ) -> io::Error {
-        let (reader, writer) = tokio::io::split(stream);
-        tokio::select! {
-            biased;
-            () = self.0.closed.notified() => io::ErrorKind::ConnectionAborted.into(),
-            Err(error) = read(reader, deliver) => error,
-            Err(error) = self.write(writer) => error,
-        }
+        let ((reader, writer), records) = (stream.split(), RecordReader::new(session.receiving));
+        self.race(read(reader, Some(records), deliver), self.write(writer, Some(session.sending)))
+            .await
     }
 
-    async fn write(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<()> {
+    /// As [`Pump::run`], but unencrypted, for a socket that never leaves the machine.
+    pub async fn run_local<M: DeserializeOwned>(
+        self,
+        mut socket: UnixStream,
+        deliver: impl FnMut(Vec<M>),
+    ) -> io::Error {
+        let (reader, writer) = socket.split();
+        self.race(read(reader, None, deliver), self.write(writer, None)).await
+    }
+
+    async fn race(
+        &self,
+        read: impl Future<Output = io::Result<()>>,
+        write: impl Future<Output = io::Result<()>>,
+    ) -> io::Error {
+        let error = tokio::select! {
+            biased;
+            () = self.0.closed.notified() => io::ErrorKind::ConnectionAborted.into(),
+            Err(error) = read => error,
+            Err(error) = write => error,
+        };
+        if error.kind() == io::ErrorKind::InvalidData {
+            BAD_FRAMES.fetch_add(1, Ordering::Relaxed);
+        }
+        error
+    }
+
+    async fn write(
+        &self,
+        mut writer: impl AsyncWrite + Unpin,
+        mut cipher: Option<Cipher>,
+    ) -> io::Result<()> {
         let mut bytes = Vec::new();
         loop {
             self.0.filled.notified().await;
             mem::swap(&mut bytes, &mut self.0.bytes.lock());
-            writer.write_all(&bytes).await?;
+            for piece in bytes.chunks(WRITE_BYTES_MAX) {
+                let records = cipher.as_mut().map(|cipher| encrypt_records(cipher, piece));
+                writer.write_all(records.as_deref().unwrap_or(piece)).await?;
+            }
             bytes.clear();
             bytes.shrink_to(IDLE_BUFFER_BYTES_MAX);
         }
@@ -85,23 +126,34 @@ impl Pump {
 
 async fn read<M: DeserializeOwned>(
     mut reader: impl AsyncRead + Unpin,
+    mut records: Option<RecordReader>,
     mut deliver: impl FnMut(Vec<M>),
 ) -> io::Result<()> {
-    let mut buffer = BytesMut::new();
+    let (mut buffer, mut plain_bytes) = (Vec::new(), 0);
     loop {
-        buffer.reserve(READ_BYTES_MIN.max(buffer.len()));
+        buffer.reserve(READ_BYTES_MIN);
         if reader.read_buf(&mut buffer).await? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
-        let (messages, used) = decode_frames(&buffer)?;
-        buffer.advance(used);
-        if buffer.is_empty() && used > IDLE_BUFFER_BYTES_MAX {
-            buffer = BytesMut::new();
+        plain_bytes = match &mut records {
+            Some(records) => records.decrypt(&mut buffer, plain_bytes)?,
+            None => buffer.len(),
+        };
+        let (messages, used) = decode_frames(&buffer[..plain_bytes])?;
+        buffer.drain(..used);
+        plain_bytes -= used;
+        if buffer.is_empty() && buffer.capacity() > IDLE_BUFFER_BYTES_MAX {
+            buffer = Vec::new();
         }
         if !messages.is_empty() {
             deliver(messages);
         }
     }
+}
+
+pub(crate) fn metrics(metrics: &mut Metrics) {
+    let help = "Links dropped because a frame was changed on its way here, or made no sense";
+    metrics.counter("bad_frames", help, BAD_FRAMES.load(Ordering::Relaxed));
 }
 
 pub fn encode_frame(message: &impl Serialize, bytes: &mut Vec<u8>) {

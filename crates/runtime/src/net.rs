@@ -7,10 +7,12 @@ use std::time::Duration;
 
 use nix::{getsockopt_impl, setsockopt_impl, sockopt_impl};
 use rustix::net::sockopt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 
-use crate::{Purpose, Secret};
+use crate::handshake::{self, KeyShare};
+use crate::{Purpose, Secret, Session};
 
 const BACKLOG_CONNECTIONS: u32 = 4096;
 const ACCEPT_BACK_OFF: Duration = Duration::from_millis(100);
@@ -29,6 +31,12 @@ const RESEND_AFTER_MIN: Duration = Duration::from_millis(50);
 // No crate names this option yet.
 const TCP_RTO_MIN_US: i32 = 45;
 sockopt_impl!(ResendAfterMin, Both, libc::IPPROTO_TCP, TCP_RTO_MIN_US, usize);
+
+/// A connection to a node that knows the secret, and the keys for it.
+pub struct Connection {
+    pub stream: TcpStream,
+    pub session: Session,
+}
 
 /// `flag` names the option that set the address, for the error message.
 pub fn listen(flag: &str, address: SocketAddr) -> io::Result<TcpListener> {
@@ -59,14 +67,14 @@ pub async fn accept(listener: &TcpListener) -> TcpStream {
 }
 
 /// Opens an authenticated connection to another node.
-pub async fn dial(address: &str, secret: &Secret, purpose: Purpose) -> io::Result<TcpStream> {
+pub async fn dial(address: &str, secret: &Secret, purpose: Purpose) -> io::Result<Connection> {
     let connect = async {
         let mut stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
         resend_soon(&stream);
         give_up_after(&stream, INTERNAL_SILENCE_MAX)?;
-        secret.introduce(&mut stream, purpose).await?;
-        Ok(stream)
+        let session = answer(&mut stream, secret, purpose).await?;
+        Ok(Connection { stream, session })
     };
     timeout(HANDSHAKE_TIMEOUT, connect).await?.inspect_err(|error| report(address, error))
 }
@@ -76,7 +84,7 @@ pub async fn serve<F>(
     listener: TcpListener,
     secret: Secret,
     purpose: Purpose,
-    connection: impl FnOnce(TcpStream) -> F + Clone + Send + 'static,
+    connection: impl FnOnce(Connection) -> F + Clone + Send + 'static,
 ) where
     F: Future<Output = io::Error> + Send,
 {
@@ -86,14 +94,44 @@ pub async fn serve<F>(
         tokio::spawn(async move {
             let peer = stream.peer_addr()?.to_string();
             give_up_after(&stream, INTERNAL_SILENCE_MAX)?;
-            let handshake = timeout(HANDSHAKE_TIMEOUT, secret.challenge(&mut stream, purpose));
-            match handshake.await? {
-                Ok(()) => report(&peer, &connection(stream).await),
+            match timeout(HANDSHAKE_TIMEOUT, challenge(&mut stream, &secret, purpose)).await? {
+                Ok(session) => report(&peer, &connection(Connection { stream, session }).await),
                 Err(error) => report(&peer, &error),
             }
             io::Result::Ok(())
         });
     }
+}
+
+/// The listener's half of the handshake.
+async fn challenge(
+    stream: &mut TcpStream,
+    secret: &Secret,
+    purpose: Purpose,
+) -> io::Result<Session> {
+    let (challenged, message) = handshake::challenge(secret, purpose);
+    stream.write_all(&message).await?;
+    let verdict = challenged.confirm(&read_key_share(stream).await?);
+    stream.write_all(verdict.as_ref().map_or(&handshake::REJECTION, |(_, tag)| tag)).await?;
+    verdict.map(|(session, _)| session)
+}
+
+/// The dialler's half.
+async fn answer(stream: &mut TcpStream, secret: &Secret, purpose: Purpose) -> io::Result<Session> {
+    let (answered, message) = handshake::answer(secret, purpose, &read_key_share(stream).await?)?;
+    stream.write_all(&message).await?;
+    answered.finish(read_array(stream).await?)
+}
+
+async fn read_key_share(stream: &mut TcpStream) -> io::Result<KeyShare> {
+    handshake::check_greeting(read_array(stream).await?)?;
+    read_array(stream).await
+}
+
+async fn read_array<const N: usize>(stream: &mut TcpStream) -> io::Result<[u8; N]> {
+    let mut bytes = [0; N];
+    stream.read_exact(&mut bytes).await?;
+    Ok(bytes)
 }
 
 /// Has the kernel break the connection when the peer takes no bytes for that long, or vanishes.
@@ -113,7 +151,7 @@ fn resend_soon(socket: &impl AsFd) {
 /// Connections break all the time. Only a peer that talks nonsense needs an operator.
 fn report(peer: &str, error: &io::Error) {
     if error.kind() == io::ErrorKind::InvalidData {
-        tracing::warn!(peer, %error, "connection refused");
+        tracing::warn!(peer, %error, "connection dropped");
     } else {
         tracing::debug!(peer, %error, "connection ended");
     }

@@ -1,12 +1,11 @@
 use std::io;
 
-use baton_runtime::{Purpose, Secret, net};
+use baton_runtime::{Connection, Purpose, Secret, TAG_BYTES, net};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
-/// "baton", the version and a nonce.
-const GREETING_BYTES: usize = 23;
-const MAC_BYTES: usize = 32;
+/// "baton", the version, a public key and a tag.
+const GREETING_BYTES: usize = 5 + 2 + 32 + TAG_BYTES;
 const WELCOME: &[u8] = b"welcome";
 
 async fn listen() -> (TcpListener, String) {
@@ -18,7 +17,7 @@ async fn listen() -> (TcpListener, String) {
 /// Takes calls, and welcomes whoever gets through the handshake.
 async fn node() -> String {
     let (listener, address) = listen().await;
-    let welcome = |mut stream: TcpStream| async move {
+    let welcome = |Connection { mut stream, .. }| async move {
         stream.write_all(WELCOME).await.err().unwrap_or(io::ErrorKind::UnexpectedEof.into())
     };
     tokio::spawn(net::serve(listener, Secret::new("right"), Purpose::Calls, welcome));
@@ -26,7 +25,7 @@ async fn node() -> String {
 }
 
 async fn dial(address: &str, secret: &str, purpose: Purpose) -> io::Result<Vec<u8>> {
-    Ok(rest_of(net::dial(address, &Secret::new(secret), purpose).await?).await)
+    Ok(rest_of(net::dial(address, &Secret::new(secret), purpose).await?.stream).await)
 }
 
 async fn read(stream: &mut TcpStream, length: usize) -> Vec<u8> {
@@ -49,11 +48,11 @@ async fn record(node: &str) -> [Vec<u8>; 3] {
         let mut listener = TcpStream::connect(node).await.unwrap();
         let greeting = read(&mut listener, GREETING_BYTES).await;
         dialler.write_all(&greeting).await.unwrap();
-        let answer = read(&mut dialler, GREETING_BYTES + MAC_BYTES).await;
+        let answer = read(&mut dialler, GREETING_BYTES).await;
         listener.write_all(&answer).await.unwrap();
-        let mac = read(&mut listener, MAC_BYTES).await;
-        dialler.write_all(&mac).await.unwrap();
-        [greeting, answer, mac]
+        let confirmation = read(&mut listener, TAG_BYTES).await;
+        dialler.write_all(&confirmation).await.unwrap();
+        [greeting, answer, confirmation]
     };
     let (messages, dialled) = tokio::join!(relay, dial(&address, "right", Purpose::Calls));
     dialled.unwrap();
@@ -116,7 +115,11 @@ async fn another_protocol_is_refused_by_both_ends() {
 #[tokio::test]
 async fn a_recorded_handshake_fools_neither_end() {
     let node = node().await;
-    let [greeting, answer, mac] = record(&node).await;
-    assert_eq!(reply_to(&node, &answer).await, [0; MAC_BYTES]);
-    assert!(complaint_about(&[greeting, mac].concat()).await.contains("another cluster secret"));
+    let [greeting, answer, confirmation] = record(&node).await;
+    assert_eq!(reply_to(&node, &answer).await, [0; TAG_BYTES]);
+    assert!(
+        complaint_about(&[greeting, confirmation].concat())
+            .await
+            .contains("another cluster secret")
+    );
 }

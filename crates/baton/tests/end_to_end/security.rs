@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::sync::mpsc;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -11,22 +12,23 @@ use baton_lab::fleet::call_admin;
 use baton_model::PageLayout;
 use baton_protocol::seal::{PromptDigest, sealed_bytes};
 use baton_protocol::{AttemptId, Call, Destination, NodeId, Priority, Reply, Reserve};
-use baton_runtime::{Purpose, Secret, decode_frames, encode_frame, net};
+use baton_runtime::{Link, Purpose, Secret, encode_frame, net};
 use serde_json::json;
 use tempfile::NamedTempFile;
+use tokio::runtime::Runtime;
 
 use crate::support::{
     Chat, ENDLESS, Etcd, Lone, PATIENCE, SECRET, baton, complaint, gateway, peers_up, start,
     wait_until,
 };
 
-/// `baton`, the wire version and a nonce.
-const GREETING_BYTES: usize = 5 + 2 + 16;
+/// `baton`, the wire version, a public key and a tag.
+const GREETING_BYTES: usize = 5 + 2 + 32 + 16;
 
 #[tokio::main(flavor = "current_thread")]
-async fn dial_with_secret(address: &str, purpose: Purpose) -> TcpStream {
-    let stream = net::dial(address, &Secret::new(SECRET), purpose).await.unwrap();
-    let stream = stream.into_std().unwrap();
+async fn dial_nic_with_secret(address: &str) -> TcpStream {
+    let connection = net::dial(address, &Secret::new(SECRET), Purpose::Writes).await.unwrap();
+    let stream = connection.stream.into_std().unwrap();
     stream.set_nonblocking(false).unwrap();
     stream.set_read_timeout(Some(PATIENCE)).unwrap();
     stream
@@ -37,7 +39,7 @@ fn barge_in(address: &str, bytes: &[u8]) {
     let (mut stream, mut greeting) = (TcpStream::connect(address).unwrap(), [0; GREETING_BYTES]);
     stream.set_read_timeout(Some(PATIENCE)).unwrap();
     stream.read_exact(&mut greeting).unwrap();
-    stream.write_all(&[&greeting, &[0; 32][..], bytes].concat()).unwrap();
+    stream.write_all(&[&greeting, bytes].concat()).unwrap();
     let mut heard = Vec::new();
     if let Err(error) = stream.read_to_end(&mut heard) {
         assert_eq!(error.kind(), ErrorKind::ConnectionReset);
@@ -45,9 +47,8 @@ fn barge_in(address: &str, bytes: &[u8]) {
     assert!(heard.iter().all(|&byte| byte == 0), "a stranger was told something");
 }
 
-fn reservation() -> Vec<u8> {
-    let mut bytes = Vec::new();
-    let reserve = Reserve {
+fn reservation() -> Call {
+    Call::Reserve(Reserve {
         attempt: AttemptId(1),
         priority: Priority::New,
         prefill: NodeId(1),
@@ -55,24 +56,24 @@ fn reservation() -> Vec<u8> {
         digest: PromptDigest::of([]),
         max_tokens: 1,
         ignore_eos: false,
-    };
-    encode_frame(&Call::Reserve(reserve), &mut bytes);
-    bytes
+    })
 }
 
-/// Reserves a page as a gateway would. The reservation lasts as long as the connection.
-fn reserve(decode: &Lone) -> (TcpStream, Destination) {
-    let (mut link, mut heard) =
-        (dial_with_secret(decode.address("listen"), Purpose::Calls), Vec::new());
-    link.write_all(&reservation()).unwrap();
-    loop {
-        let mut byte = [0];
-        link.read_exact(&mut byte).unwrap();
-        heard.extend(byte);
-        if let Some(Reply::Granted { destination, .. }) = decode_frames(&heard).unwrap().0.pop() {
-            return (link, destination);
+/// Reserves a page as a gateway would. The reservation lasts as long as the link.
+fn reserve(decode: &Lone) -> ((Runtime, Link), Destination) {
+    let (runtime, secret) = (Runtime::new().unwrap(), Secret::new(SECRET));
+    let connection = runtime.block_on(net::dial(decode.address("listen"), &secret, Purpose::Calls));
+    let ((link, pump), (sender, replies)) = (Link::new(), mpsc::sync_channel(1));
+    let deliver = move |replies: Vec<Reply>| {
+        for reply in replies {
+            if let Reply::Granted { destination, .. } = reply {
+                sender.send(destination).unwrap();
+            }
         }
-    }
+    };
+    runtime.spawn(pump.run(connection.unwrap(), deliver));
+    link.send(&reservation());
+    ((runtime, link), replies.recv_timeout(PATIENCE).unwrap())
 }
 
 /// A write that the ticket allows, of a page that will fail its seal.
@@ -87,7 +88,9 @@ fn bad_page(Destination { ticket, epoch, .. }: &Destination) -> Vec<u8> {
 fn without_the_secret_nobody_reserves_a_page_or_writes_one_even_with_its_ticket() {
     let decode = Lone::start("decode --nic-advertise localhost");
     let metric = |name| decode.metrics().unwrap().get(name);
-    barge_in(decode.address("listen"), &reservation());
+    let mut frame = Vec::new();
+    encode_frame(&reservation(), &mut frame);
+    barge_in(decode.address("listen"), &frame);
     assert_eq!(metric(r#"baton_pages{state="free"}"#), 250_000.0);
     assert_eq!(metric("baton_tickets_quarantined_total"), 0.0);
 
@@ -99,7 +102,7 @@ fn without_the_secret_nobody_reserves_a_page_or_writes_one_even_with_its_ticket(
     assert_eq!(metric("baton_seal_failures_total"), 0.0);
 
     // The secret was all that those bytes lacked.
-    let mut sender = dial_with_secret(&destination.nic, Purpose::Writes);
+    let mut sender = dial_nic_with_secret(&destination.nic);
     sender.write_all(&bad_page(&destination)).unwrap();
     wait_until("the page to land", || metric("baton_seal_failures_total") == 1.0);
 }
