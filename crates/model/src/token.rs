@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::CONTEXT_TOKENS_MAX;
+
 /// The 32-bit FNV-1a hash of a word.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct TokenId(pub u32);
@@ -28,10 +30,21 @@ impl Prompt {
         self.tokens.push(TokenId::of(format!("<|{role}|>").as_bytes()));
     }
 
-    /// Adds a message's content, or one text part of it.
+    /// Adds a message's content, or one text part of it. It stops once the prompt is full.
     pub fn text(&mut self, text: &str) {
-        self.tokens.reserve(text.len() / 6);
-        self.tokens.extend(text.split_ascii_whitespace().map(|word| TokenId::of(word.as_bytes())));
+        let room = CONTEXT_TOKENS_MAX.saturating_sub(self.tokens.len());
+        self.tokens.reserve(room.min(text.len() / 6));
+        let words = text.split_ascii_whitespace().take(room);
+        self.tokens.extend(words.map(|word| TokenId::of(word.as_bytes())));
+    }
+
+    pub fn append(&mut self, other: &Self) {
+        self.tokens.extend_from_slice(&other.tokens);
+    }
+
+    /// It takes up the whole context, so words may be missing and no answer fits.
+    pub fn is_full(&self) -> bool {
+        self.tokens.len() >= CONTEXT_TOKENS_MAX
     }
 
     /// Ends the prompt with the cue for the answer.

@@ -48,13 +48,37 @@ impl Tenant {
     }
 }
 
-/// A hash of a tenant and one of its request IDs, so no tenant can name another's request.
+/// A hash of a request ID. An answer's JSON `id` spells it out, and is read back as the same name,
+/// so any gateway knows which request it means without looking anything up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RequestName(pub [u8; 12]);
+
+impl RequestName {
+    /// In a JSON `id`, the name follows this in lower-case hex.
+    pub const PREFIX: &str = "chatcmpl-";
+
+    pub fn of(request_id: &str) -> Self {
+        Self::spelled_in(request_id)
+            .unwrap_or_else(|| Self(digest("name", [request_id.as_bytes()])))
+    }
+
+    fn spelled_in(id: &str) -> Option<Self> {
+        let is_digit = |byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f');
+        let hex = id.strip_prefix(Self::PREFIX)?;
+        if hex.len() != 2 * size_of::<Self>() || !hex.bytes().all(is_digit) {
+            return None;
+        }
+        u128::from_str_radix(hex, 16).ok()?.to_be_bytes().last_chunk().copied().map(Self)
+    }
+}
+
+/// A hash of a tenant and a [`RequestName`], so no tenant can name another's request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RequestKey(pub [u8; 16]);
 
 impl RequestKey {
     pub fn new(tenant: Tenant, request_id: &str) -> Self {
-        Self(digest("request", [&tenant.0, request_id.as_bytes()]))
+        Self(digest("request", [&tenant.0, &RequestName::of(request_id).0]))
     }
 }
 

@@ -12,7 +12,9 @@ mod ids;
 mod messages;
 pub mod seal;
 
-pub use ids::{AttemptId, BodyDigest, CallerId, Member, NodeId, RequestKey, Role, Tenant};
+pub use ids::{
+    AttemptId, BodyDigest, CallerId, Member, NodeId, RequestKey, RequestName, Role, Tenant,
+};
 pub use messages::{
     Call, Cancelled, Claimed, Destination, Failure, Load, Log, Prefill, Priority, Refusal, Reply,
     Reserve, Run, Step,

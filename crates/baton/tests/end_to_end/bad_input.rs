@@ -1,7 +1,6 @@
 //! Bad input gets a clear error. It never crashes a node or loses a page.
 
-use std::io::{ErrorKind, Read, Write};
-use std::net::{Shutdown, TcpListener, TcpStream};
+use std::net::{Shutdown, TcpListener};
 use std::process::Command;
 
 use baton_lab::fleet::Fleet;
@@ -10,11 +9,11 @@ use rand::{RngCore, SeedableRng};
 use serde_json::json;
 
 use crate::support::{
-    BATON, Chat, PATIENCE, both_protocols, complaint, fleet_json, gateway, start, wait_until_idle,
+    BATON, CHAT_HEAD, Chat, both_protocols, complaint, connect_and_send, fleet_json, gateway,
+    read_until_closed, start, wait_until_idle,
 };
 
 const BODY_BYTES_MAX: usize = 8 << 20;
-const CHAT_HEAD: &str = "POST /v1/chat/completions HTTP/1.1\r\nHost: baton\r\n";
 
 /// Afterwards the same processes still serve, and hold nothing.
 fn survives(abuse: impl FnOnce(&Fleet)) {
@@ -25,24 +24,6 @@ fn survives(abuse: impl FnOnce(&Fleet)) {
     gateway(&fleet, 0).assert_answers(&Chat::new(2, 8));
     wait_until_idle(&fleet);
     assert_eq!(pids(), before);
-}
-
-/// A node may hang up before it has read all of `bytes`.
-fn connect_and_send(address: &str, bytes: &[u8]) -> TcpStream {
-    let mut socket = TcpStream::connect(address.trim_start_matches("http://")).unwrap();
-    socket.set_read_timeout(Some(PATIENCE)).unwrap();
-    socket.set_write_timeout(Some(PATIENCE)).unwrap();
-    _ = socket.write_all(bytes);
-    socket
-}
-
-#[track_caller]
-fn read_until_closed(mut socket: TcpStream) -> String {
-    let mut bytes = Vec::new();
-    if let Err(error) = socket.read_to_end(&mut bytes) {
-        assert_eq!(error.kind(), ErrorKind::ConnectionReset, "the node never hung up");
-    }
-    String::from_utf8_lossy(&bytes).into_owned()
 }
 
 #[test]

@@ -85,6 +85,38 @@ fn the_id_in_a_cancel_may_be_percent_encoded() {
 }
 
 #[test]
+fn a_cancel_takes_the_id_in_the_answers_json_at_any_gateway_but_only_from_its_tenant() {
+    let fleet = start("--gateways 2 --decode 1");
+    let (here, there) = (gateway(&fleet, 0), gateway(&fleet, 1));
+    let id_of = |chat: &Chat| {
+        let mut reply = here.open(chat);
+        (chat.header("x-request-id", &reply.read_events(1).id), reply)
+    };
+
+    let chat = Chat::new(1, 40).key("alice");
+    let (by_json_id, _reply) = id_of(&chat);
+    assert_eq!(there.cancel(&by_json_id.key("bob")), 200);
+    here.assert_answers(&chat);
+
+    for chat in [Chat::new(1, 1000), Chat::new(1, 1000).without("x-request-id")] {
+        let (by_json_id, reply) = id_of(&chat);
+        assert_eq!(there.cancel(&by_json_id), 200);
+        assert_eq!(reply.answer().ending, "cancelled");
+    }
+}
+
+#[test]
+fn a_request_id_in_the_form_of_a_json_id_is_its_own_json_id() {
+    let fleet = start("--decode 1 --profile instant");
+    let json_id = |id: &str| gateway(&fleet, 0).ask(&Chat::new(1, 2).header("x-request-id", id)).id;
+    let id = "chatcmpl-00112233445566778899aabb";
+    assert_eq!(json_id(id), id);
+    for other in [id.replace("aa", "AA"), id.replace("-00", "-"), id.replace("-", "-00")] {
+        assert!(![id, ""].contains(&json_id(&other).as_str()), "{other}");
+    }
+}
+
+#[test]
 fn one_tenant_cannot_cancel_anothers_request() {
     let fleet = start("--decode 1");
     let (gateway, chat) = (gateway(&fleet, 0), Chat::new(1, 40));

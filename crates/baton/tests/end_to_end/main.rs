@@ -9,6 +9,7 @@ mod demo;
 mod drain;
 mod endings;
 mod fleet_under_load;
+mod hostile_clients;
 mod kubernetes;
 mod late_writes;
 mod live_page;

@@ -1,6 +1,7 @@
 //! Reading a request's body, within bounds on size, time and memory.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::Tenant;
@@ -42,20 +43,25 @@ struct Held {
 }
 
 /// One body's part of the [`Budget`], until it is dropped.
-pub(super) struct Share<'a> {
-    budget: &'a Budget,
+pub(super) struct Share {
+    budget: Arc<Budget>,
     tenant: Tenant,
     bytes: usize,
 }
 
 impl Budget {
-    pub(super) fn share(&self, tenant: Tenant) -> Share<'_> {
-        Share { budget: self, tenant, bytes: 0 }
+    pub(super) fn share(self: &Arc<Self>, tenant: Tenant) -> Share {
+        Share { budget: self.clone(), tenant, bytes: 0 }
     }
 }
 
-impl Share<'_> {
-    fn grow(&mut self, bytes: usize) -> Result<(), Error> {
+impl Share {
+    /// The bytes of all its tenant's bodies, this one included.
+    pub(super) fn tenant_bytes(&self) -> usize {
+        self.budget.0.lock().by_tenant.get(&self.tenant).copied().unwrap_or(0)
+    }
+
+    pub(super) fn grow(&mut self, bytes: usize) -> Result<(), Error> {
         let Held { total, by_tenant } = &mut *self.budget.0.lock();
         let tenants = by_tenant.entry(self.tenant).or_default();
         let slack = if self.bytes + bytes <= SMALL_BODY_BYTES_MAX { 2 } else { 1 };
@@ -67,7 +73,7 @@ impl Share<'_> {
     }
 }
 
-impl Drop for Share<'_> {
+impl Drop for Share {
     fn drop(&mut self) {
         let Held { total, by_tenant } = &mut *self.budget.0.lock();
         *total -= self.bytes;
@@ -76,10 +82,7 @@ impl Drop for Share<'_> {
     }
 }
 
-pub(super) async fn read(
-    body: &mut impl RequestBody,
-    share: &mut Share<'_>,
-) -> Result<Bytes, Error> {
+pub(super) async fn read(body: &mut impl RequestBody, share: &mut Share) -> Result<Vec<u8>, Error> {
     let too_slow = |_| Error::invalid(None, "The body came too slowly.");
 
     let read_all = async {
@@ -92,12 +95,9 @@ pub(super) async fn read(
                 return Err(Code::TooLarge.because("The body is over 8 MiB."));
             }
             share.grow(chunk.len())?;
-            if bytes.is_empty() && body.is_end_stream() {
-                return Ok(chunk);
-            }
             bytes.extend_from_slice(&chunk);
         }
-        Ok(bytes.into())
+        Ok(bytes)
     };
     timeout(READ_MAX, read_all).await.map_err(too_slow)?
 }
@@ -118,7 +118,7 @@ mod tests {
 
     #[test]
     fn unfinished_uploads_keep_out_neither_other_tenants_nor_small_bodies() {
-        let (budget, hog) = (Budget::default(), Tenant::named(b"hog"));
+        let (budget, hog) = (Arc::<Budget>::default(), Tenant::named(b"hog"));
         let upload = |tenant, bytes| {
             let mut share = budget.share(tenant);
             share.grow(bytes).ok().map(|()| share)

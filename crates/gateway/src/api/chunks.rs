@@ -4,7 +4,7 @@
 //! So those calls are made by [`Writers`], and the gateway's own thread stays free to answer.
 
 use std::fmt::Write;
-use std::future::{pending, poll_fn};
+use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -14,7 +14,7 @@ use std::{mem, thread};
 use bytes::{Buf, BytesMut};
 use parking_lot::Mutex;
 use rustix::net::SendFlags;
-use tokio::io::ReadBuf;
+use tokio::io::{Interest, ReadBuf};
 use tokio::net::TcpStream;
 
 use super::answer::{self, Answer};
@@ -65,18 +65,18 @@ impl Socket {
             *self.unsent.lock() = BytesMut::new();
             Ok(())
         };
-        let hang_up = async {
-            match self.stream.peek(&mut [0]).await? {
-                0 => Err(io::ErrorKind::UnexpectedEof.into()),
-                // The next request has come early, and hides any end behind it. A write will tell.
-                _ => pending().await,
-            }
-        };
         tokio::select! {
             biased;
             result = write => result,
-            result = hang_up => result,
+            error = self.hung_up() => Err(error),
         }
+    }
+
+    /// Waits for the client to close its end, even behind bytes that have not been read.
+    pub(super) async fn hung_up(&self) -> io::Error {
+        // Tokio wakes this interest on `EPOLLRDHUP`, and the socket is not registered for urgent data.
+        let closed = self.stream.ready(Interest::PRIORITY).await;
+        closed.err().unwrap_or_else(|| io::ErrorKind::UnexpectedEof.into())
     }
 
     fn poll_unsent(&self, context: &mut Context<'_>) -> Poll<io::Result<()>> {

@@ -12,7 +12,8 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
-use http::{Request, Version, header::CONNECTION};
+use http::header::{CONNECTION, TRANSFER_ENCODING};
+use http::{Request, Version};
 use http_body_util::{Either, Full};
 use hyper::body::{Body, Frame, Incoming};
 use hyper::{server::conn::http1::Builder, service::service_fn};
@@ -36,7 +37,8 @@ pub(super) async fn serve(stream: TcpStream, api: Arc<Api>, mut closing: Closing
     loop {
         let handover = Handover::default();
         let io = HypersEnd { socket: socket.clone(), unread, handover: handover.clone() };
-        let (io, read_ahead) = Box::pin(converse(io, Some(&handover), &api, &mut closing)).await?;
+        let (io, read_ahead) =
+            Box::pin(converse(io, &socket, Some(&handover), &api, &mut closing)).await?;
         unread = [read_ahead, io.unread].concat().into();
 
         let Rest { answer, is_last_request, .. } = handover.lock().take()?;
@@ -57,10 +59,11 @@ pub(super) async fn serve(stream: TcpStream, api: Arc<Api>, mut closing: Closing
 /// Hyper writes everything, because the bytes must not go straight to the socket.
 pub(super) async fn serve_encrypted(
     io: impl AsyncRead + AsyncWrite + Unpin,
+    socket: &Socket,
     api: Arc<Api>,
     mut closing: Closing,
 ) -> Option<()> {
-    converse(io, None, &api, &mut closing).await.map(drop)
+    converse(io, socket, None, &api, &mut closing).await.map(drop)
 }
 
 /// Where a body leaves what remains of its answer.
@@ -77,20 +80,30 @@ struct Rest {
 /// the bytes that hyper had read ahead.
 async fn converse<Io: AsyncRead + AsyncWrite + Unpin>(
     io: Io,
+    socket: &Socket,
     handover: Option<&Handover>,
     api: &Arc<Api>,
     closing: &mut Closing,
 ) -> Option<(Io, Bytes)> {
     let respond = |request: Request<Incoming>| {
-        // HTTP/1.0 has no chunks.
-        let handover = handover.filter(|_| request.version() == Version::HTTP_11).cloned();
+        // HTTP/1.0 has no chunks. And only hyper knows if a chunked request also had a length, after
+        // which the connection must close (RFC 9112, section 6.3).
+        let is_plain = request.version() == Version::HTTP_11
+            && !request.headers().contains_key(TRANSFER_ENCODING);
+        let handover = handover.filter(|_| is_plain).cloned();
         let options = request.headers().get_all(CONNECTION).iter();
         let mut options = options.flat_map(|value| value.as_bytes().split(|&byte| byte == b','));
         let is_last_request =
             options.any(|option| option.trim_ascii().eq_ignore_ascii_case(b"close"));
         let api = api.clone();
         Box::pin(async move {
-            Ok::<_, Infallible>(api.respond(request, None).await.map(|content| match content {
+            // Hyper stops looking for the end of the connection once it has read any byte ahead.
+            let response = tokio::select! {
+                biased;
+                response = api.respond(request, None) => response,
+                error = socket.hung_up() => return Err(error),
+            };
+            Ok(response.map(|content| match content {
                 Content::Whole(bytes) => Either::Left(Full::new(bytes)),
                 Content::Events(answer) => Either::Right(Events {
                     answer: Some(answer),
@@ -164,12 +177,18 @@ impl Body for Events {
     }
 }
 
-/// The socket, as one hyper sees it.
-struct HypersEnd {
+/// The socket, as one hyper sees it, or the TLS beneath one.
+pub(super) struct HypersEnd {
     socket: Arc<Socket>,
     /// What the hyper before this one had read ahead.
     unread: Bytes,
     handover: Handover,
+}
+
+impl HypersEnd {
+    pub(super) fn new(socket: Arc<Socket>) -> Self {
+        Self { socket, unread: Bytes::new(), handover: Handover::default() }
+    }
 }
 
 impl AsyncRead for HypersEnd {

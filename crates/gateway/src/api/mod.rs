@@ -7,6 +7,7 @@ mod http1;
 mod http2;
 mod keys;
 mod parse;
+mod parse_queue;
 mod render;
 mod routes;
 mod tls;
@@ -17,10 +18,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_runtime::{Driver, net};
+use rustix::net::{RecvFlags, recv};
 use socket2::SockRef;
+use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 pub(crate) use answer::{Courier, Mailbox};
 pub use keys::ApiKeys;
@@ -87,12 +90,20 @@ async fn converse(
 /// HTTP/2 opens with a method that HTTP/1.1 reserves for the purpose.
 async fn speaks_http2(stream: &TcpStream) -> io::Result<bool> {
     const PREFACE: &[u8; 4] = b"PRI ";
-    loop {
+    let peek = || {
         let mut start = [0; PREFACE.len()];
-        let length = stream.peek(&mut start).await?;
-        if length == 0 || length == PREFACE.len() || !PREFACE.starts_with(&start[..length]) {
-            return Ok(start == *PREFACE);
+        let (length, _) = recv(stream, &mut start, RecvFlags::PEEK)?;
+        if length < PREFACE.len() && PREFACE.starts_with(&start[..length]) {
+            // Too few bytes to tell. This clears the socket's readiness until more arrive.
+            return Err(io::ErrorKind::WouldBlock.into());
         }
-        sleep(Duration::from_millis(20)).await;
+        Ok(start == *PREFACE)
+    };
+    loop {
+        let has_hung_up = stream.ready(Interest::READABLE).await?.is_read_closed();
+        match stream.try_io(Interest::READABLE, peek) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock && !has_hung_up => {}
+            result => return result,
+        }
     }
 }

@@ -1,12 +1,16 @@
-//! From a request's JSON to tokens.
+//! From a request's JSON to tokens, in one pass.
+//!
+//! A tree of JSON values can be over a hundred times the size of its text, and a list of small items
+//! many times. So neither is built: messages are tokenised as they are read, and the rest is skipped.
 
 use std::borrow::Cow;
 use std::fmt;
+use std::io::{Cursor, Write};
 
 use baton_model::{CONTEXT_TOKENS_MAX, Prompt, TokenId};
 use serde::Deserialize;
 use serde::de::{self, Deserializer, IgnoredAny, SeqAccess, Visitor};
-use serde_json::Value;
+use serde_json::value::RawValue;
 
 use crate::{Code, Error};
 
@@ -27,8 +31,7 @@ pub struct Ask {
 #[serde(expecting = "a JSON object")]
 struct Body<'a> {
     model: Option<String>,
-    #[serde(borrow)]
-    messages: Vec<Message<'a>>,
+    messages: Messages,
     max_completion_tokens: Option<u64>,
     max_tokens: Option<u64>,
     stream: Option<bool>,
@@ -36,15 +39,18 @@ struct Body<'a> {
     ignore_eos: Option<bool>,
 
     // These would change the answer. They are accepted only when they ask for nothing.
+    // A `Vec<IgnoredAny>` only counts.
     n: Option<u64>,
     logprobs: Option<bool>,
-    stop: Option<Value>,
+    #[serde(borrow)]
+    stop: Option<&'a RawValue>,
     tools: Option<Vec<IgnoredAny>>,
     functions: Option<Vec<IgnoredAny>>,
     tool_choice: Option<String>,
     function_call: Option<String>,
     response_format: Option<ResponseFormat>,
-    modalities: Option<Value>,
+    #[serde(borrow)]
+    modalities: Option<&'a RawValue>,
     audio: Option<IgnoredAny>,
     web_search_options: Option<IgnoredAny>,
 }
@@ -59,12 +65,14 @@ struct ResponseFormat {
     r#type: String,
 }
 
+/// The prompt, or what is wrong with the messages.
+struct Messages(Result<Prompt, &'static str>);
+
 #[derive(Deserialize)]
 #[serde(expecting = "a message with a role and content")]
-struct Message<'a> {
+struct Message {
     role: Role,
-    #[serde(borrow)]
-    content: Option<Content<'a>>,
+    content: Option<Content>,
     tool_calls: Option<Vec<IgnoredAny>>,
     function_call: Option<IgnoredAny>,
 }
@@ -78,8 +86,8 @@ enum Role {
     Assistant,
 }
 
-/// A string, or the texts of a list of parts.
-struct Content<'a>(Vec<Cow<'a, str>>);
+/// The tokens of a string, or of a list of parts.
+struct Content(Prompt);
 
 #[derive(Deserialize)]
 #[serde(expecting = "a part with a type and text")]
@@ -91,10 +99,7 @@ struct Part<'a> {
 }
 
 pub fn parse_chat(bytes: &[u8]) -> Result<Ask, Error> {
-    let body: Body = serde_json::from_slice(bytes).map_err(|error| {
-        // The error may quote the body, which may be megabytes long.
-        Error::invalid(None, format!("The body is not a chat request: {:.300}.", error.to_string()))
-    })?;
+    let body: Body = serde_json::from_slice(bytes).map_err(malformed)?;
     if body.model.as_deref().is_some_and(|model| model != baton_model::NAME) {
         return Err(Code::ModelNotFound.because("The only model is `baton-fake`."));
     }
@@ -105,7 +110,7 @@ pub fn parse_chat(bytes: &[u8]) -> Result<Ask, Error> {
         ));
     }
 
-    let prompt = tokenise(&body.messages).map_err(|why| Error::invalid(Some("messages"), why))?;
+    let prompt = body.messages.0.map_err(|why| Error::invalid(Some("messages"), why))?.finish();
     let (field, max_tokens) = match body.max_completion_tokens {
         Some(max_tokens) => ("max_completion_tokens", max_tokens),
         None => ("max_tokens", body.max_tokens.unwrap_or(DEFAULT_MAX_TOKENS)),
@@ -129,27 +134,35 @@ pub fn parse_chat(bytes: &[u8]) -> Result<Ask, Error> {
     })
 }
 
-fn tokenise(messages: &[Message]) -> Result<Vec<TokenId>, &'static str> {
-    if messages.is_empty() {
-        return Err("`messages` must hold at least one message.");
-    }
-    let mut prompt = Prompt::default();
-    for message in messages {
-        if has_items(&message.tool_calls) || message.function_call.is_some() {
+/// The error may quote megabytes of the body, so only its start is copied.
+fn malformed(error: serde_json::Error) -> Error {
+    let mut start = Cursor::new([0; 300]);
+    _ = write!(start, "{error}");
+    let start = String::from_utf8_lossy(&start.get_ref()[..start.position() as usize]);
+    Error::invalid(None, format!("The body is not a chat request: {start}."))
+}
+
+impl Message {
+    fn add_to(self, prompt: &mut Prompt) -> Result<(), &'static str> {
+        if has_items(&self.tool_calls) || self.function_call.is_some() {
             return Err("Tool calls are not supported.");
         }
-        if message.content.is_none() && message.role != Role::Assistant {
-            return Err("A message needs `content`.");
-        }
-        prompt.role(match message.role {
+        prompt.role(match self.role {
             Role::System => "system",
             Role::Developer => "developer",
             Role::User => "user",
             Role::Assistant => "assistant",
         });
-        message.content.iter().flat_map(|content| &content.0).for_each(|text| prompt.text(text));
+        match self.content {
+            Some(Content(content)) => prompt.append(&content),
+            None if self.role == Role::Assistant => {}
+            None => return Err("A message needs `content`."),
+        }
+        if prompt.is_full() {
+            return Err("The prompt is longer than the model's context. Send fewer tokens.");
+        }
+        Ok(())
     }
-    Ok(prompt.finish())
 }
 
 impl Body<'_> {
@@ -159,12 +172,7 @@ impl Body<'_> {
         let fields = [
             ("n", self.n.is_some_and(|n| n != 1)),
             ("logprobs", self.logprobs == Some(true)),
-            (
-                "stop",
-                self.stop
-                    .as_ref()
-                    .is_some_and(|stop| stop.as_array().is_none_or(|list| !list.is_empty())),
-            ),
+            ("stop", self.stop.is_some_and(|stop| !is_list_of(stop, []))),
             ("tools", has_items(&self.tools)),
             ("functions", has_items(&self.functions)),
             ("tool_choice", forces_a_call(&self.tool_choice)),
@@ -173,10 +181,7 @@ impl Body<'_> {
                 "response_format",
                 self.response_format.as_ref().is_some_and(|format| format.r#type != "text"),
             ),
-            (
-                "modalities",
-                self.modalities.as_ref().is_some_and(|list| *list != Value::from(["text"])),
-            ),
+            ("modalities", self.modalities.is_some_and(|list| !is_list_of(list, ["text"]))),
             ("audio", self.audio.is_some()),
             ("web_search_options", self.web_search_options.is_some()),
         ];
@@ -188,36 +193,70 @@ fn has_items(list: &Option<Vec<IgnoredAny>>) -> bool {
     list.as_ref().is_some_and(|list| !list.is_empty())
 }
 
-impl<'de: 'a, 'a> Deserialize<'de> for Content<'a> {
+fn is_list_of<const ITEMS: usize>(json: &RawValue, items: [&str; ITEMS]) -> bool
+where
+    [String; ITEMS]: de::DeserializeOwned,
+{
+    serde_json::from_str::<[String; ITEMS]>(json.get()).is_ok_and(|list| list == items)
+}
+
+impl<'de> Deserialize<'de> for Messages {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_seq(MessagesVisitor)
+    }
+}
+
+struct MessagesVisitor;
+
+impl<'de> Visitor<'de> for MessagesVisitor {
+    type Value = Messages;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a list of messages")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut messages: A) -> Result<Messages, A::Error> {
+        let mut prompt = Prompt::default();
+        let mut verdict = Err("`messages` must hold at least one message.");
+        while let Some(message) = messages.next_element::<Message>()? {
+            verdict = message.add_to(&mut prompt);
+            if verdict.is_err() {
+                IgnoredAny.visit_seq(messages)?;
+                break;
+            }
+        }
+        Ok(Messages(verdict.map(|()| prompt)))
+    }
+}
+
+impl<'de> Deserialize<'de> for Content {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         deserializer.deserialize_any(ContentVisitor)
     }
 }
 
-/// By hand, because an untagged enum would copy every prompt and explain no error.
+/// By hand, because an untagged enum would build a tree and explain no error.
 struct ContentVisitor;
 
 impl<'de> Visitor<'de> for ContentVisitor {
-    type Value = Content<'de>;
+    type Value = Content;
 
     fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.write_str("a string or a list of text parts")
     }
 
-    fn visit_borrowed_str<E>(self, text: &'de str) -> Result<Self::Value, E> {
-        Ok(Content(vec![text.into()]))
+    fn visit_str<E>(self, text: &str) -> Result<Content, E> {
+        let mut tokens = Prompt::default();
+        tokens.text(text);
+        Ok(Content(tokens))
     }
 
-    fn visit_str<E>(self, text: &str) -> Result<Self::Value, E> {
-        Ok(Content(vec![text.to_owned().into()]))
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Self::Value, A::Error> {
-        let mut texts = Vec::new();
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Content, A::Error> {
+        let mut tokens = Prompt::default();
         while let Some(Part { r#type, text }) = parts.next_element()? {
             let text = text.filter(|_| r#type == "text");
-            texts.push(text.ok_or_else(|| de::Error::custom("only text parts are supported"))?);
+            tokens.text(&text.ok_or_else(|| de::Error::custom("only text parts are supported"))?);
         }
-        Ok(Content(texts))
+        Ok(Content(tokens))
     }
 }

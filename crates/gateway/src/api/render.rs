@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use baton_model::Word;
-use baton_protocol::RequestKey;
+use baton_protocol::RequestName;
 use bytes::{Bytes, BytesMut};
 
 use crate::event_id::hex;
@@ -20,17 +20,17 @@ pub(super) const fn words_within(event_bytes: usize) -> usize {
 /// Small enough to share a cache line with the rest of a stream's state.
 #[derive(Clone, Copy)]
 pub(super) struct Renderer {
-    id: u64,
+    name: RequestName,
     created: u32,
     include_usage: bool,
     has_sent_role: bool,
 }
 
 impl Renderer {
-    pub(super) fn new(key: RequestKey, include_usage: bool) -> Self {
+    pub(super) fn new(name: RequestName, include_usage: bool) -> Self {
         let created =
             SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() as u32;
-        Self { id: u128::from_be_bytes(key.0) as u64, created, include_usage, has_sent_role: false }
+        Self { name, created, include_usage, has_sent_role: false }
     }
 
     /// One event with all of `words`. It moves `cursor` past them.
@@ -85,8 +85,11 @@ impl Renderer {
 
     /// Everything up to the first of the choices.
     fn head(&self, object: &[u8], bytes: &mut BytesMut) {
-        bytes.extend_from_slice(br#"{"id":"chatcmpl-"#);
-        bytes.extend_from_slice(&hex(self.id));
+        bytes.extend_from_slice(br#"{"id":""#);
+        bytes.extend_from_slice(RequestName::PREFIX.as_bytes());
+        for &part in self.name.0.as_chunks().0 {
+            bytes.extend_from_slice(&hex(u32::from_be_bytes(part).into())[8..]);
+        }
         bytes.extend_from_slice(br#"","object":""#);
         bytes.extend_from_slice(object);
         bytes.extend_from_slice(br#"","created":"#);
@@ -123,14 +126,15 @@ fn usage(
 #[cfg(test)]
 mod tests {
     use baton_model::{CONTEXT_TOKENS_MAX, Sample};
-    use baton_protocol::BodyDigest;
+    use baton_protocol::{BodyDigest, RequestKey};
 
     use super::*;
 
     #[test]
     fn one_words_event_is_never_longer_than_promised() {
         let (key, word) = (RequestKey([0; 16]), Sample::new(0, 0).word);
-        let mut renderer = Renderer { created: u32::MAX, ..Renderer::new(key, true) };
+        let mut renderer =
+            Renderer { created: u32::MAX, ..Renderer::new(RequestName::of("id"), true) };
         let (mut cursor, mut bytes) = (Cursor::start(key, BodyDigest::of(b"")), BytesMut::new());
         cursor.advance(&vec![word; CONTEXT_TOKENS_MAX]);
         renderer.words(&[word], &mut cursor, &mut bytes);

@@ -1,8 +1,9 @@
 //! The routes and their headers.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use baton_protocol::{BodyDigest, RequestKey, Tenant};
+use baton_protocol::{BodyDigest, RequestKey, RequestName, Tenant};
 use baton_runtime::Driver;
 use bytes::Bytes;
 use http::header::{CACHE_CONTROL, CONTENT_TYPE};
@@ -13,6 +14,7 @@ use tokio::time::{Instant, timeout};
 
 use super::answer::Answer;
 use super::body::RequestBody;
+use super::parse_queue::ParseQueue;
 use super::render::Renderer;
 use super::{ApiKeys, Ask, body, parse_chat};
 use crate::otlp::Parent;
@@ -27,18 +29,16 @@ pub(super) enum Content {
     Events(Answer),
 }
 
-/// A larger body takes long enough to parse that other streams would notice.
-const INLINE_PARSE_BYTES_MAX: usize = 256 << 10;
-
 pub(super) struct Api {
     keys: ApiKeys,
     driver: Driver<GatewayShell>,
-    bodies: body::Budget,
+    bodies: Arc<body::Budget>,
+    parse_queue: Arc<ParseQueue>,
 }
 
 impl Api {
     pub(super) fn new(keys: ApiKeys, driver: Driver<GatewayShell>) -> Self {
-        Self { keys, driver, bodies: body::Budget::default() }
+        Self { keys, driver, bodies: Arc::default(), parse_queue: Arc::default() }
     }
 
     pub(super) async fn respond(
@@ -120,7 +120,7 @@ impl Api {
         let timeout = allowed.map(|allowed| allowed.saturating_sub(arrived.elapsed()));
         let chat =
             Chat { tenant, key, body, prompt, max_tokens, ignore_eos, resume_after, timeout, lane };
-        Ok((chat, Renderer::new(key, include_usage), stream))
+        Ok((chat, Renderer::new(RequestName::of(id), include_usage), stream))
     }
 
     async fn read_ask(
@@ -130,13 +130,8 @@ impl Api {
     ) -> Result<(Ask, BodyDigest), Error> {
         let mut share = self.bodies.share(tenant);
         let bytes = body::read(body, &mut share).await?;
-        let is_small = bytes.len() <= INLINE_PARSE_BYTES_MAX;
-        let parse = move || Ok((parse_chat(&bytes)?, BodyDigest::of(&bytes)));
-        if is_small {
-            parse()
-        } else {
-            tokio::task::spawn_blocking(parse).await.unwrap_or(Err(Error::STOPPING))
-        }
+        let parse = |bytes: &[u8]| Ok((parse_chat(bytes)?, BodyDigest::of(bytes)));
+        self.parse_queue.submit(bytes, share, parse)?.await.unwrap_or(Err(Error::STOPPING))
     }
 
     async fn cancel(&self, headers: &HeaderMap, target: &str) -> Result<Response, Error> {

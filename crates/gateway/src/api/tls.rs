@@ -9,6 +9,8 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use tokio_rustls::rustls::{ServerConfig, crypto::ring};
 
+use super::chunks::Socket;
+use super::http1::HypersEnd;
 use super::routes::Api;
 use super::{CLIENT_SILENCE_MAX, Closing, http1, http2};
 
@@ -44,6 +46,8 @@ impl Tls {
         api: Arc<Api>,
         mut closing: Closing,
     ) -> Option<()> {
+        let socket = Socket::new(stream);
+        let stream = HypersEnd::new(socket.clone());
         let stream = tokio::select! {
             shaken = timeout(CLIENT_SILENCE_MAX, self.0.accept(stream)) => shaken.ok()?.ok()?,
             _ = closing.changed() => return None,
@@ -51,7 +55,7 @@ impl Tls {
         if stream.get_ref().1.alpn_protocol() == Some(b"h2") {
             http2::serve(stream, api, closing).await
         } else {
-            http1::serve_encrypted(stream, api, closing).await
+            http1::serve_encrypted(stream, &socket, api, closing).await
         }
     }
 }

@@ -17,6 +17,8 @@ pub struct Chat {
 /// What a client has read of an answer.
 #[derive(Clone, Debug, Default)]
 pub struct Answer {
+    /// The `id` in its JSON.
+    pub id: String,
     pub text: String,
     /// The `finish_reason`, or the error's `code`.
     pub ending: String,
@@ -204,6 +206,7 @@ impl Answer {
     fn add_completion(&mut self, completion: &Value, part: &str) {
         assert!(completion["id"].is_string() && completion["created"].is_u64(), "{completion}");
         assert_eq!(completion["model"], baton_model::NAME);
+        self.id = completion["id"].as_str().unwrap().to_owned();
         let choice = &completion["choices"][0];
         self.text += choice[part]["content"].as_str().unwrap_or_default();
         self.ending += choice["finish_reason"].as_str().unwrap_or_default();

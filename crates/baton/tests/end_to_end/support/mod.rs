@@ -5,6 +5,7 @@ mod etcd;
 mod http;
 mod lone;
 mod programs;
+mod socket;
 
 use std::fs;
 use std::net::Ipv4Addr;
@@ -22,6 +23,7 @@ pub use self::etcd::Etcd;
 pub use self::http::Gateway;
 pub use self::lone::{Lone, SECRET, baton, peers_up};
 pub use self::programs::{Background, DEPLOY, installed, output, script, skip_for_want_of};
+pub use self::socket::{CHAT_HEAD, connect_and_send, read_until_closed};
 
 pub const BATON: &str = env!("CARGO_BIN_EXE_baton");
 
