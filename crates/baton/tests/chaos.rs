@@ -3,11 +3,13 @@
 
 use std::process::{Command, Stdio};
 
-fn passes(scenario: &str) {
+const SMALL: [&str; 3] = ["--duration=4s", "--prefill=1", "--decode=2"];
+
+fn passes(scenario: &str, size: &[&str]) {
     let runs = ["revoke", "drain"].map(|fence| {
         Command::new(env!("CARGO_BIN_EXE_baton"))
             .args(["chaos", scenario, "--fence", fence, "--untimed", "--seed=1"])
-            .args(["--duration=4s", "--prefill=1", "--decode=2"])
+            .args(size)
             .stdout(Stdio::piped())
             .stderr(Stdio::piped())
             .spawn()
@@ -19,11 +21,17 @@ fn passes(scenario: &str) {
     }
 }
 
+/// Larger than the rest, since only about one unnoticed flip in twenty makes an answer wrong.
+#[test]
+fn flipped_bits_give_no_wrong_answer_and_no_hang() {
+    passes("bit-flips", &["--duration=8s", "--gateways=3", "--prefill=2", "--decode=3"]);
+}
+
 macro_rules! scenarios {
     ($($claim:ident: $scenario:literal,)*) => {$(
         #[test]
         fn $claim() {
-            passes($scenario);
+            passes($scenario, &SMALL);
         }
     )*};
 }

@@ -6,12 +6,15 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 
 use super::args::name_of;
 use crate::{
     clock::sleep_until,
-    fleet::{Fault, FaultKind, Fleet, Node, Role, Signal, metrics::PAGES_PINNED, signal},
+    fleet::{
+        Fault, FaultKind, Fleet, LinkKind, Node, Relays, Role, Signal, metrics::PAGES_PINNED,
+        signal,
+    },
     plot::Mark,
 };
 
@@ -39,6 +42,8 @@ pub enum Kind {
     Nic { fault: Fault, only: Option<u32> },
     /// A process is stopped: if `aimed`, not until it is in the middle of a transfer.
     Stop { victim: Victim, harm: Harm, aimed: bool },
+    /// Bits change on every link of this kind, in both directions.
+    FlipBits { link: LinkKind, lasts: Duration },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,6 +82,7 @@ impl Struck {
                 let part = if matches!(victim, Victim::Nic(_)) { "'s NIC" } else { "" };
                 format!("{verb} {}{part}", victim.node_name())
             }
+            Kind::FlipBits { link, .. } => format!("flip bits {}", link.name()),
         };
         Mark { during: self.during.clone(), label }
     }
@@ -112,7 +118,7 @@ impl Victim {
 
 impl Blow {
     /// Waits for its time, falls, and returns when it has healed.
-    pub fn strike(&self, fleet: &Fleet, start: Instant) -> Result<Struck> {
+    pub fn strike(&self, fleet: &Fleet, relays: Option<&Relays>, start: Instant) -> Result<Struck> {
         sleep_until(start + self.at);
         let began = match self.kind {
             Kind::Nic { fault, only } => misbehave(fleet, fault, only)?,
@@ -122,6 +128,7 @@ impl Blow {
                 }
                 stop(fleet, victim, harm)?
             }
+            Kind::FlipBits { link, lasts } => flip_bits(relays.context("no relays")?, link, lasts),
         };
         Ok(Struck { kind: self.kind, during: began - start..start.elapsed() })
     }
@@ -139,6 +146,15 @@ fn misbehave(fleet: &Fleet, fault: Fault, only: Option<u32>) -> Result<Instant> 
     }
     sleep(fault.lasts);
     Ok(began)
+}
+
+/// Returns when the fault is over, and says when it began.
+fn flip_bits(relays: &Relays, link: LinkKind, lasts: Duration) -> Instant {
+    let began = Instant::now();
+    relays.set_flipping(link, true);
+    sleep(lasts);
+    relays.set_flipping(link, false);
+    began
 }
 
 /// Says when it began. A freeze lasts until the thaw, and a gateway's death until it is replaced,

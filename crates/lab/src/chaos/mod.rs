@@ -35,7 +35,7 @@ use crate::{
     bench::progress_bar,
     client::{Protocol, Target},
     clock::sleep_until,
-    fleet::{Fleet, Role},
+    fleet::{Fleet, Flips, LinkKind, Relays, Role},
     load::{Load, Running, Tally},
     plot::Plot,
     traffic::Plans,
@@ -59,6 +59,7 @@ const DRAIN: Duration = Duration::from_secs(120);
 struct History {
     tally: Tally,
     struck: Vec<Struck>,
+    flips: Vec<(LinkKind, Flips)>,
     logs: Vec<Log>,
     usage: Usage,
     leftovers: Leftovers,
@@ -81,7 +82,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 fn run_scenario(args: &Args, scenario: Scenario, seed: u64) -> Result<bool> {
     let name = name_of(scenario);
     let (script, lanes) = scenario.script(args, seed);
-    let history = play(args, &name, &script, lanes).with_context(|| name.clone())?;
+    let history = play(args, &name, &script, lanes, seed).with_context(|| name.clone())?;
     if let Some(directory) = &args.records {
         let path = directory.join(format!("{name}.jsonl"));
         fs::create_dir_all(directory)
@@ -104,10 +105,17 @@ fn run_scenario(args: &Args, scenario: Scenario, seed: u64) -> Result<bool> {
 }
 
 /// Starts a fleet and runs the script against it, with a thread for each blow and each node.
-fn play(args: &Args, name: &str, script: &Script, lanes: Vec<Plans>) -> Result<History> {
+fn play(args: &Args, name: &str, script: &Script, lanes: Vec<Plans>, seed: u64) -> Result<History> {
     let mut arguments = script.up_arguments();
     arguments.extend(["--faults".into(), format!("--fence={}", name_of(args.fence))]);
-    let fleet = &Fleet::start(&env::current_exe()?, arguments.iter().chain(&args.up_arg))?;
+    let (program, arguments) = (env::current_exe()?, arguments.iter().chain(&args.up_arg));
+    let (fleet, relays) = if script.flips_bits() {
+        Relays::start_fleet(&program, arguments, seed)
+            .map(|(fleet, relays)| (fleet, Some(relays)))?
+    } else {
+        (Fleet::start(&program, arguments)?, None)
+    };
+    let (fleet, relays) = (&fleet, relays.as_ref());
     let nodes = fleet.nodes()?;
     let http2 = Protocol::Http2 { streams_per_connection: 100 };
     let target = Target {
@@ -130,7 +138,7 @@ fn play(args: &Args, name: &str, script: &Script, lanes: Vec<Plans>) -> Result<H
         let watch = |node| scope.spawn(move || Log::keep(fleet, node, start, stop));
         let watchers: Vec<_> = nodes.into_iter().map(watch).collect();
         let strikes =
-            script.blows.iter().map(|blow| scope.spawn(move || blow.strike(fleet, start)));
+            script.blows.iter().map(|blow| scope.spawn(move || blow.strike(fleet, relays, start)));
         let strikes: Vec<_> = strikes.collect();
         show_progress(name, &load, &running, || {
             meter.sample(fleet.processes().unwrap_or_default())
@@ -142,7 +150,15 @@ fn play(args: &Args, name: &str, script: &Script, lanes: Vec<Plans>) -> Result<H
         let leftovers = Leftovers::await_none(fleet, script.never_back.as_deref());
         stop.store(true, Ordering::Relaxed);
         let logs = watchers.into_iter().map(join).collect();
-        Ok(History { tally, struck: struck?, logs, usage: meter.finish(), leftovers: leftovers? })
+        let flips = relays.iter().flat_map(|it| LinkKind::ALL.map(|link| (link, it.flips(link))));
+        Ok(History {
+            tally,
+            struck: struck?,
+            flips: flips.collect(),
+            logs,
+            usage: meter.finish(),
+            leftovers: leftovers?,
+        })
     })
 }
 

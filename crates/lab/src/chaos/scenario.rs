@@ -11,7 +11,7 @@ use super::{
     script::{DOOMED_TOKENS, Expect, Script, Writer, ms},
 };
 use crate::{
-    fleet::{Fault, FaultKind, Role},
+    fleet::{Fault, FaultKind, LinkKind, Role},
     traffic::{Mix, Plan, Plans, Traffic},
 };
 
@@ -27,6 +27,8 @@ pub enum Scenario {
     Pause,
     /// Peak traffic while writes are delayed, reordered, duplicated and torn.
     BadNetwork,
+    /// Bits are flipped on the gateways' links, and then on the connections that carry pages.
+    BitFlips,
     /// A prefill node is killed halfway through a transfer, and never comes back.
     PrefillCrash,
     /// Prefill nodes are frozen halfway through a transfer, and thawed.
@@ -75,6 +77,7 @@ impl Scenario {
             Self::PoolFull => writer.pool_full(),
             Self::Pause => writer.pause(),
             Self::BadNetwork => writer.bad_network(),
+            Self::BitFlips => writer.bit_flips(),
             Self::PrefillCrash => writer.stop_prefill(Harm::Kill),
             Self::PrefillFreeze => writer.stop_prefill(freeze),
             Self::DecodeCrash => writer.stop_decode(Victim::Decode, Harm::Kill),
@@ -134,6 +137,24 @@ impl Writer {
         self.misbehave(FaultKind::DuplicateWrites, ms(0)..half - ms(500), Some(ms(50)));
         self.misbehave(FaultKind::BreakOnRefusal, half..self.duration(), None);
         vec![Expect::LateWrites, Expect::NoFailure]
+    }
+
+    fn bit_flips(&mut self) -> Vec<Expect> {
+        self.needs_two(Role::Gateway);
+        // A moved stream is prefilled again, several times a second, so prompts are short.
+        // Retries make gateways send each other logs.
+        let traffic = Traffic::Fixed { input_tokens: 100, output_tokens: 40 };
+        self.send_altered(traffic, 2.0, self.whole(), |plan, random| {
+            meddle(plan, random, 0.3, ms(200));
+        });
+        self.send_doomed(0.2, ms(5)..ms(500));
+        // Apart, because a flip in a page may fail its request, and no other flip may.
+        let half = self.duration() / 2;
+        for link in [LinkKind::Gateway, LinkKind::Prefill, LinkKind::Decode] {
+            self.flip_bits(link, ms(0)..half);
+        }
+        self.flip_bits(LinkKind::Nic, half..self.duration());
+        vec![Expect::FlippedBits, Expect::MovedStreams]
     }
 
     fn stop_prefill(&mut self, harm: Harm) -> Vec<Expect> {

@@ -10,7 +10,7 @@ use super::{
     blow::{Blow, Harm, Kind, Victim},
 };
 use crate::{
-    fleet::{Fault, FaultKind, Role},
+    fleet::{Fault, FaultKind, LinkKind, Role},
     traffic::{Conduct, Lane, PEAK_RATE, Plan, PlanId, Plans, Traffic, derive},
 };
 
@@ -48,6 +48,8 @@ pub enum Expect {
     FurtherConnections,
     /// A stream stopped for a second or more.
     StalledStreams,
+    /// Bits were flipped on every kind of link, and no request waited long because of it.
+    FlippedBits,
     /// Pools stay 95% full, and a freed page is soon reused.
     FullPools,
     /// No request fails, though some may be refused as busy.
@@ -63,6 +65,10 @@ pub enum Expect {
 }
 
 impl Script {
+    pub fn flips_bits(&self) -> bool {
+        self.blows.iter().any(|blow| matches!(blow.kind, Kind::FlipBits { .. }))
+    }
+
     pub fn up_arguments(&self) -> Vec<String> {
         let mut arguments = vec![
             format!("--gateways={}", self.gateways),
@@ -217,6 +223,11 @@ impl Writer {
     pub fn misbehave(&mut self, kind: FaultKind, during: Range<Duration>, up_to: Option<Duration>) {
         let fault = Fault { kind, lasts: during.end - during.start, up_to };
         self.script.blows.push(Blow { at: during.start, kind: Kind::Nic { fault, only: None } });
+    }
+
+    pub fn flip_bits(&mut self, link: LinkKind, during: Range<Duration>) {
+        let kind = Kind::FlipBits { link, lasts: during.end - during.start };
+        self.script.blows.push(Blow { at: during.start, kind });
     }
 
     pub fn stop(&mut self, at: Duration, victim: Victim, harm: Harm) {

@@ -2,6 +2,7 @@
 
 pub(crate) mod metrics;
 mod node;
+mod relay;
 
 use std::{
     ffi::OsString,
@@ -19,6 +20,7 @@ use tempfile::TempDir;
 
 pub use metrics::Metrics;
 pub use node::{Fault, FaultKind, Node, Role, call_admin};
+pub use relay::{Flips, LinkKind, Relays};
 pub use rustix::process::Signal;
 
 use crate::{
@@ -51,6 +53,14 @@ impl Fleet {
         program: &Path,
         arguments: impl IntoIterator<Item: Into<OsString>>,
     ) -> Result<Self> {
+        Self::start_with(program, arguments, &[])
+    }
+
+    fn start_with(
+        program: &Path,
+        arguments: impl IntoIterator<Item: Into<OsString>>,
+        environment: &[(&str, &str)],
+    ) -> Result<Self> {
         let directory = tempfile::Builder::new().prefix("baton-").tempdir()?;
         let up = Command::new(program)
             .args(["up", "--supervised", "--port", "0", "--state-dir"])
@@ -58,6 +68,7 @@ impl Fleet {
             .args(arguments.into_iter().map(Into::into))
             // Whoever starts a fleet here sees its requests fail at first hand.
             .env("BATON_LOG", std::env::var_os("BATON_LOG").unwrap_or("warn".into()))
+            .envs(environment.iter().copied())
             .stdin(Stdio::null())
             .stdout(Stdio::null())
             .spawn()

@@ -21,11 +21,15 @@ pub struct Node {
     pub name: String,
     pub role: Role,
     pub pid: u32,
+    /// Where gateways call it.
+    pub address: String,
     /// The URL of its admin port.
     pub admin: String,
     /// Where clients call, if it is a gateway.
     pub url: Option<String>,
     pub nic_pid: Option<u32>,
+    /// Where its NIC takes writes.
+    pub nic_address: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

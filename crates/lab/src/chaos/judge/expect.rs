@@ -51,6 +51,7 @@ impl Judge<'_> {
                 let count = connections.filter(|it| it.longest_gap.length.as_secs() >= 1).count();
                 self.require_hit(count > 0, format!("{count} streams stopped for over 1 s"));
             }
+            Expect::FlippedBits => self.flipped_bits(),
             Expect::FullPools => self.full_pools(),
             Expect::NoFailure => self.no_failure(),
             Expect::SpareCapacity => {

@@ -2,6 +2,7 @@
 //! and that the fleet came through whole. What only some must show is in `expect.rs`.
 
 mod expect;
+mod flips;
 mod pause;
 mod surge;
 
@@ -16,7 +17,7 @@ use super::{
 use crate::{
     check::{Checker, Outage, Reclaim, Status, Verdict},
     fleet::{
-        Metrics, Role,
+        LinkKind, Metrics, Role,
         metrics::{NIC_RESTARTS, SEAL_FAILURES},
     },
     record::Cancel,
@@ -103,10 +104,11 @@ impl<'a> Judge<'a> {
     }
 
     /// P2 times a stream only after a 200, so a cancel must not get out of it with another answer.
-    /// Only a blow at a gateway, or a slow machine, explains a 503 or a broken connection.
+    /// Only a blow at a gateway or at the links between gateways, or a slow machine, explains a 503 or a broken connection.
     fn cancels_heard(&mut self) {
         let met_outage = |cancel: &Cancel| {
-            outages(self.history).any(|Outage { during, .. }| {
+            let outages = outages(self.history).map(|outage| outage.during);
+            outages.chain(self.flipped(LinkKind::Gateway)).any(|during| {
                 during.start <= cancel.answered && cancel.sent <= during.end + REUNION
             })
         };
@@ -126,6 +128,9 @@ impl<'a> Judge<'a> {
     }
 
     fn seals(&mut self) {
+        if let Some(during) = self.flipped(LinkKind::Nic) {
+            return self.seals_of_flipped_pages(during.start);
+        }
         let failures = self.totals.get(SEAL_FAILURES);
         let sound = failures == 0.0 && self.checker.integrity_errors == 0;
         self.require("seals", sound, format!("{failures} failures"));
@@ -146,7 +151,9 @@ impl<'a> Judge<'a> {
     fn no_crash(&mut self) {
         let kills = |log: &Log| {
             let killed = self.history.struck.iter().filter(|struck| match struck.kind {
-                Kind::Stop { victim: Victim::Nic(_), .. } | Kind::Nic { .. } => false,
+                Kind::Stop { victim: Victim::Nic(_), .. }
+                | Kind::Nic { .. }
+                | Kind::FlipBits { .. } => false,
                 Kind::Stop { victim, harm, .. } => {
                     harm == Harm::Kill && victim.node_name() == log.name
                 }

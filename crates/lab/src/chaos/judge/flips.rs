@@ -1,0 +1,68 @@
+//! What flipped bits may do: drop a link, or fail the seal of the page that they are in.
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use super::Judge;
+use crate::{
+    chaos::blow::Kind,
+    fleet::{Flips, LinkKind, metrics::SEAL_FAILURES},
+    record::{ErrorCode, Outcome, Record},
+};
+
+/// A stream may lose one attempt after another, but one that is silent for this long has hung.
+const SILENCE_MAX: Duration = Duration::from_secs(15);
+
+impl Judge<'_> {
+    /// When bits were being flipped on that kind of link.
+    pub(super) fn flipped(&self, kind: LinkKind) -> Option<Range<Duration>> {
+        let mut struck = self.history.struck.iter();
+        let struck =
+            struck.find(|it| matches!(it.kind, Kind::FlipBits { link, .. } if link == kind));
+        struck.map(|it| it.during.clone())
+    }
+
+    pub(super) fn flipped_bits(&mut self) {
+        for &(link, Flips { from_dialler, from_listener }) in &self.history.flips {
+            let (name, total) = (link.name(), from_dialler + from_listener);
+            let figures = format!("{name}: {total} flips, {from_listener} of them on the way back");
+            // A NIC sends only handshakes, and a short run may have none.
+            let has_hit = from_dialler > 0 && (from_listener > 0 || link == LinkKind::Nic);
+            self.require("fault hit", has_hit, figures);
+        }
+        let dropped = self.totals.get("baton_bad_frames_total");
+        self.require("flips noticed", dropped > 0.0, format!("{dropped} links dropped"));
+
+        let records = &self.history.tally.records;
+        let mut failed = BTreeMap::<_, u64>::new();
+        let mut is_explicit = true;
+        for outcome in records.iter().filter_map(Record::failure) {
+            *failed.entry(format!("{outcome:?}")).or_default() += 1;
+            is_explicit &=
+                matches!(outcome, Outcome::Error(ErrorCode::Integrity | ErrorCode::Unavailable));
+        }
+        let figures = format!("{} requests, of which failed {failed:?}", records.len());
+        self.require("clean failures", is_explicit, figures);
+
+        let silences = records
+            .iter()
+            .flat_map(|it| &it.connections)
+            .map(|it| it.longest_gap.length.max(it.first_token.unwrap_or(it.ended) - it.sent));
+        let longest = silences.max().unwrap_or_default();
+        let figures = format!("{} ms at most; {SILENCE_MAX:?} allowed", longest.as_millis());
+        self.require_speed("silence", longest <= SILENCE_MAX, figures);
+    }
+
+    /// No seal may break before `since`. Then a flip explains two: the drain fence checks no page
+    /// number, so a write can spoil another page and leave its own unwritten.
+    pub(super) fn seals_of_flipped_pages(&mut self, since: Duration) {
+        let on_pages = self.history.flips.iter().filter(|(link, _)| *link == LinkKind::Nic);
+        let flips: u64 = on_pages.map(|(_, flips)| flips.from_dialler).sum();
+        let failures = self.totals.get(SEAL_FAILURES);
+        let connections = self.history.tally.records.iter().flat_map(|it| &it.connections);
+        let early = connections
+            .filter(|it| it.outcome == Outcome::Error(ErrorCode::Integrity) && it.ended < since)
+            .count();
+        let figures = format!("{failures} failures for {flips} flips, {early} before the first");
+        self.require("seals", failures <= 2.0 * flips as f64 && early == 0, figures);
+    }
+}

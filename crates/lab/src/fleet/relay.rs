@@ -1,0 +1,212 @@
+//! A TCP relay on every link of a fleet, which can flip bits in what it carries.
+//!
+//! The nodes know nothing of it. They listen on 127.0.0.1 and advertise another loopback address,
+//! where the relays listen at the same ports.
+
+use std::{
+    ffi::OsString,
+    fs, io,
+    net::{Ipv4Addr, SocketAddr},
+    path::Path,
+    sync::Arc,
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, ensure};
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use serde_json::json;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{
+        TcpListener, TcpStream,
+        tcp::{ReadHalf, WriteHalf},
+    },
+    runtime::{Builder, Runtime},
+};
+
+use super::{Fleet, POLL, Role, START_PATIENCE, Signal, call_admin, signal};
+
+/// In each direction of each connection, on average. A stream gets a few tokens between two.
+const FLIP_INTERVAL: Duration = Duration::from_millis(400);
+
+/// Half of all flips fall this close to the start of a read, where lengths and headers are.
+const HEADER_BYTES: usize = 64;
+
+/// A handshake is over too soon to be hit by the clock, so these first reads have a chance each.
+const HANDSHAKE_READS: u64 = 2;
+
+/// Named for the end that listens. Gateways dial the first three, and prefill dials a NIC.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LinkKind {
+    Gateway,
+    Prefill,
+    Decode,
+    Nic,
+}
+
+impl LinkKind {
+    pub const ALL: [Self; 4] = [Self::Gateway, Self::Prefill, Self::Decode, Self::Nic];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Gateway => "gateway-gateway",
+            Self::Prefill => "gateway-prefill",
+            Self::Decode => "gateway-decode",
+            Self::Nic => "prefill-NIC",
+        }
+    }
+
+    /// A NIC sends nothing but its handshake, and is seldom dialled.
+    fn handshake_flip_chance(self) -> f64 {
+        if self == Self::Nic { 0.2 } else { 0.02 }
+    }
+}
+
+/// How many bits have been flipped on one kind of link.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Flips {
+    pub from_dialler: u64,
+    pub from_listener: u64,
+}
+
+/// Dropping this breaks every link.
+pub struct Relays {
+    flippers: [Arc<Mutex<Flipper>>; LinkKind::ALL.len()],
+    _runtime: Runtime,
+}
+
+/// Shared by all connections of one kind.
+struct Flipper {
+    kind: LinkKind,
+    random: SmallRng,
+    is_on: bool,
+    flips: Flips,
+}
+
+impl Relays {
+    /// As [`Fleet::start`], with a relay on every link.
+    pub fn start_fleet(
+        program: &Path,
+        arguments: impl IntoIterator<Item: Into<OsString>>,
+        seed: u64,
+    ) -> Result<(Fleet, Self)> {
+        let ip = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 1);
+        let fleet = Fleet::start_with(program, arguments, &[("BATON_ADVERTISE", &ip.to_string())])?;
+        let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        let flippers = LinkKind::ALL.map(|kind| {
+            let random = SmallRng::seed_from_u64(seed ^ kind as u64);
+            Arc::new(Mutex::new(Flipper { kind, random, is_on: false, flips: Flips::default() }))
+        });
+        let relay = |kind: LinkKind, address: &str| {
+            let target: SocketAddr = address.parse()?;
+            let listener = runtime.block_on(TcpListener::bind((ip, target.port())))?;
+            let address = listener.local_addr()?;
+            runtime.spawn(serve(listener, target, Arc::clone(&flippers[kind as usize])));
+            anyhow::Ok(address)
+        };
+        let mut members = Vec::new();
+        for node in fleet.nodes()? {
+            let kind = match node.role {
+                Role::Gateway => LinkKind::Gateway,
+                Role::Prefill => LinkKind::Prefill,
+                Role::Decode => LinkKind::Decode,
+            };
+            let address = relay(kind, &node.address)?;
+            members.push(json!({"name": node.name, "role": node.role, "address": address}));
+            if let Some(nic) = &node.nic_address {
+                relay(LinkKind::Nic, nic)?;
+            }
+        }
+        fs::write(fleet.state_dir().join("members.json"), json!(members).to_string())?;
+        restart_gateways(&fleet)?;
+        Ok((fleet, Self { flippers, _runtime: runtime }))
+    }
+
+    /// Starts or stops flipping bits on that kind of link.
+    pub fn set_flipping(&self, kind: LinkKind, is_on: bool) {
+        self.flippers[kind as usize].lock().is_on = is_on;
+    }
+
+    pub fn flips(&self, kind: LinkKind) -> Flips {
+        self.flippers[kind as usize].lock().flips
+    }
+}
+
+/// `baton up` listed the nodes' own addresses, so the gateways' first links go round the relays.
+fn restart_gateways(fleet: &Fleet) -> Result<()> {
+    let (old, began) = (fleet.nodes_of(Role::Gateway)?, Instant::now());
+    old.iter().try_for_each(|node| signal(node.pid, Signal::KILL))?;
+    for node in old {
+        while fleet.node(&node.name)?.pid == node.pid
+            || call_admin(&node.admin, "GET /health", "").is_err()
+        {
+            ensure!(began.elapsed() < START_PATIENCE, "{} did not come back", node.name);
+            sleep(POLL);
+        }
+    }
+    Ok(())
+}
+
+async fn serve(listener: TcpListener, target: SocketAddr, flipper: Arc<Mutex<Flipper>>) {
+    while let Ok((dialler, _)) = listener.accept().await {
+        tokio::spawn(connect(dialler, target, Arc::clone(&flipper)));
+    }
+}
+
+/// When either end closes, so does the other.
+async fn connect(
+    mut dialler: TcpStream,
+    target: SocketAddr,
+    flipper: Arc<Mutex<Flipper>>,
+) -> io::Result<()> {
+    let mut listener = TcpStream::connect(target).await?;
+    dialler.set_nodelay(true)?;
+    listener.set_nodelay(true)?;
+    let ((from_dialler, to_dialler), (from_listener, to_listener)) =
+        (dialler.split(), listener.split());
+    tokio::select! {
+        ended = carry(from_dialler, to_listener, &flipper, |it| &mut it.from_dialler) => ended,
+        ended = carry(from_listener, to_dialler, &flipper, |it| &mut it.from_listener) => ended,
+    }
+}
+
+async fn carry(
+    mut from: ReadHalf<'_>,
+    mut to: WriteHalf<'_>,
+    flipper: &Mutex<Flipper>,
+    counter: fn(&mut Flips) -> &mut u64,
+) -> io::Result<()> {
+    let (mut bytes, mut reads) = (Vec::with_capacity(64 << 10), 0);
+    let mut last_read = Instant::now();
+    while from.read_buf(&mut bytes).await? > 0 {
+        reads += 1;
+        {
+            let mut flipper = flipper.lock();
+            let flipped = flipper.maybe_flip(&mut bytes, reads, last_read.elapsed());
+            *counter(&mut flipper.flips) += u64::from(flipped);
+        }
+        last_read = Instant::now();
+        to.write_all(&bytes).await?;
+        bytes.clear();
+    }
+    Ok(())
+}
+
+impl Flipper {
+    /// A Poisson process: a flip that fell due in the `silence` before this read hits it.
+    fn maybe_flip(&mut self, bytes: &mut [u8], reads: u64, silence: Duration) -> bool {
+        let chance = match reads {
+            ..=HANDSHAKE_READS => self.kind.handshake_flip_chance(),
+            _ => 1.0 - (-silence.div_duration_f64(FLIP_INTERVAL)).exp(),
+        };
+        let flips = self.is_on && self.random.random_bool(chance);
+        if flips {
+            let span =
+                if self.random.random() { bytes.len().min(HEADER_BYTES) } else { bytes.len() };
+            bytes[self.random.random_range(0..span)] ^= 1 << self.random.random_range(0..8);
+        }
+        flips
+    }
+}
