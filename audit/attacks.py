@@ -16,6 +16,7 @@ import model
 import wire
 from client import CHAT, Call, Record, now, prompt
 from fleet import Remote
+from insider import GREETING_BYTES, TAG_BYTES
 from rules import MIB, Probe, each, raw
 
 
@@ -34,17 +35,17 @@ def internal(p):
 
 
 async def forged_handshakes(p):
-    """The greeting is "baton", two bytes and a nonce. Nothing made from it without the secret may be let in."""
+    """The greeting is "baton", two bytes, a public key and a tag. Nothing made from it without the secret may be let in."""
     rng = random.Random(1)
 
     async def forge(address, reply):
         reader, writer = await wire.connect(address)
-        greeting = await reader.read(23)
+        greeting = await reader.read(GREETING_BYTES)
         other, spare = await wire.connect(address)
-        message = reply(greeting, await other.read(23))
+        message = reply(greeting, await other.read(GREETING_BYTES))
         writer.write(message)
         heard = await hung_up_on(reader, 15)
-        p.v.check("attacks", heard is not None and len(heard) <= 64, f"{address} was sent {message[:40]}, and answered {heard}")
+        p.v.check("attacks", heard is not None and len(heard) <= TAG_BYTES, f"{address} was sent {message[:40]}, and answered {heard}")
         writer.transport.abort()
         spare.transport.abort()
 
@@ -350,7 +351,8 @@ async def intruder(record, fleet, v, seed):
             reader, writer = await wire.connect(meddler.address)
             writer.write(b"".join(max(meddler.heard, key=len)))
             heard = await hung_up_on(reader, 5)
-            v.check("attacks", heard is not None and len(heard) <= 64, f"{meddler.address} answered a replay with {heard}")
+            refused = heard is not None and len(heard) <= GREETING_BYTES + TAG_BYTES
+            v.check("attacks", refused, f"{meddler.address} answered a replay with {heard}")
             meddler.spoils = True
         fault["start"] = now()
         for _ in range(6):

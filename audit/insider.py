@@ -12,6 +12,7 @@ import socket
 import struct
 
 import blake3
+from noise.connection import NoiseConnection
 
 import load
 import wire
@@ -20,7 +21,7 @@ from fleet import metrics
 
 Header = collections.namedtuple("Header", "key incarnation epoch generation page position length")
 LAYOUT = struct.Struct("<16sQQQIII")
-GREETING_BYTES, MAC_BYTES, PAGE_BYTES = 23, 32, 256
+GREETING_BYTES, TAG_BYTES, PAGE_BYTES = 55, 16, 256
 
 
 def spare_address():
@@ -89,10 +90,15 @@ class Forger:
 
     async def dial(self):
         reader, writer = await wire.connect(self.address)
-        greeting, nonce = await reader.readexactly(GREETING_BYTES), self.rng.randbytes(16)
-        ours, theirs = (blake3.blake3(bytes([side, 1]) + greeting[7:] + nonce, key=self.secret).digest() for side in (0, 1))
-        writer.write(greeting[:7] + nonce + ours)
-        assert await reader.readexactly(MAC_BYTES) == theirs, "the handshake has changed"
+        greeting = await reader.readexactly(GREETING_BYTES)
+        noise = NoiseConnection.from_name(b"Noise_NNpsk2_25519_AESGCM_SHA256")
+        noise.set_as_responder()
+        noise.set_prologue(greeting[:7] + b"\1")
+        noise.set_psks(blake3.blake3(self.secret, derive_key_context="baton handshake").digest())
+        noise.start_handshake()
+        noise.read_message(greeting[7:])
+        writer.write(greeting[:7] + noise.write_message())
+        assert noise.decrypt(await reader.readexactly(TAG_BYTES)) == b"", "the handshake has changed"
         return writer
 
     def send(self, kind, header):
@@ -121,7 +127,7 @@ class Forger:
         far_reader, far_writer = await wire.connect(self.address)
         answering, last = asyncio.create_task(answer()), None
         with contextlib.suppress(*wire.BROKEN, asyncio.CancelledError):
-            far_writer.write(await reader.readexactly(GREETING_BYTES + MAC_BYTES))
+            far_writer.write(await reader.readexactly(GREETING_BYTES))
             while True:
                 real = Header(*LAYOUT.unpack(head := await reader.readexactly(LAYOUT.size)))
                 page = await reader.readexactly(real.length)

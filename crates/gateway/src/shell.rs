@@ -161,7 +161,11 @@ async fn run_link(
                 });
             };
             let error = pump.run(connection, deliver).await;
-            tracing::info!(%address, %error, "link lost");
+            if error.kind() == io::ErrorKind::InvalidData {
+                tracing::warn!(%address, %error, "link dropped");
+            } else {
+                tracing::info!(%address, %error, "link lost");
+            }
             error
         }
         Err(error) => error,
