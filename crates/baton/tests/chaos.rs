@@ -21,7 +21,7 @@ fn passes(scenario: &str, size: &[&str]) {
     }
 }
 
-/// Larger than the rest, since only about one unnoticed flip in twenty makes an answer wrong.
+/// Larger than the rest, so that some hundreds of bits are flipped.
 #[test]
 fn flipped_bits_give_no_wrong_answer_and_no_hang() {
     passes("bit-flips", &["--duration=8s", "--gateways=3", "--prefill=2", "--decode=3"]);
