@@ -38,7 +38,7 @@ pub struct CallerId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AttemptId(pub u64);
 
-/// A hash of a tenant's name.
+/// A hash of a tenant's name, which a gateway keys with the cluster secret. Never show it to a client.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Tenant(pub [u8; 16]);
 

@@ -25,7 +25,8 @@ pub fn text(bytes: &[u8]) {
     if let Ok(id) = text.parse::<EventId>() {
         assert_eq!(id.to_string(), text);
     }
-    if let Err(error) = text.replace('k', "secret").parse::<ApiKeys>() {
+    if let Err(error) = ApiKeys::parse(baton_runtime::Secret::new(""), &text.replace('k', "secret"))
+    {
         assert!(!error.contains("secret"));
     }
 }

@@ -8,6 +8,7 @@ use baton_cluster::membership::{Etcd, Membership};
 use baton_gateway::api::{self, ApiKeys, Tls};
 use baton_gateway::otlp::Tracer;
 use baton_protocol::Role;
+use baton_runtime::Secret;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
@@ -20,7 +21,7 @@ pub fn gateway(args: GatewayArgs) -> Result<()> {
     run(args.common.supervised, async {
         let mut node = Node::bind(&args.common, Role::Gateway)?;
         let address = args.http.unwrap_or((node.ports.first.ip(), HTTP_PORT).into());
-        let (keys, tls) = (api_keys(&args, address)?, tls(&args)?);
+        let (keys, tls) = (api_keys(&args, address, node.secret.clone())?, tls(&args)?);
         let http = node.ports.listen("--http", address)?;
         node.addresses.http = Some(http.local_addr()?);
         let membership = membership(&args, node.etcd.clone())?;
@@ -66,17 +67,18 @@ fn membership(args: &GatewayArgs, etcd: Option<Etcd>) -> Result<Membership> {
     }
 }
 
-fn api_keys(args: &GatewayArgs, address: SocketAddr) -> Result<ApiKeys> {
+fn api_keys(args: &GatewayArgs, address: SocketAddr, secret: Secret) -> Result<ApiKeys> {
     let Some(path) = &args.api_keys else {
         ensure!(
             address.ip().is_loopback() || args.insecure_without_api_keys,
             "--http {address}: other machines could reach it, and there are no API keys: give \
              --api-keys, or say --insecure-without-api-keys"
         );
-        return Ok(ApiKeys::default());
+        return Ok(ApiKeys::none(secret));
     };
     let flag = || format!("--api-keys {}", path.display());
-    fs::read_to_string(path).with_context(flag)?.parse().map_err(Error::msg).with_context(flag)
+    let text = fs::read_to_string(path).with_context(flag)?;
+    ApiKeys::parse(secret, &text).map_err(Error::msg).with_context(flag)
 }
 
 fn tls(args: &GatewayArgs) -> Result<Option<Tls>> {

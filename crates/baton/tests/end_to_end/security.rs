@@ -235,3 +235,22 @@ fn prompts_keys_and_tickets_stay_out_of_logs_metrics_and_etcd() {
         assert_eq!(said.lines().find(|line| line.contains(private)), None);
     }
 }
+
+/// Whoever could work these hashes out could aim a prefix at another tenant's popularity counters,
+/// a prompt at a prefill node, or an ID at a gateway. Each `baton up` makes up its own secret.
+#[test]
+fn where_a_prompt_goes_and_what_its_events_are_called_depend_on_the_secret() {
+    let chats = [(); 32].map(|()| Chat::new(8, 1));
+    let [(routes, ids), (other_routes, other_ids)] = [(); 2].map(|()| {
+        let fleet = start("--prefill 2 --decode 1 --profile instant");
+        let (gateway, prefill) = (gateway(&fleet, 0), fleet.node("prefill-0").unwrap());
+        let prefilled = || prefill.metrics().unwrap().0["baton_prompt_tokens_total"];
+        let observe = |chat| {
+            let (before, answer) = (prefilled(), gateway.ask(chat));
+            (prefilled() > before, answer.event_ids[0].0.clone())
+        };
+        chats.iter().map(observe).collect::<(Vec<_>, Vec<_>)>()
+    });
+    assert_ne!(routes, other_routes);
+    assert_ne!(ids, other_ids);
+}

@@ -1,21 +1,25 @@
 //! API keys, and the tenants that they name.
 
 use std::collections::HashMap;
-use std::str::FromStr;
 
 use baton_protocol::Tenant;
+use baton_runtime::Secret;
 use http::{HeaderMap, header::AUTHORIZATION};
 
 use crate::{Code, Error};
 
-/// By default there are none, and then each distinct key is a tenant, and so is no key.
-#[derive(Default)]
 pub struct ApiKeys {
+    secret: Secret,
     /// From the hash of a key, so that a lookup's timing says nothing about the keys.
     tenants: Option<HashMap<Tenant, Tenant>>,
 }
 
 impl ApiKeys {
+    /// Each distinct key is a tenant, and so is no key.
+    pub fn none(secret: Secret) -> Self {
+        Self { secret, tenants: None }
+    }
+
     pub(super) fn tenant(&self, headers: &HeaderMap) -> Result<Tenant, Error> {
         let refusal =
             Code::InvalidApiKey.because("Send a valid key as `Authorization: Bearer KEY`.");
@@ -31,22 +35,19 @@ impl ApiKeys {
             },
         };
         match &self.tenants {
-            None => Ok(Tenant::named(key)),
-            Some(tenants) => tenants.get(&Tenant::named(key)).copied().ok_or(refusal),
+            None => Ok(tenant_named(&self.secret, key)),
+            Some(tenants) => tenants.get(&tenant_named(&self.secret, key)).copied().ok_or(refusal),
         }
     }
-}
-
-impl FromStr for ApiKeys {
-    type Err = String;
 
     /// One `TENANT KEY` a line. An error never quotes a line, because it might hold a key.
-    fn from_str(text: &str) -> Result<Self, String> {
+    pub fn parse(secret: Secret, text: &str) -> Result<Self, String> {
         let mut tenants = HashMap::new();
+        let hash = |word: &str| tenant_named(&secret, word.as_bytes());
         for (line, number) in text.lines().map(str::trim).zip(1..) {
             let (tenant, key) = match line.split_whitespace().collect::<Vec<_>>()[..] {
                 _ if line.is_empty() || line.starts_with('#') => continue,
-                [tenant, key] => (Tenant::named(tenant.as_bytes()), Tenant::named(key.as_bytes())),
+                [tenant, key] => (hash(tenant), hash(key)),
                 _ => return Err(format!("line {number}: must be `TENANT KEY`")),
             };
             if tenants.insert(key, tenant).is_some_and(|other| other != tenant) {
@@ -56,6 +57,12 @@ impl FromStr for ApiKeys {
         if tenants.is_empty() {
             return Err("has no keys: write one `TENANT KEY` a line".into());
         }
-        Ok(Self { tenants: Some(tenants) })
+        Ok(Self { secret, tenants: Some(tenants) })
     }
+}
+
+/// Keyed with the cluster secret. Page origins, popularity counters, routes, an ID's homes and event
+/// ids are all hashed from the tenant, so no client can work one out, or search for a collision.
+fn tenant_named(secret: &Secret, name: &[u8]) -> Tenant {
+    Tenant::named(secret.sign(name).as_bytes())
 }
