@@ -160,9 +160,11 @@ impl Gateway {
     }
 
     pub(crate) fn accepted(&mut self, now: Duration, id: AttemptId, cached_tokens: u32) {
-        self.update_attempt(now, id, |gateway, request, _| {
+        self.update_attempt(now, id, |gateway, request, attempt| {
             if request.priority < Priority::Running {
-                request.log.cached_tokens = cached_tokens.min(request.chat.prompt.len() as u32);
+                if attempt.is_from_the_start {
+                    request.log.cached_tokens = cached_tokens.min(request.chat.prompt.len() as u32);
+                }
                 gateway.counters.queue_seconds.observe(now - request.opened_at);
             }
             request.priority = Priority::Running;

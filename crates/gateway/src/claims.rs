@@ -10,9 +10,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_model::mix;
-use baton_protocol::{
-    BodyDigest, Call, CallerId, Claimed, Log, NodeId, Priority, RequestKey, Role,
-};
+use baton_protocol::{BodyDigest, Call, CallerId, Claimed, Log, NodeId, RequestKey, Role};
 use smallvec::SmallVec;
 
 use crate::Error;
@@ -246,7 +244,6 @@ impl Gateway {
                     <= request.chat.max_tokens as usize
             {
                 request.log = log;
-                request.priority = Priority::Running;
             }
             request.stop_awaiting_holder(holder.node);
         });

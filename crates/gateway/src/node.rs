@@ -69,6 +69,7 @@ pub struct Gateway {
     pub(crate) moves_left: u32,
     serials: u64,
     ticked_at: Duration,
+    pub(crate) streams_watched_at: Duration,
     /// How long work has lately waited for this process.
     pub(crate) lag: Duration,
     pub(crate) draining: bool,
@@ -97,6 +98,7 @@ impl Gateway {
             moves_left: MOVES_PER_TICK_MAX,
             serials: 0,
             ticked_at: Duration::ZERO,
+            streams_watched_at: Duration::ZERO,
             lag: Duration::ZERO,
             draining: false,
             counters: Counters::default(),
@@ -250,6 +252,7 @@ impl Gateway {
         // If this process was frozen, the silence of the others was its own.
         if now - self.ticked_at > 10 * TICK {
             self.fleet.forgive_silence(now);
+            self.streams_watched_at = now;
         }
         // One long stall counts for little. Work must keep coming late.
         self.lag = (7 * self.lag + (now - self.wake_at()).min(TICK)) / 8;
@@ -266,6 +269,7 @@ impl Gateway {
         self.renew_claims(now);
         self.ledger.forget(now);
         self.shares.review(now);
+        self.watch_streams(now);
 
         let unsettled: Vec<RequestKey> = self.unsettled.values().copied().collect();
         for &key in &unsettled {
@@ -343,6 +347,9 @@ impl Gateway {
             Err(Error::FOREIGN_EVENT)
         } else if self.draining {
             Err(Error::STOPPING)
+        } else if self.is_saturated(now) {
+            // Replays and duplicates too, which need no worker and so meet no other check.
+            Err(Error::BUSY)
         } else {
             Ok(())
         }

@@ -107,7 +107,7 @@ impl Request {
             chat,
             affinity: popularity.observe(now, &origins),
             prompt_digest: PromptDigest::of(origins),
-            priority: if log.words.is_empty() { Priority::New } else { Priority::Running },
+            priority: Priority::New,
             log,
             attempt: None,
             retries: Retries::default(),
@@ -115,6 +115,12 @@ impl Request {
             recall: None,
             readers: SmallVec::new(),
         }
+    }
+
+    /// Workers have taken it, since it was last opened. Having a log from before does not count.
+    pub(crate) fn is_admitted(&self) -> bool {
+        // The first token can overtake prefill's word that it has accepted the prompt.
+        self.priority == Priority::Running || self.is_streaming()
     }
 
     /// Names the pages of [`Request::sequence`].
@@ -137,7 +143,9 @@ impl Request {
 
     /// Tells each reader what it has not heard yet, and lets go of those that have heard the end.
     pub(crate) fn deliver(&mut self, updates: &mut Vec<(ClientId, Update)>) {
-        if !self.claim.is_settled() {
+        // A retry may yet be refused, and busy must come before any of its log does.
+        let may_be_refused = !self.is_admitted() && self.log.finish.is_none();
+        if may_be_refused || !self.claim.is_settled() {
             return;
         }
         let Log { words, finish, cached_tokens } = &self.log;

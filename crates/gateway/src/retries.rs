@@ -3,7 +3,7 @@
 //! There is one way to go on after any trouble: end the attempt, and start another on the prompt
 //! and the log so far, with a fresh ticket. This decides how soon, and when to give up instead.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_protocol::{AttemptId, Failure, NodeId, Priority, Refusal};
@@ -27,6 +27,10 @@ const TROUBLE_MAX: Duration = Duration::from_secs(60);
 
 /// From the last page leaving prefill to the first token. It doubles with every fault in a row.
 const TRANSFER_PATIENCE: Duration = Duration::from_millis(500);
+
+/// Decode gives a stream a token at every step, or hands it back within 200 ms.
+const STREAM_SILENCE_MAX: Duration = Duration::from_secs(2);
+const STREAM_WATCH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// After this many refusals in a row, a request waits before it asks again.
 const REFUSALS_IN_A_ROW_MAX: u32 = 3;
@@ -151,7 +155,7 @@ impl Gateway {
 
     pub(crate) fn watch_attempt(&mut self, now: Duration, request: &mut Request) {
         // A worker that streams to us is never silent, though our calls may not be reaching it.
-        let is_unanswered = request.attempt.is_some() && request.priority < Priority::Running;
+        let is_unanswered = request.attempt.is_some() && !request.is_admitted();
         if is_unanswered && now - request.opened_at > NO_WORKERS_WAIT_MAX {
             return self.fail(request, &Error::BUSY);
         }
@@ -162,6 +166,24 @@ impl Gateway {
             && read_up_to > since + patience
         {
             self.retry_after_fault(now, request);
+        }
+    }
+
+    /// Watchdog for a stream that has stopped while its link has not. It is a scan, so that a token
+    /// need not reset a timer.
+    pub(crate) fn watch_streams(&mut self, now: Duration) {
+        if now - self.streams_watched_at < STREAM_WATCH_INTERVAL {
+            return;
+        }
+        self.streams_watched_at = now;
+        let read_up_to = self.inbox.waiting_since().unwrap_or(now);
+        let silent = self.requests.values().filter(|request| {
+            request.is_streaming()
+                && request.last_token_at.is_some_and(|at| read_up_to > at + STREAM_SILENCE_MAX)
+        });
+        let silent: BTreeMap<_, _> = silent.map(|it| (it.serial, it.chat.key)).collect();
+        for key in silent.into_values() {
+            self.update(now, key, |gateway, request| gateway.retry_after_fault(now, request));
         }
     }
 

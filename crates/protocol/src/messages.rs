@@ -123,7 +123,7 @@ pub enum Priority {
     /// New, and from a tenant that is taking more than its share of a busy fleet.
     Excess,
     New,
-    /// The request was admitted before, and is being moved.
+    /// The request was admitted, and Baton is moving it. A client's retry is new again.
     Running,
 }
 

@@ -1,9 +1,12 @@
 //! The same request again, at the same gateway or another.
 
+use std::fs;
+
 use baton_lab::fleet::{Fleet, Signal, signal};
+use tempfile::NamedTempFile;
 
 use crate::support::{
-    Answer, Chat, ENDLESS, Gateway, crash, gateway, start, wait_until, wait_until_idle,
+    Answer, Chat, ENDLESS, Gateway, SECRET, crash, gateway, start, wait_until, wait_until_idle,
 };
 
 const THREE_GATEWAYS: &str = "--gateways 3 --decode 2";
@@ -58,6 +61,29 @@ fn a_stream_that_was_cut_off_resumes_after_its_last_event() {
 }
 
 #[test]
+fn a_retry_is_refused_as_busy_when_a_new_request_would_be() {
+    // The pool has room for one of these prompts, and a minute of its answer.
+    let fleet = start("--gateways 2 --decode 1 --pages 400");
+    let (first, other) = (gateway(&fleet, 0), gateway(&fleet, 1));
+    let (chat, rival) = (Chat::new(250, 2000), Chat::new(250, 2000));
+    let beginning = first.open(&chat).read_events(2);
+    wait_until_idle(&fleet);
+
+    let rival = first.open(&rival);
+    assert_eq!(first.ask(&Chat::new(250, 1)).ending, "busy");
+    for gateway in [first, other] {
+        for retry in [resuming(&chat, &beginning), chat.clone()] {
+            assert_eq!(gateway.send(&retry).reply().status, 429);
+        }
+    }
+
+    drop(rival);
+    wait_until_idle(&fleet);
+    let more = other.open(&resuming(&chat, &beginning)).read_events(2);
+    assert!(chat.expected().starts_with(&(beginning.text + &more.text)));
+}
+
+#[test]
 fn a_finished_answer_resumes_after_any_event_even_the_last() {
     let fleet = start(THREE_GATEWAYS);
     for (first, next) in routes(&fleet) {
@@ -74,7 +100,11 @@ fn a_finished_answer_resumes_after_any_event_even_the_last() {
 
 #[test]
 fn an_event_id_is_good_at_a_gateway_that_remembers_nothing() {
-    let (old, new) = (start("--decode 1"), start("--decode 1 --profile instant"));
+    // Event ids depend on the cluster secret.
+    let secret = NamedTempFile::new().unwrap();
+    fs::write(&secret, SECRET).unwrap();
+    let flags = format!("--decode 1 --secret-file {}", secret.path().display());
+    let (old, new) = (start(&flags), start(&format!("{flags} --profile instant")));
     let hello = serde_json::json!([{"role": "user", "content": "Hello there"}]);
     let stopping = Chat::new(1, 100).with("messages", hello).with("ignore_eos", false);
     for (chat, ending) in [(Chat::new(2, 6), "length"), (stopping, "stop")] {

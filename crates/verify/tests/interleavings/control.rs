@@ -206,3 +206,21 @@ fn a_jump_of_the_clock_frees_nothing() {
         rig.finish(&[]);
     });
 }
+
+#[test]
+fn a_stream_that_goes_silent_on_a_live_link_is_moved() {
+    with_each_fence(4, |mut rig| {
+        let client = rig.open(chat("only", 2));
+        rig.run_until(|rig| !rig.answers[&client].words.is_empty());
+        // Decode forgets the stream without a word, and goes on answering pings.
+        let aborts = rig.history.iter().filter_map(|message| match message {
+            Message::Call(role, caller, Call::Reserve(reserve)) => {
+                Some(Message::Call(*role, *caller, Call::Abort(reserve.attempt)))
+            }
+            _ => None,
+        });
+        rig.send(Vec::from_iter(aborts));
+        rig.finish(&[client]);
+        assert_eq!(rig.gateway.counters().streams_moved, 1);
+    });
+}
