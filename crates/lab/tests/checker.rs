@@ -221,6 +221,16 @@ fn more_than_one_slow_answer_in_a_hundred_breaks_p5() {
 }
 
 #[test]
+fn a_retry_that_waits_too_long_breaks_p5() {
+    let retry = |wait_ms| Stage::plain().tokens(0..1).resume().wait(wait_ms);
+    let verdict = |record| broken_by(&[record], Checker::default());
+    assert!(verdict(retry(5000).tokens(1..20).end(SUCCESS)).is_empty());
+    assert_eq!(verdict(retry(5001).tokens(1..20).end(SUCCESS)), ["P5"]);
+    assert_eq!(verdict(retry(5001).end(Outcome::Open)), ["P5"]);
+    assert_eq!(verdict(retry(2001).end(Outcome::Error(ErrorCode::Busy))), ["P5"]);
+}
+
+#[test]
 fn a_good_request_is_prompt_steady_and_right() {
     let good = |first_ms, gaps_ms: [u64; 2]| {
         let stage = Stage::plain().wait(first_ms).tokens(0..1).wait(gaps_ms[0]).tokens(1..2);

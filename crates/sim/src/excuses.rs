@@ -119,7 +119,9 @@ impl Fault {
     fn parts(&self, node: ProcessId, gateway: ProcessId) -> bool {
         match &self.harm {
             Harm::Kill(it) | Harm::Drain(it) | Harm::Lose(it) => *it == node,
-            Harm::Freeze(it) | Harm::Reset(it) => [node, gateway].contains(it),
+            Harm::Freeze(it) | Harm::Reset(it) | Harm::FlipBits { node: it, .. } => {
+                [node, gateway].contains(it)
+            }
             Harm::Partition { from, to, .. } => [(from, to), (to, from)]
                 .iter()
                 .any(|(one, other)| one.contains(&node) && other.contains(&gateway)),

@@ -9,7 +9,7 @@ use baton_lab::check::Outage;
 use baton_protocol::Role;
 
 use crate::agenda::{Event, Life, ProcessId};
-use crate::network::Cut;
+use crate::network::{Cut, Noise};
 use crate::processes::{Running, Stage};
 use crate::setup::Setup;
 use crate::shells::Input;
@@ -40,6 +40,11 @@ pub(crate) enum Harm {
     },
     /// Some of its connections break.
     Reset(ProcessId),
+    /// One frame in so many, to or from its machine, has a bit flipped.
+    FlipBits {
+        node: ProcessId,
+        one_in: u32,
+    },
     /// The list of members loses these, whether they are running or not.
     Unlist(BTreeSet<ProcessId>),
     Nic {
@@ -81,6 +86,11 @@ impl Fault {
         let Harm::Freeze(process) = self.harm else { return None };
         let during = self.during.start..self.during.end + THAW_SPREAD;
         setup.is_gateway(process).then_some(Outage { gateway: process.0, during })
+    }
+
+    /// Pages travel only between workers.
+    pub(crate) fn damages_pages(&self, setup: &Setup) -> bool {
+        matches!(self.harm, Harm::FlipBits { node, .. } if !setup.is_gateway(node))
     }
 
     /// When the last of what it delayed has happened.
@@ -150,6 +160,9 @@ impl World {
                 self.network.cuts.extend([Cut { from, to, until }].into_iter().chain(back));
             }
             Harm::Reset(process) => self.network.reset_some(process),
+            Harm::FlipBits { node, one_in } => {
+                self.network.noise.push(Noise { machine: node, one_in, until });
+            }
             Harm::Unlist(nodes) => {
                 self.list(&nodes, false);
                 self.network.agenda.at(until, Operation::List(nodes));

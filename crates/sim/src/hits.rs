@@ -12,6 +12,9 @@ pub struct Hits {
     pub streams_evicted: u64,
     pub nic_restarts: u64,
     pub seal_failures: u64,
+    /// The network's counts.
+    pub frames_damaged: u64,
+    pub page_bits_flipped: u64,
 }
 
 impl AddAssign for Hits {
@@ -22,6 +25,8 @@ impl AddAssign for Hits {
         self.streams_evicted += other.streams_evicted;
         self.nic_restarts += other.nic_restarts;
         self.seal_failures += other.seal_failures;
+        self.frames_damaged += other.frames_damaged;
+        self.page_bits_flipped += other.page_bits_flipped;
     }
 }
 
@@ -30,13 +35,15 @@ impl fmt::Display for Hits {
         write!(
             formatter,
             "{} tickets quarantined, {} stale writes refused, {} streams moved, {} evicted, \
-             {} NICs replaced, {} seal failures",
+             {} NICs replaced, {} seal failures, {} frames damaged, {} bits of pages flipped",
             self.tickets_quarantined,
             self.stale_writes_refused,
             self.streams_moved,
             self.streams_evicted,
             self.nic_restarts,
-            self.seal_failures
+            self.seal_failures,
+            self.frames_damaged,
+            self.page_bits_flipped
         )
     }
 }

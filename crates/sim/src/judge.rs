@@ -68,7 +68,8 @@ impl Scenario {
             problems.push(format!("revoking took too long: {reclaim:?}"));
         }
         let hits = world.hits();
-        if hits.seal_failures > 0 {
+        // A write that a flipped bit misdirects spoils two pages: the one it hits, and its own.
+        if hits.seal_failures > 2 * hits.page_bits_flipped {
             problems.push("a seal failed, so a fence did".into());
         }
         let checker = self.check(&records, reclaim, &mut problems);
@@ -84,7 +85,7 @@ impl Scenario {
         checker.reclaim = Some(reclaim);
         for record in records {
             let rivals: Vec<_> = records.iter().filter(|it| self.clash(record, it)).collect();
-            self.find_causes(record, &rivals, problems);
+            self.find_causes(record, &rivals, records, problems);
             let bound = self.bound_by_cancel(record);
             let mut whole = without_clashes(record, !rivals.is_empty());
             if bound.connections.len() < whole.connections.len() {
@@ -112,9 +113,15 @@ impl Scenario {
     }
 
     /// `rivals` are the records with the same ID and another body.
-    fn find_causes(&self, record: &Record, rivals: &[&Record], problems: &mut Vec<String>) {
+    fn find_causes(
+        &self,
+        record: &Record,
+        rivals: &[&Record],
+        all: &[Record],
+        problems: &mut Vec<String>,
+    ) {
         for connection in &record.connections {
-            if !self.may_end_so(record, connection, rivals) {
+            if !self.may_end_so(record, connection, rivals, all) {
                 problems.push(format!("{:?} without cause: {record:?}", connection.outcome));
             }
         }
@@ -127,13 +134,23 @@ impl Scenario {
     }
 
     /// Whatever else befalls a request that has been admitted, it only pauses.
-    fn may_end_so(&self, record: &Record, connection: &Connection, rivals: &[&Record]) -> bool {
+    fn may_end_so(
+        &self,
+        record: &Record,
+        connection: &Connection,
+        rivals: &[&Record],
+        all: &[Record],
+    ) -> bool {
         let Outcome::Error(code) = connection.outcome else {
             return !matches!(connection.outcome, Outcome::Open | Outcome::Malformed);
         };
         let mut faults = self.faults_in(connection.sent..connection.ended);
         match code {
-            ErrorCode::Busy => connection.tokens == 0,
+            ErrorCode::Busy => {
+                connection.tokens == 0
+                    && (faults.next().is_some() || self.was_loaded(connection, all))
+            }
+            ErrorCode::Integrity => faults.any(|fault| fault.damages_pages(&self.setup)),
             ErrorCode::Unavailable => faults.any(|fault| {
                 connection.tokens == 0
                     || matches!(fault.harm, Harm::Drain(it) if it.0 == connection.gateway)
@@ -161,7 +178,7 @@ impl Scenario {
         known.contains(&record.due) && record.first_token().is_some_and(|at| known.contains(&at))
     }
 
-    fn script(&self, record: &Record) -> &Script {
+    pub(crate) fn script(&self, record: &Record) -> &Script {
         &self.scripts[record.id.0 as usize]
     }
 

@@ -19,6 +19,7 @@ mod faults;
 mod fleet;
 mod hits;
 mod judge;
+mod load;
 mod memory;
 mod network;
 mod processes;
@@ -32,5 +33,5 @@ mod world;
 
 pub use hits::Hits;
 pub use judge::Run;
-pub use scenario::Scenario;
+pub use scenario::{BIT_FLIP_SEEDS_FROM, Scenario};
 pub use sweep::{Sweep, sweep};

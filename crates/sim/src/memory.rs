@@ -21,6 +21,8 @@ pub(crate) struct CheckedMemory {
     party: Party,
     pages: usize,
     page_bytes: usize,
+    /// If not, it is plain memory, and stray writes are left to the seals.
+    is_checked: bool,
     shared: Arc<Mutex<Shared>>,
 }
 
@@ -34,8 +36,14 @@ struct Shared {
 
 impl CheckedMemory {
     /// Fresh memory, as decode maps it.
-    pub(crate) fn new(pages: u32, page_bytes: usize) -> Self {
-        Self { party: Party::Decode, pages: pages as usize, page_bytes, shared: Arc::default() }
+    pub(crate) fn new(pages: u32, page_bytes: usize, is_checked: bool) -> Self {
+        Self {
+            party: Party::Decode,
+            pages: pages as usize,
+            page_bytes,
+            is_checked,
+            shared: Arc::default(),
+        }
     }
 
     pub(crate) fn for_decode(&self) -> Self {
@@ -63,6 +71,9 @@ impl CheckedMemory {
             slots.resize(start + slot_bytes, 0);
         }
         let (stamp, bytes) = slots[start..][..slot_bytes].split_first_chunk_mut().expect("it fits");
+        if !self.is_checked {
+            return access(bytes);
+        }
         let last = u128::from_le_bytes(*stamp);
         let ours = u128::from(page.generation.0) << 8 | self.party as u128;
 
@@ -91,7 +102,7 @@ impl Memory for CheckedMemory {
 
     fn write(&mut self, page: Page, offset: usize, new: &[u8]) {
         self.touch(page, true, |bytes| bytes[offset..][..new.len()].copy_from_slice(new));
-        if self.party == Party::Nic {
+        if self.party == Party::Nic && self.is_checked {
             self.shared.lock().unaudited.push(page);
         }
     }

@@ -54,10 +54,10 @@ impl World {
                 Shell::Prefill(Box::new(PrefillShell::new(node, settings)))
             }
             Role::Decode => {
-                let (nic, pages) = (self.setup.nic_of(node), self.setup.decode_pages);
+                let nic = self.setup.nic_of(node);
                 let nic_address = self.processes[nic.0].member.address.clone();
                 let settings = baton_decode::Settings { layout, profile, nic_address, sabotage };
-                let shell = DecodeShell::new(node, nic, settings, pages, &mut self.network);
+                let shell = DecodeShell::new(node, nic, settings, &self.setup, &mut self.network);
                 Shell::Decode(Box::new(shell))
             }
         };

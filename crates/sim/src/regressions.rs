@@ -178,6 +178,22 @@ fn only_a_fault_that_keeps_a_gateway_from_hearing_excuses_a_failed_cancel() {
 }
 
 #[test]
+fn only_load_that_could_fill_a_machine_excuses_busy() {
+    let is_excused = |decode_pages| {
+        let scenario = Scenario::calm(decode_pages).asking(500..502, None);
+        let setup = scenario.setup;
+        let mut world = World::new(0, setup, Clients::new(setup.gateways, Range::default()));
+        world.clients.keeps_records = true;
+        world.clients.add(scenario.scripts.clone().into_iter(), &mut world.network);
+        world.await_clients(Duration::from_secs(1));
+        let records = &world.clients.tally.records;
+        scenario.was_loaded(&records[1].connections[0], records)
+    };
+    assert!(is_excused(20));
+    assert!(!is_excused(1000));
+}
+
+#[test]
 fn a_page_that_is_back_before_the_last_request_is_due_is_still_timed() {
     let stall = Harm::Nic { decode: DECODE, kind: FaultKind::StallCopies, up_to_ms: None };
     let Scenario { setup, scripts, faults, .. } =

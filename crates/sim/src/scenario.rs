@@ -63,6 +63,9 @@ const TROUBLES: [Trouble; 11] = [
 /// Pools of this size get prompts that take prefill more than one pass.
 const LONG_PAGES: u32 = 2000;
 
+/// Seeds from here on also flip bits on links. Lower ones keep the worlds that they have always had.
+pub const BIT_FLIP_SEEDS_FROM: u64 = 1_000_000_000;
+
 /// A world, what its clients do, and what goes wrong in it.
 pub struct Scenario {
     pub(crate) seed: u64,
@@ -74,11 +77,16 @@ pub struct Scenario {
 impl Scenario {
     pub fn from_seed(seed: u64) -> Self {
         let mut dice = Dice(SmallRng::seed_from_u64(seed));
-        let setup = dice.setup();
+        let mut setup = dice.setup();
         // Now and then long enough for leases, renewals and memories of IDs to run out.
         let span =
             milliseconds(if dice.one_in(40) { 90_000 } else { dice.pick([500, 2000, 5000]) });
-        let (scripts, faults) = (dice.scripts(&setup, span), dice.faults(&setup, span));
+        let (scripts, mut faults) = (dice.scripts(&setup, span), dice.faults(&setup, span));
+        if seed >= BIT_FLIP_SEEDS_FROM {
+            setup.conditions.is_noisy = true;
+            faults.extend(dice.bit_flips(&setup, span));
+            faults.sort_by_key(|fault| fault.during.start);
+        }
         Self { seed, setup, scripts, faults }
     }
 
@@ -150,6 +158,7 @@ impl Dice {
                 bytes_per_s: self.pick([500_000, 5_000_000, 1_000_000_000]),
                 segment_bytes: self.pick([150, 700, 65_536]),
                 window_bytes: self.pick([300, 4096, 1 << 20]),
+                is_noisy: false,
             },
         };
         match self.0.random_range(0..30) {
@@ -244,6 +253,17 @@ impl Dice {
         }
         faults.sort_by_key(|fault| fault.during.start);
         faults
+    }
+
+    fn bit_flips(&mut self, setup: &Setup, span: Duration) -> Vec<Fault> {
+        let count = self.pick([1, 2, 4]);
+        let fault = |_| {
+            let start = self.time(span);
+            let during = start..start + self.time(span.min(milliseconds(5000)));
+            let (node, one_in) = (self.process(setup.nodes()), self.pick([2, 10, 100]));
+            Fault { during, harm: Harm::FlipBits { node, one_in } }
+        };
+        (0..count).map(fault).collect()
     }
 
     fn harms(&mut self, trouble: Trouble, setup: &Setup) -> Vec<Harm> {

@@ -42,6 +42,12 @@ impl Setup {
         ProcessId(decode.0 + self.decode)
     }
 
+    /// The drain fence checks a write's connection and not its address, so a bit that flips in the
+    /// address sends it to a stranger's page. Only the seals stand in the way of that.
+    pub(crate) fn admits_stray_writes(&self) -> bool {
+        self.conditions.is_noisy && self.fence == FenceKind::Drain
+    }
+
     pub(crate) fn is_node(&self, process: ProcessId) -> bool {
         process.0 < self.nodes().len()
     }

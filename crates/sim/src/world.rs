@@ -170,6 +170,7 @@ impl World {
 
     pub(crate) fn hits(&self) -> Hits {
         let mut hits = self.past_hits;
+        hits += self.network.hits;
         self.shells().for_each(|(_, shell)| hits += shell.hits());
         hits
     }

@@ -2,7 +2,7 @@
 
 use std::{panic, thread};
 
-use baton_sim::{Hits, Scenario, sweep};
+use baton_sim::{BIT_FLIP_SEEDS_FROM, Hits, Scenario, sweep};
 
 #[test]
 fn a_thousand_seeds_keep_every_promise() {
@@ -18,6 +18,17 @@ fn a_thousand_seeds_keep_every_promise() {
         sweep.hits;
     let hits = [stale_writes_refused, streams_moved, streams_evicted, nic_restarts];
     assert!(hits.iter().all(|&count| count > 50), "the faults hit too little: {}", sweep.hits);
+}
+
+#[test]
+fn flipped_bits_on_any_link_give_no_wrong_answer_and_no_hang() {
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    let sweep = sweep(BIT_FLIP_SEEDS_FROM..BIT_FLIP_SEEDS_FROM + 200, threads, || ());
+    assert!(sweep.failures.is_empty(), "{:?}", sweep.failures);
+
+    let Hits { frames_damaged, page_bits_flipped, seal_failures, .. } = sweep.hits;
+    let hits = [frames_damaged, page_bits_flipped, seal_failures];
+    assert!(hits.iter().all(|&count| count > 50), "the flips hit too little: {}", sweep.hits);
 }
 
 #[test]

@@ -6,7 +6,7 @@
 //! | P2 | A cancel or timeout reaches the client within 200 ms. |
 //! | P3 | Within 60 s after faults heal, every quarantined page is back. |
 //! | P4 | A stream arrives in order, with no gaps or duplicates, across retries too. |
-//! | P5 | At p99, busy comes within 2 s and an admitted request's first token within 5 s. |
+//! | P5 | At p99, busy comes within 2 s and an admitted request's first token within 5 s, on a retry too. |
 //!
 //! A [`Checker`] counts what each record shows, and `verdict.rs` says which counts break a promise.
 
@@ -193,7 +193,7 @@ impl Checker {
 
     fn is_slow_to_answer(&mut self, record: &Record) -> bool {
         let mut slow = false;
-        for (index, connection) in record.connections.iter().enumerate() {
+        for connection in &record.connections {
             let answered = connection.first_token.unwrap_or(connection.ended);
             let wait = answered - connection.sent;
             if self.is_excused(connection.gateway, connection.sent, answered) {
@@ -201,8 +201,7 @@ impl Checker {
             }
             if connection.outcome == Outcome::Error(ErrorCode::Busy) {
                 slow |= self.busy.add(wait, BUSY_LIMIT);
-            } else if index == 0 && (connection.first_token.is_some() || wait > FIRST_TOKEN_LIMIT) {
-                // Only the first: a retry may take as long as the answer so far took.
+            } else if connection.first_token.is_some() || wait > FIRST_TOKEN_LIMIT {
                 slow |= self.first_token.add(wait, FIRST_TOKEN_LIMIT);
             }
         }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
 
+use crate::Hits;
 use crate::agenda::{Agenda, Event, Life, ProcessId};
 use crate::shells::Input;
 use sockets::End;
@@ -30,6 +31,8 @@ pub(crate) struct Conditions {
     pub(crate) segment_bytes: usize,
     /// A sender blocks while its peer has this much unread.
     pub(crate) window_bytes: usize,
+    /// Whether there will be any [`Noise`].
+    pub(crate) is_noisy: bool,
 }
 
 impl Conditions {
@@ -41,6 +44,7 @@ impl Conditions {
         bytes_per_s: 3_125_000_000,
         segment_bytes: 256 << 10,
         window_bytes: 4 << 20,
+        is_noisy: false,
     };
 }
 
@@ -52,11 +56,20 @@ pub(crate) struct Cut {
     pub(crate) until: Duration,
 }
 
+/// Until then, one frame in so many that enter or leave the machine has a bit flipped.
+pub(crate) struct Noise {
+    pub(crate) machine: ProcessId,
+    pub(crate) one_in: u32,
+    pub(crate) until: Duration,
+}
+
 pub(crate) struct Network {
     pub(crate) agenda: Agenda,
     pub(crate) random: SmallRng,
     pub(crate) conditions: Conditions,
     pub(crate) cuts: Vec<Cut>,
+    pub(crate) noise: Vec<Noise>,
+    pub(crate) hits: Hits,
     hosts: Vec<Host>,
     addresses: FxHashMap<Arc<str>, ProcessId>,
     ends: Vec<End>,
@@ -80,6 +93,8 @@ impl Network {
             random: SmallRng::seed_from_u64(seed),
             conditions,
             cuts: Vec::new(),
+            noise: Vec::new(),
+            hits: Hits::default(),
             hosts: Vec::new(),
             addresses: FxHashMap::default(),
             ends: Vec::new(),

@@ -166,7 +166,35 @@ impl Network {
             Frame::Ended { .. } => self.close_quietly(socket),
             _ => {}
         }
-        Some(frame)
+        Some(if self.is_hit_by_noise(socket) { self.flip_a_bit(socket, frame) } else { frame })
+    }
+
+    fn is_hit_by_noise(&mut self, socket: Socket) -> bool {
+        let now = self.now();
+        let [here, there] = [socket, socket.peer()].map(|end| self.machine(self.owner(end)));
+        self.noise.iter().any(|noise| {
+            now < noise.until
+                && (noise.machine == here) != (noise.machine == there)
+                && self.random.random_ratio(1, noise.one_in)
+        })
+    }
+
+    fn flip_a_bit(&mut self, socket: Socket, frame: Frame) -> Frame {
+        match frame {
+            // These are authenticated, so the receiver ends the link and reads no further.
+            Frame::Call(_) | Frame::Reply(_) => {
+                self.hits.frames_damaged += 1;
+                self.close(socket);
+                Frame::Ended { refused: false }
+            }
+            Frame::Bytes(mut bytes) => {
+                self.hits.page_bits_flipped += 1;
+                let bit = self.random.random_range(..8 * bytes.len());
+                bytes[bit / 8] ^= 1 << (bit % 8);
+                Frame::Bytes(bytes)
+            }
+            _ => frame,
+        }
     }
 
     /// What was sent may all arrive, or its tail may be lost.

@@ -13,6 +13,7 @@ use crate::agenda::ProcessId;
 use crate::faults::Operation;
 use crate::memory::CheckedMemory;
 use crate::network::{Frame, Network, Socket};
+use crate::setup::Setup;
 
 /// A killed NIC may go on copying for this long before its exit is confirmed.
 const NIC_EXIT_MAX: Duration = Duration::from_millis(100);
@@ -36,10 +37,12 @@ impl DecodeShell {
         me: ProcessId,
         nic: ProcessId,
         settings: Settings,
-        pages: u32,
+        setup: &Setup,
         network: &mut Network,
     ) -> Self {
-        let memory = CheckedMemory::new(pages, seal::sealed_bytes(settings.layout));
+        let page_bytes = seal::sealed_bytes(settings.layout);
+        let memory =
+            CheckedMemory::new(setup.decode_pages, page_bytes, !setup.admits_stray_writes());
         let decode = Decode::new(settings, memory.for_decode(), network.random.random());
         Self {
             decode,

@@ -17,6 +17,8 @@ pub(crate) struct NicShell {
     /// By the numbers that the NIC knows them by.
     accepted: Vec<Socket>,
     senders: FxHashMap<Socket, Sender>,
+    /// Connections that brought a malformed packet, and are to be closed.
+    garbled: Vec<Socket>,
 }
 
 struct Sender {
@@ -27,7 +29,14 @@ struct Sender {
 
 impl NicShell {
     pub(super) fn new(nic: FaultyNic<CheckedMemory>, owner: Socket, page_bytes: usize) -> Self {
-        Self { nic, owner, page_bytes, accepted: Vec::new(), senders: FxHashMap::default() }
+        Self {
+            nic,
+            owner,
+            page_bytes,
+            accepted: Vec::new(),
+            senders: FxHashMap::default(),
+            garbled: Vec::new(),
+        }
     }
 
     pub(super) fn take(&mut self, now: Duration, input: Input) {
@@ -47,21 +56,28 @@ impl NicShell {
     }
 
     fn receive(&mut self, now: Duration, socket: Socket, mut bytes: Vec<u8>) {
-        let sender = self.senders.get_mut(&socket).expect("it was accepted");
+        let Some(sender) = self.senders.get_mut(&socket) else { return };
         bytes.splice(..0, sender.unread.drain(..));
         let mut rest = bytes.as_slice();
-        while let Some(packet) =
-            Packet::decode(&mut rest, self.page_bytes).expect("prefill made it")
-        {
-            self.nic.receive(now, sender.number, packet);
+        loop {
+            match Packet::decode(&mut rest, self.page_bytes) {
+                Ok(Some(packet)) => self.nic.receive(now, sender.number, packet),
+                Ok(None) => return sender.unread = rest.to_vec(),
+                Err(_) => break,
+            }
         }
-        sender.unread = rest.to_vec();
+        self.senders.remove(&socket);
+        self.garbled.push(socket);
     }
 
     pub(super) fn settle(&mut self, network: &mut Network) -> Option<Duration> {
         self.nic.events().for_each(|event| network.send(self.owner, Frame::Event(event)));
         for number in self.nic.connections_to_break() {
             network.reset(self.accepted[number as usize]);
+        }
+        for socket in self.garbled.drain(..) {
+            assert!(network.conditions.is_noisy, "prefill sent a malformed packet");
+            network.close(socket);
         }
         self.nic.wake_at()
     }
