@@ -45,7 +45,7 @@ impl Lone {
         let ports: Value = serde_json::from_str(&line).unwrap();
         let role = command.get_args().next().unwrap().to_str().unwrap();
         let admin = format!("http://{}", ports["admin"].as_str().unwrap());
-        let node = json!({"name": role, "role": role, "pid": process.id(), "admin": admin});
+        let node = json!({"name": role, "role": role, "pid": process.id(), "admin": admin, "address": ports["listen"]});
         Self { node: serde_json::from_value(node).unwrap(), ports, process, log }
     }
 
