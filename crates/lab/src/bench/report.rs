@@ -158,6 +158,10 @@ impl<'a> Report<'a> {
     /// Scripts read this. Keys may be added before `wrong`, and none may change.
     pub fn last_line(&self) -> String {
         let cost = |figure: fn(UnitCost) -> f64| Figure(self.cost.map(figure));
+        let cpu_us = |roles: &[&str]| {
+            let costs = roles.iter().filter_map(|role| self.cost_by_role.get(role));
+            Figure(costs.map(|cost| cost.cpu_us_per_token).reduce(|sum, more| sum + more))
+        };
         let ms = |all: Percentiles, value| Figure((all.count > 0).then_some(value));
         [
             format!("good={:.2}%", Figure(self.good_percent)),
@@ -174,6 +178,10 @@ impl<'a> Report<'a> {
             format!("late_p99={:.1}ms", ms(self.lateness, self.lateness.p99_ms)),
             format!("memory={:.1}KiB/stream", cost(|cost| cost.kib_per_stream)),
             format!("cpu={:.2}us/token", cost(|cost| cost.cpu_us_per_token)),
+            format!("gateways={:.2}us/token", cpu_us(&["gateway"])),
+            format!("workers={:.2}us/token", cpu_us(&["prefill", "decode"])),
+            format!("nics={:.2}us/token", cpu_us(&["nic"])),
+            format!("client={:.2}us/token", cpu_us(&[CLIENT_ROLE])),
             format!("busy={}", self.busy),
             format!("failed={}", self.failed.values().sum::<u64>()),
             format!("wrong={}", self.wrong),

@@ -1,17 +1,17 @@
 //! One request: its connections, its cancel, and what they saw.
 
-use std::{cell::RefCell, time::Duration};
+use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use bytes::Bytes;
 use http::{HeaderMap, HeaderValue, StatusCode, header};
-use http_body_util::{BodyExt, Limited};
-use hyper::body::Incoming;
 use serde_json::Value;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
     Client,
-    events::{Event, Events, error_code},
+    connections::Body,
+    events::error_code,
+    reader::{Answer, Reader, Stop},
 };
 use crate::{
     record::{Cancel, ConnectionId, ErrorCode, Outcome, Recorder},
@@ -20,7 +20,6 @@ use crate::{
 
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
 const RECONNECTS_MAX: u32 = 100;
-const SMALL_BODY_BYTES_MAX: usize = 1 << 20;
 
 /// What a cancel has taken until it is answered, so that one which never is counts as late.
 const NEVER: Duration = Duration::from_hours(1);
@@ -31,7 +30,7 @@ pub(super) struct Call<'a> {
     pub request_id: String,
     pub key: &'a str,
     pub conduct: Conduct,
-    pub recorder: RefCell<Recorder>,
+    pub recorder: Rc<RefCell<Recorder>>,
 }
 
 impl Call<'_> {
@@ -72,9 +71,9 @@ impl Call<'_> {
             // Most bodies are needed only once, and all those of open streams would be gigabytes.
             let once = reconnects == 0 && hang_up_at.is_none();
             let body = if once { std::mem::take(&mut body) } else { body.clone() };
-            let mut events = Events::default();
+            let reader = self.reader(id, hang_up_at);
             let headers = self.chat_headers(last_event.clone());
-            let outcome = self.stream(id, headers, body, &mut events, hang_up_at).await;
+            let outcome = self.stream(gateway, headers, body, &reader).await;
             self.recorder.borrow_mut().end(id, client.now(), outcome);
             let is_worth_retrying = outcome == Outcome::Broken
                 || (outcome == Outcome::Error(ErrorCode::Unavailable)
@@ -89,7 +88,8 @@ impl Call<'_> {
                 }
                 _ => return,
             }
-            last_event = events.last_id().and_then(|id| id.try_into().ok()).or(last_event);
+            let newest = reader.borrow().last_event_id().and_then(|id| id.try_into().ok());
+            last_event = newest.or(last_event);
             gateway = client.any_gateway();
             id = self.recorder.borrow_mut().resume(client.now(), gateway, id);
         }
@@ -105,6 +105,7 @@ impl Call<'_> {
     fn chat_headers(&self, last_event: Option<HeaderValue>) -> HeaderMap {
         let mut headers = self.headers();
         headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
+        headers.insert(header::ACCEPT, HeaderValue::from_static("text/event-stream"));
         headers.insert("x-request-id", self.request_id.parse().expect("an ID is hexadecimal"));
         if let Some(timeout) = self.conduct.timeout {
             headers.insert("x-request-timeout-ms", (timeout.as_millis() as u64).max(1).into());
@@ -115,75 +116,59 @@ impl Call<'_> {
         headers
     }
 
+    fn reader(&self, id: ConnectionId, hang_up_at: Option<u32>) -> Rc<RefCell<Reader>> {
+        let is_resumed = self.recorder.borrow().connection(id).resumed_at > 0;
+        let answer = Answer {
+            recorder: self.recorder.clone(),
+            score: self.client.score.clone(),
+            id,
+            start: self.client.start,
+            paced: self.conduct.leaves_alone() && !is_resumed,
+            hang_up_at,
+            stalls: self.conduct.read_stall.is_some(),
+            finish: None,
+            ending: None,
+        };
+        Rc::new(Reader::new(answer).into())
+    }
+
     /// One connection, from the request to its outcome.
     async fn stream(
         &self,
-        id: ConnectionId,
+        gateway: usize,
         headers: HeaderMap,
         body: Bytes,
-        events: &mut Events,
-        hang_up_at: Option<u32>,
+        reader: &Rc<RefCell<Reader>>,
     ) -> Outcome {
-        let connections = &self.client.connections[self.recorder.borrow().connection(id).gateway];
+        let connections = &self.client.connections[gateway];
         // Boxed so that an open stream does not go on paying for the memory that connecting took.
-        let (status, mut body, lease) =
+        let (status, mut body) =
             match Box::pin(connections.post("/v1/chat/completions", headers, body)).await {
-                Ok((response, lease)) => (response.status(), response.into_body(), lease),
+                Ok(response) => response,
                 Err(error) => return self.client.broken(error),
             };
         let outcome = match status {
-            StatusCode::OK => self.read(id, &mut body, events, hang_up_at).await,
-            _ => refusal(status, &mut body).await,
+            StatusCode::OK => self.read(&mut body, reader).await,
+            _ => refusal(status, &body.whole().await),
         };
         if matches!(outcome, Outcome::Finished(_) | Outcome::Error(_)) {
-            connections.give_back(lease);
+            connections.give_back(body);
         }
         outcome
     }
 
-    async fn read(
-        &self,
-        id: ConnectionId,
-        body: &mut Incoming,
-        events: &mut Events,
-        hang_up_at: Option<u32>,
-    ) -> Outcome {
-        let (mut reason, mut ending, mut stall) = (None, None, self.conduct.read_stall);
-        let paced =
-            self.conduct.leaves_alone() && self.recorder.borrow().connection(id).resumed_at == 0;
-        let mut position = 0;
-        while let Some(frame) = body.frame().await {
-            match frame {
-                Ok(frame) => events.push(frame.data_ref().map_or(&[], |data| data)),
-                Err(error) => return ending.unwrap_or_else(|| self.client.broken(error)),
-            }
-            let now = self.client.now();
-            while let Some(event) = events.pop() {
-                match (event, reason) {
-                    _ if ending.is_some() => return Outcome::Malformed,
-                    (Event::Delta { text, finish, cached_tokens }, _) => {
-                        let mut recorder = self.recorder.borrow_mut();
-                        reason = reason.or(finish);
-                        cached_tokens.into_iter().for_each(|count| recorder.cached_tokens(count));
-                        if !text.is_empty() {
-                            let arrival = recorder.text(id, now, &text);
-                            self.client.score.borrow_mut().add_tokens(now, arrival, paced);
-                            position = recorder.connection(id).position();
-                            if hang_up_at.is_some_and(|tokens| position >= tokens) {
-                                return Outcome::Closed;
-                            }
-                        }
-                    }
-                    (Event::Done, Some(reason)) => ending = Some(Outcome::Finished(reason)),
-                    (Event::Error(code), None) => ending = Some(Outcome::Error(code)),
-                    _ => return Outcome::Malformed,
+    async fn read(&self, body: &mut Body, reader: &Rc<RefCell<Reader>>) -> Outcome {
+        let ending = || reader.borrow().ending();
+        loop {
+            match body.feed(reader).await {
+                Ok(Some(Stop::Stall)) => {
+                    Box::pin(sleep(self.conduct.read_stall.unwrap_or_default())).await
                 }
-            }
-            if let Some(stall) = stall.take_if(|_| position > 0) {
-                Box::pin(sleep(stall)).await;
+                Ok(Some(Stop::End(outcome))) => return outcome,
+                Ok(None) => return ending().unwrap_or(Outcome::Malformed),
+                Err(error) => return ending().unwrap_or_else(|| self.client.broken(error)),
             }
         }
-        ending.unwrap_or(Outcome::Malformed)
     }
 
     async fn cancel(&self) {
@@ -194,25 +179,20 @@ impl Call<'_> {
         self.recorder.borrow_mut().cancel(cancel);
         let result = connections.post(&path, self.headers(), Bytes::new()).await;
         cancel.answered = self.client.now();
-        cancel.status = result.as_ref().ok().map(|(response, _)| response.status().as_u16());
+        cancel.status = result.as_ref().ok().map(|(status, _)| status.as_u16());
         self.recorder.borrow_mut().cancel(cancel);
         match result {
-            Ok((mut response, lease)) => {
-                small_body(response.body_mut()).await;
-                connections.give_back(lease);
+            Ok((_, mut body)) => {
+                body.whole().await;
+                connections.give_back(body);
             }
             Err(error) => _ = self.client.broken(error),
         }
     }
 }
 
-async fn small_body(body: &mut Incoming) -> Bytes {
-    let collected = Limited::new(body, SMALL_BODY_BYTES_MAX).collect().await;
-    collected.map(|body| body.to_bytes()).unwrap_or_default()
-}
-
-async fn refusal(status: StatusCode, body: &mut Incoming) -> Outcome {
-    let body: Value = serde_json::from_slice(&small_body(body).await).unwrap_or_default();
+fn refusal(status: StatusCode, body: &[u8]) -> Outcome {
+    let body: Value = serde_json::from_slice(body).unwrap_or_default();
     Outcome::Error(match error_code(&body["error"]) {
         ErrorCode::Other if status == StatusCode::TOO_MANY_REQUESTS => ErrorCode::Busy,
         code => code,

@@ -3,23 +3,25 @@
 use std::{
     cell::{Cell, RefCell},
     net::{SocketAddr, ToSocketAddrs},
+    ops::ControlFlow,
     rc::Rc,
     str::FromStr,
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use http::{HeaderMap, HeaderValue, Method, Request, Response, Uri, header::HOST};
-use http_body_util::Full;
-use hyper::{
-    body::Incoming,
-    client::conn::{http1, http2},
-};
+use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Uri, header};
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::{body::Incoming, client::conn::http1};
 use hyper_util::rt::TokioIo;
-use tokio::{net::TcpStream, sync::OnceCell, task::spawn_local};
+use tokio::{net::TcpStream, sync::OnceCell, task::spawn_local, time::Instant};
 
-/// Small enough that a stalled reader pushes back, as it would over HTTP/1.1.
-const STREAM_WINDOW_BYTES: u32 = 256 << 10;
+use super::{
+    http2,
+    reader::{Reader, Stop},
+};
+
+const SMALL_BODY_BYTES_MAX: usize = 1 << 20;
 
 /// Where a gateway, or any OpenAI-compatible server, listens.
 #[derive(Clone, Debug)]
@@ -33,7 +35,7 @@ pub struct Endpoint {
 impl FromStr for Endpoint {
     type Err = anyhow::Error;
 
-    fn from_str(url: &str) -> anyhow::Result<Self> {
+    fn from_str(url: &str) -> Result<Self> {
         let uri: Uri = url.parse()?;
         ensure!(uri.scheme_str() == Some("http"), "must start with http://");
         let host =
@@ -64,12 +66,12 @@ pub struct Connections {
     cursor: Cell<usize>,
 }
 
-type Shared = OnceCell<http2::SendRequest<Full<Bytes>>>;
+type Shared = OnceCell<Rc<http2::Connection>>;
 
-/// A response's hold on its connection. Dropping it with the response hangs up.
-pub enum Lease {
-    Whole(http1::SendRequest<Full<Bytes>>),
-    Stream { _connection: Rc<Shared> },
+/// A response's body, and its hold on its connection. Dropping it hangs up.
+pub enum Body {
+    Http1(Incoming, http1::SendRequest<Full<Bytes>>),
+    Http2 { response: http2::Response, _connection: Rc<Shared> },
 }
 
 impl Connections {
@@ -81,93 +83,107 @@ impl Connections {
     pub async fn post(
         &self,
         path: &str,
-        headers: HeaderMap,
+        mut headers: HeaderMap,
         body: Bytes,
-    ) -> anyhow::Result<(Response<Incoming>, Lease)> {
-        let Endpoint { host, root, .. } = &self.endpoint;
-        let mut request = Request::new(Full::new(body));
-        (*request.method_mut(), *request.headers_mut()) = (Method::POST, headers);
+    ) -> Result<(StatusCode, Body)> {
+        let (host, path) = (&self.endpoint.host, format!("{}{path}", self.endpoint.root));
         match self.protocol {
             Protocol::Http1 => {
-                *request.uri_mut() = format!("{root}{path}").try_into()?;
-                request.headers_mut().insert(HOST, HeaderValue::from_str(host)?);
+                headers.insert(header::HOST, HeaderValue::from_str(host)?);
+                let mut request = Request::new(Full::new(body));
+                (*request.method_mut(), *request.headers_mut()) = (Method::POST, headers);
+                *request.uri_mut() = path.try_into()?;
                 self.send_alone(request).await
             }
             Protocol::Http2 { streams_per_connection } => {
-                *request.uri_mut() = format!("http://{host}{root}{path}").try_into()?;
-                let connection = self.with_room(streams_per_connection);
-                let sender = connection.get_or_try_init(|| Box::pin(self.connect_shared())).await?;
-                let response = sender.clone().send_request(request).await?;
-                Ok((response, Lease::Stream { _connection: connection }))
+                headers.insert(header::CONTENT_LENGTH, body.len().into());
+                let headers = http2::header_block("POST", host, &path, &headers)?;
+                let shared = self.with_room(streams_per_connection);
+                let connect = async || self.connect().await.map(http2::Connection::start);
+                let connection = shared.get_or_try_init(connect).await?;
+                let (status, response) = connection.send(&headers, &body).await?;
+                Ok((status, Body::Http2 { response, _connection: shared }))
             }
         }
     }
 
     /// Keeps a connection whose response has been read to its end.
-    pub fn give_back(&self, lease: Lease) {
-        if let Lease::Whole(sender) = lease {
+    pub fn give_back(&self, body: Body) {
+        if let Body::Http1(_, sender) = body {
             self.idle.borrow_mut().push(sender);
         }
     }
 
-    async fn send_alone(
-        &self,
-        mut request: Request<Full<Bytes>>,
-    ) -> anyhow::Result<(Response<Incoming>, Lease)> {
+    async fn send_alone(&self, mut request: Request<Full<Bytes>>) -> Result<(StatusCode, Body)> {
+        let split = |response: http::Response<Incoming>, sender| {
+            Ok((response.status(), Body::Http1(response.into_body(), sender)))
+        };
         let take_idle = || self.idle.borrow_mut().pop();
         while let Some(mut sender) = take_idle() {
             if sender.ready().await.is_ok() {
                 match sender.try_send_request(request).await {
-                    Ok(response) => return Ok((response, Lease::Whole(sender))),
+                    Ok(response) => return split(response, sender),
                     // The server may have closed an idle connection before anything was written.
                     Err(mut error) => request = error.take_message().ok_or(error.into_error())?,
                 }
             }
         }
-        let (mut sender, connection) = http1::handshake(self.connect().await?).await?;
+        let (mut sender, connection) =
+            http1::handshake(TokioIo::new(self.connect().await?)).await?;
         spawn_local(connection);
-        Ok((sender.send_request(request).await?, Lease::Whole(sender)))
+        split(sender.send_request(request).await?, sender)
     }
 
     fn with_room(&self, streams_max: usize) -> Rc<Shared> {
         let mut shared = self.shared.borrow_mut();
+        let has_room = |shared: &Rc<Shared>| {
+            let allowed = shared.get().and_then(|it| it.streams_max()).unwrap_or(streams_max);
+            Rc::strong_count(shared) <= streams_max.min(allowed)
+        };
         let mut order = (self.cursor.get()..shared.len()).chain(0..self.cursor.get());
-        let found = order.find(|&index| Rc::strong_count(&shared[index]) <= streams_max);
-        let index = found.unwrap_or_else(|| {
+        let index = order.find(|&index| has_room(&shared[index])).unwrap_or_else(|| {
             shared.push(Rc::default());
             shared.len() - 1
         });
-        if shared[index].get().is_some_and(http2::SendRequest::is_closed) {
+        if shared[index].get().is_some_and(|connection| connection.is_closed()) {
             shared[index] = Rc::default();
         }
         self.cursor.set(index);
         shared[index].clone()
     }
 
-    async fn connect_shared(&self) -> anyhow::Result<http2::SendRequest<Full<Bytes>>> {
-        let (sender, connection) = http2::Builder::new(ThisThread)
-            .initial_stream_window_size(STREAM_WINDOW_BYTES)
-            .initial_connection_window_size(1 << 30)
-            // Tokens go on arriving for a moment after a hang-up, which is not the server's fault.
-            .max_concurrent_reset_streams(4096)
-            .handshake(self.connect().await?)
-            .await?;
-        spawn_local(connection);
-        Ok(sender)
-    }
-
-    async fn connect(&self) -> anyhow::Result<TokioIo<TcpStream>> {
+    async fn connect(&self) -> Result<TcpStream> {
         let stream = TcpStream::connect(self.endpoint.address).await?;
         stream.set_nodelay(true)?;
-        Ok(TokioIo::new(stream))
+        Ok(stream)
     }
 }
 
-#[derive(Clone)]
-struct ThisThread;
+impl Body {
+    /// Feeds `reader` until it stops, or the body ends.
+    pub async fn feed(&mut self, reader: &Rc<RefCell<Reader>>) -> Result<Option<Stop>> {
+        let body = match self {
+            Self::Http1(body, _) => body,
+            Self::Http2 { response, .. } => return response.feed(reader).await,
+        };
+        while let Some(frame) = body.frame().await {
+            if let Some(bytes) = frame?.data_ref()
+                && let ControlFlow::Break(stop) = reader.borrow_mut().read(bytes, Instant::now())
+            {
+                return Ok(Some(stop));
+            }
+        }
+        Ok(None)
+    }
 
-impl<F: Future + 'static> hyper::rt::Executor<F> for ThisThread {
-    fn execute(&self, future: F) {
-        spawn_local(future);
+    /// All of a small body.
+    pub async fn whole(&mut self) -> Bytes {
+        match self {
+            Self::Http1(body, _) => {
+                let collected = Limited::new(body, SMALL_BODY_BYTES_MAX).collect().await;
+                collected.map(|body| body.to_bytes()).unwrap_or_default()
+            }
+            Self::Http2 { response, .. } => response.whole().await,
+        }
     }
 }

@@ -3,11 +3,15 @@
 //! Parsing JSON would be most of a token's cost. But a stream's events differ only in their
 //! content, so once one is parsed, the bytes around its content recognise the rest.
 
-use std::{borrow::Cow, ops::Range};
+use std::{
+    borrow::Cow,
+    ops::{ControlFlow, Range},
+};
 
 use baton_model::Finish;
 use serde::Deserialize;
 use serde_json::Value;
+use smallvec::SmallVec;
 
 use crate::record::ErrorCode;
 
@@ -22,18 +26,19 @@ pub enum Event<'a> {
     Malformed,
 }
 
+/// A stream is touched once a step, so every pointer is a cache miss, and what fits is kept inline.
 #[derive(Default)]
 pub struct Events {
-    buffer: Vec<u8>,
-    consumed: usize,
-    last_id: Vec<u8>,
+    /// The start of an event whose end has not come.
+    partial: Vec<u8>,
+    last_id: SmallVec<[u8; 64]>,
     template: Template,
 }
 
 /// An event that held content and nothing else, with the content cut out at `split`.
 #[derive(Default)]
 struct Template {
-    bytes: Vec<u8>,
+    bytes: SmallVec<[u8; 224]>,
     split: usize,
 }
 
@@ -77,9 +82,25 @@ pub fn error_code(error: &Value) -> ErrorCode {
 }
 
 impl Events {
-    pub fn push(&mut self, bytes: &[u8]) {
-        self.buffer.drain(..std::mem::take(&mut self.consumed));
-        self.buffer.extend_from_slice(bytes);
+    /// Calls `on_event` for each event that `bytes` completes, until it breaks.
+    pub fn read<B>(
+        &mut self,
+        bytes: &[u8],
+        mut on_event: impl FnMut(Event) -> ControlFlow<B>,
+    ) -> ControlFlow<B> {
+        if self.partial.is_empty() {
+            let read_bytes = self.read_whole(bytes, &mut on_event)?;
+            self.partial.extend_from_slice(&bytes[read_bytes..]);
+        } else {
+            let mut joined = std::mem::take(&mut self.partial);
+            joined.extend_from_slice(bytes);
+            joined.drain(..self.read_whole(&joined, &mut on_event)?);
+            self.partial = joined;
+        }
+        if self.partial.len() > EVENT_BYTES_MAX {
+            on_event(Event::Malformed)?;
+        }
+        ControlFlow::Continue(())
     }
 
     /// The `id:` of the last whole event that had one.
@@ -87,34 +108,35 @@ impl Events {
         (!self.last_id.is_empty()).then_some(&self.last_id)
     }
 
-    /// The next whole event among the bytes pushed so far.
-    pub fn pop(&mut self) -> Option<Event<'_>> {
-        let mut start = self.consumed;
+    /// Says how many bytes the whole events took.
+    fn read_whole<B>(
+        &mut self,
+        bytes: &[u8],
+        on_event: &mut impl FnMut(Event) -> ControlFlow<B>,
+    ) -> ControlFlow<B, usize> {
+        let (mut read_bytes, mut start) = (0, 0);
         let (mut id, mut data) = (None, None::<Range<usize>>);
-        loop {
-            let Some(length) = memchr::memchr(b'\n', &self.buffer[start..]) else {
-                let endless = self.buffer.len() - self.consumed > EVENT_BYTES_MAX;
-                return endless.then_some(Event::Malformed);
-            };
-            let line = self.buffer[start..start + length].trim_ascii_end();
+        for newline in memchr::memchr_iter(b'\n', bytes) {
+            let line = bytes[start..newline].trim_ascii_end();
             let end = start + line.len();
-            start += length + 1;
+            start = newline + 1;
             if let Some(value) = line.strip_prefix(b"data:") {
                 let begin = end - value.trim_ascii_start().len();
                 data = Some(data.map_or(begin, |earlier| earlier.start)..end);
             } else if let Some(value) = line.strip_prefix(b"id:") {
                 id = Some(value.trim_ascii_start());
             } else if line.is_empty() {
-                self.consumed = start;
+                read_bytes = start;
                 if let Some(id) = id.take() {
                     self.last_id.clear();
                     self.last_id.extend_from_slice(id);
                 }
-                if let Some(data) = data {
-                    return Some(self.template.read(&self.buffer[data]));
+                if let Some(data) = data.take() {
+                    on_event(self.template.read(&bytes[data]))?;
                 }
             }
         }
+        ControlFlow::Continue(read_bytes)
     }
 }
 
@@ -211,10 +233,10 @@ mod tests {
                 ]);
             let mut events = Events::default();
             for piece in STREAM.as_bytes().chunks(size) {
-                events.push(piece);
-                while let Some(event) = events.pop() {
+                _ = events.read::<()>(piece, |event| {
                     assert_eq!(Some(event), expected.next());
-                }
+                    ControlFlow::Continue(())
+                });
             }
             assert_eq!(expected.next(), None);
             assert_eq!(events.last_id(), Some(&b"4"[..]), "half an event does not count");

@@ -3,10 +3,13 @@
 mod call;
 mod connections;
 mod events;
+pub(crate) mod http2;
+mod reader;
 
 use std::{
     cell::{Cell, RefCell},
     collections::BTreeMap,
+    rc::Rc,
     time::Duration,
 };
 
@@ -49,7 +52,7 @@ pub struct Client {
     /// Starts every request ID, so that a second run with one seed is not taken for retries.
     name: u64,
     start: Instant,
-    pub score: RefCell<Score>,
+    pub score: Rc<RefCell<Score>>,
     /// Why connections broke, and how often.
     pub errors: RefCell<BTreeMap<String, u64>>,
 }
@@ -64,7 +67,7 @@ impl Client {
             target,
             name,
             start,
-            score: score.into(),
+            score: Rc::new(score.into()),
             errors: RefCell::default(),
         }
     }
@@ -89,7 +92,7 @@ impl Client {
             request_id: format!("{:x}-{:x}", self.name, plan.id.0),
             key: &self.target.keys[plan.tenant.0 as usize % self.target.keys.len()],
             conduct: plan.conduct,
-            recorder: Recorder::new(plan, answer).into(),
+            recorder: Rc::new(Recorder::new(plan, answer).into()),
         };
         let work = async {
             if call.conduct.leaves_alone() {
@@ -99,11 +102,12 @@ impl Client {
             }
         };
         let _ = tokio::time::timeout_at(self.start + give_up, work).await;
-        call.recorder.into_inner().finish(self.now())
+        let recorder = Rc::into_inner(call.recorder).expect("its readers have been dropped");
+        recorder.into_inner().finish(self.now())
     }
 
-    fn broken(&self, error: impl Into<anyhow::Error>) -> Outcome {
-        let (mut errors, error) = (self.errors.borrow_mut(), format!("{:#}", error.into()));
+    fn broken(&self, error: anyhow::Error) -> Outcome {
+        let (mut errors, error) = (self.errors.borrow_mut(), format!("{error:#}"));
         if errors.len() < ERROR_KINDS_MAX || errors.contains_key(&error) {
             *errors.entry(error).or_default() += 1;
         }

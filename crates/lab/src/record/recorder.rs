@@ -2,13 +2,17 @@
 
 use std::time::Duration;
 
-use baton_model::{Finish, Reference};
+use baton_model::{Finish, Reference, Word};
+use smallvec::SmallVec;
 
 use super::{Cancel, Connection, Flaw, Gap, Outcome, Record};
 use crate::traffic::Plan;
 
 /// Six letters and a space.
 const WORD_BYTES: usize = 7;
+
+/// The model's next word reads a random page of the sequence. Making many at once shares the misses.
+const WORDS_AHEAD: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ConnectionId(usize);
@@ -27,19 +31,46 @@ pub struct Recorder {
     record: Record,
     /// The answer, until the first connection takes it.
     answer: Option<Reference>,
-    /// One for each connection.
-    expected: Vec<Expected>,
+    /// They join the record at the end. Until then the first is inline, which saves cache misses.
+    connections: SmallVec<[(Connection, Expected); 1]>,
 }
 
 /// What one connection should get next.
 #[derive(Clone)]
 struct Expected {
     /// None if tokens are only counted.
-    rest: Option<Reference>,
+    rest: Option<Rest>,
     /// Why the answer ends with the last right token, if it does.
     finish: Option<Finish>,
     /// The longest gap runs across a resumed connection.
     last_token: Option<Duration>,
+}
+
+/// The rest of the right answer.
+#[derive(Clone)]
+struct Rest {
+    /// The next words, last first.
+    ahead: SmallVec<[Word; WORDS_AHEAD]>,
+    /// Why the answer ends with the last of `ahead`, if it does.
+    finish: Option<Finish>,
+    later: Reference,
+}
+
+impl Rest {
+    fn new(answer: Reference) -> Self {
+        Self { ahead: SmallVec::new(), finish: None, later: answer }
+    }
+
+    fn next(&mut self) -> Option<(Word, Option<Finish>)> {
+        if self.ahead.is_empty() {
+            for (word, finish) in self.later.by_ref().take(WORDS_AHEAD) {
+                self.ahead.push(word);
+                self.finish = finish;
+            }
+            self.ahead.reverse();
+        }
+        Some((self.ahead.pop()?, self.finish.filter(|_| self.ahead.is_empty())))
+    }
 }
 
 impl Recorder {
@@ -53,39 +84,43 @@ impl Recorder {
             cached_tokens: 0,
             conduct: plan.conduct,
             checked: answer.is_some(),
-            connections: Vec::with_capacity(1),
+            connections: Vec::new(),
             cancel: None,
             hung_up: false,
         };
-        Self { plan, record, answer, expected: Vec::with_capacity(1) }
+        Self { plan, record, answer, connections: SmallVec::new() }
     }
 
     /// A connection that asks for the answer from its first token.
     pub fn open(&mut self, now: Duration, gateway: usize) -> ConnectionId {
         let rest = self.answer.take().or_else(|| self.record.checked.then(|| self.plan.answer()));
-        self.add(now, gateway, 0, Expected { rest, finish: None, last_token: None })
+        self.add(
+            now,
+            gateway,
+            0,
+            Expected { rest: rest.map(Rest::new), finish: None, last_token: None },
+        )
     }
 
     /// A connection that asks for what comes after the last token that `earlier` got.
     pub fn resume(&mut self, now: Duration, gateway: usize, earlier: ConnectionId) -> ConnectionId {
         let position = self.connection(earlier).position();
-        self.add(now, gateway, position, self.expected[earlier.0].clone())
+        self.add(now, gateway, position, self.connections[earlier.0].1.clone())
     }
 
     fn add(&mut self, sent: Duration, gateway: usize, at: u32, expected: Expected) -> ConnectionId {
         let connection = Connection { gateway, sent, resumed_at: at, ..Connection::default() };
-        self.record.connections.push(connection);
-        self.expected.push(expected);
-        ConnectionId(self.expected.len() - 1)
+        self.connections.push((connection, expected));
+        ConnectionId(self.connections.len() - 1)
     }
 
     pub fn connection(&self, id: ConnectionId) -> &Connection {
-        &self.record.connections[id.0]
+        &self.connections[id.0].0
     }
 
     /// One event's content, which is not empty: whole words, each with its space.
     pub fn text(&mut self, id: ConnectionId, now: Duration, text: &[u8]) -> Arrival {
-        let (connection, expected) = (&mut self.record.connections[id.0], &mut self.expected[id.0]);
+        let (connection, expected) = &mut self.connections[id.0];
         let position = connection.position();
         let tokens = match &mut expected.rest {
             Some(rest) => {
@@ -116,11 +151,11 @@ impl Recorder {
     }
 
     pub fn end(&mut self, id: ConnectionId, now: Duration, outcome: Outcome) {
-        let connection = &mut self.record.connections[id.0];
+        let (connection, expected) = &mut self.connections[id.0];
         (connection.ended, connection.outcome) = (now, outcome);
         if let Outcome::Finished(finish) = outcome
             && self.record.checked
-            && self.expected[id.0].finish != Some(finish)
+            && expected.finish != Some(finish)
         {
             let position = connection.position();
             connection.flaw.get_or_insert(Flaw::WrongEnding { position });
@@ -130,7 +165,7 @@ impl Recorder {
     /// Ends every connection that is still open. With `Closed`, the client has left for good.
     pub fn end_all(&mut self, now: Duration, outcome: Outcome) {
         self.record.hung_up |= outcome == Outcome::Closed;
-        for connection in &mut self.record.connections {
+        for (connection, _) in &mut self.connections {
             if connection.outcome == Outcome::Open {
                 (connection.ended, connection.outcome) = (now, outcome);
             }
@@ -143,7 +178,8 @@ impl Recorder {
 
     pub fn finish(mut self, now: Duration) -> Record {
         self.end_all(now, Outcome::Open);
-        self.record
+        let connections = self.connections.into_iter().map(|(connection, _)| connection);
+        Record { connections: connections.collect(), ..self.record }
     }
 }
 

@@ -60,6 +60,10 @@ pub struct FleetArgs {
     /// One more argument for `baton up`, as in --up-arg=--fence=drain. May be repeated.
     #[arg(long, value_name = "ARG", allow_hyphen_values = true)]
     up_arg: Vec<String>,
+
+    /// Start the fleet from another build of `baton`, to compare with it. [default: this one]
+    #[arg(long, value_name = "FILE")]
+    baton: Option<PathBuf>,
 }
 
 impl FleetArgs {
@@ -83,7 +87,7 @@ impl FleetArgs {
         ];
         arguments.extend(self.up_arg.iter().cloned());
         arguments.extend(api_keys.map(|path| format!("--api-keys={}", path.display())));
-        Fleet::start(&env::current_exe()?, arguments).map(Some)
+        Fleet::start(&self.baton.clone().map_or_else(env::current_exe, Ok)?, arguments).map(Some)
     }
 
     pub fn gateways(&self, fleet: Option<&Fleet>) -> Result<Vec<Endpoint>> {
