@@ -9,7 +9,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use baton_lab::fleet::{Fault, FaultKind, Fleet, Node};
+use baton_lab::fleet::{Fleet, NicFault, NicFaultKind, Node};
 use baton_model::{Prompt, Reference};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -88,7 +88,7 @@ fn late_write_is_refused() -> Result<()> {
 
 fn stalled_copy_is_waited_for() -> Result<()> {
     let stage = Stage::set("A write has passed the check, and stalls in mid-copy", &[])?;
-    stage.inject(FaultKind::StallCopies, PATIENCE)?;
+    stage.inject(NicFaultKind::StallCopies, PATIENCE)?;
     stage.say("NIC", "will stall every copy");
     stage.alice_asks_and_cancels()?;
     let quarantined = |age: Duration| {
@@ -100,7 +100,7 @@ fn stalled_copy_is_waited_for() -> Result<()> {
     stage.say("decode", format!("quarantines page {page}, and waits for {proof}"));
     let age_ms = quarantined(STALL)?.age_ms;
     stage.say("decode", format!("still holds it after {age_ms} ms: no timer frees a page"));
-    stage.inject(FaultKind::StallCopies, Duration::ZERO)?;
+    stage.inject(NicFaultKind::StallCopies, Duration::ZERO)?;
     stage.say("NIC", "may finish the copy");
     stage.wait_until(FREE, 1)?;
     stage.say("decode", "has its proof, and frees the page");
@@ -137,14 +137,14 @@ impl Stage {
 
     /// Gives Alice's page to Bob while her write is on its way, and then lets hers arrive last.
     fn race(&self) -> Result<Pending> {
-        self.inject(FaultKind::HoldWrites, PATIENCE)?;
+        self.inject(NicFaultKind::HoldWrites, PATIENCE)?;
         self.say("network", "will hold every write");
         self.alice_asks_and_cancels()?;
         self.wait_until(FREE, 1)?;
         self.say("decode", "frees the page, with Alice's write still on its way");
         let bob = self.ask_until_stuck(BOB)?;
-        self.inject(FaultKind::ReorderWrites, PATIENCE)?;
-        self.inject(FaultKind::HoldWrites, Duration::ZERO)?;
+        self.inject(NicFaultKind::ReorderWrites, PATIENCE)?;
+        self.inject(NicFaultKind::HoldWrites, Duration::ZERO)?;
         self.say("network", "lets the writes go: Bob's first, and then Alice's");
         Ok(bob)
     }
@@ -206,8 +206,8 @@ impl Stage {
         Ok(Pending(stream))
     }
 
-    fn inject(&self, kind: FaultKind, lasts: Duration) -> Result<()> {
-        self.decode.inject(Fault { kind, lasts, up_to: None })
+    fn inject(&self, kind: NicFaultKind, lasts: Duration) -> Result<()> {
+        self.decode.inject(NicFault { kind, lasts, up_to: None })
     }
 
     /// With one page there is at most one.

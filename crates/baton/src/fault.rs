@@ -5,14 +5,14 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use baton_lab::fleet::{Fault, FaultKind, Fleet, Node, Role};
+use baton_lab::fleet::{Fleet, NicFault, NicFaultKind, Node, Role};
 
 use crate::state_dir;
 
 #[derive(clap::Args)]
 pub struct Args {
     /// What goes wrong.
-    kind: FaultKind,
+    kind: NicFaultKind,
 
     /// How long the fault lasts. This command does not wait for that. `0s` ends it now.
     #[arg(long = "for", value_name = "TIME", default_value = "10s")]
@@ -40,11 +40,11 @@ pub fn run(args: Args) -> Result<()> {
         nodes.retain(|node| node.name == *name);
         ensure!(!nodes.is_empty(), "--node {name}: the fleet has no decode node of that name");
     }
-    inject(&nodes, Fault { kind: args.kind, lasts: args.duration, up_to: args.up_to })
+    inject(&nodes, NicFault { kind: args.kind, lasts: args.duration, up_to: args.up_to })
 }
 
 /// All at once, so that a frozen node neither delays the others nor spares them.
-pub fn inject(nodes: &[Node], fault: Fault) -> Result<()> {
+pub fn inject(nodes: &[Node], fault: NicFault) -> Result<()> {
     thread::scope(|scope| {
         let calls: Vec<_> = nodes.iter().map(|node| scope.spawn(|| node.inject(fault))).collect();
         calls.into_iter().try_for_each(|call| call.join().expect("a call does not panic"))

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use baton_lab::fleet::Fleet;
-use baton_lab::survey::{Contact, Survey};
+use baton_lab::status::{Contact, FleetStatus};
 
 use crate::state_dir;
 
@@ -35,9 +35,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let contact = |admin: String| Contact { name: admin.clone(), role: None, admin };
         args.admin.into_iter().map(contact).collect()
     };
-    let survey = Survey::take(&contacts);
-    let text = if args.json { serde_json::to_string(&survey)? } else { survey.to_string() };
+    let status = FleetStatus::take(&contacts);
+    let text = if args.json { serde_json::to_string(&status)? } else { status.to_string() };
     // Whoever is reading may have seen enough.
     _ = writeln!(io::stdout(), "{text}");
-    Ok(if survey.ready() == contacts.len() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if status.ready() == contacts.len() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

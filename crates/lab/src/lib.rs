@@ -22,6 +22,6 @@ pub mod load;
 pub mod plot;
 pub mod record;
 pub mod score;
-pub mod survey;
+pub mod status;
 pub mod traffic;
 pub mod usage;

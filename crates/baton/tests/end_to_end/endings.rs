@@ -3,7 +3,7 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use baton_lab::fleet::{FaultKind, Signal, signal};
+use baton_lab::fleet::{NicFaultKind, Signal, signal};
 use hyper::HeaderMap;
 
 use crate::support::{
@@ -131,7 +131,7 @@ fn one_tenant_cannot_cancel_anothers_request() {
 fn cancels_and_deadlines_do_not_wait_for_a_stuck_transfer() {
     let fleet = start("--decode 1 --faults");
     for gateway in both_protocols(&fleet) {
-        inject(&fleet, FaultKind::HoldWrites, None);
+        inject(&fleet, NicFaultKind::HoldWrites, None);
         let chat = Chat::new(4, 2);
         let pending = gateway.send(&chat);
         wait_for_delayed_writes(&fleet, 4);
@@ -141,7 +141,7 @@ fn cancels_and_deadlines_do_not_wait_for_a_stuck_transfer() {
         let hurried = Chat::new(4, 2).header("x-request-timeout-ms", "100");
         assert_eq!(gateway.send(&hurried).reply().status, 504);
 
-        heal(&fleet, FaultKind::HoldWrites);
+        heal(&fleet, NicFaultKind::HoldWrites);
         wait_until("the writes to go", || metric(&fleet, "baton_nic_writes_delayed") == 0);
         wait_until_idle(&fleet);
     }

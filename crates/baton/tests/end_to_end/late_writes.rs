@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::thread;
 use std::time::Duration;
 
-use baton_lab::fleet::{FaultKind, Fleet, Role};
+use baton_lab::fleet::{Fleet, NicFaultKind, Role};
 use serde::Deserialize;
 
 use crate::support::{
@@ -55,7 +55,7 @@ fn cancel_in_mid_transfer(fleet: &Fleet) -> Ticket {
 fn a_late_write_to_a_reused_page_is_refused() {
     for fence in FENCES {
         let fleet = start(&format!("--decode 1 --pages 64 --faults --fence {fence}"));
-        inject(&fleet, FaultKind::HoldWrites, None);
+        inject(&fleet, NicFaultKind::HoldWrites, None);
         let alices = cancel_in_mid_transfer(&fleet);
         wait_until("Alice's pages to be free", || pages(&fleet, "free") == 64);
         let held = metric(&fleet, "baton_nic_writes_delayed");
@@ -72,8 +72,8 @@ fn a_late_write_to_a_reused_page_is_refused() {
         wait_for_delayed_writes(&fleet, held + 12);
 
         // Last first, so that Alice's bytes would land on top of Bob's and not beneath them.
-        inject(&fleet, FaultKind::ReorderWrites, Some(1));
-        heal(&fleet, FaultKind::HoldWrites);
+        inject(&fleet, NicFaultKind::ReorderWrites, Some(1));
+        heal(&fleet, NicFaultKind::HoldWrites);
         bob.assert_answered(&pending.reply().answer());
         assert!(metric(&fleet, REFUSED) >= 4);
         assert_eq!(metric(&fleet, SEAL_FAILURES), 0);
@@ -85,7 +85,7 @@ fn a_late_write_to_a_reused_page_is_refused() {
 fn a_page_stays_quarantined_until_a_stalled_copy_ends() {
     for fence in FENCES {
         let fleet = start(&format!("--decode 1 --pages 256 --faults --fence {fence}"));
-        inject(&fleet, FaultKind::StallCopies, None);
+        inject(&fleet, NicFaultKind::StallCopies, None);
         let alices = cancel_in_mid_transfer(&fleet);
         let quarantined = || tickets(&fleet, "quarantined").find(|it| it.pages == alices.pages);
         wait_for("Alice's pages to be quarantined", quarantined);
@@ -99,7 +99,7 @@ fn a_page_stays_quarantined_until_a_stalled_copy_ends() {
         assert!(bobs.pages.iter().all(|new| alices.pages.iter().all(|old| new.page != old.page)));
         assert!(quarantined().is_some());
 
-        heal(&fleet, FaultKind::StallCopies);
+        heal(&fleet, NicFaultKind::StallCopies);
         bob.assert_answered(&pending.reply().answer());
         wait_until("every page to be back", || pages(&fleet, "free") == 256);
         assert_eq!(metric(&fleet, SEAL_FAILURES), 0);
@@ -140,14 +140,14 @@ struct Storm {
 }
 
 impl Storm {
-    fn blow(flags: &str, more_faults: &[FaultKind]) -> Self {
+    fn blow(flags: &str, more_faults: &[NicFaultKind]) -> Self {
         let fleet = start(&format!("--decode 1 --pages {STORM_PAGES} --faults {flags}"));
         let gateway = gateway(&fleet, 0);
         let ballast = [(); 2].map(|()| {
             let chat = Chat::new(STORM_PAGES as usize * 95 / 100 / 2, 3000);
             (gateway.open(&chat), chat)
         });
-        inject(&fleet, FaultKind::DelayWrites, Some(100));
+        inject(&fleet, NicFaultKind::DelayWrites, Some(100));
         more_faults.iter().for_each(|&kind| inject(&fleet, kind, Some(20)));
 
         let mut least_pages_used = STORM_PAGES;
@@ -247,14 +247,14 @@ fn the_drain_fence_weathers_the_same_storm() {
 #[test]
 fn both_fences_weather_a_nic_that_also_repeats_tears_and_stalls() {
     let faults = [
-        FaultKind::DuplicateWrites,
-        FaultKind::ReorderWrites,
-        FaultKind::TearWrites,
-        FaultKind::DelayFences,
+        NicFaultKind::DuplicateWrites,
+        NicFaultKind::ReorderWrites,
+        NicFaultKind::TearWrites,
+        NicFaultKind::DelayFences,
     ];
     for fence in FENCES {
         Storm::blow(&format!("--fence {fence}"), &faults).assert_harmless();
-        Storm::blow(&format!("--fence {fence}"), &[FaultKind::StallCopies]).assert_harmless();
+        Storm::blow(&format!("--fence {fence}"), &[NicFaultKind::StallCopies]).assert_harmless();
     }
 }
 

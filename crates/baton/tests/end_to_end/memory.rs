@@ -2,7 +2,7 @@
 
 #![cfg(target_env = "gnu")]
 
-use baton_lab::fleet::FaultKind;
+use baton_lab::fleet::NicFaultKind;
 use baton_lab::usage::memory_bytes;
 
 use crate::support::{Chat, gateway, heal, inject, start, wait_for_delayed_writes, wait_until};
@@ -16,12 +16,12 @@ fn a_nic_gives_back_the_memory_in_which_it_held_writes() {
     let memory_kib = || memory_bytes(pid).unwrap() >> 10;
     let before_kib = memory_kib();
 
-    inject(&fleet, FaultKind::HoldWrites, None);
+    inject(&fleet, NicFaultKind::HoldWrites, None);
     let chat = Chat::new(BURST_PAGES, 1);
     let pending = gateway(&fleet, 0).send(&chat);
     wait_for_delayed_writes(&fleet, BURST_PAGES as u64);
     let burst_kib = memory_kib() - before_kib;
-    heal(&fleet, FaultKind::HoldWrites);
+    heal(&fleet, NicFaultKind::HoldWrites);
     chat.assert_answered(&pending.reply().answer());
 
     wait_until("the NIC to shrink", || memory_kib() < before_kib + burst_kib / 4);

@@ -1,14 +1,14 @@
 //! `baton chaos`: breaks a real fleet under load, and judges what its clients saw.
 //!
-//! A scenario is a script of traffic and blows. Its run leaves a history: every client's record,
-//! every node's figures, and when each blow fell. Verdicts are made from the history alone.
+//! A scenario is a script of traffic and faults. Its run leaves a history: every client's record,
+//! every node's figures, and when each fault was injected. Verdicts are made from the history alone.
 //!
 //! ```text
 //! Scenario ─▶ Script ─play─▶ History ─▶ Judge ─▶ Report
 //! ```
 
 mod args;
-mod blow;
+mod fault;
 mod judge;
 mod report;
 mod scenario;
@@ -42,7 +42,7 @@ use crate::{
     usage::{Meter, Usage},
 };
 use args::name_of;
-use blow::Struck;
+use fault::Injected;
 use judge::Judge;
 use report::Report;
 use scenario::{PEAK, Scenario};
@@ -58,7 +58,7 @@ const DRAIN: Duration = Duration::from_secs(120);
 /// Everything that a run leaves to be judged.
 struct History {
     tally: Tally,
-    struck: Vec<Struck>,
+    injected: Vec<Injected>,
     flips: Vec<(LinkKind, Flips)>,
     logs: Vec<Log>,
     usage: Usage,
@@ -89,7 +89,7 @@ fn run_scenario(args: &Args, scenario: Scenario, seed: u64) -> Result<bool> {
             .and_then(|()| history.save_records(&path))
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
-    let report = Report::new(name.clone(), seed, Judge::hear(args, &script, &history));
+    let report = Report::new(name.clone(), seed, Judge::new(args, &script, &history));
     if args.json {
         println!("{}", serde_json::to_string(&report)?);
     } else {
@@ -104,7 +104,7 @@ fn run_scenario(args: &Args, scenario: Scenario, seed: u64) -> Result<bool> {
     Ok(report.passed)
 }
 
-/// Starts a fleet and runs the script against it, with a thread for each blow and each node.
+/// Starts a fleet and runs the script against it, with a thread for each fault and each node.
 fn play(args: &Args, name: &str, script: &Script, lanes: Vec<Plans>, seed: u64) -> Result<History> {
     let mut arguments = script.up_arguments();
     arguments.extend(["--faults".into(), format!("--fence={}", name_of(args.fence))]);
@@ -137,23 +137,25 @@ fn play(args: &Args, name: &str, script: &Script, lanes: Vec<Plans>, seed: u64) 
     thread::scope(|scope| {
         let watch = |node| scope.spawn(move || Log::keep(fleet, node, start, stop));
         let watchers: Vec<_> = nodes.into_iter().map(watch).collect();
-        let strikes =
-            script.blows.iter().map(|blow| scope.spawn(move || blow.strike(fleet, relays, start)));
-        let strikes: Vec<_> = strikes.collect();
+        let injectors = script
+            .faults
+            .iter()
+            .map(|fault| scope.spawn(move || fault.inject(fleet, relays, start)));
+        let injectors: Vec<_> = injectors.collect();
         show_progress(name, &load, &running, || {
             meter.sample(fleet.processes().unwrap_or_default())
         });
 
         // No error may return before `stop` is set, or the scope would wait for ever.
         let tally = running.join();
-        let struck: Result<_> = strikes.into_iter().map(join).collect();
+        let injected: Result<_> = injectors.into_iter().map(join).collect();
         let leftovers = Leftovers::await_none(fleet, script.never_back.as_deref());
         stop.store(true, Ordering::Relaxed);
         let logs = watchers.into_iter().map(join).collect();
         let flips = relays.iter().flat_map(|it| LinkKind::ALL.map(|link| (link, it.flips(link))));
         Ok(History {
             tally,
-            struck: struck?,
+            injected: injected?,
             flips: flips.collect(),
             logs,
             usage: meter.finish(),
@@ -181,7 +183,7 @@ fn show_progress(name: &str, load: &Load, running: &Running, mut sample: impl Fn
 }
 
 fn join<T>(thread: ScopedJoinHandle<T>) -> T {
-    thread.join().expect("blows and watchers do not panic")
+    thread.join().expect("injectors and watchers do not panic")
 }
 
 impl History {
@@ -194,7 +196,7 @@ impl History {
     }
 
     fn plot(&self, title: String) -> Plot<'_> {
-        let marks = self.struck.iter().map(Struck::mark).collect();
+        let marks = self.injected.iter().map(Injected::mark).collect();
         Plot { title, score: &self.tally.score, marks, quarantine: watch::quarantine(&self.logs) }
     }
 

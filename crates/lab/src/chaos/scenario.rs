@@ -7,11 +7,11 @@ use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
 use super::{
     Args,
-    blow::{AIMING_PROMPT_TOKENS, Blow, Harm, Kind, Victim},
-    script::{DOOMED_TOKENS, Expect, Script, Writer, ms},
+    fault::{AIMING_PROMPT_TOKENS, Fault, FaultKind, Stop, Victim},
+    script::{DOOMED_TOKENS, Expect, Script, ScriptBuilder, ms},
 };
 use crate::{
-    fleet::{Fault, FaultKind, LinkKind, Role},
+    fleet::{LinkKind, NicFault, NicFaultKind, Role},
     traffic::{Mix, Plan, Plans, Traffic},
 };
 
@@ -70,40 +70,40 @@ impl Scenario {
             Self::Soak => 1800,
             _ => 60,
         }));
-        let mut writer = Writer::new(args, duration, seed);
-        let freeze = Harm::Freeze((duration / 12).max(ms(1500)));
+        let mut builder = ScriptBuilder::new(args, duration, seed);
+        let freeze = Stop::Freeze((duration / 12).max(ms(1500)));
         let expects = match self {
-            Self::CancelRace => writer.cancel_race(),
-            Self::PoolFull => writer.pool_full(),
-            Self::Pause => writer.pause(),
-            Self::BadNetwork => writer.bad_network(),
-            Self::BitFlips => writer.bit_flips(),
-            Self::PrefillCrash => writer.stop_prefill(Harm::Kill),
-            Self::PrefillFreeze => writer.stop_prefill(freeze),
-            Self::DecodeCrash => writer.stop_decode(Victim::Decode, Harm::Kill),
-            Self::DecodeFreeze => writer.stop_decode(Victim::Decode, freeze),
-            Self::NicCrash => writer.stop_decode(Victim::Nic, Harm::Kill),
-            Self::NicFreeze => writer.stop_decode(Victim::Nic, freeze),
-            Self::GatewayCrash => writer.stop_gateway(Harm::Kill),
-            Self::GatewayFreeze => writer.stop_gateway(freeze),
-            Self::OldIncarnation => writer.old_incarnation(),
-            Self::RetryStorm => writer.retry_storm(),
-            Self::Overload3x => writer.overload(3.0),
-            Self::Overload10x => writer.overload(10.0),
-            Self::Random => writer.random(),
-            Self::Soak => writer.soak(),
+            Self::CancelRace => builder.cancel_race(),
+            Self::PoolFull => builder.pool_full(),
+            Self::Pause => builder.pause(),
+            Self::BadNetwork => builder.bad_network(),
+            Self::BitFlips => builder.bit_flips(),
+            Self::PrefillCrash => builder.stop_prefill(Stop::Kill),
+            Self::PrefillFreeze => builder.stop_prefill(freeze),
+            Self::DecodeCrash => builder.stop_decode(Victim::Decode, Stop::Kill),
+            Self::DecodeFreeze => builder.stop_decode(Victim::Decode, freeze),
+            Self::NicCrash => builder.stop_decode(Victim::Nic, Stop::Kill),
+            Self::NicFreeze => builder.stop_decode(Victim::Nic, freeze),
+            Self::GatewayCrash => builder.stop_gateway(Stop::Kill),
+            Self::GatewayFreeze => builder.stop_gateway(freeze),
+            Self::OldIncarnation => builder.old_incarnation(),
+            Self::RetryStorm => builder.retry_storm(),
+            Self::Overload3x => builder.overload(3.0),
+            Self::Overload10x => builder.overload(10.0),
+            Self::Random => builder.random(),
+            Self::Soak => builder.soak(),
         };
-        (Script { expects, ..writer.script }, writer.lanes)
+        (Script { expects, ..builder.script }, builder.lanes)
     }
 }
 
-impl Writer {
+impl ScriptBuilder {
     fn cancel_race(&mut self) -> Vec<Expect> {
         // Short prompts keep prefill's queue empty, so that writes are out before the cancel is.
         let bystanders = Traffic::Fixed { input_tokens: 256, output_tokens: 100 };
         self.send(bystanders, 1.0, self.whole());
         self.send_doomed(6.5, ms(20)..ms(40));
-        self.misbehave(FaultKind::DelayWrites, self.whole(), Some(ms(200)));
+        self.misbehave(NicFaultKind::DelayWrites, self.whole(), Some(ms(200)));
         vec![Expect::RacingCancels(100.0 * f64::from(self.script.decode)), Expect::NoFailure]
     }
 
@@ -111,7 +111,7 @@ impl Writer {
         self.small_pools();
         self.send(PEAK, 1.5, self.whole());
         self.send_doomed(2.0, ms(20)..ms(80));
-        self.misbehave(FaultKind::DelayWrites, self.whole(), Some(ms(50)));
+        self.misbehave(NicFaultKind::DelayWrites, self.whole(), Some(ms(50)));
         vec![Expect::FullPools, Expect::LateWrites, Expect::NoFailure]
     }
 
@@ -119,7 +119,7 @@ impl Writer {
         self.send(PEAK, 1.0, self.whole());
         let from = self.duration() / 3;
         self.misbehave(
-            FaultKind::HoldWrites,
+            NicFaultKind::HoldWrites,
             from..from + ms(10_000).min(self.duration() / 2),
             None,
         );
@@ -128,14 +128,14 @@ impl Writer {
 
     fn bad_network(&mut self) -> Vec<Expect> {
         self.send(PEAK, 1.0, self.whole());
-        self.misbehave(FaultKind::DelayWrites, self.whole(), Some(ms(50)));
-        for kind in [FaultKind::ReorderWrites, FaultKind::TearWrites] {
+        self.misbehave(NicFaultKind::DelayWrites, self.whole(), Some(ms(50)));
+        for kind in [NicFaultKind::ReorderWrites, NicFaultKind::TearWrites] {
             self.misbehave(kind, self.whole(), Some(ms(10)));
         }
         // Apart, because together they would break a connection after every transfer.
         let half = self.duration() / 2;
-        self.misbehave(FaultKind::DuplicateWrites, ms(0)..half - ms(500), Some(ms(50)));
-        self.misbehave(FaultKind::BreakOnRefusal, half..self.duration(), None);
+        self.misbehave(NicFaultKind::DuplicateWrites, ms(0)..half - ms(500), Some(ms(50)));
+        self.misbehave(NicFaultKind::BreakOnRefusal, half..self.duration(), None);
         vec![Expect::LateWrites, Expect::NoFailure]
     }
 
@@ -157,42 +157,42 @@ impl Writer {
         vec![Expect::FlippedBits, Expect::MovedStreams]
     }
 
-    fn stop_prefill(&mut self, harm: Harm) -> Vec<Expect> {
+    fn stop_prefill(&mut self, how: Stop) -> Vec<Expect> {
         self.needs_two(Role::Prefill);
         self.send(PEAK, 0.25, self.whole());
         let mut moments = self.moments();
-        if harm == Harm::Kill {
+        if how == Stop::Kill {
             self.script.never_back = Some(Victim::Prefill(0).node_name());
             moments.truncate(1);
         }
         for (at, round) in moments.into_iter().zip(0..) {
             let long = Traffic::Fixed { input_tokens: AIMING_PROMPT_TOKENS, output_tokens: 20 };
             self.send_evenly(long, at + ms(50)..at + ms(3000), 6);
-            self.stop_mid_transfer(at, Victim::Prefill(round % self.script.prefill), harm);
+            self.stop_mid_transfer(at, Victim::Prefill(round % self.script.prefill), how);
         }
         vec![Expect::MovedStreams, Expect::SpareCapacity]
     }
 
-    fn stop_decode(&mut self, victim: fn(u32) -> Victim, harm: Harm) -> Vec<Expect> {
+    fn stop_decode(&mut self, victim: fn(u32) -> Victim, how: Stop) -> Vec<Expect> {
         self.needs_two(Role::Decode);
         self.send(PEAK, 0.5, self.whole());
         for (at, round) in self.moments().into_iter().zip(0..) {
-            self.stop_mid_transfer(at, victim(round % self.script.decode), harm);
+            self.stop_mid_transfer(at, victim(round % self.script.decode), how);
         }
         vec![Expect::MovedStreams, Expect::SpareCapacity]
     }
 
-    fn stop_gateway(&mut self, harm: Harm) -> Vec<Expect> {
+    fn stop_gateway(&mut self, how: Stop) -> Vec<Expect> {
         self.needs_two(Role::Gateway);
         self.script.clients_reconnect = true;
         self.send(PEAK, 0.5, self.whole());
-        self.misbehave(FaultKind::DelayWrites, self.whole(), Some(ms(50)));
+        self.misbehave(NicFaultKind::DelayWrites, self.whole(), Some(ms(50)));
         for (at, round) in self.moments().into_iter().zip(0..) {
-            self.stop(at, Victim::Gateway(round % self.script.gateways), harm);
+            self.stop(at, Victim::Gateway(round % self.script.gateways), how);
         }
-        let hit = match harm {
-            Harm::Kill => Expect::FurtherConnections,
-            Harm::Freeze(_) => Expect::StalledStreams,
+        let hit = match how {
+            Stop::Kill => Expect::FurtherConnections,
+            Stop::Freeze(_) => Expect::StalledStreams,
         };
         vec![hit, Expect::NoFailure]
     }
@@ -211,11 +211,11 @@ impl Writer {
         for at in self.moments() {
             let short = Traffic::Fixed { input_tokens: DOOMED_TOKENS, output_tokens: 20 };
             self.send_evenly(short, at + ms(20)..at + ms(120), 20 * self.script.decode);
-            self.stop(at, Victim::Prefill(0), Harm::Freeze(ms(900)));
-            self.stop(at + ms(200), Victim::Gateway(0), Harm::Freeze(ms(1200)));
+            self.stop(at, Victim::Prefill(0), Stop::Freeze(ms(900)));
+            self.stop(at + ms(200), Victim::Gateway(0), Stop::Freeze(ms(1200)));
             for index in 0..self.script.decode.div_ceil(4) {
-                self.stop(at - ms(100), Victim::Nic(index), Harm::Kill);
-                self.stop(at + ms(250), Victim::Decode(index), Harm::Kill);
+                self.stop(at - ms(100), Victim::Nic(index), Stop::Kill);
+                self.stop(at + ms(250), Victim::Decode(index), Stop::Kill);
             }
         }
         vec![Expect::OutdatedWrites, Expect::NoFailure]
@@ -227,7 +227,7 @@ impl Writer {
         self.send_altered(PEAK, 0.5, self.whole(), move |plan, random| {
             meddle(plan, random, if storm.contains(&plan.due) { 0.9 } else { 0.2 }, stall);
         });
-        self.misbehave(FaultKind::DelayWrites, self.whole(), Some(ms(50)));
+        self.misbehave(NicFaultKind::DelayWrites, self.whole(), Some(ms(50)));
         vec![Expect::FurtherConnections, Expect::NoFailure]
     }
 
@@ -252,7 +252,7 @@ impl Writer {
         });
         self.send(PEAK, 2.4, surge..surge + self.duration() / 10);
         self.send_doomed(2.0, ms(5)..ms(80));
-        self.random_blows(&mut random, 0.8, 200..1500, |_| true);
+        self.random_faults(&mut random, 0.8, 200..1500, |_| true);
         vec![Expect::LateWrites, Expect::FurtherConnections]
     }
 
@@ -266,34 +266,34 @@ impl Writer {
         // The first node of each role lives throughout, or no leak could build up.
         let may_die =
             |victim| !matches!(victim, Victim::Gateway(0) | Victim::Prefill(0) | Victim::Decode(0));
-        self.random_blows(&mut SmallRng::seed_from_u64(self.seed), 0.98, 2000..12_000, may_die);
+        self.random_faults(&mut SmallRng::seed_from_u64(self.seed), 0.98, 2000..12_000, may_die);
         self.echo_gateway_kills();
         vec![Expect::LateWrites, Expect::MovedStreams, Expect::NoLeaks]
     }
 
     /// A leak is growth from the middle third to the last, so they must ask the same of a node. But
     /// a gateway is twice as busy while it serves a dead one's clients. So each such kill in one of
-    /// those thirds is repeated in the other, unless it would fall on another blow to a gateway.
+    /// those thirds is repeated in the other, unless it would fall on another fault to a gateway.
     fn echo_gateway_kills(&mut self) {
         let third = self.duration() / 3;
-        let at_gateways = |blow: &Blow| match blow.kind {
-            Kind::Stop { victim: victim @ Victim::Gateway(_), harm, .. } => {
-                Some((blow.at, victim, harm))
+        let at_gateways = |fault: &Fault| match fault.kind {
+            FaultKind::Stop { victim: victim @ Victim::Gateway(_), how, .. } => {
+                Some((fault.at, victim, how))
             }
             _ => None,
         };
-        let blows = Vec::from_iter(self.script.blows.iter().filter_map(at_gateways));
-        for &(at, victim, harm) in blows.iter().filter(|(at, ..)| *at >= third) {
+        let faults = Vec::from_iter(self.script.faults.iter().filter_map(at_gateways));
+        for &(at, victim, how) in faults.iter().filter(|(at, ..)| *at >= third) {
             let echo = if at < 2 * third { at + third } else { at - third };
-            let is_clear = blows.iter().all(|(other, ..)| other.abs_diff(echo) > ms(4000));
-            if harm == Harm::Kill && is_clear {
-                self.stop(echo, victim, harm);
+            let is_clear = faults.iter().all(|(other, ..)| other.abs_diff(echo) > ms(4000));
+            if how == Stop::Kill && is_clear {
+                self.stop(echo, victim, how);
             }
         }
     }
 
     /// For that share of the run, a NIC fault every so often, and with some a kill or a freeze.
-    fn random_blows(
+    fn random_faults(
         &mut self,
         random: &mut SmallRng,
         share: f64,
@@ -304,10 +304,10 @@ impl Writer {
         while at < self.duration().mul_f64(share) {
             let Script { gateways, prefill, decode, .. } = self.script;
             let lasts = ms(random.random_range(200..3000));
-            let kind = *FaultKind::value_variants().choose(random).expect("there are faults");
-            let fault = Fault { kind, lasts, up_to: Some(ms(random.random_range(5..200))) };
+            let kind = *NicFaultKind::value_variants().choose(random).expect("there are faults");
+            let fault = NicFault { kind, lasts, up_to: Some(ms(random.random_range(5..200))) };
             let only = random.random_bool(0.5).then(|| random.random_range(0..decode));
-            self.script.blows.push(Blow { at, kind: Kind::Nic { fault, only } });
+            self.script.faults.push(Fault { at, kind: FaultKind::Nic { fault, only } });
             let victim = match random.random_range(0..10) {
                 0 => Some(Victim::Gateway(random.random_range(0..gateways))),
                 1 => Some(Victim::Prefill(random.random_range(0..prefill))),
@@ -317,8 +317,8 @@ impl Writer {
             };
             if let Some(victim) = victim {
                 let thaws = random.random_bool(0.5) || !may_die(victim);
-                let harm = if thaws { Harm::Freeze(lasts) } else { Harm::Kill };
-                self.stop(at + lasts / 2, victim, harm);
+                let how = if thaws { Stop::Freeze(lasts) } else { Stop::Kill };
+                self.stop(at + lasts / 2, victim, how);
             }
             at += ms(random.random_range(gaps_ms.clone()));
         }

@@ -1,4 +1,4 @@
-//! What a scenario comes to: a fleet's size, its traffic, its blows, and what must then be true.
+//! What a scenario comes to: a fleet's size, its traffic, its faults, and what must then be true.
 
 use std::{ops::Range, time::Duration};
 
@@ -7,10 +7,10 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use super::{
     Args,
-    blow::{Blow, Harm, Kind, Victim},
+    fault::{Fault, FaultKind, Stop, Victim},
 };
 use crate::{
-    fleet::{Fault, FaultKind, LinkKind, Role},
+    fleet::{LinkKind, NicFault, NicFaultKind, Role},
     traffic::{Conduct, Lane, PEAK_RATE, Plan, PlanId, Plans, Traffic, derive},
 };
 
@@ -27,7 +27,7 @@ pub struct Script {
     /// The node that is not restarted when it dies.
     pub never_back: Option<String>,
     pub clients_reconnect: bool,
-    pub blows: Vec<Blow>,
+    pub faults: Vec<Fault>,
     pub expects: Vec<Expect>,
 }
 
@@ -66,7 +66,7 @@ pub enum Expect {
 
 impl Script {
     pub fn flips_bits(&self) -> bool {
-        self.blows.iter().any(|blow| matches!(blow.kind, Kind::FlipBits { .. }))
+        self.faults.iter().any(|fault| matches!(fault.kind, FaultKind::FlipBits { .. }))
     }
 
     pub fn up_arguments(&self) -> Vec<String> {
@@ -90,15 +90,15 @@ pub trait Alter: FnMut(&mut Plan, &mut SmallRng) + Send + 'static {}
 
 impl<F: FnMut(&mut Plan, &mut SmallRng) + Send + 'static> Alter for F {}
 
-/// A script that is being written, and the words that it is written with.
-pub struct Writer {
+/// Builds a script and its traffic.
+pub struct ScriptBuilder {
     pub script: Script,
     /// Each is sent from a thread of its own.
     pub lanes: Vec<Plans>,
     pub seed: u64,
 }
 
-impl Writer {
+impl ScriptBuilder {
     pub fn new(args: &Args, duration: Duration, seed: u64) -> Self {
         let script = Script {
             duration,
@@ -108,7 +108,7 @@ impl Writer {
             pages: 250_000,
             never_back: None,
             clients_reconnect: false,
-            blows: Vec::new(),
+            faults: Vec::new(),
             expects: Vec::new(),
         };
         Self { script, lanes: Vec::new(), seed }
@@ -220,21 +220,28 @@ impl Writer {
     }
 
     /// Every NIC has this fault.
-    pub fn misbehave(&mut self, kind: FaultKind, during: Range<Duration>, up_to: Option<Duration>) {
-        let fault = Fault { kind, lasts: during.end - during.start, up_to };
-        self.script.blows.push(Blow { at: during.start, kind: Kind::Nic { fault, only: None } });
+    pub fn misbehave(
+        &mut self,
+        kind: NicFaultKind,
+        during: Range<Duration>,
+        up_to: Option<Duration>,
+    ) {
+        let fault = NicFault { kind, lasts: during.end - during.start, up_to };
+        self.script
+            .faults
+            .push(Fault { at: during.start, kind: FaultKind::Nic { fault, only: None } });
     }
 
     pub fn flip_bits(&mut self, link: LinkKind, during: Range<Duration>) {
-        let kind = Kind::FlipBits { link, lasts: during.end - during.start };
-        self.script.blows.push(Blow { at: during.start, kind });
+        let kind = FaultKind::FlipBits { link, lasts: during.end - during.start };
+        self.script.faults.push(Fault { at: during.start, kind });
     }
 
-    pub fn stop(&mut self, at: Duration, victim: Victim, harm: Harm) {
-        self.script.blows.push(Blow { at, kind: Kind::Stop { victim, harm, aimed: false } });
+    pub fn stop(&mut self, at: Duration, victim: Victim, how: Stop) {
+        self.script.faults.push(Fault { at, kind: FaultKind::Stop { victim, how, aimed: false } });
     }
 
-    pub fn stop_mid_transfer(&mut self, at: Duration, victim: Victim, harm: Harm) {
-        self.script.blows.push(Blow { at, kind: Kind::Stop { victim, harm, aimed: true } });
+    pub fn stop_mid_transfer(&mut self, at: Duration, victim: Victim, how: Stop) {
+        self.script.faults.push(Fault { at, kind: FaultKind::Stop { victim, how, aimed: true } });
     }
 }

@@ -19,7 +19,7 @@ use serde::Deserialize;
 use tempfile::TempDir;
 
 pub use metrics::Metrics;
-pub use node::{Fault, FaultKind, Node, Role, call_admin};
+pub use node::{NicFault, NicFaultKind, Node, Role, call_admin};
 pub use relay::{Flips, LinkKind, Relays};
 pub use rustix::process::Signal;
 
@@ -143,7 +143,7 @@ impl Fleet {
     }
 
     /// Applies `fault` to every decode node.
-    pub fn inject(&self, fault: Fault) -> Result<()> {
+    pub fn inject(&self, fault: NicFault) -> Result<()> {
         self.nodes_of(Role::Decode)?.iter().try_for_each(|node| node.inject(fault))
     }
 

@@ -43,7 +43,7 @@ pub enum Role {
 /// A way for a NIC to misbehave. The admin port and `baton fault` spell them alike.
 #[derive(ValueEnum, Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "kebab-case")]
-pub enum FaultKind {
+pub enum NicFaultKind {
     /// Apply no write, and then all of them in one burst.
     HoldWrites,
     /// Delay each write at random.
@@ -64,8 +64,8 @@ pub enum FaultKind {
 
 /// What is done to a NIC, and for how long.
 #[derive(Clone, Copy, Debug)]
-pub struct Fault {
-    pub kind: FaultKind,
+pub struct NicFault {
+    pub kind: NicFaultKind,
     pub lasts: Duration,
     pub up_to: Option<Duration>,
 }
@@ -89,7 +89,7 @@ impl Node {
         Ok(serde_json::from_str(&self.call("GET /status", "")?)?)
     }
 
-    pub fn inject(&self, fault: Fault) -> Result<()> {
+    pub fn inject(&self, fault: NicFault) -> Result<()> {
         let body = serde_json::json!({
             "kind": fault.kind,
             "for_ms": fault.lasts.as_millis(),

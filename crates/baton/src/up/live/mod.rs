@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_lab::fleet::{Fault, FaultKind, Fleet, Node, Role, Signal, signal};
-use baton_lab::survey::{Contact, Survey};
+use baton_lab::fleet::{Fleet, NicFault, NicFaultKind, Node, Role, Signal, signal};
+use baton_lab::status::{Contact, FleetStatus};
 use baton_runtime::net;
 use http_body_util::combinators::BoxBody;
 use http_body_util::{BodyExt, Full};
@@ -52,8 +52,8 @@ struct Site {
     allow_faults: bool,
     api_keys: Option<PathBuf>,
     loads: Mutex<JoinSet<()>>,
-    /// However many browsers there are, the nodes get one survey at a time.
-    surveying: Mutex<()>,
+    /// However many browsers there are, the nodes get one poll at a time.
+    polling: Mutex<()>,
 }
 
 impl LivePage {
@@ -66,7 +66,7 @@ impl LivePage {
             allow_faults: args.faults,
             api_keys: args.api_keys.clone(),
             loads: Mutex::default(),
-            surveying: Mutex::default(),
+            polling: Mutex::default(),
         };
         let advice = || format!("--live-port {port}: choose another, or 0 for a free one");
         Ok(Self { listener: listener.with_context(advice)?, site: Arc::new(site) })
@@ -110,7 +110,7 @@ impl Site {
         }
         let fleet = Fleet::attach(&self.state_dir).context("the fleet is still starting")?;
         match (request.method(), &Vec::from_iter(path.split('/').skip(1))[..]) {
-            (&Method::GET, ["fleet"]) => self.survey(&fleet).await,
+            (&Method::GET, ["fleet"]) => self.status(&fleet).await,
             (&Method::POST, ["v1", ..]) => relay(&fleet, request).await,
             (&Method::POST, action) => {
                 ensure!(self.allow_faults, "start the fleet with `baton up --faults` for that");
@@ -120,10 +120,11 @@ impl Site {
         }
     }
 
-    async fn survey(&self, fleet: &Fleet) -> Result<Response<Body>> {
-        let _turn = self.surveying.lock().await;
+    async fn status(&self, fleet: &Fleet) -> Result<Response<Body>> {
+        let _turn = self.polling.lock().await;
         let contacts = Vec::from_iter(fleet.nodes()?.into_iter().map(Contact::from));
-        let Survey { nodes, quarantine } = spawn_blocking(move || Survey::take(&contacts)).await?;
+        let FleetStatus { nodes, quarantine } =
+            spawn_blocking(move || FleetStatus::take(&contacts)).await?;
         let mut loads = self.loads.lock().await;
         while loads.try_join_next().is_some() {}
         let all = json!({
@@ -148,11 +149,11 @@ impl Site {
             }
             ["fault", name] => {
                 let kind = match name {
-                    "hold-writes" => FaultKind::HoldWrites,
-                    "stall-copies" => FaultKind::StallCopies,
+                    "hold-writes" => NicFaultKind::HoldWrites,
+                    "stall-copies" => NicFaultKind::StallCopies,
                     _ => bail!("the other faults are in `baton fault --help`"),
                 };
-                let fault = Fault { kind, lasts: FAULT_LENGTH, up_to: None };
+                let fault = NicFault { kind, lasts: FAULT_LENGTH, up_to: None };
                 let nodes = fleet.nodes_of(Role::Decode)?;
                 spawn_blocking(move || crate::fault::inject(&nodes, fault)).await?
             }

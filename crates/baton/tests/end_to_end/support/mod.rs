@@ -14,7 +14,7 @@ use std::process::{Command, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use baton_lab::fleet::{Fault, FaultKind, Fleet, Role, Signal, signal};
+use baton_lab::fleet::{Fleet, NicFault, NicFaultKind, Role, Signal, signal};
 use hyper::Version;
 use serde_json::Value;
 
@@ -101,13 +101,13 @@ pub fn wait_until_idle(fleet: &Fleet) {
 }
 
 /// The fault lasts until [`heal`].
-pub fn inject(fleet: &Fleet, kind: FaultKind, up_to_ms: Option<u64>) {
+pub fn inject(fleet: &Fleet, kind: NicFaultKind, up_to_ms: Option<u64>) {
     let up_to = up_to_ms.map(Duration::from_millis);
-    fleet.inject(Fault { kind, lasts: Duration::from_secs(3600), up_to }).unwrap();
+    fleet.inject(NicFault { kind, lasts: Duration::from_secs(3600), up_to }).unwrap();
 }
 
-pub fn heal(fleet: &Fleet, kind: FaultKind) {
-    fleet.inject(Fault { kind, lasts: Duration::ZERO, up_to: None }).unwrap();
+pub fn heal(fleet: &Fleet, kind: NicFaultKind) {
+    fleet.inject(NicFault { kind, lasts: Duration::ZERO, up_to: None }).unwrap();
 }
 
 pub fn wait_for_delayed_writes(fleet: &Fleet, count: u64) {

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use super::Judge;
 use crate::{
-    chaos::blow::Kind,
+    chaos::fault::FaultKind,
     fleet::{Flips, LinkKind, metrics::SEAL_FAILURES},
     record::{ErrorCode, Outcome, Record},
 };
@@ -15,10 +15,10 @@ const SILENCE_MAX: Duration = Duration::from_secs(15);
 impl Judge<'_> {
     /// When bits were being flipped on that kind of link.
     pub(super) fn flipped(&self, kind: LinkKind) -> Option<Range<Duration>> {
-        let mut struck = self.history.struck.iter();
-        let struck =
-            struck.find(|it| matches!(it.kind, Kind::FlipBits { link, .. } if link == kind));
-        struck.map(|it| it.during.clone())
+        let mut injected = self.history.injected.iter();
+        let injected =
+            injected.find(|it| matches!(it.kind, FaultKind::FlipBits { link, .. } if link == kind));
+        injected.map(|it| it.during.clone())
     }
 
     pub(super) fn flipped_bits(&mut self) {

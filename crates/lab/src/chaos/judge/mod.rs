@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use super::{
     Args, History,
-    blow::{Harm, Kind, Victim},
+    fault::{FaultKind, Stop, Victim},
     script::{Expect, Script},
     watch::{Leftovers, Log, Sample},
 };
@@ -38,7 +38,7 @@ pub(super) struct Judge<'a> {
 
 impl<'a> Judge<'a> {
     /// Comes to every verdict.
-    pub fn hear(args: &'a Args, script: &'a Script, history: &'a History) -> Self {
+    pub fn new(args: &'a Args, script: &'a Script, history: &'a History) -> Self {
         let mut totals = Metrics::default();
         history.logs.iter().for_each(|log| totals.merge(&log.totals));
         let mut checker = Checker::excusing(outages(history).collect());
@@ -85,11 +85,11 @@ impl<'a> Judge<'a> {
     /// Over every moment at which all faults had healed, the longest that a page then in
     /// quarantine stayed there. It is an upper bound, as nodes are sampled every 100 ms.
     fn slowest_reclaim(&self) -> Duration {
-        let blows = || self.history.struck.iter().map(|struck| &struck.during);
+        let faults = || self.history.injected.iter().map(|injected| &injected.during);
         let mut slowest = Duration::ZERO;
-        for healed in blows().map(|during| during.end) {
-            let next_blow = blows().filter(|it| it.end > healed).map(|it| it.start).min();
-            let is_calm = |sample: &&Sample| next_blow.is_none_or(|next| sample.at < next);
+        for healed in faults().map(|during| during.end) {
+            let next_fault = faults().filter(|it| it.end > healed).map(|it| it.start).min();
+            let is_calm = |sample: &&Sample| next_fault.is_none_or(|next| sample.at < next);
             for log in self.history.logs_of(Role::Decode) {
                 let later = log.samples.iter().filter(|it| it.at >= healed).take_while(is_calm);
                 for sample in later {
@@ -104,7 +104,7 @@ impl<'a> Judge<'a> {
     }
 
     /// P2 times a stream only after a 200, so a cancel must not get out of it with another answer.
-    /// Only a blow at a gateway or at the links between gateways, or a slow machine, explains a 503 or a broken connection.
+    /// Only a fault at a gateway or at the links between gateways, or a slow machine, explains a 503 or a broken connection.
     fn cancels_heard(&mut self) {
         let met_outage = |cancel: &Cancel| {
             let outages = outages(self.history).map(|outage| outage.during);
@@ -150,12 +150,12 @@ impl<'a> Judge<'a> {
 
     fn no_crash(&mut self) {
         let kills = |log: &Log| {
-            let killed = self.history.struck.iter().filter(|struck| match struck.kind {
-                Kind::Stop { victim: Victim::Nic(_), .. }
-                | Kind::Nic { .. }
-                | Kind::FlipBits { .. } => false,
-                Kind::Stop { victim, harm, .. } => {
-                    harm == Harm::Kill && victim.node_name() == log.name
+            let killed = self.history.injected.iter().filter(|injected| match injected.kind {
+                FaultKind::Stop { victim: Victim::Nic(_), .. }
+                | FaultKind::Nic { .. }
+                | FaultKind::FlipBits { .. } => false,
+                FaultKind::Stop { victim, how, .. } => {
+                    how == Stop::Kill && victim.node_name() == log.name
                 }
             });
             killed.count()
@@ -171,11 +171,11 @@ impl<'a> Judge<'a> {
     /// also replaces a NIC that a stalled machine has kept silent, and counts both alike.
     fn no_nic_lost(&mut self) {
         let unexplained = |log: &Log| {
-            let blows = self.history.struck.iter().filter(|struck| {
-                matches!(struck.kind, Kind::Stop { victim: victim @ Victim::Nic(_), .. }
+            let faults = self.history.injected.iter().filter(|injected| {
+                matches!(injected.kind, FaultKind::Stop { victim: victim @ Victim::Nic(_), .. }
                     if victim.node_name() == log.name)
             });
-            (log.totals.get(NIC_RESTARTS) as usize).saturating_sub(blows.count())
+            (log.totals.get(NIC_RESTARTS) as usize).saturating_sub(faults.count())
         };
         let lost: usize = self.history.logs_of(Role::Decode).map(unexplained).sum();
         let figures = format!("{lost} NICs died or fell silent by themselves");
@@ -185,9 +185,9 @@ impl<'a> Judge<'a> {
 
 /// The times when a gateway was dead or frozen.
 fn outages(history: &History) -> impl Iterator<Item = Outage> {
-    history.struck.iter().filter_map(|struck| match struck.kind {
-        Kind::Stop { victim: Victim::Gateway(index), .. } => {
-            Some(Outage { gateway: index as usize, during: struck.during.clone() })
+    history.injected.iter().filter_map(|injected| match injected.kind {
+        FaultKind::Stop { victim: Victim::Gateway(index), .. } => {
+            Some(Outage { gateway: index as usize, during: injected.during.clone() })
         }
         _ => None,
     })

@@ -17,15 +17,15 @@ const THREADS_MAX: usize = 32;
 const TICKETS_PRINTED_MAX: usize = 20;
 
 #[derive(Serialize)]
-pub struct Survey {
-    pub nodes: Vec<Seen>,
+pub struct FleetStatus {
+    pub nodes: Vec<NodeStatus>,
     /// The oldest first.
     pub quarantine: Vec<Ticket>,
 }
 
 /// One node. If it is down, it has no figures.
 #[derive(Default, Serialize)]
-pub struct Seen {
+pub struct NodeStatus {
     pub name: String,
     pub role: Option<Role>,
     pub health: Health,
@@ -66,7 +66,7 @@ pub struct Ticket {
 
 /// What any role's `/status` may hold.
 #[derive(Deserialize)]
-struct Status {
+struct StatusBody {
     ready: bool,
     requests_open: Option<u64>,
     prompts: Option<u64>,
@@ -79,7 +79,7 @@ struct Status {
 
 #[derive(Default)]
 struct Answer {
-    seen: Seen,
+    node: NodeStatus,
     quarantine: Vec<Ticket>,
 }
 
@@ -96,7 +96,7 @@ impl From<Node> for Contact {
     }
 }
 
-impl Survey {
+impl FleetStatus {
     pub fn take(contacts: &[Contact]) -> Self {
         let mut answers = Vec::from_iter(contacts.iter().map(|_| Answer::default()));
         let queue = Mutex::new(contacts.iter().zip(&mut answers));
@@ -112,7 +112,7 @@ impl Survey {
         });
         let (mut nodes, mut quarantine) = (Vec::new(), Vec::new());
         for answer in answers {
-            nodes.push(answer.seen);
+            nodes.push(answer.node);
             quarantine.extend(answer.quarantine);
         }
         quarantine.sort_by_key(|ticket| Reverse(ticket.age_ms));
@@ -127,14 +127,15 @@ impl Survey {
 
 impl Contact {
     fn ask(&self) -> Result<Answer> {
-        let status: Status = serde_json::from_str(&call_admin(&self.admin, "GET /status", "")?)?;
+        let status: StatusBody =
+            serde_json::from_str(&call_admin(&self.admin, "GET /status", "")?)?;
         let metrics = Metrics::parse(&call_admin(&self.admin, "GET /metrics", "")?);
         let (role, work) = match (status.requests_open, status.prompts) {
             (Some(requests), _) => (Role::Gateway, requests),
             (_, Some(prompts)) => (Role::Prefill, prompts),
             _ => (Role::Decode, status.streams.unwrap_or_default()),
         };
-        let seen = Seen {
+        let node = NodeStatus {
             name: self.name.clone(),
             role: Some(role),
             health: if status.ready { Health::Ready } else { Health::Unready },
@@ -149,21 +150,22 @@ impl Contact {
         };
         let tickets = status.tickets.into_iter().filter(|ticket| !ticket.cause.is_empty());
         let quarantine = tickets.map(|ticket| Ticket { node: self.name.clone(), ..ticket });
-        Ok(Answer { seen, quarantine: quarantine.collect() })
+        Ok(Answer { node, quarantine: quarantine.collect() })
     }
 
     fn down(&self, error: &anyhow::Error) -> Answer {
         let (name, error) = (self.name.clone(), Some(format!("{error:#}")));
-        let seen = Seen { name, role: self.role, error, ..Seen::default() };
-        Answer { seen, quarantine: Vec::new() }
+        let node = NodeStatus { name, role: self.role, error, ..NodeStatus::default() };
+        Answer { node, quarantine: Vec::new() }
     }
 }
 
-impl fmt::Display for Survey {
+impl fmt::Display for FleetStatus {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         let width = self.nodes.iter().map(|node| node.name.len()).fold(4, usize::max);
         self.print_nodes(out, width)?;
-        let sum = |figure: fn(&Seen) -> f64| self.nodes.iter().map(figure).sum::<f64>() as u64;
+        let sum =
+            |figure: fn(&NodeStatus) -> f64| self.nodes.iter().map(figure).sum::<f64>() as u64;
         let (refused, seals) = (sum(|it| it.stale_writes_refused), sum(|it| it.seal_failures));
         write!(out, "\n\n{} of {} nodes ready, ", self.ready(), self.nodes.len())?;
         writeln!(out, "{refused} stale writes refused, {seals} seals broken")?;
@@ -171,7 +173,7 @@ impl fmt::Display for Survey {
     }
 }
 
-impl Survey {
+impl FleetStatus {
     fn print_nodes(&self, out: &mut fmt::Formatter<'_>, width: usize) -> fmt::Result {
         const STATES: [&str; 6] = ["free", "receiving", "live", "pinned", "cached", "quarantined"];
         write!(out, "{:width$}  health   requests", "node")?;

@@ -1,4 +1,4 @@
-//! Things done to a fleet. Random faults seldom meet a transfer, so a blow can be aimed at one.
+//! What is done to a fleet. Random faults seldom meet a transfer, so one can be aimed at a transfer.
 
 use std::{
     ops::Range,
@@ -12,13 +12,13 @@ use super::args::name_of;
 use crate::{
     clock::sleep_until,
     fleet::{
-        Fault, FaultKind, Fleet, LinkKind, Node, Relays, Role, Signal, metrics::PAGES_PINNED,
+        Fleet, LinkKind, NicFault, NicFaultKind, Node, Relays, Role, Signal, metrics::PAGES_PINNED,
         signal,
     },
     plot::Mark,
 };
 
-/// The prompts that are sent for a blow at a prefill node to be aimed at: three passes long.
+/// The prompts that are sent for a fault at a prefill node to be aimed at: three passes long.
 pub const AIMING_PROMPT_TOKENS: u32 = 24_000;
 
 /// By then the first pass of a long prompt has been sent, and the last has not.
@@ -27,27 +27,27 @@ const HALFWAY: Duration = Duration::from_millis(80);
 /// Short enough that a gateway does not yet give up on the transfer.
 const AIMING_HOLD: Duration = Duration::from_millis(300);
 
-/// After this a blow falls anyway, and the verdict shows whether it hit anything.
+/// After this the fault is injected anyway, and the verdict shows whether it hit anything.
 const PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug)]
-pub struct Blow {
+pub struct Fault {
     pub at: Duration,
-    pub kind: Kind,
+    pub kind: FaultKind,
 }
 
 #[derive(Clone, Copy, Debug)]
-pub enum Kind {
+pub enum FaultKind {
     /// Every decode node's NIC misbehaves, or `only` that of the one with this number.
-    Nic { fault: Fault, only: Option<u32> },
+    Nic { fault: NicFault, only: Option<u32> },
     /// A process is stopped: if `aimed`, not until it is in the middle of a transfer.
-    Stop { victim: Victim, harm: Harm, aimed: bool },
+    Stop { victim: Victim, how: Stop, aimed: bool },
     /// Bits change on every link of this kind, in both directions.
     FlipBits { link: LinkKind, lasts: Duration },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Harm {
+pub enum Stop {
     Kill,
     /// For this long, and then it is thawed.
     Freeze(Duration),
@@ -62,27 +62,27 @@ pub enum Victim {
     Nic(u32),
 }
 
-/// A blow that has fallen.
+/// A fault that has been injected.
 #[derive(Clone, Debug)]
-pub struct Struck {
-    pub kind: Kind,
+pub struct Injected {
+    pub kind: FaultKind,
     /// Until it healed.
     pub during: Range<Duration>,
 }
 
-impl Struck {
+impl Injected {
     pub fn mark(&self) -> Mark {
         let label = match self.kind {
-            Kind::Nic { fault, only: None } => name_of(fault.kind),
-            Kind::Nic { fault, only: Some(index) } => {
+            FaultKind::Nic { fault, only: None } => name_of(fault.kind),
+            FaultKind::Nic { fault, only: Some(index) } => {
                 format!("{} at decode-{index}", name_of(fault.kind))
             }
-            Kind::Stop { victim, harm, .. } => {
-                let verb = if harm == Harm::Kill { "kill" } else { "freeze" };
+            FaultKind::Stop { victim, how, .. } => {
+                let verb = if how == Stop::Kill { "kill" } else { "freeze" };
                 let part = if matches!(victim, Victim::Nic(_)) { "'s NIC" } else { "" };
                 format!("{verb} {}{part}", victim.node_name())
             }
-            Kind::FlipBits { link, .. } => format!("flip bits {}", link.name()),
+            FaultKind::FlipBits { link, .. } => format!("flip bits {}", link.name()),
         };
         Mark { during: self.during.clone(), label }
     }
@@ -109,38 +109,46 @@ impl Victim {
                 sleep(HALFWAY);
             }
             Self::Decode(_) | Self::Nic(_) => wait_until(|| {
-                let hold = Fault { kind: FaultKind::HoldWrites, lasts: AIMING_HOLD, up_to: None };
+                let hold =
+                    NicFault { kind: NicFaultKind::HoldWrites, lasts: AIMING_HOLD, up_to: None };
                 node.inject(hold).is_ok() && gauge("baton_nic_writes_delayed") > 0.0
             }),
         }
     }
 }
 
-impl Blow {
-    /// Waits for its time, falls, and returns when it has healed.
-    pub fn strike(&self, fleet: &Fleet, relays: Option<&Relays>, start: Instant) -> Result<Struck> {
+impl Fault {
+    /// Waits for its time, and returns when it has healed.
+    pub fn inject(
+        &self,
+        fleet: &Fleet,
+        relays: Option<&Relays>,
+        start: Instant,
+    ) -> Result<Injected> {
         sleep_until(start + self.at);
         let began = match self.kind {
-            Kind::Nic { fault, only } => misbehave(fleet, fault, only)?,
-            Kind::Stop { victim, harm, aimed } => {
+            FaultKind::Nic { fault, only } => misbehave(fleet, fault, only)?,
+            FaultKind::Stop { victim, how, aimed } => {
                 if aimed {
                     victim.aim(&fleet.node(&victim.node_name())?);
                 }
-                stop(fleet, victim, harm)?
+                stop(fleet, victim, how)?
             }
-            Kind::FlipBits { link, lasts } => flip_bits(relays.context("no relays")?, link, lasts),
+            FaultKind::FlipBits { link, lasts } => {
+                flip_bits(relays.context("no relays")?, link, lasts)
+            }
         };
-        Ok(Struck { kind: self.kind, during: began - start..start.elapsed() })
+        Ok(Injected { kind: self.kind, during: began - start..start.elapsed() })
     }
 }
 
 /// Returns when the fault is over, and says when it began.
-fn misbehave(fleet: &Fleet, fault: Fault, only: Option<u32>) -> Result<Instant> {
+fn misbehave(fleet: &Fleet, fault: NicFault, only: Option<u32>) -> Result<Instant> {
     let began = Instant::now();
     let name = only.map(|index| Victim::Nic(index).node_name());
     for node in fleet.nodes_of(Role::Decode)? {
         if name.as_ref().is_none_or(|name| *name == node.name) {
-            // Another blow may have this node down, and then it is spared.
+            // Another fault may have this node down, and then it is spared.
             let _ = node.inject(fault);
         }
     }
@@ -159,19 +167,19 @@ fn flip_bits(relays: &Relays, link: LinkKind, lasts: Duration) -> Instant {
 
 /// Says when it began. A freeze lasts until the thaw, and a gateway's death until it is replaced,
 /// since its clients are excused meanwhile. Any other kill is over at once.
-fn stop(fleet: &Fleet, victim: Victim, harm: Harm) -> Result<Instant> {
+fn stop(fleet: &Fleet, victim: Victim, how: Stop) -> Result<Instant> {
     let node = fleet.node(&victim.node_name())?;
     let pid = node.nic_pid.filter(|_| matches!(victim, Victim::Nic(_))).unwrap_or(node.pid);
     let began = Instant::now();
     // It may be gone already: decode kills a NIC that stays frozen.
     let send = |kind| _ = signal(pid, kind);
-    match harm {
-        Harm::Freeze(time) => {
+    match how {
+        Stop::Freeze(time) => {
             send(Signal::STOP);
             sleep(time);
             send(Signal::CONT);
         }
-        Harm::Kill => {
+        Stop::Kill => {
             send(Signal::KILL);
             if matches!(victim, Victim::Gateway(_)) {
                 wait_until(|| fleet.node(&node.name).is_ok_and(|node| node.pid != pid));
