@@ -21,7 +21,7 @@ from fleet import metrics
 
 Header = collections.namedtuple("Header", "key incarnation epoch generation page position length")
 LAYOUT = struct.Struct("<16sQQQIII")
-GREETING_BYTES, TAG_BYTES, PAGE_BYTES = 55, 16, 256
+GREETING_BYTES, TAG_BYTES, TERMS_BYTES, PAGE_BYTES = 55, 16, 21, 256
 
 
 def spare_address():
@@ -82,7 +82,7 @@ async def on_etcd(record, fleet, v, seed):
 
 
 class Forger:
-    """Knows the secret, and sees each write on its way to a NIC. It sends its own first, full of junk."""
+    """Knows the secret, and sees each unencrypted write on its way to a NIC. It sends its own first, full of junk."""
 
     def __init__(self, address, secret, rng):
         self.address, self.rng, self.sent, self.seen, self.steals = address, rng, collections.Counter(), [], False
@@ -99,6 +99,7 @@ class Forger:
         noise.read_message(greeting[7:])
         writer.write(greeting[:7] + noise.write_message())
         assert noise.decrypt(await reader.readexactly(TAG_BYTES)) == b"", "the handshake has changed"
+        writer.write(noise.encrypt(noise.decrypt(await reader.readexactly(TERMS_BYTES))))  # Whatever the NIC proposes.
         return writer
 
     def send(self, kind, header):
@@ -127,7 +128,8 @@ class Forger:
         far_reader, far_writer = await wire.connect(self.address)
         answering, last = asyncio.create_task(answer()), None
         with contextlib.suppress(*wire.BROKEN, asyncio.CancelledError):
-            far_writer.write(await reader.readexactly(GREETING_BYTES))
+            for size in GREETING_BYTES, TERMS_BYTES:
+                far_writer.write(await reader.readexactly(size))
             while True:
                 real = Header(*LAYOUT.unpack(head := await reader.readexactly(LAYOUT.size)))
                 page = await reader.readexactly(real.length)
@@ -160,7 +162,7 @@ class Forger:
 async def forger(record, fleet, v, seed, fence):
     os.environ["BATON_SECRET"] = secret = os.urandom(16).hex()
     url, nic, admin = f"http://{spare_address()}", spare_address(), spare_address()
-    it, shared = Forger(nic, secret, random.Random(seed)), f"--etcd {url} --fence {fence} --pages 1000"
+    it, shared = Forger(nic, secret, random.Random(seed)), f"--etcd {url} --fence {fence} --pages 1000 --insecure-plaintext-pages"
     tap = (await asyncio.start_server(it.tap, "127.0.0.1", 0)).sockets[0].getsockname()[1]
     flags = f"{shared} --listen 127.0.0.1:0 --admin {admin} --nic-listen {nic} --nic-advertise 127.0.0.1:{tap}"
     async with empty_etcd(fleet, url), running(fleet.binary, "decode", *flags.split()) as decode:

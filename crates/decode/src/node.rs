@@ -137,6 +137,11 @@ impl<M: Memory> Decode<M> {
         self.batch.step_ends_at().into_iter().chain(self.next_transfer_check()).min()
     }
 
+    /// A tick is coming within a step's time, whatever else happens.
+    pub fn is_stepping(&self) -> bool {
+        self.batch.step_ends_at().is_some()
+    }
+
     pub fn actions(&mut self) -> impl Iterator<Item = Action> {
         self.actions.drain(..)
     }

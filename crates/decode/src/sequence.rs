@@ -50,7 +50,7 @@ impl<M: Memory> Model<M> {
         let mut sequence = Sequence { tokens, total: 0, last_state: INITIAL_STATE, checksums };
         let mut found = PromptDigest::default();
         for (position, &page) in pages.iter().enumerate() {
-            self.memory.read(page, &mut self.copy);
+            self.memory.read(page, 0, &mut self.copy);
             let unsealed = seal::unseal(&self.copy, position);
             self.require(unsealed.is_some())?;
             // Only sabotage gets this far without a seal.
@@ -128,7 +128,7 @@ impl<M: Memory> Model<M> {
         position: usize,
     ) -> Result<(), BrokenSeal> {
         let page = &mut self.copy[..self.layout.page_bytes()];
-        self.memory.read(pages[position], page);
+        self.memory.read(pages[position], 0, page);
         let intact = Checksum::of(page, position) == sequence.checksums[position];
         self.require(intact)
     }

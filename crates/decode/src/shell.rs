@@ -1,20 +1,16 @@
 //! Decode on real sockets, with a real NIC process beside it.
 
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
 use std::time::Duration;
 
 use baton_cluster::{Callee, Callers};
-use baton_fabric::process::{self, Setup};
-use baton_fabric::{FenceKind, SharedMemory, verbs};
+use baton_fabric::process::Setup;
+use baton_fabric::{Encryption, FenceKind, NicLink, NicReport, SharedMemory, verbs};
 use baton_protocol::{Call, CallerId, seal};
-use baton_runtime::{Driver, Link, Metrics, Pump, Secret, Shell, admin::Admin};
+use baton_runtime::{Driver, Metrics, Secret, Shell, admin::Admin};
 use tokio::{net::TcpListener, process::Command};
 
 use crate::{Action, Decode, Settings};
-
-/// A NIC that cannot start should not be tried in a tight loop.
-const NIC_RESTART_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct Options {
     pub settings: Settings,
@@ -22,6 +18,7 @@ pub struct Options {
     pub fence: FenceKind,
     pub allow_faults: bool,
     pub secret: Secret,
+    pub encryption: Encryption,
     /// Where the NIC takes writes. Decode holds the port, so that it outlives any one NIC.
     pub nic_listener: TcpListener,
 }
@@ -30,81 +27,83 @@ pub struct DecodeShell {
     pub decode: Decode<SharedMemory>,
     callers: Callers,
     /// Dropping it has the NIC killed.
-    nic: Option<Link>,
+    nic: Option<NicLink>,
     allow_faults: bool,
 }
 
 /// Keeps one NIC process running beside a decode node.
 pub struct NicKeeper {
     driver: Driver<DecodeShell>,
-    setup: Setup,
-    memory: OwnedFd,
-    listener: std::net::TcpListener,
-    /// Holds the commands for the next NIC.
-    pump: Pump,
+    keeper: baton_fabric::NicKeeper,
 }
 
 pub fn start(options: Options) -> io::Result<(Driver<DecodeShell>, NicKeeper)> {
-    let Options { settings, pages, fence, allow_faults, secret, nic_listener } = options;
+    let Options { settings, pages, fence, allow_faults, secret, encryption, nic_listener } =
+        options;
     let page_bytes = seal::sealed_bytes(settings.layout);
-    let pool_memory = SharedMemory::create(pages, page_bytes)?;
-    let memory = pool_memory.as_fd().try_clone_to_owned()?;
-    let decode = Decode::new(settings, pool_memory, rand::random());
-    let setup = Setup { incarnation: decode.pool().incarnation(), page_bytes, fence, secret };
-    let (nic, pump) = Link::new();
+    let memory = SharedMemory::create(pages, page_bytes)?;
+    let decode = Decode::new(settings, memory.clone(), rand::random());
+    let incarnation = decode.pool().incarnation();
+    let setup = Setup { incarnation, page_bytes, fence, secret, encryption };
+    let (nic, keeper) = baton_fabric::NicKeeper::new(setup, &memory, nic_listener.into_std()?)?;
     let shell = DecodeShell { decode, callers: Callers::default(), nic: Some(nic), allow_faults };
     let driver = Driver::start(shell)?;
-    let listener = nic_listener.into_std()?;
-    Ok((driver.clone(), NicKeeper { driver, setup, memory, listener, pump }))
+    Ok((driver.clone(), NicKeeper { driver, keeper }))
 }
 
 impl NicKeeper {
-    /// `command` runs [`process::run`], and `started` hears each NIC's process id. Returns only if
-    /// a NIC cannot be started, or its exit cannot be confirmed.
+    /// See [`baton_fabric::NicKeeper::run`].
     pub async fn run(self, command: impl Fn() -> Command, started: impl Fn(u32)) -> io::Result<()> {
-        let mut pump = self.pump;
-        let mut pace = tokio::time::interval(NIC_RESTART_INTERVAL);
-        loop {
-            pace.tick().await;
-            pace.reset();
-            let (mut child, socket) =
-                process::spawn(command(), &self.setup, self.memory.as_fd(), self.listener.as_fd())?;
-            started(child.id().expect("it has not been waited for"));
-            let deliver = |events: Vec<verbs::Event>| {
-                self.driver.with(|shell, now| {
+        let report = |report| {
+            self.driver.with(|shell, now| match report {
+                NicReport::Events(events) => {
                     events.into_iter().for_each(|event| shell.decode.nic_event(now, event));
-                });
-            };
-            let error = pump.run_local(socket, deliver).await;
-
-            // A closed socket proves nothing: the process may be in the middle of a copy. This
-            // returns when the kernel has reaped it.
-            child.kill().await?;
-            tracing::warn!(%error, "replacing the NIC");
-            let link;
-            (link, pump) = Link::new();
-            self.driver.with(|shell, now| {
-                shell.nic = Some(link);
-                shell.decode.nic_replaced(now);
+                }
+                NicReport::Replaced(link) => {
+                    shell.nic = Some(link);
+                    shell.decode.nic_replaced(now);
+                }
             });
-        }
+        };
+        self.keeper.run(command, started, report).await
+    }
+}
+
+impl DecodeShell {
+    /// False if the NIC had nothing to say.
+    fn poll_nic(&mut self, now: Duration) -> bool {
+        let Some(nic) = &mut self.nic else { return false };
+        let events = nic.poll(self.decode.is_stepping());
+        let has_events = !events.is_empty();
+        events.into_iter().for_each(|event| self.decode.nic_event(now, event));
+        has_events
     }
 }
 
 impl Shell for DecodeShell {
     fn tick(&mut self, now: Duration) {
+        // Before the next step begins, so that what has arrived is in it.
+        self.poll_nic(now);
         self.decode.tick(now);
     }
 
-    fn settle(&mut self, _: Duration, _: &Driver<Self>) -> Option<Duration> {
-        for action in self.decode.actions() {
-            match action {
-                Action::Reply(caller, reply) => self.callers.reply(caller, &reply),
-                Action::Nic(command) => self.nic.iter().for_each(|nic| nic.send(&command)),
-                Action::ReplaceNic => self.nic = None,
+    fn settle(&mut self, now: Duration, _: &Driver<Self>) -> Option<Duration> {
+        loop {
+            let mut answers = Vec::new();
+            for action in self.decode.actions() {
+                match action {
+                    Action::Reply(caller, reply) => self.callers.reply(caller, &reply),
+                    Action::Nic(command) => {
+                        answers.extend(self.nic.as_mut().and_then(|nic| nic.command(command)));
+                    }
+                    Action::ReplaceNic => self.nic = None,
+                }
             }
+            if answers.is_empty() && !self.poll_nic(now) {
+                return self.decode.wake_at();
+            }
+            answers.into_iter().for_each(|event| self.decode.nic_event(now, event));
         }
-        self.decode.wake_at()
     }
 }
 
@@ -137,7 +136,8 @@ impl Admin for DecodeShell {
     }
 
     fn inject(&mut self, json: &[u8]) -> Option<serde_json::Result<()>> {
-        let send = |fault| self.nic.iter().for_each(|nic| nic.send(&verbs::Command::Inject(fault)));
+        let send =
+            |fault| _ = self.nic.as_mut().map(|nic| nic.command(verbs::Command::Inject(fault)));
         self.allow_faults.then(|| serde_json::from_slice(json).map(send))
     }
 }

@@ -87,7 +87,8 @@ impl<M: Memory> Decode<M> {
     }
 
     pub fn nic_event(&mut self, now: Duration, event: Event) {
-        if !self.nic.is_being_replaced() {
+        // A bind may be confirmed without the NIC having woken.
+        if !self.nic.is_being_replaced() && !matches!(event, Event::Bound { .. }) {
             self.nic = NicHealth::Heard { at: now };
         }
         match event {
@@ -107,7 +108,7 @@ impl<M: Memory> Decode<M> {
                 self.counters.outdated_writes_refused += outdated;
                 self.counters.writes_delayed = delayed;
             }
-            Event::Pong => {}
+            Event::Progress { .. } | Event::Pong => {}
         }
     }
 

@@ -47,7 +47,7 @@ pub struct Fault {
 
 /// A [`Nic`] with faults around it. What it delays is its own, and outlives the sender.
 pub struct FaultyNic<M> {
-    nic: Nic<M>,
+    pub(crate) nic: Nic<M>,
     rng: SmallRng,
     active: BTreeMap<FaultKind, Active>,
     held: VecDeque<Delayed>,
@@ -111,7 +111,7 @@ impl<M: Memory> FaultyNic<M> {
 
     /// A packet has come in on the connection that the caller knows by that number.
     pub fn receive(&mut self, now: Duration, connection: u64, packet: Packet<'_>) {
-        let calm = self.active.is_empty() && self.scheduled.is_empty();
+        let calm = self.is_calm();
         let delayed = match packet {
             Packet::Write(write, bytes) if calm => {
                 return self.check(now, connection, write, bytes);
@@ -168,6 +168,11 @@ impl<M: Memory> FaultyNic<M> {
 
     pub fn connections_to_break(&mut self) -> impl Iterator<Item = u64> {
         self.connections_to_break.drain(..)
+    }
+
+    /// No fault is at work, so a write that begins now may go straight to the [`Nic`].
+    pub(crate) fn is_calm(&self) -> bool {
+        self.active.is_empty() && self.scheduled.is_empty()
     }
 
     /// The caller must stop reading until this is false again.

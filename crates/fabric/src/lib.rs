@@ -1,19 +1,43 @@
-//! One-sided writes without RDMA hardware: shared memory, and a process that plays the NIC.
+//! One-sided writes without RDMA hardware: shared memory, a sender, and a process that plays the NIC.
+//!
+//! ```text
+//! pool ──▶ PageSender ──TCP──▶ NIC ──▶ pool ◀── PageThreads
+//!                               ▲
+//!                   the verbs   └── NicLink
+//! ```
 //!
 //! The pool's owner does nothing per write. It binds a ticket, closes a ticket and reads events,
 //! through the [`verbs`]. The [`Nic`] checks each write against what was bound and copies it in.
-//! It knows nothing of requests, or of which pages are free.
+//! Nothing here knows of requests, or of which pages are free.
 
 mod faults;
 mod fence;
 pub mod heap;
+mod keeper;
 mod memory;
 mod nic;
 pub mod process;
+mod queue_pair;
+mod receive;
+pub mod send;
+mod threads;
 pub mod verbs;
 pub mod wire;
 
 pub use faults::{Fault, FaultKind, FaultyNic};
 pub use fence::FenceKind;
+pub use keeper::{NicKeeper, NicLink, NicReport};
 pub use memory::{Memory, SharedMemory};
 pub use nic::{Nic, Permit};
+pub use send::PageSender;
+pub use threads::{JOB_BYTES, PageThreads};
+pub use wire::Encryption;
+
+/// Both ends of a transfer report its progress after about this much.
+const PROGRESS_BYTES: usize = 4 << 20;
+
+/// Large pages move on threads of their own, and the kernel copies them straight from and to the
+/// pool. For small ones, waking a thread would cost more than the whole transfer.
+const fn is_large(page_bytes: usize) -> bool {
+    page_bytes >= 8 << 10
+}

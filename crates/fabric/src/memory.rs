@@ -1,13 +1,17 @@
-//! The pool's bytes. But for one call in [`crate::heap`], this is the only `unsafe` code in Baton.
+//! The pool's bytes.
+//!
+//! No reference into the mapping is ever made, because another process can write to it. Bytes are
+//! copied in and out, by us or by the kernel.
 
 #![allow(unsafe_code)]
 
 use std::fs::File;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
 use std::{io, ptr};
 
 use baton_pool::Page;
-use memmap2::MmapRaw;
+use memmap2::{Advice, MmapRaw};
 use rustix::fs::{self, MemfdFlags, SealFlags};
 
 /// Equal pages that another party may change at any moment, and that can therefore only be copied.
@@ -18,8 +22,7 @@ pub trait Memory {
 
     fn page_bytes(&self) -> usize;
 
-    /// Copies the start of a page into `bytes`.
-    fn read(&self, page: Page, bytes: &mut [u8]);
+    fn read(&self, page: Page, offset: usize, bytes: &mut [u8]);
 
     fn write(&mut self, page: Page, offset: usize, bytes: &[u8]);
 
@@ -27,27 +30,75 @@ pub trait Memory {
     fn prefetch(&self, _page: Page) {}
 }
 
-/// Memory shared by a decode process and its NIC. It has no name, so no earlier NIC can have mapped
-/// it, and the kernel takes it back when both are gone, however they went.
+/// Memory shared by a worker's threads and its NIC. It has no name, so no earlier NIC can have
+/// mapped it, and the kernel takes it back when both processes are gone, however they went.
+#[derive(Clone)]
 pub struct SharedMemory {
-    file: File,
-    map: MmapRaw,
+    file: Arc<File>,
+    map: Arc<MmapRaw>,
     page_bytes: usize,
+}
+
+/// A run of bytes for a socket.
+#[derive(Clone, Copy)]
+pub(crate) enum Segment<'a> {
+    Bytes(&'a [u8]),
+    /// A page, from that offset to its end.
+    Page(Page, usize),
+}
+
+/// A file in memory that nobody can cut from under a mapping.
+pub(crate) fn sealed_file(name: &str, bytes: u64) -> io::Result<OwnedFd> {
+    let file = fs::memfd_create(name, MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
+    fs::ftruncate(&file, bytes)?;
+    fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
+    Ok(file)
 }
 
 impl SharedMemory {
     pub fn create(pages: u32, page_bytes: usize) -> io::Result<Self> {
         baton_runtime::check_memory(pages, page_bytes)?;
-        let file = fs::memfd_create("baton-pool", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
-        fs::ftruncate(&file, u64::from(pages) * page_bytes as u64)?;
-        // Nobody can cut the mapping from under us.
-        fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
-        Self::map(file, page_bytes)
+        Self::map(sealed_file("baton-pool", u64::from(pages) * page_bytes as u64)?, page_bytes)
     }
 
     pub(crate) fn map(file: OwnedFd, page_bytes: usize) -> io::Result<Self> {
-        let file = File::from(file);
-        Ok(Self { map: MmapRaw::map_raw(&file)?, file, page_bytes })
+        let map = MmapRaw::map_raw(&file)?;
+        // Whether this is heeded is the operator's choice, in `transparent_hugepage/shmem_enabled`.
+        _ = map.advise(Advice::HugePage);
+        Ok(Self { map: Arc::new(map), file: Arc::new(file.into()), page_bytes })
+    }
+
+    /// One `writev`. The kernel has its own copy of what was written when this returns.
+    pub(crate) fn send<'a>(
+        &self,
+        socket: impl AsFd,
+        segments: impl Iterator<Item = Segment<'a>>,
+    ) -> io::Result<usize> {
+        let segments = segments.take(libc::UIO_MAXIOV as usize).map(|segment| match segment {
+            Segment::Bytes(bytes) => iovec(bytes.as_ptr().cast_mut(), bytes.len()),
+            Segment::Page(page, offset) => self.rest_of(page, offset),
+        });
+        let (socket, segments) = (socket.as_fd().as_raw_fd(), Vec::from_iter(segments));
+        // SAFETY: each segment is a slice that outlives the call, or a checked range of the mapping.
+        byte_count(unsafe { libc::writev(socket, segments.as_ptr(), segments.len() as _) })
+    }
+
+    /// One `readv`: into the page from `offset` to its end, and then into `after`.
+    pub(crate) fn receive(
+        &self,
+        socket: impl AsFd,
+        page: Page,
+        offset: usize,
+        after: &mut [u8],
+    ) -> io::Result<usize> {
+        let segments = [self.rest_of(page, offset), iovec(after.as_mut_ptr(), after.len())];
+        // SAFETY: the first is a checked range of the mapping, to which there is no reference. The
+        // second is ours alone for the call.
+        byte_count(unsafe { libc::readv(socket.as_fd().as_raw_fd(), segments.as_ptr(), 2) })
+    }
+
+    fn rest_of(&self, page: Page, offset: usize) -> libc::iovec {
+        iovec(self.address(page, offset, 0), self.page_bytes - offset)
     }
 
     fn address(&self, page: Page, offset: usize, length: usize) -> *mut u8 {
@@ -56,6 +107,14 @@ impl SharedMemory {
         assert!(offset <= self.page_bytes && length <= self.page_bytes - offset, "past the page");
         self.map.as_mut_ptr().wrapping_add(start + offset)
     }
+}
+
+fn iovec(start: *mut u8, length: usize) -> libc::iovec {
+    libc::iovec { iov_base: start.cast(), iov_len: length }
+}
+
+fn byte_count(result: isize) -> io::Result<usize> {
+    usize::try_from(result).map_err(|_| io::Error::last_os_error())
 }
 
 impl Memory for SharedMemory {
@@ -67,11 +126,11 @@ impl Memory for SharedMemory {
         self.page_bytes
     }
 
-    fn read(&self, page: Page, bytes: &mut [u8]) {
-        let source = self.address(page, 0, bytes.len());
+    fn read(&self, page: Page, offset: usize, bytes: &mut [u8]) {
+        let source = self.address(page, offset, bytes.len());
         // SAFETY: `address` checked the range, the file cannot shrink, and no reference into the
-        // mapping exists for `bytes` to overlap. The fence keeps the NIC off pages that are read.
-        // If some other process writes anyway, the copy is torn, and fails its seal.
+        // mapping exists for `bytes` to overlap. The pool's lifecycle gives a page one writer or
+        // many readers. If somebody writes anyway, the copy is torn, and fails its seal.
         unsafe { ptr::copy_nonoverlapping(source, bytes.as_mut_ptr(), bytes.len()) }
     }
 

@@ -3,16 +3,19 @@
 //! Checking a write and copying it are two steps, and anything can happen between them. So a check
 //! alone is no fence: a ticket counts as closed only when it is barred *and* every write that was
 //! let in before has been copied.
+//!
+//! A large page comes in pieces, and each is checked by itself. No [`Permit`] is held while waiting
+//! for the network, so a sender that stalls in mid-page cannot keep its ticket open.
 
 use std::time::Duration;
 
 use baton_pool::{Incarnation, Key, Page, Ticket};
 use rustc_hash::FxHashMap;
 
-use crate::Memory;
 use crate::fence::{Fence, FenceKind};
 use crate::verbs::{Event, Sender};
 use crate::wire::Write;
+use crate::{Memory, PROGRESS_BYTES};
 
 /// A NIC that behaves. [`crate::FaultyNic`] makes it misbehave.
 pub struct Nic<M> {
@@ -34,7 +37,8 @@ struct Binding {
     barred: bool,
 }
 
-/// A write that has passed its check, and holds its ticket open until [`Nic::finish`].
+/// A write that has passed its check, and holds its ticket open until [`Nic::finish`] or
+/// [`Nic::release`].
 #[derive(Debug)]
 #[must_use]
 pub struct Permit(Write);
@@ -87,13 +91,25 @@ impl<M: Memory> Nic<M> {
     }
 
     /// The whole page has been copied.
-    pub fn finish(&mut self, now: Duration, Permit(write): Permit) {
-        let Some(binding) = self.bindings.get_mut(&write.key) else { return };
-        binding.copies_under_way = binding.copies_under_way.saturating_sub(1);
-        if let Some(arrived @ false) = binding.arrived.get_mut(write.position) {
+    pub fn finish(&mut self, now: Duration, permit: Permit) {
+        let Permit(Write { key, position, .. }) = permit;
+        if let Some(binding) = self.bindings.get_mut(&key)
+            && let Some(arrived @ false) = binding.arrived.get_mut(position)
+        {
             *arrived = true;
             binding.missing -= 1;
+            let pages_arrived = binding.pages.len() - binding.missing;
+            if pages_arrived.is_multiple_of(PROGRESS_BYTES.div_ceil(self.memory.page_bytes())) {
+                self.events.push(Event::Progress { key, pages_arrived });
+            }
         }
+        self.release(now, permit);
+    }
+
+    /// The copy has stopped. If the page has more pieces, the next needs a new permit.
+    pub fn release(&mut self, now: Duration, Permit(write): Permit) {
+        let Some(binding) = self.bindings.get_mut(&write.key) else { return };
+        binding.copies_under_way = binding.copies_under_way.saturating_sub(1);
         if binding.barred {
             self.report_if_closed(write.key);
         } else if binding.missing == 0 {

@@ -37,6 +37,11 @@ pub enum Event {
         key: Key,
         epoch: Epoch,
     },
+    /// A large transfer is moving. It comes every few megabytes, and proves nothing.
+    Progress {
+        key: Key,
+        pages_arrived: usize,
+    },
     /// The proof: the key is refused from now on, and no copy under it is under way.
     /// It comes exactly once for each ticket.
     Closed {

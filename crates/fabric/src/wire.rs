@@ -1,8 +1,14 @@
 //! Writes as they travel from a sender to a NIC: a fixed header, and then the page.
+//!
+//! After the handshake each end states its [`Terms`]. Then packets follow, in the same encrypted
+//! records as a link's messages or, with [`Encryption::Off`], bare.
 
 use std::io;
 
 use baton_pool::{Generation, Incarnation, Key, Page, PageId, Ticket};
+use baton_runtime::{Connection, Session, Tag};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
@@ -28,7 +34,7 @@ pub enum Packet<'a> {
 
 #[derive(FromBytes, IntoBytes, KnownLayout, Immutable, Unaligned, Default)]
 #[repr(C)]
-struct Header {
+pub(crate) struct Header {
     key: [u8; 16],
     incarnation: U64,
     epoch: U64,
@@ -48,22 +54,47 @@ impl Write {
     }
 }
 
+impl Header {
+    pub(crate) fn of_write(write: Write, page_bytes: usize) -> Self {
+        Self {
+            key: write.key.0,
+            incarnation: write.incarnation.0.into(),
+            epoch: write.epoch.0.into(),
+            generation: write.page.generation.0.into(),
+            page: write.page.id.0.into(),
+            position: (write.position as u32).into(),
+            length: (page_bytes as u32).into(),
+        }
+    }
+
+    pub(crate) fn key(&self) -> Key {
+        Key(self.key)
+    }
+
+    /// The write whose page follows, unless this marks an end.
+    pub(crate) fn write(&self, page_bytes: usize) -> io::Result<Option<Write>> {
+        match self.length.get() as usize {
+            0 => Ok(None),
+            length if length == page_bytes => Ok(Some(Write {
+                incarnation: Incarnation(self.incarnation.get()),
+                key: self.key(),
+                epoch: Epoch(self.epoch.get()),
+                position: self.position.get() as usize,
+                page: Page {
+                    id: PageId(self.page.get()),
+                    generation: Generation(self.generation.get()),
+                },
+            })),
+            length => Err(invalid(format!("a write of {length} bytes to a page of {page_bytes}"))),
+        }
+    }
+}
+
 impl<'a> Packet<'a> {
     pub fn encode(&self, bytes: &mut Vec<u8>) {
         let (header, payload) = match *self {
             Self::End(key) => (Header { key: key.0, ..Header::default() }, &[][..]),
-            Self::Write(write, payload) => {
-                let header = Header {
-                    key: write.key.0,
-                    incarnation: write.incarnation.0.into(),
-                    epoch: write.epoch.0.into(),
-                    generation: write.page.generation.0.into(),
-                    page: write.page.id.0.into(),
-                    position: (write.position as u32).into(),
-                    length: (payload.len() as u32).into(),
-                };
-                (header, payload)
-            }
+            Self::Write(write, payload) => (Header::of_write(write, payload.len()), payload),
         };
         bytes.extend_from_slice(header.as_bytes());
         bytes.extend_from_slice(payload);
@@ -72,30 +103,61 @@ impl<'a> Packet<'a> {
     /// Takes the first packet off `bytes`, if all of it is there.
     pub fn decode(bytes: &mut &'a [u8], page_bytes: usize) -> io::Result<Option<Self>> {
         let Ok((header, rest)) = Header::ref_from_prefix(bytes) else { return Ok(None) };
-        let (key, length) = (Key(header.key), header.length.get() as usize);
-        if length != 0 && length != page_bytes {
-            return Err(io::Error::new(
-                io::ErrorKind::InvalidData,
-                format!(
-                    "a write of {length} bytes to a page of {page_bytes}: give every node the same --page-bytes"
-                ),
-            ));
-        }
-        let Some((payload, rest)) = rest.split_at_checked(length) else { return Ok(None) };
-        *bytes = rest;
-        if payload.is_empty() {
-            return Ok(Some(Self::End(key)));
-        }
-        let write = Write {
-            incarnation: Incarnation(header.incarnation.get()),
-            key,
-            epoch: Epoch(header.epoch.get()),
-            position: header.position.get() as usize,
-            page: Page {
-                id: PageId(header.page.get()),
-                generation: Generation(header.generation.get()),
-            },
+        let Some(write) = header.write(page_bytes)? else {
+            *bytes = rest;
+            return Ok(Some(Self::End(header.key())));
         };
+        let Some((payload, rest)) = rest.split_at_checked(page_bytes) else { return Ok(None) };
+        *bytes = rest;
         Ok(Some(Self::Write(write, payload)))
     }
+}
+
+/// Whether pages are encrypted on their way. The handshake is the same either way.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Encryption {
+    #[default]
+    On,
+    Off,
+}
+
+/// What both ends of a connection must agree on.
+#[derive(Clone, Copy)]
+pub struct Terms {
+    pub page_bytes: usize,
+    pub encryption: Encryption,
+}
+
+impl Terms {
+    /// Terms are always encrypted, so that nobody on the path can switch encryption off.
+    pub async fn agree(self, connection: &mut Connection) -> io::Result<()> {
+        let Connection { stream, session: Session { sending, receiving } } = connection;
+        let [a, b, c, d] = (self.page_bytes as u32).to_le_bytes();
+        let mut ours = [a, b, c, d, self.encryption as u8];
+        let tag = sending.encrypt(&mut ours);
+        stream.write_all(&[&ours[..], &tag].concat()).await?;
+
+        let (mut theirs, mut tag) = ([0; 5], Tag::default());
+        stream.read_exact(&mut theirs).await?;
+        stream.read_exact(&mut tag).await?;
+        receiving.decrypt(&mut theirs, tag)?;
+        let [page_bytes @ .., encryption] = theirs;
+        let page_bytes = u32::from_le_bytes(page_bytes) as usize;
+        if page_bytes != self.page_bytes {
+            return Err(invalid(format!(
+                "the peer's sealed pages are {page_bytes} bytes and this node's {}: give every node the same --page-bytes",
+                self.page_bytes
+            )));
+        }
+        if encryption != self.encryption as u8 {
+            return Err(invalid(
+                "only one end encrypts pages: give --insecure-plaintext-pages to every worker, or to none".into(),
+            ));
+        }
+        Ok(())
+    }
+}
+
+fn invalid(reason: String) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, reason)
 }

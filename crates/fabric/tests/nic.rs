@@ -25,7 +25,7 @@ impl Memory for Copies {
         PAGE.len()
     }
 
-    fn read(&self, _: Page, _: &mut [u8]) {}
+    fn read(&self, _: Page, _: usize, _: &mut [u8]) {}
 
     fn write(&mut self, page: Page, offset: usize, bytes: &[u8]) {
         self.0.borrow_mut().push((page.id.0, offset, bytes.len()));

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_cluster::{Callee, Callers};
+use baton_fabric::{Encryption, wire::Terms};
 use baton_protocol::{Call, CallerId, seal};
-use baton_runtime::{Driver, Metrics, Purpose, Secret, Shell, admin::Admin, net};
+use baton_runtime::{Driver, Metrics, Purpose, Secret, Shell, admin::Admin, encrypt_records, net};
 use rustc_hash::FxHashMap;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::{sync::Notify, task::AbortHandle};
@@ -17,6 +18,7 @@ pub struct PrefillShell {
     pub prefill: Prefill,
     callers: Callers,
     secret: Secret,
+    terms: Terms,
     writers: FxHashMap<OutletId, Writer>,
 }
 
@@ -26,10 +28,15 @@ struct Writer {
     task: AbortHandle,
 }
 
-pub fn start(settings: Settings, secret: Secret) -> io::Result<Driver<PrefillShell>> {
+pub fn start(
+    settings: Settings,
+    secret: Secret,
+    encryption: Encryption,
+) -> io::Result<Driver<PrefillShell>> {
     baton_runtime::check_memory(settings.pages, seal::sealed_bytes(settings.layout))?;
+    let terms = Terms { page_bytes: seal::sealed_bytes(settings.layout), encryption };
     let (prefill, callers) = (Prefill::new(settings), Callers::default());
-    Driver::start(PrefillShell { prefill, callers, secret, writers: FxHashMap::default() })
+    Driver::start(PrefillShell { prefill, callers, secret, terms, writers: FxHashMap::default() })
 }
 
 impl Shell for PrefillShell {
@@ -83,7 +90,10 @@ async fn write_pages(
     has_work: &Notify,
     driver: &Driver<PrefillShell>,
 ) -> io::Result<()> {
-    let mut stream = net::dial(address, secret, Purpose::Writes).await?.stream;
+    let terms = driver.inspect(|shell| shell.terms);
+    let mut connection = net::dial(address, secret, Purpose::Writes).await?;
+    terms.agree(&mut connection).await.inspect_err(|error| net::report(address, error))?;
+    let (mut stream, mut cipher) = (connection.stream, connection.session.sending);
     loop {
         tokio::select! {
             () = has_work.notified() => {}
@@ -95,6 +105,9 @@ async fn write_pages(
             driver.with(|shell, now| shell.prefill.fill(now, outlet, &mut bytes));
             if bytes.is_empty() {
                 break;
+            }
+            if terms.encryption == Encryption::On {
+                bytes = encrypt_records(&mut cipher, &bytes);
             }
             stream.write_all(&bytes).await?;
             bytes.clear();

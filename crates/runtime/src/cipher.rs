@@ -85,40 +85,52 @@ fn encode_nonce(count: u64) -> Nonce {
     Nonce::assume_unique_for_key(nonce)
 }
 
-/// `plain` as records.
-pub(crate) fn encrypt_records(cipher: &mut Cipher, plain: &[u8]) -> Vec<u8> {
-    let bodies = plain.chunks(BODY_BYTES_MAX);
-    let mut records = Vec::with_capacity(plain.len() + bodies.len() * (HEADER_BYTES + TAG_BYTES));
-    for body in bodies {
-        for message in [&(body.len() as u16).to_le_bytes(), body] {
-            let start = records.len();
-            records.extend_from_slice(message);
-            let tag = cipher.encrypt(&mut records[start..]);
-            records.extend_from_slice(&tag);
+/// How many bytes that much plain text takes as records.
+pub fn records_bytes(plain_bytes: usize) -> usize {
+    plain_bytes + plain_bytes.div_ceil(BODY_BYTES_MAX) * (HEADER_BYTES + TAG_BYTES)
+}
+
+/// Makes `records`, whose size came from [`records_bytes`], in place. `fill` is given each body in
+/// turn, with its offset in the plain text.
+pub fn fill_records(
+    cipher: &mut Cipher,
+    records: &mut [u8],
+    mut fill: impl FnMut(usize, &mut [u8]),
+) {
+    for (index, record) in records.chunks_mut(records_bytes(BODY_BYTES_MAX)).enumerate() {
+        let (header, rest) = record.split_at_mut(HEADER_BYTES);
+        let body_bytes = rest.len() - TAG_BYTES;
+        header[..LENGTH_BYTES].copy_from_slice(&(body_bytes as u16).to_le_bytes());
+        fill(index * BODY_BYTES_MAX, &mut rest[..body_bytes]);
+        for part in [header, rest] {
+            let (message, tag) = part.split_last_chunk_mut().expect("there is room for a tag");
+            *tag = cipher.encrypt(message);
         }
     }
+}
+
+/// `plain` as records.
+pub fn encrypt_records(cipher: &mut Cipher, plain: &[u8]) -> Vec<u8> {
+    let mut records = vec![0; records_bytes(plain.len())];
+    fill_records(cipher, &mut records, |at, body| body.copy_from_slice(&plain[at..][..body.len()]));
     records
 }
 
 /// Decrypts records where they were read, so that a link needs only one buffer.
-pub(crate) struct RecordReader {
+pub struct RecordReader {
     cipher: Cipher,
     /// Known once a record's header has been checked.
     body_bytes: Option<usize>,
 }
 
 impl RecordReader {
-    pub(crate) fn new(cipher: Cipher) -> Self {
+    pub fn new(cipher: Cipher) -> Self {
         Self { cipher, body_bytes: None }
     }
 
     /// `buffer` is `plain_bytes` of plain text, and then what has arrived since. Decrypts all that
     /// is whole, closes the gaps, and returns how much is plain now.
-    pub(crate) fn decrypt(
-        &mut self,
-        buffer: &mut Vec<u8>,
-        mut plain_bytes: usize,
-    ) -> io::Result<usize> {
+    pub fn decrypt(&mut self, buffer: &mut Vec<u8>, mut plain_bytes: usize) -> io::Result<usize> {
         let mut start = plain_bytes;
         loop {
             let length = self.body_bytes.unwrap_or(LENGTH_BYTES);

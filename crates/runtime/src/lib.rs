@@ -12,7 +12,9 @@ mod metrics;
 pub mod net;
 mod secret;
 
-pub use cipher::{Cipher, Session, TAG_BYTES, Tag};
+pub use cipher::{
+    Cipher, RecordReader, Session, TAG_BYTES, Tag, encrypt_records, fill_records, records_bytes,
+};
 pub use driver::{Driver, Shell};
 pub use handshake::Purpose;
 pub use link::{FRAME_BYTES_MAX, Link, Pump, decode_frames, encode_frame};

@@ -149,7 +149,7 @@ fn resend_soon(socket: &impl AsFd) {
 }
 
 /// Connections break all the time. Only a peer that talks nonsense needs an operator.
-fn report(peer: &str, error: &io::Error) {
+pub fn report(peer: &str, error: &io::Error) {
     if error.kind() == io::ErrorKind::InvalidData {
         tracing::warn!(peer, %error, "connection dropped");
     } else {

@@ -96,8 +96,8 @@ impl Memory for CheckedMemory {
         self.page_bytes
     }
 
-    fn read(&self, page: Page, copy: &mut [u8]) {
-        self.touch(page, false, |bytes| copy.copy_from_slice(&bytes[..copy.len()]));
+    fn read(&self, page: Page, offset: usize, copy: &mut [u8]) {
+        self.touch(page, false, |bytes| copy.copy_from_slice(&bytes[offset..][..copy.len()]));
     }
 
     fn write(&mut self, page: Page, offset: usize, new: &[u8]) {

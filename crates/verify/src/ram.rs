@@ -62,9 +62,9 @@ impl Memory for Ram {
         page_bytes()
     }
 
-    fn read(&self, page: Page, bytes: &mut [u8]) {
+    fn read(&self, page: Page, offset: usize, bytes: &mut [u8]) {
         let mut shared = self.shared.borrow_mut();
-        bytes.copy_from_slice(&shared.pages[page.id.0 as usize][..bytes.len()]);
+        bytes.copy_from_slice(&shared.pages[page.id.0 as usize][offset..][..bytes.len()]);
         shared.read.insert(page);
         shared.uses_by_decode += 1;
     }

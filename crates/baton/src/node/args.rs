@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use baton_cluster::membership::Endpoint;
-use baton_fabric::FenceKind;
+use baton_fabric::{Encryption, FenceKind};
 use baton_gateway::otlp::Collector;
 use baton_model::{PageLayout, Profile};
 
@@ -63,16 +63,26 @@ pub struct Model {
     /// How long the model takes: `quillmark` or `instant`.
     #[arg(long, default_value_t)]
     pub(super) profile: Profile,
+    /// Send pages unencrypted, which takes less CPU. Anyone on the network can then read what
+    /// prompts put in the KV cache. Give it to every worker, or to none.
+    #[arg(long)]
+    insecure_plaintext_pages: bool,
 }
 
 impl Model {
     /// The flags that give another process these settings.
-    pub fn flags(&self) -> [String; 3] {
-        [
+    pub fn flags(&self) -> Vec<String> {
+        let mut flags = vec![
             format!("--pages={}", self.pages),
             format!("--page-bytes={}", self.page_bytes),
             format!("--profile={}", self.profile),
-        ]
+        ];
+        flags.extend(self.insecure_plaintext_pages.then(|| "--insecure-plaintext-pages".into()));
+        flags
+    }
+
+    pub(super) fn encryption(&self) -> Encryption {
+        if self.insecure_plaintext_pages { Encryption::Off } else { Encryption::On }
     }
 }
 

@@ -12,9 +12,10 @@ use super::{Advertised, DecodeArgs, LINGER, Model, PrefillArgs, nic};
 pub fn prefill(PrefillArgs { common, model }: PrefillArgs) -> Result<()> {
     run(common.supervised, async {
         let node = Node::bind(&common, Role::Prefill)?;
-        let Model { pages, page_bytes: layout, profile } = model;
+        let Model { pages, page_bytes: layout, profile, .. } = model;
         let settings = baton_prefill::Settings { layout, profile, pages };
-        let driver = baton_prefill::shell::start(settings, node.secret.clone())?;
+        let driver =
+            baton_prefill::shell::start(settings, node.secret.clone(), model.encryption())?;
         node.announce();
 
         let listed = node.serve_until_stopped(&driver).await?;
@@ -39,13 +40,14 @@ pub fn decode(args: DecodeArgs) -> Result<()> {
         let nic_address = advertise(&nic_listener, args.nic_advertise.or(host).as_ref())?.into();
         node.addresses.nic = Some(nic_listener.local_addr()?);
         let announce = node.announcer();
-        let Model { pages, page_bytes: layout, profile } = args.model;
+        let Model { pages, page_bytes: layout, profile, .. } = args.model;
         let (driver, keeper) = baton_decode::shell::start(baton_decode::shell::Options {
             settings: baton_decode::Settings { layout, profile, nic_address, sabotage },
             pages,
             fence: args.fence,
             allow_faults: args.faults,
             secret: node.secret.clone(),
+            encryption: args.model.encryption(),
             nic_listener,
         })?;
 

@@ -7,14 +7,15 @@ use std::sync::mpsc;
 use std::thread::sleep;
 use std::time::Duration;
 
-use baton_fabric::wire::{self, Packet};
+use baton_fabric::wire::{self, Encryption, Packet, Terms};
 use baton_lab::fleet::call_admin;
 use baton_model::PageLayout;
 use baton_protocol::seal::{PromptDigest, sealed_bytes};
 use baton_protocol::{AttemptId, Call, Destination, NodeId, Priority, Reply, Reserve};
-use baton_runtime::{Link, Purpose, Secret, encode_frame, net};
+use baton_runtime::{Link, Purpose, Secret, encode_frame, encrypt_records, net};
 use serde_json::json;
 use tempfile::NamedTempFile;
+use tokio::io::AsyncWriteExt;
 use tokio::runtime::Runtime;
 
 use crate::support::{
@@ -26,12 +27,12 @@ use crate::support::{
 const GREETING_BYTES: usize = 5 + 2 + 32 + 16;
 
 #[tokio::main(flavor = "current_thread")]
-async fn dial_nic_with_secret(address: &str) -> TcpStream {
-    let connection = net::dial(address, &Secret::new(SECRET), Purpose::Writes).await.unwrap();
-    let stream = connection.stream.into_std().unwrap();
-    stream.set_nonblocking(false).unwrap();
-    stream.set_read_timeout(Some(PATIENCE)).unwrap();
-    stream
+async fn write_with_secret(address: &str, packets: &[u8]) {
+    let mut connection = net::dial(address, &Secret::new(SECRET), Purpose::Writes).await.unwrap();
+    let page_bytes = sealed_bytes(PageLayout::default());
+    Terms { page_bytes, encryption: Encryption::On }.agree(&mut connection).await.unwrap();
+    let records = encrypt_records(&mut connection.session.sending, packets);
+    connection.stream.write_all(&records).await.unwrap();
 }
 
 /// Follows the handshake with a guessed proof, sends `bytes` regardless, and is hung up on.
@@ -102,8 +103,7 @@ fn without_the_secret_nobody_reserves_a_page_or_writes_one_even_with_its_ticket(
     assert_eq!(metric("baton_seal_failures_total"), 0.0);
 
     // The secret was all that those bytes lacked.
-    let mut sender = dial_nic_with_secret(&destination.nic);
-    sender.write_all(&bad_page(&destination)).unwrap();
+    write_with_secret(&destination.nic, &bad_page(&destination));
     wait_until("the page to land", || metric("baton_seal_failures_total") == 1.0);
 }
 

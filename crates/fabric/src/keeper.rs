@@ -1,0 +1,176 @@
+//! The owner's side of a NIC: posting verbs to it, and keeping one running.
+
+use std::io::{self, IoSlice, Write};
+use std::mem::MaybeUninit;
+use std::net::{Shutdown, TcpListener};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::time::Duration;
+
+use baton_pool::Key;
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
+use tokio::io::AsyncReadExt;
+use tokio::process;
+
+use crate::process::Setup;
+use crate::queue_pair::{self, Doorbell, QueuePair, Side};
+use crate::verbs::{Command, Epoch, Event};
+use crate::{FenceKind, SharedMemory, is_large};
+
+/// A NIC that cannot start should not be tried in a tight loop.
+const RESTART_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The verbs of one NIC process. Dropping this has it killed.
+pub struct NicLink {
+    queues: QueuePair,
+    /// Carries only pings, to a thread that does nothing else.
+    socket: UnixStream,
+    fence: FenceKind,
+    page_bytes: usize,
+    /// Binds that the ring has had no room for yet.
+    unposted: Vec<Key>,
+}
+
+pub enum NicReport {
+    /// With or without events, it is time for [`NicLink::poll`].
+    Events(Vec<Event>),
+    /// The NIC has been seen to exit, which closes all of its tickets. This leads to the next one.
+    Replaced(NicLink),
+}
+
+/// Keeps one NIC process running beside a pool.
+pub struct NicKeeper {
+    inheritance: Inheritance,
+    next: Unstarted,
+}
+
+/// What every NIC is given. The owner holds the port, so that it outlives any one of them.
+struct Inheritance {
+    setup: Setup,
+    memory: SharedMemory,
+    listener: TcpListener,
+}
+
+/// The keeper's ends of a [`NicLink`] whose process has yet to start.
+struct Unstarted {
+    stdin: OwnedFd,
+    socket: tokio::net::UnixStream,
+    doorbell: Doorbell,
+}
+
+impl NicLink {
+    /// Under the revoke fence a bind needs no answer, and so wakes nobody: the NIC reads its queue
+    /// before it checks a write, and nobody can write before we have handed out the ticket.
+    pub fn command(&mut self, command: Command) -> Option<Event> {
+        match &command {
+            // If this fails the NIC is dead or silent, and will be replaced.
+            Command::Ping => _ = self.socket.write(&[0]),
+            Command::Bind { ticket, .. } if self.fence == FenceKind::Revoke => {
+                self.queues.post(&command);
+                if self.queues.is_flushed() {
+                    return Some(bound(ticket.key));
+                }
+                self.unposted.push(ticket.key);
+            }
+            _ => {
+                self.queues.post(&command);
+                self.queues.notify();
+            }
+        }
+        None
+    }
+
+    /// `will_poll_again` promises another call soon, such as at the end of a step. Until a call
+    /// says otherwise, completions then wake nobody.
+    pub fn poll(&mut self, will_poll_again: bool) -> Vec<Event> {
+        // Large pages are checked on other threads, which should not wait for the step to end.
+        let mut events = self.queues.poll(will_poll_again && !is_large(self.page_bytes));
+        if self.queues.is_flushed() {
+            events.splice(..0, self.unposted.drain(..).map(bound));
+        }
+        events
+    }
+}
+
+fn bound(key: Key) -> Event {
+    Event::Bound { key, epoch: Epoch::NONE }
+}
+
+impl Drop for NicLink {
+    fn drop(&mut self) {
+        _ = self.socket.shutdown(Shutdown::Both);
+    }
+}
+
+impl NicKeeper {
+    /// The link takes commands at once, and keeps them for the first NIC.
+    pub fn new(
+        setup: Setup,
+        memory: &SharedMemory,
+        listener: TcpListener,
+    ) -> io::Result<(NicLink, Self)> {
+        let inheritance = Inheritance { setup, memory: memory.clone(), listener };
+        let (link, next) = inheritance.prepare()?;
+        Ok((link, Self { inheritance, next }))
+    }
+
+    /// `command` runs [`crate::process::run`], and `started` hears each NIC's process id. Returns
+    /// only if a NIC cannot be started, or its exit cannot be confirmed.
+    pub async fn run(
+        self,
+        command: impl Fn() -> process::Command,
+        started: impl Fn(u32),
+        report: impl Fn(NicReport),
+    ) -> io::Result<()> {
+        let Self { inheritance, mut next } = self;
+        let mut pace = tokio::time::interval(RESTART_INTERVAL);
+        loop {
+            pace.tick().await;
+            pace.reset();
+            let Unstarted { stdin, mut socket, doorbell } = next;
+            let mut child = command().stdin(stdin).kill_on_drop(true).spawn()?;
+            started(child.id().expect("it has not been waited for"));
+            let error = loop {
+                let events = tokio::select! {
+                    rung = doorbell.rung() => rung.map(|()| Vec::new()),
+                    echo = socket.read_u8() => echo.map(|_| vec![Event::Pong]),
+                };
+                match events {
+                    Ok(events) => report(NicReport::Events(events)),
+                    Err(error) => break error,
+                }
+            };
+
+            // A closed socket proves nothing: the process may be in the middle of a copy. This
+            // returns when the kernel has reaped it, with all of its threads.
+            child.kill().await?;
+            tracing::warn!(%error, "replacing the NIC");
+            let link;
+            (link, next) = inheritance.prepare()?;
+            report(NicReport::Replaced(link));
+        }
+    }
+}
+
+impl Inheritance {
+    /// Each NIC gets new queues, so that none can act on a bind that was meant for another.
+    fn prepare(&self) -> io::Result<(NicLink, Unstarted)> {
+        let (socket, stdin) = UnixStream::pair()?;
+        let queue_files = queue_pair::create()?;
+        let [rings, owners, nics] = queue_files.each_ref().map(AsFd::as_fd);
+        let files = [self.memory.as_fd(), self.listener.as_fd(), rings, owners, nics];
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(5))];
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        control.push(SendAncillaryMessage::ScmRights(&files));
+        // The kernel ends a read at a message that carries files, so the NIC gets exactly this.
+        let setup = serde_json::to_vec(&self.setup)?;
+        rustix::net::sendmsg(&socket, &[IoSlice::new(&setup)], &mut control, SendFlags::empty())?;
+
+        socket.set_nonblocking(true)?;
+        let ours = tokio::net::UnixStream::from_std(socket.try_clone()?)?;
+        let (queues, doorbell) = QueuePair::open(queue_files, Side::Owner)?;
+        let Setup { fence, page_bytes, .. } = self.setup;
+        let link = NicLink { queues, socket, fence, page_bytes, unposted: Vec::new() };
+        Ok((link, Unstarted { stdin: stdin.into(), socket: ours, doorbell }))
+    }
+}

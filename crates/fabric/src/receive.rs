@@ -1,0 +1,230 @@
+//! One connection's bytes, from the socket to the pool.
+//!
+//! Small pages are taken whole, many under one lock of the NIC's table. A large page is taken in
+//! pieces as they come, each under a permit of its own and with the table unlocked. An encrypted
+//! piece passes through a buffer, so that no byte reaches the pool before it is authenticated.
+
+use std::{io, mem};
+
+use baton_runtime::{Connection, Driver, RecordReader};
+use tokio::io::{AsyncReadExt, Interest};
+use tokio::net::TcpStream;
+use tokio::task::yield_now;
+use zerocopy::FromBytes;
+
+use crate::process::NicShell;
+use crate::wire::{HEADER_BYTES, Header, Packet, Terms, Write};
+use crate::{Encryption, Memory, Permit, SharedMemory, is_large};
+
+/// A connection's buffer starts small, and doubles whenever a read fills it.
+const READ_BYTES_MIN: usize = 16 << 10;
+const READ_BYTES_MAX: usize = 256 << 10;
+const READ_PAGES_MAX: usize = 200;
+
+/// After this much, the thread's other connections get their turn.
+const TURN_BYTES: usize = 1 << 20;
+
+pub(crate) struct Receiver {
+    stream: TcpStream,
+    /// What the NIC knows this connection by.
+    number: u64,
+    table: Driver<NicShell>,
+    memory: SharedMemory,
+    records: Option<RecordReader>,
+    /// `plain_bytes` that are ready to use, and then the start of a record.
+    buffer: Vec<u8>,
+    plain_bytes: usize,
+    incoming: Option<Incoming>,
+    /// Faults are holding as many bytes as they may.
+    is_full: bool,
+}
+
+/// A large page of which more is to come.
+struct Incoming {
+    write: Write,
+    offset: usize,
+    route: Route,
+}
+
+enum Route {
+    Pool,
+    /// A piece was refused, so the page can never count as arrived.
+    Discard,
+    /// A fault is on, and wants the page whole.
+    Faults(Vec<u8>),
+}
+
+impl Receiver {
+    pub(crate) fn new(
+        Connection { stream, session }: Connection,
+        number: u64,
+        terms: Terms,
+        table: Driver<NicShell>,
+    ) -> Self {
+        let is_encrypted = terms.encryption == Encryption::On;
+        Self {
+            stream,
+            number,
+            memory: table.inspect(|shell| shell.nic.nic.memory().clone()),
+            table,
+            records: is_encrypted.then(|| RecordReader::new(session.receiving)),
+            buffer: Vec::with_capacity(READ_BYTES_MIN),
+            plain_bytes: 0,
+            incoming: None,
+            is_full: false,
+        }
+    }
+
+    pub(crate) async fn run(mut self) -> io::Result<()> {
+        let mut turn_bytes = 0;
+        loop {
+            turn_bytes += match self.incoming {
+                Some(Incoming { route: Route::Pool, .. }) if self.records.is_none() => {
+                    self.read_into_pool().await?
+                }
+                _ => self.read_into_buffer().await?,
+            };
+            let mut buffer = mem::take(&mut self.buffer);
+            let mut rest = &buffer[..self.plain_bytes];
+            if is_large(self.memory.page_bytes()) {
+                self.take_pieces(&mut rest)?;
+            } else {
+                self.take_packets(&mut rest)?;
+            }
+            let used = self.plain_bytes - rest.len();
+            buffer.drain(..used);
+            (self.buffer, self.plain_bytes) = (buffer, self.plain_bytes - used);
+
+            if mem::take(&mut self.is_full) {
+                self.table.until(|shell| !shell.nic.is_full()).await;
+            } else if turn_bytes >= TURN_BYTES {
+                turn_bytes = 0;
+                yield_now().await;
+            }
+        }
+    }
+
+    async fn read_into_buffer(&mut self) -> io::Result<usize> {
+        let page_bytes = self.memory.page_bytes();
+        // A page that can go straight to the pool must not be read along with its header.
+        let is_direct = self.records.is_none() && is_large(page_bytes);
+        let limit = match &self.incoming {
+            None if is_direct => HEADER_BYTES - self.buffer.len(),
+            Some(incoming) if is_direct => page_bytes - incoming.offset,
+            _ => usize::MAX,
+        };
+        // A whole record must fit.
+        self.buffer.reserve(HEADER_BYTES);
+        let count = (&mut self.stream).take(limit as u64).read_buf(&mut self.buffer).await?;
+        let filled = self.buffer.len();
+        if filled == self.buffer.capacity()
+            && filled < READ_BYTES_MAX.min(READ_PAGES_MAX * page_bytes)
+        {
+            self.buffer.reserve_exact(filled);
+        }
+        self.plain_bytes = match &mut self.records {
+            Some(records) => records.decrypt(&mut self.buffer, self.plain_bytes)?,
+            None => filled,
+        };
+        not_at_end(count)
+    }
+
+    /// The permit is taken once bytes are waiting, and the read does not block. It also takes the
+    /// next header, which saves a system call for each page.
+    async fn read_into_pool(&mut self) -> io::Result<usize> {
+        self.stream.readable().await?;
+        let Some((permit, Incoming { write, offset, .. })) = self.admit() else { return Ok(0) };
+        let (page, offset, mut header) = (write.page, *offset, [0; HEADER_BYTES]);
+        let receive = || self.memory.receive(&self.stream, page, offset, &mut header);
+        let count = match self.stream.try_io(Interest::READABLE, receive) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(0),
+            result => result.and_then(not_at_end),
+        };
+        let in_page = count.as_ref().map_or(0, |&it| it.min(self.memory.page_bytes() - offset));
+        self.advance(in_page, Some(permit));
+        let count = count?;
+        self.buffer.extend_from_slice(&header[..count - in_page]);
+        self.plain_bytes = self.buffer.len();
+        Ok(count)
+    }
+
+    fn take_packets(&mut self, bytes: &mut &[u8]) -> io::Result<()> {
+        self.is_full = self.table.with(|shell, now| {
+            shell.take_commands(now);
+            while let Some(packet) = Packet::decode(bytes, self.memory.page_bytes())? {
+                shell.nic.receive(now, self.number, packet);
+            }
+            io::Result::Ok(shell.nic.is_full())
+        })?;
+        Ok(())
+    }
+
+    fn take_pieces(&mut self, bytes: &mut &[u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            if let Some(Incoming { write, offset, route }) = &mut self.incoming {
+                let (page, offset) = (write.page, *offset);
+                let piece;
+                (piece, *bytes) =
+                    bytes.split_at(bytes.len().min(self.memory.page_bytes() - offset));
+                if let Route::Faults(whole) = route {
+                    whole.extend_from_slice(piece);
+                }
+                let permit = self.admit().map(|(permit, _)| permit);
+                if permit.is_some() {
+                    self.memory.write(page, offset, piece);
+                }
+                self.advance(piece.len(), permit);
+            } else if let Ok((header, rest)) = Header::ref_from_prefix(bytes) {
+                *bytes = rest;
+                self.begin(header)?;
+            } else {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn begin(&mut self, header: &Header) -> io::Result<()> {
+        let write = header.write(self.memory.page_bytes())?;
+        self.incoming = self.table.with(|shell, now| {
+            shell.take_commands(now);
+            if write.is_none() {
+                shell.nic.receive(now, self.number, Packet::End(header.key()));
+            }
+            let route = if shell.nic.is_calm() { Route::Pool } else { Route::Faults(Vec::new()) };
+            write.map(|write| Incoming { write, offset: 0, route })
+        });
+        Ok(())
+    }
+
+    /// Checks the next piece of a page that is on its way to the pool.
+    fn admit(&mut self) -> Option<(Permit, &Incoming)> {
+        let incoming = self.incoming.as_mut().filter(|it| matches!(it.route, Route::Pool))?;
+        let permit = self.table.with(|shell, _| shell.nic.nic.admit(incoming.write));
+        if permit.is_none() {
+            incoming.route = Route::Discard;
+        }
+        Some((permit?, incoming))
+    }
+
+    /// That many more of the page's bytes have gone their way.
+    fn advance(&mut self, count: usize, permit: Option<Permit>) {
+        let whole = self.incoming.take_if(|incoming| {
+            incoming.offset += count;
+            incoming.offset == self.memory.page_bytes()
+        });
+        self.table.with(|shell, now| match (permit, whole) {
+            (Some(permit), Some(_)) => shell.nic.nic.finish(now, permit),
+            (Some(permit), None) => shell.nic.nic.release(now, permit),
+            (None, Some(Incoming { write, route: Route::Faults(page), .. })) => {
+                shell.nic.receive(now, self.number, Packet::Write(write, &page));
+                self.is_full = shell.nic.is_full();
+            }
+            (None, _) => {}
+        });
+    }
+}
+
+fn not_at_end(count: usize) -> io::Result<usize> {
+    if count == 0 { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(count) }
+}

@@ -1,0 +1,48 @@
+//! Sending pages of our pool to another's, under its ticket.
+//!
+//! [`SendQueue`] decides what leaves through which connection, and does no I/O. [`PageSender`] gives
+//! it sockets and threads.
+
+mod batch;
+mod queue;
+mod sender;
+
+use std::sync::Arc;
+
+use baton_pool::{Page, Ticket};
+
+use crate::verbs::Epoch;
+
+pub use queue::{Action, ConnectionId, SendQueue};
+pub use sender::PageSender;
+
+/// Chosen by the pool's owner, and never used again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TransferId(pub u64);
+
+/// A command for a transfer that has ended is ignored.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Command {
+    /// Connects if need be, so that the handshake is over when the first pages exist.
+    Open { id: TransferId, nic: Arc<str>, ticket: Ticket, epoch: Epoch },
+    /// Our pages for the ticket's next positions. They must stay pinned until an event frees them.
+    Send { id: TransferId, pages: Vec<Page> },
+    /// Drops the pages that have not begun to leave.
+    Cancel(TransferId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Event {
+    /// So many of its first pages have left. It comes every few megabytes.
+    Progress { id: TransferId, pages_sent: usize },
+    /// No thread reads any of its pages any more. It comes exactly once for each transfer.
+    Ended { id: TransferId, outcome: Outcome },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Outcome {
+    Sent,
+    Cancelled,
+    /// Its connection broke or stalled. Bytes may have been lost, or may still land.
+    Broken,
+}

@@ -1,0 +1,192 @@
+//! The send queue on real sockets: a task for each connection.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_runtime::{
+    Cipher, Connection, Driver, Purpose, Secret, Shell, fill_records, net, records_bytes,
+};
+use rustc_hash::FxHashMap;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
+use tokio::net::TcpStream;
+use tokio::sync::{Notify, oneshot};
+use tokio::task::yield_now;
+
+use super::batch::Batch;
+use super::queue::BATCH_BYTES;
+use super::{Action, Command, ConnectionId, Event, SendQueue};
+use crate::threads::{Mailbox, socket_thread};
+use crate::wire::Terms;
+use crate::{Encryption, Memory, SharedMemory, is_large};
+
+/// What is copied for the socket at a time. It should stay in the processor's cache.
+const STAGING_BYTES: usize = 384 << 10;
+
+/// Sends pages straight from a pool.
+#[derive(Clone)]
+pub struct PageSender {
+    driver: Driver<SenderShell>,
+    events: Arc<Mailbox<Event>>,
+}
+
+struct SenderShell {
+    queue: SendQueue,
+    memory: SharedMemory,
+    secret: Secret,
+    terms: Terms,
+    tasks: FxHashMap<ConnectionId, Task>,
+    events: Arc<Mailbox<Event>>,
+}
+
+/// Dropping it ends the task, which then reports its connection closed.
+struct Task {
+    has_work: Arc<Notify>,
+    _stop: oneshot::Sender<()>,
+}
+
+impl PageSender {
+    pub fn start(memory: SharedMemory, secret: Secret, encryption: Encryption) -> io::Result<Self> {
+        let (page_bytes, events) = (memory.page_bytes(), Arc::<Mailbox<_>>::default());
+        let driver = Driver::start(SenderShell {
+            queue: SendQueue::new(page_bytes),
+            memory,
+            secret,
+            terms: Terms { page_bytes, encryption },
+            tasks: FxHashMap::default(),
+            events: events.clone(),
+        })?;
+        Ok(Self { driver, events })
+    }
+
+    pub fn command(&self, command: Command) {
+        self.driver.with(|shell, now| shell.queue.command(now, command));
+    }
+
+    /// For one task to call, again and again.
+    pub async fn events(&self) -> Vec<Event> {
+        self.events.take().await
+    }
+
+    pub fn connections(&self) -> usize {
+        self.driver.inspect(|shell| shell.queue.connections())
+    }
+}
+
+impl Shell for SenderShell {
+    fn tick(&mut self, now: Duration) {
+        self.queue.tick(now);
+    }
+
+    fn settle(&mut self, _: Duration, driver: &Driver<Self>) -> Option<Duration> {
+        for action in Vec::from_iter(self.queue.actions()) {
+            match action {
+                Action::Connect(id, address) => self.connect(id, address, driver.clone()),
+                Action::Flush(id) => self.tasks.get(&id).map_or((), |it| it.has_work.notify_one()),
+                Action::Disconnect(id) => drop(self.tasks.remove(&id)),
+            }
+        }
+        self.events.post(self.queue.events());
+        self.queue.wake_at()
+    }
+}
+
+impl SenderShell {
+    fn connect(&mut self, id: ConnectionId, address: Arc<str>, driver: Driver<Self>) {
+        let (has_work, (stop, stopped)) = (Arc::new(Notify::new()), oneshot::channel());
+        self.tasks.insert(id, Task { has_work: has_work.clone(), _stop: stop });
+        let (memory, secret, terms) = (self.memory.clone(), self.secret.clone(), self.terms);
+        socket_thread(terms.page_bytes).spawn(async move {
+            let write = async {
+                let mut connection = net::dial(&address, &secret, Purpose::Writes).await?;
+                let agreed = terms.agree(&mut connection).await;
+                agreed.inspect_err(|error| net::report(&address, error))?;
+                let Connection { stream, session } = connection;
+                let cipher = (terms.encryption == Encryption::On).then_some(session.sending);
+                Writer { id, stream, cipher, memory, driver: &driver }.run(&has_work).await
+            };
+            tokio::select! {
+                _ = stopped => {}
+                _ = write => {}
+            }
+            // The writer has been dropped, and with it every use of the pool.
+            driver.with(|shell, _| {
+                shell.tasks.remove(&id);
+                shell.queue.closed(id);
+            });
+        });
+    }
+}
+
+struct Writer<'a> {
+    id: ConnectionId,
+    stream: TcpStream,
+    cipher: Option<Cipher>,
+    memory: SharedMemory,
+    driver: &'a Driver<SenderShell>,
+}
+
+impl Writer<'_> {
+    async fn run(mut self, has_work: &Notify) -> io::Result<()> {
+        loop {
+            tokio::select! {
+                () = has_work.notified() => {}
+                // A NIC says nothing after its terms, so this is the end of the connection.
+                end = self.stream.read_u8() => return end.map(drop),
+            }
+            // Not kept while idle, because a node may have hundreds of connections.
+            let mut staging = Vec::new();
+            let mut next = self.driver.inspect(|shell| shell.queue.take_batch(self.id));
+            while let Some(batch) = next {
+                if self.cipher.is_none() && is_large(batch.page_bytes) {
+                    self.write_from_pool(&batch).await?;
+                } else {
+                    self.write_staged(&batch, &mut staging).await?;
+                }
+                next = self.driver.with(|shell, now| {
+                    shell.queue.batch_left(now, self.id);
+                    shell.queue.take_batch(self.id)
+                });
+                if batch.len() >= BATCH_BYTES {
+                    yield_now().await;
+                }
+            }
+        }
+    }
+
+    async fn write_from_pool(&mut self, batch: &Batch) -> io::Result<()> {
+        let mut sent = 0;
+        while sent < batch.len() {
+            let send = || self.memory.send(&self.stream, batch.segments(sent));
+            sent += self.stream.async_io(Interest::WRITABLE, send).await?;
+            self.moved();
+        }
+        Ok(())
+    }
+
+    async fn write_staged(&mut self, batch: &Batch, staging: &mut Vec<u8>) -> io::Result<()> {
+        // In equal parts, so that no write is left with a few bytes.
+        let step = batch.len().div_ceil(batch.len().div_ceil(STAGING_BYTES));
+        for start in (0..batch.len()).step_by(step) {
+            let plain_bytes = step.min(batch.len() - start);
+            let copy = |offset, bytes: &mut [u8]| batch.copy(&self.memory, start + offset, bytes);
+            if let Some(cipher) = &mut self.cipher {
+                staging.resize(records_bytes(plain_bytes), 0);
+                fill_records(cipher, staging, copy);
+            } else {
+                staging.resize(plain_bytes, 0);
+                copy(0, staging);
+            }
+            let mut rest = staging.as_slice();
+            while !rest.is_empty() {
+                self.stream.write_buf(&mut rest).await?;
+                self.moved();
+            }
+        }
+        Ok(())
+    }
+
+    fn moved(&self) {
+        self.driver.with(|shell, now| shell.queue.moved(now, self.id));
+    }
+}

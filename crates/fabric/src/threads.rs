@@ -1,0 +1,127 @@
+//! The threads for work that grows with bytes. None starts before it is needed, because a test
+//! fleet puts hundreds of workers on one machine.
+
+use std::future::pending;
+use std::sync::{Arc, LazyLock};
+use std::{mem, thread};
+
+use parking_lot::Mutex;
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::Notify;
+
+use crate::{SharedMemory, is_large};
+
+/// A job runs on one thread, in order of arrival. Cut larger work into jobs of about this size.
+pub const JOB_BYTES: usize = 4 << 20;
+
+/// A job this small is done in the time that it takes to wake a thread and be woken in turn.
+const INLINE_BYTES_MAX: usize = 256 << 10;
+
+/// More would only wait for memory.
+const THREADS_MAX: usize = 8;
+
+static THREADS: LazyLock<usize> =
+    LazyLock::new(|| thread::available_parallelism().map_or(1, usize::from).min(THREADS_MAX));
+
+/// Only its blocking pool is used, which starts threads on demand and lets idle ones go.
+static JOBS: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut builder = Builder::new_current_thread();
+    builder.max_blocking_threads(*THREADS).thread_name("baton-pages");
+    builder.build().expect("a runtime with no drivers opens no file")
+});
+
+/// Runs jobs over the pool's pages: filling, sealing, checking.
+pub struct PageThreads<T> {
+    memory: SharedMemory,
+    finished: Arc<Mailbox<T>>,
+}
+
+impl<T: Send + 'static> PageThreads<T> {
+    pub fn new(memory: SharedMemory) -> Self {
+        Self { memory, finished: Arc::default() }
+    }
+
+    /// A small job is run at once, and its result returned. Any other's comes from
+    /// [`PageThreads::finished`], and its pages must stay pinned until then.
+    pub fn run(
+        &mut self,
+        bytes: usize,
+        job: impl FnOnce(&mut SharedMemory) -> T + Send + 'static,
+    ) -> Option<T> {
+        if bytes <= INLINE_BYTES_MAX {
+            return Some(job(&mut self.memory));
+        }
+        let Self { mut memory, finished } = self.clone();
+        JOBS.spawn_blocking(move || finished.post([job(&mut memory)]));
+        None
+    }
+
+    pub async fn finished(&self) -> Vec<T> {
+        self.finished.take().await
+    }
+}
+
+impl<T> Clone for PageThreads<T> {
+    fn clone(&self) -> Self {
+        Self { memory: self.memory.clone(), finished: self.finished.clone() }
+    }
+}
+
+/// Completions, for one reader. They are bounded by the work that the reader has started.
+pub(crate) struct Mailbox<T> {
+    items: Mutex<Vec<T>>,
+    filled: Notify,
+}
+
+impl<T> Mailbox<T> {
+    pub(crate) fn post(&self, new: impl IntoIterator<Item = T>) {
+        let mut items = self.items.lock();
+        items.extend(new);
+        if !items.is_empty() {
+            drop(items);
+            self.filled.notify_one();
+        }
+    }
+
+    pub(crate) async fn take(&self) -> Vec<T> {
+        loop {
+            let items = mem::take(&mut *self.items.lock());
+            if !items.is_empty() {
+                return items;
+            }
+            self.filled.notified().await;
+        }
+    }
+}
+
+impl<T> Default for Mailbox<T> {
+    fn default() -> Self {
+        Self { items: Mutex::default(), filled: Notify::new() }
+    }
+}
+
+/// Where a new connection's task runs: for small pages on the caller's thread, and for large ones
+/// on the socket thread that has the fewest.
+pub(crate) fn socket_thread(page_bytes: usize) -> Handle {
+    static STARTED: Mutex<Vec<Handle>> = Mutex::new(Vec::new());
+    if !is_large(page_bytes) {
+        return Handle::current();
+    }
+    let mut started = STARTED.lock();
+    if started.len() < *THREADS {
+        match start_socket_thread() {
+            Ok(handle) => started.push(handle),
+            Err(error) => tracing::warn!(%error, "cannot start a thread for pages"),
+        }
+    }
+    let quietest = started.iter().min_by_key(|handle| handle.metrics().num_alive_tasks());
+    quietest.cloned().unwrap_or_else(Handle::current)
+}
+
+fn start_socket_thread() -> std::io::Result<Handle> {
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let handle = runtime.handle().clone();
+    let serve = move || runtime.block_on(pending::<()>());
+    thread::Builder::new().name("baton-sockets".into()).spawn(serve)?;
+    Ok(handle)
+}
