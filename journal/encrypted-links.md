@@ -73,5 +73,17 @@ another, with up to 0.8 s between them.
 
 ## What it costs
 
+`baton bench --duration 70 --warmup 30 --drain 0 --seed 1`, with and without `--http2`, side by side on eight cores each of
+a quiet machine. Round 1 (a686986) alternated with the commit that added encryption (f7858f0). CPU of all servers, in µs a token:
+
+| | round 1 | encrypted | medians |
+|---|---|---|---|
+| HTTP/2 | 5.80; 6.70; 6.94 | 6.42; 6.64; 6.83 | × 0.99 |
+| HTTP/1.1 | 13.22; 13.79; 14.77 | 14.61; 14.27; 14.63 | × 1.06 |
+
+Both medians are inside round 1's own range, so these runs cannot tell the cost from noise, nor rule out a few percent.
+The NIC, which encrypts nothing, differed by as much: × 1.00 and × 1.04. Memory for a stream and the time to the first token did
+not move. A fleet with hundreds of links to a gateway has fewer tokens in each record, and was not measured.
+
 On a busy machine, encrypting and then decrypting a record took 0.49 µs for 200 bytes, 0.98 µs for 2,000 and 19 µs for 65,000.
 A handshake took 0.2 ms, both ends together.
