@@ -76,7 +76,7 @@ A queue needs a bound, and ours was age: what had waited 250 ms went ahead regar
 behind, it stopped taking turns. No run with the model's time got there. [The audit](../docs/audit.md) did, with no model time and
 1,500 long answers at one gateway, which is too few to count as crowded.
 
-| `audit/run saturated` | Late cancels | First token, p99 |
+| `tools/audit/run saturated` | Late cancels | First token, p99 |
 |---|---|---|
 | what is 250 ms old goes ahead (0632926), three runs | 1, 1 and 6, up to 318 ms | 0.4 s |
 | no bound at all | none outside the checker's own stalls | 2.7 s |

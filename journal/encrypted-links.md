@@ -50,7 +50,7 @@ So about half of these flips fail a request, where a flip on any other link only
 
 ## What the flips showed
 
-`baton chaos bit-flips` has [a relay](../crates/lab/src/fleet/relay.rs) on every link. The nodes needed no change for it,
+`baton chaos bit-flips` has [a relay](../tools/lab/src/fleet/relay.rs) on every link. The nodes needed no change for it,
 so it can be put around any release. Around round 1, with `--gateways 3 --prefill 2 --decode 3 --duration 8s` and seeds 1
 to 3, about 430 flips gave 84, 26 and 9 streams with a foreign token. Flips on the gateways' links also gave `conflict`,
 `too_large`, `integrity`, and one `cancelled` that nobody had asked for.

@@ -25,7 +25,7 @@ glibc then kept most of that. Resident MiB from 400 s to 500 s of that soak, one
 | jemalloc, preloaded, with one arena and a decay of 1 s | 1.5 to 1.6 | 31.0 | 85.2 |
 | **`malloc_trim` every second** | 1.0 | 25.0 | 84.3 |
 
-We took the trim ([`heap.rs`](../crates/fabric/src/heap.rs), 02c7531). It stops the process: on average for 0.1 ms in a NIC, 1 ms in
+We took the trim ([`heap.rs`](../crates/transport/src/heap.rs), 02c7531). It stops the process: on average for 0.1 ms in a NIC, 1 ms in
 this gateway and 2 ms in an overloaded one, whose longest took 9 ms of CPU. So a process rests for a thousand times as long as its
 last trim took, between 1 and 10 s. In a surge at a quarter of the whole fleet, with 9,000 streams at each gateway, its longest also took 9 ms.
 

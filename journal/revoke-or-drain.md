@@ -37,7 +37,7 @@ sooner, because it waits for nobody. And drain breaks bystanders: 746 in the pau
 Clients hardly see it. Short of overload, first-token p99 differs by about 15% at most, in either direction, and
 CPU by 3%. A broken transfer is simply done again, and drain's worst moment in `random`, 5,671 pages in
 quarantine on one machine, would be 2% of a full-sized pool. So drain is a fair fallback and not a trap. It is
-about seventy lines in `fabric/src/fence.rs`, plus prefill's end marker, and it serves EFA and UCX, which have
+about seventy lines in `transport/src/fence.rs`, plus prefill's end marker, and it serves EFA and UCX, which have
 no per-transfer keys. It stays, and every scenario runs under both.
 
 ## What we had wrong

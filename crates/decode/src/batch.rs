@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
-use baton_fabric::Memory;
 use baton_model::{Finish, PAGE_TOKENS, Word};
 use baton_pool::Live;
 use baton_protocol::{CallerId, Failure, Reply, Reserve, Run, Step};
+use baton_transport::Memory;
 
 use crate::node::{Decode, Owner};
 use crate::sequence::{BrokenSeal, Sequence};

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_fabric::{Memory, verbs::Command};
 use baton_model::{CONTEXT_TOKENS_MAX, PAGE_TOKENS, PageLayout, Profile, pages_for};
 use baton_pool::{Incarnation, Key, Pool};
 use baton_protocol::{AttemptId, Call, CallerId, Failure, Load, Priority, Refusal, Reply, Reserve};
+use baton_transport::{Memory, verbs::Command};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::batch::Batch;

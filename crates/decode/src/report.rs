@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use baton_fabric::Memory;
 use baton_pool::Page;
 use baton_protocol::Failure;
 use baton_runtime::{Histogram, Metrics};
+use baton_transport::Memory;
 use serde_json::{Value, json};
 
 use crate::Decode;

@@ -5,12 +5,12 @@
 
 use std::hint::black_box;
 
-use baton_fabric::Memory;
 use baton_model::{
     INITIAL_STATE, PAGE_TOKENS, PageLayout, Sample, Word, look_position, next_state,
 };
 use baton_pool::Page;
 use baton_protocol::seal::{self, Checksum, PromptDigest};
+use baton_transport::Memory;
 
 /// A page is not what it should be.
 #[derive(Debug)]

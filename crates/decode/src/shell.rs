@@ -4,10 +4,10 @@ use std::io;
 use std::time::Duration;
 
 use baton_cluster::{Callee, Callers};
-use baton_fabric::process::Setup;
-use baton_fabric::{Encryption, FenceKind, NicLink, NicReport, SharedMemory, verbs};
 use baton_protocol::{Call, CallerId, seal};
 use baton_runtime::{Driver, Metrics, Secret, Shell, admin::Admin};
+use baton_transport::process::Setup;
+use baton_transport::{Encryption, FenceKind, NicLink, NicReport, SharedMemory, verbs};
 use tokio::{net::TcpListener, process::Command};
 
 use crate::{Action, Decode, Settings};
@@ -34,7 +34,7 @@ pub struct DecodeShell {
 /// Keeps one NIC process running beside a decode node.
 pub struct NicKeeper {
     driver: Driver<DecodeShell>,
-    keeper: baton_fabric::NicKeeper,
+    keeper: baton_transport::NicKeeper,
 }
 
 pub fn start(options: Options) -> io::Result<(Driver<DecodeShell>, NicKeeper)> {
@@ -45,14 +45,14 @@ pub fn start(options: Options) -> io::Result<(Driver<DecodeShell>, NicKeeper)> {
     let decode = Decode::new(settings, memory.clone(), rand::random());
     let incarnation = decode.pool().incarnation();
     let setup = Setup { incarnation, page_bytes, fence, secret, encryption };
-    let (nic, keeper) = baton_fabric::NicKeeper::new(setup, &memory, nic_listener.into_std()?)?;
+    let (nic, keeper) = baton_transport::NicKeeper::new(setup, &memory, nic_listener.into_std()?)?;
     let shell = DecodeShell { decode, callers: Callers::default(), nic: Some(nic), allow_faults };
     let driver = Driver::start(shell)?;
     Ok((driver.clone(), NicKeeper { driver, keeper }))
 }
 
 impl NicKeeper {
-    /// See [`baton_fabric::NicKeeper::run`].
+    /// See [`baton_transport::NicKeeper::run`].
     pub async fn run(self, command: impl Fn() -> Command, started: impl Fn(u32)) -> io::Result<()> {
         let report = |report| {
             self.driver.with(|shell, now| match report {

@@ -4,11 +4,11 @@
 
 use std::time::Duration;
 
-use baton_fabric::Memory;
-use baton_fabric::verbs::{Command, Event, Sender};
 use baton_model::pages_for;
 use baton_pool::{Key, Proof, Transfer};
 use baton_protocol::{CallerId, Destination, Failure, Refusal, Reply, Reserve};
+use baton_transport::Memory;
+use baton_transport::verbs::{Command, Event, Sender};
 use rand::Rng;
 
 use crate::node::{Action, Decode, Owner};

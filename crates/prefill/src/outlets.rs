@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_fabric::verbs::Epoch;
-use baton_fabric::wire::{Packet, Write};
 use baton_pool::Incarnation;
 use baton_protocol::{Destination, Failure, Reply};
+use baton_transport::verbs::Epoch;
+use baton_transport::wire::{Packet, Write};
 use rustc_hash::FxHashMap;
 
 use crate::node::{Action, JobId, Prefill};

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_cluster::{Callee, Callers};
-use baton_fabric::{Encryption, wire::Terms};
 use baton_protocol::{Call, CallerId, seal};
 use baton_runtime::{Driver, Metrics, Purpose, Secret, Shell, admin::Admin, encrypt_records, net};
+use baton_transport::{Encryption, wire::Terms};
 use rustc_hash::FxHashMap;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::{sync::Notify, task::AbortHandle};

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_fabric::verbs::Epoch;
 use baton_model::{Finish, TokenId, Word};
 use baton_pool::Ticket;
+use baton_transport::verbs::Epoch;
 use serde::{Deserialize, Serialize};
 
 use crate::seal::PromptDigest;

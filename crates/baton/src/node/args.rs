@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use baton_cluster::membership::Endpoint;
-use baton_fabric::{Encryption, FenceKind};
 use baton_gateway::otlp::Collector;
 use baton_model::{PageLayout, Profile};
+use baton_transport::{Encryption, FenceKind};
 
 use super::address::Advertised;
 use super::log;

@@ -20,7 +20,7 @@ pub fn nic() -> Result<()> {
     run(true, async {
         // A supervisor may signal a whole group. The NIC must serve until its decode has drained.
         let _ignored = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-        Ok(baton_fabric::process::run().await?)
+        Ok(baton_transport::process::run().await?)
     })
 }
 

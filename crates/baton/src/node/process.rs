@@ -35,7 +35,7 @@ pub(super) fn run(dies_with_parent: bool, node: impl Future<Output = Result<()>>
     let files = process::getrlimit(Resource::Nofile);
     _ = process::setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
     let runtime = Builder::new_current_thread().enable_all().build()?;
-    runtime.spawn(baton_fabric::heap::keep_trimmed());
+    runtime.spawn(baton_transport::heap::keep_trimmed());
     let outcome = runtime.block_on(node);
     // A look-up of a host name cannot be interrupted, and must not hold up the exit.
     runtime.shutdown_background();

@@ -7,12 +7,12 @@ use std::sync::mpsc;
 use std::thread::sleep;
 use std::time::Duration;
 
-use baton_fabric::wire::{self, Encryption, Packet, Terms};
 use baton_lab::fleet::call_admin;
 use baton_model::PageLayout;
 use baton_protocol::seal::{PromptDigest, sealed_bytes};
 use baton_protocol::{AttemptId, Call, Destination, NodeId, Priority, Reply, Reserve};
 use baton_runtime::{Link, Purpose, Secret, encode_frame, encrypt_records, net};
+use baton_transport::wire::{self, Encryption, Packet, Terms};
 use serde_json::json;
 use tempfile::NamedTempFile;
 use tokio::io::AsyncWriteExt;

@@ -10,7 +10,7 @@ use super::wait_for;
 
 pub const DEPLOY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
 
-/// The path of a program from `xtask/requirements.txt`.
+/// The path of a program from `tools/xtask/requirements.txt`.
 #[track_caller]
 pub fn installed(program: &str) -> String {
     let path = format!("{}/../../target/venv/bin/{program}", env!("CARGO_MANIFEST_DIR"));

@@ -1,0 +1,268 @@
+//! Runs a scenario to its end, and says what went wrong.
+//!
+//! The lab's checker holds the records to the promises, as it would a real fleet's. What is added
+//! here is what only a simulation knows: whether each error had a cause, and what the nodes hold.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use baton_lab::check::{Checker, Promise, RECLAIM_LIMIT, Reclaim, Status};
+use baton_lab::record::{Connection, ErrorCode, Fate, Outcome, Record};
+use baton_lab::traffic::{CancelBy, Conduct, Part, Plan, PlanId, Speaker, Tenant};
+use baton_model::pages_for;
+use baton_protocol::Role;
+use baton_transport::FenceKind;
+
+use crate::clients::{Clients, Script};
+use crate::faults::{Fault, Harm};
+use crate::world::{WAIT_STEP, World};
+use crate::{Hits, Scenario};
+
+/// Revoking waits for nobody, so it is held to much less than the promise allows.
+const REVOKE_RECLAIM_LIMIT: Duration = Duration::from_secs(2);
+
+/// For a pool of four pages to serve all that queued up for it.
+const FINISH_LIMIT: Duration = Duration::from_secs(600);
+
+/// From the last fault until every link should be back: a dial's timeout, and a redial.
+pub(crate) const RECOVERY: Duration = Duration::from_secs(6);
+
+/// A second short of the minute for which an ID must be remembered.
+const ID_MEMORY: Duration = Duration::from_secs(59);
+
+/// How many readers a request may have before one is superseded.
+const READERS_MAX: usize = 8;
+
+/// What came of a scenario.
+pub struct Run {
+    pub checker: Checker,
+    pub hits: Hits,
+    pub requests: usize,
+    /// The same for the same seed, and almost surely for nothing else.
+    pub fingerprint: u64,
+    /// Empty if all was well.
+    pub problems: Vec<String>,
+}
+
+impl Scenario {
+    /// With `logs`, prints every event. A broken invariant, in a node or in its memory, panics.
+    pub fn run(&self, logs: bool) -> Run {
+        let mut world =
+            World::new(self.seed, self.setup, Clients::new(self.setup.gateways, Range::default()));
+        (world.logs, world.clients.keeps_records) = (logs, true);
+        world.clients.add(self.scripts.clone().into_iter(), &mut world.network);
+        self.faults.iter().for_each(|fault| world.plan(fault.clone()));
+
+        let healed_at = self.faults.iter().map(Fault::healed_at).max().unwrap_or_default();
+        let last_due = self.scripts.last().map_or(Duration::ZERO, |script| script.plan.due);
+        world.run_until(healed_at);
+        let reclaim = world.await_clients(last_due);
+        world.clients.give_up(world.now());
+        let records = std::mem::take(&mut world.clients.tally.records);
+
+        let mut problems = world.await_idle();
+        world.run_until(healed_at + RECOVERY);
+        problems.extend(self.probe(&mut world));
+        problems.extend(world.await_idle());
+        if self.setup.fence == FenceKind::Revoke && reclaim.after > REVOKE_RECLAIM_LIMIT {
+            problems.push(format!("revoking took too long: {reclaim:?}"));
+        }
+        let hits = world.hits();
+        // A write that a flipped bit misdirects spoils two pages: the one it hits, and its own.
+        if hits.seal_failures > 2 * hits.page_bits_flipped {
+            problems.push("a seal failed, so a fence did".into());
+        }
+        let checker = self.check(&records, reclaim, &mut problems);
+        Run { checker, hits, requests: records.len(), fingerprint: world.fingerprint, problems }
+    }
+
+    fn check(&self, records: &[Record], reclaim: Reclaim, problems: &mut Vec<String>) -> Checker {
+        let outages = self.faults.iter().filter_map(|fault| fault.outage(&self.setup));
+        let mut checker = Checker::excusing(outages.collect());
+        // `cancels` gets the connections that a partly excused cancel must still end, and `calm`
+        // the requests that met no fault. So an excuse takes nothing else from `checker`.
+        let (mut cancels, mut calm) = (checker.clone(), checker.clone());
+        checker.reclaim = Some(reclaim);
+        for record in records {
+            let rivals: Vec<_> = records.iter().filter(|it| self.clash(record, it)).collect();
+            self.find_causes(record, &rivals, records, problems);
+            let bound = self.bound_by_cancel(record);
+            let mut whole = without_clashes(record, !rivals.is_empty());
+            if bound.connections.len() < whole.connections.len() {
+                whole.cancel.iter_mut().for_each(|cancel| cancel.status = None);
+                cancels.add(&bound);
+            }
+            checker.add(&whole);
+            if record.connections.iter().all(|it| self.faults_in(it.sent..it.ended).count() == 0) {
+                calm.add(&whole);
+            }
+        }
+
+        use Promise::{P1, P2, P3, P4, P5};
+        let mut duties = [P1, P2, P3, P4].map(|promise| (&checker, promise)).to_vec();
+        // No first token can come while a fault stops every transfer. Busy still must.
+        duties.extend([(&cancels, P2), (&calm, P5)]);
+        duties.extend((checker.busy.over > 0).then_some((&checker, P5)));
+        for (checker, promise) in duties {
+            let verdict = checker.verdict(promise);
+            if verdict.status == Status::Broken {
+                problems.push(format!("{verdict}: {:?}", verdict.example(&checker.examples)));
+            }
+        }
+        checker
+    }
+
+    /// `rivals` are the records with the same ID and another body.
+    fn find_causes(
+        &self,
+        record: &Record,
+        rivals: &[&Record],
+        all: &[Record],
+        problems: &mut Vec<String>,
+    ) {
+        for connection in &record.connections {
+            if !self.may_end_so(record, connection, rivals, all) {
+                problems.push(format!("{:?} without cause: {record:?}", connection.outcome));
+            }
+        }
+        if let Some(rival) = rivals.iter().find(|it| self.was_let_in_beside(record, it)) {
+            problems.push(format!("one ID had two bodies: {record:?} after {rival:?}"));
+        }
+        if record.cancel.is_some_and(|it| it.status != Some(200) && !self.may_fail(it)) {
+            problems.push(format!("a cancel failed without cause: {record:?}"));
+        }
+    }
+
+    /// Whatever else befalls a request that has been admitted, it only pauses.
+    fn may_end_so(
+        &self,
+        record: &Record,
+        connection: &Connection,
+        rivals: &[&Record],
+        all: &[Record],
+    ) -> bool {
+        let Outcome::Error(code) = connection.outcome else {
+            return !matches!(connection.outcome, Outcome::Open | Outcome::Malformed);
+        };
+        let mut faults = self.faults_in(connection.sent..connection.ended);
+        match code {
+            ErrorCode::Busy => {
+                connection.tokens == 0
+                    && (faults.next().is_some() || self.was_loaded(connection, all))
+            }
+            ErrorCode::Integrity => faults.any(|fault| fault.damages_pages(&self.setup)),
+            ErrorCode::Unavailable => faults.any(|fault| {
+                connection.tokens == 0
+                    || matches!(fault.harm, Harm::Drain(it) if it.0 == connection.gateway)
+            }),
+            ErrorCode::Timeout => {
+                record.conduct.timeout.is_some_and(|it| connection.ended >= connection.sent + it)
+            }
+            ErrorCode::Cancelled => rivals.iter().chain([&record]).any(|it| it.cancel.is_some()),
+            ErrorCode::Conflict => !rivals.is_empty() && connection.tokens == 0,
+            ErrorCode::Superseded => record.connections.len() > READERS_MAX,
+            ErrorCode::TooLarge => {
+                let tokens = record.prompt_tokens + self.script(record).plan.max_tokens - 1;
+                pages_for(tokens as usize) > self.setup.decode_pages as usize
+            }
+            _ => false,
+        }
+    }
+
+    /// With nothing wrong, an ID that has given one body tokens gives none to another for a minute.
+    fn was_let_in_beside(&self, record: &Record, rival: &Record) -> bool {
+        let Some(known_from) = rival.first_token().filter(|_| self.faults.is_empty()) else {
+            return false;
+        };
+        let known = known_from..known_from + ID_MEMORY;
+        known.contains(&record.due) && record.first_token().is_some_and(|at| known.contains(&at))
+    }
+
+    pub(crate) fn script(&self, record: &Record) -> &Script {
+        &self.scripts[record.id.0 as usize]
+    }
+
+    fn clash(&self, one: &Record, other: &Record) -> bool {
+        one.id != other.id
+            && one.tenant == other.tenant
+            && self.script(one).request_id == self.script(other).request_id
+    }
+
+    /// A fleet that has healed must serve a request, and then a cancel, at every gateway.
+    fn probe(&self, world: &mut World) -> Vec<String> {
+        let cancel = Some((Duration::ZERO, CancelBy::Api));
+        // Cancels go last, as the pages that they quarantine may be the whole pool.
+        let everywhere =
+            |cancel| self.setup.with_role(Role::Gateway).map(move |gateway| (gateway, cancel));
+        for (gateway, cancel) in everywhere(None).chain(everywhere(cancel)) {
+            let plan = Plan {
+                id: PlanId(u64::MAX - world.clients.tally.records.len() as u64),
+                due: world.now(),
+                tenant: Tenant(0),
+                prompt: vec![Part::Role(Speaker::User)],
+                max_tokens: 1,
+                ignore_eos: true,
+                conduct: Conduct { cancel, ..Conduct::default() },
+            };
+            let script = Script { gateway: Some(gateway), ..plan.into() };
+            world.clients.add([script].into_iter(), &mut world.network);
+            world.wait(RECOVERY, |world| world.clients.are_done());
+            world.clients.give_up(world.now());
+        }
+        let went_well = |record: &&Record| match record.cancel {
+            Some(cancel) => cancel.status == Some(200),
+            None => record.fate() == Fate::Complete && record.flaws().next().is_none(),
+        };
+        let failed = world.clients.tally.records.iter().filter(|record| !went_well(record));
+        failed.map(|record| format!("the fleet did not recover: {record:?}")).collect()
+    }
+}
+
+/// The checker takes a conflict for a refused retry, as it cannot know of another body.
+fn without_clashes(record: &Record, has_rivals: bool) -> Record {
+    let mut record = record.clone();
+    for connection in &mut record.connections {
+        if has_rivals && connection.outcome == Outcome::Error(ErrorCode::Conflict) {
+            connection.outcome = Outcome::Error(ErrorCode::Other);
+        }
+    }
+    record
+}
+
+impl World {
+    /// Runs from the healing until the clients are done. Every page is timed from the healing or,
+    /// if it came later, from its entering quarantine. Once the last request is due, the whole
+    /// quarantine must also empty in time.
+    pub(crate) fn await_clients(&mut self, last_due: Duration) -> Reclaim {
+        let (healed_at, mut longest) = (self.now(), Duration::ZERO);
+        let mut watch = |world: &Self| {
+            longest = longest.max(world.longest_quarantine().min(world.now() - healed_at));
+        };
+        while self.now() < last_due {
+            self.run_until(last_due.min(self.now() + WAIT_STEP));
+            watch(self);
+        }
+        let emptied_after = self.wait(RECLAIM_LIMIT, |world| {
+            watch(world);
+            world.pages_quarantined() == 0
+        });
+        let pages_left = self.pages_quarantined();
+        self.wait(FINISH_LIMIT, |world| {
+            watch(world);
+            world.clients.are_done()
+        });
+        Reclaim { pages_left, after: emptied_after.max(longest) }
+    }
+
+    pub(crate) fn await_reclaim(&mut self) -> Reclaim {
+        let after = self.wait(RECLAIM_LIMIT, |world| world.pages_quarantined() == 0);
+        Reclaim { pages_left: self.pages_quarantined(), after }
+    }
+
+    /// With no client left, every node must let go of everything. Names those that do not.
+    pub(crate) fn await_idle(&mut self) -> Vec<String> {
+        self.wait(RECLAIM_LIMIT, |world| world.shells().all(|(_, it)| it.leftovers().is_none()));
+        let leftovers = self.shells().filter_map(|(member, it)| Some((member, it.leftovers()?)));
+        leftovers.map(|(member, what)| format!("{} still holds {what}", member.name)).collect()
+    }
+}

@@ -1,0 +1,38 @@
+//! The production state machines on a simulated clock, network and NIC.
+//!
+//! ```text
+//! seed ─▶ Scenario ─▶ World: clients ⇄ shells(Gateway, Prefill, Decode, FaultyNic) ⇄ network
+//!                       └─▶ the lab's checker, the memory's assertions, and the state at the end
+//! ```
+//!
+//! One thread takes events from one queue, and all chance comes from the seed, so a run replays
+//! exactly.
+//!
+//! Read `scenario` for what a seed does, `world` for how it runs, and `judge` for what fails it.
+//! `fleet` puts realistic traffic on the same kind of world, and scores it instead.
+
+mod agenda;
+pub mod cli;
+mod clients;
+mod excuses;
+mod faults;
+mod fleet;
+mod hits;
+mod judge;
+mod load;
+mod memory;
+mod network;
+mod processes;
+#[cfg(test)]
+mod regressions;
+pub mod rig;
+mod scenario;
+mod setup;
+mod shells;
+mod sweep;
+mod world;
+
+pub use hits::Hits;
+pub use judge::Run;
+pub use scenario::{BIT_FLIP_SEEDS_FROM, Scenario};
+pub use sweep::{Sweep, sweep};

@@ -1,0 +1,109 @@
+//! A pool's memory that knows who may touch each page, and crashes the run if anyone else does.
+
+use std::sync::Arc;
+
+use baton_pool::{Page, Pool};
+use baton_transport::Memory;
+use parking_lot::Mutex;
+
+/// Before each page's bytes: the generation of its last write, and who has had it since.
+const STAMP_BYTES: usize = 16;
+
+/// The low byte of a stamp. A stamp of zero is a page that nobody has touched.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Party {
+    Nic = 1,
+    Decode,
+}
+
+/// One party's mapping of the pool.
+pub(crate) struct CheckedMemory {
+    party: Party,
+    pages: usize,
+    page_bytes: usize,
+    /// If not, it is plain memory, and stray writes are left to the seals.
+    is_checked: bool,
+    shared: Arc<Mutex<Shared>>,
+}
+
+#[derive(Default)]
+struct Shared {
+    /// Grows with use, so that thousands of mostly empty pools fit in one machine.
+    slots: Vec<u8>,
+    /// What the NIC has written since the last audit.
+    unaudited: Vec<Page>,
+}
+
+impl CheckedMemory {
+    /// Fresh memory, as decode maps it.
+    pub(crate) fn new(pages: u32, page_bytes: usize, is_checked: bool) -> Self {
+        Self {
+            party: Party::Decode,
+            pages: pages as usize,
+            page_bytes,
+            is_checked,
+            shared: Arc::default(),
+        }
+    }
+
+    pub(crate) fn for_decode(&self) -> Self {
+        Self { party: Party::Decode, shared: self.shared.clone(), ..*self }
+    }
+
+    pub(crate) fn for_nic(&self) -> Self {
+        Self { party: Party::Nic, shared: self.shared.clone(), ..*self }
+    }
+
+    /// Holds the NIC's latest writes against the pool's books. Call it before decode hears of them.
+    pub(crate) fn audit(&self, pool: &Pool) {
+        for page in self.shared.lock().unaudited.drain(..) {
+            let current = pool.generation(page.id);
+            assert!(current == page.generation, "a stale write: to {page:?}, now at {current:?}");
+        }
+    }
+
+    /// Stamps the page as this party's, and passes on its bytes.
+    fn touch(&self, page: Page, is_write: bool, access: impl FnOnce(&mut [u8])) {
+        assert!((page.id.0 as usize) < self.pages, "no such page");
+        let (slots, slot_bytes) = (&mut self.shared.lock().slots, STAMP_BYTES + self.page_bytes);
+        let start = page.id.0 as usize * slot_bytes;
+        if slots.len() < start + slot_bytes {
+            slots.resize(start + slot_bytes, 0);
+        }
+        let (stamp, bytes) = slots[start..][..slot_bytes].split_first_chunk_mut().expect("it fits");
+        if !self.is_checked {
+            return access(bytes);
+        }
+        let last = u128::from_le_bytes(*stamp);
+        let ours = u128::from(page.generation.0) << 8 | self.party as u128;
+
+        // Stamps only rise. Decode's is above the NIC's, so a page is live from decode's first look.
+        let is_same_generation = last != 0 && last >> 8 == ours >> 8;
+        assert!(ours >= last || is_same_generation, "a stale write or read: {page:?} was reused");
+        assert!(ours >= last, "a stale write: to {page:?}, which is live");
+        assert!(is_write || is_same_generation, "{page:?} was read before it was written");
+        *stamp = ours.to_le_bytes();
+        access(bytes);
+    }
+}
+
+impl Memory for CheckedMemory {
+    fn pages(&self) -> usize {
+        self.pages
+    }
+
+    fn page_bytes(&self) -> usize {
+        self.page_bytes
+    }
+
+    fn read(&self, page: Page, offset: usize, copy: &mut [u8]) {
+        self.touch(page, false, |bytes| copy.copy_from_slice(&bytes[offset..][..copy.len()]));
+    }
+
+    fn write(&mut self, page: Page, offset: usize, new: &[u8]) {
+        self.touch(page, true, |bytes| bytes[offset..][..new.len()].copy_from_slice(new));
+        if self.party == Party::Nic && self.is_checked {
+            self.shared.lock().unaudited.push(page);
+        }
+    }
+}

@@ -1,0 +1,312 @@
+//! Connections that behave as TCP's do. What arrives, arrives in order and once. But it may be
+//! late, the tail may be lost with the connection, and the two ends may disagree on whether it is up.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::time::Duration;
+
+use baton_protocol::{Call, Reply};
+use baton_transport::verbs;
+use rand::Rng;
+
+use super::Network;
+use crate::agenda::{Event, ProcessId};
+use crate::shells::Input;
+
+/// As the runtime sets them.
+const DIAL_MAX: Duration = Duration::from_secs(3);
+const SILENCE_MAX: Duration = Duration::from_secs(5);
+
+/// As the kernel does.
+const RETRANSMIT_MIN: Duration = Duration::from_millis(200);
+const SYN_RETRANSMIT: Duration = Duration::from_secs(1);
+
+/// How often a dial that waits in a backlog looks for a process to accept it.
+const BACKLOG_POLL: Duration = Duration::from_millis(10);
+
+/// One end of a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Socket(usize);
+
+impl Socket {
+    /// The two ends are made together, so their numbers differ in the last bit.
+    fn peer(self) -> Self {
+        Self(self.0 ^ 1)
+    }
+}
+
+#[derive(Debug)]
+pub(crate) enum Frame {
+    /// To the end that was dialled.
+    Accepted,
+    /// To the end that dialled.
+    Connected,
+    Call(Call),
+    Reply(Reply),
+    Bytes(Vec<u8>),
+    Command(verbs::Command),
+    Event(verbs::Event),
+    Ended {
+        refused: bool,
+    },
+}
+
+/// What the kernel keeps for a socket.
+pub(super) struct End {
+    process: ProcessId,
+    is_open: bool,
+    has_heard: bool,
+    /// On its way here, with the time at which each is due.
+    incoming: VecDeque<(Duration, Frame)>,
+    unread_bytes: usize,
+}
+
+/// How a process answers a dial.
+pub(crate) enum Listener {
+    Accepts,
+    /// The port is open, but nobody is taking connections from it just now.
+    Waits,
+    Refuses,
+}
+
+impl Network {
+    pub(crate) fn owner(&self, socket: Socket) -> ProcessId {
+        self.ends[socket.0].process
+    }
+
+    pub(crate) fn far_end(&self, socket: Socket) -> ProcessId {
+        self.owner(socket.peer())
+    }
+
+    /// The dialler hears [`Frame::Connected`] or [`Frame::Ended`].
+    pub(crate) fn dial(&mut self, from: ProcessId, address: &str) -> Socket {
+        let socket = self.connection(from, self.addresses[address]);
+        let trip = self.trip();
+        self.agenda.after(trip, Event::Dial { socket, began: self.now() });
+        socket
+    }
+
+    /// A connection within one machine, with both its ends.
+    pub(crate) fn pair(&mut self, one: ProcessId, other: ProcessId) -> (Socket, Socket) {
+        let socket = self.connection(one, other);
+        self.open(socket.peer());
+        (socket, socket.peer())
+    }
+
+    /// Called again and again, until the dialler has heard something or has given up.
+    pub(crate) fn answer(&mut self, socket: Socket, began: Duration, listener: Listener) {
+        let is_cut = self.is_cut(socket) || self.is_cut(socket.peer());
+        let reply = |network: &mut Self, frame| {
+            network.carry(socket, frame);
+            // The reply may be lost too.
+            network.agenda.at(began + DIAL_MAX, Event::Dial { socket, began });
+        };
+        match listener {
+            _ if !self.ends[socket.0].is_open || self.ends[socket.0].has_heard => {}
+            _ if self.now() - began >= DIAL_MAX => self.abort(socket),
+            _ if is_cut => self.agenda.after(SYN_RETRANSMIT, Event::Dial { socket, began }),
+            Listener::Waits => self.agenda.after(BACKLOG_POLL, Event::Dial { socket, began }),
+            Listener::Refuses => reply(self, Frame::Ended { refused: true }),
+            Listener::Accepts => {
+                self.open(socket.peer());
+                self.carry(socket.peer(), Frame::Accepted);
+                reply(self, Frame::Connected);
+            }
+        }
+    }
+
+    pub(crate) fn send(&mut self, socket: Socket, frame: Frame) {
+        if self.ends[socket.0].is_open {
+            self.carry(socket.peer(), frame);
+        }
+    }
+
+    /// False if the sender must now wait for [`Input::Writable`].
+    pub(crate) fn send_bytes(&mut self, socket: Socket, bytes: Vec<u8>) -> bool {
+        if bytes.len() <= self.conditions.segment_bytes {
+            self.send(socket, Frame::Bytes(bytes));
+        } else {
+            let segments = bytes.chunks(self.conditions.segment_bytes);
+            segments.for_each(|segment| self.send(socket, Frame::Bytes(segment.to_vec())));
+        }
+        self.ends[socket.0].is_open
+            && self.ends[socket.peer().0].unread_bytes < self.conditions.window_bytes
+    }
+
+    /// The next frame that is due. After None, an [`Event::Arrival`] follows if there are more.
+    pub(crate) fn receive(&mut self, socket: Socket) -> Option<Frame> {
+        let (now, &(due, _)) = (self.now(), self.ends[socket.0].incoming.front()?);
+        if due > now {
+            self.agenda.at(due, Event::Arrival(socket));
+            return None;
+        }
+        if self.is_cut(socket) {
+            self.retransmit(socket, now - due);
+            return None;
+        }
+        let end = &mut self.ends[socket.0];
+        if !end.is_open {
+            // This is how an end that was never told finds out.
+            mem::take(&mut end.incoming);
+            self.close_quietly(socket);
+            self.tell_of_end(socket);
+            return None;
+        }
+        let (_, frame) = end.incoming.pop_front()?;
+        end.has_heard = true;
+        match &frame {
+            Frame::Bytes(bytes) => {
+                let was_full = end.unread_bytes >= self.conditions.window_bytes;
+                end.unread_bytes -= bytes.len();
+                if was_full && end.unread_bytes < self.conditions.window_bytes {
+                    let trip = self.trip();
+                    self.post(self.far_end(socket), trip, Input::Writable(socket.peer()));
+                }
+            }
+            Frame::Ended { .. } => self.close_quietly(socket),
+            _ => {}
+        }
+        Some(if self.is_hit_by_noise(socket) { self.flip_a_bit(socket, frame) } else { frame })
+    }
+
+    fn is_hit_by_noise(&mut self, socket: Socket) -> bool {
+        let now = self.now();
+        let [here, there] = [socket, socket.peer()].map(|end| self.machine(self.owner(end)));
+        self.noise.iter().any(|noise| {
+            now < noise.until
+                && (noise.machine == here) != (noise.machine == there)
+                && self.random.random_ratio(1, noise.one_in)
+        })
+    }
+
+    fn flip_a_bit(&mut self, socket: Socket, frame: Frame) -> Frame {
+        match frame {
+            // These are authenticated, so the receiver ends the link and reads no further.
+            Frame::Call(_) | Frame::Reply(_) => {
+                self.hits.frames_damaged += 1;
+                self.close(socket);
+                Frame::Ended { refused: false }
+            }
+            Frame::Bytes(mut bytes) => {
+                self.hits.page_bits_flipped += 1;
+                let bit = self.random.random_range(..8 * bytes.len());
+                bytes[bit / 8] ^= 1 << (bit % 8);
+                Frame::Bytes(bytes)
+            }
+            _ => frame,
+        }
+    }
+
+    /// What was sent may all arrive, or its tail may be lost.
+    pub(crate) fn close(&mut self, socket: Socket) {
+        if !self.ends[socket.0].is_open {
+            return;
+        }
+        self.close_quietly(socket);
+        let sent = &mut self.ends[socket.peer().0].incoming;
+        if self.random.random() {
+            sent.truncate(self.random.random_range(0..=sent.len()));
+        }
+        self.tell_of_end(socket);
+    }
+
+    /// Closes the socket under its owner, which hears of it as it would of a failure.
+    pub(crate) fn reset(&mut self, socket: Socket) {
+        if self.ends[socket.0].is_open {
+            self.close(socket);
+            self.tell_owner(socket);
+        }
+    }
+
+    /// Resets about half of the process's connections to other machines.
+    pub(crate) fn reset_some(&mut self, process: ProcessId) {
+        for socket in self.hosts[process.0].sockets.clone() {
+            if !self.is_local(socket) && self.random.random() {
+                self.reset(socket);
+            }
+        }
+    }
+
+    fn connection(&mut self, from: ProcessId, to: ProcessId) -> Socket {
+        let socket = Socket(self.ends.len());
+        let end = |process| End {
+            process,
+            is_open: false,
+            has_heard: false,
+            incoming: VecDeque::new(),
+            unread_bytes: 0,
+        };
+        self.ends.extend([end(from), end(to)]);
+        self.open(socket);
+        socket
+    }
+
+    fn open(&mut self, socket: Socket) {
+        self.ends[socket.0].is_open = true;
+        let host = &mut self.hosts[self.ends[socket.0].process.0];
+        host.sockets.insert(socket);
+        host.sockets_max = host.sockets_max.max(host.sockets.len());
+    }
+
+    fn close_quietly(&mut self, socket: Socket) {
+        self.ends[socket.0].is_open = false;
+        self.hosts[self.ends[socket.0].process.0].sockets.remove(&socket);
+    }
+
+    fn tell_of_end(&mut self, socket: Socket) {
+        if self.ends[socket.peer().0].is_open {
+            self.carry(socket.peer(), Frame::Ended { refused: false });
+        }
+    }
+
+    fn tell_owner(&mut self, socket: Socket) {
+        let (ended, delay) = (Frame::Ended { refused: false }, self.jitter());
+        self.post(self.owner(socket), delay, Input::Frame(socket, ended));
+    }
+
+    /// The kernel gives up, and the other end is never told.
+    fn abort(&mut self, socket: Socket) {
+        mem::take(&mut self.ends[socket.peer().0].incoming);
+        if self.ends[socket.0].is_open {
+            self.close_quietly(socket);
+            self.tell_owner(socket);
+        }
+    }
+
+    fn retransmit(&mut self, to: Socket, overdue: Duration) {
+        if overdue >= SILENCE_MAX {
+            return self.abort(to.peer());
+        }
+        let backoff = overdue.max(RETRANSMIT_MIN).min(SILENCE_MAX - overdue);
+        self.agenda.after(backoff, Event::Arrival(to));
+    }
+
+    fn carry(&mut self, to: Socket, frame: Frame) {
+        let mut leaves = self.now();
+        if let Frame::Bytes(bytes) = &frame {
+            let nanoseconds = bytes.len() as u64 * 1_000_000_000 / self.conditions.bytes_per_s;
+            let host = &mut self.hosts[self.ends[to.peer().0].process.0];
+            leaves = leaves.max(host.sending_until) + Duration::from_nanos(nanoseconds);
+            host.sending_until = leaves;
+            self.ends[to.0].unread_bytes += bytes.len();
+        }
+        let due = leaves + if self.is_local(to) { self.jitter() } else { self.trip() };
+        let incoming = &mut self.ends[to.0].incoming;
+        if incoming.is_empty() {
+            self.agenda.at(due, Event::Arrival(to));
+        }
+        incoming.push_back((due, frame));
+    }
+
+    fn is_local(&self, socket: Socket) -> bool {
+        self.machine(self.owner(socket)) == self.machine(self.far_end(socket))
+    }
+
+    fn is_cut(&self, to: Socket) -> bool {
+        self.cuts.iter().any(|cut| {
+            self.now() < cut.until
+                && cut.to.contains(&self.machine(self.owner(to)))
+                && cut.from.contains(&self.machine(self.far_end(to)))
+        })
+    }
+}

@@ -1,0 +1,207 @@
+//! Bugs that seeds found. What a seed does drifts as the nodes change, so each is set out by hand.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use baton_decode::Sabotage;
+use baton_gateway::{Action, ClientId, Gateway};
+use baton_lab::record::Cancel;
+use baton_lab::traffic::{self, CancelBy, Conduct, Part, Plan, PlanId, Speaker};
+use baton_model::{PageLayout, Profile};
+use baton_protocol::{Member, RequestKey, Role, Tenant};
+use baton_transport::{FaultKind, FenceKind};
+
+use crate::Scenario;
+use crate::agenda::ProcessId;
+use crate::clients::Clients;
+use crate::faults::{Fault, Harm};
+use crate::network::Conditions;
+use crate::setup::Setup;
+use crate::world::World;
+
+const GATEWAY: ProcessId = ProcessId(0);
+const OTHER_GATEWAY: ProcessId = ProcessId(1);
+const PREFILL: ProcessId = ProcessId(2);
+const DECODE: ProcessId = ProcessId(3);
+
+impl Scenario {
+    fn calm(decode_pages: u32) -> Self {
+        let setup = Setup {
+            gateways: 2,
+            prefill: 1,
+            decode: 1,
+            prefill_pages: 1000,
+            decode_pages,
+            layout: PageLayout::default(),
+            profile: Profile::Quillmark,
+            fence: FenceKind::Revoke,
+            sabotage: Sabotage::default(),
+            conditions: Conditions::DATA_CENTRE,
+        };
+        Self { seed: 0, setup, scripts: Vec::new(), faults: Vec::new() }
+    }
+
+    fn with(mut self, during_ms: Range<u64>, harm: Harm) -> Self {
+        let during = Duration::from_millis(during_ms.start)..Duration::from_millis(during_ms.end);
+        self.faults.push(Fault { during, harm });
+        self
+    }
+
+    /// One request in each of those milliseconds: four pages in, and about three seconds out.
+    fn asking(mut self, during_ms: Range<u64>, cancel_after_ms: Option<u64>) -> Self {
+        let cancel = cancel_after_ms.map(|after| (Duration::from_millis(after), CancelBy::Api));
+        for due_ms in during_ms {
+            let plan = Plan {
+                id: PlanId(self.scripts.len() as u64),
+                due: Duration::from_millis(due_ms),
+                tenant: traffic::Tenant(0),
+                prompt: vec![Part::Role(Speaker::User), Part::Words { seed: 0, count: 60 }],
+                max_tokens: 150,
+                ignore_eos: true,
+                conduct: Conduct { cancel, ..Conduct::default() },
+            };
+            self.scripts.push(plan.into());
+        }
+        self
+    }
+
+    #[track_caller]
+    fn must_pass(&self) {
+        assert_eq!(self.run(false).problems.first(), None, "{self}");
+    }
+}
+
+fn between(one: ProcessId, other: ProcessId) -> Harm {
+    Harm::Partition { from: [one].into(), to: [other].into(), both_ways: true }
+}
+
+#[test]
+fn a_worker_that_drains_and_restarts_behind_a_partition_is_used_again() {
+    Scenario::calm(1000)
+        .with(1000..1500, Harm::Drain(PREFILL))
+        .with(1100..8000, between(GATEWAY, PREFILL))
+        .must_pass();
+}
+
+#[test]
+fn a_gateway_that_has_read_only_a_wiped_list_vouches_for_no_cancel() {
+    let mut gateway =
+        Gateway::new(Member { name: "g".into(), role: Role::Gateway, address: "g".into() });
+    let tenant = Tenant::named(b"tenant");
+    gateway.set_members(Duration::ZERO, Vec::new());
+    gateway.cancel(Duration::ZERO, ClientId(1), tenant, RequestKey::new(tenant, "id"));
+    assert!(matches!(gateway.actions().next(), Some(Action::CancelDone(_, Err(_)))));
+}
+
+#[test]
+fn a_new_gateway_cancels_at_one_that_the_list_lacks() {
+    for unlisted in [[GATEWAY, OTHER_GATEWAY].into(), [GATEWAY, OTHER_GATEWAY, PREFILL].into()] {
+        Scenario::calm(1000)
+            .with(100..1000, Harm::Kill(OTHER_GATEWAY))
+            .with(200..5000, Harm::Unlist(unlisted))
+            .asking(500..530, Some(1000))
+            .must_pass();
+    }
+}
+
+#[test]
+fn a_cancel_waits_for_a_new_gateway_that_only_prefill_can_reach() {
+    Scenario::calm(1000)
+        .with(100..1000, Harm::Kill(OTHER_GATEWAY))
+        .with(200..5000, Harm::Unlist([OTHER_GATEWAY].into()))
+        .with(900..5000, between(GATEWAY, OTHER_GATEWAY))
+        .asking(1500..1530, Some(1000))
+        .must_pass();
+}
+
+#[test]
+fn a_cancel_reaches_a_gateway_that_has_only_just_restarted() {
+    Scenario::calm(1000)
+        .with(100..2000, Harm::Kill(GATEWAY))
+        .with(100..5000, Harm::Kill(DECODE))
+        .asking(2001..2050, Some(1))
+        .must_pass();
+}
+
+#[test]
+fn a_draining_gateway_that_is_cut_off_is_not_taken_for_dead() {
+    Scenario::calm(1000)
+        .asking(500..530, Some(1700))
+        .with(1000..6000, Harm::Drain(GATEWAY))
+        .with(1100..6000, between(GATEWAY, OTHER_GATEWAY))
+        .must_pass();
+}
+
+#[test]
+fn busy_comes_in_time_when_a_wait_for_room_turns_into_a_wait_for_a_worker() {
+    for lost_at_ms in (600..700).step_by(7) {
+        Scenario::calm(14)
+            .asking(100..110, None)
+            .with(lost_at_ms..lost_at_ms + 1, Harm::Kill(DECODE))
+            .with(lost_at_ms + 2..2130, Harm::Freeze(DECODE))
+            .must_pass();
+    }
+}
+
+#[test]
+fn no_page_is_sent_down_a_connection_to_a_machine_that_has_rebooted_since() {
+    let scenario = Scenario::calm(1000)
+        .asking(100..101, None)
+        .with(4000..10_000, Harm::Lose(DECODE))
+        .asking(11_000..11_001, None);
+    let slowest = scenario.run(false).checker.first_token.latencies.max();
+    assert!(slowest < Duration::from_millis(200), "{slowest:?}");
+}
+
+#[test]
+fn busy_comes_in_time_when_a_worker_talks_but_cannot_hear() {
+    let one_way = Harm::Partition { from: [GATEWAY].into(), to: [DECODE].into(), both_ways: false };
+    let mut scenario =
+        Scenario::calm(120).asking(100..108, None).with(250..2000, one_way).asking(260..310, None);
+    scenario.scripts.iter_mut().for_each(|script| script.gateway = Some(GATEWAY));
+    scenario.must_pass();
+}
+
+#[test]
+fn only_a_fault_that_keeps_a_gateway_from_hearing_excuses_a_failed_cancel() {
+    let sent = Duration::from_millis(1500);
+    let excuses = |harm, status| {
+        let cancel = Cancel { gateway: GATEWAY.0, sent, answered: sent, status: Some(status) };
+        Scenario::calm(1000).with(1000..2000, harm).may_fail(cancel)
+    };
+    assert!(excuses(Harm::Freeze(OTHER_GATEWAY), 503));
+    assert!(excuses(between(OTHER_GATEWAY, GATEWAY), 503));
+    assert!(!excuses(Harm::Freeze(OTHER_GATEWAY), 500));
+    for harm in [Harm::Kill(DECODE), Harm::Kill(PREFILL), between(GATEWAY, DECODE)] {
+        assert!(!excuses(harm, 503));
+    }
+}
+
+#[test]
+fn only_load_that_could_fill_a_machine_excuses_busy() {
+    let is_excused = |decode_pages| {
+        let scenario = Scenario::calm(decode_pages).asking(500..502, None);
+        let setup = scenario.setup;
+        let mut world = World::new(0, setup, Clients::new(setup.gateways, Range::default()));
+        world.clients.keeps_records = true;
+        world.clients.add(scenario.scripts.clone().into_iter(), &mut world.network);
+        world.await_clients(Duration::from_secs(1));
+        let records = &world.clients.tally.records;
+        scenario.was_loaded(&records[1].connections[0], records)
+    };
+    assert!(is_excused(20));
+    assert!(!is_excused(1000));
+}
+
+#[test]
+fn a_page_that_is_back_before_the_last_request_is_due_is_still_timed() {
+    let stall = Harm::Nic { decode: DECODE, kind: FaultKind::StallCopies, up_to_ms: None };
+    let Scenario { setup, scripts, faults, .. } =
+        Scenario::calm(1000).with(500..4000, stall).asking(1000..1001, Some(100));
+    let mut world = World::new(0, setup, Clients::new(setup.gateways, Range::default()));
+    world.clients.add(scripts.into_iter(), &mut world.network);
+    // The judge is not told of the fault, so the page is held for no reason that it knows.
+    faults.into_iter().for_each(|fault| world.plan(fault));
+    let reclaim = world.await_clients(Duration::from_secs(10));
+    assert!(reclaim.after > Duration::from_secs(2), "{reclaim:?}");
+}

@@ -1,0 +1,52 @@
+//! What the nodes of a [`Rig`](super::Rig) say to each other, and the lanes that it travels in.
+
+use baton_prefill::OutletId;
+use baton_protocol::{Call, CallerId, Reply, Role};
+use baton_transport::verbs::{Command, Event};
+
+/// Messages in one lane keep their order, and take no time unless the lane is held.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// The gateway's calls to that node.
+    To(Role),
+    /// That node's replies.
+    From(Role),
+    /// Held, prefill's connection has no room, so its pages cannot leave.
+    Socket,
+    /// Held, pages have left prefill and have not reached the NIC.
+    Writes,
+    /// From decode to its NIC.
+    Commands,
+    /// From the NIC to its decode.
+    Events,
+    /// Held, a NIC that decode has killed goes on running.
+    NicExit,
+}
+
+/// A role is that of the node at the far end of the gateway's link.
+#[derive(Clone, Debug)]
+pub enum Message {
+    Call(Role, CallerId, Call),
+    HangUp(Role, CallerId),
+    Reply(Role, CallerId, Reply),
+    /// Prefill's connection can take more bytes.
+    Room(OutletId),
+    Packet(OutletId, Vec<u8>),
+    Command(Command),
+    Event(Event),
+    NicExit,
+}
+
+impl Message {
+    pub(crate) fn lane(&self) -> Lane {
+        match *self {
+            Self::Call(role, ..) | Self::HangUp(role, _) => Lane::To(role),
+            Self::Reply(role, ..) => Lane::From(role),
+            Self::Room(_) => Lane::Socket,
+            Self::Packet(..) => Lane::Writes,
+            Self::Command(_) => Lane::Commands,
+            Self::Event(_) => Lane::Events,
+            Self::NicExit => Lane::NicExit,
+        }
+    }
+}

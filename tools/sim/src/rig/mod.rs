@@ -1,0 +1,18 @@
+//! Tests that aim at one race at a time, because random faults miss the narrow ones.
+//!
+//! Everything here drives the production state machines through their public interfaces. This
+//! module holds what the tests share: a [`Rig`] of one node of each kind, [`Ram`] that knows when
+//! it is written out of turn, and the checks that the [`fuzz`] targets run.
+
+mod client;
+mod fleet;
+pub mod fuzz;
+mod lanes;
+mod nodes;
+mod ram;
+
+pub use client::{Answer, chat};
+pub use fleet::Rig;
+pub use lanes::{Lane, Message};
+pub use nodes::{decode_node, member, page_bytes};
+pub use ram::Ram;

@@ -1,0 +1,58 @@
+//! What a world is made of, and how its processes are numbered.
+
+use baton_decode::Sabotage;
+use baton_model::{PageLayout, Profile};
+use baton_protocol::Role;
+use baton_transport::FenceKind;
+
+use crate::agenda::ProcessId;
+use crate::network::Conditions;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Setup {
+    pub(crate) gateways: usize,
+    pub(crate) prefill: usize,
+    pub(crate) decode: usize,
+    pub(crate) prefill_pages: u32,
+    pub(crate) decode_pages: u32,
+    pub(crate) layout: PageLayout,
+    pub(crate) profile: Profile,
+    pub(crate) fence: FenceKind,
+    pub(crate) sabotage: Sabotage,
+    pub(crate) conditions: Conditions,
+}
+
+/// Gateways come first, so a gateway's number is also its number in the lab's records. Then come
+/// prefill, decode, and the NICs, which are processes but not nodes.
+impl Setup {
+    pub(crate) fn nodes(&self) -> impl ExactSizeIterator<Item = ProcessId> + use<> {
+        (0..self.gateways + self.prefill + self.decode).map(ProcessId)
+    }
+
+    pub(crate) fn with_role(&self, role: Role) -> impl ExactSizeIterator<Item = ProcessId> + use<> {
+        let (first, count) = match role {
+            Role::Gateway => (0, self.gateways),
+            Role::Prefill => (self.gateways, self.prefill),
+            Role::Decode => (self.gateways + self.prefill, self.decode),
+        };
+        (first..first + count).map(ProcessId)
+    }
+
+    pub(crate) fn nic_of(&self, decode: ProcessId) -> ProcessId {
+        ProcessId(decode.0 + self.decode)
+    }
+
+    /// The drain fence checks a write's connection and not its address, so a bit that flips in the
+    /// address sends it to a stranger's page. Only the seals stand in the way of that.
+    pub(crate) fn admits_stray_writes(&self) -> bool {
+        self.conditions.is_noisy && self.fence == FenceKind::Drain
+    }
+
+    pub(crate) fn is_node(&self, process: ProcessId) -> bool {
+        process.0 < self.nodes().len()
+    }
+
+    pub(crate) fn is_gateway(&self, process: ProcessId) -> bool {
+        process.0 < self.gateways
+    }
+}

@@ -1,0 +1,119 @@
+//! What only a large fleet showed, set out on one gateway.
+
+use std::time::Duration;
+
+use baton_gateway::{Action, ClientId, Gateway};
+use baton_protocol::{AttemptId, Call, Reply, Role, Run, Step};
+use baton_sim::rig::{chat, member};
+
+/// A gateway whose links to these nodes are all up.
+fn gateway_among(nodes: &[(&str, Role)]) -> Gateway {
+    let mut gateway = Gateway::new(member("me", Role::Gateway));
+    let members = nodes.iter().map(|&(name, role)| member(name, role));
+    gateway.set_members(Duration::ZERO, members.collect());
+    for action in Vec::from_iter(gateway.actions()) {
+        if let Action::Dial(link, _) = action {
+            gateway.link_up(Duration::ZERO, link);
+            gateway.reply(Duration::ZERO, link, Reply::Gateways(Vec::new()));
+        }
+    }
+    gateway
+}
+
+/// Opens a request, and says whether it was turned away at once.
+fn is_refused(gateway: &mut Gateway, now: Duration, number: u64) -> bool {
+    gateway.open(now, ClientId(number), chat(&number.to_string(), 1));
+    gateway.updates().any(|(client, _)| client == ClientId(number))
+}
+
+#[test]
+fn a_cancel_that_goes_unheard_is_answered_with_time_to_spare() {
+    let mut gateway = gateway_among(&[("silent", Role::Gateway), ("prefill", Role::Prefill)]);
+    let (chat, mut now) = (chat("cancelled", 1), Duration::ZERO);
+    gateway.cancel(now, ClientId(0), chat.tenant, chat.key);
+    while !gateway.actions().any(|action| matches!(action, Action::CancelDone(..))) {
+        now = gateway.wake_at();
+        gateway.tick(now);
+    }
+    assert!(now <= Duration::from_millis(110), "it took {now:?}");
+}
+
+#[test]
+fn requests_that_lose_their_worker_together_move_a_few_at_a_time() {
+    let nodes = [("prefill", Role::Prefill), ("one", Role::Decode), ("other", Role::Decode)];
+    let mut gateway = gateway_among(&nodes);
+    let reservations = |gateway: &mut Gateway| {
+        Vec::from_iter(gateway.actions().filter_map(|action| match action {
+            Action::Call(link, Call::Reserve(_)) => Some(link),
+            _ => None,
+        }))
+    };
+    for number in 0..2000 {
+        gateway.open(Duration::ZERO, ClientId(number), chat(&number.to_string(), 1));
+    }
+    let links = reservations(&mut gateway);
+    let touched = links.iter().filter(|&&link| link == links[0]).count();
+    assert!(touched > 500);
+
+    gateway.link_down(Duration::ZERO, links[0], false);
+    let mut moves = vec![reservations(&mut gateway).len()];
+    for _ in 0..20 {
+        gateway.tick(gateway.wake_at());
+        moves.push(reservations(&mut gateway).len());
+    }
+    assert_eq!(moves.iter().sum::<usize>(), touched);
+    assert_eq!(moves.iter().max(), Some(&128));
+}
+
+#[test]
+fn a_crowded_gateway_refuses_new_requests_for_as_long_as_it_lags() {
+    let mut gateway = gateway_among(&[("prefill", Role::Prefill), ("decode", Role::Decode)]);
+    for number in 0..2000 {
+        gateway.open(Duration::ZERO, ClientId(number), chat(&number.to_string(), 1));
+    }
+    let mut clients = 2000..;
+    let mut is_refused_after = |lags_ms: &[u64]| {
+        let mut now = Duration::ZERO;
+        for &lag_ms in lags_ms {
+            now = gateway.wake_at() + Duration::from_millis(lag_ms);
+            gateway.tick(now);
+        }
+        is_refused(&mut gateway, now, clients.next().unwrap())
+    };
+    assert!(!is_refused_after(&[100]));
+    assert!(is_refused_after(&[40; 3]));
+    assert!(!is_refused_after(&[0; 5]));
+}
+
+/// A gateway with one request open, which has just been sent 100 steps of 256 tokens.
+fn gateway_with_a_backlog() -> Gateway {
+    let mut gateway = gateway_among(&[("prefill", Role::Prefill), ("decode", Role::Decode)]);
+    gateway.open(Duration::ZERO, ClientId(0), chat("first", 1));
+    let Some(Action::Call(decode, _)) = gateway.actions().next() else { panic!("no reservation") };
+    let run = Run { attempt: AttemptId(0), position: 0, count: 0, finish: None };
+    for _ in 0..100 {
+        let step = Step { runs: vec![run; 256], words: Vec::new() };
+        gateway.reply(Duration::ZERO, decode, Reply::Step(step));
+    }
+    gateway
+}
+
+fn turns_to_catch_up(gateway: &mut Gateway, now: Duration) -> usize {
+    std::iter::from_fn(|| (gateway.wake_at() <= now).then(|| gateway.tick(now))).count()
+}
+
+#[test]
+fn a_cancel_does_not_wait_behind_a_backlog_of_tokens() {
+    let (mut gateway, chat) = (gateway_with_a_backlog(), chat("first", 1));
+    gateway.cancel(Duration::ZERO, ClientId(1), chat.tenant, chat.key);
+    assert!(gateway.actions().any(|action| matches!(action, Action::CancelDone(_, Ok(())))));
+    assert_eq!(turns_to_catch_up(&mut gateway, Duration::ZERO), 49);
+}
+
+#[test]
+fn a_gateway_that_is_far_behind_refuses_new_requests_and_still_takes_turns() {
+    let (mut gateway, now) = (gateway_with_a_backlog(), Duration::from_millis(300));
+    assert!(is_refused(&mut gateway, now, 1));
+    assert_eq!(turns_to_catch_up(&mut gateway, now), 13);
+    assert!(!is_refused(&mut gateway, now, 2));
+}

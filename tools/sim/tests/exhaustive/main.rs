@@ -1,0 +1,110 @@
+//! Every order of events in a tiny world, on the real `Decode`, `Pool` and `Nic`.
+//!
+//! A sender that has its ticket may get any of its writes to the NIC at any moment, any number of
+//! times or never, which covers delay, reordering, duplicates and loss. A write that has passed its
+//! check may wait for ever for its copy. Commands and events wait in queues. A request may be
+//! cancelled, and the NIC killed, at any point.
+
+mod model;
+mod world;
+
+use baton_model::{PAGE_TOKENS, TokenId};
+use baton_protocol::seal::{self, Origin, PromptDigest};
+use baton_protocol::{AttemptId, NodeId, Priority, Reserve, Tenant};
+use baton_sim::rig::page_bytes;
+use baton_transport::FenceKind;
+use stateright::{Checker, HasDiscoveries, Model};
+
+use model::NO_STRAY;
+use world::Move;
+
+/// How many writes may wait between their check and their copy.
+const COPIES_UNDER_WAY_MAX: usize = 2;
+
+/// A wrong fence, made by handing decode a forged proof.
+#[derive(Clone, Copy, PartialEq)]
+enum Mistake {
+    FreeAtCancel,
+    CheckButDoNotWaitForCopies,
+}
+
+/// What stays the same in every order of events.
+struct Tiny {
+    fence: FenceKind,
+    pages: u32,
+    prompts: Vec<Prompt>,
+    mistake: Option<Mistake>,
+}
+
+struct Prompt {
+    reserve: Reserve,
+    sealed: Vec<Vec<u8>>,
+}
+
+impl Tiny {
+    fn new(fence: FenceKind, pages: u32, prompt_pages: &[usize]) -> Self {
+        let prompts = prompt_pages.iter().enumerate().map(|(index, &pages)| {
+            let tokens = vec![TokenId(index as u32); pages * PAGE_TOKENS];
+            let origins: Vec<Origin> = Origin::chain(Tenant([0; 16]), &tokens).collect();
+            let mut sealed = vec![vec![index as u8; page_bytes()]; pages];
+            (0..pages).for_each(|at| seal::seal(&mut sealed[at], at, origins[at]));
+            let reserve = Reserve {
+                attempt: AttemptId(index as u64),
+                priority: Priority::Running,
+                prefill: NodeId(1),
+                tokens: tokens.len() as u32,
+                digest: PromptDigest::of(origins),
+                max_tokens: 1,
+                ignore_eos: true,
+            };
+            Prompt { reserve, sealed }
+        });
+        Self { fence, pages, prompts: prompts.collect(), mistake: None }
+    }
+
+    fn check(self) -> impl Checker<Self> {
+        let checker = self.checker().threads(2).finish_when(HasDiscoveries::AnyFailures);
+        checker.spawn_bfs().join()
+    }
+}
+
+fn holds(fence: FenceKind, pages: u32, prompt_pages: &[usize]) {
+    let checker = Tiny::new(fence, pages, prompt_pages).check();
+    println!("{fence}, {pages} pages, {prompt_pages:?}: {} states", checker.unique_state_count());
+    if let Some(path) = checker.discovery(NO_STRAY) {
+        panic!("a stale write lands after {:?}", path.into_actions());
+    }
+    checker.assert_properties();
+}
+
+fn counterexample(mistake: Mistake) -> Vec<Move> {
+    let tiny = Tiny { mistake: Some(mistake), ..Tiny::new(FenceKind::Revoke, 2, &[2, 2]) };
+    let checker = tiny.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+    checker.assert_any_discovery(NO_STRAY).into_actions()
+}
+
+#[test]
+fn no_order_of_events_gets_a_write_past_the_revoke_fence() {
+    holds(FenceKind::Revoke, 2, &[2, 1, 1]);
+    holds(FenceKind::Revoke, 3, &[2, 1, 3]);
+}
+
+#[test]
+fn no_order_of_events_gets_a_write_past_the_drain_fence() {
+    holds(FenceKind::Drain, 2, &[2, 1, 1]);
+    holds(FenceKind::Drain, 3, &[2, 1, 3]);
+}
+
+#[test]
+fn freeing_at_cancel_is_found_out() {
+    let moves = counterexample(Mistake::FreeAtCancel);
+    println!("{moves:?}");
+    assert!(matches!(moves[..], [.., Move::Copy(_)]));
+}
+
+#[test]
+fn checking_writes_without_waiting_for_their_copies_is_found_out() {
+    let moves = counterexample(Mistake::CheckButDoNotWaitForCopies);
+    println!("{moves:?}");
+    assert!(matches!(moves[..], [.., Move::Copy(_)]));
+}

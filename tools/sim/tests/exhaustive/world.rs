@@ -1,0 +1,288 @@
+//! The nodes and the queues between them: which moves are possible, and what each does.
+
+use std::collections::VecDeque;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::time::Duration;
+
+use baton_decode::{Action, Decode};
+use baton_model::Profile;
+use baton_pool::{Counts, Key, Ticket};
+use baton_protocol::{AttemptId, Call, CallerId, Reply};
+use baton_sim::rig::{Ram, decode_node};
+use baton_transport::verbs::{Command, Epoch, Event};
+use baton_transport::{FenceKind, Nic, Permit, wire::Write};
+
+use crate::{COPIES_UNDER_WAY_MAX, Mistake, Prompt, Tiny};
+
+const GATEWAY: CallerId = CallerId(1);
+
+/// Decode's clock stands still: its timers only start what `Cancel` and `KillNic` start.
+const NOW: Duration = Duration::ZERO;
+
+/// A request is named by its place in the order of reservations.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Move {
+    Reserve,
+    Cancel(usize),
+    DeliverCommand,
+    DeliverEvent,
+    /// The NIC checks one write, and may give it a permit.
+    Check {
+        request: usize,
+        position: usize,
+    },
+    /// The write with that one of the permits lands.
+    Copy(usize),
+    /// Drain only: the sender's word, behind its last write, that it will write no more.
+    End(usize),
+    /// Drain only: the NIC stops waiting for that word.
+    LosePatience,
+    Step,
+    KillNic,
+}
+
+pub(crate) struct World<'a> {
+    tiny: &'a Tiny,
+    decode: Decode<Ram>,
+    nic: Nic<Ram>,
+    ram: Ram,
+    permits: Vec<(Write, Permit)>,
+    seen: Seen,
+}
+
+/// With the pool, this determines what the nodes will do next.
+#[derive(Default, Hash)]
+struct Seen {
+    requests: Vec<Request>,
+    commands: VecDeque<Command>,
+    events: VecDeque<Event>,
+    open_epoch: Option<Epoch>,
+    nic_was_killed: bool,
+    stray_copies: usize,
+}
+
+#[derive(Default, Hash)]
+struct Request {
+    ticket: Option<Ticket>,
+    /// Its sender has the ticket, and has not sent `End`.
+    may_write: Option<Epoch>,
+    is_wanted: bool,
+    /// What the NIC has been told since it bound the ticket, until it reports it closed.
+    at_nic: Option<AtNic>,
+}
+
+#[derive(Default, Hash)]
+struct AtNic {
+    /// A bit for each position.
+    copied: u8,
+    closed: bool,
+    ended: bool,
+    patience_lost: bool,
+}
+
+impl<'a> World<'a> {
+    pub(crate) fn after(tiny: &'a Tiny, moves: &[Move]) -> Self {
+        let ram = Ram::new(tiny.pages);
+        let decode = decode_node(&ram, Profile::Instant, 0);
+        let nic = Nic::new(decode.pool().incarnation(), ram.for_nic(), tiny.fence);
+        let mut world = Self { tiny, decode, nic, ram, permits: Vec::new(), seen: Seen::default() };
+        moves.iter().for_each(|&next| world.play(next));
+        world
+    }
+
+    pub(crate) fn fingerprint(&self) -> u64 {
+        let writes: Vec<&Write> = self.permits.iter().map(|(write, _)| write).collect();
+        let decode = (format!("{:?}", self.decode.pool()), self.decode.wake_at());
+        let all = (&self.seen, writes, decode, self.seal_failures());
+        BuildHasherDefault::<DefaultHasher>::new().hash_one(all)
+    }
+
+    pub(crate) fn moves(&self) -> Vec<Move> {
+        let Seen { requests, commands, events, nic_was_killed, .. } = &self.seen;
+        let is_drain = self.tiny.fence == FenceKind::Drain;
+        let fits = |prompt: &Prompt| prompt.sealed.len() <= self.counts().free;
+        let mut moves = vec![
+            (Move::Reserve, self.tiny.prompts.get(requests.len()).is_some_and(fits)),
+            (Move::DeliverCommand, !commands.is_empty()),
+            (Move::DeliverEvent, !events.is_empty()),
+            (Move::LosePatience, self.nic.wake_at().is_some()),
+            (Move::Step, self.counts().live > 0),
+            (Move::KillNic, !nic_was_killed),
+        ];
+        moves.extend((0..self.permits.len()).map(|permit| (Move::Copy(permit), true)));
+        for (index, request) in requests.iter().enumerate() {
+            let may_write = request.may_write.is_some();
+            let may_check = may_write && self.permits.len() < COPIES_UNDER_WAY_MAX;
+            moves.push((Move::Cancel(index), request.is_wanted));
+            moves.push((Move::End(index), may_write && is_drain));
+            for position in 0..self.tiny.prompts[index].sealed.len() {
+                moves.push((Move::Check { request: index, position }, may_check));
+            }
+        }
+        moves.into_iter().filter_map(|(next, is_possible)| is_possible.then_some(next)).collect()
+    }
+
+    pub(crate) fn play(&mut self, next: Move) {
+        let requests = &mut self.seen.requests;
+        match next {
+            Move::Reserve => {
+                let reserve = self.tiny.prompts[requests.len()].reserve.clone();
+                requests.push(Request { is_wanted: true, ..Request::default() });
+                self.decode.call(NOW, GATEWAY, Call::Reserve(reserve));
+            }
+            Move::Cancel(index) => {
+                requests[index].is_wanted = false;
+                self.decode.call(NOW, GATEWAY, Call::Abort(AttemptId(index as u64)));
+            }
+            Move::DeliverCommand => self.deliver_command(),
+            Move::DeliverEvent => self.decode.nic_event(NOW, self.seen.events.pop_front().unwrap()),
+            Move::Check { request, position } => {
+                let Request { ticket, may_write, .. } = &requests[request];
+                let write = Write::new(ticket.as_ref().unwrap(), may_write.unwrap(), position);
+                self.permits.extend(self.nic.admit(write).map(|permit| (write, permit)));
+                self.permits.sort_by_key(|(write, _)| (write.key, write.position));
+            }
+            Move::Copy(permit) => {
+                let (Write { key, position, .. }, permit) = self.permits.remove(permit);
+                let sealed = &self.tiny.prompts[self.index(key)].sealed[position];
+                self.nic.copy(&permit, 0, sealed);
+                self.nic.finish(NOW, permit);
+                self.seen.stray_copies += self.ram.stray_copies(self.decode.pool());
+                self.note(key, |at_nic| at_nic.copied |= 1 << position);
+            }
+            Move::End(index) => {
+                requests[index].may_write = None;
+                let key = requests[index].ticket.as_ref().unwrap().key;
+                self.note(key, |at_nic| at_nic.ended = true);
+                self.nic.sender_finished(key);
+            }
+            Move::LosePatience => {
+                let bound = requests.iter_mut().flat_map(|request| &mut request.at_nic);
+                bound.for_each(|at_nic| at_nic.patience_lost = true);
+                self.seen.open_epoch = None;
+                self.nic.tick(Duration::MAX);
+            }
+            Move::Step => self.decode.tick(NOW),
+            Move::KillNic => self.kill_nic(),
+        }
+        self.collect();
+    }
+
+    fn deliver_command(&mut self) {
+        match self.seen.commands.pop_front() {
+            Some(Command::Bind { ticket, sender }) => {
+                self.request(ticket.key).at_nic = Some(AtNic::default());
+                self.nic.bind(ticket, sender);
+            }
+            Some(Command::Close(key)) => {
+                self.note(key, |at_nic| at_nic.closed = true);
+                self.nic.close(NOW, key);
+                self.forge_proof_if(Mistake::CheckButDoNotWaitForCopies, key);
+            }
+            _ => {}
+        }
+    }
+
+    /// Its queues and its copies die with it. Writes that it has not seen reach the next.
+    fn kill_nic(&mut self) {
+        self.seen.requests.iter_mut().for_each(|request| request.at_nic = None);
+        (self.seen.nic_was_killed, self.seen.open_epoch) = (true, None);
+        self.seen.commands.clear();
+        self.seen.events.clear();
+        self.permits.clear();
+        let incarnation = self.decode.pool().incarnation();
+        self.nic = Nic::new(incarnation, self.ram.for_nic(), self.tiny.fence);
+        self.decode.nic_replaced(NOW);
+    }
+
+    /// Queues what the nodes have said, and notes what it means for each request.
+    fn collect(&mut self) {
+        for event in self.nic.events().collect::<Vec<_>>() {
+            match event {
+                Event::Bound { epoch, .. } => self.seen.open_epoch = Some(epoch),
+                Event::Closed { key, .. } => self.request(key).at_nic = None,
+                _ => {}
+            }
+            self.seen.events.push_back(event);
+        }
+        for action in self.decode.actions().collect::<Vec<_>>() {
+            let requests = &mut self.seen.requests;
+            match action {
+                Action::Nic(command) => {
+                    match &command {
+                        Command::Bind { ticket, .. } => {
+                            requests.last_mut().unwrap().ticket = Some(ticket.clone());
+                        }
+                        Command::Close(key) => self.forge_proof_if(Mistake::FreeAtCancel, *key),
+                        _ => {}
+                    }
+                    self.seen.commands.push_back(command);
+                }
+                Action::Reply(_, Reply::Granted { attempt, destination }) => {
+                    requests[attempt.0 as usize].may_write = Some(destination.epoch);
+                }
+                Action::Reply(_, Reply::Failed { attempt, .. }) => {
+                    requests[attempt.0 as usize].is_wanted = false;
+                }
+                Action::Reply(_, Reply::Step(step)) => {
+                    for run in step.runs {
+                        requests[run.attempt.0 as usize].is_wanted = false;
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn forge_proof_if(&mut self, mistake: Mistake, key: Key) {
+        if self.tiny.mistake == Some(mistake) {
+            self.decode.nic_event(NOW, Event::Closed { key, complete: false });
+        }
+    }
+
+    /// Cancels everything and lets the queues empty, with no help from a sender and no kill.
+    pub(crate) fn wind_down(mut self) -> Counts {
+        let helps = |next: &Move| {
+            !matches!(next, Move::Reserve | Move::Check { .. } | Move::End(_) | Move::KillNic)
+        };
+        for _ in 0..100 {
+            let Some(next) = self.moves().into_iter().find(helps) else { break };
+            self.play(next);
+        }
+        self.counts()
+    }
+
+    pub(crate) fn counts(&self) -> Counts {
+        self.decode.pool().counts()
+    }
+
+    pub(crate) fn stray_copies(&self) -> usize {
+        self.seen.stray_copies
+    }
+
+    pub(crate) fn seal_failures(&self) -> u64 {
+        self.decode.counters().seal_failures
+    }
+
+    pub(crate) fn refused(&self) -> u64 {
+        self.nic.refused()
+    }
+
+    pub(crate) fn is_wanted(&self, request: usize) -> bool {
+        self.seen.requests[request].is_wanted
+    }
+
+    fn index(&self, key: Key) -> usize {
+        let has_key = |request: &Request| request.ticket.as_ref().is_some_and(|own| own.key == key);
+        self.seen.requests.iter().rposition(has_key).unwrap()
+    }
+
+    fn request(&mut self, key: Key) -> &mut Request {
+        let index = self.index(key);
+        &mut self.seen.requests[index]
+    }
+
+    fn note(&mut self, key: Key, change: impl FnOnce(&mut AtNic)) {
+        self.request(key).at_nic.as_mut().map(change);
+    }
+}

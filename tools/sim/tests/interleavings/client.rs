@@ -1,0 +1,111 @@
+//! Races that clients start.
+
+use std::time::Duration;
+
+use baton_gateway::{Chat, Code};
+use baton_protocol::{RequestKey, Role, Tenant};
+use baton_sim::rig::{Answer, Lane, Rig, chat};
+use baton_transport::{FaultKind, FenceKind};
+
+use crate::{open_and_intercept, open_and_stream, with_each_fence};
+
+#[test]
+fn a_retry_that_races_its_original_gets_the_same_answer() {
+    for after_ms in (0..200).step_by(3) {
+        with_each_fence(4, |mut rig| {
+            let original = rig.open(chat("only", 2));
+            rig.run_ms(after_ms);
+            let duplicate = rig.open(chat("only", 2));
+            let resume_after = rig.answers[&original].cursor.map(|cursor| cursor.id());
+            rig.close(original);
+            let resumed = rig.open(Chat { resume_after, ..chat("only", 2) });
+            rig.finish(&[duplicate, resumed]);
+        });
+    }
+}
+
+#[test]
+fn a_gateway_that_never_saw_a_request_can_resume_it() {
+    let mut first = Rig::new(FenceKind::default(), 2);
+    let original = open_and_stream(&mut first, "only");
+    let resume_after = first.answers[&original].cursor.map(|cursor| cursor.id());
+    with_each_fence(2, |mut rig| {
+        let resumed = rig.open(Chat { resume_after, ..chat("only", 2) });
+        rig.finish(&[resumed]);
+    });
+}
+
+#[test]
+fn an_id_is_its_tenants_and_its_bodys_until_it_is_forgotten() {
+    with_each_fence(8, |mut rig| {
+        let original = open_and_stream(&mut rig, "id");
+        let resume_after = rig.answers[&original].cursor.map(|cursor| cursor.id());
+        let (tenant, other_body) = (Tenant::named(b"another"), chat("id", 3));
+        let key = RequestKey::new(tenant, "id");
+        let other_tenant = rig.open(Chat { tenant, key, ..other_body.clone() });
+        let while_open = rig.open(other_body.clone());
+        rig.finish(&[original, other_tenant]);
+        let after_the_end = rig.open(other_body.clone());
+
+        rig.run_ms(62_000);
+        let with_the_old_event = rig.open(Chat { resume_after, ..other_body.clone() });
+        let once_forgotten = rig.open(other_body);
+        rig.finish(&[once_forgotten]);
+        for client in [while_open, after_the_end, with_the_old_event] {
+            assert_eq!(rig.answers[&client].error(), Some(Code::Conflict));
+        }
+    });
+}
+
+#[test]
+fn a_cancel_or_a_deadline_waits_for_no_worker() {
+    with_each_fence(4, |mut rig| {
+        let (cancelled, _) = open_and_intercept(&mut rig, "cancelled");
+        let timeout = Some(Duration::from_millis(50));
+        let timed_out = rig.open(Chat { timeout, ..chat("timed out", 2) });
+        for role in [Role::Prefill, Role::Decode] {
+            rig.hold(Lane::To(role));
+            rig.hold(Lane::From(role));
+        }
+        rig.cancel(&chat("cancelled", 2));
+        assert_eq!(rig.answers[&cancelled].error(), Some(Code::Cancelled));
+        rig.run_ms(80);
+        assert_eq!(rig.answers[&timed_out].error(), Some(Code::Timeout));
+        rig.finish(&[]);
+    });
+}
+
+#[test]
+fn a_pool_that_is_all_in_quarantine_says_busy_and_still_recovers() {
+    with_each_fence(2, |mut rig| {
+        rig.inject(FaultKind::StallCopies, 3000, None);
+        let first = rig.open(chat("first", 2));
+        rig.run_ms(5);
+        rig.close(first);
+        let turned_away = rig.open(chat("turned away", 1));
+        rig.run_ms(2000);
+        assert_eq!(rig.pages().quarantined, 2);
+        assert_eq!(rig.answers[&turned_away].error(), Some(Code::Busy));
+        rig.heal();
+        let next = rig.open(chat("next", 2));
+        rig.finish(&[next]);
+    });
+}
+
+#[test]
+fn a_cancel_or_a_deadline_cuts_short_an_answer_that_is_complete_but_unread() {
+    with_each_fence(8, |mut rig| {
+        let timeout = Some(Duration::from_secs(2));
+        let chats = [chat("cancelled", 2), Chat { timeout, ..chat("late", 2) }, chat("slow", 2)];
+        let clients = chats.clone().map(|chat| rig.open(chat));
+        rig.answers.values_mut().for_each(|answer| answer.is_unread = true);
+        rig.run_ms(1000);
+        assert!(rig.answers.values().all(Answer::succeeded));
+
+        rig.cancel(&chats[0]);
+        let errors = |rig: &Rig| clients.map(|client| rig.answers[&client].error());
+        assert_eq!(errors(&rig), [Some(Code::Cancelled), None, None]);
+        rig.run_ms(1020);
+        assert_eq!(errors(&rig), [Some(Code::Cancelled), Some(Code::Timeout), None]);
+    });
+}

@@ -1,0 +1,60 @@
+//! Races at the pages that are being sent.
+
+use baton_protocol::Role;
+use baton_sim::rig::{Lane, Rig, chat};
+use baton_transport::FenceKind;
+
+use crate::{refused, with_each_fence};
+
+#[test]
+fn a_page_stays_pinned_until_its_bytes_have_left() {
+    with_each_fence(4, |mut rig| {
+        rig.hold(Lane::Socket);
+        let first = rig.open(chat("first", 2));
+        rig.run_ms(50);
+        let second = rig.open(chat("second", 2));
+        rig.run_ms(50);
+        let pinned = rig.prefill.counts().pinned;
+        rig.finish(&[first, second]);
+        assert_eq!(pinned, 4);
+    });
+}
+
+#[test]
+fn an_aborted_prompts_pages_never_leave_under_its_ticket_once_they_are_reused() {
+    with_each_fence(4, |mut rig| {
+        rig.hold(Lane::Socket);
+        rig.open(chat("cancelled", 2));
+        rig.run_ms(50);
+        rig.cancel(&chat("cancelled", 2));
+        let next = rig.open(chat("next", 2));
+        rig.run_ms(50);
+        rig.finish(&[next]);
+        assert_eq!(refused(&rig), 0);
+    });
+}
+
+#[test]
+fn no_page_leaves_before_its_pass_has_ended() {
+    let mut rig = Rig::new(FenceKind::Revoke, 1024);
+    let client = rig.open(chat("two passes", 1024));
+    rig.run_ms(50);
+    assert_eq!(rig.sent(Lane::Writes).len(), 0);
+    rig.run_ms(20);
+    assert!((1..1024).contains(&rig.sent(Lane::Writes).len()));
+    rig.finish(&[client]);
+}
+
+#[test]
+fn prefill_takes_its_pages_back_by_itself_when_the_receiver_is_gone() {
+    with_each_fence(2, |mut rig| {
+        rig.hold(Lane::Socket);
+        let client = rig.open(chat("only", 2));
+        rig.hold(Lane::To(Role::Prefill));
+        rig.run_ms(50);
+        assert_eq!(rig.prefill.counts().pinned, 2);
+        rig.run_ms(1000);
+        assert_eq!(rig.prefill.counts().pinned, 0);
+        rig.finish(&[client]);
+    });
+}

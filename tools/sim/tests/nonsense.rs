@@ -1,0 +1,59 @@
+//! Messages that decode well and make no sense. They are bad input, so they must end no process.
+
+use std::time::Duration;
+
+use baton_gateway::Chat;
+use baton_model::Reference;
+use baton_protocol::{Call, Claimed, Load, Log, Reply, Role};
+use baton_sim::rig::{Lane, Message, Rig, chat};
+use baton_transport::FenceKind;
+
+fn say(rig: &mut Rig, role: Role, reply: Reply) {
+    rig.send([Message::Reply(role, rig.caller(role).unwrap(), reply)]);
+}
+
+#[test]
+fn an_absurd_load_does_not_end_a_gateway() {
+    let mut rig = Rig::new(FenceKind::Revoke, 2);
+    for role in [Role::Prefill, Role::Decode] {
+        let load = Load { busy_for: Duration::MAX, requests: u32::MAX, free_pages: u32::MAX };
+        say(&mut rig, role, Reply::Load(load));
+    }
+    let client = rig.open(chat("only", 2));
+    rig.finish(&[client]);
+}
+
+#[test]
+fn a_recalled_log_that_leaves_no_room_to_go_on_is_ignored() {
+    let only = chat("only", 2);
+    let mut elsewhere = Rig::new(FenceKind::Revoke, 2);
+    let original = elsewhere.open(only.clone());
+    elsewhere.run_ms(50);
+    let resume_after = elsewhere.answers[&original].cursor.map(|cursor| cursor.id());
+
+    for length in [only.max_tokens, only.max_tokens + 1] {
+        let mut rig = Rig::new(FenceKind::Revoke, 4).with_peer();
+        let client = rig.open(Chat { resume_after, ..only.clone() });
+        let words = Reference::new(&only.prompt, length, true).map(|(word, _)| word).collect();
+        let (key, log) = (only.key, Log { words, ..Log::default() });
+        say(&mut rig, Role::Gateway, Reply::Recalled { key, body: only.body, log });
+        say(&mut rig, Role::Gateway, Reply::Claimed { key, claimed: Claimed::Granted(vec![]) });
+        rig.finish(&[client]);
+    }
+}
+
+#[test]
+fn an_attempt_id_that_is_used_again_does_not_end_a_prefill() {
+    let mut rig = Rig::new(FenceKind::Revoke, 4);
+    let client = rig.open(chat("only", 4));
+    let Some(Message::Call(role, caller, Call::Prefill(mut order))) =
+        rig.sent(Lane::To(Role::Prefill)).pop()
+    else {
+        panic!("prefill has its order")
+    };
+    rig.close(client);
+    order.tokens.truncate(1);
+    order.destination.ticket.pages.truncate(1);
+    rig.send([Message::Call(role, caller, Call::Prefill(order))]);
+    rig.finish(&[]);
+}

@@ -1,0 +1,72 @@
+//! `cargo xtask test`: the one command that runs every test.
+
+mod layers;
+
+use std::path::Path;
+use std::process::{Command, ExitCode};
+use std::{env, fs};
+
+use anyhow::{Context, Result, bail, ensure};
+
+const USAGE: &str = "\
+usage: cargo xtask TASK
+  test      both tasks below, then every test
+  layers    check what each crate knows, and where `unsafe` is
+  install   put the Python packages that tests use in target/venv";
+
+fn main() -> ExitCode {
+    match perform(&env::args().skip(1).collect::<Vec<_>>().join(" ")) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn perform(task: &str) -> Result<()> {
+    env::set_current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."))?;
+    match task {
+        "test" => test(),
+        "layers" => layers::check(),
+        "install" => install(),
+        "help" | "--help" | "-h" => {
+            println!("{USAGE}");
+            Ok(())
+        }
+        _ => bail!("no such task\n{USAGE}"),
+    }
+}
+
+/// The `test` profile is optimised but has a directory of its own, so the sabotaged binary never
+/// replaces `target/release/baton`.
+fn test() -> Result<()> {
+    layers::check()?;
+    install()?;
+    run("cargo test --workspace --no-fail-fast")?;
+    run("cargo test --workspace --features baton/sabotage --test end_to_end sabotage")
+}
+
+fn install() -> Result<()> {
+    let wanted = fs::read("tools/xtask/requirements.txt")?;
+    let installed = Path::new("target/venv/requirements.txt");
+    if fs::read(installed).is_ok_and(|installed| installed == wanted) {
+        return Ok(());
+    }
+    run("python3 -m venv --clear target/venv").context("the tests need Python 3 with `venv`")?;
+    run(
+        "target/venv/bin/python -m pip install --quiet --requirement tools/xtask/requirements.txt",
+    )?;
+    Ok(fs::write(installed, wanted)?)
+}
+
+fn run(line: &str) -> Result<()> {
+    eprintln!("$ {line}");
+    let (program, arguments) = line.split_once(' ').expect("a program and its arguments");
+    let status = Command::new(program)
+        .args(arguments.split(' '))
+        .status()
+        .with_context(|| format!("cannot run {program}"))?;
+    ensure!(status.success(), "`{line}` failed");
+    Ok(())
+}
