@@ -8,6 +8,7 @@ use baton_runtime::{
     Cipher, Connection, Driver, Purpose, Secret, Shell, fill_records, net, records_bytes,
 };
 use rustc_hash::FxHashMap;
+use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, oneshot};
@@ -22,6 +23,10 @@ use crate::{Encryption, Memory, SharedMemory, is_large};
 
 /// What is copied for the socket at a time. It should stay in the processor's cache.
 const STAGING_BYTES: usize = 384 << 10;
+
+/// By default a full socket is writable again only after megabytes have left, and a slow connection
+/// would look stalled until then.
+const UNSENT_BYTES_MAX: u32 = 256 << 10;
 
 /// Sends pages straight from a pool.
 #[derive(Clone)]
@@ -102,6 +107,7 @@ impl SenderShell {
                 let agreed = terms.agree(&mut connection).await;
                 agreed.inspect_err(|error| net::report(&address, error))?;
                 let Connection { stream, session } = connection;
+                SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
                 let cipher = (terms.encryption == Encryption::On).then_some(session.sending);
                 Writer { id, stream, cipher, memory, driver: &driver }.run(&has_work).await
             };

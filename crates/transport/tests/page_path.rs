@@ -1,0 +1,274 @@
+//! Pages through real sockets, into a real NIC process.
+
+use std::cell::RefCell;
+use std::env;
+use std::net::TcpListener;
+use std::process::Stdio;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_pool::{Generation, Incarnation, Key, Page, PageId, Ticket};
+use baton_runtime::{Connection, Purpose, Secret, encrypt_records, net};
+use baton_transport::process::{self, Setup};
+use baton_transport::send::{self, Outcome, TransferId};
+use baton_transport::verbs::{Command, Epoch, Event, Sender};
+use baton_transport::wire::{Packet, Terms, Write};
+use baton_transport::{
+    Encryption, Fault, FaultKind, FenceKind, Memory, NicKeeper, NicLink, NicReport, PageSender,
+    SharedMemory,
+};
+use rand::Rng;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+const PAGES: u32 = 24;
+const SMALL: usize = 256 + 16;
+const LARGE: usize = (512 << 10) + 16;
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// What the other tests start as their NIC.
+#[tokio::test]
+async fn nic() {
+    if env::var_os("PLAY_NIC").is_some() {
+        process::run().await.unwrap();
+    }
+}
+
+/// A pool, and a NIC that writes to it.
+struct Bench {
+    pool: SharedMemory,
+    nic: RefCell<NicLink>,
+    rung: Notify,
+    address: Arc<str>,
+    terms: Terms,
+}
+
+async fn with_nic(
+    page_bytes: usize,
+    encryption: Encryption,
+    fence: FenceKind,
+    test: impl AsyncFnOnce(&Bench),
+) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let address = listener.local_addr().unwrap().to_string().into();
+    let (pool, secret) = (SharedMemory::create(PAGES, page_bytes).unwrap(), Secret::new(""));
+    let setup = Setup { incarnation: Incarnation(1), page_bytes, fence, secret, encryption };
+    let (nic, keeper) = NicKeeper::new(setup, &pool, listener).unwrap();
+    let terms = Terms { page_bytes, encryption };
+    let bench = Bench { pool, nic: nic.into(), rung: Notify::new(), address, terms };
+    let command = || {
+        let mut command = tokio::process::Command::new(env::current_exe().unwrap());
+        command.args(["--exact", "nic"]).env("PLAY_NIC", "").stdout(Stdio::null());
+        command
+    };
+    let report = |report| match report {
+        NicReport::Events(_) => bench.rung.notify_one(),
+        NicReport::Replaced(_) => panic!("the NIC died"),
+    };
+    tokio::select! {
+        ended = keeper.run(command, drop, report) => panic!("{ended:?}"),
+        ended = timeout(PATIENCE, test(&bench)) => ended.unwrap(),
+    }
+}
+
+impl Bench {
+    fn command(&self, command: Command) -> Option<Event> {
+        self.nic.borrow_mut().command(command)
+    }
+
+    /// Other events are dropped.
+    async fn event<T>(&self, pick: impl Fn(Event) -> Option<T>) -> T {
+        loop {
+            if let Some(found) = self.nic.borrow_mut().poll(false).into_iter().find_map(&pick) {
+                return found;
+            }
+            self.rung.notified().await;
+        }
+    }
+
+    async fn bind(&self, count: u32) -> (Ticket, Epoch) {
+        let ticket =
+            Ticket { incarnation: Incarnation(1), key: Key(rand::random()), pages: pages(count) };
+        let epoch = |event| if let Event::Bound { epoch, .. } = event { Some(epoch) } else { None };
+        match self.command(Command::Bind { ticket: ticket.clone(), sender: Sender(1) }) {
+            Some(event) => (ticket, epoch(event).unwrap()),
+            None => (ticket, self.event(epoch).await),
+        }
+    }
+
+    async fn closes_complete(&self) -> bool {
+        self.event(|it| if let Event::Closed { complete, .. } = it { Some(complete) } else { None })
+            .await
+    }
+
+    /// Sends a whole pool of random bytes, and returns them.
+    async fn send(&self, Terms { page_bytes, encryption }: Terms) -> (Outcome, Vec<u8>) {
+        let mut source = SharedMemory::create(PAGES, page_bytes).unwrap();
+        let mut bytes = vec![0; PAGES as usize * page_bytes];
+        rand::rng().fill(&mut bytes[..]);
+        for (page, bytes) in pages(PAGES).into_iter().zip(bytes.chunks(page_bytes)) {
+            source.write(page, 0, bytes);
+        }
+        let sender = PageSender::start(source, Secret::new(""), encryption).unwrap();
+        let (id, (ticket, epoch)) = (TransferId(1), self.bind(PAGES).await);
+        sender.command(send::Command::Open { id, nic: self.address.clone(), ticket, epoch });
+        sender.command(send::Command::Send { id, pages: pages(PAGES) });
+        loop {
+            if let Some(send::Event::Ended { outcome, .. }) = sender.events().await.pop() {
+                return (outcome, bytes);
+            }
+        }
+    }
+
+    async fn assert_pages_arrive(&self) {
+        let (outcome, sent) = self.send(self.terms).await;
+        assert_eq!(outcome, Outcome::Sent);
+        assert!(self.closes_complete().await);
+        assert!(pages(PAGES).into_iter().flat_map(|page| self.read(page)).eq(sent));
+    }
+
+    async fn dial(&self) -> Connection {
+        let mut connection =
+            net::dial(&self.address, &Secret::new(""), Purpose::Writes).await.unwrap();
+        self.terms.agree(&mut connection).await.unwrap();
+        connection
+    }
+
+    /// A write of sevens to a ticket's first page, as it travels on that connection.
+    fn packet(&self, connection: &mut Connection, ticket: &Ticket) -> Vec<u8> {
+        let (page, mut bytes) = (vec![7; self.terms.page_bytes], Vec::new());
+        Packet::Write(Write::new(ticket, Epoch::NONE, 0), &page).encode(&mut bytes);
+        match self.terms.encryption {
+            Encryption::On => encrypt_records(&mut connection.session.sending, &bytes),
+            Encryption::Off => bytes,
+        }
+    }
+
+    fn read(&self, page: Page) -> Vec<u8> {
+        let mut bytes = vec![0; self.terms.page_bytes];
+        self.pool.read(page, 0, &mut bytes);
+        bytes
+    }
+}
+
+fn pages(count: u32) -> Vec<Page> {
+    (0..count).map(|id| Page { id: PageId(id), generation: Generation(0) }).collect()
+}
+
+#[tokio::test]
+async fn pages_of_any_size_arrive_whole_under_either_fence() {
+    for page_bytes in [SMALL, 8191, 8192, LARGE] {
+        for encryption in [Encryption::On, Encryption::Off] {
+            for fence in [FenceKind::Revoke, FenceKind::Drain] {
+                with_nic(page_bytes, encryption, fence, Bench::assert_pages_arrive).await;
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn faults_reach_large_pages() {
+    use FaultKind::{DelayWrites, DuplicateWrites, HoldWrites, ReorderWrites, TearWrites};
+    for encryption in [Encryption::On, Encryption::Off] {
+        let test = async |bench: &Bench| {
+            let inject = |kind, for_ms| {
+                bench.command(Command::Inject(Fault { kind, for_ms, up_to_ms: Some(5) }));
+            };
+            inject(HoldWrites, 60_000);
+            bench.send(bench.terms).await;
+            let all_held = |it| matches!(it, Event::Counters { delayed: 24, .. }).then_some(());
+            bench.event(all_held).await;
+            assert!(!bench.read(pages(1)[0]).iter().any(|&byte| byte != 0));
+            inject(HoldWrites, 0);
+            assert!(bench.closes_complete().await);
+
+            for kind in [DelayWrites, DuplicateWrites, ReorderWrites, TearWrites] {
+                inject(kind, 60_000);
+            }
+            bench.assert_pages_arrive().await;
+        };
+        with_nic(LARGE, encryption, FenceKind::Revoke, test).await;
+    }
+}
+
+#[tokio::test]
+async fn a_sender_that_stalls_in_mid_page_neither_holds_its_ticket_open_nor_writes_after_it() {
+    for encryption in [Encryption::On, Encryption::Off] {
+        let test = async |bench: &Bench| {
+            let ((ticket, _), mut connection) = (bench.bind(1).await, bench.dial().await);
+            let (packet, page) = (bench.packet(&mut connection, &ticket), ticket.pages[0]);
+            let (first, second) = packet.split_at(LARGE / 2);
+            connection.stream.write_all(first).await.unwrap();
+            while bench.read(page)[0] == 0 {
+                sleep(Duration::from_millis(1)).await;
+            }
+            bench.command(Command::Close(ticket.key));
+            assert!(!bench.closes_complete().await);
+
+            // The page's next owner has it now. Another ticket shows that the rest has gone by.
+            bench.pool.clone().write(page, 0, &vec![9; LARGE]);
+            let other = Ticket { key: Key([1; 16]), pages: pages(2).split_off(1), ..ticket };
+            bench.command(Command::Bind { ticket: other.clone(), sender: Sender(1) });
+            let rest = [second, &bench.packet(&mut connection, &other)].concat();
+            connection.stream.write_all(&rest).await.unwrap();
+            assert!(bench.closes_complete().await);
+            assert!(bench.read(page) == vec![9; LARGE]);
+        };
+        with_nic(LARGE, encryption, FenceKind::Revoke, test).await;
+    }
+}
+
+#[tokio::test]
+async fn a_changed_byte_never_reaches_the_pool_and_its_page_does_not_arrive() {
+    for page_bytes in [SMALL, LARGE] {
+        let test = async |bench: &Bench| {
+            let ((ticket, _), mut connection) = (bench.bind(1).await, bench.dial().await);
+            let mut packet = bench.packet(&mut connection, &ticket);
+            *packet.iter_mut().nth_back(20).unwrap() ^= 1;
+            connection.stream.write_all(&packet).await.unwrap();
+            connection.stream.read_u8().await.expect_err("the NIC hangs up");
+            bench.command(Command::Close(ticket.key));
+            assert!(!bench.closes_complete().await);
+            assert!(bench.read(ticket.pages[0]).iter().all(|byte| [0, 7].contains(byte)));
+        };
+        with_nic(page_bytes, Encryption::On, FenceKind::Revoke, test).await;
+    }
+}
+
+#[tokio::test]
+async fn ends_that_disagree_on_their_terms_move_no_page() {
+    let test = async |bench: &Bench| {
+        for (terms, flag) in [
+            (Terms { encryption: Encryption::Off, ..bench.terms }, "--insecure-plaintext-pages"),
+            (Terms { page_bytes: LARGE, ..bench.terms }, "--page-bytes"),
+        ] {
+            assert_eq!(bench.send(terms).await.0, Outcome::Broken);
+            let mut connection =
+                net::dial(&bench.address, &Secret::new(""), Purpose::Writes).await.unwrap();
+            assert!(terms.agree(&mut connection).await.unwrap_err().to_string().contains(flag));
+        }
+    };
+    with_nic(SMALL, Encryption::On, FenceKind::Revoke, test).await;
+}
+
+#[tokio::test]
+async fn a_bind_that_is_larger_than_the_queue_is_confirmed_only_when_all_of_it_is_posted() {
+    let test = async |bench: &Bench| {
+        let ticket =
+            Ticket { incarnation: Incarnation(1), key: Key([1; 16]), pages: pages(50_000) };
+        assert_eq!(
+            bench.command(Command::Bind { ticket: ticket.clone(), sender: Sender(1) }),
+            None
+        );
+        bench.event(|it| matches!(it, Event::Bound { .. }).then_some(())).await;
+        let mut connection = bench.dial().await;
+        let packet = bench.packet(&mut connection, &ticket);
+        connection.stream.write_all(&packet).await.unwrap();
+        while bench.read(ticket.pages[0])[0] == 0 {
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    with_nic(SMALL, Encryption::On, FenceKind::Revoke, test).await;
+}
