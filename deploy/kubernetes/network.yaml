@@ -6,7 +6,7 @@ spec:
   ports:
     - {name: http, port: 80, targetPort: http}
 ---
-# Pages are not encrypted, and the admin port and etcd ask for no login.
+# The admin port and etcd ask for no login.
 apiVersion: networking.k8s.io/v1
 kind: NetworkPolicy
 metadata: {name: baton}

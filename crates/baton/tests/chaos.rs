@@ -27,6 +27,13 @@ fn flipped_bits_give_no_wrong_answer_and_no_hang() {
     passes("bit-flips", &["--duration=8s", "--gateways=3", "--prefill=2", "--decode=3"]);
 }
 
+/// Only the seals stand in the way of these.
+#[test]
+fn flipped_bits_in_unencrypted_pages_give_no_wrong_answer_and_no_hang() {
+    let plain = "--up-arg=--insecure-plaintext-pages";
+    passes("bit-flips", &["--duration=8s", "--gateways=3", "--prefill=2", "--decode=3", plain]);
+}
+
 macro_rules! scenarios {
     ($($claim:ident: $scenario:literal,)*) => {$(
         #[test]
