@@ -64,12 +64,15 @@ pub struct Running {
     threads: Vec<(JoinHandle<Tally>, Arc<Mutex<Progress>>)>,
 }
 
+/// Every HTTP/1.1 stream is an open file. If the limit stays low, connections will say so.
+pub(crate) fn allow_all_open_files() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
 impl Load {
     pub fn start(&self, lanes: Vec<Plans>) -> anyhow::Result<Running> {
-        // Every HTTP/1.1 stream is an open file. If the limit stays low, connections will say so.
-        let maximum = getrlimit(Resource::Nofile).maximum;
-        let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-
+        allow_all_open_files();
         let count = lanes.len();
         let mut threads = Vec::new();
         for (index, plans) in lanes.into_iter().enumerate() {

@@ -1,7 +1,7 @@
 //! How well requests were served. Everything here is a count or a histogram, so that the scores of
 //! many threads and machines add up.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{collections::BTreeMap, fmt, ops::Range, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -87,6 +87,13 @@ impl Share {
     }
 }
 
+impl fmt::Display for Share {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let percent = self.percent().unwrap_or(0.0);
+        write!(formatter, "{} of {} ({percent:.2}%)", self.part, self.whole)
+    }
+}
+
 impl std::iter::Sum for Share {
     fn sum<I: Iterator<Item = Self>>(shares: I) -> Self {
         let mut sum = Self::default();
@@ -109,6 +116,11 @@ impl Second {
     }
 }
 
+/// How long after it was due a good request's first token may come.
+pub fn first_token_limit(prompt_tokens: u32) -> Duration {
+    FIRST_TOKEN_BASE + FIRST_TOKEN_PER_PROMPT_TOKEN * prompt_tokens
+}
+
 /// Whether a request was complete, correct and on time. None if its client interfered with it, or
 /// if it was doing well when the run ended.
 pub fn is_good(record: &Record) -> Option<bool> {
@@ -118,10 +130,9 @@ pub fn is_good(record: &Record) -> Option<bool> {
     let (Some(first), Some(last)) = (record.first_token(), record.connections.last()) else {
         return Some(false);
     };
-    let allowed = FIRST_TOKEN_BASE + FIRST_TOKEN_PER_PROMPT_TOKEN * record.prompt_tokens;
     let last_token = record.connections.iter().map(|it| it.last_token).fold(first, Duration::max);
     let is_good_so_far = record.flaws().next().is_none()
-        && first - record.due <= allowed
+        && first - record.due <= first_token_limit(record.prompt_tokens)
         && last_token - first <= MEAN_GAP_MAX * last.position().saturating_sub(1)
         && record.connections.iter().all(|it| it.longest_gap.length <= GAP_MAX);
     match record.fate() {

@@ -25,8 +25,17 @@ impl Process {
 /// Resident anonymous memory, which leaves out the binary and the shared pool. None once the
 /// process has exited.
 pub fn memory_bytes(pid: u32) -> Option<u64> {
+    status_bytes(pid, "RssAnon:")
+}
+
+/// The most that has ever been resident, of any kind.
+pub fn peak_memory_bytes(pid: u32) -> Option<u64> {
+    status_bytes(pid, "VmHWM:")
+}
+
+fn status_bytes(pid: u32, field: &str) -> Option<u64> {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-    let kib = status.split_once("RssAnon:")?.1.split_ascii_whitespace().next()?;
+    let kib = status.split_once(field)?.1.split_ascii_whitespace().next()?;
     Some(kib.parse::<u64>().ok()? * 1024)
 }
 

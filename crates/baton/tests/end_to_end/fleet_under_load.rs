@@ -61,6 +61,7 @@ fn under_load(fleet: &Fleet, clients: Clients, operate: impl FnOnce()) {
         keys: traffic.tenants(),
         check: true,
         reconnect: retry,
+        skip_broken: false,
         retry_unavailable: retry,
     };
     let (start, window) = (Instant::now(), Duration::ZERO..Duration::from_secs(600));

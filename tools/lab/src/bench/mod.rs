@@ -18,7 +18,7 @@ use anyhow::{Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use rustix::process::{Signal, set_parent_process_death_signal};
 
-pub use args::{Args, seconds};
+pub use args::{Args, rate, seconds};
 
 use crate::{
     clock::sleep_until,

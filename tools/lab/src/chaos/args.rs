@@ -2,14 +2,18 @@
 
 use std::{num::NonZero, path::PathBuf, time::Duration};
 
+use baton_model::PageLayout;
 use clap::ValueEnum;
 
 use super::scenario::Scenario;
-use crate::{bench::seconds, check::RECLAIM_LIMIT};
+use crate::{
+    bench::{rate, seconds},
+    check::RECLAIM_LIMIT,
+};
 
 #[derive(clap::Args, Debug)]
 pub struct Args {
-    /// What to break. [default: all but `soak`, one after another, for about half an hour]
+    /// What to break. [default: all but `soak`, one after another, for about an hour]
     pub(super) scenarios: Vec<Scenario>,
 
     /// How a NIC shuts out late writes: ticket by ticket, or a connection at a time.
@@ -17,7 +21,7 @@ pub struct Args {
     pub(super) fence: Fence,
 
     /// How long to send for, in whole seconds. Faults and answers shrink with it.
-    /// [default: 60s, and 180s for overload]
+    /// [default: 60s, or what the scenario needs]
     #[arg(long, value_parser = seconds)]
     pub(super) duration: Option<Duration>,
 
@@ -26,16 +30,37 @@ pub struct Args {
     pub(super) seed: Option<u64>,
 
     /// How many gateways. A scenario that needs two of a role gets two, whatever is asked for.
-    #[arg(long, value_name = "N", default_value = "1")]
-    pub(super) gateways: NonZero<u32>,
+    /// [default: 1, or as the scenario says]
+    #[arg(long, value_name = "N")]
+    pub(super) gateways: Option<NonZero<u32>>,
 
-    /// How many prefill nodes.
-    #[arg(long, value_name = "N", default_value = "2")]
-    pub(super) prefill: NonZero<u32>,
+    /// How many prefill nodes. [default: 2, or as the scenario says]
+    #[arg(long, value_name = "N")]
+    pub(super) prefill: Option<NonZero<u32>>,
 
-    /// How many decode nodes. The load grows with this.
-    #[arg(long, value_name = "N", default_value = "8")]
-    pub(super) decode: NonZero<u32>,
+    /// How many decode nodes. The load grows with this. [default: 8, or as the scenario says]
+    #[arg(long, value_name = "N")]
+    pub(super) decode: Option<NonZero<u32>>,
+
+    /// The size of a page. With large ones, each pool has as many as fit in 2 GiB.
+    #[arg(long, value_name = "BYTES", default_value_t)]
+    pub(super) page_bytes: PageLayout,
+
+    /// The traffic of `decode-drain`, in Mooncake's format. [default: `peak` at load 0.5]
+    #[arg(long, value_name = "FILE")]
+    pub(super) trace: Option<PathBuf>,
+
+    /// Requests a second, with --trace. [default: its own]
+    #[arg(long, value_parser = rate, requires = "trace")]
+    pub(super) rate: Option<f64>,
+
+    /// Start the fleet from another build of `baton`, to compare with it. [default: this one]
+    #[arg(long, value_name = "FILE")]
+    pub(super) baton: Option<PathBuf>,
+
+    /// Be one of an attack's processes.
+    #[arg(long, value_name = "JSON", hide = true)]
+    pub(super) attacker: Option<String>,
 
     /// One more argument for `baton up`. May be repeated.
     #[arg(long, value_name = "ARG", allow_hyphen_values = true)]

@@ -1,18 +1,24 @@
 //! What is done to a fleet. Random faults seldom meet a transfer, so one can be aimed at a transfer.
 
 use std::{
+    collections::BTreeMap,
+    fmt,
     ops::Range,
+    sync::Arc,
     thread::sleep,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
+use baton_model::{PageLayout, TokenId};
+use rand::{SeedableRng, rngs::SmallRng};
 
-use super::args::name_of;
+use super::{args::name_of, attack::Attack, tamper::Pool};
 use crate::{
     clock::sleep_until,
     fleet::{
-        Fleet, LinkKind, NicFault, NicFaultKind, Node, Relays, Role, Signal, metrics::PAGES_PINNED,
+        Fleet, LinkKind, NicFault, NicFaultKind, Node, Relays, Role, Signal,
+        metrics::{PAGES_LIVE, PAGES_PINNED, SEAL_FAILURES},
         signal,
     },
     plot::Mark,
@@ -30,20 +36,63 @@ const AIMING_HOLD: Duration = Duration::from_millis(300);
 /// After this the fault is injected anyway, and the verdict shows whether it hit anything.
 const PATIENCE: Duration = Duration::from_secs(5);
 
+/// Between two rounds of corrupting every page of a pool.
+const CORRUPTION_PAUSE: Duration = Duration::from_millis(50);
+
+/// If no check has failed by then, the page that was changed is not in use.
+const NOTICE_PATIENCE: Duration = Duration::from_secs(1);
+const COPIES_MAX: u64 = 8;
+
+/// What a fault did, by name.
+pub type Counts = BTreeMap<String, u64>;
+
 #[derive(Clone, Debug)]
 pub struct Fault {
     pub at: Duration,
     pub kind: FaultKind,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub enum FaultKind {
-    /// Every decode node's NIC misbehaves, or `only` that of the one with this number.
-    Nic { fault: NicFault, only: Option<u32> },
+    /// Every NIC misbehaves, or `only` that of the decode node with this number.
+    Nic {
+        fault: NicFault,
+        only: Option<u32>,
+    },
     /// A process is stopped: if `aimed`, not until it is in the middle of a transfer.
-    Stop { victim: Victim, how: Stop, aimed: bool },
+    Stop {
+        victim: Victim,
+        how: Stop,
+        aimed: bool,
+    },
     /// Bits change on every link of this kind, in both directions.
-    FlipBits { link: LinkKind, lasts: Duration },
+    FlipBits {
+        link: LinkKind,
+        lasts: Duration,
+    },
+    /// A process is frozen for part of every period.
+    Limp {
+        victim: Victim,
+        frozen: Duration,
+        period: Duration,
+        lasts: Duration,
+    },
+    /// A node gets SIGTERM.
+    Drain(Victim),
+    /// Bits keep changing in every page of a worker's pool.
+    Corrupt {
+        victim: Victim,
+        lasts: Duration,
+    },
+    /// One bit changes in a cached copy of the page at `position` in `prompt`.
+    FlipCachedBit {
+        prompt: Arc<[TokenId]>,
+        position: usize,
+    },
+    Attack {
+        attack: Attack,
+        lasts: Duration,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,6 +117,13 @@ pub struct Injected {
     pub kind: FaultKind,
     /// Until it healed.
     pub during: Range<Duration>,
+    pub counts: Counts,
+}
+
+impl fmt::Display for Injected {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} over {:.1?}: {:?}", self.mark().label, self.during, self.counts)
+    }
 }
 
 impl Injected {
@@ -83,6 +139,11 @@ impl Injected {
                 format!("{verb} {}{part}", victim.node_name())
             }
             FaultKind::FlipBits { link, .. } => format!("flip bits {}", link.name()),
+            FaultKind::Limp { victim, .. } => format!("{} limps", victim.node_name()),
+            FaultKind::Drain(victim) => format!("drain {}", victim.node_name()),
+            FaultKind::Corrupt { victim, .. } => format!("corrupt {}", victim.node_name()),
+            FaultKind::FlipCachedBit { .. } => "flip a cached bit".into(),
+            FaultKind::Attack { attack, .. } => name_of(attack),
         };
         Mark { during: self.during.clone(), label }
     }
@@ -117,28 +178,54 @@ impl Victim {
     }
 }
 
+/// What faults are injected into.
+#[derive(Clone, Copy)]
+pub struct Subject<'a> {
+    pub fleet: &'a Fleet,
+    pub relays: Option<&'a Relays>,
+    pub layout: PageLayout,
+    pub seed: u64,
+}
+
 impl Fault {
     /// Waits for its time, and returns when it has healed.
-    pub fn inject(
-        &self,
-        fleet: &Fleet,
-        relays: Option<&Relays>,
-        start: Instant,
-    ) -> Result<Injected> {
+    pub fn inject(&self, subject: Subject, start: Instant) -> Result<Injected> {
+        let Subject { fleet, relays, .. } = subject;
         sleep_until(start + self.at);
+        let node = |victim: Victim| fleet.node(&victim.node_name());
+        let (now, mut counts) = (Instant::now(), Counts::new());
+        let mut count = |name: &str, count| {
+            counts.insert(name.into(), count);
+            now
+        };
         let began = match self.kind {
             FaultKind::Nic { fault, only } => misbehave(fleet, fault, only)?,
             FaultKind::Stop { victim, how, aimed } => {
                 if aimed {
-                    victim.aim(&fleet.node(&victim.node_name())?);
+                    victim.aim(&node(victim)?);
                 }
                 stop(fleet, victim, how)?
             }
             FaultKind::FlipBits { link, lasts } => {
                 flip_bits(relays.context("no relays")?, link, lasts)
             }
+            FaultKind::Limp { victim, frozen, period, lasts } => {
+                count("freezes", limp(node(victim)?.pid, frozen, period, lasts)?)
+            }
+            FaultKind::Drain(victim) => count("live pages", drain(fleet, &node(victim)?)?),
+            FaultKind::Corrupt { victim, lasts } => {
+                count("flips", corrupt(subject, &node(victim)?, lasts)?)
+            }
+            FaultKind::FlipCachedBit { ref prompt, position } => {
+                count("flips", flip_cached_bit(subject, prompt, position)?)
+            }
+            FaultKind::Attack { attack, lasts } => {
+                let began;
+                (began, counts) = attack.launch(fleet, lasts)?;
+                began
+            }
         };
-        Ok(Injected { kind: self.kind, during: began - start..start.elapsed() })
+        Ok(Injected { kind: self.kind.clone(), during: began - start..start.elapsed(), counts })
     }
 }
 
@@ -146,7 +233,7 @@ impl Fault {
 fn misbehave(fleet: &Fleet, fault: NicFault, only: Option<u32>) -> Result<Instant> {
     let began = Instant::now();
     let name = only.map(|index| Victim::Nic(index).node_name());
-    for node in fleet.nodes_of(Role::Decode)? {
+    for node in fleet.nodes()?.iter().filter(|node| node.nic_pid.is_some()) {
         if name.as_ref().is_none_or(|name| *name == node.name) {
             // Another fault may have this node down, and then it is spared.
             let _ = node.inject(fault);
@@ -187,6 +274,61 @@ fn stop(fleet: &Fleet, victim: Victim, how: Stop) -> Result<Instant> {
         }
     }
     Ok(began)
+}
+
+/// Says how many freezes there were.
+fn limp(pid: u32, frozen: Duration, period: Duration, lasts: Duration) -> Result<u64> {
+    let (began, freezes) = (Instant::now(), lasts.div_duration_f64(period) as u32);
+    for index in 0..freezes {
+        signal(pid, Signal::STOP)?;
+        sleep_until(began + period * index + frozen);
+        signal(pid, Signal::CONT)?;
+        sleep_until(began + period * (index + 1));
+    }
+    Ok(freezes.into())
+}
+
+/// Returns when the node has been replaced, and says how many live pages it had.
+fn drain(fleet: &Fleet, node: &Node) -> Result<u64> {
+    let pages = node.metrics()?.get(PAGES_LIVE) as u64;
+    signal(node.pid, Signal::TERM)?;
+    wait_until(|| fleet.node(&node.name).is_ok_and(|it| it.pid != node.pid));
+    Ok(pages)
+}
+
+/// Says how many bits it flipped. The fault is the machine's, so it outlives a restart.
+fn corrupt(subject: Subject, node: &Node, lasts: Duration) -> Result<u64> {
+    let (began, mut random, mut flips) = (Instant::now(), SmallRng::seed_from_u64(subject.seed), 0);
+    while began.elapsed() < lasts {
+        if let Ok(pool) = Pool::open(&subject.fleet.node(&node.name)?, subject.layout) {
+            flips += pool.corrupt_all(&mut random)?;
+        }
+        sleep(CORRUPTION_PAUSE);
+    }
+    Ok(flips)
+}
+
+/// A free page may still hold a copy, so it goes from one to the next, on prefill nodes first,
+/// until a check fails. Says how many it changed.
+fn flip_cached_bit(subject: Subject, prompt: &[TokenId], position: usize) -> Result<u64> {
+    let workers = [Role::Prefill, Role::Decode];
+    let is_noticed = || {
+        let mut metrics = workers.iter().filter_map(|&role| subject.fleet.metrics(role).ok());
+        metrics.any(|metrics| metrics.get(SEAL_FAILURES) > 0.0)
+    };
+    let mut flips = 0;
+    for node in subject.fleet.nodes()?.iter().filter(|node| workers.contains(&node.role)) {
+        let pool = Pool::open(node, subject.layout)?;
+        for offset in pool.find(prompt, position)? {
+            pool.flip_bit(offset)?;
+            flips += 1;
+            sleep(NOTICE_PATIENCE);
+            if is_noticed() || flips == COPIES_MAX {
+                return Ok(flips);
+            }
+        }
+    }
+    Ok(flips)
 }
 
 fn wait_until(mut condition: impl FnMut() -> bool) {

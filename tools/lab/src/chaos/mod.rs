@@ -8,11 +8,13 @@
 //! ```
 
 mod args;
+mod attack;
 mod fault;
 mod judge;
 mod report;
 mod scenario;
 mod script;
+mod tamper;
 mod watch;
 
 use std::{
@@ -28,6 +30,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
+use tempfile::NamedTempFile;
 
 pub use args::Args;
 
@@ -42,7 +45,8 @@ use crate::{
     usage::{Meter, Usage},
 };
 use args::name_of;
-use fault::Injected;
+use attack::ATTACKER;
+use fault::{Injected, Subject};
 use judge::Judge;
 use report::Report;
 use scenario::{PEAK, Scenario};
@@ -67,6 +71,9 @@ struct History {
 
 /// Fails if any verdict is `broken`.
 pub fn run(args: Args) -> Result<ExitCode> {
+    if let Some(order) = &args.attacker {
+        return attack::run(order).map(|()| ExitCode::SUCCESS);
+    }
     ensure!(args.duration.is_none_or(|it| it.as_secs() >= 4), "--duration: must be at least 4 s");
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let all = Scenario::value_variants().iter().filter(|&&scenario| scenario != Scenario::Soak);
@@ -81,7 +88,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 /// Whether it passed.
 fn run_scenario(args: &Args, scenario: Scenario, seed: u64) -> Result<bool> {
     let name = name_of(scenario);
-    let (script, lanes) = scenario.script(args, seed);
+    let (script, lanes) = scenario.script(args, seed)?;
     let history = play(args, &name, &script, lanes, seed).with_context(|| name.clone())?;
     if let Some(directory) = &args.records {
         let path = directory.join(format!("{name}.jsonl"));
@@ -108,7 +115,10 @@ fn run_scenario(args: &Args, scenario: Scenario, seed: u64) -> Result<bool> {
 fn play(args: &Args, name: &str, script: &Script, lanes: Vec<Plans>, seed: u64) -> Result<History> {
     let mut arguments = script.up_arguments();
     arguments.extend(["--faults".into(), format!("--fence={}", name_of(args.fence))]);
-    let (program, arguments) = (env::current_exe()?, arguments.iter().chain(&args.up_arg));
+    let keys = script.has_api_keys.then(api_keys).transpose()?;
+    arguments.extend(keys.iter().map(|file| format!("--api-keys={}", file.path().display())));
+    let program = args.baton.clone().map_or_else(env::current_exe, Ok)?;
+    let arguments = arguments.iter().chain(&args.up_arg);
     let (fleet, relays) = if script.flips_bits() {
         Relays::start_fleet(&program, arguments, seed)
             .map(|(fleet, relays)| (fleet, Some(relays)))?
@@ -125,6 +135,7 @@ fn play(args: &Args, name: &str, script: &Script, lanes: Vec<Plans>, seed: u64) 
         keys: PEAK.tenants(),
         check: true,
         reconnect: script.clients_reconnect,
+        skip_broken: script.clients_skip_broken,
         retry_unavailable: false,
     };
     let start = Instant::now() + HEAD_START;
@@ -133,14 +144,13 @@ fn play(args: &Args, name: &str, script: &Script, lanes: Vec<Plans>, seed: u64) 
     let mut meter = Meter::idle(fleet.processes()?);
     let running = load.start(lanes)?;
 
+    let subject = Subject { fleet, relays, layout: script.layout, seed };
     let stop = &AtomicBool::new(false);
     thread::scope(|scope| {
         let watch = |node| scope.spawn(move || Log::keep(fleet, node, start, stop));
         let watchers: Vec<_> = nodes.into_iter().map(watch).collect();
-        let injectors = script
-            .faults
-            .iter()
-            .map(|fault| scope.spawn(move || fault.inject(fleet, relays, start)));
+        let injectors =
+            script.faults.iter().map(|fault| scope.spawn(move || fault.inject(subject, start)));
         let injectors: Vec<_> = injectors.collect();
         show_progress(name, &load, &running, || {
             meter.sample(fleet.processes().unwrap_or_default())
@@ -162,6 +172,15 @@ fn play(args: &Args, name: &str, script: &Script, lanes: Vec<Plans>, seed: u64) 
             leftovers: leftovers?,
         })
     })
+}
+
+/// Each tenant's key is its name.
+fn api_keys() -> io::Result<NamedTempFile> {
+    let mut file = NamedTempFile::new()?;
+    for tenant in PEAK.tenants().iter().map(String::as_str).chain([ATTACKER]) {
+        writeln!(file, "{tenant} {tenant}")?;
+    }
+    Ok(file)
 }
 
 /// Returns when the clients have finished. Calls `sample` on each second while they are sending.
@@ -203,6 +222,10 @@ impl History {
     /// Every look at every decode node.
     fn decode_samples(&self) -> impl Iterator<Item = &Sample> {
         self.logs_of(Role::Decode).flat_map(|log| &log.samples)
+    }
+
+    fn worker_logs(&self) -> impl Iterator<Item = &Log> {
+        self.logs.iter().filter(|log| log.role != Role::Gateway)
     }
 
     fn logs_of(&self, role: Role) -> impl Iterator<Item = &Log> {

@@ -1,8 +1,8 @@
 //! What a scenario comes to: a fleet's size, its traffic, its faults, and what must then be true.
 
-use std::{ops::Range, time::Duration};
+use std::{num::NonZero, ops::Range, time::Duration};
 
-use baton_model::PAGE_TOKENS;
+use baton_model::{PAGE_TOKENS, PageLayout, Profile};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use super::{
@@ -17,6 +17,17 @@ use crate::{
 /// The prompts of requests that are sent only to be cancelled.
 pub const DOOMED_TOKENS: u32 = 128;
 
+/// With large pages, ten pools of the usual count would not fit in a machine.
+const POOL_BYTES_MAX: usize = 2 << 30;
+
+/// A scenario's own length and fleet, unless flags say otherwise.
+pub struct Defaults {
+    pub seconds: u64,
+    pub gateways: u32,
+    pub prefill: u32,
+    pub decode: u32,
+}
+
 pub struct Script {
     pub duration: Duration,
     pub gateways: u32,
@@ -24,9 +35,13 @@ pub struct Script {
     pub decode: u32,
     /// In each pool.
     pub pages: u32,
+    pub layout: PageLayout,
+    pub profile: Profile,
+    pub has_api_keys: bool,
     /// The node that is not restarted when it dies.
     pub never_back: Option<String>,
     pub clients_reconnect: bool,
+    pub clients_skip_broken: bool,
     pub faults: Vec<Fault>,
     pub expects: Vec<Expect>,
 }
@@ -58,8 +73,23 @@ pub enum Expect {
     SpareCapacity,
     /// Through this period goodput and memory hold level, and after it all is well again.
     Surge(Range<Duration>),
-    /// While no write is applied, requests wait rather than fail, so P5 is not judged.
-    LongWaits,
+    /// Every request has a first token or a refusal within 5 s, and none fails in any other way.
+    AnsweredInTime,
+    /// Each fault counted something that it did.
+    Effects,
+    /// So many are good of the requests that were due during the fault.
+    GoodPercent(f64),
+    /// At most so many requests are not good once the fault has come.
+    MissesAtMost(u64),
+    /// No stream ever pauses for longer. Without a limit, the longest pause is only reported.
+    PausesWithin(Option<Duration>),
+    /// Every request that a gateway's death cut off goes on at another.
+    AllResumed,
+    /// Pools stay 95% full, and how many long prompts got in is reported.
+    LongPrompts,
+    /// Through each attack cancels are on time, 95% of requests are good, and the gateway is small.
+    Bystander,
+    NicReplacedBy(Duration),
     /// The nodes that were never killed hold no more memory or files at the end than halfway.
     NoLeaks,
 }
@@ -75,6 +105,8 @@ impl Script {
             format!("--prefill={}", self.prefill),
             format!("--decode={}", self.decode),
             format!("--pages={}", self.pages),
+            format!("--page-bytes={}", self.layout),
+            format!("--profile={}", self.profile),
         ];
         arguments.extend(self.never_back.iter().map(|name| format!("--no-restart={name}")));
         arguments
@@ -99,15 +131,19 @@ pub struct ScriptBuilder {
 }
 
 impl ScriptBuilder {
-    pub fn new(args: &Args, duration: Duration, seed: u64) -> Self {
+    pub fn new(args: &Args, defaults: Defaults, seed: u64) -> Self {
         let script = Script {
-            duration,
-            gateways: args.gateways.get(),
-            prefill: args.prefill.get(),
-            decode: args.decode.get(),
-            pages: 250_000,
+            duration: args.duration.unwrap_or(Duration::from_secs(defaults.seconds)),
+            gateways: args.gateways.map_or(defaults.gateways, NonZero::get),
+            prefill: args.prefill.map_or(defaults.prefill, NonZero::get),
+            decode: args.decode.map_or(defaults.decode, NonZero::get),
+            pages: (POOL_BYTES_MAX / args.page_bytes.page_bytes()).min(250_000) as u32,
+            layout: args.page_bytes,
+            profile: Profile::Quillmark,
+            has_api_keys: false,
             never_back: None,
             clients_reconnect: false,
+            clients_skip_broken: false,
             faults: Vec::new(),
             expects: Vec::new(),
         };
@@ -126,7 +162,8 @@ impl ScriptBuilder {
 
     /// About a third of what peak traffic would like, which depends on how long answers are.
     pub fn small_pools(&mut self) {
-        self.script.pages = (200 * self.duration().as_secs() as u32).min(12_000);
+        self.script.pages =
+            (200 * self.duration().as_secs() as u32).min(12_000).min(self.script.pages);
     }
 
     pub fn duration(&self) -> Duration {
@@ -219,6 +256,10 @@ impl ScriptBuilder {
         });
     }
 
+    pub fn add(&mut self, at: Duration, kind: FaultKind) {
+        self.script.faults.push(Fault { at, kind });
+    }
+
     /// Every NIC has this fault.
     pub fn misbehave(
         &mut self,
@@ -227,21 +268,19 @@ impl ScriptBuilder {
         up_to: Option<Duration>,
     ) {
         let fault = NicFault { kind, lasts: during.end - during.start, up_to };
-        self.script
-            .faults
-            .push(Fault { at: during.start, kind: FaultKind::Nic { fault, only: None } });
+        self.add(during.start, FaultKind::Nic { fault, only: None });
     }
 
     pub fn flip_bits(&mut self, link: LinkKind, during: Range<Duration>) {
         let kind = FaultKind::FlipBits { link, lasts: during.end - during.start };
-        self.script.faults.push(Fault { at: during.start, kind });
+        self.add(during.start, kind);
     }
 
     pub fn stop(&mut self, at: Duration, victim: Victim, how: Stop) {
-        self.script.faults.push(Fault { at, kind: FaultKind::Stop { victim, how, aimed: false } });
+        self.add(at, FaultKind::Stop { victim, how, aimed: false });
     }
 
     pub fn stop_mid_transfer(&mut self, at: Duration, victim: Victim, how: Stop) {
-        self.script.faults.push(Fault { at, kind: FaultKind::Stop { victim, how, aimed: true } });
+        self.add(at, FaultKind::Stop { victim, how, aimed: true });
     }
 }

@@ -12,9 +12,9 @@ use crate::{
     check::RECLAIM_LIMIT,
     fleet::{
         Fleet, Metrics, Node, Role,
-        metrics::{PAGES_LIVE, PAGES_PINNED, PAGES_QUARANTINED, PAGES_RECEIVING},
+        metrics::{PAGES_LIVE, PAGES_PINNED, PAGES_QUARANTINED, PAGES_RECEIVING, SEAL_FAILURES},
     },
-    usage::memory_bytes,
+    usage::{memory_bytes, peak_memory_bytes},
 };
 
 const PERIOD: Duration = Duration::from_millis(100);
@@ -27,6 +27,10 @@ pub struct Log {
     /// Counters and histograms, added up over all the node's lives.
     pub totals: Metrics,
     pub restarts: usize,
+    /// When it was first seen with another NIC.
+    pub nic_replaced_at: Option<Duration>,
+    /// Of its last life.
+    pub peak_memory_bytes: u64,
 }
 
 pub struct Sample {
@@ -35,6 +39,7 @@ pub struct Sample {
     pub pages_quarantined: f64,
     /// When the ticket that has been in quarantine longest entered it.
     pub quarantined_since: Option<Duration>,
+    pub seal_failures: f64,
     /// With its NIC's.
     pub memory_bytes: u64,
     pub open_files: u64,
@@ -44,7 +49,7 @@ impl Log {
     /// Each node has a thread of its own for this, because a frozen one keeps its caller waiting.
     pub fn keep(fleet: &Fleet, mut node: Node, start: Instant, stop: &AtomicBool) -> Self {
         let (name, role) = (node.name.clone(), node.role);
-        let (mut samples, mut restarts) = (Vec::new(), 0);
+        let (mut samples, mut restarts, mut nic_replaced_at) = (Vec::new(), 0, None);
         let (mut totals, mut latest) = (Metrics::default(), Metrics::default());
         let mut stopping = false;
         while !stopping {
@@ -54,6 +59,8 @@ impl Log {
                 if listed.pid != node.pid {
                     totals.merge(&std::mem::take(&mut latest));
                     restarts += 1;
+                } else if listed.nic_pid.is_some() && listed.nic_pid != node.nic_pid {
+                    nic_replaced_at.get_or_insert(start.elapsed());
                 }
                 node = listed;
             }
@@ -67,7 +74,8 @@ impl Log {
             }
         }
         totals.merge(&latest);
-        Self { name, role, samples, totals, restarts }
+        let peak_memory_bytes = peak_memory_bytes(node.pid).unwrap_or(0);
+        Self { name, role, samples, totals, restarts, nic_replaced_at, peak_memory_bytes }
     }
 }
 
@@ -92,6 +100,7 @@ fn sample(node: &Node, start: Instant) -> Result<(Sample, Metrics)> {
         pages_in_use: metrics.pages_in_use(),
         pages_quarantined,
         quarantined_since: oldest.map(|age| at.saturating_sub(age)),
+        seal_failures: metrics.get(SEAL_FAILURES),
         memory_bytes: node.nic_pid.into_iter().chain([node.pid]).filter_map(memory_bytes).sum(),
         open_files: std::fs::read_dir(format!("/proc/{}/fd", node.pid))?.count() as u64,
     };

@@ -90,7 +90,10 @@ impl Call<'_> {
             }
             let newest = reader.borrow().last_event_id().and_then(|id| id.try_into().ok());
             last_event = newest.or(last_event);
-            gateway = client.any_gateway();
+            let broken = std::mem::replace(&mut gateway, client.any_gateway());
+            if client.target.skip_broken && gateway == broken {
+                gateway = client.any_gateway();
+            }
             id = self.recorder.borrow_mut().resume(client.now(), gateway, id);
         }
     }

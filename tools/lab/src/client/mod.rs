@@ -40,6 +40,8 @@ pub struct Target {
     pub check: bool,
     /// Resume at another gateway when a connection breaks.
     pub reconnect: bool,
+    /// And never at the one where it broke, as behind a proxy. Otherwise all take turns.
+    pub skip_broken: bool,
     /// And also when a gateway says that it is unavailable, as one that is draining does.
     pub retry_unavailable: bool,
 }

@@ -1,6 +1,6 @@
 //! Recorded traffic in Mooncake's format, with optional fields for what each client does.
 
-use std::{collections::HashMap, str::FromStr, sync::Arc, time::Duration};
+use std::{collections::HashMap, fs, path::Path, str::FromStr, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
 use serde::Deserialize;
@@ -88,6 +88,11 @@ fn spread_clumps(lines: &mut [Line]) -> f64 {
 }
 
 impl Trace {
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        let trace = fs::read_to_string(path).map_err(Into::into).and_then(|text| text.parse());
+        trace.with_context(|| format!("--trace {}", path.display()))
+    }
+
     /// Requests a second, as recorded.
     pub fn rate(&self) -> f64 {
         self.lines.len() as f64 * 1000.0 / self.span_ms

@@ -67,6 +67,7 @@ impl ClientArgs {
             keys,
             check: !self.no_check,
             reconnect: self.reconnect,
+            skip_broken: false,
             retry_unavailable: self.retry_unavailable,
         }
     }

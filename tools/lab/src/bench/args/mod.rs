@@ -7,7 +7,7 @@ mod traffic;
 
 use std::path::PathBuf;
 
-pub use traffic::seconds;
+pub use traffic::{rate, seconds};
 
 use crate::plot::Mark;
 use clients::ClientArgs;

@@ -1,7 +1,6 @@
 //! What to send, and for how long.
 
 use std::{
-    fs,
     num::NonZero,
     ops::Range,
     path::PathBuf,
@@ -11,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 
-use crate::traffic::{Lane, Mix, PEAK_RATE, Plans, Traffic, derive, interleave};
+use crate::traffic::{Lane, Mix, PEAK_RATE, Plans, Trace, Traffic, derive, interleave};
 
 /// Time for the client threads to start before the first request is due.
 const HEAD_START: Duration = Duration::from_millis(100);
@@ -111,9 +110,7 @@ struct Extra {
 impl TrafficArgs {
     pub fn traffic(&self) -> Result<Traffic> {
         if let Some(path) = &self.trace {
-            let trace = fs::read_to_string(path).map_err(Into::into).and_then(|text| text.parse());
-            let trace = trace.with_context(|| format!("--trace {}", path.display()))?;
-            return Ok(Traffic::Trace(Arc::new(trace)));
+            return Ok(Traffic::Trace(Arc::new(Trace::read(path)?)));
         }
         Ok(self.traffic_named(self.mix))
     }
@@ -187,7 +184,7 @@ pub fn seconds(text: &str) -> Result<Duration> {
     Ok(duration)
 }
 
-fn rate(text: &str) -> Result<f64> {
+pub fn rate(text: &str) -> Result<f64> {
     let rate = text.parse()?;
     ensure!(rate == 0.0 || (1e-3..=1e8).contains(&rate), "must be 0, or from 0.001 to 1e8");
     Ok(rate)

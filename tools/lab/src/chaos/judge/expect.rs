@@ -52,7 +52,10 @@ impl Judge<'_> {
                 self.require_hit(count > 0, format!("{count} streams stopped for over 1 s"));
             }
             Expect::FlippedBits => self.flipped_bits(),
-            Expect::FullPools => self.full_pools(),
+            Expect::FullPools => {
+                self.full_pools();
+                self.quick_reuse();
+            }
             Expect::NoFailure => self.no_failure(),
             Expect::SpareCapacity => {
                 self.no_failure();
@@ -65,11 +68,22 @@ impl Judge<'_> {
                 self.surge(surge);
             }
             Expect::NoLeaks => self.no_leaks(),
-            Expect::LongWaits => {}
+            Expect::AnsweredInTime => self.answered_in_time(),
+            Expect::Effects => self.effects(),
+            Expect::GoodPercent(wanted) => self.good_percent(*wanted),
+            Expect::MissesAtMost(allowed) => self.misses_at_most(*allowed),
+            Expect::PausesWithin(limit) => self.pauses_within(*limit),
+            Expect::AllResumed => self.all_resumed(),
+            Expect::LongPrompts => {
+                self.full_pools();
+                self.long_prompts();
+            }
+            Expect::Bystander => self.bystander(),
+            Expect::NicReplacedBy(limit) => self.nic_replaced_by(*limit),
         }
     }
 
-    fn require_hit(&mut self, held: bool, figures: String) {
+    pub(super) fn require_hit(&mut self, held: bool, figures: String) {
         self.require("fault hit", held, figures);
     }
 
@@ -88,9 +102,13 @@ impl Judge<'_> {
     }
 
     fn no_failure(&mut self) {
+        self.no_failure_except(|_| false);
+    }
+
+    pub(super) fn no_failure_except(&mut self, is_allowed: impl Fn(&Record) -> bool) {
         let records = &self.history.tally.records;
         let mut failed = BTreeMap::<_, u64>::new();
-        for outcome in records.iter().filter_map(Record::failure) {
+        for outcome in records.iter().filter(|it| !is_allowed(it)).filter_map(Record::failure) {
             *failed.entry(format!("{outcome:?}")).or_default() += 1;
         }
         let figures = format!("{} requests, of which failed {failed:?}", records.len());
@@ -131,7 +149,9 @@ impl Judge<'_> {
         let figures =
             format!("{percent:.1}% on average, after the first third; {evicted} evictions");
         self.require_speed("pools full", percent >= 95.0, figures);
+    }
 
+    fn quick_reuse(&mut self) {
         let [median, p99] =
             [0.5, 0.99].map(|it| self.totals.quantile("baton_page_reuse_seconds", it));
         let reuses = self.totals.get("baton_page_reuse_seconds_count");

@@ -4,6 +4,7 @@
 mod expect;
 mod flips;
 mod pause;
+mod service;
 mod surge;
 
 use std::time::Duration;
@@ -11,13 +12,13 @@ use std::time::Duration;
 use super::{
     Args, History,
     fault::{FaultKind, Stop, Victim},
-    script::{Expect, Script},
+    script::Script,
     watch::{Leftovers, Log, Sample},
 };
 use crate::{
     check::{Checker, Outage, Reclaim, Status, Verdict},
     fleet::{
-        LinkKind, Metrics, Role,
+        LinkKind, Metrics,
         metrics::{NIC_RESTARTS, SEAL_FAILURES},
     },
     record::Cancel,
@@ -72,8 +73,6 @@ impl<'a> Judge<'a> {
         let [p1, mut p2, p3, p4, mut p5] = self.checker.verdicts();
         if self.args.untimed {
             p2.status = Status::Unjudged;
-        }
-        if self.args.untimed || self.script.expects.contains(&Expect::LongWaits) {
             p5.status = Status::Unjudged;
         }
         self.verdicts.extend([p1, p2, p3, p4, p5]);
@@ -90,7 +89,7 @@ impl<'a> Judge<'a> {
         for healed in faults().map(|during| during.end) {
             let next_fault = faults().filter(|it| it.end > healed).map(|it| it.start).min();
             let is_calm = |sample: &&Sample| next_fault.is_none_or(|next| sample.at < next);
-            for log in self.history.logs_of(Role::Decode) {
+            for log in self.history.worker_logs() {
                 let later = log.samples.iter().filter(|it| it.at >= healed).take_while(is_calm);
                 for sample in later {
                     slowest = slowest.max(sample.at - healed);
@@ -104,7 +103,8 @@ impl<'a> Judge<'a> {
     }
 
     /// P2 times a stream only after a 200, so a cancel must not get out of it with another answer.
-    /// Only a fault at a gateway or at the links between gateways, or a slow machine, explains a 503 or a broken connection.
+    /// Only a fault at a gateway or at the links between gateways, or a slow machine, explains a
+    /// 503 or a broken connection.
     fn cancels_heard(&mut self) {
         let met_outage = |cancel: &Cancel| {
             let outages = outages(self.history).map(|outage| outage.during);
@@ -132,6 +132,20 @@ impl<'a> Judge<'a> {
             return self.seals_of_flipped_pages(during.start);
         }
         let failures = self.totals.get(SEAL_FAILURES);
+        let tampering = self.history.injected.iter().find(|it| {
+            matches!(it.kind, FaultKind::Corrupt { .. } | FaultKind::FlipCachedBit { .. })
+        });
+        if let Some(tampering) = tampering {
+            self.require_hit(failures > 0.0, format!("{tampering}; {failures} seals failed"));
+            let samples = self.history.worker_logs().flat_map(|log| &log.samples);
+            let earlier = samples.filter(|it| it.at < tampering.during.start);
+            let early = earlier.map(|it| it.seal_failures).fold(0.0, f64::max);
+            return self.require(
+                "seals",
+                early == 0.0,
+                format!("{early} failures before the fault"),
+            );
+        }
         let sound = failures == 0.0 && self.checker.integrity_errors == 0;
         self.require("seals", sound, format!("{failures} failures"));
     }
@@ -151,12 +165,11 @@ impl<'a> Judge<'a> {
     fn no_crash(&mut self) {
         let kills = |log: &Log| {
             let killed = self.history.injected.iter().filter(|injected| match injected.kind {
-                FaultKind::Stop { victim: Victim::Nic(_), .. }
-                | FaultKind::Nic { .. }
-                | FaultKind::FlipBits { .. } => false,
-                FaultKind::Stop { victim, how, .. } => {
-                    how == Stop::Kill && victim.node_name() == log.name
+                FaultKind::Stop { victim: Victim::Nic(_), .. } => false,
+                FaultKind::Stop { victim, how: Stop::Kill, .. } | FaultKind::Drain(victim) => {
+                    victim.node_name() == log.name
                 }
+                _ => false,
             });
             killed.count()
         };
@@ -177,7 +190,7 @@ impl<'a> Judge<'a> {
             });
             (log.totals.get(NIC_RESTARTS) as usize).saturating_sub(faults.count())
         };
-        let lost: usize = self.history.logs_of(Role::Decode).map(unexplained).sum();
+        let lost: usize = self.history.worker_logs().map(unexplained).sum();
         let figures = format!("{lost} NICs died or fell silent by themselves");
         self.require_speed("no NIC lost", lost == 0, figures);
     }

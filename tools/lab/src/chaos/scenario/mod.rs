@@ -1,18 +1,25 @@
 //! The scenarios: what traffic each sends, what it breaks, and what it then expects.
 
-use std::{ops::Range, time::Duration};
+mod attacks;
+mod degraded;
 
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use anyhow::Result;
 use clap::ValueEnum;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
+pub use degraded::LONG_PROMPT_TOKENS;
+
 use super::{
     Args,
+    attack::Attack,
     fault::{AIMING_PROMPT_TOKENS, Fault, FaultKind, Stop, Victim},
-    script::{DOOMED_TOKENS, Expect, Script, ScriptBuilder, ms},
+    script::{DOOMED_TOKENS, Defaults, Expect, Script, ScriptBuilder, ms},
 };
 use crate::{
     fleet::{LinkKind, NicFault, NicFaultKind, Role},
-    traffic::{Mix, Plan, Plans, Traffic},
+    traffic::{Mix, Plan, Plans, Trace, Traffic},
 };
 
 pub const PEAK: Traffic = Traffic::Mix(Mix::Peak);
@@ -57,21 +64,51 @@ pub enum Scenario {
     Overload10x,
     /// All of these together, at random.
     Random,
+    /// One of 4 gateways is killed at peak load on 3 + 8, some of its answers thousands of tokens long.
+    GatewayFailover,
+    /// One decode node of 3 + 8 is frozen for 120 ms of every 150.
+    DecodeLimp,
+    /// One prefill node of 3 + 8 is frozen for 350 ms of every 380.
+    PrefillLimp,
+    /// One decode node of 3 + 8 keeps corrupting its pages.
+    DecodeCorrupt,
+    /// One bit flips in a cached system prompt, on 3 + 8.
+    CacheCorrupt,
+    /// One decode node of 6 + 4 is drained, under --trace if it is given.
+    DecodeDrain,
+    /// Prompts of 30,000 tokens meet small pools that are over 95% full, on 3 + 8.
+    LongPrompts,
+    /// Attack on 1 + 1, as are all below: 32 connections with 10,000 streams each ask for /health.
+    HealthFlood,
+    /// 200 connections leave 401s unread behind a zero HTTP/2 window.
+    UnreadRefusals,
+    /// 11 connections leave replays of a finished answer unread behind a zero window.
+    UnreadReplays,
+    /// The same, with an answer of 200,000 tokens.
+    UnreadLongReplays,
+    /// 256 connections ask a gateway's admin port for its metrics, without a pause.
+    AdminFlood,
+    /// 20,000 idle connections to a gateway's admin port, then to that of a node whose NIC dies.
+    AdminIdle,
+    /// 22,000 connections send one byte, and close.
+    HalfOpen,
+    /// Bodies of 8 MiB and 256 KiB that are costly to parse.
+    JsonFlood,
+    /// One legal prompt of 250,000 tokens.
+    GiantPrompt,
+    /// One tenant holds 969 endless streams.
+    EndlessStreams,
+    /// One tenant holds 38 endless streams with prompts of 100,000 tokens.
+    HugeStreams,
     /// Half an hour at peak load with random faults, to find leaks. It runs only if it is named.
     Soak,
 }
 
 impl Scenario {
     /// The script, and its lanes of traffic.
-    pub fn script(self, args: &Args, seed: u64) -> (Script, Vec<Plans>) {
-        let duration = args.duration.unwrap_or(Duration::from_secs(match self {
-            // Memory cannot level off until caches are full and the first IDs are forgotten.
-            Self::Overload3x | Self::Overload10x => 180,
-            Self::Soak => 1800,
-            _ => 60,
-        }));
-        let mut builder = ScriptBuilder::new(args, duration, seed);
-        let freeze = Stop::Freeze((duration / 12).max(ms(1500)));
+    pub fn script(self, args: &Args, seed: u64) -> Result<(Script, Vec<Plans>)> {
+        let mut builder = ScriptBuilder::new(args, self.defaults(), seed);
+        let freeze = Stop::Freeze((builder.duration() / 12).max(ms(1500)));
         let expects = match self {
             Self::CancelRace => builder.cancel_race(),
             Self::PoolFull => builder.pool_full(),
@@ -92,9 +129,59 @@ impl Scenario {
             Self::Overload10x => builder.overload(10.0),
             Self::Random => builder.random(),
             Self::Soak => builder.soak(),
+            Self::GatewayFailover => builder.gateway_failover(),
+            Self::DecodeLimp => builder.limp(Victim::Decode(0), 120, 150),
+            Self::PrefillLimp => builder.limp(Victim::Prefill(0), 350, 380),
+            Self::DecodeCorrupt => builder.corrupt_decode(),
+            Self::CacheCorrupt => builder.corrupt_cache(),
+            Self::DecodeDrain => builder.decode_drain(trace(args)?),
+            Self::LongPrompts => builder.long_prompts(),
+            Self::HealthFlood => builder.attack(Attack::HealthFlood),
+            Self::UnreadRefusals => builder.attack(Attack::UnreadRefusals),
+            Self::UnreadReplays => builder.attack(Attack::UnreadReplays),
+            Self::UnreadLongReplays => builder.attack(Attack::UnreadLongReplays),
+            Self::AdminFlood => builder.attack(Attack::AdminFlood),
+            Self::AdminIdle => builder.idle_at_admin_ports(),
+            Self::HalfOpen => builder.attack(Attack::HalfOpen),
+            Self::JsonFlood => builder.attack(Attack::JsonFlood),
+            Self::GiantPrompt => builder.attack(Attack::GiantPrompt),
+            Self::EndlessStreams => builder.attack(Attack::EndlessStreams),
+            Self::HugeStreams => builder.attack(Attack::HugeStreams),
         };
-        (Script { expects, ..builder.script }, builder.lanes)
+        Ok((Script { expects, ..builder.script }, builder.lanes))
     }
+
+    fn defaults(self) -> Defaults {
+        let (seconds, gateways, prefill, decode) = match self {
+            // Memory cannot level off until caches are full and the first IDs are forgotten.
+            Self::Overload3x | Self::Overload10x => (180, 1, 2, 8),
+            Self::Soak => (1800, 1, 2, 8),
+            Self::GatewayFailover => (180, 4, 3, 8),
+            Self::DecodeLimp | Self::PrefillLimp | Self::DecodeCorrupt => (120, 1, 3, 8),
+            Self::CacheCorrupt | Self::LongPrompts => (90, 1, 3, 8),
+            Self::DecodeDrain => (90, 1, 6, 4),
+            // One prefill node needs 43 s for their prompts.
+            Self::HugeStreams => (120, 1, 1, 1),
+            Self::AdminIdle => (60, 1, 1, 1),
+            Self::HealthFlood
+            | Self::UnreadRefusals
+            | Self::UnreadReplays
+            | Self::UnreadLongReplays
+            | Self::AdminFlood
+            | Self::HalfOpen
+            | Self::JsonFlood
+            | Self::GiantPrompt
+            | Self::EndlessStreams => (40, 1, 1, 1),
+            _ => (60, 1, 2, 8),
+        };
+        Defaults { seconds, gateways, prefill, decode }
+    }
+}
+
+/// With its rate.
+fn trace(args: &Args) -> Result<Option<(Traffic, f64)>> {
+    let trace = args.trace.as_deref().map(Trace::read).transpose()?.map(Arc::new);
+    Ok(trace.map(|trace| (Traffic::Trace(trace.clone()), args.rate.unwrap_or(trace.rate()))))
 }
 
 impl ScriptBuilder {
@@ -123,7 +210,7 @@ impl ScriptBuilder {
             from..from + ms(10_000).min(self.duration() / 2),
             None,
         );
-        vec![Expect::RefusedWrites, Expect::NoFailure, Expect::LongWaits]
+        vec![Expect::RefusedWrites, Expect::AnsweredInTime]
     }
 
     fn bad_network(&mut self) -> Vec<Expect> {

@@ -1,0 +1,80 @@
+//! Machines that are slow, faulty, leaving or full, and how little of that clients may notice.
+
+use baton_model::PAGE_TOKENS;
+
+use super::PEAK;
+use crate::{
+    chaos::{
+        fault::{FaultKind, Stop, Victim},
+        script::{Expect, ScriptBuilder, ms},
+    },
+    fleet::Role,
+    traffic::{Lane, PEAK_RATE, Tenant, Traffic, derive},
+};
+
+/// What `long-prompts` sends into full pools.
+pub const LONG_PROMPT_TOKENS: u32 = 30_000;
+
+impl ScriptBuilder {
+    /// The gateway dies late, when the longest answers have nearly the whole run behind them.
+    pub(super) fn gateway_failover(&mut self) -> Vec<Expect> {
+        self.needs_two(Role::Gateway);
+        (self.script.clients_reconnect, self.script.clients_skip_broken) = (true, true);
+        self.send(PEAK, 1.0, self.whole());
+        // No step is under 20 ms, and at this load one takes about 33.
+        let max_tokens = (self.duration().as_millis() / 24) as u32;
+        let (long, mut due) = (Traffic::Fixed { input_tokens: 1000, output_tokens: 1 }, ms(0));
+        let count = 4 * self.script.gateways;
+        self.send_altered(long, 1.0, ms(0)..ms(10) * count, move |plan, _| {
+            (plan.due, plan.max_tokens) = (due, max_tokens);
+            due += ms(10);
+        });
+        self.stop(self.duration() * 5 / 6, Victim::Gateway(0), Stop::Kill);
+        vec![Expect::AllResumed, Expect::PausesWithin(Some(ms(1000))), Expect::NoFailure]
+    }
+
+    pub(super) fn limp(&mut self, victim: Victim, frozen_ms: u64, period_ms: u64) -> Vec<Expect> {
+        self.needs_two(if victim == Victim::Prefill(0) { Role::Prefill } else { Role::Decode });
+        self.send(PEAK, 1.0, self.whole());
+        let (at, frozen, period) = (self.duration() / 4, ms(frozen_ms), ms(period_ms));
+        self.add(at, FaultKind::Limp { victim, frozen, period, lasts: self.duration() - at });
+        vec![Expect::Effects, Expect::GoodPercent(99.0), Expect::NoFailure]
+    }
+
+    pub(super) fn corrupt_decode(&mut self) -> Vec<Expect> {
+        self.needs_two(Role::Decode);
+        self.send(PEAK, 1.0, self.whole());
+        let at = self.duration() / 4;
+        self.add(at, FaultKind::Corrupt { victim: Victim::Decode(0), lasts: self.duration() - at });
+        vec![Expect::GoodPercent(99.0)]
+    }
+
+    /// The bit is in the middle of the busiest tenant's system prompt.
+    pub(super) fn corrupt_cache(&mut self) -> Vec<Expect> {
+        let mut plans = PEAK.plans(derive(self.seed, [0]), PEAK_RATE, Lane::WHOLE);
+        let plan = plans.find(|plan| plan.tenant == Tenant(0)).expect("plans are endless");
+        self.send(PEAK, 1.0, self.whole());
+        let (prompt, position) = (plan.tokens().into(), 256 / PAGE_TOKENS);
+        self.add(self.duration() / 3, FaultKind::FlipCachedBit { prompt, position });
+        vec![Expect::MissesAtMost(5)]
+    }
+
+    /// Under a trace at so many requests a second, or else at half of peak load.
+    pub(super) fn decode_drain(&mut self, trace: Option<(Traffic, f64)>) -> Vec<Expect> {
+        self.needs_two(Role::Decode);
+        let peak_rate = PEAK_RATE * f64::from(self.script.decode);
+        let (traffic, rate) = trace.unwrap_or((PEAK, 0.5 * peak_rate));
+        self.send(traffic, rate / peak_rate, self.whole());
+        self.add(self.duration() * 2 / 3, FaultKind::Drain(Victim::Decode(0)));
+        vec![Expect::Effects, Expect::PausesWithin(Some(ms(500))), Expect::NoFailure]
+    }
+
+    pub(super) fn long_prompts(&mut self) -> Vec<Expect> {
+        self.small_pools();
+        self.send(PEAK, 1.5, self.whole());
+        let long = Traffic::Fixed { input_tokens: LONG_PROMPT_TOKENS, output_tokens: 100 };
+        let during = self.duration() / 3..self.duration();
+        self.send_evenly(long, during.clone(), (during.end - during.start).as_secs() as u32);
+        vec![Expect::LongPrompts, Expect::PausesWithin(None), Expect::NoFailure]
+    }
+}
