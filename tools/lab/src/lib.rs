@@ -9,9 +9,10 @@
 //!
 //! Read [`traffic`], [`record`], [`check`] and [`score`] in that order. [`load`] runs clients on
 //! threads, and [`fleet`] starts and watches real processes. Two commands put these together:
-//! [`mod@bench`] measures a fleet, and [`chaos`] breaks one.
+//! [`mod@bench`] measures a fleet against its [`capacity`], and [`chaos`] breaks one.
 
 pub mod bench;
+pub mod capacity;
 pub mod chaos;
 pub mod check;
 pub mod client;

@@ -16,14 +16,17 @@ const FIRST_TOKEN_BASE: Duration = Duration::from_secs(1);
 const FIRST_TOKEN_PER_PROMPT_TOKEN: Duration = Duration::from_micros(25);
 
 /// The gaps between its tokens are then within these, on average and at worst.
-const MEAN_GAP_MAX: Duration = Duration::from_millis(50);
+pub(crate) const MEAN_GAP_MAX: Duration = Duration::from_millis(50);
 const GAP_MAX: Duration = Duration::from_millis(500);
 
 /// Tokens closer together than this were probably held back to share a write.
 const SHORT_GAP: Duration = Duration::from_millis(5);
 
 /// Long prompts are scored apart too, so that starving them does not pay.
-const LONG_PROMPT_TOKENS: u32 = 8192;
+pub(crate) const LONG_PROMPT_TOKENS: u32 = 8192;
+
+/// With fewer, their share is mostly chance.
+const LONG_PROMPTS_MIN: u64 = 100;
 
 /// Covers the requests that were due in `window` and the tokens that arrived in it. Only `timeline`
 /// covers the whole run.
@@ -114,6 +117,12 @@ impl Second {
         self.slowest_cancel = self.slowest_cancel.max(other.slowest_cancel);
         self.cancels_refused += other.cancels_refused;
     }
+}
+
+/// Whether a rate counts as served: 99% are good, of all requests and of those with long prompts.
+pub fn is_enough(good: Share, good_long: Share) -> bool {
+    let is_most = |share: Share| share.percent().is_some_and(|percent| percent >= 99.0);
+    is_most(good) && (good_long.whole < LONG_PROMPTS_MIN || is_most(good_long))
 }
 
 /// How long after it was due a good request's first token may come.

@@ -18,14 +18,14 @@ use anyhow::{Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use rustix::process::{Signal, set_parent_process_death_signal};
 
-pub use args::{Args, rate, seconds};
+pub use args::{Args, WorkloadArgs, rate, seconds};
 
 use crate::{
     clock::sleep_until,
     fleet::Fleet,
     load::{Load, Running, Tally},
     score::Share,
-    traffic::{Lane, ideal_cache_hits},
+    traffic::{Lane, Traffic, ideal_cache_hits},
     usage::{Meter, Process},
 };
 use args::Command;
@@ -43,7 +43,16 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
     let results = match &args.command {
         Some(Command::Merge { files }) => Results::merge(files)?,
-        None => measure(&args)?,
+        None => {
+            let workload = &args.traffic.workload;
+            let seed = args.traffic.seed.unwrap_or_else(|| rand::random::<u32>().into());
+            let traffic = workload.traffic(seed)?;
+            if workload.asks_for_capacity() {
+                let run = |rate| Ok(measure(&args, &traffic, seed, Some(rate))?.tally);
+                return workload.find_capacity(&traffic, seed, args.fleet.machines(), run);
+            }
+            measure(&args, &traffic, seed, None)?
+        }
     };
     let code = print(&results, args.json)?;
     if let Some(path) = &args.out {
@@ -73,25 +82,25 @@ fn print(results: &Results, json: bool) -> Result<ExitCode> {
     Ok(if report.is_void() { ExitCode::FAILURE } else { ExitCode::SUCCESS })
 }
 
-fn measure(args: &Args) -> Result<Results> {
+/// At `rate`, or else at the one that the flags give.
+fn measure(args: &Args, traffic: &Traffic, seed: u64, rate: Option<f64>) -> Result<Results> {
     // Whatever can be wrong with the flags is found before a fleet is started.
-    let (traffic, window) = (args.traffic.traffic()?, args.traffic.window()?);
+    let (workload, window) = (&args.traffic.workload, args.traffic.workload.window()?);
     let keys = args.client.keys(traffic.tenants())?;
     let mut others = args.fleet.processes()?;
     others.push(Process { role: CLIENT_ROLE.into(), pid: std::process::id() });
 
     let fleet = args.fleet.fleet(args.client.api_keys.as_deref())?;
     let gateways = args.fleet.gateways(fleet.as_ref())?;
-    let rate = args.traffic.rate(&traffic, args.fleet.decode_machines(fleet.as_ref())?);
+    let rate = rate.unwrap_or(workload.rate(traffic, args.fleet.decode_machines(fleet.as_ref())?));
     ensure!(
         rate == 0.0 || !gateways.is_empty(),
         "that host has no gateway: give --url, or --rate 0 to only measure it"
     );
-    let seed = args.traffic.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let shard = args.traffic.shard.unwrap_or(Lane::WHOLE);
     let lanes = || {
         let lanes = shard.split(args.client.threads.get());
-        lanes.map(|lane| args.traffic.plans(&traffic, seed, rate, lane)).collect()
+        lanes.map(|lane| args.traffic.plans(traffic, seed, rate, lane)).collect()
     };
     let concurrency = args.traffic.concurrency.map(usize::from);
     match concurrency {
@@ -108,7 +117,7 @@ fn measure(args: &Args) -> Result<Results> {
         target: args.client.target(gateways, keys),
         start: args.traffic.start()?,
         window: window.clone(),
-        drain: args.traffic.drain,
+        drain: workload.drain,
         concurrency,
         keep_records: false,
     };
@@ -121,7 +130,7 @@ fn measure(args: &Args) -> Result<Results> {
         tally.checker.reclaim = fleet.await_reclaim().inspect_err(|it| eprintln!("{it:#}")).ok();
     }
 
-    let ideal_cache = args.traffic.ideal_cache.then(|| ideal_cache_hits(lanes(), window));
+    let ideal_cache = workload.ideal_cache.then(|| ideal_cache_hits(lanes(), window));
     let ideal_cache = ideal_cache.unwrap_or_default();
     let (shards, shard_count) = (vec![shard.index], shard.count);
     Ok(Results { seed, shards, shard_count, tally, usage: meter.finish(), ideal_cache, pools })

@@ -2,33 +2,70 @@
 
 use std::{ops::Range, time::Duration};
 
-use baton_model::{INITIAL_STATE, PAGE_TOKENS, next_state};
-use rustc_hash::FxHashSet;
+use baton_model::PAGE_TOKENS;
+use rustc_hash::FxHashMap;
 
-use super::{Plan, Plans};
+use super::{Part, Plan, Plans, Speaker, derive};
 use crate::score::Share;
 
-/// The share of the prompt tokens due in `window` that a cache would hit if it kept every page of
-/// every tenant for ever.
+/// Keeps every page of every tenant for ever. It is a trie over the parts of prompts, so it never
+/// has to spell one out.
+#[derive(Default)]
+pub struct IdealCache {
+    /// By the hash of a part's text and of all before it: the most of its tokens that were seen.
+    seen: FxHashMap<u64, u32>,
+}
+
+impl IdealCache {
+    /// How many of the prompt's tokens are in whole pages that it has.
+    pub fn hits(&self, plan: &Plan) -> u32 {
+        let mut tokens = 0;
+        for (key, count) in path(plan, 0) {
+            let seen = self.seen.get(&key).map_or(0, |&seen| seen.min(count));
+            tokens += seen;
+            if seen < count {
+                break;
+            }
+        }
+        tokens - tokens % PAGE_TOKENS as u32
+    }
+
+    /// The prompt, and so many tokens of its answer.
+    pub fn insert(&mut self, plan: &Plan, answer_tokens: u32) {
+        for (key, count) in path(plan, answer_tokens) {
+            let seen = self.seen.entry(key).or_default();
+            *seen = count.max(*seen);
+        }
+    }
+}
+
+/// Each part's key and length.
+fn path(plan: &Plan, answer_tokens: u32) -> impl Iterator<Item = (u64, u32)> {
+    let answer = [Part::Role(Speaker::Assistant), Part::Answer { count: answer_tokens }];
+    plan.prompt.iter().copied().chain(answer).scan(u64::from(plan.tenant.0), |before, part| {
+        let (text, count) = match part {
+            Part::Role(speaker) => ([0, speaker as u64], 1),
+            Part::Words { seed, count } => ([1, seed], count),
+            Part::Answer { count } => ([2, 0], count),
+        };
+        let key = derive(*before, text);
+        *before = derive(key, [count.into()]);
+        Some((key, count))
+    })
+}
+
+/// The share of the prompt tokens due in `window` that an [`IdealCache`] of prompts would hit.
 pub fn ideal_cache_hits(lanes: Vec<Plans>, window: Range<Duration>) -> Share {
-    let mut seen = FxHashSet::default();
-    let mut hit_tokens = |plan: &Plan| {
-        let mut state = INITIAL_STATE;
-        let tokens = plan.tokens();
-        let hits = tokens.chunks_exact(PAGE_TOKENS).filter(|page| {
-            state = page.iter().fold(state, |state, &token| next_state(state, token));
-            !seen.insert((plan.tenant, state))
-        });
-        (hits.count() * PAGE_TOKENS) as u64
-    };
+    let mut cache = IdealCache::default();
     // Within each of the two periods, the order of requests does not change the number of hits.
     let mut lanes: Vec<_> = lanes.into_iter().map(Iterator::peekable).collect();
     let mut until = |end: Duration| {
         let mut hits = Share::default();
         for lane in &mut lanes {
             while let Some(plan) = lane.next_if(|plan| plan.due < end) {
-                hits.part += hit_tokens(&plan);
+                hits.part += u64::from(cache.hits(&plan));
                 hits.whole += u64::from(plan.prompt_tokens());
+                cache.insert(&plan, 0);
             }
         }
         hits

@@ -195,19 +195,6 @@ impl Conversations {
         Part::Words { seed: self.random.random(), count: length.tokens(&mut self.random) }
     }
 
-    /// 2% of requests end early: half of those around their transfer, and half mid-stream.
-    fn conduct(&mut self, answer_time: Duration) -> Conduct {
-        if !self.random.random_bool(0.02) {
-            return Conduct::default();
-        }
-        let after = if self.random.random() {
-            Duration::from_millis(1).mul_f64(100_f64.powf(self.random.random()))
-        } else {
-            Duration::from_millis(100) + answer_time.mul_f64(self.random.random())
-        };
-        Conduct::ending_early(after, &mut self.random)
-    }
-
     fn plan_follow_up(&mut self, plan: &Plan) {
         let pause = Duration::from_secs_f64(self.shape.pause_s.draw(&mut self.random));
         let more = [
@@ -232,7 +219,7 @@ impl Iterator for Conversations {
             _ => self.new_conversation(),
         };
         let max_tokens = self.shape.answer.tokens(&mut self.random);
-        let conduct = self.conduct(TOKEN_TIME * max_tokens);
+        let conduct = conduct(max_tokens, &mut self.random);
         let id = PlanId::new(self.lane, self.planned);
         self.planned += 1;
         let plan = Plan { id, due, tenant, prompt, max_tokens, ignore_eos: true, conduct };
@@ -244,6 +231,19 @@ impl Iterator for Conversations {
         }
         Some(plan)
     }
+}
+
+/// 2% of requests end early: half of those around their transfer, and half mid-stream.
+pub(super) fn conduct(answer_tokens: u32, random: &mut SmallRng) -> Conduct {
+    if !random.random_bool(0.02) {
+        return Conduct::default();
+    }
+    let after = if random.random() {
+        Duration::from_millis(1).mul_f64(100_f64.powf(random.random()))
+    } else {
+        Duration::from_millis(100) + (TOKEN_TIME * answer_tokens).mul_f64(random.random())
+    };
+    Conduct::ending_early(after, random)
 }
 
 /// A gamma variate with a mean of 1 and the given coefficient of variation.

@@ -13,10 +13,10 @@ use std::sync::Arc;
 
 use rand::{SeedableRng, rngs::SmallRng};
 
-pub use ideal_cache::ideal_cache_hits;
+pub use ideal_cache::{IdealCache, ideal_cache_hits};
 pub use mix::Mix;
 pub use plan::{CancelBy, Conduct, Part, Plan, PlanId, Speaker, Tenant};
-pub use trace::Trace;
+pub use trace::{Phase, Trace};
 
 /// Requests a second for each decode node at load 1.0.
 pub const PEAK_RATE: f64 = 20.0;

@@ -1,12 +1,20 @@
 //! Recorded traffic in Mooncake's format, with optional fields for what each client does.
 
-use std::{collections::HashMap, fs, path::Path, str::FromStr, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    fs,
+    path::{Path, PathBuf},
+    str::FromStr,
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, ensure};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 use serde::Deserialize;
 use serde_json::Value;
 
-use super::{CancelBy, Conduct, Lane, Part, Plan, PlanId, Speaker, Tenant, derive};
+use super::{CancelBy, Conduct, Lane, Part, Plan, PlanId, Speaker, Tenant, derive, mix};
 
 /// Each of a line's `hash_ids` stands for this many tokens.
 const BLOCK_TOKENS: u32 = 512;
@@ -17,6 +25,16 @@ pub struct Trace {
     tenants: Vec<String>,
     /// How long one lap takes, as recorded.
     span_ms: f64,
+    /// As in `peak`, among the lines whose clients do nothing else.
+    pub ends_some_early: bool,
+}
+
+/// The first `count` requests of a file, in their order but at random times.
+#[derive(Clone, Debug)]
+pub struct Phase {
+    pub path: PathBuf,
+    pub count: usize,
+    pub lasts: Duration,
 }
 
 #[derive(Debug, Deserialize)]
@@ -42,32 +60,21 @@ impl FromStr for Trace {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> anyhow::Result<Self> {
-        let mut lines = Vec::new();
-        for (text, number) in text.lines().zip(1..).filter(|(text, _)| !text.trim().is_empty()) {
-            lines.push(
-                serde_json::from_str::<Line>(text).with_context(|| format!("line {number}"))?,
-            );
-        }
-        ensure!(!lines.is_empty(), "the trace has no requests");
-        lines.sort_by(|a, b| a.timestamp.total_cmp(&b.timestamp));
+        let mut lines = parse_lines(text)?;
         let span_ms = spread_clumps(&mut lines);
-
-        let (mut tenants, mut numbers) = (Vec::new(), HashMap::new());
-        let with_tenant = |mut line: Line| {
-            let name = match line.tenant.take() {
-                Some(Value::String(name)) => name,
-                Some(number) => number.to_string(),
-                None => "tenant-0".to_owned(),
-            };
-            let tenant = *numbers.entry(name).or_insert_with_key(|name| {
-                tenants.push(name.clone());
-                Tenant(tenants.len() as u32 - 1)
-            });
-            (tenant, line)
-        };
-        let lines = lines.into_iter().map(with_tenant).collect();
-        Ok(Self { lines, tenants, span_ms })
+        Ok(Self::new(lines, span_ms))
     }
+}
+
+/// In order of time.
+fn parse_lines(text: &str) -> anyhow::Result<Vec<Line>> {
+    let mut lines = Vec::new();
+    for (text, number) in text.lines().zip(1..).filter(|(text, _)| !text.trim().is_empty()) {
+        lines.push(serde_json::from_str::<Line>(text).with_context(|| format!("line {number}"))?);
+    }
+    ensure!(!lines.is_empty(), "the trace has no requests");
+    lines.sort_by(|a, b| a.timestamp.total_cmp(&b.timestamp));
+    Ok(lines)
 }
 
 /// A coarse clock gives many requests one timestamp. Spreads each such clump evenly up to the
@@ -88,9 +95,48 @@ fn spread_clumps(lines: &mut [Line]) -> f64 {
 }
 
 impl Trace {
+    fn new(lines: Vec<Line>, span_ms: f64) -> Self {
+        let (mut tenants, mut numbers) = (Vec::new(), HashMap::new());
+        let with_tenant = |mut line: Line| {
+            let name = match line.tenant.take() {
+                Some(Value::String(name)) => name,
+                Some(number) => number.to_string(),
+                None => "tenant-0".to_owned(),
+            };
+            let tenant = *numbers.entry(name).or_insert_with_key(|name| {
+                tenants.push(name.clone());
+                Tenant(tenants.len() as u32 - 1)
+            });
+            (tenant, line)
+        };
+        let lines = lines.into_iter().map(with_tenant).collect();
+        Self { lines, tenants, span_ms, ends_some_early: false }
+    }
+
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         let trace = fs::read_to_string(path).map_err(Into::into).and_then(|text| text.parse());
         trace.with_context(|| format!("--trace {}", path.display()))
+    }
+
+    /// One phase after another. No two share any text.
+    pub fn of_phases(phases: &[Phase], seed: u64) -> anyhow::Result<Self> {
+        let (mut all, mut span_ms, mut random) = (Vec::new(), 0.0, SmallRng::seed_from_u64(seed));
+        for (Phase { path, count, lasts }, number) in phases.iter().zip(0..) {
+            let flag = || format!("--phase {}", path.display());
+            let lines =
+                parse_lines(&fs::read_to_string(path).with_context(flag)?).with_context(flag)?;
+            ensure!(lines.len() >= *count, "{}: has only {} requests", flag(), lines.len());
+            let during = span_ms..span_ms + lasts.as_secs_f64() * 1000.0;
+            let mut times =
+                Vec::from_iter((0..*count).map(|_| random.random_range(during.clone())));
+            times.sort_by(f64::total_cmp);
+            all.extend(lines.into_iter().zip(times).map(|(mut line, timestamp)| {
+                line.hash_ids.iter_mut().for_each(|id| *id = derive(*id, [number]));
+                Line { timestamp, ..line }
+            }));
+            span_ms = during.end;
+        }
+        Ok(Self::new(all, span_ms))
     }
 
     /// Requests a second, as recorded.
@@ -114,14 +160,19 @@ impl Trace {
             let (lap, index) = (index / self.lines.len() as u64, index % self.lines.len() as u64);
             let (tenant, line) = &self.lines[index as usize];
             let recorded_ms = lap as f64 * self.span_ms + line.timestamp;
+            let (max_tokens, mut conduct) = (line.output_length.max(1), line.conduct());
+            if self.ends_some_early && conduct.leaves_alone() {
+                let mut random = SmallRng::seed_from_u64(derive(!seed, [lap, index]));
+                conduct = mix::conduct(max_tokens, &mut random);
+            }
             Plan {
                 id: PlanId::new(lane, number),
                 due: milliseconds(recorded_ms * self.rate() / rate),
                 tenant: *tenant,
                 prompt: line.prompt(derive(seed, [lap]), index),
-                max_tokens: line.output_length.max(1),
+                max_tokens,
                 ignore_eos: true,
-                conduct: line.conduct(),
+                conduct,
             }
         })
     }

@@ -13,9 +13,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use baton_decode::Sabotage;
-use baton_lab::bench::{self, seconds};
+use baton_lab::bench::{self, WorkloadArgs};
 use baton_lab::plot::Plot;
-use baton_lab::traffic::{Lane, Mix, PEAK_RATE, Plan, Plans, Traffic, ideal_cache_hits};
+use baton_lab::traffic::{Lane, PEAK_RATE, Plan, Plans, Traffic, ideal_cache_hits};
 use baton_model::{PageLayout, Profile};
 use baton_transport::FenceKind;
 
@@ -28,7 +28,11 @@ use survey::Survey;
 
 #[derive(clap::Args, Debug)]
 #[command(next_help_heading = "Fleet (any of these simulates one fleet under realistic traffic)")]
-#[group(id = "fleet", multiple = true, conflicts_with = "seeds")]
+// Clap leaves the group of a struct empty if another is flattened into it.
+#[group(id = "fleet", multiple = true, conflicts_with = "seeds", args = [
+    "gateways", "prefill", "decode", "pages", "page_bytes", "fence", "failure", "json", "plot", "mix",
+    "trace", "phase", "load", "rate", "ceiling", "search", "duration", "warmup", "drain", "ideal_cache",
+])]
 pub(crate) struct Args {
     /// How many gateways. [default: 1]
     #[arg(long, value_name = "N")]
@@ -48,40 +52,45 @@ pub(crate) struct Args {
     /// How a NIC closes a ticket: `revoke` or `drain`.
     #[arg(long, default_value_t)]
     fence: FenceKind,
-    /// In units of 20 requests a second for each decode node.
-    #[arg(long, default_value_t = 1.0)]
-    load: f64,
-    /// What to send.
-    #[arg(long, default_value = "peak")]
-    mix: Mix,
-    /// How long to send for, warm-up included.
-    #[arg(long, value_parser = seconds, default_value = "300s")]
-    duration: Duration,
-    /// When scoring starts. [default: two fifths of --duration]
-    #[arg(long, value_parser = seconds)]
-    warmup: Option<Duration>,
-    /// How long open streams then have to finish.
-    #[arg(long, value_parser = seconds, default_value = "150s")]
-    drain: Duration,
     /// One fault, which begins when scoring does.
     #[arg(long)]
     failure: Option<Failure>,
-    /// Also work out what one unlimited cache would have hit.
-    #[arg(long)]
-    ideal_cache: bool,
     /// Print the report as JSON, with a timeline.
     #[arg(long)]
     json: bool,
     /// Draw the timeline, as SVG.
     #[arg(long, value_name = "FILE")]
     plot: Option<PathBuf>,
+    #[command(flatten)]
+    workload: WorkloadArgs,
+}
+
+/// A fleet, and its traffic at one rate.
+struct Trial<'a> {
+    args: &'a Args,
+    traffic: &'a Traffic,
+    seed: u64,
+    rate: f64,
+    /// What is scored.
+    window: Range<Duration>,
 }
 
 pub(crate) fn run(args: &Args, seed: u64, logs: bool) -> Result<ExitCode> {
-    let window = args.window();
-    ensure!(!window.is_empty(), "--duration includes --warmup, so it must be longer");
-    ensure!((1e-3..=1e3).contains(&args.load), "--load {}: must be from 0.001 to 1000", args.load);
-    let mut world = args.world(seed);
+    let (workload, (prefill, decode)) = (&args.workload, args.workers());
+    let (traffic, window) = (&workload.traffic(seed)?, workload.window()?);
+    let trial = |rate| Trial { args, traffic, seed, rate, window: window.clone() };
+    if workload.asks_for_capacity() {
+        return workload.find_capacity(traffic, seed, prefill + decode, |rate| {
+            let mut world = trial(rate).world();
+            world.run_until(window.end);
+            let leftovers = drain(&mut world, workload.drain);
+            ensure!(leftovers.is_empty(), "left over at {rate:.1}/s: {leftovers:?}");
+            Ok(std::mem::take(&mut world.clients.tally))
+        });
+    }
+    let trial = trial(workload.rate(traffic, decode));
+    ensure!((1e-3..=1e3).contains(&trial.load()), "the load must be from 0.001 to 1000");
+    let mut world = trial.world();
     world.logs = logs;
 
     let (bar, mut survey) = (bench::progress_bar(window.end), Survey::default());
@@ -96,7 +105,7 @@ pub(crate) fn run(args: &Args, seed: u64, logs: bool) -> Result<ExitCode> {
     }
     survey.count_frames(&world);
     bar.set_prefix("draining");
-    let leftovers = drain(&mut world, args.drain);
+    let leftovers = drain(&mut world, workload.drain);
     bar.finish_and_clear();
 
     let is_sound = world.hits().seal_failures == 0 && leftovers.is_empty();
@@ -109,13 +118,14 @@ pub(crate) fn run(args: &Args, seed: u64, logs: bool) -> Result<ExitCode> {
     drop(world);
 
     if let Some(path) = &args.plot {
-        let (Setup { prefill, decode, .. }, wrong) = (args.setup(), tally.checker.wrong());
-        let fleet = format!("{prefill} prefill and {decode} decode at load {}", args.load);
+        let wrong = tally.checker.wrong();
+        let fleet = format!("{prefill} prefill and {decode} decode at load {}", trial.load());
         let title = format!("baton sim, {fleet}, seed {seed}: {wrong} wrong answers");
-        let marks = Vec::from_iter(args.failure.map(|failure| failure.mark(args.failing())));
+        let marks = Vec::from_iter(args.failure.map(|failure| failure.mark(trial.failing())));
         Plot { title, score: &tally.score, marks, quarantine }.save(path)?;
     }
-    let ideal = args.ideal_cache.then(|| ideal_cache_hits(vec![args.plans(seed, 1.0)], window));
+    let ideal =
+        workload.ideal_cache.then(|| ideal_cache_hits(vec![trial.plans(seed, 1.0)], window));
     let ideal_cache = ideal.unwrap_or_default();
     let code = bench::report(seed, tally, ideal_cache, args.json)?;
     Ok(if is_sound { code } else { ExitCode::FAILURE })
@@ -131,10 +141,18 @@ fn drain(world: &mut World, limit: Duration) -> Vec<String> {
 }
 
 impl Args {
+    /// How many prefill nodes, and how many decode.
+    fn workers(&self) -> (usize, usize) {
+        (self.prefill.map_or(2, NonZero::get), self.decode.map_or(8, NonZero::get))
+    }
+}
+
+impl Trial<'_> {
     /// With its traffic and its failure on the agenda.
-    fn world(&self, seed: u64) -> World {
-        let (setup, failing, end) = (self.setup(), self.failing(), self.duration);
-        let mut world = World::new(seed, setup, Clients::new(setup.gateways, self.window()));
+    fn world(&self) -> World {
+        let seed = self.seed;
+        let (setup, failing, end) = (self.setup(), self.failing(), self.window.end);
+        let mut world = World::new(seed, setup, Clients::new(setup.gateways, self.window.clone()));
         let racing = self.is(Failure::CancelRace).then(|| failing.clone());
         let due = self.plans(seed, 1.0).take_while(move |plan| plan.due < end);
         let scripts = due.map(move |plan| failure::script(plan, racing.as_ref()));
@@ -146,7 +164,7 @@ impl Args {
             let renamed = surge.map(|plan| Script { request_id: !plan.id.0, ..plan.into() });
             world.clients.add(renamed, &mut world.network);
         }
-        if let Some(failure) = self.failure {
+        if let Some(failure) = self.args.failure {
             failure.faults(&setup, &failing).into_iter().for_each(|fault| world.plan(fault));
         }
         world
@@ -154,37 +172,36 @@ impl Args {
 
     /// At that many times the load.
     fn plans(&self, seed: u64, times: f64) -> Plans {
-        let rate = self.load * PEAK_RATE * self.setup().decode as f64;
-        Traffic::Mix(self.mix).plans(seed, times * rate, Lane::WHOLE)
+        self.traffic.plans(seed, times * self.rate, Lane::WHOLE)
     }
 
-    /// What is scored.
-    fn window(&self) -> Range<Duration> {
-        self.warmup.unwrap_or(Duration::from_secs(self.duration.as_secs() * 2 / 5))..self.duration
+    fn load(&self) -> f64 {
+        self.rate / (PEAK_RATE * self.args.workers().1 as f64)
     }
 
     fn failing(&self) -> Range<Duration> {
-        let Range { start, end } = self.window();
+        let Range { start, end } = self.window;
         start..(start + FAILURE_LENGTH).min(end)
     }
 
     fn is(&self, failure: Failure) -> bool {
-        self.failure == Some(failure)
+        self.args.failure == Some(failure)
     }
 
     fn setup(&self) -> Setup {
-        let pages = self.pages.map_or(250_000, NonZero::get);
+        let (args, (prefill, decode)) = (self.args, self.args.workers());
+        let pages = args.pages.map_or(250_000, NonZero::get);
         // Peak traffic holds about 22,000 pages on a decode node.
-        let is_squeezed = self.is(Failure::PoolFull) && self.pages.is_none();
+        let is_squeezed = self.is(Failure::PoolFull) && args.pages.is_none();
         Setup {
-            gateways: self.gateways.map_or(1, NonZero::get),
-            prefill: self.prefill.map_or(2, NonZero::get),
-            decode: self.decode.map_or(8, NonZero::get),
+            gateways: args.gateways.map_or(1, NonZero::get),
+            prefill,
+            decode,
             prefill_pages: pages,
-            decode_pages: if is_squeezed { (20_000.0 * self.load) as u32 } else { pages },
-            layout: self.page_bytes,
+            decode_pages: if is_squeezed { (20_000.0 * self.load()) as u32 } else { pages },
+            layout: args.page_bytes,
             profile: Profile::Quillmark,
-            fence: self.fence,
+            fence: args.fence,
             sabotage: Sabotage::default(),
             conditions: Conditions::DATA_CENTRE,
         }

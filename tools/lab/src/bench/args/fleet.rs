@@ -18,7 +18,7 @@ use crate::{
 #[command(next_help_heading = "Fleet (one is started, unless --state-dir or --url is given)")]
 pub struct FleetArgs {
     /// Use the fleet that `baton up` runs there. With --url, only measure its processes.
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, value_name = "DIR", conflicts_with = "search")]
     state_dir: Option<PathBuf>,
 
     /// Add the fleet's pools to the timeline: pages in quarantine, late writes refused and more.
@@ -26,7 +26,7 @@ pub struct FleetArgs {
     pub watch_pools: bool,
 
     /// Use any OpenAI-compatible server. Repeat it to spread the load.
-    #[arg(long, value_delimiter = ',')]
+    #[arg(long, value_delimiter = ',', conflicts_with = "search")]
     url: Vec<Endpoint>,
 
     /// Measure these processes: each PID, ROLE=PID, or a file with `ROLE PID` on each line.
@@ -92,6 +92,11 @@ impl FleetArgs {
 
     pub fn gateways(&self, fleet: Option<&Fleet>) -> Result<Vec<Endpoint>> {
         self.called(fleet).map_or(Ok(self.url.clone()), Fleet::gateways)
+    }
+
+    /// How many workers --ceiling is reckoned for.
+    pub fn machines(&self) -> usize {
+        (self.prefill + self.decode) as usize
     }
 
     /// How many decode nodes --load is reckoned for.

@@ -4,10 +4,11 @@
 mod clients;
 mod fleet;
 mod traffic;
+mod workload;
 
 use std::path::PathBuf;
 
-pub use traffic::{rate, seconds};
+pub use workload::{WorkloadArgs, rate, seconds};
 
 use crate::plot::Mark;
 use clients::ClientArgs;

@@ -135,9 +135,12 @@ impl Attacker {
             let mut pace = interval(Duration::from_micros(200));
             for _ in 0..connections {
                 pace.tick().await;
-                if let Ok(mut socket) = TcpStream::connect(attacker.address()).await {
-                    attacker.count(LANDED, socket.write_all(b"P").await.is_ok().into());
-                }
+                let attacker = attacker.clone();
+                spawn_local(async move {
+                    TcpStream::connect(attacker.address()).await?.write_all(b"P").await?;
+                    attacker.count(LANDED, 1);
+                    anyhow::Ok(())
+                });
             }
         });
     }

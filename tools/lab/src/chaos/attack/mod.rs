@@ -22,13 +22,19 @@ use serde::{Deserialize, Serialize};
 use tokio::task::{LocalSet, spawn_local};
 
 use super::fault::Counts;
-use crate::{client::Endpoint, fleet::Fleet, load::allow_all_open_files, usage::memory_bytes};
+use crate::{
+    client::Endpoint,
+    fleet::{Fleet, signal},
+    load::allow_all_open_files,
+    usage::memory_bytes,
+};
 
 /// The attacker's tenant, and its key.
 pub const ATTACKER: &str = "attacker";
 
 /// What each attack counts to prove that it reached the fleet.
 pub const LANDED: &str = "landed";
+pub const CALLED_OFF: &str = "called off at 4 GiB";
 
 /// A gateway that has grown this far has failed already, and must not take the machine with it.
 const GATEWAY_BYTES_MAX: u64 = 4 << 30;
@@ -92,7 +98,9 @@ impl Attack {
                 children
                     .iter_mut()
                     .try_for_each(|child| child.kill().and(child.wait().map(drop)))?;
-                return Ok((began, [(LANDED.into(), 1), ("called off at 4 GiB".into(), 1)].into()));
+                // What it has already read would make it grow further.
+                signal(gateway.pid, Signal::KILL)?;
+                return Ok((began, [(LANDED.into(), 1), (CALLED_OFF.into(), 1)].into()));
             }
             sleep(Duration::from_millis(20));
         }

@@ -5,7 +5,7 @@ use std::{ops::Range, time::Duration};
 use super::Judge;
 use crate::{
     chaos::{
-        attack::LANDED,
+        attack::{CALLED_OFF, LANDED},
         fault::{FaultKind, Injected},
         scenario::LONG_PROMPT_TOKENS,
     },
@@ -146,6 +146,9 @@ impl<'a> Judge<'a> {
             let figures = format!("{good} due during the attack; {BYSTANDER_GOOD_PERCENT}% wanted");
             self.require_speed("good", held, figures);
             self.bystanders_cancels(&attack.during);
+        }
+        if self.history.injected.iter().any(|it| it.counts.contains_key(CALLED_OFF)) {
+            return self.require("memory", false, "the gateway was killed at 4 GiB".into());
         }
         let peaks = self.history.logs_of(Role::Gateway).map(|log| log.peak_memory_bytes);
         let peak = peaks.max().unwrap_or(0);

@@ -21,15 +21,16 @@ impl ScriptBuilder {
         self.needs_two(Role::Gateway);
         (self.script.clients_reconnect, self.script.clients_skip_broken) = (true, true);
         self.send(PEAK, 1.0, self.whole());
-        // No step is under 20 ms, and at this load one takes about 33.
-        let max_tokens = (self.duration().as_millis() / 24) as u32;
+        // At this load a step takes about 33 ms, so these are still going when it dies.
+        let death = self.duration() * 5 / 6;
+        let max_tokens = (death.as_millis() / 25) as u32;
         let (long, mut due) = (Traffic::Fixed { input_tokens: 1000, output_tokens: 1 }, ms(0));
         let count = 4 * self.script.gateways;
         self.send_altered(long, 1.0, ms(0)..ms(10) * count, move |plan, _| {
             (plan.due, plan.max_tokens) = (due, max_tokens);
             due += ms(10);
         });
-        self.stop(self.duration() * 5 / 6, Victim::Gateway(0), Stop::Kill);
+        self.stop(death, Victim::Gateway(0), Stop::Kill);
         vec![Expect::AllResumed, Expect::PausesWithin(Some(ms(1000))), Expect::NoFailure]
     }
 
@@ -65,13 +66,18 @@ impl ScriptBuilder {
         let peak_rate = PEAK_RATE * f64::from(self.script.decode);
         let (traffic, rate) = trace.unwrap_or((PEAK, 0.5 * peak_rate));
         self.send(traffic, rate / peak_rate, self.whole());
-        self.add(self.duration() * 2 / 3, FaultKind::Drain(Victim::Decode(0)));
+        for (at, round) in self.moments().into_iter().zip(0..) {
+            self.add(at, FaultKind::Drain(Victim::Decode(round % self.script.decode)));
+        }
         vec![Expect::Effects, Expect::PausesWithin(Some(ms(500))), Expect::NoFailure]
     }
 
+    /// Answers that start small and outgrow the pools make admitted streams compete for pages too.
     pub(super) fn long_prompts(&mut self) -> Vec<Expect> {
         self.small_pools();
         self.send(PEAK, 1.5, self.whole());
+        let growing = Traffic::Fixed { input_tokens: 100, output_tokens: 4096 };
+        self.send_evenly(growing, ms(0)..self.duration() / 20, 120 * self.script.decode);
         let long = Traffic::Fixed { input_tokens: LONG_PROMPT_TOKENS, output_tokens: 100 };
         let during = self.duration() / 3..self.duration();
         self.send_evenly(long, during.clone(), (during.end - during.start).as_secs() as u32);

@@ -74,11 +74,11 @@ pub enum Scenario {
     DecodeCorrupt,
     /// One bit flips in a cached system prompt, on 3 + 8.
     CacheCorrupt,
-    /// One decode node of 6 + 4 is drained, under --trace if it is given.
+    /// Three decode nodes of 6 + 4 are drained in turn, under --trace if it is given.
     DecodeDrain,
     /// Prompts of 30,000 tokens meet small pools that are over 95% full, on 3 + 8.
     LongPrompts,
-    /// Attack on 1 + 1, as are all below: 32 connections with 10,000 streams each ask for /health.
+    /// An attack on a small fleet, like all below: 32 connections with 10,000 streams each ask for /health.
     HealthFlood,
     /// 200 connections leave 401s unread behind a zero HTTP/2 window.
     UnreadRefusals,
@@ -159,10 +159,11 @@ impl Scenario {
             Self::GatewayFailover => (180, 4, 3, 8),
             Self::DecodeLimp | Self::PrefillLimp | Self::DecodeCorrupt => (120, 1, 3, 8),
             Self::CacheCorrupt | Self::LongPrompts => (90, 1, 3, 8),
-            Self::DecodeDrain => (90, 1, 6, 4),
+            Self::DecodeDrain => (120, 1, 6, 4),
             // One prefill node needs 43 s for their prompts.
             Self::HugeStreams => (120, 1, 1, 1),
-            Self::AdminIdle => (60, 1, 1, 1),
+            Self::AdminIdle => (60, 1, 1, 2),
+            Self::EndlessStreams => (40, 1, 1, 2),
             Self::HealthFlood
             | Self::UnreadRefusals
             | Self::UnreadReplays
@@ -170,8 +171,7 @@ impl Scenario {
             | Self::AdminFlood
             | Self::HalfOpen
             | Self::JsonFlood
-            | Self::GiantPrompt
-            | Self::EndlessStreams => (40, 1, 1, 1),
+            | Self::GiantPrompt => (40, 1, 1, 1),
             _ => (60, 1, 2, 8),
         };
         Defaults { seconds, gateways, prefill, decode }
