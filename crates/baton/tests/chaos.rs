@@ -1,4 +1,4 @@
-//! Every scenario of `baton chaos`, cut short and on a small fleet, under both fences. These judge
+//! The scenarios of `baton chaos` that suit a laptop, cut short and on a small fleet, under both fences. These judge
 //! correctness only. Speed is for the full-length runs in `docs/chaos.md`.
 
 use std::process::{Command, Stdio};
@@ -60,4 +60,8 @@ scenarios! {
     retries_duplicates_and_stalled_readers_get_whole_answers: "retry-storm",
     overload_is_refused_and_leaves_nothing_behind: "overload-10x",
     answers_are_right_when_everything_goes_wrong_at_once: "random",
+    long_answers_outlive_their_gateway: "gateway-failover",
+    a_limping_decode_fails_no_request: "decode-limp",
+    a_decode_that_corrupts_its_pages_gives_no_wrong_token: "decode-corrupt",
+    a_drained_decode_fails_no_request: "decode-drain",
 }

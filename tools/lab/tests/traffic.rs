@@ -1,7 +1,9 @@
 use std::{sync::Arc, time::Duration};
 
+use baton_lab::capacity::ceiling;
 use baton_lab::traffic::{
-    CancelBy, Conduct, Lane, Mix, Part, Plan, Speaker, Tenant, Trace, Traffic, ideal_cache_hits,
+    CancelBy, Conduct, Lane, Mix, Part, Phase, Plan, Speaker, Tenant, Trace, Traffic,
+    ideal_cache_hits,
 };
 use baton_model::Prompt;
 use serde_json::Value;
@@ -107,4 +109,31 @@ fn a_trace_is_spread_rescaled_and_shares_its_prefixes() {
     assert_ne!(first[..16], next_lap[..16]);
     assert_eq!(plans[2].conduct.cancel, Some((Duration::from_millis(3), CancelBy::Api)));
     assert_eq!(plans[3].conduct, Conduct { read_stall: Some(seconds(1)), ..Conduct::default() });
+}
+
+#[test]
+fn phases_follow_each_other_share_no_text_and_may_end_early() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let line = r#"{"timestamp":0,"input_length":100,"output_length":9,"hash_ids":[1]}"#;
+    std::fs::write(&file, format!("{line}\n").repeat(400)).unwrap();
+    let phase = |count| Phase { path: file.path().into(), count, lasts: seconds(10) };
+    let mut trace = Trace::of_phases(&[phase(100), phase(300)], 1).unwrap();
+    trace.ends_some_early = true;
+    let plans = plans(&Traffic::Trace(Arc::new(trace)), 40.0, Lane::WHOLE, 200);
+
+    assert_eq!([5, 10].map(|end| plans.partition_point(|it| it.due < seconds(end))), [100, 400]);
+    assert_eq!(plans[0].prompt, plans[99].prompt);
+    assert_ne!(plans[99].prompt, plans[100].prompt);
+    let early = plans.iter().filter(|plan| !plan.conduct.leaves_alone()).count();
+    assert_near(early as f64 / plans.len() as f64, 0.02, 0.2);
+}
+
+#[test]
+fn the_ceiling_of_even_traffic_is_where_its_work_fills_the_machines() {
+    let line = r#"{"timestamp":0,"input_length":1600,"output_length":10}"#;
+    let traffic = Traffic::Trace(Arc::new(line.parse().unwrap()));
+    let prefill_ms = 1600.0 / 160.0 + 1600.0 * 800.0 / 1e7 + 2.0 * 1600.0 / 8192.0;
+    let decode_ms = 10.0 * (0.06 + 2.5 * 1605.0 / 1e6) / 0.6;
+    let rate = ceiling(&traffic, 1, 2, &(seconds(120)..seconds(300)));
+    assert_near(0.99 * rate, 2000.0 / (prefill_ms + decode_ms), 0.005);
 }

@@ -1,15 +1,16 @@
 //! Attacks on a gateway's ports, in raw bytes: a client library would be slower than its victim.
 
-use std::{rc::Rc, time::Duration};
+use std::{net::Ipv4Addr, rc::Rc, time::Duration};
 
 use anyhow::{Result, ensure};
 use httlib_hpack::Decoder;
 use http::{HeaderMap, header};
+use nix::sys::socket::{setsockopt, sockopt::IpBindAddressNoPort};
 use rustc_hash::FxHashSet;
 use serde_json::json;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
+    net::{TcpSocket, TcpStream},
     task::spawn_local,
     time::interval,
 };
@@ -120,7 +121,7 @@ impl Attacker {
     }
 
     pub(super) async fn stay_idle(&self) -> Result<()> {
-        let mut socket = TcpStream::connect(self.address()).await?;
+        let mut socket = self.connect_one_of_many().await?;
         // Or they would keep most of the machine's ports for a minute after the attack.
         socket.set_zero_linger()?;
         self.count(LANDED, 1);
@@ -137,7 +138,7 @@ impl Attacker {
                 pace.tick().await;
                 let attacker = attacker.clone();
                 spawn_local(async move {
-                    TcpStream::connect(attacker.address()).await?.write_all(b"P").await?;
+                    attacker.connect_one_of_many().await?.write_all(b"P").await?;
                     attacker.count(LANDED, 1);
                     anyhow::Ok(())
                 });
@@ -165,6 +166,15 @@ impl Attacker {
                 });
             }
         });
+    }
+
+    /// From the bystander's address or one of three others. The kernel takes milliseconds to find
+    /// a port once an address has used half of them.
+    async fn connect_one_of_many(&self) -> Result<TcpStream> {
+        let socket = TcpSocket::new_v4()?;
+        setsockopt(&socket, IpBindAddressNoPort, &true)?;
+        socket.bind((Ipv4Addr::new(127, 0, 0, rand::random_range(1..=4)), 0).into())?;
+        Ok(socket.connect(self.address()).await?)
     }
 
     /// HTTP/1.0, so that the response ends with the connection.

@@ -256,3 +256,50 @@ impl Stream {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `:status: 200`.
+    const OK: Frame = Frame { kind: HEADERS, flags: END_HEADERS, stream: 1, payload: &[0x88] };
+    const CHUNK: Frame =
+        Frame { kind: DATA, flags: 0, stream: 1, payload: &[0; PAYLOAD_BYTES_MAX] };
+
+    fn with_a_request() -> Session {
+        let mut session = Session::new();
+        assert_eq!(session.open(&[], true).unwrap(), None, "the server has allowed no stream yet");
+        let settings = Frame { kind: SETTINGS, flags: 0, stream: 0, payload: &[] };
+        session.receive(settings, Instant::now()).unwrap();
+        assert_eq!(session.open(&[], true).unwrap(), Some(1));
+        session
+    }
+
+    #[test]
+    fn a_server_that_breaks_the_protocol_is_caught() {
+        let is_accepted = |frames: &[Frame]| {
+            let mut session = with_a_request();
+            frames.iter().all(|&frame| session.receive(frame, Instant::now()).is_ok())
+        };
+        let full_window = [&[OK][..], &[CHUNK; 16]].concat();
+        assert!(is_accepted(&full_window));
+        assert!(!is_accepted(&[&full_window[..], &[CHUNK]].concat()));
+        assert!(!is_accepted(&[CHUNK]));
+        assert!(!is_accepted(&[OK, Frame { flags: END_STREAM, ..CHUNK }, CHUNK]));
+        assert!(!is_accepted(&[Frame { stream: 3, ..OK }]));
+        assert!(!is_accepted(&[Frame { flags: 0, ..OK }, CHUNK]));
+    }
+
+    #[test]
+    fn a_body_waits_for_both_windows() {
+        let (mut session, mut body) = (with_a_request(), &[0; 65_545][..]);
+        for stream in [0, 1] {
+            session.send(1, &mut body);
+            assert_eq!(body.len(), 10);
+            let update = Frame { kind: WINDOW_UPDATE, flags: 0, stream, payload: &[0, 0, 0, 10] };
+            session.receive(update, Instant::now()).unwrap();
+        }
+        session.send(1, &mut body);
+        assert!(body.is_empty());
+    }
+}
