@@ -37,8 +37,8 @@ alone:
 |---|---|---|
 | the 30 s timer | `a_nic_that_does_not_answer_is_killed_and_its_pages_wait_for_its_exit`, `a_jump_of_the_clock_frees_nothing` | No random fault holds a proof back for that long. |
 | any position | `a_step_that_skips_a_position_adds_nothing`, `everything_said_about_an_earlier_attempt_may_be_said_again` | A link neither loses nor repeats a frame, so only a bug in decode would send a wrong position. |
-| no digest | `a_strangers_well_sealed_page_gives_an_error_and_no_token` | While the fence and the pins hold, no stranger's page arrives. |
-| no last check | `a_live_page_that_changes_gives_an_error_and_no_wrong_token` | In a long answer, some step reads the altered page anyway. |
+| no digest | `a_strangers_well_sealed_page_gives_no_token_and_is_sent_again` | While the fence and the pins hold, no stranger's page arrives. |
+| no last check | `a_live_page_that_changes_gives_no_wrong_token_and_is_computed_again` | In a long answer, some step reads the altered page anyway. |
 
 A second line of defence does nothing while the first holds, so random faults cannot test it. The test has
 to step over the first line by hand.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
-use baton_model::{Finish, PAGE_TOKENS, Word};
+use baton_model::{Finish, PAGE_TOKENS, TokenId, Word};
 use baton_pool::Live;
 use baton_protocol::{CallerId, Failure, Reply, Reserve, Run, Step};
 use baton_transport::Memory;
@@ -59,7 +59,7 @@ enum Outcome {
 
 impl From<BrokenSeal> for Outcome {
     fn from(_: BrokenSeal) -> Self {
-        Self::Failed(Failure::Integrity)
+        Self::Failed(Failure::BadMemory)
     }
 }
 
@@ -93,12 +93,12 @@ impl<M: Memory> Decode<M> {
         reserve: &Reserve,
         pages: Live,
     ) {
-        let Ok(sequence) = self.model.load(pages.pages(), reserve.tokens as usize, reserve.digest)
+        let Ok(sequence) = self.model.load(pages.pages(), reserve.tokens as usize, &reserve.blocks)
         else {
             self.free(now, pages);
-            return self.fail(owner, Failure::Integrity);
+            return self.fail(owner, Failure::BadArrival);
         };
-        let (tokens_left, ignore_eos) = (reserve.max_tokens.max(1), reserve.ignore_eos);
+        let (tokens_left, ignore_eos) = (reserve.max_tokens.max(1), reserve.sampling.ignore_eos);
         let stream = Stream {
             owner,
             pages,
@@ -154,7 +154,7 @@ impl<M: Memory> Decode<M> {
                 }
                 Outcome::GoesOn => {
                     handovers -= 1;
-                    failures.push((stream.owner, Failure::Evicted));
+                    failures.push((stream.owner, Failure::Preempted));
                 }
                 Outcome::Failed(failure) => failures.push((stream.owner, failure)),
                 Outcome::Finished(_) => {}
@@ -192,12 +192,12 @@ impl<M: Memory> Decode<M> {
         step: &mut Step,
     ) -> Outcome {
         let position = (stream.sequence.tokens + usize::from(stream.unstored.is_some())) as u32;
-        let words_before = step.words.len();
+        let words_before = step.tokens.len();
         let outcome = (0..steps)
-            .map(|_| self.step_stream(now, stream, &mut step.words).unwrap_or_else(Outcome::from))
+            .map(|_| self.step_stream(now, stream, &mut step.tokens).unwrap_or_else(Outcome::from))
             .find(|outcome| !matches!(outcome, Outcome::GoesOn))
             .unwrap_or(Outcome::GoesOn);
-        let count = (step.words.len() - words_before) as u32;
+        let count = (step.tokens.len() - words_before) as u32;
         if count > 0 {
             let finish = if let Outcome::Finished(finish) = outcome { Some(finish) } else { None };
             step.runs.push(Run { attempt: stream.owner.attempt, position, count, finish });
@@ -210,12 +210,16 @@ impl<M: Memory> Decode<M> {
         &mut self,
         now: Duration,
         stream: &mut Stream,
-        words: &mut Vec<Word>,
+        words: &mut Vec<TokenId>,
     ) -> Result<Outcome, BrokenSeal> {
         self.store_last_word(now, stream)?;
         if let Some(Unstored { since, .. }) = stream.unstored {
             let gives_up = now - since > STARVATION_MAX;
-            return Ok(if gives_up { Outcome::Failed(Failure::Evicted) } else { Outcome::GoesOn });
+            return Ok(if gives_up {
+                Outcome::Failed(Failure::Preempted)
+            } else {
+                Outcome::GoesOn
+            });
         }
 
         let sample = self.model.sample(&stream.sequence, stream.pages.pages())?;
@@ -224,7 +228,7 @@ impl<M: Memory> Decode<M> {
         if finish.is_some() {
             self.model.check_all(&stream.sequence, stream.pages.pages())?;
         }
-        words.push(sample.word);
+        words.push(sample.word.id());
         if let Some(finish) = finish {
             return Ok(Outcome::Finished(finish));
         }

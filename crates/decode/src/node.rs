@@ -18,9 +18,6 @@ use crate::{Counters, Sabotage};
 /// A good answer's tokens come 50 ms apart at most, on average.
 const NEW_STEP_MAX: Duration = Duration::from_micros(49_400);
 
-/// A tenant over its share leaves room for about a dozen streams of the others'.
-const EXCESS_STEP_MAX: Duration = Duration::from_micros(48_600);
-
 /// For a stream that has lost its machine, slow is better than stopped.
 const RUNNING_STEP_MAX: Duration = Duration::from_millis(80);
 
@@ -100,6 +97,13 @@ impl<M: Memory> Decode<M> {
         match call {
             Call::Hello(_) => {
                 self.callers.insert(caller);
+                self.reply(
+                    caller,
+                    Reply::Welcome(baton_model::worker_info(
+                        self.settings.layout,
+                        self.pool.size(),
+                    )),
+                );
                 self.report_load(caller);
             }
             Call::Ping => self.report_load(caller),
@@ -107,7 +111,7 @@ impl<M: Memory> Decode<M> {
             Call::Abort(attempt) => {
                 self.abandon(now, Cause::Aborted, |owner| owner == Owner { caller, attempt })
             }
-            Call::Prefill(_) | Call::Claim { .. } | Call::Recall { .. } | Call::Cancel { .. } => {}
+            _ => {}
         }
     }
 
@@ -174,7 +178,7 @@ impl<M: Memory> Decode<M> {
         let tokens = reserve.tokens as usize;
         // The last token is never stored.
         let certain_growth =
-            if reserve.ignore_eos { reserve.max_tokens.saturating_sub(1) } else { 0 };
+            if reserve.sampling.ignore_eos { reserve.max_tokens.saturating_sub(1) } else { 0 };
         if !(1..=CONTEXT_TOKENS_MAX).contains(&tokens)
             || pages_for(tokens + certain_growth as usize) > self.pool.size()
         {
@@ -185,13 +189,10 @@ impl<M: Memory> Decode<M> {
         let is_stream_waiting = self.batch.is_starved() || now < self.saves_room_until;
         let growth = self.requests().min(self.pool.size() / 50);
         let (step_max, spare_pages) = match reserve.priority {
-            Priority::Excess | Priority::New if is_stream_waiting => {
+            Priority::New if is_stream_waiting => {
                 return Err(Refusal::Busy);
             }
-            Priority::Excess if self.requests() > 0 => {
-                (EXCESS_STEP_MAX, growth + self.pool.size() / 100)
-            }
-            Priority::Excess | Priority::New => (NEW_STEP_MAX, growth),
+            Priority::New => (NEW_STEP_MAX, growth),
             Priority::Running => (RUNNING_STEP_MAX, 0),
         };
         if !self.is_ready()
@@ -227,9 +228,11 @@ impl<M: Memory> Decode<M> {
 
     pub(crate) fn report_load(&mut self, caller: CallerId) {
         let load = Load {
-            busy_for: self.step_with(0, 0),
-            requests: self.requests() as u32,
-            free_pages: self.pool.counts().free as u32,
+            step_time: self.step_with(0, 0),
+            stream_time: self.step_with(1, 0) - self.step_with(0, 0),
+            streams: self.requests() as u32,
+            free_tokens: (self.pool.counts().free * PAGE_TOKENS) as u64,
+            ..Load::default()
         };
         self.reply(caller, if self.draining { Reply::Draining } else { Reply::Load(load) });
     }

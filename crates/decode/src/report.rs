@@ -34,8 +34,8 @@ impl Counters {
     pub(crate) fn failed(&mut self, failure: Failure) {
         match failure {
             Failure::TransferBroken => self.transfers_broken += 1,
-            Failure::Evicted => self.streams_evicted += 1,
-            Failure::Integrity => self.seal_failures += 1,
+            Failure::Preempted => self.streams_evicted += 1,
+            Failure::BadArrival | Failure::BadMemory => self.seal_failures += 1,
         }
     }
 

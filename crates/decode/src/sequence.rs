@@ -5,11 +5,12 @@
 
 use std::hint::black_box;
 
+use baton_model::seal::{self, Checksum};
 use baton_model::{
     INITIAL_STATE, PAGE_TOKENS, PageLayout, Sample, Word, look_position, next_state,
 };
 use baton_pool::Page;
-use baton_protocol::seal::{self, Checksum, PromptDigest};
+use baton_protocol::BlockHash;
 use baton_transport::Memory;
 
 /// A page is not what it should be.
@@ -38,17 +39,16 @@ impl<M: Memory> Model<M> {
         Self { memory, layout, copy: vec![0; seal::sealed_bytes(layout)], check_seals }
     }
 
-    /// Reads the pages of a closed ticket, and checks that they are the prompt that `digest` names.
+    /// Reads the pages of a closed ticket, and checks that they are the prompt that `blocks` name.
     pub(crate) fn load(
         &mut self,
         pages: &[Page],
         tokens: usize,
-        digest: PromptDigest,
+        blocks: &[BlockHash],
     ) -> Result<Sequence, BrokenSeal> {
         pages.iter().for_each(|&page| self.memory.prefetch(page));
         let checksums = Vec::with_capacity(pages.len());
         let mut sequence = Sequence { tokens, total: 0, last_state: INITIAL_STATE, checksums };
-        let mut found = PromptDigest::default();
         for (position, &page) in pages.iter().enumerate() {
             self.memory.read(page, 0, &mut self.copy);
             let unsealed = seal::unseal(&self.copy, position);
@@ -56,13 +56,13 @@ impl<M: Memory> Model<M> {
             // Only sabotage gets this far without a seal.
             let (checksum, origin) = unsealed.unwrap_or((Checksum::of(&[], position), 0));
             sequence.checksums.push(checksum);
-            found = found.then(origin);
+            self.require(blocks.get(position).is_some_and(|block| block.short() == origin))?;
             for state in self.layout.states(&self.copy, position, tokens) {
                 sequence.total = sequence.total.wrapping_add(state);
                 sequence.last_state = state;
             }
         }
-        self.require(found == digest).map(|()| sequence)
+        Ok(sequence)
     }
 
     /// After a step's sleep every read is a cache miss. Asking for all of a batch's reads first

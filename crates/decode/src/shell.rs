@@ -4,7 +4,8 @@ use std::io;
 use std::time::Duration;
 
 use baton_cluster::{Callee, Callers};
-use baton_protocol::{Call, CallerId, seal};
+use baton_model::seal;
+use baton_protocol::{Call, CallerId};
 use baton_runtime::{Driver, Metrics, Secret, Shell, admin::Admin};
 use baton_transport::process::Setup;
 use baton_transport::{Encryption, FenceKind, NicLink, NicReport, SharedMemory, verbs};

@@ -79,7 +79,7 @@ impl<M: Memory> Decode<M> {
         if self.next_nic_check().is_none() {
             self.nic = NicHealth::Heard { at: now };
         }
-        let (ticket, sender) = (transfer.ticket().clone(), Sender(reserve.prefill.0));
+        let (ticket, sender) = (transfer.ticket().clone(), Sender(reserve.source.0));
         self.actions.push(Action::Nic(Command::Bind { ticket, sender }));
         let owner = Owner { caller, attempt: reserve.attempt };
         self.arrivals.insert(key, Arrival { owner, reserve, transfer, since: now });

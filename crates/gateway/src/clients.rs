@@ -15,36 +15,32 @@ use crate::ClientId;
 pub(crate) struct Clients {
     connected: FxHashMap<ClientId, Client>,
     deadlines: BTreeSet<(Duration, ClientId)>,
+    /// Those that have been handed the whole answer.
     finished: BTreeSet<(RequestKey, ClientId)>,
 }
 
-pub(crate) struct Client {
-    pub(crate) key: RequestKey,
+struct Client {
+    key: RequestKey,
     deadline: Option<Duration>,
-    /// It has been handed the whole answer.
-    pub(crate) is_finished: bool,
 }
 
 impl Clients {
     pub(crate) fn add(&mut self, id: ClientId, key: RequestKey, deadline: Option<Duration>) {
-        self.connected.insert(id, Client { key, deadline, is_finished: false });
+        self.connected.insert(id, Client { key, deadline });
         self.deadlines.extend(deadline.map(|deadline| (deadline, id)));
     }
 
     pub(crate) fn finish(&mut self, id: ClientId) {
-        if let Some(client) = self.connected.get_mut(&id) {
-            client.is_finished = true;
-            self.finished.insert((client.key, id));
-        }
+        self.finished.extend(self.connected.get(&id).map(|client| (client.key, id)));
     }
 
-    pub(crate) fn remove(&mut self, id: ClientId) -> Option<Client> {
-        let client = self.connected.remove(&id)?;
-        if let Some(deadline) = client.deadline {
+    /// Returns its request, and whether it had been handed the whole answer.
+    pub(crate) fn remove(&mut self, id: ClientId) -> Option<(RequestKey, bool)> {
+        let Client { key, deadline } = self.connected.remove(&id)?;
+        if let Some(deadline) = deadline {
             self.deadlines.remove(&(deadline, id));
         }
-        self.finished.remove(&(client.key, id));
-        Some(client)
+        Some((key, self.finished.remove(&(key, id))))
     }
 
     /// A deadline that has passed, with its client and that client's request.

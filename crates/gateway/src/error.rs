@@ -77,6 +77,11 @@ impl Error {
         Code::Unavailable.because("This gateway is stopping. Retry through another.");
     pub(crate) const NO_WORKERS: Self =
         Code::Unavailable.because("No prefill or no decode node is working. Try again later.");
+    pub(crate) const NO_FIRST_TOKEN: Self =
+        Code::Unavailable.because("No token came in time. Retry the request.");
+    pub(crate) const TOO_LONG: Self = Code::TooLarge.because(
+        "The prompt and `max_tokens` do not fit in a worker's pool. Ask for fewer tokens.",
+    );
     pub(crate) const OTHER_BODY: Self =
         Code::Conflict.because("This request ID was used with another body. Choose a new ID.");
     pub(crate) const FOREIGN_EVENT: Self =

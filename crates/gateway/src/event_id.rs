@@ -1,20 +1,37 @@
 //! Event ids that any gateway can check with no stored state.
 //!
-//! An id is a count of tokens, a digest of those tokens, and a check that ties both to the request.
-//! The check turns away another request's id at once. The digest is compared when the tokens are
-//! at hand, which may mean generating them again.
+//! An id is a count of tokens, a digest of those tokens, the worker that has the stream, and a check
+//! that ties them to the request. The check turns away another request's id at once. The digest is
+//! compared when the tokens are at hand, so two different answers can never be spliced.
 
 use std::{fmt, str::FromStr};
 
-use baton_model::{Word, mix};
-use baton_protocol::{BodyDigest, RequestKey};
+use baton_protocol::{BodyDigest, NodeId, RequestKey, TokenId};
 use bytes::BytesMut;
+
+use crate::hash::mix;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct EventId {
     pub tokens: u32,
     digest: u32,
+    pub(crate) worker: WorkerHint,
     check: u32,
+}
+
+/// Enough of a worker's id to find it in the list of members.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct WorkerHint(u32);
+
+impl WorkerHint {
+    pub(crate) fn of(node: NodeId) -> Self {
+        Self((node.0 >> 32) as u32)
+    }
+
+    pub(crate) fn nodes(self) -> std::ops::RangeInclusive<NodeId> {
+        let first = u64::from(self.0) << 32;
+        NodeId(first)..=NodeId(first | u64::from(u32::MAX))
+    }
 }
 
 /// A place in an answer.
@@ -22,54 +39,68 @@ pub struct EventId {
 pub struct Cursor {
     request: u64,
     tokens: u32,
+    worker: WorkerHint,
     digest: u64,
 }
 
 impl Cursor {
-    pub(crate) fn start(key: RequestKey, body: BodyDigest) -> Self {
+    pub fn start(key: RequestKey, body: BodyDigest) -> Self {
         let [key, body] = [key.0, body.0].map(|bytes| u128::from_le_bytes(bytes) as u64);
         let request = mix(mix(key) ^ body);
-        Self { request, tokens: 0, digest: request }
+        Self { request, tokens: 0, worker: WorkerHint::default(), digest: request }
     }
 
-    pub fn advance(&mut self, words: &[Word]) {
-        self.tokens += words.len() as u32;
-        for word in words {
-            self.digest = mix(self.digest.wrapping_add(word.bits().into()));
+    pub fn advance(&mut self, tokens: &[TokenId]) {
+        self.tokens += tokens.len() as u32;
+        for token in tokens {
+            self.digest = mix(self.digest.wrapping_add(token.0.into()));
         }
     }
 
+    pub fn move_to(&mut self, worker: WorkerHint) {
+        self.worker = worker;
+    }
+
     pub fn id(&self) -> EventId {
-        self.id_of(self.tokens, self.digest as u32)
+        self.id_of(self.tokens, self.digest as u32, self.worker)
     }
 
     /// Whether `id` was made for this request.
     pub(crate) fn recognises(&self, id: EventId) -> bool {
-        self.id_of(id.tokens, id.digest) == id
+        self.id_of(id.tokens, id.digest, id.worker) == id
     }
 
-    fn id_of(&self, tokens: u32, digest: u32) -> EventId {
-        let check = mix(self.request ^ (u64::from(tokens) << 32 | u64::from(digest))) as u32;
-        EventId { tokens, digest, check }
+    /// Whether `id` was made at this place in this very answer.
+    pub(crate) fn is_at(&self, id: EventId) -> bool {
+        (self.tokens, self.digest as u32) == (id.tokens, id.digest)
+    }
+
+    fn id_of(&self, tokens: u32, digest: u32, worker: WorkerHint) -> EventId {
+        let place = mix(self.request ^ (u64::from(tokens) << 32 | u64::from(digest)));
+        EventId { tokens, digest, worker, check: mix(place ^ u64::from(worker.0)) as u32 }
     }
 }
 
 impl EventId {
+    /// The longest that an id can be.
+    pub const BYTES_MAX: usize = 10 + 1 + 24;
+
     /// As `Display`, which is too slow to run for every token.
-    pub(crate) fn write(self, bytes: &mut BytesMut) {
+    pub fn write(self, bytes: &mut BytesMut) {
         bytes.extend_from_slice(itoa::Buffer::new().format(self.tokens).as_bytes());
         bytes.extend_from_slice(b"-");
-        bytes.extend_from_slice(&hex(u64::from(self.digest) << 32 | u64::from(self.check)));
+        bytes.extend_from_slice([self.digest, self.worker.0, self.check].map(hex).as_flattened());
     }
 }
 
-pub(crate) fn hex(number: u64) -> [u8; 16] {
-    std::array::from_fn(|index| b"0123456789abcdef"[(number >> (60 - 4 * index)) as usize & 15])
+fn hex(number: u32) -> [u8; 8] {
+    std::array::from_fn(|index| b"0123456789abcdef"[(number >> (28 - 4 * index)) as usize & 15])
 }
 
 impl fmt::Display for EventId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}-{:08x}{:08x}", self.tokens, self.digest, self.check)
+        let Self { tokens, digest, worker: WorkerHint(worker), check } = self;
+        write!(formatter, "{tokens}-{digest:08x}{worker:08x}{check:08x}")
     }
 }
 
@@ -78,10 +109,11 @@ impl FromStr for EventId {
 
     fn from_str(text: &str) -> Result<Self, ()> {
         let (tokens, tag) = text.split_once('-').ok_or(())?;
-        let tag = u64::from_str_radix(tag, 16).map_err(drop)?;
+        let tag = u128::from_str_radix(tag, 16).map_err(drop)?;
         let id = Self {
             tokens: tokens.parse().map_err(drop)?,
-            digest: (tag >> 32) as u32,
+            digest: (tag >> 64) as u32,
+            worker: WorkerHint((tag >> 32) as u32),
             check: tag as u32,
         };
         (id.to_string() == text).then_some(id).ok_or(())

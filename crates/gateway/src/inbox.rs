@@ -9,30 +9,30 @@ use std::time::Duration;
 
 use baton_protocol::{AttemptId, Failure, Step};
 
-use crate::fleet::LinkId;
+use crate::LinkId;
 
-/// About two milliseconds, with the writes that follow. One run of one token is one unit of work.
+/// One run of one token is one unit of work.
 const WORK_PER_TURN: usize = 512;
-const WORDS_PER_WORK: usize = 32;
+const TOKENS_PER_WORK: usize = 32;
 
-/// A gateway whose tokens wait longer is behind. It takes longer turns, and no new requests.
+/// A gateway whose tokens wait longer is behind. It takes longer turns, and fewer new clients.
 const WAIT_MAX: Duration = Duration::from_millis(250);
 const WORK_PER_TURN_WHEN_BEHIND: usize = 4 * WORK_PER_TURN;
 
 /// Several seconds of work. What is over goes ahead regardless, as a last bound on memory.
 const WORK_WAITING_MAX: usize = 1 << 21;
 
-/// What a worker has to say of its attempts.
-pub(crate) enum News {
+/// What a worker has to say of its streams.
+pub(crate) enum WorkerEvent {
     Step(Step),
     /// It queues too, or it would overtake the attempt's last tokens.
     Failed(AttemptId, Failure),
 }
 
-impl News {
+impl WorkerEvent {
     fn work(&self) -> usize {
         match self {
-            Self::Step(step) => step.runs.len().max(1) + step.words.len() / WORDS_PER_WORK,
+            Self::Step(step) => step.runs.len().max(1) + step.tokens.len() / TOKENS_PER_WORK,
             Self::Failed(..) => 1,
         }
     }
@@ -40,15 +40,15 @@ impl News {
 
 #[derive(Default)]
 pub(crate) struct Inbox {
-    waiting: VecDeque<(Duration, LinkId, News)>,
+    waiting: VecDeque<(Duration, LinkId, WorkerEvent)>,
     work_waiting: usize,
     work_this_turn: usize,
 }
 
 impl Inbox {
-    pub(crate) fn push(&mut self, now: Duration, link: LinkId, news: News) {
-        self.work_waiting += news.work();
-        self.waiting.push_back((now, link, news));
+    pub(crate) fn push(&mut self, now: Duration, link: LinkId, event: WorkerEvent) {
+        self.work_waiting += event.work();
+        self.waiting.push_back((now, link, event));
     }
 
     pub(crate) fn begin_turn(&mut self) {
@@ -56,22 +56,27 @@ impl Inbox {
     }
 
     /// The oldest, unless this turn is over.
-    pub(crate) fn pop(&mut self, now: Duration) -> Option<(LinkId, News)> {
+    pub(crate) fn pop(&mut self, now: Duration) -> Option<(LinkId, WorkerEvent)> {
         let turn = if self.is_behind(now) { WORK_PER_TURN_WHEN_BEHIND } else { WORK_PER_TURN };
         if self.work_this_turn >= turn && self.work_waiting <= WORK_WAITING_MAX {
             return None;
         }
-        let (_, link, news) = self.waiting.pop_front()?;
-        self.work_waiting -= news.work();
-        self.work_this_turn += news.work();
-        Some((link, news))
+        let (_, link, event) = self.waiting.pop_front()?;
+        self.work_waiting -= event.work();
+        self.work_this_turn += event.work();
+        Some((link, event))
     }
 
     pub(crate) fn waiting_since(&self) -> Option<Duration> {
         self.waiting.front().map(|&(since, ..)| since)
     }
 
+    /// How long the oldest has waited.
+    pub(crate) fn delay(&self, now: Duration) -> Duration {
+        self.waiting_since().map_or(Duration::ZERO, |since| now - since)
+    }
+
     pub(crate) fn is_behind(&self, now: Duration) -> bool {
-        self.waiting_since().is_some_and(|since| now - since > WAIT_MAX)
+        self.delay(now) > WAIT_MAX
     }
 }

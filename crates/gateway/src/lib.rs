@@ -1,33 +1,40 @@
-//! The gateway: OpenAI's chat API in front, and attempts, retries and cancels behind it.
+//! The gateway: attempts, retries and cancels, between a client's request and the workers.
 //!
-//! [`Gateway`] is the whole of its logic, with no I/O and no clock. [`shell`] links it to the
-//! fleet, and [`api`] to clients.
+//! [`Gateway`] is the whole of its logic, with no I/O, no clock and no model. It is made of parts that
+//! own their state, and that know nothing of each other:
+//!
+//! | | |
+//! |---|---|
+//! | `admission` | the door: who is let in, and what each tenant holds |
+//! | `router` | the workers: their load, their health, and which to ask |
+//! | `registry` | the other gateways: who serves which ID, and cancels |
+//! | `request` | one request's life, which uses those three |
 
-mod affinity;
+mod action;
+mod admission;
 pub mod api;
-mod attempts;
-mod cancels;
-mod claims;
+mod chat;
 mod clients;
 mod error;
 mod event_id;
-mod fairness;
-mod fleet;
+mod expiring;
+mod gateway;
+mod hash;
 mod inbox;
-mod ledger;
-mod node;
+mod links;
+mod log_cipher;
 pub mod otlp;
-mod retries;
-
-mod report;
+mod registry;
 mod request;
-mod routing;
+mod retry_cache;
+mod router;
 pub mod shell;
 mod story;
+mod telemetry;
 
+pub use action::{Action, LinkId};
+pub use chat::{Chat, ClientId, ConnectionId, Ending, Prompt, Update};
 pub use error::{Code, Error};
-pub use event_id::{Cursor, EventId};
-pub use fleet::LinkId;
-pub use node::{Action, Gateway};
-pub use report::Counters;
-pub use request::{Chat, ClientId, Ending, Lane, Update};
+pub use event_id::{Cursor, EventId, WorkerHint};
+pub use gateway::Gateway;
+pub use telemetry::Counters;

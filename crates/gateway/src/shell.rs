@@ -36,8 +36,8 @@ pub fn start(
     secret: Secret,
     tracer: Option<Tracer>,
 ) -> io::Result<Driver<GatewayShell>> {
-    let mut gateway = Gateway::new(me);
-    (gateway.marks.keeps_moves, gateway.marks.keeps_stages) = (true, tracer.is_some());
+    let mut gateway = Gateway::new(me, baton_model::NAME, &secret);
+    (gateway.telemetry.keeps_moves, gateway.telemetry.keeps_stages) = (true, tracer.is_some());
     Driver::start(GatewayShell {
         gateway,
         secret,
@@ -67,13 +67,13 @@ impl GatewayShell {
         let client = self.next_client();
         self.mailboxes.insert(client, mailbox);
         self.stories.begin(now, client, title);
-        self.gateway.open(now, client, chat);
+        self.gateway.handle_request(now, client, chat, false);
         Ok(client)
     }
 
     /// Notes a request that failed before the state machine could hear of it.
     pub(crate) fn turn_away(&mut self, request_id: &str, error: &Error) {
-        self.gateway.counters.count(error.code.as_str());
+        self.gateway.telemetry.counters.count(error.code.as_str());
         log_failure(request_id, None, error);
     }
 
@@ -84,7 +84,7 @@ impl GatewayShell {
     pub(crate) fn close(&mut self, now: Duration, client: ClientId) {
         self.mailboxes.remove(&client);
         self.stories.end(now, client, None);
-        self.gateway.close(now, client);
+        self.gateway.handle_close(now, client);
     }
 
     pub(crate) fn cancel(
@@ -95,7 +95,7 @@ impl GatewayShell {
     ) -> oneshot::Receiver<Result<(), Error>> {
         let (client, (sender, receiver)) = (self.next_client(), oneshot::channel());
         self.cancels.insert(client, sender);
-        self.gateway.cancel(now, client, tenant, key);
+        self.gateway.handle_cancel(now, client, tenant, key);
         receiver
     }
 
@@ -111,22 +111,18 @@ impl Shell for GatewayShell {
     }
 
     fn settle(&mut self, now: Duration, driver: &Driver<Self>) -> Option<Duration> {
-        for (client, mark) in self.gateway.marks.fresh.drain(..) {
+        for (client, mark) in self.gateway.telemetry.span_events.drain(..) {
             self.stories.mark(client, mark);
         }
-        // As in `take_step`, a short loop first lets the cache misses overlap.
-        for (client, _) in &self.gateway.updates {
-            self.mailboxes.get(client).map(Mailbox::prefetch);
-        }
         // Updates go first, so that a stream ends before its cancel is acknowledged.
-        for (client, update) in self.gateway.updates() {
+        for (client, update) in self.gateway.poll_updates() {
             self.stories.hear(now, client, &update);
             if let Some(mailbox) = self.mailboxes.get_mut(&client) {
                 mailbox.post(update, &mut self.courier);
             }
         }
         self.courier.flush();
-        for action in self.gateway.actions() {
+        for action in self.gateway.poll_actions() {
             match action {
                 Action::Dial(id, address) => {
                     let (link, pump) = Link::new();
@@ -154,10 +150,12 @@ async fn run_link(
 ) {
     let error = match net::dial(&address, &secret, Purpose::Calls).await {
         Ok(connection) => {
-            driver.with(|shell, now| shell.gateway.link_up(now, id));
+            driver.with(|shell, now| shell.gateway.handle_link_up(now, id));
             let deliver = |replies: Vec<Reply>| {
                 driver.with(|shell, now| {
-                    replies.into_iter().for_each(|reply| shell.gateway.reply(now, id, reply));
+                    replies
+                        .into_iter()
+                        .for_each(|reply| shell.gateway.handle_reply(now, id, reply));
                 });
             };
             let error = pump.run(connection, deliver).await;
@@ -171,7 +169,7 @@ async fn run_link(
         Err(error) => error,
     };
     let refused = error.kind() == io::ErrorKind::ConnectionRefused;
-    driver.with(|shell, now| shell.gateway.link_down(now, id, refused));
+    driver.with(|shell, now| shell.gateway.handle_link_down(now, id, refused));
 }
 
 impl Callee for GatewayShell {
@@ -180,17 +178,17 @@ impl Callee for GatewayShell {
     }
 
     fn call(&mut self, now: Duration, caller: CallerId, call: Call) {
-        self.gateway.call(now, caller, call);
+        self.gateway.handle_call(now, caller, call);
     }
 
     fn hang_up(&mut self, _: Duration, caller: CallerId) {
-        self.gateway.hang_up(caller);
+        self.gateway.handle_hang_up(caller);
     }
 }
 
 impl Admin for GatewayShell {
-    fn metrics(&self, _: Duration, metrics: &mut Metrics) {
-        self.gateway.metrics(metrics);
+    fn metrics(&self, now: Duration, metrics: &mut Metrics) {
+        self.gateway.metrics(now, metrics);
         self.stories.metrics(metrics);
         metrics.gauge(
             "links",
@@ -199,8 +197,8 @@ impl Admin for GatewayShell {
         );
     }
 
-    fn status(&self, _: Duration) -> serde_json::Value {
-        self.gateway.status()
+    fn status(&self, now: Duration) -> serde_json::Value {
+        self.gateway.status(now)
     }
 
     fn is_ready(&self) -> bool {

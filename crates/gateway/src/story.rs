@@ -3,62 +3,15 @@
 //! Only the gateway knows a request's ID, and it sees every stage begin and end. So it tells the
 //! whole story, and the workers tell none.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use baton_runtime::{Histogram, Metrics};
 use rustc_hash::FxHashMap;
 use tracing::{debug, error, info};
 
-use crate::fleet::LinkId;
 use crate::otlp::{Parent, Trace, Tracer};
-use crate::request::Request;
-use crate::{ClientId, Code, Error, Gateway, Update};
-
-/// The start of a stage of an attempt, or its early end.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Milestone {
-    Reserve,
-    Prefill,
-    Transfer,
-    Decode,
-    /// The attempt was given up for this reason, and another will follow.
-    Moved(&'static str),
-}
-
-pub(crate) struct Mark {
-    pub(crate) at: Duration,
-    pub(crate) milestone: Milestone,
-    pub(crate) node: Arc<str>,
-}
-
-/// The milestones passed since they were last collected. By default it keeps none.
-#[derive(Default)]
-pub(crate) struct Marks {
-    pub(crate) keeps_moves: bool,
-    pub(crate) keeps_stages: bool,
-    pub(crate) fresh: Vec<(ClientId, Mark)>,
-}
-
-impl Gateway {
-    pub(crate) fn mark(
-        &mut self,
-        now: Duration,
-        request: &Request,
-        milestone: Milestone,
-        link: LinkId,
-    ) {
-        let Marks { keeps_moves, keeps_stages, fresh } = &mut self.marks;
-        let is_kept =
-            if matches!(milestone, Milestone::Moved(_)) { keeps_moves } else { keeps_stages };
-        if *is_kept {
-            let peer = self.fleet.peers.get(&link.node);
-            let node = peer.map(|peer| peer.member.name.clone()).unwrap_or_default();
-            let mark = |client| (client, Mark { at: now, milestone, node: node.clone() });
-            fresh.extend(request.readers.iter().map(|reader| mark(reader.client)));
-        }
-    }
-}
+use crate::telemetry::{Milestone, SpanEvent};
+use crate::{ClientId, Code, Error, Update};
 
 /// How a request is known outside the fleet.
 pub(crate) struct Title {
@@ -90,7 +43,7 @@ impl Stories {
         self.open.insert(client, Story { id, began: now, trace });
     }
 
-    pub(crate) fn mark(&mut self, client: ClientId, mark: Mark) {
+    pub(crate) fn mark(&mut self, client: ClientId, mark: SpanEvent) {
         let Some(Story { id, trace, .. }) = self.open.get_mut(&client) else { return };
         if let Milestone::Moved(reason) = mark.milestone {
             info!(request_id = &**id, from = &*mark.node, reason, "stream moved");

@@ -4,7 +4,7 @@ use std::{fmt, str::FromStr};
 
 use crate::mix;
 
-pub const PAGE_TOKENS: usize = 16;
+pub const PAGE_TOKENS: usize = baton_protocol::BLOCK_TOKENS;
 
 const PAGE_BYTES_MAX: usize = 16 << 20;
 

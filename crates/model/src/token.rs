@@ -1,20 +1,36 @@
 //! Text in, words out.
 
+use std::sync::LazyLock;
+
+use baton_protocol::{Message, TokenId, Tokenizer};
 use serde::{Deserialize, Serialize};
 
 use crate::CONTEXT_TOKENS_MAX;
 
 /// The 32-bit FNV-1a hash of a word.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct TokenId(pub u32);
+pub fn token_id(word: &[u8]) -> TokenId {
+    let step = |hash: u32, &byte: &u8| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193);
+    TokenId(word.iter().fold(0x811c_9dc5, step))
+}
 
-impl TokenId {
-    pub fn of(word: &[u8]) -> Self {
-        Self(
-            word.iter().fold(0x811c_9dc5, |hash, &byte| {
-                (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193)
-            }),
-        )
+pub struct FakeTokenizer;
+
+impl Tokenizer for FakeTokenizer {
+    fn context_tokens_max(&self) -> usize {
+        CONTEXT_TOKENS_MAX
+    }
+
+    fn encode_chat(&self, messages: &mut dyn Iterator<Item = Message<'_>>) -> Vec<TokenId> {
+        let mut prompt = Prompt::default();
+        for Message { role, content } in messages {
+            prompt.role(role);
+            prompt.text(content);
+        }
+        prompt.finish()
+    }
+
+    fn decode(&self, token: TokenId, bytes: &mut Vec<u8>) {
+        bytes.extend(Word::with_id(token).iter().flat_map(|word| word.text()));
     }
 }
 
@@ -27,7 +43,7 @@ pub struct Prompt {
 impl Prompt {
     /// Starts a message.
     pub fn role(&mut self, role: &str) {
-        self.tokens.push(TokenId::of(format!("<|{role}|>").as_bytes()));
+        self.tokens.push(token_id(format!("<|{role}|>").as_bytes()));
     }
 
     /// Adds a message's content, or one text part of it. It stops once the prompt is full.
@@ -35,7 +51,7 @@ impl Prompt {
         let room = CONTEXT_TOKENS_MAX.saturating_sub(self.tokens.len());
         self.tokens.reserve(room.min(text.len() / 6));
         let words = text.split_ascii_whitespace().take(room);
-        self.tokens.extend(words.map(|word| TokenId::of(word.as_bytes())));
+        self.tokens.extend(words.map(|word| token_id(word.as_bytes())));
     }
 
     pub fn append(&mut self, other: &Self) {
@@ -66,6 +82,12 @@ impl Word {
         Self(hash as u32 & ((1 << Self::BITS) - 1))
     }
 
+    /// `None` if the model never says a word with that id.
+    pub fn with_id(id: TokenId) -> Option<Self> {
+        let words = slots_for(id).map(|slot| WORDS_BY_ID[slot]).take_while(|&bits| bits != NO_WORD);
+        words.map(Self).find(|word| word.id() == id)
+    }
+
     pub const fn bits(self) -> u32 {
         self.0
     }
@@ -83,66 +105,33 @@ impl Word {
 
     /// The token under which the word joins the sequence.
     pub fn id(self) -> TokenId {
-        TokenId::of(&self.text()[..6])
+        token_id(&self.text()[..6])
     }
 }
 
-/// Words at rest, with no unused bits: four in nine bytes.
-#[derive(Debug)]
-pub struct PackedWords {
-    fours: Box<[[u8; 9]]>,
-    count: usize,
-}
-
-impl PackedWords {
-    pub fn new(words: &[Word]) -> Self {
-        let pack = |four: &[Word]| {
-            let bits = four.iter().rfold(0, |bits, word| bits << Word::BITS | u128::from(word.0));
-            *bits.to_le_bytes().first_chunk().expect("nine of sixteen")
-        };
-        Self { fours: words.chunks(4).map(pack).collect(), count: words.len() }
+/// Every word, in the first free slot from its id's: linear probing, in a table that is half empty.
+static WORDS_BY_ID: LazyLock<Vec<u32>> = LazyLock::new(|| {
+    let mut slots = vec![NO_WORD; 2 << Word::BITS];
+    for word in (0..1 << Word::BITS).map(Word) {
+        let free = slots_for(word.id()).find(|&slot| slots[slot] == NO_WORD);
+        slots[free.expect("there are more slots than words")] = word.0;
     }
+    slots
+});
 
-    pub fn count(&self) -> usize {
-        self.count
-    }
+const NO_WORD: u32 = u32::MAX;
 
-    pub fn to_vec(&self) -> Vec<Word> {
-        let unpack = |four: &[u8; 9]| {
-            let bits = four.iter().rfold(0, |bits, &byte| bits << 8 | u128::from(byte));
-            [0, 1, 2, 3].map(|place| Word::from_hash((bits >> (place * Word::BITS)) as u64))
-        };
-        self.fours.iter().flat_map(unpack).take(self.count).collect()
-    }
-}
-
-/// Why an answer ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Finish {
-    Stop,
-    Length,
-}
-
-impl Finish {
-    pub const fn as_str(self) -> &'static str {
-        match self {
-            Self::Stop => "stop",
-            Self::Length => "length",
-        }
-    }
+fn slots_for(id: TokenId) -> impl Iterator<Item = usize> {
+    ((id.0 >> (31 - Word::BITS)) as usize..).map(|slot| slot % (2 << Word::BITS))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    /// Among so many random ids, eight pairs would be expected to collide. These do not.
     #[test]
-    fn packed_words_come_back_as_they_were() {
-        let hashes = [u64::MAX, 0].into_iter().chain((1..12).map(crate::mix));
-        let words: Vec<Word> = hashes.map(Word::from_hash).collect();
-        for count in 0..=words.len() {
-            assert_eq!(PackedWords::new(&words[..count]).to_vec(), words[..count]);
-        }
+    fn every_word_of_an_answer_has_an_id_of_its_own() {
+        assert!((0..1 << Word::BITS).map(Word).all(|word| Word::with_id(word.id()) == Some(word)));
     }
 }

@@ -5,10 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_model::{PAGE_TOKENS, PageLayout, Profile, TokenId, pages_for};
-use baton_protocol::seal::Origin;
 use baton_protocol::{
-    self as protocol, AttemptId, Call, CallerId, Destination, Load, Member, Priority, Refusal,
-    Reply,
+    self as protocol, AttemptId, BlockHash, Call, CallerId, Destination, Load, Member, Priority,
+    Refusal, Reply,
 };
 
 use crate::outlets::{OutletId, Outlets};
@@ -18,9 +17,6 @@ use crate::store::{Counts, Pin, Store};
 
 /// A stream that has lost its machine may wait this long for its turn.
 const RUNNING_WAIT_MAX: Duration = Duration::from_secs(3);
-
-/// What a tenant over its share must leave for the others.
-const EXCESS_SLACK: Duration = Duration::from_millis(400);
 
 /// The bound that is left when passes take no time.
 const JOBS_MAX: usize = 4096;
@@ -51,7 +47,7 @@ pub(crate) struct JobId {
 /// One prompt, from its arrival until its last page has left.
 pub(crate) struct Job {
     pub(crate) tokens: Vec<TokenId>,
-    pub(crate) origins: Vec<Origin>,
+    pub(crate) origins: Vec<BlockHash>,
     pub(crate) pins: Vec<Pin>,
     pub(crate) destination: Destination,
     pub(crate) outlet: OutletId,
@@ -94,13 +90,17 @@ impl Prefill {
     pub fn call(&mut self, now: Duration, caller: CallerId, call: Call) {
         match call {
             Call::Hello(member) => {
+                self.reply(
+                    caller,
+                    Reply::Welcome(baton_model::worker_info(self.store.layout, self.store.size())),
+                );
                 self.introduce(caller, member);
                 self.report_load(now, caller);
             }
             Call::Ping => self.report_load(now, caller),
             Call::Prefill(order) => self.take_order(now, caller, order),
             Call::Abort(attempt) => self.abandon(now, JobId { caller, attempt }),
-            Call::Reserve(_) | Call::Claim { .. } | Call::Recall { .. } | Call::Cancel { .. } => {}
+            _ => {}
         }
     }
 
@@ -154,7 +154,7 @@ impl Prefill {
     fn take_order(&mut self, now: Duration, caller: CallerId, order: protocol::Prefill) {
         let attempt = order.attempt;
         let id = JobId { caller, attempt };
-        let origins: Vec<Origin> = Origin::chain(order.tenant, &order.tokens).collect();
+        let origins = order.blocks.clone();
         // As with a real model, even a prompt that has been seen whole needs a pass over its end.
         let reusable = &origins[..origins.len().saturating_sub(1)];
         let cached: Vec<Pin> =
@@ -184,7 +184,7 @@ impl Prefill {
         now: Duration,
         id: JobId,
         order: protocol::Prefill,
-        origins: Vec<Origin>,
+        origins: Vec<BlockHash>,
         mut pins: Vec<Pin>,
     ) {
         let cached = pins.len();
@@ -213,6 +213,7 @@ impl Prefill {
     ) -> Result<(), Refusal> {
         let pages = pages_for(order.tokens.len());
         if !(1..=self.store.size()).contains(&pages)
+            || pages != order.blocks.len()
             || pages != order.destination.ticket.pages.len()
         {
             return Err(Refusal::TooLarge);
@@ -226,7 +227,6 @@ impl Prefill {
             // The longest prompts are late even on an idle machine, and must still run somewhere.
             _ if self.passes.is_queue_empty() => true,
 
-            Priority::Excess => self.has_time_for(now, time, due_at, EXCESS_SLACK),
             Priority::New => self.has_time_for(now, time, due_at, Duration::ZERO),
             Priority::Running => self.backlog(now) <= RUNNING_WAIT_MAX,
         };
@@ -252,9 +252,10 @@ impl Prefill {
 
     fn report_load(&mut self, now: Duration, caller: CallerId) {
         let load = Load {
-            busy_for: self.backlog(now),
-            requests: self.jobs.len() as u32,
-            free_pages: self.store.unpinned() as u32,
+            queue_time: self.backlog(now),
+            prompt_token_time: self.profile.chunk(1, 0),
+            free_tokens: (self.store.unpinned() * PAGE_TOKENS) as u64,
+            ..Load::default()
         };
         self.reply(caller, if self.draining { Reply::Draining } else { Reply::Load(load) });
     }

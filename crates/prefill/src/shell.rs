@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_cluster::{Callee, Callers};
-use baton_protocol::{Call, CallerId, seal};
+use baton_model::seal;
+use baton_protocol::{Call, CallerId};
 use baton_runtime::{Driver, Metrics, Purpose, Secret, Shell, admin::Admin, encrypt_records, net};
 use baton_transport::{Encryption, wire::Terms};
 use rustc_hash::FxHashMap;

@@ -2,13 +2,14 @@
 //!
 //! A page stays pinned until its bytes have been copied out. Were it reused sooner, a valid ticket
 //! would carry a stranger's data, and no fence at the receiver could tell. After that a full page
-//! stays, under its [`Origin`], until its memory is needed. An origin starts from the tenant, so no
+//! stays, under its [`BlockHash`], until its memory is needed. An origin starts from the tenant, so no
 //! tenant can hit, or time, another's pages.
 
 use std::hash::BuildHasher;
 
+use baton_model::seal;
 use baton_model::{INITIAL_STATE, PAGE_TOKENS, PageLayout, TokenId, next_state};
-use baton_protocol::seal::{self, Origin};
+use baton_protocol::BlockHash;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 
@@ -24,7 +25,7 @@ pub struct Counts {
 pub(crate) struct Pin(u32);
 
 pub(crate) struct Store {
-    layout: PageLayout,
+    pub(crate) layout: PageLayout,
     bytes: Vec<u8>,
     /// The pages that have been used so far, after a sentinel at [`RING`].
     pages: Vec<Page>,
@@ -42,7 +43,7 @@ const RING: u32 = 0;
 #[derive(Default)]
 struct Page {
     pins: u32,
-    origin: Option<Origin>,
+    origin: Option<BlockHash>,
     previous: u32,
     next: u32,
 }
@@ -73,7 +74,7 @@ impl Store {
         self.counts
     }
 
-    pub(crate) fn pin_cached(&mut self, origin: Origin) -> Option<Pin> {
+    pub(crate) fn pin_cached(&mut self, origin: BlockHash) -> Option<Pin> {
         let page = self.find(origin)?;
         if self.page(page).pins == 0 {
             self.leave_ring(page);
@@ -129,7 +130,7 @@ impl Store {
         pins: &[Pin],
         position: usize,
         tokens: &[TokenId],
-        origin: Origin,
+        origin: BlockHash,
     ) {
         let (layout, Pin(page)) = (self.layout, &pins[position]);
         let mut state = match position.checked_sub(1) {
@@ -156,12 +157,12 @@ impl Store {
         &self.bytes[self.range(*page)]
     }
 
-    fn find(&self, origin: Origin) -> Option<u32> {
+    fn find(&self, origin: BlockHash) -> Option<u32> {
         let has_origin = |&page: &u32| self.pages[page as usize].origin == Some(origin);
         self.by_origin.find(self.hash(origin), has_origin).copied()
     }
 
-    fn cache(&mut self, page: u32, origin: Origin) {
+    fn cache(&mut self, page: u32, origin: BlockHash) {
         self.page(page).origin = Some(origin);
         let hash = |&page: &u32| {
             self.hasher.hash_one(self.pages[page as usize].origin.expect("it is in the table"))
@@ -169,7 +170,7 @@ impl Store {
         self.by_origin.insert_unique(hash(&page), page, hash);
     }
 
-    fn hash(&self, origin: Origin) -> u64 {
+    fn hash(&self, origin: BlockHash) -> u64 {
         self.hasher.hash_one(origin)
     }
 
@@ -198,13 +199,11 @@ impl Store {
 
 #[cfg(test)]
 mod tests {
-    use baton_protocol::Tenant;
-
     use super::*;
 
-    fn computed(store: &mut Store, pages: usize) -> (Vec<Pin>, Vec<Origin>) {
+    fn computed(store: &mut Store, pages: usize) -> (Vec<Pin>, Vec<BlockHash>) {
         let tokens = vec![TokenId(7); pages * PAGE_TOKENS];
-        let origins: Vec<_> = Origin::chain(Tenant::named(b""), &tokens).collect();
+        let origins: Vec<_> = BlockHash([0; 16]).chain(&tokens).collect();
         let pins: Vec<_> = (0..pages).map(|_| store.pin_blank().unwrap()).collect();
         for (position, tokens) in tokens.chunks(PAGE_TOKENS).enumerate() {
             store.compute(&pins, position, tokens, origins[position]);
@@ -229,7 +228,7 @@ mod tests {
         let mut store = Store::new(PageLayout::default(), 100);
         let bytes = store.by_origin.allocation_size();
         let tokens = vec![TokenId(7); 100_000 * PAGE_TOKENS];
-        for origin in Origin::chain(Tenant::named(b""), &tokens) {
+        for origin in BlockHash([0; 16]).chain(&tokens) {
             let pins = vec![store.pin_blank().unwrap()];
             store.compute(&pins, 0, &tokens[..PAGE_TOKENS], origin);
             store.unpin_all(pins);

@@ -93,7 +93,7 @@ impl BodyDigest {
 }
 
 /// Clients choose most of these inputs, so the hash is one that they cannot make collide.
-fn digest<const BYTES: usize, const PARTS: usize>(
+pub(crate) fn digest<const BYTES: usize, const PARTS: usize>(
     kind: &str,
     parts: [&[u8]; PARTS],
 ) -> [u8; BYTES] {

@@ -1,21 +1,27 @@
-//! What Baton's nodes say to each other, and how pages are sealed.
+//! What Baton's nodes say to each other. It is the seam between a gateway and any engine, so it has
+//! token ids, tickets and measured load, and nothing of a model.
 //!
-//! A gateway dials every node that it uses, sends [`Call`]s and gets [`Reply`]s. Workers dial
-//! nobody, except that prefill writes pages to a decode node's NIC.
+//! A gateway dials every node that it uses, sends [`Call`]s and gets [`Reply`]s. Those between two
+//! gateways are in [`peer`]. Workers dial nobody, except to write pages to another worker's NIC.
 //!
 //! ```text
 //! gateway ── Reserve ─▶ decode ── Granted(ticket) ─▶ gateway ── Prefill(prompt, ticket) ─▶ prefill
 //! prefill ── page writes ─▶ NIC ── closed, complete ─▶ decode ── Step, Step, … ─▶ gateway
 //! ```
 
+mod blocks;
 mod ids;
-mod messages;
-pub mod seal;
+mod packed;
+pub mod peer;
+mod tokens;
+mod worker;
 
+pub use blocks::{BLOCK_TOKENS, BlockHash};
 pub use ids::{
     AttemptId, BodyDigest, CallerId, Member, NodeId, RequestKey, RequestName, Role, Tenant,
 };
-pub use messages::{
-    Call, Cancelled, Claimed, Destination, Failure, Load, Log, Prefill, Priority, Refusal, Reply,
-    Reserve, Run, Step,
+pub use tokens::{Finish, Message, Sampling, TokenId, Tokenizer};
+pub use worker::{
+    Adopt, Call, Capabilities, Destination, Failure, Load, Migrate, ParkedLog, Prefill, Priority,
+    Refusal, Reply, Reserve, Run, SealedLog, Step, WorkerInfo,
 };

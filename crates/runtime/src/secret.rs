@@ -10,12 +10,17 @@ impl Secret {
         Self(blake3::derive_key("baton cluster secret", text.as_bytes()))
     }
 
+    /// A key of its own for each purpose.
+    pub fn derive(&self, purpose: &str) -> [u8; 32] {
+        blake3::derive_key(purpose, &self.0)
+    }
+
     /// Vouches for `bytes` towards other holders of the secret.
     pub fn sign(&self, bytes: &[u8]) -> blake3::Hash {
-        blake3::keyed_hash(&blake3::derive_key("baton signature", &self.0), bytes)
+        blake3::keyed_hash(&self.derive("baton signature"), bytes)
     }
 
     pub(crate) fn pre_shared_key(&self) -> [u8; 32] {
-        blake3::derive_key("baton handshake", &self.0)
+        self.derive("baton handshake")
     }
 }

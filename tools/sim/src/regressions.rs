@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use baton_decode::Sabotage;
-use baton_gateway::{Action, ClientId, Gateway};
+use baton_gateway::{Action, ClientId};
 use baton_lab::record::Cancel;
 use baton_lab::traffic::{self, CancelBy, Conduct, Part, Plan, PlanId, Speaker};
 use baton_model::{PageLayout, Profile};
@@ -16,6 +16,7 @@ use crate::agenda::ProcessId;
 use crate::clients::Clients;
 use crate::faults::{Fault, Harm};
 use crate::network::Conditions;
+use crate::rig::gateway_node;
 use crate::setup::Setup;
 use crate::world::World;
 
@@ -86,11 +87,11 @@ fn a_worker_that_drains_and_restarts_behind_a_partition_is_used_again() {
 #[test]
 fn a_gateway_that_has_read_only_a_wiped_list_vouches_for_no_cancel() {
     let mut gateway =
-        Gateway::new(Member { name: "g".into(), role: Role::Gateway, address: "g".into() });
+        gateway_node(Member { name: "g".into(), role: Role::Gateway, address: "g".into() });
     let tenant = Tenant::named(b"tenant");
-    gateway.set_members(Duration::ZERO, Vec::new());
-    gateway.cancel(Duration::ZERO, ClientId(1), tenant, RequestKey::new(tenant, "id"));
-    assert!(matches!(gateway.actions().next(), Some(Action::CancelDone(_, Err(_)))));
+    gateway.handle_members(Duration::ZERO, &[]);
+    gateway.handle_cancel(Duration::ZERO, ClientId(1), tenant, RequestKey::new(tenant, "id"));
+    assert!(matches!(gateway.poll_actions().next(), Some(Action::CancelDone(_, Err(_)))));
 }
 
 #[test]

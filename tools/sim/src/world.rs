@@ -110,8 +110,8 @@ impl World {
             for (at, input) in running.inbox.drain(..) {
                 running.shell.take(at - running.started_at, input);
                 if let Shell::Gateway(shell) = &mut running.shell {
-                    for client in desks[process.0].lock().read(at, shell.gateway.updates()) {
-                        shell.gateway.close(at - running.started_at, client);
+                    for client in desks[process.0].lock().read(at, shell.gateway.poll_updates()) {
+                        shell.gateway.handle_close(at - running.started_at, client);
                     }
                 }
             }

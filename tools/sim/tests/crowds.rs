@@ -4,17 +4,19 @@ use std::time::Duration;
 
 use baton_gateway::{Action, ClientId, Gateway};
 use baton_protocol::{AttemptId, Call, Reply, Role, Run, Step};
-use baton_sim::rig::{chat, member};
+use baton_sim::rig::{chat, gateway_node, member};
 
 /// A gateway whose links to these nodes are all up.
 fn gateway_among(nodes: &[(&str, Role)]) -> Gateway {
-    let mut gateway = Gateway::new(member("me", Role::Gateway));
+    let mut gateway = gateway_node(member("me", Role::Gateway));
     let members = nodes.iter().map(|&(name, role)| member(name, role));
-    gateway.set_members(Duration::ZERO, members.collect());
-    for action in Vec::from_iter(gateway.actions()) {
+    gateway.handle_members(Duration::ZERO, &Vec::from_iter(members));
+    for action in Vec::from_iter(gateway.poll_actions()) {
         if let Action::Dial(link, _) = action {
-            gateway.link_up(Duration::ZERO, link);
-            gateway.reply(Duration::ZERO, link, Reply::Gateways(Vec::new()));
+            gateway.handle_link_up(Duration::ZERO, link);
+            let info = baton_model::worker_info(Default::default(), 250_000);
+            gateway.handle_reply(Duration::ZERO, link, Reply::Welcome(info));
+            gateway.handle_reply(Duration::ZERO, link, Reply::Gateways(Vec::new()));
         }
     }
     gateway
@@ -22,16 +24,16 @@ fn gateway_among(nodes: &[(&str, Role)]) -> Gateway {
 
 /// Opens a request, and says whether it was turned away at once.
 fn is_refused(gateway: &mut Gateway, now: Duration, number: u64) -> bool {
-    gateway.open(now, ClientId(number), chat(&number.to_string(), 1));
-    gateway.updates().any(|(client, _)| client == ClientId(number))
+    gateway.handle_request(now, ClientId(number), chat(&number.to_string(), 1), false);
+    gateway.poll_updates().any(|(client, _)| client == ClientId(number))
 }
 
 #[test]
 fn a_cancel_that_goes_unheard_is_answered_with_time_to_spare() {
     let mut gateway = gateway_among(&[("silent", Role::Gateway), ("prefill", Role::Prefill)]);
     let (chat, mut now) = (chat("cancelled", 1), Duration::ZERO);
-    gateway.cancel(now, ClientId(0), chat.tenant, chat.key);
-    while !gateway.actions().any(|action| matches!(action, Action::CancelDone(..))) {
+    gateway.handle_cancel(now, ClientId(0), chat.tenant, chat.key);
+    while !gateway.poll_actions().any(|action| matches!(action, Action::CancelDone(..))) {
         now = gateway.wake_at();
         gateway.tick(now);
     }
@@ -43,19 +45,24 @@ fn requests_that_lose_their_worker_together_move_a_few_at_a_time() {
     let nodes = [("prefill", Role::Prefill), ("one", Role::Decode), ("other", Role::Decode)];
     let mut gateway = gateway_among(&nodes);
     let reservations = |gateway: &mut Gateway| {
-        Vec::from_iter(gateway.actions().filter_map(|action| match action {
+        Vec::from_iter(gateway.poll_actions().filter_map(|action| match action {
             Action::Call(link, Call::Reserve(_)) => Some(link),
             _ => None,
         }))
     };
     for number in 0..2000 {
-        gateway.open(Duration::ZERO, ClientId(number), chat(&number.to_string(), 1));
+        gateway.handle_request(
+            Duration::ZERO,
+            ClientId(number),
+            chat(&number.to_string(), 1),
+            false,
+        );
     }
     let links = reservations(&mut gateway);
     let touched = links.iter().filter(|&&link| link == links[0]).count();
     assert!(touched > 500);
 
-    gateway.link_down(Duration::ZERO, links[0], false);
+    gateway.handle_link_down(Duration::ZERO, links[0], false);
     let mut moves = vec![reservations(&mut gateway).len()];
     for _ in 0..20 {
         gateway.tick(gateway.wake_at());
@@ -69,7 +76,12 @@ fn requests_that_lose_their_worker_together_move_a_few_at_a_time() {
 fn a_crowded_gateway_refuses_new_requests_for_as_long_as_it_lags() {
     let mut gateway = gateway_among(&[("prefill", Role::Prefill), ("decode", Role::Decode)]);
     for number in 0..2000 {
-        gateway.open(Duration::ZERO, ClientId(number), chat(&number.to_string(), 1));
+        gateway.handle_request(
+            Duration::ZERO,
+            ClientId(number),
+            chat(&number.to_string(), 1),
+            false,
+        );
     }
     let mut clients = 2000..;
     let mut is_refused_after = |lags_ms: &[u64]| {
@@ -88,12 +100,14 @@ fn a_crowded_gateway_refuses_new_requests_for_as_long_as_it_lags() {
 /// A gateway with one request open, which has just been sent 100 steps of 256 tokens.
 fn gateway_with_a_backlog() -> Gateway {
     let mut gateway = gateway_among(&[("prefill", Role::Prefill), ("decode", Role::Decode)]);
-    gateway.open(Duration::ZERO, ClientId(0), chat("first", 1));
-    let Some(Action::Call(decode, _)) = gateway.actions().next() else { panic!("no reservation") };
+    gateway.handle_request(Duration::ZERO, ClientId(0), chat("first", 1), false);
+    let Some(Action::Call(decode, _)) = gateway.poll_actions().next() else {
+        panic!("no reservation")
+    };
     let run = Run { attempt: AttemptId(0), position: 0, count: 0, finish: None };
     for _ in 0..100 {
-        let step = Step { runs: vec![run; 256], words: Vec::new() };
-        gateway.reply(Duration::ZERO, decode, Reply::Step(step));
+        let step = Step { runs: vec![run; 256], tokens: Vec::new() };
+        gateway.handle_reply(Duration::ZERO, decode, Reply::Step(step));
     }
     gateway
 }
@@ -105,8 +119,8 @@ fn turns_to_catch_up(gateway: &mut Gateway, now: Duration) -> usize {
 #[test]
 fn a_cancel_does_not_wait_behind_a_backlog_of_tokens() {
     let (mut gateway, chat) = (gateway_with_a_backlog(), chat("first", 1));
-    gateway.cancel(Duration::ZERO, ClientId(1), chat.tenant, chat.key);
-    assert!(gateway.actions().any(|action| matches!(action, Action::CancelDone(_, Ok(())))));
+    gateway.handle_cancel(Duration::ZERO, ClientId(1), chat.tenant, chat.key);
+    assert!(gateway.poll_actions().any(|action| matches!(action, Action::CancelDone(_, Ok(())))));
     assert_eq!(turns_to_catch_up(&mut gateway, Duration::ZERO), 49);
 }
 

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use baton_gateway::Chat;
 use baton_model::Reference;
-use baton_protocol::{Call, Claimed, Load, Log, Reply, Role};
+use baton_protocol::peer::{self, Claimed, Log};
+use baton_protocol::{Call, Load, Reply, Role};
 use baton_sim::rig::{Lane, Message, Rig, chat};
 use baton_transport::FenceKind;
 
@@ -16,7 +17,14 @@ fn say(rig: &mut Rig, role: Role, reply: Reply) {
 fn an_absurd_load_does_not_end_a_gateway() {
     let mut rig = Rig::new(FenceKind::Revoke, 2);
     for role in [Role::Prefill, Role::Decode] {
-        let load = Load { busy_for: Duration::MAX, requests: u32::MAX, free_pages: u32::MAX };
+        let load = Load {
+            step_time: Duration::MAX,
+            stream_time: Duration::MAX,
+            streams: u32::MAX,
+            queue_time: Duration::MAX,
+            prompt_token_time: Duration::MAX,
+            free_tokens: u64::MAX,
+        };
         say(&mut rig, role, Reply::Load(load));
     }
     let client = rig.open(chat("only", 2));
@@ -34,10 +42,19 @@ fn a_recalled_log_that_leaves_no_room_to_go_on_is_ignored() {
     for length in [only.max_tokens, only.max_tokens + 1] {
         let mut rig = Rig::new(FenceKind::Revoke, 4).with_peer();
         let client = rig.open(Chat { resume_after, ..only.clone() });
-        let words = Reference::new(&only.prompt, length, true).map(|(word, _)| word).collect();
-        let (key, log) = (only.key, Log { words, ..Log::default() });
-        say(&mut rig, Role::Gateway, Reply::Recalled { key, body: only.body, log });
-        say(&mut rig, Role::Gateway, Reply::Claimed { key, claimed: Claimed::Granted(vec![]) });
+        let tokens =
+            Reference::new(only.prompt.tokens(), length, true).map(|(word, _)| word.id()).collect();
+        let (key, log) = (only.key, Log { tokens, ..Log::default() });
+        say(
+            &mut rig,
+            Role::Gateway,
+            Reply::Peer(peer::Reply::Recalled { key, body: only.body, log }),
+        );
+        say(
+            &mut rig,
+            Role::Gateway,
+            Reply::Peer(peer::Reply::Claimed { key, claimed: Claimed::Granted(vec![]) }),
+        );
         rig.finish(&[client]);
     }
 }
@@ -53,6 +70,7 @@ fn an_attempt_id_that_is_used_again_does_not_end_a_prefill() {
     };
     rig.close(client);
     order.tokens.truncate(1);
+    order.blocks.truncate(1);
     order.destination.ticket.pages.truncate(1);
     rig.send([Message::Call(role, caller, Call::Prefill(order))]);
     rig.finish(&[]);

@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use baton_decode::Action;
 use baton_model::{PAGE_TOKENS, Profile};
-use baton_protocol::seal::PromptDigest;
-use baton_protocol::{AttemptId, Call, CallerId, NodeId, Priority, Refusal, Reply, Reserve};
-use baton_sim::rig::{Lane, Ram, Rig, chat, decode_node};
+use baton_protocol::{BlockHash, Call, CallerId, Priority, Refusal, Reply};
+use baton_sim::rig::{Lane, Ram, Rig, chat, decode_node, reservation};
 use baton_transport::FenceKind;
 
 /// Prefill can do a hundred of these prompts a second, and is offered two hundred.
@@ -37,15 +36,8 @@ fn whoever_is_admitted_under_overload_gets_a_first_token_in_time() {
 fn short_prompts_do_not_take_the_room_that_a_moved_stream_is_waiting_for() {
     let mut decode = decode_node(&Ram::new(4), Profile::Quillmark, 0);
     let mut refusal = |at_ms, priority, pages| {
-        let reserve = Reserve {
-            attempt: AttemptId(at_ms),
-            priority,
-            prefill: NodeId(0),
-            tokens: (pages * PAGE_TOKENS) as u32,
-            digest: PromptDigest::of([]),
-            max_tokens: 1,
-            ignore_eos: false,
-        };
+        let reserve =
+            reservation(at_ms, priority, pages * PAGE_TOKENS, vec![BlockHash([0; 16]); pages]);
         decode.call(Duration::from_millis(at_ms), CallerId(0), Call::Reserve(reserve));
         decode.actions().find_map(|action| match action {
             Action::Reply(_, Reply::Refused { refusal, .. }) => Some(refusal),

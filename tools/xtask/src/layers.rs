@@ -26,7 +26,8 @@ fn may_depend(user: &str, used: &str) -> Result<bool> {
     let is_below_nodes =
         matches!(used, "model" | "pool" | "runtime" | "transport" | "protocol" | "cluster");
     Ok(match user {
-        "model" | "pool" | "runtime" | "xtask" => false,
+        "pool" | "runtime" | "xtask" => false,
+        "model" => used == "protocol",
         "transport" => matches!(used, "pool" | "runtime"),
         // Nodes know each other only by their messages, and no crate below them knows any.
         "protocol" | "cluster" | "gateway" | "prefill" | "decode" => is_below_nodes,

@@ -34,7 +34,7 @@ pub fn gateway(args: GatewayArgs) -> Result<()> {
         let api = tokio::spawn(api::serve(http, tls, keys, driver.clone(), closing));
         let watcher = driver.clone();
         tokio::spawn(membership.watch(move |members| {
-            watcher.with(|shell, now| shell.gateway.set_members(now, members));
+            watcher.with(|shell, now| shell.gateway.handle_members(now, &members));
         }));
 
         let listed = node.serve_until_stopped(&driver).await?;

@@ -12,7 +12,7 @@ use baton_lab::fleet::{Fleet, NicFaultKind, Role};
 use serde::Deserialize;
 
 use crate::support::{
-    Answer, Chat, ENDLESS, Gateway, gateway, heal, inject, metric, pages, start, wait_for,
+    Answer, Chat, Gateway, gateway, heal, inject, metric, pages, start, wait_for,
     wait_for_delayed_writes, wait_until, wait_until_idle,
 };
 
@@ -108,9 +108,9 @@ fn a_page_stays_quarantined_until_a_stalled_copy_ends() {
 }
 
 #[test]
-fn a_byte_changed_from_outside_gives_an_error_and_no_wrong_token() {
+fn a_byte_changed_from_outside_is_noticed_and_gives_no_wrong_token() {
     let fleet = start("--decode 1 --pages 1000");
-    let (gateway, chat) = (gateway(&fleet, 0), Chat::new(4, ENDLESS));
+    let (gateway, chat) = (gateway(&fleet, 0), Chat::new(4, 200));
     let reply = gateway.open(&chat);
 
     let files = fs::read_dir(format!("/proc/{}/fd", fleet.node("decode-0").unwrap().pid)).unwrap();
@@ -120,7 +120,7 @@ fn a_byte_changed_from_outside_gives_an_error_and_no_wrong_token() {
     let (offset, byte) = (0..).zip(fs::read(&pool).unwrap()).find(|&(_, byte)| byte != 0).unwrap();
     File::options().write(true).open(pool).unwrap().write_all_at(&[byte ^ 1], offset).unwrap();
 
-    chat.assert_cut_short(&reply.answer(), "integrity");
+    chat.assert_answered(&reply.answer());
     assert_eq!(metric(&fleet, SEAL_FAILURES), 1);
     gateway.assert_answers(&Chat::new(4, 8));
     wait_until("every page to be back", || pages(&fleet, "free") == 1000);

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use baton_lab::fleet::call_admin;
 use baton_model::PageLayout;
-use baton_protocol::seal::{PromptDigest, sealed_bytes};
-use baton_protocol::{AttemptId, Call, Destination, NodeId, Priority, Reply, Reserve};
+use baton_model::seal::sealed_bytes;
+use baton_protocol::{BlockHash, Call, Destination, Priority, Reply};
 use baton_runtime::{Link, Purpose, Secret, encode_frame, encrypt_records, net};
 use baton_transport::wire::{self, Encryption, Packet, Terms};
 use serde_json::json;
@@ -49,15 +49,7 @@ fn barge_in(address: &str, bytes: &[u8]) {
 }
 
 fn reservation() -> Call {
-    Call::Reserve(Reserve {
-        attempt: AttemptId(1),
-        priority: Priority::New,
-        prefill: NodeId(1),
-        tokens: 16,
-        digest: PromptDigest::of([]),
-        max_tokens: 1,
-        ignore_eos: false,
-    })
+    Call::Reserve(baton_sim::rig::reservation(1, Priority::New, 16, vec![BlockHash([0; 16])]))
 }
 
 /// Reserves a page as a gateway would. The reservation lasts as long as the link.

@@ -5,11 +5,10 @@
 //! [`Shortcut`] behind, through which single tokens go straight to the connection.
 
 use std::future::poll_fn;
-use std::hint::black_box;
 use std::task::{Context, Poll, Waker};
 use std::{io, mem};
 
-use baton_model::Word;
+use baton_protocol::TokenId;
 use baton_runtime::Driver;
 use bytes::{Bytes, BytesMut};
 
@@ -25,7 +24,7 @@ pub(crate) struct Mailbox {
     renderer: Renderer,
     /// Just before `words`.
     cursor: Option<Cursor>,
-    words: Vec<Word>,
+    words: Vec<TokenId>,
     end: Option<Box<Result<Ending, Error>>>,
     task: Option<Waker>,
 }
@@ -53,19 +52,11 @@ impl Courier {
 }
 
 impl Mailbox {
-    pub(crate) fn prefetch(&self) {
-        black_box((
-            self.shortcut.as_ref().map(Shortcut::is_open),
-            self.cursor,
-            self.task.is_some(),
-            self.renderer,
-        ));
-    }
-
     pub(crate) fn post(&mut self, update: Update, courier: &mut Courier) {
         match update {
             Update::Start(cursor) => self.cursor = Some(cursor),
-            Update::Words(words) => {
+            Update::Moved(worker) => self.cursor.iter_mut().for_each(|it| it.move_to(worker)),
+            Update::Tokens(words) => {
                 let is_caught_up = self.task.is_some() && words.len() == 1;
                 match (&mut self.shortcut, &mut self.cursor) {
                     (Some(shortcut), Some(cursor)) if is_caught_up && shortcut.is_open() => {

@@ -18,7 +18,7 @@ use tokio::io::{Interest, ReadBuf};
 use tokio::net::TcpStream;
 
 use super::answer::{self, Answer};
-use crate::event_id::hex;
+use super::render::hex;
 
 /// An error cannot overtake an event that has been handed to the connection.
 pub(super) const EVENT_BYTES_MAX: usize = 2 << 10;

@@ -19,7 +19,7 @@ use super::answer::{self, Answer};
 use super::render::WORD_EVENT_BYTES_MAX;
 use super::routes::{Api, Content};
 use super::{CLIENT_SILENCE_MAX, Closing};
-use crate::Lane;
+use crate::ConnectionId;
 
 /// An edge proxy should put many streams on few connections: one write then carries them all.
 const STREAMS_MAX: u32 = 10_000;
@@ -46,7 +46,7 @@ pub(super) async fn serve(
         .initial_connection_window_size(16 << 20)
         .handshake(io);
     let mut connection = timeout(CLIENT_SILENCE_MAX, handshake).await.ok()?.ok()?;
-    let lane = Lane(rand::random());
+    let lane = ConnectionId(rand::random());
     // Dropping the set ends the streams, and so stops their work.
     let mut streams = JoinSet::new();
     loop {
@@ -71,7 +71,7 @@ pub(super) async fn serve(
 async fn respond(
     request: Request<RecvStream>,
     mut reply: SendResponse<Data>,
-    lane: Lane,
+    lane: ConnectionId,
     api: Arc<Api>,
 ) -> Option<()> {
     let is_head = request.method() == Method::HEAD;

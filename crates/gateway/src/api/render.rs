@@ -4,14 +4,13 @@ use std::fmt::Write;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use baton_model::Word;
-use baton_protocol::RequestName;
+use baton_protocol::{RequestName, TokenId};
 use bytes::{Bytes, BytesMut};
 
-use crate::event_id::hex;
 use crate::{Cursor, Ending, Error};
 
 /// The longest that an event with one word can be.
-pub(super) const WORD_EVENT_BYTES_MAX: usize = 248;
+pub(super) const WORD_EVENT_BYTES_MAX: usize = 255;
 
 pub(super) const fn words_within(event_bytes: usize) -> usize {
     1 + event_bytes.saturating_sub(WORD_EVENT_BYTES_MAX) / 7
@@ -34,7 +33,7 @@ impl Renderer {
     }
 
     /// One event with all of `words`. It moves `cursor` past them.
-    pub(super) fn words(&mut self, words: &[Word], cursor: &mut Cursor, bytes: &mut BytesMut) {
+    pub(super) fn words(&mut self, words: &[TokenId], cursor: &mut Cursor, bytes: &mut BytesMut) {
         cursor.advance(words);
         bytes.reserve(WORD_EVENT_BYTES_MAX + 7 * words.len());
         bytes.extend_from_slice(b"id: ");
@@ -63,7 +62,7 @@ impl Renderer {
     }
 
     /// An answer that was not streamed.
-    pub(super) fn completion(&self, words: &[Word], ending: &Ending) -> Bytes {
+    pub(super) fn completion(&self, words: &[TokenId], ending: &Ending) -> Bytes {
         let mut bytes = BytesMut::new();
         self.head(b"chat.completion", &mut bytes);
         bytes.extend_from_slice(br#"{"index":0,"message":{"role":"assistant","#);
@@ -105,9 +104,14 @@ pub(super) fn failure(error: &Error, bytes: &mut BytesMut) {
     _ = write!(bytes, "event: error\ndata: {}\n\n", error.to_json());
 }
 
-fn content(words: &[Word], bytes: &mut BytesMut) {
+pub(super) fn hex(number: u64) -> [u8; 16] {
+    std::array::from_fn(|index| b"0123456789abcdef"[(number >> (60 - 4 * index)) as usize & 15])
+}
+
+fn content(words: &[TokenId], bytes: &mut BytesMut) {
     bytes.extend_from_slice(br#""content":""#);
-    words.iter().for_each(|word| bytes.extend_from_slice(&word.text()));
+    let words = words.iter().filter_map(|&token| Word::with_id(token));
+    words.for_each(|word| bytes.extend_from_slice(&word.text()));
     bytes.extend_from_slice(b"\"");
 }
 
@@ -132,7 +136,7 @@ mod tests {
 
     #[test]
     fn one_words_event_is_never_longer_than_promised() {
-        let (key, word) = (RequestKey([0; 16]), Sample::new(0, 0).word);
+        let (key, word) = (RequestKey([0; 16]), Sample::new(0, 0).word.id());
         let mut renderer =
             Renderer { created: u32::MAX, ..Renderer::new(RequestName::of("id"), true) };
         let (mut cursor, mut bytes) = (Cursor::start(key, BodyDigest::of(b"")), BytesMut::new());

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_protocol::{BodyDigest, RequestKey, RequestName, Tenant};
+use baton_protocol::{BodyDigest, RequestKey, RequestName, Sampling, Tenant};
 use baton_runtime::Driver;
 use bytes::Bytes;
 use http::header::{CACHE_CONTROL, CONTENT_TYPE};
@@ -20,7 +20,7 @@ use super::{ApiKeys, Ask, body, parse_chat};
 use crate::otlp::Parent;
 use crate::shell::GatewayShell;
 use crate::story::Title;
-use crate::{Chat, Code, Error, EventId, Lane};
+use crate::{Chat, Code, ConnectionId, Error, EventId, Prompt};
 
 type Response = http::Response<Content>;
 
@@ -44,7 +44,7 @@ impl Api {
     pub(super) async fn respond(
         &self,
         request: Request<impl RequestBody>,
-        lane: Option<Lane>,
+        lane: Option<ConnectionId>,
     ) -> Response {
         let (head, mut body) = request.into_parts();
         let named = request_id(&head.headers).transpose();
@@ -79,7 +79,7 @@ impl Api {
         id: &str,
         headers: &HeaderMap,
         body: &mut impl RequestBody,
-        lane: Option<Lane>,
+        lane: Option<ConnectionId>,
     ) -> Result<Response, Error> {
         let (chat, renderer, stream) = (self.read_chat(id, headers, body, lane).await)
             .inspect_err(|error| self.driver.inspect(|shell| shell.turn_away(id, error)))?;
@@ -102,7 +102,7 @@ impl Api {
         id: &str,
         headers: &HeaderMap,
         body: &mut impl RequestBody,
-        lane: Option<Lane>,
+        lane: Option<ConnectionId>,
     ) -> Result<(Chat, Renderer, bool), Error> {
         let arrived = Instant::now();
         let tenant = self.keys.tenant(headers)?;
@@ -118,8 +118,19 @@ impl Api {
         let Ask { prompt, max_tokens, ignore_eos, stream, include_usage } = ask;
         let key = RequestKey::new(tenant, id);
         let timeout = allowed.map(|allowed| allowed.saturating_sub(arrived.elapsed()));
-        let chat =
-            Chat { tenant, key, body, prompt, max_tokens, ignore_eos, resume_after, timeout, lane };
+        let (prompt, sampling) =
+            (Prompt::new(tenant, "", prompt), Sampling { ignore_eos, ..Sampling::default() });
+        let chat = Chat {
+            tenant,
+            key,
+            body,
+            prompt,
+            max_tokens,
+            sampling,
+            resume_after,
+            timeout,
+            connection: lane,
+        };
         Ok((chat, Renderer::new(RequestName::of(id), include_usage), stream))
     }
 

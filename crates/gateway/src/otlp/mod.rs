@@ -22,7 +22,7 @@ use tokio::time::{sleep, timeout};
 
 pub(crate) use self::parent::Parent;
 use crate::Update;
-use crate::story::Mark;
+use crate::telemetry::SpanEvent;
 
 /// Beyond this, traces are dropped: a slow collector must cost the gateway nothing.
 const QUEUED_TRACES_MAX: usize = 4096;
@@ -56,7 +56,7 @@ pub(crate) struct Trace {
     parent: Option<Parent>,
     began: Duration,
     began_on_the_calendar: SystemTime,
-    marks: Vec<Mark>,
+    marks: Vec<SpanEvent>,
 }
 
 struct Finished {
@@ -107,7 +107,7 @@ impl Tracer {
 }
 
 impl Trace {
-    pub(crate) fn mark(&mut self, mark: Mark) {
+    pub(crate) fn mark(&mut self, mark: SpanEvent) {
         if self.marks.len() < MARKS_MAX {
             self.marks.push(mark);
         }

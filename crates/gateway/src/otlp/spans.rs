@@ -6,7 +6,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::{Finished, Trace};
-use crate::story::{Mark, Milestone};
+use crate::telemetry::{Milestone, SpanEvent};
 use crate::{Code, Update};
 
 /// The protocol's numbers for two kinds of span, and for a failure.
@@ -87,7 +87,7 @@ impl Finished {
     }
 
     /// The stage that `mark` begins, if it begins one.
-    fn stage(&self, root: &Span, mark: &Mark, next: Option<&Mark>) -> Option<Span> {
+    fn stage(&self, root: &Span, mark: &SpanEvent, next: Option<&SpanEvent>) -> Option<Span> {
         let name = match mark.milestone {
             Milestone::Reserve => "reserve",
             Milestone::Prefill => "prefill",

@@ -101,7 +101,7 @@ impl Speaker {
 
     /// The token that opens its messages.
     fn token(self) -> TokenId {
-        TokenId::of(match self {
+        baton_model::token_id(match self {
             Self::System => b"<|system|>".as_slice(),
             Self::User => b"<|user|>",
             Self::Assistant => b"<|assistant|>",
@@ -125,7 +125,7 @@ static VOCABULARY: LazyLock<Vec<Spelling>> = LazyLock::new(|| {
         let word = format!("w{number}");
         let mut text = [b' '; SPELLING_BYTES];
         text[..word.len()].copy_from_slice(word.as_bytes());
-        Spelling { text, bytes: word.len() as u8 + 1, id: TokenId::of(word.as_bytes()) }
+        Spelling { text, bytes: word.len() as u8 + 1, id: baton_model::token_id(word.as_bytes()) }
     };
     (2..32_000).map(spell).collect()
 });

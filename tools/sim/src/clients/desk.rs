@@ -8,6 +8,7 @@ use std::time::Duration;
 use baton_gateway::{ClientId, Code, Cursor, EventId, Update};
 use baton_lab::record::{ConnectionId, ErrorCode, Outcome, Recorder};
 use baton_lab::score::Score;
+use baton_model::Word;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -95,10 +96,15 @@ impl Stream {
                 *cursor = Some(start);
                 None
             }
-            (Update::Words(words), Some(cursor)) => {
-                cursor.advance(&words);
+            (Update::Moved(worker), Some(cursor)) => {
+                cursor.move_to(worker);
+                None
+            }
+            (Update::Tokens(tokens), Some(cursor)) => {
+                cursor.advance(&tokens);
                 self.last_event = Some(cursor.id());
-                for word in words {
+                for token in tokens {
+                    let Some(word) = Word::with_id(token) else { return Some(Outcome::Malformed) };
                     let arrival = recorder.text(id, now, &word.text());
                     score.add_tokens(now, arrival, self.is_left_alone && self.reconnects == 0);
                 }

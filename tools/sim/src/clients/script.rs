@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use baton_gateway::{Chat, EventId};
+use baton_gateway::{Chat, EventId, Prompt};
 use baton_lab::traffic::Plan;
 use baton_model::TokenId;
-use baton_protocol::{BodyDigest, RequestKey, Tenant};
+use baton_protocol::{BodyDigest, RequestKey, Sampling, Tenant};
 
 use crate::agenda::ProcessId;
 
@@ -41,13 +41,13 @@ impl Script {
         let Plan { id, max_tokens, ignore_eos, conduct, .. } = self.plan;
         let (body, timeout) = (BodyDigest::of(&id.0.to_le_bytes()), conduct.timeout);
         Chat {
-            lane: None,
+            connection: None,
             tenant,
             key,
             body,
-            prompt,
+            prompt: Prompt::new(tenant, "", prompt),
             max_tokens,
-            ignore_eos,
+            sampling: Sampling { ignore_eos, ..Sampling::default() },
             resume_after,
             timeout,
         }

@@ -1,22 +1,22 @@
 //! What a client asks, and what it gets.
 
-use baton_gateway::{Chat, Code, Cursor, Update};
-use baton_model::{Finish, PAGE_TOKENS, Reference, TokenId, Word};
-use baton_protocol::{BodyDigest, RequestKey, Tenant};
+use baton_gateway::{Chat, Code, Cursor, Prompt, Update};
+use baton_model::{Finish, PAGE_TOKENS, Reference, TokenId};
+use baton_protocol::{BodyDigest, RequestKey, Sampling, Tenant};
 
 /// A request for eight tokens, whose ID is `name` and whose prompt of `pages` pages is made from it.
 pub fn chat(name: &str, pages: usize) -> Chat {
-    let word = |index| TokenId::of(format!("{name}{index}").as_bytes());
+    let word = |index| baton_model::token_id(format!("{name}{index}").as_bytes());
     let tenant = Tenant::named(b"tenant");
     Chat {
-        lane: None,
+        connection: None,
         tenant,
         key: RequestKey::new(tenant, name),
         body: BodyDigest::of(format!("{name}{pages}").as_bytes()),
         // The answer just fills the last page.
-        prompt: (0..pages * PAGE_TOKENS - 8).map(word).collect(),
+        prompt: Prompt::new(tenant, "", (0..pages * PAGE_TOKENS - 8).map(word).collect()),
         max_tokens: 8,
-        ignore_eos: true,
+        sampling: Sampling { ignore_eos: true, ..Sampling::default() },
         resume_after: None,
         timeout: None,
     }
@@ -26,7 +26,7 @@ pub fn chat(name: &str, pages: usize) -> Chat {
 #[derive(Debug)]
 pub struct Answer {
     chat: Chat,
-    pub words: Vec<Word>,
+    pub words: Vec<TokenId>,
     pub cursor: Option<Cursor>,
     pub ending: Option<Result<Finish, Code>>,
     /// The client is slow, and will not have read to the end when it has been told of it.
@@ -43,7 +43,8 @@ impl Answer {
         assert!(self.ending.is_none() || cuts_short, "{update:?} came after the end");
         match update {
             Update::Start(cursor) => assert!(self.cursor.replace(cursor).is_none()),
-            Update::Words(words) => {
+            Update::Moved(worker) => self.cursor.as_mut().expect("it has started").move_to(worker),
+            Update::Tokens(words) => {
                 self.cursor.as_mut().expect("words come after the start").advance(&words);
                 self.words.extend(words);
             }
@@ -54,10 +55,11 @@ impl Answer {
 
     /// Every word so far is the model's, and a success has them all.
     pub fn is_right(&self) -> bool {
-        let Chat { prompt, max_tokens, ignore_eos, resume_after, .. } = &self.chat;
+        let Chat { prompt, max_tokens, sampling, resume_after, .. } = &self.chat;
         let skipped = resume_after.map_or(0, |id| id.tokens as usize);
-        let reference = Reference::new(prompt, *max_tokens, *ignore_eos).skip(skipped);
-        let expected: Vec<Word> = reference.map(|(word, _)| word).collect();
+        let reference =
+            Reference::new(prompt.tokens(), *max_tokens, sampling.ignore_eos).skip(skipped);
+        let expected: Vec<TokenId> = reference.map(|(word, _)| word.id()).collect();
         if self.succeeded() { expected == self.words } else { expected.starts_with(&self.words) }
     }
 

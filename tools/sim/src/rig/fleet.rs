@@ -16,7 +16,7 @@ use baton_transport::verbs::Command;
 use baton_transport::{Fault, FaultKind, FaultyNic, FenceKind, Memory, wire::Packet};
 
 use super::nodes::{nic_for, prefill_node};
-use super::{Answer, Lane, Message, Ram, decode_node, member, page_bytes};
+use super::{Answer, Lane, Message, Ram, decode_node, gateway_node, member, page_bytes};
 
 /// Whom the gateway can call, by name. The peer is listed only on request.
 const MEMBERS: [(&str, Role); 3] =
@@ -50,7 +50,7 @@ impl Rig {
         let decode = decode_node(&ram, Profile::Quillmark, 0);
         let mut rig = Self {
             now: Duration::ZERO,
-            gateway: Gateway::new(member("gateway", Role::Gateway)),
+            gateway: gateway_node(member("gateway", Role::Gateway)),
             prefill: prefill_node(pages),
             nic: nic_for(&decode, &ram, fence),
             decode,
@@ -78,19 +78,19 @@ impl Rig {
     pub fn open(&mut self, chat: Chat) -> ClientId {
         let client = ClientId(self.next_serial());
         self.answers.insert(client, Answer::to(chat.clone()));
-        self.gateway.open(self.now, client, chat);
+        self.gateway.handle_request(self.now, client, chat, false);
         self.settle();
         client
     }
 
     pub fn close(&mut self, client: ClientId) {
-        self.gateway.close(self.now, client);
+        self.gateway.handle_close(self.now, client);
         self.settle();
     }
 
     pub fn cancel(&mut self, chat: &Chat) {
         let client = ClientId(self.next_serial());
-        self.gateway.cancel(self.now, client, chat.tenant, chat.key);
+        self.gateway.handle_cancel(self.now, client, chat.tenant, chat.key);
         self.settle();
     }
 
@@ -140,7 +140,7 @@ impl Rig {
     pub fn break_link(&mut self, role: Role) {
         if let Some(caller) = self.caller(role) {
             let (_, link) = self.links[&caller];
-            self.gateway.link_down(self.now, link, false);
+            self.gateway.handle_link_down(self.now, link, false);
         }
         self.settle();
     }
@@ -216,7 +216,7 @@ impl Rig {
 
     fn list(&mut self, members: &[(&str, Role)]) {
         let members = members.iter().map(|&(name, role)| member(name, role));
-        self.gateway.set_members(self.now, members.collect());
+        self.gateway.handle_members(self.now, &Vec::from_iter(members));
         self.settle();
     }
 
@@ -242,7 +242,7 @@ impl Rig {
             Message::Call(Role::Gateway, ..) | Message::HangUp(Role::Gateway, _) => {}
             Message::Reply(_, caller, reply) => {
                 if let Some(&(_, link)) = self.links.get(&caller) {
-                    self.gateway.reply(now, link, reply);
+                    self.gateway.handle_reply(now, link, reply);
                 }
             }
             Message::Room(outlet) => self.empty_outlet(outlet),
@@ -301,17 +301,17 @@ impl Rig {
             prefill::Action::Flush(outlet) => Some(Message::Room(outlet)),
             prefill::Action::Connect(..) | prefill::Action::Disconnect(_) => None,
         }));
-        let mut actions: VecDeque<_> = self.gateway.actions().collect();
+        let mut actions: VecDeque<_> = self.gateway.poll_actions().collect();
         while let Some(action) = actions.pop_front() {
             messages.extend(self.carry_out(action));
-            actions.extend(self.gateway.actions());
+            actions.extend(self.gateway.poll_actions());
         }
         messages.into_iter().for_each(|message| self.post(message));
-        for (client, update) in Vec::from_iter(self.gateway.updates()) {
+        for (client, update) in Vec::from_iter(self.gateway.poll_updates()) {
             let answer = self.answers.get_mut(&client).expect("only clients get updates");
             answer.hear(update);
             if answer.succeeded() && !answer.is_unread {
-                self.gateway.close(self.now, client);
+                self.gateway.handle_close(self.now, client);
             }
         }
     }
@@ -326,7 +326,7 @@ impl Rig {
                 let &(_, role) = MEMBERS.iter().find(|(name, _)| **name == *address)?;
                 let caller = CallerId(self.next_serial());
                 self.links.insert(caller, (role, link));
-                self.gateway.link_up(self.now, link);
+                self.gateway.handle_link_up(self.now, link);
                 None
             }
             gateway::Action::HangUp(link) => {

@@ -3,7 +3,7 @@
 use baton_gateway::EventId;
 use baton_gateway::api::{ApiKeys, parse_chat};
 use baton_model::CONTEXT_TOKENS_MAX;
-use baton_protocol::{Call, CallerId, Reply, Role};
+use baton_protocol::{Call, CallerId, Reply, Role, peer};
 use baton_runtime::{decode_frames, encode_frame};
 use baton_transport::verbs::{Command, Event};
 use baton_transport::{FaultKind, FenceKind, wire::Packet};
@@ -169,16 +169,19 @@ fn play(rig: &mut Rig, step: Step) {
 fn tell(rig: &mut Rig, lie: Lie) -> Option<()> {
     let message = match lie {
         Lie::Call(Role::Gateway, call) => {
-            rig.gateway.call(rig.now, CallerId(0), call);
+            rig.gateway.handle_call(rig.now, CallerId(0), call);
             return Some(());
         }
         Lie::Call(role, call) => Message::Call(role, rig.caller(role)?, call),
         Lie::Reply(role, mut reply) => {
             // No fuzzer would guess these hashes.
-            if let Reply::Claimed { key, .. } | Reply::Recalled { key, .. } = &mut reply {
+            if let Reply::Peer(
+                peer::Reply::Claimed { key, .. } | peer::Reply::Recalled { key, .. },
+            ) = &mut reply
+            {
                 *key = chat("0", 1).key;
             }
-            if let Reply::Recalled { body, .. } = &mut reply {
+            if let Reply::Peer(peer::Reply::Recalled { body, .. }) = &mut reply {
                 *body = chat("0", 1).body;
             }
             Message::Reply(role, rig.caller(role)?, reply)

@@ -14,5 +14,5 @@ mod ram;
 pub use client::{Answer, chat};
 pub use fleet::Rig;
 pub use lanes::{Lane, Message};
-pub use nodes::{decode_node, member, page_bytes};
+pub use nodes::{decode_node, gateway_node, member, page_bytes, reservation};
 pub use ram::Ram;

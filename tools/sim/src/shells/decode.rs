@@ -4,7 +4,8 @@ use std::mem;
 use std::time::Duration;
 
 use baton_decode::{Action, Decode, Settings};
-use baton_protocol::{Reply, seal};
+use baton_model::seal;
+use baton_protocol::Reply;
 use baton_transport::{FaultyNic, FenceKind, Memory, Nic};
 use rand::Rng;
 

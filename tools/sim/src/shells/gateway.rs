@@ -10,6 +10,7 @@ use super::{Callers, Heard, Input};
 use crate::agenda::ProcessId;
 use crate::clients::Clients;
 use crate::network::{Frame, Network, Socket};
+use crate::rig::gateway_node;
 
 pub(crate) struct GatewayShell {
     pub(crate) gateway: Gateway,
@@ -23,7 +24,7 @@ pub(crate) struct GatewayShell {
 impl GatewayShell {
     pub(crate) fn new(me: ProcessId, member: Member) -> Self {
         Self {
-            gateway: Gateway::new(member),
+            gateway: gateway_node(member),
             me,
             sockets: FxHashMap::default(),
             links: FxHashMap::default(),
@@ -37,20 +38,20 @@ impl GatewayShell {
             Input::Timer => gateway.tick(now),
             Input::Drain => gateway.drain(),
             Input::Stop => gateway.stop(now),
-            Input::Members(members) => gateway.set_members(now, members),
-            Input::Open(client, chat) => gateway.open(now, client, chat),
-            Input::Close(client) => gateway.close(now, client),
-            Input::Cancel(client, tenant, key) => gateway.cancel(now, client, tenant, key),
+            Input::Members(members) => gateway.handle_members(now, &members),
+            Input::Open(client, chat) => gateway.handle_request(now, client, chat, false),
+            Input::Close(client) => gateway.handle_close(now, client),
+            Input::Cancel(client, tenant, key) => gateway.handle_cancel(now, client, tenant, key),
             Input::Frame(socket, frame) => match (self.links.get(&socket), frame) {
-                (Some(&link), Frame::Connected) => gateway.link_up(now, link),
-                (Some(&link), Frame::Reply(reply)) => gateway.reply(now, link, reply),
+                (Some(&link), Frame::Connected) => gateway.handle_link_up(now, link),
+                (Some(&link), Frame::Reply(reply)) => gateway.handle_reply(now, link, reply),
                 (Some(&link), Frame::Ended { refused }) => {
                     self.links.remove(&socket);
-                    gateway.link_down(now, link, refused);
+                    gateway.handle_link_down(now, link, refused);
                 }
                 (_, frame) => match self.callers.hear(socket, frame) {
-                    Some(Heard::Call(caller, call)) => gateway.call(now, caller, call),
-                    Some(Heard::HangUp(caller)) => gateway.hang_up(caller),
+                    Some(Heard::Call(caller, call)) => gateway.handle_call(now, caller, call),
+                    Some(Heard::HangUp(caller)) => gateway.handle_hang_up(caller),
                     None => {}
                 },
             },
@@ -66,7 +67,7 @@ impl GatewayShell {
         // A stream ends before its cancel is acknowledged.
         clients.follow_up(self.me, network);
         self.callers.settle(network);
-        for action in self.gateway.actions() {
+        for action in self.gateway.poll_actions() {
             match action {
                 Action::Dial(link, address) => {
                     let socket = network.dial(self.me, &address);

@@ -8,9 +8,9 @@
 mod model;
 mod world;
 
+use baton_model::seal;
 use baton_model::{PAGE_TOKENS, TokenId};
-use baton_protocol::seal::{self, Origin, PromptDigest};
-use baton_protocol::{AttemptId, NodeId, Priority, Reserve, Tenant};
+use baton_protocol::{BlockHash, Priority, Reserve};
 use baton_sim::rig::page_bytes;
 use baton_transport::FenceKind;
 use stateright::{Checker, HasDiscoveries, Model};
@@ -45,18 +45,11 @@ impl Tiny {
     fn new(fence: FenceKind, pages: u32, prompt_pages: &[usize]) -> Self {
         let prompts = prompt_pages.iter().enumerate().map(|(index, &pages)| {
             let tokens = vec![TokenId(index as u32); pages * PAGE_TOKENS];
-            let origins: Vec<Origin> = Origin::chain(Tenant([0; 16]), &tokens).collect();
+            let origins: Vec<_> = BlockHash([0; 16]).chain(&tokens).collect();
             let mut sealed = vec![vec![index as u8; page_bytes()]; pages];
             (0..pages).for_each(|at| seal::seal(&mut sealed[at], at, origins[at]));
-            let reserve = Reserve {
-                attempt: AttemptId(index as u64),
-                priority: Priority::Running,
-                prefill: NodeId(1),
-                tokens: tokens.len() as u32,
-                digest: PromptDigest::of(origins),
-                max_tokens: 1,
-                ignore_eos: true,
-            };
+            let reserve =
+                baton_sim::rig::reservation(index as u64, Priority::Running, tokens.len(), origins);
             Prompt { reserve, sealed }
         });
         Self { fence, pages, prompts: prompts.collect(), mistake: None }

@@ -1,6 +1,6 @@
 //! Races at the pages that are being written.
 
-use baton_gateway::{Chat, Code};
+use baton_gateway::{Chat, ClientId, Code};
 use baton_pool::PageId;
 use baton_protocol::Role;
 use baton_sim::rig::{Lane, Message, Rig, chat};
@@ -86,40 +86,71 @@ fn a_lost_write_is_not_made_up_for_by_the_last_owners_page() {
 }
 
 #[test]
-fn a_strangers_well_sealed_page_gives_an_error_and_no_token() {
+fn a_strangers_well_sealed_page_gives_no_token_and_is_sent_again() {
     with_each_fence(2, |mut rig| {
         let mut strangers = late_writes(&mut rig);
         let (client, mut packets) = open_and_intercept(&mut rig, "victim");
         page_of(&mut packets[1]).copy_from_slice(page_of(&mut strangers[1]));
-        rig.send(packets);
-        rig.heal();
-        assert_eq!(rig.answers[&client].error(), Some(Code::Integrity));
-        assert_eq!(rig.answers[&client].words, []);
+        let again = assert_gives_no_token(&mut rig, client, packets);
+        rig.send(again);
+        assert_healed(&mut rig, client);
     });
 }
 
 #[test]
-fn a_page_that_changes_after_it_was_sealed_gives_an_error_and_no_token() {
+fn a_page_that_changes_after_it_was_sealed_gives_no_token_and_is_sent_again() {
     with_each_fence(2, |mut rig| {
         let (client, mut packets) = open_and_intercept(&mut rig, "victim");
         page_of(&mut packets[0])[0] ^= 1;
-        rig.send(packets);
+        let again = assert_gives_no_token(&mut rig, client, packets);
+        rig.send(again);
+        assert_healed(&mut rig, client);
+    });
+}
+
+#[test]
+fn a_second_failed_check_gives_an_error_and_no_token() {
+    with_each_fence(2, |mut rig| {
+        let (client, mut packets) = open_and_intercept(&mut rig, "victim");
+        for _ in 0..2 {
+            page_of(&mut packets[0])[0] ^= 1;
+            packets = assert_gives_no_token(&mut rig, client, packets);
+        }
         rig.heal();
         assert_eq!(rig.answers[&client].error(), Some(Code::Integrity));
         assert_eq!(rig.answers[&client].words, []);
     });
 }
 
+/// Lets those writes land, and holds back the next attempt's, which it also returns.
+#[track_caller]
+fn assert_gives_no_token(rig: &mut Rig, client: ClientId, packets: Vec<Message>) -> Vec<Message> {
+    let failures = rig.decode.counters().seal_failures;
+    rig.hold(Lane::Socket);
+    rig.send(packets);
+    rig.run_ms(100);
+    assert_eq!(rig.decode.counters().seal_failures, failures + 1);
+    assert_eq!(rig.answers[&client].words, []);
+    rig.hold(Lane::Writes);
+    rig.release(Lane::Socket);
+    rig.intercept(Lane::Writes)
+}
+
+#[track_caller]
+fn assert_healed(rig: &mut Rig, client: ClientId) {
+    rig.heal();
+    assert!(rig.answers[&client].succeeded() && rig.answers[&client].is_right());
+    assert_eq!(rig.decode.counters().seal_failures, 1);
+}
+
 #[test]
-fn a_live_page_that_changes_gives_an_error_and_no_wrong_token() {
+fn a_live_page_that_changes_gives_no_wrong_token_and_is_computed_again() {
     for page in 0..8 {
         let mut rig = Rig::new(FenceKind::Revoke, 8);
         let client = rig.open(chat("victim", 8));
         rig.run_until(|rig| rig.answers[&client].words.len() == 5);
         rig.ram.flip_a_bit(PageId(page));
-        rig.heal();
-        assert_eq!(rig.answers[&client].error(), Some(Code::Integrity));
-        assert!(rig.answers[&client].is_right());
+        assert_healed(&mut rig, client);
     }
 }
 

@@ -8,7 +8,9 @@
 
 use std::time::Duration;
 
-use baton_protocol::seal::Origin;
+use baton_protocol::{BlockHash, NodeId};
+
+use crate::hash::mix;
 
 /// Prefixes are looked at in steps of this many pages.
 const STRIDE_PAGES: usize = 4;
@@ -24,10 +26,28 @@ const ROW_COUNTERS: usize = 1 << 16;
 
 /// Prompts with the same affinity prefer the same prefill nodes, from every gateway.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Affinity(pub(crate) u64);
+pub(crate) enum Affinity {
+    Prefix(u64),
+    /// There is no cache to find.
+    Random(u64),
+}
 
-/// Counts prefixes in a fixed space: one that finds its counter taken wears the holder down.
-pub(crate) struct Popularity {
+impl Affinity {
+    /// Rendezvous hashing: the node with the highest rank is the first choice.
+    pub(super) fn rank(self, node: NodeId) -> u64 {
+        match self {
+            Self::Prefix(prefix) => mix(prefix ^ node.0),
+            Self::Random(seed) => mix(mix(seed) ^ node.0),
+        }
+    }
+
+    pub(super) fn leads_to_cache(self) -> bool {
+        matches!(self, Self::Prefix(_))
+    }
+}
+
+/// Heavy-hitter sketch: on a tag mismatch, decrement the counter, and replace it at 1.
+pub(super) struct Popularity {
     counters: Vec<Counter>,
     halved_at: Duration,
 }
@@ -46,18 +66,17 @@ impl Default for Popularity {
 
 impl Popularity {
     /// `None` if there is no cache to find: the prompt is tiny, or popular to its end.
-    pub(crate) fn observe(&mut self, now: Duration, origins: &[Origin]) -> Option<Affinity> {
+    pub(super) fn observe(&mut self, now: Duration, blocks: &[BlockHash]) -> Option<Affinity> {
         if now - self.halved_at > HALF_LIFE {
             self.halved_at = now;
             self.counters.iter_mut().for_each(|counter| counter.count /= 2);
         }
         // The last page is different in the next turn.
-        let steps =
-            origins[..origins.len() - 1].iter().skip(STRIDE_PAGES - 1).step_by(STRIDE_PAGES);
-        let mut prefixes = steps.map(|origin| origin.short());
+        let steps = blocks[..blocks.len() - 1].iter().skip(STRIDE_PAGES - 1).step_by(STRIDE_PAGES);
+        let mut prefixes = steps.map(|block| block.short());
         let first_unpopular = prefixes.find(|&prefix| self.count(prefix) < POPULAR_COUNT)?;
         prefixes.take(LOOKAHEAD_STEPS).for_each(|prefix| _ = self.count(prefix));
-        Some(Affinity(first_unpopular))
+        Some(Affinity::Prefix(first_unpopular))
     }
 
     /// Two rows, because among a few hundred popular prefixes some pair shares a counter, and the
@@ -85,8 +104,7 @@ impl Counter {
 mod tests {
     use std::collections::BTreeSet;
 
-    use baton_model::TokenId;
-    use baton_protocol::Tenant;
+    use baton_protocol::TokenId;
 
     use super::*;
 
@@ -94,8 +112,8 @@ mod tests {
     fn affinity(popularity: &mut Popularity, conversation: u32, length: u32) -> u64 {
         let tokens = (0..512).chain((0..length).map(|index| conversation << 16 | index));
         let tokens: Vec<_> = tokens.map(TokenId).collect();
-        let origins: Vec<_> = Origin::chain(Tenant::named(b""), &tokens).collect();
-        popularity.observe(Duration::ZERO, &origins).unwrap().0
+        let blocks: Vec<_> = BlockHash([0; 16]).chain(&tokens).collect();
+        popularity.observe(Duration::ZERO, &blocks).unwrap().rank(NodeId(0))
     }
 
     #[test]

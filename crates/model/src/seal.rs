@@ -7,59 +7,18 @@
 //! ```
 //!
 //! The checksum catches a torn or altered page. A stranger's page passes it, but has another
-//! origin, and decode holds the origins against a [`PromptDigest`] that came from the gateway.
+//! origin, and decode holds the origins against the names that came from the gateway.
 
-use baton_model::{PAGE_TOKENS, PageLayout, TokenId, mix};
-use serde::{Deserialize, Serialize};
+use baton_protocol::BlockHash;
 use twox_hash::XxHash3_64;
 
-use crate::{Tenant, ids::truncate};
+use crate::{PageLayout, mix};
 
 const SEAL_BYTES: usize = 16;
 
 /// The size of a page together with its seal.
 pub const fn sealed_bytes(layout: PageLayout) -> usize {
     layout.page_bytes() + SEAL_BYTES
-}
-
-/// Names a tenant's prompt from its start to the end of one page. Clients cannot make two collide.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Origin([u8; 16]);
-
-impl Origin {
-    /// One for each page of `tokens`.
-    pub fn chain(tenant: Tenant, tokens: &[TokenId]) -> impl Iterator<Item = Self> {
-        tokens.chunks(PAGE_TOKENS).scan(Self(tenant.0), |origin, page| {
-            *origin = origin.followed_by(page);
-            Some(*origin)
-        })
-    }
-
-    fn followed_by(self, page: &[TokenId]) -> Self {
-        let (mut key, mut ids) = ([0; 32], [[0; 4]; PAGE_TOKENS]);
-        key[..16].copy_from_slice(&self.0);
-        ids.iter_mut().zip(page).for_each(|(bytes, token)| *bytes = token.0.to_le_bytes());
-        Self(truncate(blake3::keyed_hash(&key, ids[..page.len()].as_flattened())))
-    }
-
-    /// The half that goes into a seal.
-    pub fn short(self) -> u64 {
-        u128::from_le_bytes(self.0) as u64
-    }
-}
-
-/// All of a prompt's origins, in order. It tells decode which pages to expect, not what they hold.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PromptDigest(u64);
-
-impl PromptDigest {
-    pub fn of(origins: impl IntoIterator<Item = Origin>) -> Self {
-        origins.into_iter().fold(Self::default(), |digest, origin| digest.then(origin.short()))
-    }
-
-    pub fn then(self, short_origin: u64) -> Self {
-        Self(mix(self.0 ^ short_origin))
-    }
 }
 
 /// A hash of a page's bytes and of its position in its sequence.
@@ -81,7 +40,7 @@ impl Checksum {
 
 /// Fills in the seal at the end of `sealed`. Do it when the page is computed, not when it is sent,
 /// or the seal would bless whatever the memory held by then.
-pub fn seal(sealed: &mut [u8], position: usize, origin: Origin) {
+pub fn seal(sealed: &mut [u8], position: usize, origin: BlockHash) {
     let (page, seal) = sealed.split_at_mut(sealed.len() - SEAL_BYTES);
     let checksum = Checksum::of(page, position).bound_to(origin.short());
     seal[..8].copy_from_slice(&origin.short().to_le_bytes());

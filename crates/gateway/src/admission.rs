@@ -1,0 +1,170 @@
+//! The door. Every client passes it, whether it asks for a new answer, a resume or a replay.
+//!
+//! It shares out what belongs to this gateway: its memory, its processor and its waiting room. While
+//! any of them is short, only tenants that have less than an equal share of it get more. The fleet's
+//! capacity is shared out by the workers, since only they see every gateway's traffic.
+
+use std::time::Duration;
+
+use baton_protocol::Tenant;
+use rustc_hash::FxHashMap;
+
+use crate::{ClientId, Error};
+
+/// Past either of these it is short, and past half as much again it takes nobody.
+const CLIENTS_SHARED: usize = 64_000;
+const BYTES_SHARED: usize = 512 << 20;
+
+/// A gateway whose work keeps starting later than this has no time to spare. With few clients they
+/// are not the cause, and refusing would not help.
+const LAG_MAX: Duration = Duration::from_millis(15);
+const LAG_SAMPLE_MAX: Duration = Duration::from_millis(50);
+const CROWDED_CLIENTS_MIN: usize = 2000;
+
+/// How many requests may look for new workers in one tick. Thousands can lose theirs at once, and a
+/// cancel must not wait behind them all.
+const MOVES_PER_TICK_MAX: u32 = 128;
+
+#[derive(Default)]
+pub(crate) struct Admission {
+    /// Tenants are keyed hashes, so no client can make them collide.
+    tenants: FxHashMap<Tenant, Usage>,
+    total: Usage,
+    charges: FxHashMap<ClientId, (Tenant, usize)>,
+    /// A moving average of how late ticks are.
+    lag: Duration,
+    moves_this_tick: u32,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Usage {
+    clients: usize,
+    bytes: usize,
+    waiting: usize,
+}
+
+impl Admission {
+    /// Charges the client to its tenant until it is [released](Admission::release). `is_behind`:
+    /// tokens are queueing up in this gateway.
+    pub(crate) fn admit(
+        &mut self,
+        client: ClientId,
+        tenant: Tenant,
+        bytes: usize,
+        is_behind: bool,
+    ) -> Result<(), Error> {
+        let (own, total) = (self.usage(tenant), self.total);
+        let tenants = self.tenants.len() + usize::from(own == Usage::default());
+        let has_room = |own: usize, total: usize, shared: usize| {
+            total <= shared || (own <= shared / tenants && total <= shared + shared / 2)
+        };
+        let is_saturated =
+            is_behind || (self.lag > LAG_MAX && total.clients >= CROWDED_CLIENTS_MIN);
+        if !has_room(own.clients + 1, total.clients + 1, CLIENTS_SHARED)
+            || !has_room(own.bytes + bytes, total.bytes + bytes, BYTES_SHARED)
+            || (is_saturated && own.clients * tenants >= total.clients)
+        {
+            return Err(Error::BUSY);
+        }
+        self.charges.insert(client, (tenant, bytes));
+        self.change(tenant, |usage| {
+            (usage.clients, usage.bytes) = (usage.clients + 1, usage.bytes + bytes)
+        });
+        Ok(())
+    }
+
+    /// The client's answer has grown. That fails nobody, but may keep its tenant's next client out.
+    pub(crate) fn recharge(&mut self, client: ClientId, bytes: usize) {
+        let Some((tenant, charged)) = self.charges.get_mut(&client) else { return };
+        let (tenant, before) = (*tenant, std::mem::replace(charged, bytes));
+        self.change(tenant, |usage| usage.bytes = usage.bytes - before + bytes);
+    }
+
+    pub(crate) fn release(&mut self, client: ClientId) {
+        let Some((tenant, bytes)) = self.charges.remove(&client) else { return };
+        self.change(tenant, |usage| {
+            (usage.clients, usage.bytes) = (usage.clients - 1, usage.bytes - bytes)
+        });
+    }
+
+    /// Lets a new request wait for a worker to have room, if one of the `seats` is its tenant's.
+    pub(crate) fn take_seat(&mut self, tenant: Tenant, seats: usize) -> bool {
+        let share = (seats / self.tenants.len().max(1)).max(1);
+        let has_seat = self.total.waiting < seats
+            || (self.usage(tenant).waiting < share && self.total.waiting < 2 * seats);
+        self.change(tenant, |usage| usage.waiting += usize::from(has_seat));
+        has_seat
+    }
+
+    pub(crate) fn leave_seat(&mut self, tenant: Tenant) {
+        self.change(tenant, |usage| usage.waiting -= 1);
+    }
+
+    pub(crate) fn waiting(&self) -> usize {
+        self.total.waiting
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.total.bytes
+    }
+
+    /// Whether one more request may look for new workers now.
+    pub(crate) fn take_move(&mut self) -> bool {
+        self.moves_this_tick += 1;
+        self.moves_this_tick <= MOVES_PER_TICK_MAX
+    }
+
+    /// One long stall counts for little. Ticks must keep coming late.
+    pub(crate) fn tick(&mut self, late_by: Duration) {
+        self.lag = (7 * self.lag + late_by.min(LAG_SAMPLE_MAX)) / 8;
+        self.moves_this_tick = 0;
+    }
+
+    fn usage(&self, tenant: Tenant) -> Usage {
+        self.tenants.get(&tenant).copied().unwrap_or_default()
+    }
+
+    fn change(&mut self, tenant: Tenant, change: impl Fn(&mut Usage)) {
+        change(&mut self.total);
+        let usage = self.tenants.entry(tenant).or_default();
+        change(usage);
+        if *usage == Usage::default() {
+            self.tenants.remove(&tenant);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOG: Tenant = Tenant([1; 16]);
+    const BYSTANDER: Tenant = Tenant([2; 16]);
+
+    #[test]
+    fn a_tenant_that_takes_all_the_memory_keeps_out_only_itself() {
+        let mut door = Admission::default();
+        let admitted =
+            (0..).take_while(|&it| door.admit(ClientId(it), HOG, 1 << 20, false).is_ok());
+        assert_eq!(admitted.count(), BYTES_SHARED >> 20);
+        assert!(door.admit(ClientId(1000), BYSTANDER, 1 << 20, false).is_ok());
+
+        (0..=1000).for_each(|client| door.release(ClientId(client)));
+        assert!(door.tenants.is_empty() && door.total == Usage::default());
+    }
+
+    #[test]
+    fn a_gateway_that_is_behind_refuses_only_those_who_have_their_share() {
+        let mut door = Admission::default();
+        (0..100).for_each(|client| door.admit(ClientId(client), HOG, 1, false).unwrap());
+        assert!(door.admit(ClientId(100), HOG, 1, true).is_err());
+        assert!(door.admit(ClientId(101), BYSTANDER, 1, true).is_ok());
+    }
+
+    #[test]
+    fn a_full_waiting_room_still_has_a_seat_for_a_tenant_with_none() {
+        let mut door = Admission::default();
+        assert_eq!((0..100).filter(|_| door.take_seat(HOG, 8)).count(), 8);
+        assert!(door.take_seat(BYSTANDER, 8));
+    }
+}

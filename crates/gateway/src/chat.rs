@@ -1,0 +1,99 @@
+//! What a client asks, and what it is told.
+
+use std::time::Duration;
+
+use baton_protocol::{
+    BLOCK_TOKENS, BlockHash, BodyDigest, Finish, RequestKey, Sampling, Tenant, TokenId,
+};
+use smallvec::SmallVec;
+
+use crate::{Cursor, Error, EventId, WorkerHint};
+
+/// One connection's wait for one reply. The caller numbers them, and never reuses a number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ClientId(pub u64);
+
+/// A connection that carries many streams. Those that share a decode node also share their writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ConnectionId(pub u64);
+
+/// What a client asked for.
+#[derive(Clone, Debug)]
+pub struct Chat {
+    pub tenant: Tenant,
+    pub key: RequestKey,
+    pub body: BodyDigest,
+    pub prompt: Prompt,
+    pub max_tokens: u32,
+    pub sampling: Sampling,
+    pub resume_after: Option<EventId>,
+    pub timeout: Option<Duration>,
+    pub connection: Option<ConnectionId>,
+}
+
+/// Tokens, and the names of their blocks. Hashing takes a while, so the connection's thread does it.
+#[derive(Clone, Debug)]
+pub struct Prompt {
+    tokens: Vec<TokenId>,
+    /// The root of the chain, and then one for each block.
+    hashes: Vec<BlockHash>,
+}
+
+impl Prompt {
+    /// Only prompts of the same tenant and `salt` can share cached pages.
+    pub fn new(tenant: Tenant, salt: &str, tokens: Vec<TokenId>) -> Self {
+        let root = BlockHash::root(tenant, salt);
+        Self { hashes: std::iter::once(root).chain(root.chain(&tokens)).collect(), tokens }
+    }
+
+    pub fn tokens(&self) -> &[TokenId] {
+        &self.tokens
+    }
+
+    pub(crate) fn blocks(&self) -> &[BlockHash] {
+        &self.hashes[1..]
+    }
+
+    /// The names of the blocks of this prompt followed by `answer`.
+    pub(crate) fn blocks_with(&self, answer: &[TokenId]) -> Vec<BlockHash> {
+        let full = self.tokens.len() / BLOCK_TOKENS;
+        let rest = [&self.tokens[full * BLOCK_TOKENS..], answer].concat();
+        self.blocks()[..full].iter().copied().chain(self.hashes[full].chain(&rest)).collect()
+    }
+}
+
+/// What a client is told: `Start`, `Tokens`… and `Finished`. `Failed` can come at any point, even
+/// after those, and overtakes whatever is still unread.
+#[derive(Clone, Debug)]
+pub enum Update {
+    /// The tokens that follow come after this place in the answer.
+    Start(Cursor),
+    Tokens(SmallVec<[TokenId; 4]>),
+    /// Another worker has the stream now. Pass this to [`Cursor::move_to`].
+    Moved(WorkerHint),
+    Finished(Ending),
+    Failed(Error),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Ending {
+    pub finish: Finish,
+    pub prompt_tokens: u32,
+    pub completion_tokens: u32,
+    pub cached_tokens: u32,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_answers_blocks_have_the_names_that_the_next_turns_prompt_gives_them() {
+        let tokens: Vec<_> = (0..70).map(TokenId).collect();
+        let prompt = |tokens: &[TokenId]| Prompt::new(Tenant([1; 16]), "", tokens.to_vec());
+        for length in 1..=tokens.len() {
+            let (asked, answer) = tokens.split_at(length);
+            assert_eq!(prompt(asked).blocks_with(answer), prompt(&tokens).blocks());
+        }
+    }
+}

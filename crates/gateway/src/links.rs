@@ -1,0 +1,233 @@
+//! Links to other nodes: dialling with exponential backoff, and heartbeats.
+//!
+//! Any frame counts as a heartbeat. A node that has gone quiet is pinged: soon if it is being
+//! watched, and otherwise at leisure.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_protocol::{Call, Member, NodeId, Role};
+
+use crate::{Action, LinkId};
+
+const PING_AFTER: Duration = Duration::from_millis(100);
+const IDLE_PING_AFTER: Duration = Duration::from_millis(1500);
+const ANSWER_WAIT_MAX: Duration = Duration::from_millis(500);
+
+const REDIAL_MIN: Duration = Duration::from_millis(10);
+const REDIAL_MAX: Duration = Duration::from_millis(500);
+
+/// A dead process is refused at once. A dial that takes longer than this no longer shows that.
+const REFUSAL_WAIT_MAX: Duration = Duration::from_millis(60);
+
+/// A longer gap between two ticks means that this process was paused.
+pub(crate) const PAUSE_MIN: Duration = Duration::from_millis(200);
+
+/// A set of links, each with the `T` that its owner keeps about that node.
+pub(crate) struct Links<T> {
+    me: Member,
+    links: BTreeMap<NodeId, Link<T>>,
+    dials: u64,
+    ticked_at: Duration,
+    actions: Vec<Action>,
+}
+
+pub(crate) struct Link<T> {
+    pub(crate) member: Member,
+    pub(crate) id: LinkId,
+    state: State,
+    failed_dials: u32,
+    /// When the latest dial began. A refusal says nothing of any later time.
+    dialled_at: Duration,
+    /// A dial was refused, so its process has ended.
+    pub(crate) is_dead: bool,
+    pub(crate) is_draining: bool,
+    pub(crate) node: T,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Down { redial_at: Duration },
+    Dialling,
+    Up { heard_at: Duration, asked_at: Option<Duration> },
+}
+
+impl<T> Link<T> {
+    pub(crate) fn is_up(&self) -> bool {
+        matches!(self.state, State::Up { .. })
+    }
+
+    /// It has been lost, or could not be dialled, and has not been up since.
+    pub(crate) fn has_failed(&self) -> bool {
+        self.failed_dials > 0
+    }
+
+    /// Skips the backoff, if the link is down.
+    pub(crate) fn dial_at(&mut self, time: Duration) {
+        if let State::Down { redial_at } = &mut self.state {
+            *redial_at = time;
+        }
+    }
+
+    /// Whether a dial that began at `time` or later was refused. If not, one begins soon: the node
+    /// may have restarted, and not yet have said hello.
+    pub(crate) fn confirm_dead_since(&mut self, time: Duration) -> bool {
+        if self.dialled_at < time {
+            self.dial_at(time);
+        }
+        matches!(self.state, State::Down { .. }) && self.is_dead && self.dialled_at >= time
+    }
+
+    /// For an operator.
+    pub(crate) fn state(&self) -> &'static str {
+        match (self.is_up(), self.is_draining, self.is_dead) {
+            (true, false, _) => "up",
+            (true, true, _) => "draining",
+            (false, _, true) => "dead",
+            (false, _, false) => "unreachable",
+        }
+    }
+}
+
+impl<T: Default> Links<T> {
+    pub(crate) fn new(me: Member) -> Self {
+        let (links, dials, ticked_at, actions) = Default::default();
+        Self { me, links, dials, ticked_at, actions }
+    }
+
+    /// Starts to keep a link to that node, or learns its new address.
+    pub(crate) fn add(&mut self, now: Duration, member: Member) -> &mut Link<T> {
+        let node = member.id();
+        let link = self.links.entry(node).or_insert_with(|| Link {
+            id: LinkId::before_any_dial(node, member.role),
+            member: member.clone(),
+            state: State::Down { redial_at: now },
+            failed_dials: 0,
+            dialled_at: now,
+            is_dead: false,
+            is_draining: false,
+            node: T::default(),
+        });
+        link.member = member;
+        link
+    }
+
+    /// Hangs up on the others, and forgets them.
+    pub(crate) fn retain(&mut self, mut is_needed: impl FnMut(&Link<T>) -> bool) {
+        let unneeded = self.links.extract_if(.., |_, link| !is_needed(link));
+        self.actions.extend(unneeded.map(|(_, link)| Action::HangUp(link.id)));
+    }
+
+    /// Dials and pings. Returns the links that have been silent for too long, to be taken down.
+    pub(crate) fn tick(
+        &mut self,
+        now: Duration,
+        is_watched: impl Fn(&Link<T>) -> bool,
+    ) -> Vec<LinkId> {
+        let was_paused = now - std::mem::replace(&mut self.ticked_at, now) > PAUSE_MIN;
+        let mut silent = Vec::new();
+        for link in self.links.values_mut() {
+            let ping_after =
+                if link.is_draining || is_watched(link) { PING_AFTER } else { IDLE_PING_AFTER };
+            match &mut link.state {
+                State::Down { redial_at } if *redial_at <= now => {
+                    self.dials += 1;
+                    (link.id.dial, link.dialled_at, link.state) =
+                        (self.dials, now, State::Dialling);
+                    self.actions.push(Action::Dial(link.id, link.member.address.clone()));
+                }
+                State::Dialling if now - link.dialled_at > REFUSAL_WAIT_MAX => link.is_dead = false,
+                // We were paused, so reset the heartbeat's deadline.
+                State::Up { asked_at: Some(at), .. } if was_paused => *at = now,
+                State::Up { asked_at: Some(at), .. } if now - *at > ANSWER_WAIT_MAX => {
+                    silent.push(link.id);
+                }
+                State::Up { heard_at, asked_at: asked_at @ None }
+                    if now - *heard_at > ping_after =>
+                {
+                    *asked_at = Some(now);
+                    self.actions.push(Action::Call(link.id, Call::Ping));
+                }
+                _ => {}
+            }
+        }
+        silent
+    }
+
+    /// Says hello, unless that dial has been given up.
+    pub(crate) fn handle_up(&mut self, now: Duration, id: LinkId) -> Option<&mut Link<T>> {
+        let link = self.links.get_mut(&id.node);
+        let link = link.filter(|link| link.id == id && link.state == State::Dialling)?;
+        let asked_at = (link.member.role != Role::Gateway).then_some(now);
+        link.state = State::Up { heard_at: now, asked_at };
+        (link.failed_dials, link.is_dead, link.is_draining) = (0, false, false);
+        self.actions.push(Action::Call(id, Call::Hello(self.me.clone())));
+        Some(link)
+    }
+
+    /// Returns the link if it was up, and so may have had work.
+    pub(crate) fn handle_down(
+        &mut self,
+        now: Duration,
+        id: LinkId,
+        was_refused: bool,
+    ) -> Option<&mut Link<T>> {
+        let link = self.links.get_mut(&id.node).filter(|link| link.id == id)?;
+        let was_up = link.is_up();
+        let backoff = (REDIAL_MIN * (1 << link.failed_dials.min(8))).min(REDIAL_MAX);
+        link.state = State::Down { redial_at: if was_up { now } else { now + backoff } };
+        link.failed_dials = link.failed_dials.saturating_add(1);
+        link.is_dead = was_refused;
+        self.actions.push(Action::HangUp(id));
+        was_up.then_some(link)
+    }
+
+    /// A frame has come. Returns its link if that is current, and how long an answer was awaited.
+    pub(crate) fn hear(&mut self, now: Duration, id: LinkId) -> Option<(&mut Link<T>, Duration)> {
+        let link = self.links.get_mut(&id.node).filter(|link| link.id == id)?;
+        let State::Up { heard_at, asked_at } = &mut link.state else { return None };
+        *heard_at = now;
+        let waited = asked_at.take().map_or(Duration::ZERO, |at| now - at);
+        Some((link, waited))
+    }
+
+    /// Makes a call that has a reply. If none comes, the link is given up.
+    pub(crate) fn ask(&mut self, now: Duration, id: LinkId, call: Call) {
+        let link = self.links.get_mut(&id.node).filter(|link| link.id == id);
+        if let Some(Link { state: State::Up { asked_at, .. }, .. }) = link {
+            asked_at.get_or_insert(now);
+            self.actions.push(Action::Call(id, call));
+        }
+    }
+
+    pub(crate) fn tell(&mut self, id: LinkId, call: Call) {
+        if self.up(id.node) == Some(id) {
+            self.actions.push(Action::Call(id, call));
+        }
+    }
+
+    /// The link to that node, if it is up.
+    pub(crate) fn up(&self, node: NodeId) -> Option<LinkId> {
+        self.get(node).filter(|link| link.is_up()).map(|link| link.id)
+    }
+
+    pub(crate) fn get(&self, node: NodeId) -> Option<&Link<T>> {
+        self.links.get(&node)
+    }
+
+    pub(crate) fn get_mut(&mut self, node: NodeId) -> Option<&mut Link<T>> {
+        self.links.get_mut(&node)
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &Link<T>> + Clone {
+        self.links.values()
+    }
+
+    pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Link<T>> {
+        self.links.values_mut()
+    }
+
+    pub(crate) fn poll_actions(&mut self) -> impl Iterator<Item = Action> {
+        self.actions.drain(..)
+    }
+}

@@ -1,0 +1,65 @@
+//! A moved stream's earlier tokens are kept by its new worker, so that they outlive this gateway. But
+//! a worker must get a sequence only as pages, so they are encrypted under a key for gateways alone.
+
+use baton_protocol::{RequestKey, SealedLog, TokenId};
+use baton_runtime::Secret;
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+
+pub(crate) struct LogCipher {
+    key: LessSafeKey,
+    nonce_key: [u8; 32],
+}
+
+impl LogCipher {
+    pub(crate) fn new(secret: &Secret) -> Self {
+        let key = UnboundKey::new(&AES_256_GCM, &secret.derive("baton parked logs"));
+        let key = LessSafeKey::new(key.expect("32 bytes is its length"));
+        Self { key, nonce_key: secret.derive("baton parked logs' nonces") }
+    }
+
+    /// The nonce is synthetic, a keyed hash of what is sealed, so gateways need share no counter.
+    pub(crate) fn seal(&self, request: RequestKey, tokens: &[TokenId]) -> SealedLog {
+        if tokens.is_empty() {
+            return SealedLog::default();
+        }
+        let mut bytes: Vec<u8> = tokens.iter().flat_map(|token| token.0.to_le_bytes()).collect();
+        let mut nonce = [0; NONCE_LEN];
+        let mut hasher = blake3::Hasher::new_keyed(&self.nonce_key);
+        hasher.update(&request.0).update(&bytes).finalize_xof().fill(&mut nonce);
+        self.key
+            .seal_in_place_append_tag(
+                Nonce::assume_unique_for_key(nonce),
+                Aad::from(request.0),
+                &mut bytes,
+            )
+            .expect("a log is far below GCM's limit");
+        bytes.extend_from_slice(&nonce);
+        SealedLog(bytes)
+    }
+
+    /// `None` unless a gateway sealed it for that request.
+    pub(crate) fn open(&self, request: RequestKey, mut log: SealedLog) -> Option<Vec<TokenId>> {
+        if log.0.is_empty() {
+            return Some(Vec::new());
+        }
+        let (bytes, nonce) = log.0.split_last_chunk_mut()?;
+        let nonce = Nonce::assume_unique_for_key(*nonce);
+        let (ids, _) = self.key.open_in_place(nonce, Aad::from(request.0), bytes).ok()?.as_chunks();
+        Some(ids.iter().map(|&id| TokenId(u32::from_le_bytes(id))).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_log_opens_only_for_its_own_request_and_shows_no_token() {
+        let (cipher, key) = (LogCipher::new(&Secret::new("secret")), RequestKey([1; 16]));
+        let tokens = vec![TokenId(u32::from_le_bytes(*b"word")); 8];
+        let sealed = cipher.seal(key, &tokens);
+        assert!(!sealed.0.windows(4).any(|bytes| bytes == b"word"));
+        assert_eq!(cipher.open(RequestKey([2; 16]), sealed.clone()), None);
+        assert_eq!(cipher.open(key, sealed), Some(tokens));
+    }
+}

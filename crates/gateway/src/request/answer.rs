@@ -1,0 +1,207 @@
+//! A request's token log, and the clients that are reading it.
+//!
+//! Workers append to the log and clients read from it, each at its own place. So a slow reader
+//! holds up nobody, a duplicate costs nothing, and no client can tell one attempt from the next.
+
+use std::time::Duration;
+
+use baton_protocol::peer::Log;
+use baton_protocol::{Finish, NodeId, TokenId};
+use smallvec::SmallVec;
+
+use super::{Context, bytes_held};
+use crate::{Chat, ClientId, Code, Cursor, Ending, Error, EventId, Update, WorkerHint};
+
+/// Beyond this many duplicates, the oldest gives way.
+const READERS_MAX: usize = 8;
+
+/// A growing answer is charged to its tenant in steps of this many tokens.
+const CHARGE_STEP_TOKENS: usize = 1024;
+
+pub(super) struct Answer {
+    pub(super) log: Log,
+    pub(super) prompt_tokens: u32,
+    max_tokens: u32,
+    /// Those that have had their first token, each with how many it has had.
+    readers: SmallVec<[(ClientId, u32); 1]>,
+    newcomers: Vec<Newcomer>,
+    start: Cursor,
+}
+
+/// A reader that has been sent nothing yet.
+pub(super) struct Newcomer {
+    client: ClientId,
+    after: Option<EventId>,
+    pub(super) since: Duration,
+    /// It has waited too long to be told busy.
+    pub(super) is_past_refusal: bool,
+}
+
+impl Answer {
+    pub(super) fn new(chat: &Chat, log: Log) -> Self {
+        Self {
+            log,
+            prompt_tokens: chat.prompt.tokens().len() as u32,
+            max_tokens: chat.max_tokens,
+            readers: SmallVec::new(),
+            newcomers: Vec::new(),
+            start: Cursor::start(chat.key, chat.body),
+        }
+    }
+
+    pub(super) fn add_reader(
+        &mut self,
+        context: &mut Context,
+        client: ClientId,
+        after: Option<EventId>,
+    ) {
+        let oldest = self.clients().nth(READERS_MAX - 1).and(self.clients().next());
+        if let Some(oldest) = oldest {
+            self.remove_reader(oldest);
+            let error = Code::Superseded.because("A later duplicate took this stream over.");
+            context.updates.push((oldest, Update::Failed(error)));
+        }
+        self.newcomers.push(Newcomer {
+            client,
+            after,
+            since: context.awake,
+            is_past_refusal: false,
+        });
+    }
+
+    pub(super) fn remove_reader(&mut self, client: ClientId) {
+        self.readers.retain(|(reader, _)| *reader != client);
+        self.newcomers.retain(|newcomer| newcomer.client != client);
+    }
+
+    pub(super) fn clients(&self) -> impl Iterator<Item = ClientId> {
+        let readers = self.readers.iter().map(|&(client, _)| client);
+        readers.chain(self.newcomers.iter().map(|newcomer| newcomer.client))
+    }
+
+    pub(super) fn has_readers(&self) -> bool {
+        !self.readers.is_empty() || !self.newcomers.is_empty()
+    }
+
+    pub(super) fn has_every_reader_started(&self) -> bool {
+        self.newcomers.is_empty()
+    }
+
+    /// Some client has read further than this log goes.
+    pub(super) fn is_behind_a_reader(&self) -> bool {
+        self.newcomers.iter().any(|it| it.skipped() > self.log.tokens.len())
+    }
+
+    /// The length of the whole sequence.
+    pub(super) fn position(&self) -> usize {
+        self.prompt_tokens as usize + self.log.tokens.len()
+    }
+
+    /// Whether a log of that length could be this answer's, with room to go on if it must.
+    pub(super) fn could_be(&self, tokens: usize, finish: Option<Finish>) -> bool {
+        tokens + usize::from(finish.is_none()) <= self.max_tokens as usize
+    }
+
+    pub(super) fn append(
+        &mut self,
+        context: &mut Context,
+        tokens: &[TokenId],
+        finish: Option<Finish>,
+    ) {
+        let steps_before = self.log.tokens.len() / CHARGE_STEP_TOKENS;
+        self.log.tokens.extend_from_slice(tokens);
+        self.log.finish = finish;
+        if self.log.tokens.len() / CHARGE_STEP_TOKENS > steps_before {
+            let bytes = bytes_held(self.prompt_tokens as usize, self.log.tokens.len());
+            self.clients().for_each(|client| context.admission.recharge(client, bytes));
+        }
+    }
+
+    /// Takes a log from elsewhere, if it goes on from this one. True if this one now ends as that does.
+    pub(super) fn catch_up(
+        &mut self,
+        context: &mut Context,
+        tokens: &[TokenId],
+        finish: Option<Finish>,
+    ) -> bool {
+        let rest = tokens.strip_prefix(self.log.tokens.as_slice());
+        let rest =
+            rest.filter(|_| self.log.finish.is_none() && self.could_be(tokens.len(), finish));
+        rest.map(|rest| self.append(context, rest, finish)).is_some()
+    }
+
+    /// From now on, event ids lead to that worker.
+    pub(super) fn move_to(&mut self, context: &mut Context, worker: NodeId) {
+        if self.log.worker.replace(worker) != Some(worker) {
+            let moved =
+                |&(client, _): &(ClientId, u32)| (client, Update::Moved(WorkerHint::of(worker)));
+            context.updates.extend(self.readers.iter().map(moved));
+        }
+    }
+
+    /// Fails the readers for which `error` has one. It is given each newcomer, and `None` for the rest.
+    pub(super) fn fail(
+        &mut self,
+        context: &mut Context,
+        mut error: impl FnMut(Option<&mut Newcomer>) -> Option<Error>,
+    ) {
+        let mut stays = |client, error: Option<Error>| {
+            error.map(|error| context.updates.push((client, Update::Failed(error)))).is_none()
+        };
+        self.readers.retain(|&mut (client, _)| stays(client, error(None)));
+        self.newcomers.retain_mut(|newcomer| stays(newcomer.client, error(Some(newcomer))));
+    }
+
+    /// Tells each reader what it has not heard yet, and lets go of those that have heard the end.
+    #[inline]
+    pub(super) fn deliver(&mut self, context: &mut Context) {
+        if !self.newcomers.is_empty() {
+            self.start_newcomers(context);
+        }
+        let Log { tokens, finish, cached_tokens, .. } = &self.log;
+        for (client, sent) in &mut self.readers {
+            if (*sent as usize) < tokens.len() {
+                let unsent = SmallVec::from_slice(&tokens[*sent as usize..]);
+                context.updates.push((*client, Update::Tokens(unsent)));
+                *sent = tokens.len() as u32;
+            }
+        }
+        if let &Some(finish) = finish {
+            let (prompt_tokens, cached_tokens) = (self.prompt_tokens, *cached_tokens);
+            let ending = Ending {
+                finish,
+                prompt_tokens,
+                completion_tokens: tokens.len() as u32,
+                cached_tokens,
+            };
+            let finished =
+                self.readers.drain(..).map(|(client, _)| (client, Update::Finished(ending)));
+            context.updates.extend(finished);
+        }
+    }
+
+    fn start_newcomers(&mut self, context: &mut Context) {
+        let Log { tokens, finish, worker, .. } = &self.log;
+        let can_start = |it: &mut Newcomer| it.skipped() < tokens.len() || finish.is_some();
+        for newcomer in self.newcomers.extract_if(.., can_start) {
+            let mut cursor = self.start;
+            cursor.advance(&tokens[..newcomer.skipped().min(tokens.len())]);
+            cursor.move_to(worker.map(WorkerHint::of).unwrap_or_default());
+            if newcomer.after.is_some_and(|id| !cursor.is_at(id)) {
+                context.updates.push((newcomer.client, Update::Failed(Error::FOREIGN_EVENT)));
+            } else {
+                context.updates.push((newcomer.client, Update::Start(cursor)));
+                self.readers.push((newcomer.client, newcomer.skipped() as u32));
+            }
+        }
+        if self.newcomers.is_empty() {
+            self.newcomers = Vec::new();
+        }
+    }
+}
+
+impl Newcomer {
+    fn skipped(&self) -> usize {
+        self.after.map_or(0, |id| id.tokens as usize)
+    }
+}

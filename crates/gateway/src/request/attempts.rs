@@ -1,0 +1,443 @@
+//! Attempts: reserve pages on decode, have a source fill them, and take the tokens.
+
+use std::collections::BTreeSet;
+use std::mem;
+
+use baton_protocol::{
+    AttemptId, BLOCK_TOKENS, Call, Destination, Failure, Migrate, NodeId, Prefill, Priority,
+    Refusal, Reserve, Run, TokenId,
+};
+
+use super::{Adoption, Context, Fill, Recall, Request, State, Stream, Transfer};
+use crate::router::{Demand, Route};
+use crate::telemetry::Milestone;
+use crate::{Code, Error, LinkId};
+
+/// What the workers say.
+impl Request {
+    pub(crate) fn handle_granted(
+        &mut self,
+        context: &mut Context,
+        id: AttemptId,
+        destination: Destination,
+    ) {
+        let transfer = match self.state {
+            State::Reserving(transfer) if transfer.id == id => transfer,
+            State::Moving { from, to, .. } if to.id == id => {
+                self.end_stream(context, from);
+                self.note(context, Milestone::Moved("migrated"), from.decode);
+                context.telemetry.counters.streams_migrated += 1;
+                to
+            }
+            _ => return,
+        };
+        let (chat, log) = (&self.details.chat, &self.answer.log.tokens);
+        let (attempt, blocks) = (transfer.id, chat.prompt.blocks_with(log));
+        let call = match transfer.copies {
+            Some(from) => {
+                let tokens = self.answer.position() as u32;
+                Call::Migrate(Migrate { attempt, from, tokens, blocks, destination })
+            }
+            None => Call::Prefill(Prefill {
+                attempt,
+                priority: self.priority,
+                tenant: chat.tenant,
+                due_in: self.pages_due_in(context),
+                tokens: [chat.prompt.tokens(), log].concat(),
+                blocks,
+                destination,
+            }),
+        };
+        context.router.ask(context.now, transfer.route.source, call);
+        self.note(context, Milestone::Prefill, transfer.route.source);
+        self.details.left_behind = None;
+        self.make_claim(context);
+        self.enter(context, State::Filling(transfer, Fill::Asked));
+    }
+
+    pub(crate) fn handle_accepted(
+        &mut self,
+        context: &mut Context,
+        id: AttemptId,
+        cached_tokens: u32,
+    ) {
+        let State::Filling(transfer, Fill::Asked) = self.state else { return };
+        if transfer.id == id {
+            if self.answer.log.tokens.is_empty() {
+                self.answer.log.cached_tokens = cached_tokens.min(self.answer.prompt_tokens);
+            }
+            self.admit(context);
+            self.enter(context, State::Filling(transfer, Fill::Accepted));
+        }
+    }
+
+    pub(crate) fn handle_sent(&mut self, context: &mut Context, id: AttemptId) {
+        let State::Filling(transfer, Fill::Asked | Fill::Accepted) = self.state else { return };
+        if transfer.id == id {
+            self.note(context, Milestone::Transfer, transfer.route.decode);
+            self.enter(context, State::Filling(transfer, Fill::Sent));
+        }
+    }
+
+    pub(crate) fn handle_progress(&mut self, context: &mut Context, id: AttemptId) {
+        if self.transfer().is_some_and(|transfer| transfer.id == id) {
+            self.heard_at = context.awake;
+            self.details.retries.progressed_at = Some(context.awake);
+        }
+    }
+
+    /// Nearly every token comes this way. True if that was all, and the request needs no more care.
+    #[inline]
+    pub(crate) fn handle_next_tokens(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        run: &Run,
+        tokens: &[TokenId],
+    ) -> bool {
+        let is_next = matches!(self.state, State::Streaming(it) if it.id == run.attempt && it.decode == link)
+            && self.answer.has_every_reader_started()
+            && run.finish.is_none()
+            && self.follows(run, 0);
+        if is_next {
+            self.take(context, run, tokens);
+            self.answer.deliver(context);
+        }
+        is_next
+    }
+
+    /// The first, the last, and those that are out of place.
+    pub(crate) fn handle_tokens(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        run: &Run,
+        tokens: &[TokenId],
+    ) {
+        let (decode, held) = match &self.state {
+            State::Filling(it, _) if it.id == run.attempt => (it.route.decode, 0),
+            State::Streaming(it) if it.id == run.attempt => (it.decode, 0),
+            State::Moving { from, held, .. } if from.id == run.attempt => (from.decode, held.len()),
+            _ => return,
+        };
+        if decode != link || !self.follows(run, held) {
+            context.telemetry.counters.runs_out_of_order += 1;
+            return self.retry_after_fault(context);
+        }
+        match &mut self.state {
+            &mut State::Filling(transfer, fill) => self.begin_stream(context, transfer, fill),
+            State::Moving { held, .. } if run.finish.is_none() => {
+                return held.extend_from_slice(tokens);
+            }
+            _ => self.call_off_move(context),
+        }
+        self.take(context, run, tokens);
+        if let (State::Streaming(stream), Some(_)) = (&self.state, run.finish) {
+            self.finish(context, *stream);
+        }
+    }
+
+    pub(crate) fn handle_refused(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        id: AttemptId,
+        refusal: Refusal,
+    ) {
+        if self.transfer().is_none_or(|transfer| transfer.id != id) {
+            return;
+        }
+        context.router.refused(context.now, link, refusal, &self.demand(self.priority));
+        if matches!(self.state, State::Moving { .. }) {
+            return self.call_off_move(context);
+        }
+        self.end_attempt(context);
+        match refusal {
+            Refusal::Gone => {}
+            Refusal::TooLarge => self.fail(context, &Error::TOO_LONG),
+            Refusal::Busy | Refusal::OverShare | Refusal::NoRoom => self.back_off(context),
+        }
+    }
+
+    pub(crate) fn handle_failed(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        id: AttemptId,
+        failure: Failure,
+    ) {
+        match self.state {
+            State::Moving { to, .. } if to.id == id => return self.call_off_move(context),
+            State::Moving { from, .. } if from.id == id => self.call_off_move(context),
+            State::Streaming(stream) if stream.id == id => {}
+            _ if self.transfer().is_some_and(|transfer| transfer.id == id) => {}
+            _ => return,
+        }
+        match failure {
+            Failure::TransferBroken => self.retry_after_fault(context),
+            Failure::Preempted => {
+                self.note(context, Milestone::Moved("preempted"), link);
+                context.router.refused(
+                    context.now,
+                    link,
+                    Refusal::NoRoom,
+                    &self.demand(Priority::Running),
+                );
+                if let State::Streaming(stream) = self.state {
+                    self.details.left_behind = Some(stream);
+                }
+                self.end_attempt(context);
+                self.admit(context);
+            }
+            Failure::BadArrival | Failure::BadMemory => self.heal(context, link, failure),
+        }
+    }
+
+    pub(crate) fn depends_on(&self, nodes: &BTreeSet<NodeId>) -> bool {
+        let uses_route =
+            |Route { source, decode }| [source, decode].iter().any(|it| nodes.contains(&it.node));
+        self.stream().is_some_and(|stream| nodes.contains(&stream.decode.node))
+            || self.transfer().is_some_and(|transfer| uses_route(transfer.route))
+    }
+
+    pub(crate) fn handle_links_lost(&mut self, context: &mut Context, lost: &BTreeSet<NodeId>) {
+        self.call_off_move(context);
+        match self.state {
+            State::Recalling(_) => self.give_up_adoption(context),
+            _ if self.depends_on(lost) => self.retry_after_fault(context),
+            _ => {}
+        }
+    }
+
+    /// Begins to move a running stream to another worker. Returns its length if it has.
+    pub(crate) fn begin_move(
+        &mut self,
+        context: &mut Context,
+        id: AttemptId,
+        priority: Priority,
+    ) -> Option<usize> {
+        let from =
+            self.stream().filter(|it| it.id == id && matches!(self.state, State::Streaming(_)))?;
+        let demand = self.demand(priority);
+        let (route, copies) = if context.router.capabilities(from.decode).migrates {
+            (context.router.route_from(context.now, &demand, from.decode)?, Some(from.id))
+        } else {
+            (context.router.route(context.now, &demand).ok()?, None)
+        };
+        let to = context
+            .admission
+            .take_move()
+            .then(|| self.reserve(context, route, copies, priority))?;
+        self.enter(context, State::Moving { from, to, held: Vec::new() });
+        Some(demand.tokens)
+    }
+}
+
+/// What the request does about it.
+impl Request {
+    /// Starts an attempt, or leaves the request to wait for the next tick, or gives it up.
+    pub(super) fn start_attempt(&mut self, context: &mut Context) {
+        let is_move = self.priority == Priority::Running;
+        if context.awake < self.details.retries.not_before
+            || (is_move && !context.admission.take_move())
+        {
+            return;
+        }
+        let demand = self.demand(self.priority);
+        let copy = self.details.left_behind.and_then(|Stream { id, decode, .. }| {
+            Some((context.router.route_from(context.now, &demand, decode)?, Some(id)))
+        });
+        let prefill = || context.router.route(context.now, &demand).map(|route| (route, None));
+        match copy.map_or_else(prefill, Ok) {
+            Ok((route, copies)) => {
+                let transfer = self.reserve(context, route, copies, self.priority);
+                self.enter(context, State::Reserving(transfer));
+            }
+            Err(no_route) => self.wait_or_give_up(context, no_route),
+        }
+    }
+
+    /// From here on, nothing that the workers say about the attempt counts.
+    pub(super) fn end_attempt(&mut self, context: &mut Context) {
+        self.call_off_move(context);
+        if let Some(stream) = self.stream() {
+            self.end_stream(context, stream);
+        }
+        if let State::Filling(transfer, Fill::Asked | Fill::Accepted) = self.state {
+            context.router.tell(transfer.route.source, Call::Abort(transfer.id));
+        }
+        if let Some(transfer) = self.transfer() {
+            Self::abort(context, transfer);
+        }
+        self.enter(
+            context,
+            if self.answer.log.finish.is_some() { State::Finished } else { State::Queued },
+        );
+    }
+
+    /// The stream stays where it is, and the tokens that were held count after all.
+    pub(super) fn call_off_move(&mut self, context: &mut Context) {
+        if let State::Moving { from, to, ref mut held } = self.state {
+            let held = mem::take(held);
+            Self::abort(context, to);
+            self.answer.append(context, &held, None);
+            self.enter(context, State::Streaming(from));
+        }
+    }
+
+    pub(super) fn transfer(&self) -> Option<Transfer> {
+        match self.state {
+            State::Reserving(it) | State::Filling(it, _) | State::Moving { to: it, .. } => Some(it),
+            _ => None,
+        }
+    }
+
+    pub(super) fn stream(&self) -> Option<Stream> {
+        match self.state {
+            State::Streaming(it)
+            | State::Moving { from: it, .. }
+            | State::Recalling(Recall { adoption: Adoption::Asked(it), .. }) => Some(it),
+            _ => None,
+        }
+    }
+
+    pub(super) fn end_stream(&self, context: &mut Context, stream: Stream) {
+        context.router.tell(stream.decode, Call::Abort(stream.id));
+        context.router.stream_ended(stream.decode);
+    }
+
+    /// Workers have taken it, or have failed it. From now on it is moved, and never refused.
+    pub(super) fn admit(&mut self, context: &mut Context) {
+        if mem::replace(&mut self.priority, Priority::Running) == Priority::New {
+            context
+                .telemetry
+                .counters
+                .queue_seconds
+                .observe(context.awake - self.details.opened_at);
+            self.leave_seat(context);
+        }
+    }
+
+    pub(super) fn note(&self, context: &mut Context, milestone: Milestone, link: LinkId) {
+        let name = || context.router.name(link);
+        context.telemetry.note(context.now, self.answer.clients(), milestone, name);
+    }
+
+    fn demand(&self, priority: Priority) -> Demand {
+        let details = &self.details;
+        Demand {
+            tenant: details.chat.tenant,
+            priority,
+            tokens: self.answer.position(),
+            // The last token is never stored.
+            tokens_max: (self.answer.prompt_tokens + details.chat.max_tokens - 1) as usize,
+            affinity: details.affinity,
+            connection: details.chat.connection,
+            avoid: details.retries.avoid,
+        }
+    }
+
+    fn reserve(
+        &self,
+        context: &mut Context,
+        route: Route,
+        copies: Option<AttemptId>,
+        priority: Priority,
+    ) -> Transfer {
+        let (chat, log) = (&self.details.chat, &self.answer.log.tokens);
+        let (id, tokens) = (self.slot.attempt(context.next_serial()), self.answer.position());
+        let reserve = Reserve {
+            attempt: id,
+            priority,
+            tenant: chat.tenant,
+            key: chat.key,
+            body: chat.body,
+            earlier: context.cipher.seal(chat.key, log),
+            source: route.source.node,
+            tokens: tokens as u32,
+            blocks: chat.prompt.blocks_with(log),
+            max_tokens: chat.max_tokens - log.len() as u32,
+            sampling: chat.sampling,
+        };
+        context.router.ask(context.now, route.decode, Call::Reserve(reserve));
+        context.router.transfer_began(context.now, route, tokens, copies.is_none());
+        self.note(context, Milestone::Reserve, route.decode);
+        Transfer { id, route, copies }
+    }
+
+    fn abort(context: &mut Context, transfer: Transfer) {
+        context.router.tell(transfer.route.decode, Call::Abort(transfer.id));
+        context.router.transfer_ended(transfer.route, false);
+    }
+
+    /// Whether the run is next after the log and `held` more, and leaves room to go on.
+    #[inline]
+    fn follows(&self, run: &Run, held: usize) -> bool {
+        let tokens = self.answer.log.tokens.len() + held + run.count as usize;
+        run.position as usize == self.answer.position() + held
+            && self.answer.could_be(tokens, run.finish)
+    }
+
+    #[inline]
+    fn take(&mut self, context: &mut Context, run: &Run, tokens: &[TokenId]) {
+        if !self.answer.log.tokens.is_empty() {
+            context.telemetry.counters.token_gap_seconds.observe(context.awake - self.heard_at);
+        }
+        self.heard_at = context.awake;
+        self.answer.append(context, tokens, run.finish);
+    }
+
+    fn begin_stream(&mut self, context: &mut Context, transfer: Transfer, fill: Fill) {
+        let Transfer { id, route: route @ Route { decode, .. }, .. } = transfer;
+        // The first token can overtake all that the source has to say.
+        if fill != Fill::Sent {
+            self.note(context, Milestone::Transfer, decode);
+        }
+        self.note(context, Milestone::Decode, decode);
+        context.router.stream_began(decode);
+        context.router.transfer_ended(route, true);
+        let inherited = self.answer.log.tokens.len() as u32;
+        if inherited == 0 {
+            let waited = context.awake - self.details.opened_at;
+            context.telemetry.counters.first_token_seconds.observe(waited);
+        }
+        self.admit(context);
+        self.details.retries.succeeded();
+        self.answer.move_to(context, decode.node);
+        self.state = State::Streaming(Stream { id, decode, inherited });
+    }
+
+    /// Names the answer's pages, so that the conversation's next turn can find them.
+    fn finish(&mut self, context: &mut Context, Stream { id, decode, inherited }: Stream) {
+        let began = (self.answer.prompt_tokens + inherited) as usize;
+        let filled = began / BLOCK_TOKENS..self.answer.position() / BLOCK_TOKENS;
+        if !filled.is_empty() && context.router.capabilities(decode).caches_answers {
+            let blocks =
+                self.details.chat.prompt.blocks_with(&self.answer.log.tokens)[filled].to_vec();
+            context.router.tell(decode, Call::Cache { attempt: id, blocks });
+        }
+        context.router.stream_ended(decode);
+        self.enter(context, State::Finished);
+    }
+
+    /// A page is checked before it is used, so no wrong token has left, and the answer can go on. It
+    /// is tried only once, so that a broken fence or broken memory cannot hide behind retries.
+    fn heal(&mut self, context: &mut Context, link: LinkId, failure: Failure) {
+        context.router.check_failed(context.now, link);
+        if let Some(Transfer { route, .. }) =
+            self.transfer().filter(|_| failure == Failure::BadArrival)
+        {
+            let blocks = self.details.chat.prompt.blocks_with(&self.answer.log.tokens);
+            context.router.tell(route.source, Call::Discard(blocks));
+            context.router.check_failed(context.now, route.source);
+        }
+        if mem::replace(&mut self.details.retries.has_failed_a_check, true) {
+            return self.fail(
+                context,
+                &Code::Integrity.because("A page failed its check. Retry the request."),
+            );
+        }
+        self.retry_after_fault(context);
+        self.details.retries.avoid.get_or_insert(Route { source: link, decode: link });
+    }
+}

@@ -1,0 +1,280 @@
+//! The life of a request.
+//!
+//! ```text
+//!  a retry ─▶ Recalling ──────────────── its worker still has it ────────────────┐
+//!                 │                                                              ▼
+//!  new ───────▶ Queued ──route──▶ Reserving ──granted──▶ Filling ──first token──▶ Streaming ─▶ Finished
+//!                 ▲                   │ refused           ▲ │ refused, fault      │ ▲  │
+//!                 └───────────────────┴───────────────────│─┴─── fault, preempted ┘ │  │ its worker is
+//!                                                         │                 refused │  ▼ draining or slow
+//!                                                         └─────── granted ─────── Moving
+//! ```
+//!
+//! There is one way to go on after any trouble: end the attempt, and start another on the prompt and
+//! the log so far, with a fresh ticket. Tokens are fenced as pages are: only the next position of the
+//! current attempt enters the log.
+
+mod answer;
+mod attempts;
+mod patience;
+mod recall;
+mod table;
+
+use std::time::Duration;
+
+use baton_protocol::peer::Log;
+use baton_protocol::{AttemptId, BodyDigest, NodeId, Priority, RequestKey, TokenId};
+use smallvec::SmallVec;
+
+use self::answer::Answer;
+use self::patience::Retries;
+pub(crate) use self::table::{Requests, Slot};
+use crate::admission::Admission;
+use crate::log_cipher::LogCipher;
+use crate::registry::Registry;
+use crate::router::{Affinity, Route, Router};
+use crate::telemetry::Telemetry;
+use crate::{Chat, ClientId, Error, EventId, LinkId, Update};
+
+enum State {
+    /// Fetching the answer so far from whoever may have it.
+    Recalling(Recall),
+    /// Waiting for a route, or for a backoff to end.
+    Queued,
+    /// Decode has been asked for pages.
+    Reserving(Transfer),
+    /// The source has the ticket, and is computing or copying the pages.
+    Filling(Transfer, Fill),
+    Streaming(Stream),
+    /// Make before break: the stream goes on while another worker is asked for pages. Its tokens are
+    /// `held`, and reach the log only if the other refuses.
+    Moving {
+        from: Stream,
+        to: Transfer,
+        held: Vec<TokenId>,
+    },
+    Finished,
+}
+
+/// An attempt that has no token yet.
+#[derive(Clone, Copy)]
+struct Transfer {
+    id: AttemptId,
+    route: Route,
+    /// The earlier attempt whose pages the source copies. With none, it prefills.
+    copies: Option<AttemptId>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Fill {
+    Asked,
+    Accepted,
+    Sent,
+}
+
+/// An attempt that is making tokens.
+#[derive(Clone, Copy)]
+struct Stream {
+    id: AttemptId,
+    decode: LinkId,
+    /// How many tokens of the answer its worker was given as pages.
+    inherited: u32,
+}
+
+struct Recall {
+    adoption: Adoption,
+    /// The gateways that have been asked, and have not answered.
+    peers: SmallVec<[NodeId; 2]>,
+}
+
+/// How far the request has got in taking its stream over from another gateway.
+#[derive(Clone, Copy)]
+enum Adoption {
+    Dialling(crate::WorkerHint),
+    Asked(Stream),
+    Over,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Claim {
+    /// A new request is claimed only once decode has room for it, so overload leaves no trace.
+    NotMade,
+    Awaited,
+    Granted,
+}
+
+pub(crate) struct Request {
+    state: State,
+    answer: Answer,
+    /// When a worker last spoke of the current attempt, or the current state began.
+    heard_at: Duration,
+    claim: Claim,
+    /// `Running` once workers have admitted it. Having a log from before does not count.
+    priority: Priority,
+    slot: Slot,
+    /// What only a change of state needs, out of the way of the tokens.
+    details: Box<Details>,
+}
+
+struct Details {
+    chat: Chat,
+    /// The order of arrival.
+    serial: u64,
+    opened_at: Duration,
+    affinity: Affinity,
+    retries: Retries,
+    /// An ended stream whose pages may still be on its worker.
+    left_behind: Option<Stream>,
+    has_seat: bool,
+    has_recalled: bool,
+}
+
+/// The parts of the gateway that a request uses. None of them knows what a request is.
+pub(crate) struct Context<'a> {
+    pub(crate) now: Duration,
+    /// A clock that stands still while this process is paused. All of a request's times are on it,
+    /// so that our own silence is not held against a worker.
+    pub(crate) awake: Duration,
+    /// How long the oldest token has been waiting in the inbox.
+    pub(crate) inbox_delay: Duration,
+    pub(crate) admission: &'a mut Admission,
+    pub(crate) router: &'a mut Router,
+    pub(crate) registry: &'a mut Registry,
+    pub(crate) cipher: &'a LogCipher,
+    pub(crate) telemetry: &'a mut Telemetry,
+    pub(crate) updates: &'a mut Vec<(ClientId, Update)>,
+    pub(crate) serials: &'a mut u64,
+}
+
+impl Context<'_> {
+    fn next_serial(&mut self) -> u64 {
+        *self.serials += 1;
+        *self.serials
+    }
+}
+
+impl Request {
+    /// `log` is what this gateway remembers of an earlier run.
+    pub(crate) fn new(context: &mut Context, slot: Slot, chat: Chat, log: Option<Log>) -> Self {
+        let serial = context.next_serial();
+        let is_retry = log.is_some() || chat.resume_after.is_some();
+        let answer = Answer::new(&chat, log.unwrap_or_default());
+        let mut request = Self {
+            state: if answer.log.finish.is_some() { State::Finished } else { State::Queued },
+            answer,
+            heard_at: context.awake,
+            claim: Claim::NotMade,
+            priority: Priority::New,
+            slot,
+            details: Box::new(Details {
+                affinity: context.router.affinity(context.now, chat.prompt.blocks(), serial),
+                chat,
+                serial,
+                opened_at: context.awake,
+                retries: Retries::default(),
+                left_behind: None,
+                has_seat: false,
+                has_recalled: false,
+            }),
+        };
+        if is_retry {
+            request.make_claim(context);
+        }
+        request
+    }
+
+    pub(crate) fn add_reader(
+        &mut self,
+        context: &mut Context,
+        client: ClientId,
+        after: Option<EventId>,
+    ) {
+        self.answer.add_reader(context, client, after);
+        if let Some(event) = after {
+            self.recall_for(context, event);
+        }
+    }
+
+    pub(crate) fn remove_reader(&mut self, client: ClientId) {
+        self.answer.remove_reader(client);
+    }
+
+    /// Ends every client's wait, and with that the request.
+    pub(crate) fn fail(&mut self, context: &mut Context, error: &Error) {
+        self.answer.fail(context, |_| Some(error.clone()));
+    }
+
+    /// Follows every event, and does whatever it has made possible.
+    pub(crate) fn advance(&mut self, context: &mut Context) {
+        if self.has_readers() {
+            self.advance_recall(context);
+        }
+        self.deliver(context);
+        if self.has_readers() && matches!(self.state, State::Queued) {
+            self.start_attempt(context);
+        }
+    }
+
+    /// Nobody is reading. Stops the work, and returns the log if a retry may want it.
+    pub(crate) fn close(mut self, context: &mut Context) -> Option<Log> {
+        self.end_attempt(context);
+        self.leave_seat(context);
+        if self.claim != Claim::NotMade {
+            context.registry.release(context.now, self.key());
+        }
+        (self.claim == Claim::Granted).then_some(self.answer.log)
+    }
+
+    pub(crate) fn key(&self) -> RequestKey {
+        self.details.chat.key
+    }
+
+    pub(crate) fn body(&self) -> BodyDigest {
+        self.details.chat.body
+    }
+
+    pub(crate) fn log(&self) -> &Log {
+        &self.answer.log
+    }
+
+    pub(crate) fn has_readers(&self) -> bool {
+        self.answer.has_readers()
+    }
+
+    /// It waits for nothing but its next token.
+    fn is_settled(&self) -> bool {
+        matches!(self.state, State::Streaming(_)) && self.answer.has_every_reader_started()
+    }
+
+    /// No client hears anything until the ID is ours, and until it is too late for a refusal.
+    fn deliver(&mut self, context: &mut Context) {
+        let is_admitted = self.priority == Priority::Running || self.answer.log.finish.is_some();
+        if self.claim == Claim::Granted && is_admitted {
+            self.answer.deliver(context);
+        }
+    }
+
+    fn make_claim(&mut self, context: &mut Context) {
+        if self.claim == Claim::NotMade {
+            self.claim = Claim::Awaited;
+            let Chat { tenant, key, body, .. } = self.details.chat;
+            context.registry.claim(context.now, tenant, key, body);
+        }
+    }
+
+    fn leave_seat(&mut self, context: &mut Context) {
+        if std::mem::take(&mut self.details.has_seat) {
+            context.admission.leave_seat(self.details.chat.tenant);
+        }
+    }
+
+    fn enter(&mut self, context: &Context, state: State) {
+        (self.state, self.heard_at) = (state, context.awake);
+    }
+}
+
+/// What a client may come to hold of a gateway's memory: the prompt with its hashes, the log, and an
+/// unread copy of the log.
+pub(crate) fn bytes_held(prompt_tokens: usize, answer_tokens: usize) -> usize {
+    2048 + 5 * prompt_tokens + 8 * answer_tokens
+}

@@ -1,0 +1,219 @@
+//! How long a request waits for what, and when it is given up.
+//!
+//! A wait for a worker counts from the last word of the attempt, so patience follows progress.
+
+use std::time::Duration;
+
+use baton_protocol::Priority;
+
+use super::{Context, Fill, Request, State};
+use crate::router::{NoRoute, Route};
+use crate::telemetry::Milestone;
+use crate::{Code, Error};
+
+/// A first token is due within a second, and 25 ms more for every thousand tokens of the prompt.
+const OBJECTIVE_BASE: Duration = Duration::from_secs(1);
+const OBJECTIVE_PER_TOKEN: Duration = Duration::from_micros(25);
+
+/// A prompt needs only a part of that allowance. In overload the rest would let long prompts in where
+/// short ones are refused, and the fleet would serve a few instead of many.
+const OBJECTIVE_PER_TOKEN_IN_OVERLOAD: Duration = Duration::from_micros(5);
+
+/// What the objective has to keep for the rest of a shared pass, two decode steps and the transfer.
+/// Overload fills prefill right up to its deadlines, so if this is short, most requests are late.
+const AFTER_PREFILL: Duration = Duration::from_millis(350);
+
+/// What clients are promised: busy within 2 s, and a first token or an error within 5 s or the objective.
+const BUSY_LIMIT: Duration = Duration::from_secs(2);
+const FIRST_TOKEN_LIMIT: Duration = Duration::from_secs(5);
+const LIMIT_MARGIN: Duration = Duration::from_millis(200);
+
+/// How long a new request may wait for room. It leaves time to meet the objective.
+const ROOM_WAIT_MAX: Duration = Duration::from_millis(600);
+
+/// How long a new request may wait for any worker at all: enough for one to restart.
+const NO_WORKERS_WAIT_MAX: Duration = Duration::from_millis(1500);
+
+/// How long an admitted request may go from one fault to the next without a token.
+const TROUBLE_MAX: Duration = Duration::from_secs(60);
+
+/// Silence after a call, and after the last page has left. Both double with every fault in a row.
+const ANSWER_PATIENCE: Duration = Duration::from_millis(700);
+const TRANSFER_PATIENCE: Duration = Duration::from_millis(500);
+
+/// Silence while the prompt is in a queue, and between tokens. Links show a dead worker long before,
+/// so these are only for one that has lost track of the attempt.
+const QUEUE_PATIENCE: Duration = Duration::from_secs(15);
+const STREAM_PATIENCE: Duration = Duration::from_secs(2);
+
+/// An attempt is making progress for this long after it has said so.
+const PROGRESS_LIFETIME: Duration = Duration::from_millis(500);
+
+/// After this many refusals in a row, a request waits before it asks again.
+const REFUSALS_IN_A_ROW_MAX: u32 = 3;
+const REFUSED_BACKOFF: Duration = Duration::from_millis(20);
+
+/// A request's troubles since its last token. They slow its retries, so a fault cannot become a storm.
+#[derive(Default)]
+pub(super) struct Retries {
+    pub(super) faults: u32,
+    refusals: u32,
+    troubled_since: Option<Duration>,
+    pub(super) not_before: Duration,
+    pub(super) avoid: Option<Route>,
+    pub(super) progressed_at: Option<Duration>,
+    /// At any time in its life.
+    pub(super) has_failed_a_check: bool,
+}
+
+impl Retries {
+    pub(super) fn succeeded(&mut self) {
+        *self = Self { has_failed_a_check: self.has_failed_a_check, ..Self::default() };
+    }
+}
+
+impl Request {
+    /// Looks at every wait.
+    pub(crate) fn review(&mut self, context: &mut Context) {
+        if self.is_silent(context) {
+            match self.state {
+                State::Moving { .. } => self.call_off_move(context),
+                _ => self.retry_after_fault(context),
+            }
+        }
+        if !self.answer.has_every_reader_started() {
+            self.limit_first_tokens(context);
+        }
+    }
+
+    /// It has met one fault after another.
+    pub(crate) fn is_stuck(&self) -> bool {
+        self.details.retries.faults > 1
+    }
+
+    /// The watchdog.
+    pub(crate) fn is_silent(&self, context: &Context) -> bool {
+        // The word that is awaited may have come in time, and be in the inbox.
+        let silence = (context.awake - self.heard_at).saturating_sub(context.inbox_delay);
+        if silence < TRANSFER_PATIENCE {
+            return false;
+        }
+        let doubled = |patience: Duration| patience * (1 << self.details.retries.faults.min(3));
+        silence
+            > match self.state {
+                State::Reserving(_) | State::Moving { .. } | State::Filling(_, Fill::Asked) => {
+                    doubled(ANSWER_PATIENCE)
+                }
+                State::Filling(_, Fill::Accepted) => QUEUE_PATIENCE,
+                State::Filling(it, Fill::Sent) => {
+                    doubled(TRANSFER_PATIENCE.max(4 * context.router.step_time(it.route.decode)))
+                }
+                State::Streaming(it) => {
+                    STREAM_PATIENCE.max(4 * context.router.step_time(it.decode))
+                }
+                State::Recalling(_) | State::Queued | State::Finished => Duration::MAX,
+            }
+    }
+
+    /// How soon the pages must leave prefill for the first token to meet its objective.
+    pub(super) fn pages_due_in(&self, context: &Context) -> Duration {
+        let is_overloaded = context.admission.waiting() > context.router.waiting_max() / 4;
+        let per_token =
+            if is_overloaded { OBJECTIVE_PER_TOKEN_IN_OVERLOAD } else { OBJECTIVE_PER_TOKEN };
+        let objective = OBJECTIVE_BASE + per_token * self.answer.position() as u32;
+        (self.details.opened_at + objective - AFTER_PREFILL).saturating_sub(context.awake)
+    }
+
+    pub(super) fn wait_or_give_up(&mut self, context: &mut Context, no_route: NoRoute) {
+        let is_new = self.priority == Priority::New;
+        let waited = context.awake - self.details.opened_at;
+        match no_route {
+            NoRoute::Busy if is_new => {
+                let details = &mut self.details;
+                let seats = context.router.waiting_max();
+                details.has_seat =
+                    details.has_seat || context.admission.take_seat(details.chat.tenant, seats);
+                if !details.has_seat || waited > ROOM_WAIT_MAX {
+                    self.fail(context, &Error::BUSY);
+                }
+            }
+            // An admitted request never fails for want of room.
+            NoRoute::Busy => {}
+            NoRoute::TooLarge if is_new => self.fail(context, &Error::TOO_LONG),
+            NoRoute::TooLarge | NoRoute::NoWorkers => {
+                if (is_new && waited > NO_WORKERS_WAIT_MAX)
+                    || self.is_troubled_for_too_long(context)
+                {
+                    self.fail(context, &Error::NO_WORKERS);
+                }
+            }
+        }
+    }
+
+    /// After a refusal.
+    pub(super) fn back_off(&mut self, context: &mut Context) {
+        if self.priority == Priority::New && context.awake - self.details.opened_at > ROOM_WAIT_MAX
+        {
+            return self.fail(context, &Error::BUSY);
+        }
+        let retries = &mut self.details.retries;
+        retries.troubled_since = None;
+        retries.refusals += 1;
+        if retries.refusals.is_multiple_of(REFUSALS_IN_A_ROW_MAX) {
+            retries.not_before = context.awake + REFUSED_BACKOFF;
+        }
+    }
+
+    /// Exponential backoff: at once the first time, then 50 ms, and doubling up to 0.8 s.
+    pub(super) fn retry_after_fault(&mut self, context: &mut Context) {
+        self.call_off_move(context);
+        if let Some(stream) = self.stream() {
+            self.note(context, Milestone::Moved("stream lost"), stream.decode);
+        } else if let Some(transfer) = self.transfer() {
+            self.note(context, Milestone::Moved("transfer failed"), transfer.route.decode);
+            context.router.suspect(transfer.route);
+            self.details.retries.avoid = Some(transfer.route);
+        }
+        self.end_attempt(context);
+        self.admit(context);
+        context.telemetry.counters.streams_moved += 1;
+
+        let retries = &mut self.details.retries;
+        retries.not_before =
+            context.awake + Duration::from_millis(50) * ((1 << retries.faults.min(5)) / 2);
+        (retries.faults, retries.progressed_at) = (retries.faults + 1, None);
+        if self.is_troubled_for_too_long(context) {
+            self.fail(
+                context,
+                &Code::Unavailable.because("No transfer has got through. Try again later."),
+            );
+        }
+    }
+
+    fn is_troubled_for_too_long(&mut self, context: &Context) -> bool {
+        context.awake - *self.details.retries.troubled_since.get_or_insert(context.awake)
+            > TROUBLE_MAX
+    }
+
+    /// A client is told busy while that is still prompt, unless its first token is on its way. If that
+    /// then fails to come, it is told so too, and does not wait for the fault to heal.
+    fn limit_first_tokens(&mut self, context: &mut Context) {
+        let Retries { faults, progressed_at, .. } = self.details.retries;
+        let is_progressing = progressed_at.is_some_and(|at| context.awake - at < PROGRESS_LIFETIME);
+        let is_on_its_way = match self.state {
+            State::Filling(_, Fill::Accepted | Fill::Sent) => faults == 0 || is_progressing,
+            State::Streaming(_) | State::Moving { .. } | State::Finished => true,
+            _ => false,
+        };
+        let objective = OBJECTIVE_BASE + OBJECTIVE_PER_TOKEN * self.answer.prompt_tokens;
+        let (now, limit) = (context.awake + LIMIT_MARGIN, FIRST_TOKEN_LIMIT.max(objective));
+        self.answer.fail(context, |newcomer| {
+            let newcomer = newcomer.filter(|it| now - it.since > BUSY_LIMIT)?;
+            if !std::mem::replace(&mut newcomer.is_past_refusal, true) && !is_on_its_way {
+                return Some(Error::BUSY);
+            }
+            let may_run_on = is_progressing && faults == 0;
+            (now - newcomer.since > limit && !may_run_on).then_some(Error::NO_FIRST_TOKEN)
+        });
+    }
+}

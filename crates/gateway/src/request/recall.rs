@@ -1,0 +1,144 @@
+//! How a retry finds its answer so far, so that no token is generated twice.
+//!
+//! A resume's event id names the worker that had the stream. That worker keeps the log, and parks the
+//! stream if its gateway dies, so it is asked first. The registry names the gateways that have run
+//! the request, and they have logs too. If nothing survives, the answer is generated again, and the
+//! event id's digest shows whether it came out the same.
+
+use std::time::Duration;
+
+use baton_protocol::peer::{self, Log};
+use baton_protocol::{Adopt, AttemptId, Call, NodeId, ParkedLog};
+use smallvec::SmallVec;
+
+use super::{Adoption, Claim, Context, Recall, Request, State, Stream};
+use crate::router::Reach;
+use crate::telemetry::Milestone;
+use crate::{EventId, WorkerHint};
+
+/// Links give up on a silent node sooner. This is for a dial that hangs.
+const RECALL_WAIT_MAX: Duration = Duration::from_millis(1000);
+
+impl Request {
+    /// The ID is ours. `holders` are the other gateways that have run it.
+    pub(crate) fn handle_claimed(&mut self, context: &mut Context, holders: &[NodeId]) {
+        if self.claim != Claim::Awaited {
+            return;
+        }
+        self.claim = Claim::Granted;
+        // What looked like a new request is a retry, and may have been answered already.
+        if !holders.is_empty() && self.may_recall() {
+            self.begin_recall(context, Adoption::Over);
+        }
+        self.ask_peers(context, holders);
+    }
+
+    pub(crate) fn handle_recalled(&mut self, context: &mut Context, from: NodeId, log: &Log) {
+        let State::Recalling(recall) = &mut self.state else { return };
+        recall.peers.retain(|peer| *peer != from);
+        if self.answer.catch_up(context, &log.tokens, log.finish) {
+            self.answer.log.cached_tokens = log.cached_tokens.min(self.answer.prompt_tokens);
+            if let Some(worker) = log.worker {
+                self.answer.move_to(context, worker);
+            }
+        }
+    }
+
+    pub(crate) fn handle_adopted(
+        &mut self,
+        context: &mut Context,
+        id: AttemptId,
+        log: ParkedLog,
+        goes_on: bool,
+    ) {
+        let is_awaited =
+            |stream: &Stream| stream.id == id && matches!(self.state, State::Recalling(_));
+        let Some(stream) = self.stream().filter(is_awaited) else { return };
+        let Some(earlier) = context.cipher.open(self.key(), log.earlier) else {
+            return self.give_up_adoption(context);
+        };
+        let inherited = earlier.len() as u32;
+        let is_ours = self.answer.catch_up(context, &[earlier, log.tokens].concat(), log.finish);
+        if is_ours {
+            self.answer.move_to(context, stream.decode.node);
+        }
+        if is_ours && goes_on && log.finish.is_none() {
+            context.telemetry.counters.streams_adopted += 1;
+            self.note(context, Milestone::Decode, stream.decode);
+            self.admit(context);
+            self.enter(context, State::Streaming(Stream { inherited, ..stream }));
+        } else {
+            self.give_up_adoption(context);
+        }
+    }
+
+    /// A client resumes after `event`.
+    pub(super) fn recall_for(&mut self, context: &mut Context, event: EventId) {
+        let is_behind = self.answer.is_behind_a_reader();
+        let is_idle = matches!(self.state, State::Queued) && self.answer.clients().count() == 1;
+        if (is_behind || is_idle) && self.may_recall() {
+            let known = self.answer.log.worker.filter(|_| !is_behind).map(WorkerHint::of);
+            self.begin_recall(context, Adoption::Dialling(known.unwrap_or(event.worker)));
+            self.make_claim(context);
+            if self.claim == Claim::Granted {
+                let holders = context.registry.holders(context.now, self.key());
+                self.ask_peers(context, &holders);
+            }
+        }
+    }
+
+    /// Asks the worker once it is linked, and ends the recall once nobody is left to answer.
+    pub(super) fn advance_recall(&mut self, context: &mut Context) {
+        let State::Recalling(Recall { adoption, peers }) = &mut self.state else { return };
+        if let Adoption::Dialling(worker) = *adoption {
+            *adoption = match context.router.reach(context.now, worker) {
+                Reach::Linked(decode) => {
+                    let (id, chat) = (self.slot.attempt(context.next_serial()), &self.details.chat);
+                    let adopt = Adopt { attempt: id, key: chat.key, body: chat.body };
+                    context.router.ask(context.now, decode, Call::Adopt(adopt));
+                    context.router.stream_began(decode);
+                    Adoption::Asked(Stream { id, decode, inherited: 0 })
+                }
+                Reach::Dialling => Adoption::Dialling(worker),
+                Reach::Unreachable => Adoption::Over,
+            };
+        }
+        peers.retain(|peer| context.registry.is_linked_to(*peer));
+        let has_heard_peers = self.claim == Claim::Granted && peers.is_empty();
+        let has_enough =
+            self.details.chat.resume_after.is_some() && !self.answer.is_behind_a_reader();
+        if (matches!(adoption, Adoption::Over) && (has_heard_peers || has_enough))
+            || self.answer.log.finish.is_some()
+            || context.awake - self.heard_at > RECALL_WAIT_MAX
+        {
+            self.end_attempt(context);
+        }
+    }
+
+    pub(super) fn give_up_adoption(&mut self, context: &mut Context) {
+        let State::Recalling(Recall { adoption, .. }) = &mut self.state else { return };
+        if let Adoption::Asked(stream) = std::mem::replace(adoption, Adoption::Over) {
+            self.end_stream(context, stream);
+        }
+    }
+
+    /// Only once, or a client could have its request prefilled again and again without admission.
+    fn may_recall(&self) -> bool {
+        !self.details.has_recalled && self.answer.log.finish.is_none()
+    }
+
+    fn begin_recall(&mut self, context: &mut Context, adoption: Adoption) {
+        self.end_attempt(context);
+        self.details.has_recalled = true;
+        self.enter(context, State::Recalling(Recall { adoption, peers: SmallVec::new() }));
+    }
+
+    fn ask_peers(&mut self, context: &mut Context, holders: &[NodeId]) {
+        let (key, body) = (self.key(), self.body());
+        let State::Recalling(Recall { peers, .. }) = &mut self.state else { return };
+        for &holder in holders {
+            context.registry.ask(context.now, holder, peer::Call::Recall { key, body });
+            peers.push(holder);
+        }
+    }
+}

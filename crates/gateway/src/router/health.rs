@@ -1,0 +1,175 @@
+//! Outlier detection: whether a worker that answers is also fit for work.
+//!
+//! Each kind of trouble is a sum that decays. A worker with too many faults is ejected, for longer
+//! each time, and then comes back by slow start. One that stalls is avoided until its pings are
+//! prompt again, which risks no request.
+
+use std::time::Duration;
+
+/// An answer may take this long without counting as a stall, and no one stall counts for more than
+/// the most, so it takes several to make a worker slow.
+const ANSWER_TIME_FREE: Duration = Duration::from_millis(10);
+const STALL_MAX: Duration = Duration::from_millis(150);
+const STALLS_HALF_LIFE: Duration = Duration::from_secs(1);
+
+/// Seconds of recent stalls at which a worker becomes slow, and at which it has recovered.
+const STALLS_WHEN_SLOW: f32 = 0.25;
+const STALLS_WHEN_RECOVERED: f32 = 0.06;
+
+/// A step is slow if it is over the objective, and also well over the typical worker's.
+const SLOW_STEP_MIN: Duration = Duration::from_millis(55);
+
+const FAULTS_HALF_LIFE: Duration = Duration::from_secs(30);
+const FAULTS_WHEN_EJECTED: f32 = 2.5;
+const EJECTION_MIN: Duration = Duration::from_secs(1);
+const EJECTION_MAX: Duration = Duration::from_secs(30);
+
+/// After an ejection a worker may have one attempt, and twice as many after each of these.
+const SLOW_START_DOUBLING: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Ailment {
+    Slow,
+    /// Its link keeps breaking.
+    Flapping,
+    /// Pages that it sends or holds keep failing their checks.
+    Corrupting,
+}
+
+impl Ailment {
+    pub(crate) const ALL: [Self; 3] = [Self::Slow, Self::Flapping, Self::Corrupting];
+
+    pub(crate) const fn as_str(self) -> &'static str {
+        match self {
+            Self::Slow => "slow",
+            Self::Flapping => "flapping",
+            Self::Corrupting => "corrupting",
+        }
+    }
+}
+
+/// The median worker. It has whatever trouble is the gateway's own, or the whole fleet's.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Typical {
+    pub(super) stalls: f32,
+    pub(super) step_time: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Health {
+    stalls: f32,
+    is_stalling: bool,
+    has_slow_steps: bool,
+    link_faults: f32,
+    page_faults: f32,
+    ejection: Option<Ejection>,
+    /// A transfer that it took part in went wrong, and none has gone right since.
+    pub(super) is_suspect: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Ejection {
+    ailment: Ailment,
+    until: Duration,
+    length: Duration,
+}
+
+impl Health {
+    pub(super) fn answered_after(&mut self, waited: Duration) {
+        self.stalls += waited.saturating_sub(ANSWER_TIME_FREE).min(STALL_MAX).as_secs_f32();
+    }
+
+    pub(super) fn stalls(&self) -> f32 {
+        self.stalls
+    }
+
+    /// Counts a lost link or a failed check. Those that come during an ejection are its stragglers.
+    pub(super) fn fault(&mut self, now: Duration, ailment: Ailment) {
+        if self.ejected_for(now) == Some(ailment) {
+            return;
+        }
+        let is_corrupting = ailment == Ailment::Corrupting;
+        let faults = if is_corrupting { &mut self.page_faults } else { &mut self.link_faults };
+        *faults += 1.0;
+        if *faults >= FAULTS_WHEN_EJECTED {
+            let length = self.ejection.map_or(EJECTION_MIN, |it| (2 * it.length).min(EJECTION_MAX));
+            self.ejection = Some(Ejection { ailment, until: now + length, length });
+        }
+    }
+
+    pub(super) fn review(&mut self, elapsed: Duration, step_time: Duration, typical: Typical) {
+        let decay = |half_life: Duration| 0.5f32.powf(elapsed.div_duration_f32(half_life));
+        let limit = if self.is_stalling { STALLS_WHEN_RECOVERED } else { STALLS_WHEN_SLOW };
+        self.is_stalling = self.stalls > limit + 3.0 * typical.stalls;
+        self.has_slow_steps =
+            step_time > SLOW_STEP_MIN.max(typical.step_time.saturating_mul(3) / 2);
+        self.stalls *= decay(STALLS_HALF_LIFE);
+        self.link_faults *= decay(FAULTS_HALF_LIFE);
+        self.page_faults *= decay(FAULTS_HALF_LIFE);
+        if self.link_faults + self.page_faults < 0.5 {
+            self.ejection = None;
+        }
+    }
+
+    pub(super) fn ailment(&self, now: Duration) -> Option<Ailment> {
+        self.ejected_for(now).or((self.is_stalling || self.has_slow_steps).then_some(Ailment::Slow))
+    }
+
+    /// Whether slow start lets it have one more than `attempts`.
+    pub(super) fn may_have_more(&self, now: Duration, attempts: u32) -> bool {
+        self.ejection.is_none_or(|Ejection { until, .. }| {
+            let doublings = now.saturating_sub(until).div_duration_f32(SLOW_START_DOUBLING);
+            (attempts as f32) < doublings.floor().exp2()
+        })
+    }
+
+    fn ejected_for(&self, now: Duration) -> Option<Ailment> {
+        self.ejection.filter(|ejection| now < ejection.until).map(|ejection| ejection.ailment)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const fn ms(count: u64) -> Duration {
+        Duration::from_millis(count)
+    }
+
+    /// Its ailment after each answer, with one every 150 ms.
+    fn ailments(health: &mut Health, waits_ms: &[u64], typical: Typical) -> Vec<Option<Ailment>> {
+        let ailment = |&waited: &u64| {
+            health.answered_after(ms(waited));
+            health.review(ms(150), Duration::ZERO, typical);
+            health.ailment(Duration::ZERO)
+        };
+        waits_ms.iter().map(ailment).collect()
+    }
+
+    #[test]
+    fn one_long_stall_is_forgiven_and_many_short_ones_are_not() {
+        let (mut health, typical) = (Health::default(), Typical::default());
+        assert_eq!(ailments(&mut health, &[450, 0, 0], typical), [None; 3]);
+        assert_eq!(ailments(&mut health, &[80; 4], typical)[3], Some(Ailment::Slow));
+        assert_eq!(ailments(&mut health, &[0; 20], typical)[19], None);
+    }
+
+    #[test]
+    fn stalls_that_every_worker_has_are_nobodys_fault() {
+        let typical = Typical { stalls: 0.7, ..Typical::default() };
+        assert_eq!(ailments(&mut Health::default(), &[80; 30], typical), [None; 30]);
+    }
+
+    #[test]
+    fn a_worker_that_keeps_failing_is_out_for_longer_each_time_and_returns_gently() {
+        let mut health = Health::default();
+        (0..10).for_each(|_| health.fault(ms(0), Ailment::Corrupting));
+        assert_eq!(health.ailment(ms(999)), Some(Ailment::Corrupting));
+        assert_eq!(health.ailment(ms(1000)), None);
+        assert!(health.may_have_more(ms(1000), 0) && !health.may_have_more(ms(1000), 1));
+        assert!(health.may_have_more(ms(6000), 500));
+
+        health.fault(ms(1000), Ailment::Corrupting);
+        assert_eq!(health.ailment(ms(2999)), Some(Ailment::Corrupting));
+    }
+}

@@ -1,0 +1,397 @@
+//! The workers: which to link to, how each is doing, and which to ask.
+//!
+//! It knows no request and no model. Costs are what workers report, and health is what the links show.
+
+mod affinity;
+mod choice;
+mod health;
+mod worker;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_cluster::topology::Neighbourhood;
+use baton_protocol::{
+    BlockHash, Call, Capabilities, Member, NodeId, Priority, Refusal, Reply, Role, Tenant,
+};
+use serde_json::{Value, json};
+
+pub(crate) use self::affinity::Affinity;
+use self::affinity::Popularity;
+use self::choice::Choice;
+pub(crate) use self::choice::{Demand, NoRoute, Route};
+pub(crate) use self::health::Ailment;
+use self::health::Typical;
+use self::worker::{Worker, WorkerLoad};
+use crate::links::{Link, Links};
+use crate::{Action, LinkId, WorkerHint};
+
+const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
+
+/// How long a tenant is taken to be over its share after a worker has said so.
+const OVER_SHARE_MEMORY: Duration = Duration::from_secs(1);
+
+/// A dead gateway's clients come back over some seconds, and should find the link still there.
+const GUEST_LINK_LIFETIME: Duration = Duration::from_secs(5);
+
+/// How many tokens' worth of streams begin to leave a worker after one of its steps.
+const TOKENS_COPIED_PER_STEP: usize = 128 << 10;
+const TOKENS_PREFILLED_PER_STEP: usize = 8 << 10;
+
+pub(crate) struct Router {
+    me: NodeId,
+    model: Arc<str>,
+    listed: BTreeMap<NodeId, Member>,
+    neighbourhood: Neighbourhood,
+    links: Links<Worker>,
+    popularity: Popularity,
+    over_share_until: BTreeMap<Tenant, Duration>,
+    reviewed_at: Duration,
+    /// Every worker of the first list has been tried.
+    has_met_everyone: bool,
+}
+
+/// How a worker's streams are to leave it.
+#[derive(Clone, Copy)]
+pub(crate) struct Evacuation {
+    /// Streams that only run slowly must not make others slow, so they ask as new ones do.
+    pub(crate) priority: Priority,
+    pub(crate) tokens: usize,
+}
+
+/// The way to a worker that an event id names.
+pub(crate) enum Reach {
+    Linked(LinkId),
+    Dialling,
+    Unreachable,
+}
+
+/// Membership and links.
+impl Router {
+    pub(crate) fn new(me: Member, model: Arc<str>) -> Self {
+        Self {
+            me: me.id(),
+            model,
+            listed: BTreeMap::new(),
+            neighbourhood: Neighbourhood::default(),
+            links: Links::new(me),
+            popularity: Popularity::default(),
+            over_share_until: BTreeMap::new(),
+            reviewed_at: Duration::ZERO,
+            has_met_everyone: false,
+        }
+    }
+
+    pub(crate) fn handle_members(&mut self, now: Duration, members: &[Member]) {
+        self.listed = members.iter().map(|member| (member.id(), member.clone())).collect();
+        self.choose_neighbours(now);
+    }
+
+    pub(crate) fn handle_link_up(&mut self, now: Duration, link: LinkId) {
+        if let Some(Link { node: worker, .. }) = self.links.handle_up(now, link) {
+            (worker.info, worker.load) = (None, WorkerLoad::default());
+            worker.health.is_suspect = false;
+        }
+    }
+
+    /// True if the link was up, and so may have had work.
+    pub(crate) fn handle_link_down(
+        &mut self,
+        now: Duration,
+        link: LinkId,
+        was_refused: bool,
+    ) -> bool {
+        let Some(link) = self.links.handle_down(now, link, was_refused) else { return false };
+        if !link.is_draining {
+            link.node.health.fault(now, Ailment::Flapping);
+        }
+        true
+    }
+
+    /// Takes what a reply says of the worker itself. False if it came over an earlier link.
+    pub(crate) fn handle_reply(&mut self, now: Duration, link: LinkId, reply: &Reply) -> bool {
+        let Some((link, waited)) = self.links.hear(now, link) else { return false };
+        link.node.health.answered_after(waited);
+        match reply {
+            Reply::Welcome(info) => {
+                link.node.info = (info.model == self.model).then(|| info.clone())
+            }
+            Reply::Gateways(_) => link.node.has_introduced = true,
+            Reply::Load(load) => link.node.load.report(now, *load),
+            Reply::Draining => link.is_draining = true,
+            _ => {}
+        }
+        true
+    }
+
+    /// Returns the links that have been silent for too long.
+    pub(crate) fn tick(&mut self, now: Duration) -> Vec<LinkId> {
+        if now - self.reviewed_at >= REVIEW_INTERVAL {
+            self.review(now);
+        }
+        let is_watched = |link: &Link<Worker>| {
+            link.node.attempts > 0 || link.node.health.ailment(now) == Some(Ailment::Slow)
+        };
+        self.links.tick(now, is_watched)
+    }
+
+    pub(crate) fn poll_actions(&mut self) -> impl Iterator<Item = Action> {
+        self.links.poll_actions()
+    }
+
+    pub(crate) fn is_ready(&self) -> bool {
+        let is_staffed = |role| self.with_role(role).any(Link::takes_work);
+        (self.has_met_everyone || self.has_tried_everyone())
+            && is_staffed(Role::Prefill)
+            && is_staffed(Role::Decode)
+    }
+
+    /// Whether every prefill node that can be reached has named the gateways that call it. One is not
+    /// enough if more can be had: a node that has just restarted knows nobody.
+    pub(crate) fn has_all_introductions(&self) -> bool {
+        let prefills = || self.with_role(Role::Prefill);
+        prefills().all(|link| link.node.has_introduced || link.has_failed())
+            && prefills().any(|link| link.node.has_introduced)
+    }
+
+    /// Dials the worker if need be, even if it is another gateway's neighbour.
+    pub(crate) fn reach(&mut self, now: Duration, hint: WorkerHint) -> Reach {
+        let listed = self.listed.range(hint.nodes()).find(|(_, it)| it.role != Role::Gateway);
+        let link = match listed {
+            Some((_, member)) => Some(self.links.add(now, member.clone())),
+            None => self.links.iter_mut().find(|link| hint.nodes().contains(&link.id.node)),
+        };
+        let Some(link) = link else { return Reach::Unreachable };
+        link.node.is_listed |= listed.is_some();
+        link.node.kept_until = now + GUEST_LINK_LIFETIME;
+        match &link.node.info {
+            _ if link.has_failed() => Reach::Unreachable,
+            None => Reach::Dialling,
+            Some(info) if info.capabilities.parks => Reach::Linked(link.id),
+            Some(_) => Reach::Unreachable,
+        }
+    }
+
+    /// The list may be stale or wiped, so a neighbour that still answers stays one.
+    fn choose_neighbours(&mut self, now: Duration) {
+        let linked = self.links.iter().map(|link| (link.id.node, link.member.role));
+        let listed = self.listed.iter().map(|(&node, member)| (node, member.role));
+        self.neighbourhood = Neighbourhood::of(self.me, listed.chain(linked));
+
+        let neighbours: BTreeSet<NodeId> = self.neighbourhood.workers().collect();
+        for member in neighbours.iter().filter_map(|node| self.listed.get(node)) {
+            self.links.add(now, member.clone());
+        }
+        for link in self.links.iter_mut() {
+            link.node.is_listed = self.listed.contains_key(&link.id.node);
+            link.node.is_neighbour = neighbours.contains(&link.id.node);
+        }
+    }
+
+    fn review(&mut self, now: Duration) {
+        let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
+        let working = || self.links.iter().filter(|link| link.takes_work());
+        let decodes = working().filter(|link| link.member.role == Role::Decode);
+        let typical = Typical {
+            stalls: f32::from_bits(median(working().map(|it| it.node.health.stalls().to_bits()))),
+            step_time: median(decodes.map(|link| link.node.load.reported.step_time)),
+        };
+        for Link { node: worker, .. } in self.links.iter_mut() {
+            worker.health.review(elapsed, worker.load.reported.step_time, typical);
+        }
+        self.over_share_until.retain(|_, until| now < *until);
+        self.has_met_everyone = self.has_met_everyone || self.has_tried_everyone();
+
+        let mut has_lost_a_neighbour = false;
+        self.links.retain(|link| {
+            let Worker { is_listed, is_neighbour, attempts, kept_until, .. } = link.node;
+            let has_left = !is_listed && !link.is_up();
+            has_lost_a_neighbour |= has_left && is_neighbour;
+            !has_left && (is_neighbour || attempts > 0 || now < kept_until)
+        });
+        if has_lost_a_neighbour {
+            self.choose_neighbours(now);
+        }
+    }
+
+    fn has_tried_everyone(&self) -> bool {
+        let has_tried = |link: &Link<Worker>| link.node.info.is_some() || link.has_failed();
+        self.links.iter().next().is_some()
+            && self.links.iter().all(|it| has_tried(it) || it.is_up())
+    }
+
+    fn with_role(&self, role: Role) -> impl Iterator<Item = &Link<Worker>> {
+        self.links.iter().filter(move |link| link.member.role == role)
+    }
+}
+
+/// Routes, and the accounts of the attempts that take them.
+impl Router {
+    /// `fallback` spreads the prompts that have no cache to find.
+    pub(crate) fn affinity(
+        &mut self,
+        now: Duration,
+        blocks: &[BlockHash],
+        fallback: u64,
+    ) -> Affinity {
+        self.popularity.observe(now, blocks).unwrap_or(Affinity::Random(fallback ^ self.me.0))
+    }
+
+    /// For an attempt whose pages a prefill node is to compute.
+    pub(crate) fn route(&self, now: Duration, demand: &Demand) -> Result<Route, NoRoute> {
+        self.choice(now, demand).route()
+    }
+
+    /// For an attempt whose pages are to be copied from `source`, if it can do that.
+    pub(crate) fn route_from(
+        &self,
+        now: Duration,
+        demand: &Demand,
+        source: LinkId,
+    ) -> Option<Route> {
+        self.capabilities(source).migrates.then(|| self.choice(now, demand).route_from(source))?
+    }
+
+    /// `Some` if streams should begin to leave that worker now: it is draining or slow, and the last
+    /// few have arrived.
+    pub(crate) fn evacuation(&self, now: Duration, link: LinkId) -> Option<Evacuation> {
+        let Link { is_draining, node: worker, .. } = self.links.get(link.node)?;
+        let priority = match worker.health.ailment(now) {
+            _ if *is_draining => Priority::Running,
+            Some(Ailment::Slow) => Priority::New,
+            _ => return None,
+        };
+        let migrates = self.capabilities(link).migrates;
+        let tokens = if migrates { TOKENS_COPIED_PER_STEP } else { TOKENS_PREFILLED_PER_STEP };
+        (worker.transfers == 0 && (migrates || *is_draining))
+            .then_some(Evacuation { priority, tokens })
+    }
+
+    /// None at all, once that link is down.
+    pub(crate) fn capabilities(&self, link: LinkId) -> Capabilities {
+        let link = self.links.get(link.node).filter(|it| it.id == link && it.is_up());
+        link.and_then(|it| it.node.info.as_ref()).map(|it| it.capabilities).unwrap_or_default()
+    }
+
+    pub(crate) fn step_time(&self, link: LinkId) -> Duration {
+        self.links.get(link.node).map_or(Duration::ZERO, |it| it.node.load.reported.step_time)
+    }
+
+    /// How many new requests may wait for room.
+    pub(crate) fn waiting_max(&self) -> usize {
+        64.max(8 * self.neighbourhood.columns.iter().map(Vec::len).sum::<usize>())
+    }
+
+    pub(crate) fn ask(&mut self, now: Duration, link: LinkId, call: Call) {
+        self.links.ask(now, link, call);
+    }
+
+    pub(crate) fn tell(&mut self, link: LinkId, call: Call) {
+        self.links.tell(link, call);
+    }
+
+    pub(crate) fn transfer_began(
+        &mut self,
+        now: Duration,
+        route: Route,
+        tokens: usize,
+        is_prefilled: bool,
+    ) {
+        self.with(route.decode, |decode| decode.load.add_stream(tokens));
+        if is_prefilled {
+            self.with(route.source, |prefill| prefill.load.add_prompt(now, tokens));
+        }
+        self.with_both(route, |it| {
+            (it.attempts, it.transfers) = (it.attempts + 1, it.transfers + 1)
+        });
+    }
+
+    pub(crate) fn transfer_ended(&mut self, route: Route, has_succeeded: bool) {
+        self.with_both(route, |worker| {
+            (worker.attempts, worker.transfers) = (worker.attempts - 1, worker.transfers - 1);
+            worker.health.is_suspect &= !has_succeeded;
+        });
+    }
+
+    pub(crate) fn stream_began(&mut self, link: LinkId) {
+        self.with(link, |worker| worker.attempts += 1);
+    }
+
+    pub(crate) fn stream_ended(&mut self, link: LinkId) {
+        self.with(link, |worker| worker.attempts -= 1);
+    }
+
+    /// There is no telling which end broke a transfer. The innocent one is cleared by its next.
+    pub(crate) fn suspect(&mut self, route: Route) {
+        self.with_both(route, |worker| worker.health.is_suspect = true);
+    }
+
+    pub(crate) fn check_failed(&mut self, now: Duration, link: LinkId) {
+        self.with(link, |worker| {
+            worker.health.is_suspect = true;
+            worker.health.fault(now, Ailment::Corrupting);
+        });
+    }
+
+    pub(crate) fn refused(
+        &mut self,
+        now: Duration,
+        link: LinkId,
+        refusal: Refusal,
+        demand: &Demand,
+    ) {
+        self.with(link, |worker| worker.load.refused(now, refusal, demand.priority, demand.tokens));
+        if refusal == Refusal::OverShare {
+            self.over_share_until.insert(demand.tenant, now + OVER_SHARE_MEMORY);
+        }
+    }
+
+    fn choice<'a>(&'a self, now: Duration, demand: &'a Demand) -> Choice<'a> {
+        let is_over_share = self.over_share_until.contains_key(&demand.tenant);
+        Choice {
+            now,
+            demand,
+            is_over_share,
+            links: &self.links,
+            neighbourhood: &self.neighbourhood,
+        }
+    }
+
+    fn with(&mut self, link: LinkId, change: impl FnOnce(&mut Worker)) {
+        if let Some(link) = self.links.get_mut(link.node) {
+            change(&mut link.node);
+        }
+    }
+
+    fn with_both(&mut self, route: Route, change: impl Fn(&mut Worker)) {
+        self.with(route.source, &change);
+        self.with(route.decode, &change);
+    }
+}
+
+/// For an operator.
+impl Router {
+    pub(crate) fn name(&self, link: LinkId) -> Arc<str> {
+        self.links.get(link.node).map(|link| link.member.name.clone()).unwrap_or_default()
+    }
+
+    pub(crate) fn count_with(&self, now: Duration, ailment: Ailment) -> usize {
+        self.links.iter().filter(|link| link.node.health.ailment(now) == Some(ailment)).count()
+    }
+
+    pub(crate) fn status(&self, now: Duration) -> impl Iterator<Item = Value> {
+        self.links.iter().map(move |link| {
+            let Link { member: Member { name, role, .. }, node: worker, .. } = link;
+            let health = worker.health.ailment(now).map_or("healthy", Ailment::as_str);
+            json!({"name": name, "role": role, "state": link.state(), "health": health, "attempts": worker.attempts})
+        })
+    }
+}
+
+/// The lower of the middle two, so that one of a pair can be an outlier.
+fn median<T: Ord + Copy + Default>(values: impl Iterator<Item = T>) -> T {
+    let mut values: Vec<T> = values.collect();
+    let Some(last) = values.len().checked_sub(1) else { return T::default() };
+    *values.select_nth_unstable(last / 2).1
+}

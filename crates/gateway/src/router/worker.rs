@@ -1,0 +1,139 @@
+//! What this gateway believes about one worker.
+
+use std::time::Duration;
+
+use baton_protocol::{Load, Priority, Refusal, WorkerInfo};
+
+use super::health::{Ailment, Health};
+
+/// How long a refusal is taken to hold for others like it.
+const REFUSAL_LIFETIME: Duration = Duration::from_millis(15);
+
+/// A report of more than this is nonsense, and must not overflow a sum.
+const REPORTED_TIME_MAX: Duration = Duration::from_secs(3600);
+
+#[derive(Default)]
+pub(super) struct Worker {
+    /// What it said of itself on the current link.
+    pub(super) info: Option<WorkerInfo>,
+    pub(super) load: WorkerLoad,
+    pub(super) health: Health,
+    /// Attempts of ours that depend on it, and those among them that have no token yet.
+    pub(super) attempts: u32,
+    pub(super) transfers: u32,
+    pub(super) is_listed: bool,
+    /// One that is not is kept only for the streams that it has of ours.
+    pub(super) is_neighbour: bool,
+    pub(super) kept_until: Duration,
+    /// A prefill node has said who else calls it.
+    pub(super) has_introduced: bool,
+}
+
+/// Its last report, and what we have sent it or been refused since.
+#[derive(Default)]
+pub(super) struct WorkerLoad {
+    pub(super) reported: Load,
+    reported_at: Duration,
+    refusal: Option<LastRefusal>,
+    over_share_until: Duration,
+}
+
+struct LastRefusal {
+    until: Duration,
+    priority: Priority,
+    from_tokens: usize,
+}
+
+/// Reasons to go elsewhere, the mildest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Penalty {
+    None,
+    /// It has as much as it should until it has shown that it has recovered.
+    OnProbation,
+    Ailing,
+    /// This very request has just failed on it.
+    Failed,
+}
+
+impl Worker {
+    /// `is_retry`: the request has met a fault, and should not be the one to test a suspect.
+    pub(super) fn penalty(&self, now: Duration, is_retry: bool, has_failed_here: bool) -> Penalty {
+        let Health { is_suspect, .. } = self.health;
+        if is_suspect && has_failed_here {
+            Penalty::Failed
+        } else if self.health.ailment(now).is_some() {
+            Penalty::Ailing
+        } else if (is_suspect && (self.transfers > 0 || is_retry))
+            || !self.health.may_have_more(now, if is_retry { u32::MAX } else { self.attempts })
+        {
+            Penalty::OnProbation
+        } else {
+            Penalty::None
+        }
+    }
+
+    pub(super) fn is_corrupting(&self, now: Duration) -> bool {
+        self.health.ailment(now) == Some(Ailment::Corrupting)
+    }
+}
+
+impl WorkerLoad {
+    pub(super) fn report(&mut self, now: Duration, mut load: Load) {
+        let Load { step_time, stream_time, queue_time, prompt_token_time, .. } = &mut load;
+        for time in [step_time, stream_time, queue_time, prompt_token_time] {
+            *time = REPORTED_TIME_MAX.min(*time);
+        }
+        (self.reported, self.reported_at) = (load, now);
+    }
+
+    /// How long until it would have computed `tokens` more.
+    pub(super) fn prefill_time(&self, now: Duration, tokens: usize) -> Duration {
+        let Load { queue_time, prompt_token_time, .. } = self.reported;
+        queue_time.saturating_sub(now - self.reported_at) + prompt_token_time * tokens as u32
+    }
+
+    /// These two count an attempt into the load until the next report does.
+    pub(super) fn add_prompt(&mut self, now: Duration, tokens: usize) {
+        (self.reported.queue_time, self.reported_at) = (self.prefill_time(now, tokens), now);
+    }
+
+    pub(super) fn add_stream(&mut self, tokens: usize) {
+        let load = &mut self.reported;
+        load.step_time += load.stream_time;
+        load.streams = load.streams.saturating_add(1);
+        load.free_tokens = load.free_tokens.saturating_sub(tokens as u64);
+    }
+
+    pub(super) fn refused(
+        &mut self,
+        now: Duration,
+        refusal: Refusal,
+        priority: Priority,
+        tokens: usize,
+    ) {
+        let until = now + REFUSAL_LIFETIME;
+        match refusal {
+            Refusal::OverShare => self.over_share_until = until,
+            Refusal::Busy => self.refusal = Some(LastRefusal { until, priority, from_tokens: 0 }),
+            Refusal::NoRoom => {
+                self.refusal = Some(LastRefusal { until, priority, from_tokens: tokens })
+            }
+            Refusal::TooLarge | Refusal::Gone => {}
+        }
+    }
+
+    /// False if it has just refused a request like this one.
+    pub(super) fn is_willing(
+        &self,
+        now: Duration,
+        priority: Priority,
+        tokens: usize,
+        is_over_share: bool,
+    ) -> bool {
+        let holds = |refusal: &LastRefusal| {
+            now < refusal.until && priority <= refusal.priority && tokens >= refusal.from_tokens
+        };
+        !(self.refusal.as_ref().is_some_and(holds)
+            || (is_over_share && now < self.over_share_until))
+    }
+}

@@ -1,0 +1,98 @@
+//! What the state machine records for metrics, logs and traces. Nothing in it depends on them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_runtime::{Histogram, Metrics};
+
+use crate::{ClientId, Code};
+
+/// The start of a stage of an attempt, or its early end.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Milestone {
+    Reserve,
+    Prefill,
+    Transfer,
+    Decode,
+    /// The attempt was given up for this reason, and another will follow.
+    Moved(&'static str),
+}
+
+pub(crate) struct SpanEvent {
+    pub(crate) at: Duration,
+    pub(crate) milestone: Milestone,
+    pub(crate) node: Arc<str>,
+}
+
+/// By default it keeps no span events.
+#[derive(Default)]
+pub(crate) struct Telemetry {
+    pub(crate) counters: Counters,
+    pub(crate) keeps_moves: bool,
+    pub(crate) keeps_stages: bool,
+    /// Since they were last collected.
+    pub(crate) span_events: Vec<(ClientId, SpanEvent)>,
+}
+
+impl Telemetry {
+    pub(crate) fn note(
+        &mut self,
+        at: Duration,
+        clients: impl Iterator<Item = ClientId>,
+        milestone: Milestone,
+        node: impl Fn() -> Arc<str>,
+    ) {
+        if if matches!(milestone, Milestone::Moved(_)) {
+            self.keeps_moves
+        } else {
+            self.keeps_stages
+        } {
+            self.span_events
+                .extend(clients.map(|client| (client, SpanEvent { at, milestone, node: node() })));
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Counters {
+    /// How clients' waits ended: `ok`, `closed`, or an error's code.
+    pub outcomes: BTreeMap<&'static str, u64>,
+    pub streams_moved: u64,
+    pub streams_migrated: u64,
+    pub streams_adopted: u64,
+    pub(crate) queue_seconds: Histogram,
+    pub(crate) first_token_seconds: Histogram,
+    pub(crate) token_gap_seconds: Histogram,
+    pub(crate) cancel_seconds: Histogram,
+    pub(crate) cancels_unconfirmed: u64,
+    pub(crate) runs_out_of_order: u64,
+}
+
+impl Counters {
+    pub(crate) fn count(&mut self, outcome: &'static str) {
+        *self.outcomes.entry(outcome).or_default() += 1;
+    }
+
+    #[rustfmt::skip]
+    pub(crate) fn metrics(&self, metrics: &mut Metrics) {
+        metrics.counters("requests", "outcome", "Requests that have ended", self.all_outcomes());
+        metrics.counter("streams_moved", "Attempts given up after a fault, and started again", self.streams_moved);
+        metrics.counter("streams_migrated", "Running streams taken off a draining or slow worker", self.streams_migrated);
+        metrics.counter("streams_adopted", "Resumed streams that went on where their worker had parked them", self.streams_adopted);
+        metrics.counter("token_runs_out_of_order", "Runs of tokens refused for not being next in their answer", self.runs_out_of_order);
+        metrics.counter("cancels_unconfirmed", "Cancels that some gateway did not acknowledge in time", self.cancels_unconfirmed);
+        metrics.histogram("cancel_time_seconds", "Time from a cancel or a deadline until its client was told", &self.cancel_seconds);
+        metrics.histogram("request_queue_time_seconds", "Time until both workers had admitted a request", &self.queue_seconds);
+        metrics.histogram("time_to_first_token_seconds", "Time until a request's first token", &self.first_token_seconds);
+        metrics.histogram("inter_token_latency_seconds", "Time between a request's tokens", &self.token_gap_seconds);
+    }
+
+    /// A series must be there at zero, or Prometheus misses its first rise.
+    fn all_outcomes(&self) -> BTreeMap<&'static str, u64> {
+        let codes =
+            [Code::Busy, Code::Cancelled, Code::Integrity, Code::Timeout, Code::Unavailable];
+        let usual = codes.map(Code::as_str).into_iter().chain(["ok", "closed"]);
+        usual.map(|outcome| (outcome, 0)).chain(self.outcomes.clone()).collect()
+    }
+}

@@ -1,0 +1,56 @@
+//! Tokens, and all that a gateway knows of a model.
+
+use serde::{Deserialize, Serialize};
+
+/// A token of a prompt or of an answer, as the model numbers them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct TokenId(pub u32);
+
+/// Why an answer ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Finish {
+    Stop,
+    Length,
+}
+
+impl Finish {
+    pub const fn as_str(self) -> &'static str {
+        match self {
+            Self::Stop => "stop",
+            Self::Length => "length",
+        }
+    }
+}
+
+/// How an engine is to choose tokens. What a client left out is the engine's to decide.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Sampling {
+    pub ignore_eos: bool,
+    pub temperature: Option<f32>,
+    pub top_p: Option<f32>,
+    pub top_k: Option<u32>,
+    pub seed: Option<u64>,
+}
+
+/// One message of a chat.
+#[derive(Clone, Copy, Debug)]
+pub struct Message<'a> {
+    pub role: &'a str,
+    /// Its text parts, joined by spaces.
+    pub content: &'a str,
+}
+
+/// Text to tokens and back.
+pub trait Tokenizer: Send + Sync {
+    /// The most tokens that a prompt and its answer may have together.
+    fn context_tokens_max(&self) -> usize;
+
+    /// Applies the chat template, and ends with the cue for the answer. It may stop early once it
+    /// has more than [`Tokenizer::context_tokens_max`].
+    fn encode_chat(&self, messages: &mut dyn Iterator<Item = Message<'_>>) -> Vec<TokenId>;
+
+    /// Appends the bytes of an answer's token. They may be none or many, and may end inside a UTF-8
+    /// character.
+    fn decode(&self, token: TokenId, bytes: &mut Vec<u8>);
+}

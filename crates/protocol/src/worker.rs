@@ -1,0 +1,264 @@
+//! What a gateway and a worker say to each other. Any worker may be asked for either stage.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_pool::Ticket;
+use baton_transport::verbs::Epoch;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AttemptId, BlockHash, BodyDigest, Finish, Member, NodeId, RequestKey, Sampling, Tenant,
+    TokenId, packed, peer,
+};
+
+/// From a gateway.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Call {
+    /// The first call on a link. It ends any earlier link from the same gateway.
+    Hello(Member),
+    /// A worker answers with [`Reply::Load`].
+    Ping,
+
+    Reserve(Reserve),
+    Prefill(Prefill),
+    Migrate(Migrate),
+    Adopt(Adopt),
+    /// Stop working on it. There is no reply, because the gateway waits for nobody.
+    Abort(AttemptId),
+    /// A stream has finished, and its pages may be cached under these names. They start at the
+    /// first block that was not full when the attempt began. Only the gateway can work them out.
+    Cache {
+        attempt: AttemptId,
+        #[serde(with = "packed")]
+        blocks: Vec<BlockHash>,
+    },
+    /// One of these pages failed its check after this worker had sent it. Use none of them again.
+    Discard(#[serde(with = "packed")] Vec<BlockHash>),
+
+    /// To another gateway.
+    Peer(peer::Call),
+}
+
+/// To a gateway.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    /// A worker's answer to a hello. It gets no work before this.
+    Welcome(WorkerInfo),
+    /// A prefill node answers a hello with its other callers, and tells those of the new one. Every
+    /// gateway calls every prefill node, so they meet even if the list of members is wrong.
+    Gateways(Vec<Member>),
+    /// Rides along with other replies, so that nobody polls the fleet.
+    Load(Load),
+    /// The node is about to stop. It takes no new work, and its streams should move.
+    Draining,
+
+    /// To a [`Reserve`]: pages are set aside, and the NIC takes writes to them.
+    Granted {
+        attempt: AttemptId,
+        destination: Destination,
+    },
+    /// To a [`Prefill`] or a [`Migrate`]: the pages will be sent.
+    Accepted {
+        attempt: AttemptId,
+        cached_tokens: u32,
+    },
+    /// The last page has left.
+    Sent {
+        attempt: AttemptId,
+    },
+    /// The attempt's own passes, transfer or checks are taking a while, and have advanced since
+    /// the last word of it. Said about every 100 ms, so that slow is not taken for dead.
+    Progress {
+        attempt: AttemptId,
+    },
+    /// To an [`Adopt`]. If `goes_on`, steps follow from the end of the log.
+    Adopted {
+        attempt: AttemptId,
+        log: ParkedLog,
+        goes_on: bool,
+    },
+    Step(Step),
+    Refused {
+        attempt: AttemptId,
+        refusal: Refusal,
+    },
+    Failed {
+        attempt: AttemptId,
+        failure: Failure,
+    },
+
+    /// From another gateway.
+    Peer(peer::Reply),
+}
+
+/// What a worker is, and what it can do.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WorkerInfo {
+    pub model: Arc<str>,
+    /// How a page's bytes are arranged. Pages go only between workers that agree on this.
+    pub layout: Arc<str>,
+    pub pool_tokens: u64,
+    pub capabilities: Capabilities,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Capabilities {
+    /// It takes [`Call::Migrate`].
+    pub migrates: bool,
+    /// It takes [`Call::Adopt`].
+    pub parks: bool,
+    /// It takes [`Call::Cache`].
+    pub caches_answers: bool,
+}
+
+/// Asks for pages for a sequence, and for its next tokens once they have arrived. It says how long
+/// the sequence is and what its pages are called, and nothing of what it says.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reserve {
+    pub attempt: AttemptId,
+    pub priority: Priority,
+    pub tenant: Tenant,
+    /// By these another gateway can [`Adopt`] the stream.
+    pub key: RequestKey,
+    pub body: BodyDigest,
+    /// The answer's tokens from earlier attempts, to be kept with those of this one.
+    pub earlier: SealedLog,
+    /// The worker that will write the pages.
+    pub source: NodeId,
+    pub tokens: u32,
+    #[serde(with = "packed")]
+    pub blocks: Vec<BlockHash>,
+    pub max_tokens: u32,
+    pub sampling: Sampling,
+}
+
+/// Compute a sequence's pages, and send them under a ticket.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Prefill {
+    pub attempt: AttemptId,
+    pub priority: Priority,
+    pub tenant: Tenant,
+    /// How soon the pages must be on their way for the request to meet its objective.
+    pub due_in: Duration,
+    #[serde(with = "packed")]
+    pub tokens: Vec<TokenId>,
+    #[serde(with = "packed")]
+    pub blocks: Vec<BlockHash>,
+    pub destination: Destination,
+}
+
+/// End a stream if it is still running, and send the pages of its first `tokens` under a ticket.
+/// If they are gone, the reply is [`Refusal::Gone`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Migrate {
+    pub attempt: AttemptId,
+    /// The attempt that has the pages.
+    pub from: AttemptId,
+    pub tokens: u32,
+    #[serde(with = "packed")]
+    pub blocks: Vec<BlockHash>,
+    pub destination: Destination,
+}
+
+/// A client is resuming a stream that was last heard of on this worker. Asks for its log and, if its
+/// pages are still there and it is admitted as a new request would be, for it to go on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Adopt {
+    pub attempt: AttemptId,
+    pub key: RequestKey,
+    pub body: BodyDigest,
+}
+
+/// What a worker has of an answer. It is empty if the worker knows nothing.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ParkedLog {
+    pub earlier: SealedLog,
+    /// What this worker made itself.
+    #[serde(with = "packed")]
+    pub tokens: Vec<TokenId>,
+    pub finish: Option<Finish>,
+}
+
+/// Tokens that a gateway has encrypted for other gateways. A worker only keeps them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SealedLog(pub Vec<u8>);
+
+/// Where an attempt's pages go, and the right to write them there. A gateway only passes it on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Destination {
+    pub nic: Arc<str>,
+    pub epoch: Epoch,
+    pub ticket: Ticket,
+}
+
+/// A worker that is short of room refuses the lowest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Priority {
+    /// A client is asking, for the first time or again.
+    New,
+    /// The request was admitted before, and Baton itself is moving it.
+    Running,
+}
+
+/// Times are at the pace that the worker has measured, and not at the one that it was built for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    /// From one token to the next, with every stream that has been admitted.
+    pub step_time: Duration,
+    /// What one more stream would add to that.
+    pub stream_time: Duration,
+    pub streams: u32,
+    /// Until every prompt that has been accepted is computed.
+    pub queue_time: Duration,
+    /// What one more token of a prompt would add to that.
+    pub prompt_token_time: Duration,
+    /// Idle cache counts as free.
+    pub free_tokens: u64,
+}
+
+/// One decode step's tokens for one gateway.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Step {
+    pub runs: Vec<Run>,
+    /// Every run's tokens, one run after another.
+    #[serde(with = "packed")]
+    pub tokens: Vec<TokenId>,
+}
+
+/// Consecutive tokens of one attempt. A run of none says that its stream is being held back.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Run {
+    pub attempt: AttemptId,
+    /// The first one's place in the whole sequence, prompt included.
+    pub position: u32,
+    pub count: u32,
+    /// Travels with the last token. Apart, a continuation could run past the end.
+    pub finish: Option<Finish>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// Any request would be late.
+    Busy,
+    /// What room is left is for tenants that have less of this worker than this one has.
+    OverShare,
+    /// No pages or no time for a request this long. A shorter one may fit.
+    NoRoom,
+    /// It would not fit in an empty pool.
+    TooLarge,
+    /// The pages to [`Migrate`] are no longer here.
+    Gone,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Failure {
+    /// The pages did not all arrive.
+    TransferBroken,
+    /// The worker needs the stream's room, or another gateway has adopted it. Nothing is wrong.
+    Preempted,
+    /// A page failed its check as it arrived. Either end may be at fault.
+    BadArrival,
+    /// A page that had passed its check has changed in this worker's own pool.
+    BadMemory,
+}
