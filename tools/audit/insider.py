@@ -85,7 +85,7 @@ class Forger:
     """Knows the secret, and sees each unencrypted write on its way to a NIC. It sends its own first, full of junk."""
 
     def __init__(self, address, secret, rng):
-        self.address, self.rng, self.sent, self.seen, self.steals = address, rng, collections.Counter(), [], False
+        self.address, self.rng, self.sent, self.seen, self.does = address, rng, collections.Counter(), [], "forge"
         self.secret = blake3.blake3(secret.encode(), derive_key_context="baton cluster secret").digest()
 
     async def dial(self):
@@ -133,12 +133,12 @@ class Forger:
             while True:
                 real = Header(*LAYOUT.unpack(head := await reader.readexactly(LAYOUT.size)))
                 page = await reader.readexactly(real.length)
-                if real.length and self.steals and self.rng.random() < 0.02:
+                if real.length and self.does == "steal" and self.rng.random() < 0.02:
                     self.sent["stolen"] += 1
                     far_writer.write(head + self.rng.randbytes(real.length))
                     if self.rng.random() < 0.5:
                         continue
-                elif real.length and not self.steals:
+                elif real.length and self.does == "forge":
                     self.forge(real)
                     # So that forgeries find the ticket open, and also land after the first true page.
                     await asyncio.sleep(0.005 * (real.key != last))
@@ -179,9 +179,10 @@ async def forger(record, fleet, v, seed, fence):
             v.check("tickets", refused >= forged and not failed, f"{refused} of {forged} were refused, and {failed} seals failed")
             v.check("tickets", not any(c.ending in ("integrity", "busy") for c in record.calls), "forgeries failed a request")
             start = now()
-        it.steals = True  # A true ticket, with the wrong bytes.
+        it.does = "steal"  # A true ticket, with the wrong bytes.
         await load.traffic(record, fleet, f"{seed} again", 15, 20, words=(1, 400), answer=(1, 40))
         malformed.cancel()
+        it.does = None  # The fault ends here, so what follows must find the fleet healed.
         record.faults.append({"kind": "tamper", "start": start, "end": now()})
         for call in record.calls:
             call.expect = "integrity" if call.ending == "integrity" and call.ended > start else None
