@@ -7,7 +7,7 @@ groups:
         labels: {severity: critical, promise: P1}
         annotations:
           summary: A page on {{ $labels.instance }} held bytes that were not its request's.
-          description: Its client got an error. The fence or the memory is broken, so drain the node.
+          description: The request was tried again elsewhere. The fence or the memory is broken, so drain the node.
 
       - alert: BatonCancelLate
         expr: >
@@ -60,6 +60,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer."
+
+      - alert: BatonWorkerUnhealthy
+        expr: max by (reason) (avg_over_time(baton_workers_unhealthy[2m])) > 0.25
+        labels: {severity: warning}
+        annotations:
+          summary: Gateways are avoiding a worker that is {{ $labels.reason }}.
+          description: Its traffic has gone to the others. `baton status` says which it is.
 
       - alert: BatonCancelsUnconfirmed
         expr: increase(baton_cancels_unconfirmed_total[2m]) > 0

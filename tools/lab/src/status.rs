@@ -43,12 +43,17 @@ pub struct NodeStatus {
     pub first_tokens: BTreeMap<String, f64>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Health {
+    #[serde(alias = "healthy")]
     Ready,
     /// It is draining, or lacks workers or a NIC.
     Unready,
+    /// These three say that it is ready, and that half or more of the gateways that use it are avoiding it.
+    Slow,
+    Flapping,
+    Corrupting,
     #[default]
     Down,
 }
@@ -75,12 +80,23 @@ struct StatusBody {
     pages: BTreeMap<String, u64>,
     #[serde(default)]
     tickets: Vec<Ticket>,
+    name: Option<String>,
+    #[serde(default)]
+    peers: Vec<Peer>,
+}
+
+/// What a gateway thinks of another node.
+#[derive(Deserialize)]
+struct Peer {
+    name: String,
+    health: Option<Health>,
 }
 
 #[derive(Default)]
 struct Answer {
     node: NodeStatus,
     quarantine: Vec<Ticket>,
+    peers: Vec<Peer>,
 }
 
 /// Whom to ask. A node that answers shows its role anyway.
@@ -111,9 +127,20 @@ impl FleetStatus {
             }
         });
         let (mut nodes, mut quarantine) = (Vec::new(), Vec::new());
+        let mut opinions = BTreeMap::<String, Vec<Health>>::new();
         for answer in answers {
             nodes.push(answer.node);
             quarantine.extend(answer.quarantine);
+            for Peer { name, health } in answer.peers {
+                opinions.entry(name).or_default().extend(health);
+            }
+        }
+        for node in nodes.iter_mut().filter(|node| node.health == Health::Ready) {
+            let opinions = opinions.get(&node.name).map_or(&[][..], Vec::as_slice);
+            let mut ailments = opinions.iter().filter(|&&health| health != Health::Ready);
+            if 2 * ailments.clone().count() >= opinions.len() {
+                node.health = ailments.next().copied().unwrap_or(Health::Ready);
+            }
         }
         quarantine.sort_by_key(|ticket| Reverse(ticket.age_ms));
         Self { nodes, quarantine }
@@ -136,7 +163,7 @@ impl Contact {
             _ => (Role::Decode, status.streams.unwrap_or_default()),
         };
         let node = NodeStatus {
-            name: self.name.clone(),
+            name: status.name.unwrap_or_else(|| self.name.clone()),
             role: Some(role),
             health: if status.ready { Health::Ready } else { Health::Unready },
             error: None,
@@ -150,13 +177,13 @@ impl Contact {
         };
         let tickets = status.tickets.into_iter().filter(|ticket| !ticket.cause.is_empty());
         let quarantine = tickets.map(|ticket| Ticket { node: self.name.clone(), ..ticket });
-        Ok(Answer { node, quarantine: quarantine.collect() })
+        Ok(Answer { node, quarantine: quarantine.collect(), peers: status.peers })
     }
 
     fn down(&self, error: &anyhow::Error) -> Answer {
         let (name, error) = (self.name.clone(), Some(format!("{error:#}")));
         let node = NodeStatus { name, role: self.role, error, ..NodeStatus::default() };
-        Answer { node, quarantine: Vec::new() }
+        Answer { node, ..Answer::default() }
     }
 }
 
@@ -176,11 +203,11 @@ impl fmt::Display for FleetStatus {
 impl FleetStatus {
     fn print_nodes(&self, out: &mut fmt::Formatter<'_>, width: usize) -> fmt::Result {
         const STATES: [&str; 6] = ["free", "receiving", "live", "pinned", "cached", "quarantined"];
-        write!(out, "{:width$}  health   requests", "node")?;
+        write!(out, "{:width$}  health     requests", "node")?;
         STATES.iter().try_for_each(|state| write!(out, "{state:>12}"))?;
         for node in &self.nodes {
             let health = format!("{:?}", node.health).to_lowercase();
-            write!(out, "\n{:width$}  {health:<9}", node.name)?;
+            write!(out, "\n{:width$}  {health:<11}", node.name)?;
             if let Some(error) = &node.error {
                 write!(out, "{error}")?;
                 continue;

@@ -1,11 +1,14 @@
 //! `baton status`.
 
 use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use baton_lab::fleet::{NicFaultKind, Signal, signal};
 
 use crate::support::{
-    BATON, Chat, gateway, heal, inject, start, wait_for, wait_for_delayed_writes,
+    BATON, Chat, ENDLESS, PATIENCE, gateway, heal, inject, start, wait_for, wait_for_delayed_writes,
 };
 
 /// Runs it until it says `phrase`, and returns whether it then succeeded.
@@ -35,4 +38,26 @@ fn status_says_why_a_ticket_is_held_and_which_node_is_down() {
     signal(fleet.node("gateway-0").unwrap().pid, Signal::KILL).unwrap();
     wait_to_be_told(&directory, "in quarantine: 0 pages");
     assert!(!wait_to_be_told(&directory, "gateway-0  down"));
+}
+
+#[test]
+fn a_worker_that_limps_is_shown_as_slow_until_it_recovers() {
+    let fleet = start("--decode 2");
+    let directory = ["--state-dir", fleet.state_dir().to_str().unwrap()];
+    let _streams = [(); 4].map(|()| gateway(&fleet, 0).open(&Chat::new(1, ENDLESS)));
+    let (pid, is_limping) = (fleet.node("decode-0").unwrap().pid, AtomicBool::new(true));
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            let began = Instant::now();
+            while is_limping.load(Relaxed) && began.elapsed() < PATIENCE {
+                for (order, milliseconds) in [(Signal::STOP, 270), (Signal::CONT, 30)] {
+                    signal(pid, order).unwrap();
+                    thread::sleep(Duration::from_millis(milliseconds));
+                }
+            }
+        });
+        assert!(!wait_to_be_told(&directory, "decode-0   slow"));
+        is_limping.store(false, Relaxed);
+    });
+    assert!(wait_to_be_told(&directory, "4 of 4 nodes ready"));
 }
