@@ -127,7 +127,7 @@ class Call:
             "x-request-timeout-ms": self.timeout_ms,
             "last-event-id": self.resume,
         }
-        return {"content-type": "application/json", **{k: str(v) for k, v in headers.items() if v}}
+        return {"content-type": "application/json", "accept": "text/event-stream", **{k: str(v) for k, v in headers.items() if v}}
 
 
 class Record:

@@ -7,7 +7,6 @@
 use std::{fmt, str::FromStr};
 
 use baton_protocol::{BodyDigest, NodeId, RequestKey, TokenId};
-use bytes::BytesMut;
 
 use crate::hash::mix;
 
@@ -82,11 +81,8 @@ impl Cursor {
 }
 
 impl EventId {
-    /// The longest that an id can be.
-    pub const BYTES_MAX: usize = 10 + 1 + 24;
-
     /// As `Display`, which is too slow to run for every token.
-    pub fn write(self, bytes: &mut BytesMut) {
+    pub fn write(self, bytes: &mut Vec<u8>) {
         bytes.extend_from_slice(itoa::Buffer::new().format(self.tokens).as_bytes());
         bytes.extend_from_slice(b"-");
         bytes.extend_from_slice([self.digest, self.worker.0, self.check].map(hex).as_flattened());

@@ -12,7 +12,6 @@
 
 mod action;
 mod admission;
-pub mod api;
 mod chat;
 mod clients;
 mod error;
@@ -23,13 +22,11 @@ mod hash;
 mod inbox;
 mod links;
 mod log_cipher;
-pub mod otlp;
 mod registry;
 mod request;
 mod retry_cache;
 mod router;
 pub mod shell;
-mod story;
 mod telemetry;
 
 pub use action::{Action, LinkId};

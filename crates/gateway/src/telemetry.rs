@@ -10,7 +10,7 @@ use crate::{ClientId, Code};
 
 /// The start of a stage of an attempt, or its early end.
 #[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Milestone {
+pub enum Milestone {
     Reserve,
     Prefill,
     Transfer,
@@ -19,10 +19,10 @@ pub(crate) enum Milestone {
     Moved(&'static str),
 }
 
-pub(crate) struct SpanEvent {
-    pub(crate) at: Duration,
-    pub(crate) milestone: Milestone,
-    pub(crate) node: Arc<str>,
+pub struct SpanEvent {
+    pub at: Duration,
+    pub milestone: Milestone,
+    pub node: Arc<str>,
 }
 
 /// By default it keeps no span events.

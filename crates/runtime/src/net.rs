@@ -135,7 +135,7 @@ async fn read_array<const N: usize>(stream: &mut TcpStream) -> io::Result<[u8; N
 }
 
 /// Has the kernel break the connection when the peer takes no bytes for that long, or vanishes.
-pub fn give_up_after(stream: &TcpStream, silence: Duration) -> io::Result<()> {
+pub fn give_up_after(stream: &impl AsFd, silence: Duration) -> io::Result<()> {
     sockopt::set_tcp_user_timeout(stream, silence.as_millis() as u32)?;
     sockopt::set_socket_keepalive(stream, true)?;
     sockopt::set_tcp_keepidle(stream, KEEP_ALIVE_AFTER)?;

@@ -30,7 +30,10 @@ fn may_depend(user: &str, used: &str) -> Result<bool> {
         "model" => used == "protocol",
         "transport" => matches!(used, "pool" | "runtime"),
         // Nodes know each other only by their messages, and no crate below them knows any.
-        "protocol" | "cluster" | "gateway" | "prefill" | "decode" => is_below_nodes,
+        "protocol" | "cluster" | "prefill" | "decode" => is_below_nodes,
+        // Of a model, they know only a tokenizer.
+        "gateway" => is_below_nodes && used != "model",
+        "openai" => matches!(used, "gateway" | "protocol" | "runtime"),
         // It judges a fleet from outside, so it must not share the fleet's mistakes.
         "lab" => used == "model",
         // The compiler keeps from these what is private to a node.

@@ -1,12 +1,13 @@
 //! A node's settings. Each flag can also come from the environment or a file: see [`super::config`].
 
 use std::net::SocketAddr;
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use baton_cluster::membership::Endpoint;
-use baton_gateway::otlp::Collector;
 use baton_model::{PageLayout, Profile};
+use baton_openai::otlp::Collector;
 use baton_transport::{Encryption, FenceKind};
 
 use super::address::Advertised;
@@ -96,6 +97,13 @@ pub struct GatewayArgs {
     /// Instead of --etcd, a JSON list of the fleet's nodes. It is read again whenever it changes.
     #[arg(long, value_name = "FILE")]
     pub(super) members: Option<PathBuf>,
+    /// What clients call the model.
+    #[arg(long, value_name = "NAME", default_value = baton_model::NAME)]
+    pub(super) served_model_name: String,
+    /// The most threads to serve clients on. Only one runs while the load is light. [default: one
+    /// for each core, up to 8]
+    #[arg(long, value_name = "N")]
+    pub(super) threads: Option<NonZero<usize>>,
     /// One `TENANT KEY` a line.
     #[arg(long, value_name = "FILE")]
     pub(super) api_keys: Option<PathBuf>,

@@ -2,11 +2,15 @@
 
 use std::fs;
 use std::net::SocketAddr;
+use std::num::NonZero;
+use std::sync::Arc;
+use std::thread;
 
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use baton_cluster::membership::{Etcd, Membership};
-use baton_gateway::api::{self, ApiKeys, Tls};
-use baton_gateway::otlp::Tracer;
+use baton_gateway::shell::{self, traces::Tracer};
+use baton_model::FakeTokenizer;
+use baton_openai::{ApiKeys, Model, Server, Tls, otlp};
 use baton_protocol::Role;
 use baton_runtime::Secret;
 use tokio::sync::oneshot;
@@ -17,6 +21,9 @@ use super::{GatewayArgs, LINGER};
 
 const HTTP_PORT: u16 = 8000;
 
+/// By then the one thread that has the links is the limit.
+const THREADS_BY_DEFAULT_MAX: NonZero<usize> = NonZero::new(8).unwrap();
+
 pub fn gateway(args: GatewayArgs) -> Result<()> {
     run(args.common.supervised, async {
         let mut node = Node::bind(&args.common, Role::Gateway)?;
@@ -26,12 +33,19 @@ pub fn gateway(args: GatewayArgs) -> Result<()> {
         node.addresses.http = Some(http.local_addr()?);
         let membership = membership(&args, node.etcd.clone())?;
         let tracer = args.otlp_endpoint.map(|collector| {
-            Tracer::start(collector, args.otlp_percent / 100.0, node.me.name.clone())
+            let (tracer, queue) = Tracer::new(args.otlp_percent / 100.0);
+            let (name, model) = (node.me.name.clone(), args.served_model_name.as_str().into());
+            tokio::spawn(otlp::export(collector, name, model, queue));
+            tracer
         });
-        let driver = baton_gateway::shell::start(node.me.clone(), node.secret.clone(), tracer)?;
+        let driver = shell::start(node.me.clone(), baton_model::NAME, node.secret.clone(), tracer)?;
+        let model = Model::new(&args.served_model_name, Arc::new(FakeTokenizer));
+        let threads =
+            args.threads.unwrap_or(thread::available_parallelism()?.min(THREADS_BY_DEFAULT_MAX));
+        let server = Server::start(http, tls, keys, model, driver.clone(), threads)?;
         node.announce();
         let (close, closing) = oneshot::channel();
-        let api = tokio::spawn(api::serve(http, tls, keys, driver.clone(), closing));
+        let api = tokio::spawn(server.serve(closing));
         let watcher = driver.clone();
         tokio::spawn(membership.watch(move |members| {
             watcher.with(|shell, now| shell.gateway.handle_members(now, &members));

@@ -46,6 +46,10 @@ pub struct Args {
     #[arg(long, value_name = "DIR", default_value_os_t = state_dir::default_path())]
     pub(super) state_dir: PathBuf,
 
+    /// What clients call the model.
+    #[arg(long, value_name = "NAME", default_value = baton_model::NAME)]
+    pub(super) served_model_name: String,
+
     /// Accept only these keys: one `TENANT KEY` a line.
     #[arg(long, value_name = "FILE")]
     pub(super) api_keys: Option<PathBuf>,
@@ -158,6 +162,7 @@ impl Args {
         if !self.host.is_one_of_many() {
             command.arg("--members").arg(members);
         }
+        command.arg(format!("--served-model-name={}", self.served_model_name));
         command.args(self.host.insecure_without_api_keys.then_some("--insecure-without-api-keys"));
         if let Some(file) = &self.api_keys {
             command.arg("--api-keys").arg(file);

@@ -128,7 +128,7 @@ fn greet(args: &Args, directory: &StateDir, live_url: &str, nodes: &[Entry]) -> 
     );
     let Some(url) = urls.first() else { return writeln!(io::stdout(), "{listed}") };
     let messages = r#"[{"role": "user", "content": "Hello there"}]"#;
-    let model = baton_model::NAME;
+    let model = &args.served_model_name;
     let body = format!(r#"{{"model": "{model}", "stream": true, "messages": {messages}}}"#);
     writeln!(
         io::stdout(),

@@ -96,6 +96,33 @@ fn a_gateway_names_its_model_and_says_that_it_is_healthy() {
 }
 
 #[test]
+fn the_model_may_be_served_under_another_name() {
+    let fleet = start("--decode 1 --profile instant --served-model-name org/model");
+    for gateway in both_protocols(&fleet) {
+        for path in ["/v1/models/org/model", "/v1/models/org%2Fmodel"] {
+            assert_eq!(gateway.get(path).json()["id"], "org/model");
+        }
+        assert_eq!(gateway.get("/v1/models/baton-fake").answer().ending, "model_not_found");
+        let chat = Chat::new(1, 1).with("stream", false);
+        assert_eq!(gateway.ask(&chat).ending, "model_not_found");
+        assert_eq!(gateway.open(&chat.with("model", "org/model")).json()["model"], "org/model");
+    }
+}
+
+#[test]
+fn an_events_id_is_in_its_json_unless_the_client_accepts_events_by_name() {
+    let fleet = start("--decode 1");
+    for gateway in both_protocols(&fleet) {
+        let chat = Chat::new(1, 5);
+        let event = gateway.open(&chat.header("accept", "*/*")).paragraph().unwrap();
+        let chunk: Value = serde_json::from_str(event.strip_prefix("data: ").unwrap()).unwrap();
+        let rest = gateway.ask(&chat.header("last-event-id", chunk["event_id"].as_str().unwrap()));
+        let start = chunk["choices"][0]["delta"]["content"].as_str().unwrap();
+        assert_eq!(start.to_owned() + &rest.text, chat.expected());
+    }
+}
+
+#[test]
 fn the_request_id_is_always_echoed() {
     let fleet = start("--decode 1 --profile instant");
     for gateway in both_protocols(&fleet) {
@@ -165,15 +192,17 @@ fn a_client_that_stops_reading_for_almost_thirty_seconds_keeps_its_stream() {
 }
 
 #[test]
-fn a_cached_prefix_is_private_to_its_tenant() {
+fn a_cached_prefix_is_private_to_its_tenant_and_its_salt() {
     let fleet = start("--decode 1 --profile instant");
     let chat = Chat::new(64, 4).with("stream", false).without("x-request-id");
-    let cached_tokens = |key| {
-        let answer = gateway(&fleet, 0).ask(&chat.key(key));
+    let cached_tokens = |key, salt: Option<&str>| {
+        let answer = gateway(&fleet, 0).ask(&chat.key(key).with("cache_salt", salt));
         chat.assert_answered(&answer);
         answer.usage["prompt_tokens_details"]["cached_tokens"].as_u64().unwrap()
     };
-    assert_eq!(cached_tokens("alice"), 0);
-    assert!(cached_tokens("alice") > 0);
-    assert_eq!(cached_tokens("bob"), 0);
+    assert_eq!(cached_tokens("alice", None), 0);
+    assert!(cached_tokens("alice", None) > 0);
+    assert_eq!(cached_tokens("bob", None), 0);
+    assert_eq!(cached_tokens("alice", Some("pepper")), 0);
+    assert!(cached_tokens("alice", Some("pepper")) > 0);
 }

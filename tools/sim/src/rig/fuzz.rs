@@ -1,8 +1,10 @@
 //! What must hold for any bytes at all. The targets in `fuzz/` and the everyday tests run these.
 
+use std::sync::Arc;
+
 use baton_gateway::EventId;
-use baton_gateway::api::{ApiKeys, parse_chat};
-use baton_model::CONTEXT_TOKENS_MAX;
+use baton_model::{CONTEXT_TOKENS_MAX, FakeTokenizer};
+use baton_openai::{ApiKeys, ChatCompletions, Dialect, Model};
 use baton_protocol::{Call, CallerId, Reply, Role, peer};
 use baton_runtime::{decode_frames, encode_frame};
 use baton_transport::verbs::{Command, Event};
@@ -13,7 +15,8 @@ use super::{Lane, Message, Rig, chat};
 
 /// A body that is accepted asks for something that fits the model.
 pub fn chat_body(bytes: &[u8]) {
-    if let Ok(ask) = parse_chat(bytes) {
+    let model = Model::new(baton_model::NAME, Arc::new(FakeTokenizer));
+    if let Ok(ask) = ChatCompletions.parse(&model, bytes) {
         assert!(!ask.prompt.is_empty() && ask.max_tokens > 0);
         assert!(ask.prompt.len() + ask.max_tokens as usize <= CONTEXT_TOKENS_MAX);
     }

@@ -85,7 +85,8 @@ impl GatewayShell {
                 }
                 Action::Reply(caller, reply) => self.callers.reply(caller, reply, network),
                 Action::CancelDone(client, result) => {
-                    let status = result.map_or_else(|error| error.code.status().as_u16(), |()| 200);
+                    let status = result
+                        .map_or_else(|error| baton_openai::status(error.code).as_u16(), |()| 200);
                     clients.cancel_done(client, Some(status), network.now());
                 }
             }

@@ -31,7 +31,6 @@ export async function chat(submission) {
   if ($('#key').value) headers.Authorization = `Bearer ${$('#key').value}`;
   const messages = [{ role: 'user', content: $('#prompt').value }];
   const body = JSON.stringify({
-    model: 'baton-fake',
     messages,
     stream: true,
     max_tokens: 500,

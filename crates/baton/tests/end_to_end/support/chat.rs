@@ -43,7 +43,9 @@ impl Chat {
             "stream": true,
         });
         let chat = Self { headers: HeaderMap::new(), body };
-        chat.header("content-type", "application/json").header("x-request-id", &id)
+        let chat =
+            chat.header("content-type", "application/json").header("accept", "text/event-stream");
+        chat.header("x-request-id", &id)
     }
 
     pub fn with(&self, field: &str, value: impl Into<Value>) -> Self {

@@ -1,31 +1,27 @@
-//! Parses bodies off the gateway's thread, on a few threads that the tenants share fairly.
+//! Parses large bodies on a few threads that the tenants share fairly. A parse cannot be cut into
+//! turns, and on its connection's task it would hold up that connection's other streams.
 //!
 //! Self-clocked fair queueing, in bytes: a body is due when the clock has advanced by all that its
-//! tenant holds. So an ordinary request goes ahead of another tenant's backlog.
-//!
-//! Even small bodies come here: HTTP/2 can deliver thousands at once, and a cancel would wait for all.
+//! tenant holds. So one long prompt goes ahead of another tenant's backlog.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use baton_gateway::Error;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
-use super::body::Share;
-use crate::Error;
-
-/// Charged on top of a body, so that the budget bounds a queue of empty ones too.
-const JOB_BYTES: usize = 1 << 10;
+use crate::door::Lease;
 
 const THREADS_MAX: usize = 2;
 
 #[derive(Default)]
-pub(super) struct ParseQueue(Mutex<Queue>);
+pub(crate) struct ParseQueue(Mutex<Queue>);
 
 #[derive(Default)]
 struct Queue {
-    /// By when they are due, and then by arrival. Each holds a [`Share`], which bounds them.
+    /// By when they are due, and then by arrival. Each holds a [`Lease`], which bounds them.
     jobs: BTreeMap<(u64, u64), Box<dyn FnOnce() + Send>>,
     clock_bytes: u64,
     arrivals: u64,
@@ -33,24 +29,23 @@ struct Queue {
 }
 
 impl ParseQueue {
-    /// `share` is held for as long as `body` is, even if the caller stops waiting.
-    pub(super) fn submit<T: Send + 'static>(
+    /// `lease` is held for as long as `body` is, even if the caller stops waiting.
+    pub(crate) fn submit<T: Send + 'static>(
         self: &Arc<Self>,
         body: Vec<u8>,
-        mut share: Share,
+        lease: Lease,
         parse: impl FnOnce(&[u8]) -> Result<T, Error> + Send + 'static,
-    ) -> Result<oneshot::Receiver<Result<T, Error>>, Error> {
-        share.grow(JOB_BYTES)?;
-        let tenant_bytes = share.tenant_bytes() as u64;
+    ) -> oneshot::Receiver<Result<T, Error>> {
+        let tenant_bytes = lease.payer_bytes() as u64;
         let (reply, parsed) = oneshot::channel();
         let job = move || {
             if !reply.is_closed() {
                 _ = reply.send(parse(&body));
             }
-            drop((body, share));
+            drop((body, lease));
         };
         self.push(tenant_bytes, Box::new(job));
-        Ok(parsed)
+        parsed
     }
 
     fn push(self: &Arc<Self>, tenant_bytes: u64, job: Box<dyn FnOnce() + Send>) {
@@ -85,17 +80,18 @@ mod tests {
     use baton_protocol::Tenant;
     use crossbeam_channel::bounded;
 
-    use super::super::body::Budget;
     use super::*;
+    use crate::Payer;
+    use crate::door::Budget;
 
     #[tokio::test]
     async fn a_hog_keeps_its_share_after_it_hangs_up_and_others_pass_its_backlog() {
-        let (queue, budget) = (Arc::<ParseQueue>::default(), Arc::<Budget>::default());
+        let (queue, budget) = (Arc::<ParseQueue>::default(), Budget::default());
         let ((begin, begun), (finish, may_finish)) = (bounded(0), bounded::<()>(0));
         let submit = |name: &'static str| {
-            let share = budget.share(Tenant::named(name.as_bytes()));
+            let lease = budget.lease(Payer::Tenant(Tenant::named(name.as_bytes())), 1).unwrap();
             let (begin, may_finish) = (begin.clone(), may_finish.clone());
-            queue.submit(Vec::new(), share, move |_| {
+            queue.submit(Vec::new(), lease, move |_| {
                 _ = begin.send(name);
                 Ok(may_finish.recv())
             })
@@ -104,7 +100,7 @@ mod tests {
             let _hangs_up = submit("hog");
             assert_eq!(begun.recv(), Ok("hog"));
         }
-        assert_eq!(budget.share(Tenant::named(b"hog")).tenant_bytes(), THREADS_MAX * JOB_BYTES);
+        assert_eq!(budget.bytes(), THREADS_MAX);
 
         let _waiting = ["hog", "hog", "other"].map(submit);
         finish.send(()).unwrap();

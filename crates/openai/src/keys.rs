@@ -2,11 +2,10 @@
 
 use std::collections::HashMap;
 
+use baton_gateway::{Code, Error};
 use baton_protocol::Tenant;
 use baton_runtime::Secret;
 use http::{HeaderMap, header::AUTHORIZATION};
-
-use crate::{Code, Error};
 
 pub struct ApiKeys {
     secret: Secret,
@@ -20,7 +19,7 @@ impl ApiKeys {
         Self { secret, tenants: None }
     }
 
-    pub(super) fn tenant(&self, headers: &HeaderMap) -> Result<Tenant, Error> {
+    pub(crate) fn tenant(&self, headers: &HeaderMap) -> Result<Tenant, Error> {
         let refusal =
             Code::InvalidApiKey.because("Send a valid key as `Authorization: Bearer KEY`.");
         let key = match headers.get(AUTHORIZATION).map(|value| value.as_bytes()) {

@@ -1,32 +1,24 @@
-//! From a request's JSON to tokens, in one pass.
+//! The body of a chat request.
 //!
 //! A tree of JSON values can be over a hundred times the size of its text, and a list of small items
-//! many times. So neither is built: messages are tokenised as they are read, and the rest is skipped.
+//! many times. So neither is built: the messages' text is copied to one string, and the rest is skipped.
 
 use std::borrow::Cow;
 use std::fmt;
-use std::io::{Cursor, Write};
+use std::str::FromStr;
 
-use baton_model::{CONTEXT_TOKENS_MAX, Prompt, TokenId};
+use baton_gateway::Error;
+use baton_protocol::Sampling;
 use serde::Deserialize;
 use serde::de::{self, Deserializer, IgnoredAny, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 
-use crate::{Code, Error};
+use super::{Ask, check_length, check_model, malformed};
+use crate::Model;
 
 const DEFAULT_MAX_TOKENS: u64 = 4096;
 
-/// What the body of a chat request asks for.
-#[derive(Debug)]
-pub struct Ask {
-    pub prompt: Vec<TokenId>,
-    pub max_tokens: u32,
-    pub ignore_eos: bool,
-    pub stream: bool,
-    pub include_usage: bool,
-}
-
-/// Sampling fields and unknown ones are not named here, and so are skipped.
+/// Unknown fields are not named here, and so are skipped.
 #[derive(Deserialize)]
 #[serde(expecting = "a JSON object")]
 struct Body<'a> {
@@ -37,6 +29,17 @@ struct Body<'a> {
     stream: Option<bool>,
     stream_options: Option<StreamOptions>,
     ignore_eos: Option<bool>,
+    cache_salt: Option<String>,
+
+    // A value that is out of range, such as vLLM's `top_k` of -1, leaves the choice to the engine.
+    #[serde(borrow)]
+    temperature: Option<&'a RawValue>,
+    #[serde(borrow)]
+    top_p: Option<&'a RawValue>,
+    #[serde(borrow)]
+    top_k: Option<&'a RawValue>,
+    #[serde(borrow)]
+    seed: Option<&'a RawValue>,
 
     // These would change the answer. They are accepted only when they ask for nothing.
     // A `Vec<IgnoredAny>` only counts.
@@ -65,14 +68,22 @@ struct ResponseFormat {
     r#type: String,
 }
 
-/// The prompt, or what is wrong with the messages.
-struct Messages(Result<Prompt, &'static str>);
+/// The conversation, or what is wrong with it.
+struct Messages(Result<Conversation, &'static str>);
+
+#[derive(Default)]
+struct Conversation {
+    text: String,
+    /// Each message's role, and the length of its part of `text`.
+    messages: Vec<(Role, u32)>,
+}
 
 #[derive(Deserialize)]
 #[serde(expecting = "a message with a role and content")]
-struct Message {
+struct Message<'a> {
     role: Role,
-    content: Option<Content>,
+    #[serde(borrow)]
+    content: Option<Content<'a>>,
     tool_calls: Option<Vec<IgnoredAny>>,
     function_call: Option<IgnoredAny>,
 }
@@ -86,8 +97,8 @@ enum Role {
     Assistant,
 }
 
-/// The tokens of a string, or of a list of parts.
-struct Content(Prompt);
+/// A string, or a list of parts joined by spaces.
+struct Content<'a>(Cow<'a, str>);
 
 #[derive(Deserialize)]
 #[serde(expecting = "a part with a type and text")]
@@ -98,11 +109,9 @@ struct Part<'a> {
     text: Option<Cow<'a, str>>,
 }
 
-pub fn parse_chat(bytes: &[u8]) -> Result<Ask, Error> {
-    let body: Body = serde_json::from_slice(bytes).map_err(malformed)?;
-    if body.model.as_deref().is_some_and(|model| model != baton_model::NAME) {
-        return Err(Code::ModelNotFound.because("The only model is `baton-fake`."));
-    }
+pub(super) fn parse(model: &Model, bytes: &[u8]) -> Result<Ask, Error> {
+    let body: Body = serde_json::from_slice(bytes).map_err(|it| malformed("a chat request", it))?;
+    check_model(model, body.model.as_deref())?;
     if let Some(field) = body.unsupported_field() {
         return Err(Error::invalid(
             Some(field),
@@ -110,23 +119,28 @@ pub fn parse_chat(bytes: &[u8]) -> Result<Ask, Error> {
         ));
     }
 
-    let prompt = body.messages.0.map_err(|why| Error::invalid(Some("messages"), why))?.finish();
+    let bad_messages = |why| Error::invalid(Some("messages"), why);
+    let prompt = model.tokenizer.encode_chat(&mut body.messages.0.map_err(bad_messages)?.iter());
+    if prompt.len() >= model.tokenizer.context_tokens_max() {
+        return Err(bad_messages(
+            "The prompt is longer than the model's context. Send fewer tokens.",
+        ));
+    }
     let (field, max_tokens) = match body.max_completion_tokens {
         Some(max_tokens) => ("max_completion_tokens", max_tokens),
         None => ("max_tokens", body.max_tokens.unwrap_or(DEFAULT_MAX_TOKENS)),
     };
-    let room = CONTEXT_TOKENS_MAX.saturating_sub(prompt.len()) as u64;
-    if !(1..=room).contains(&max_tokens) {
-        let message = format!(
-            "`{field}` is {max_tokens}. It must be at least 1, and with the prompt's {} tokens at most {CONTEXT_TOKENS_MAX}.",
-            prompt.len()
-        );
-        return Err(Error::invalid(Some(field), message));
-    }
     Ok(Ask {
+        max_tokens: check_length(model, prompt.len(), field, max_tokens)?,
         prompt,
-        max_tokens: max_tokens as u32,
-        ignore_eos: body.ignore_eos == Some(true),
+        cache_salt: body.cache_salt.unwrap_or_default(),
+        sampling: Sampling {
+            ignore_eos: body.ignore_eos == Some(true),
+            temperature: number(body.temperature).filter(|it: &f32| it.is_finite()),
+            top_p: number(body.top_p).filter(|it: &f32| it.is_finite()),
+            top_k: number(body.top_k),
+            seed: number(body.seed),
+        },
         stream: body.stream == Some(true),
         include_usage: body
             .stream_options
@@ -134,34 +148,39 @@ pub fn parse_chat(bytes: &[u8]) -> Result<Ask, Error> {
     })
 }
 
-/// The error may quote megabytes of the body, so only its start is copied.
-fn malformed(error: serde_json::Error) -> Error {
-    let mut start = Cursor::new([0; 300]);
-    _ = write!(start, "{error}");
-    let start = String::from_utf8_lossy(&start.get_ref()[..start.position() as usize]);
-    Error::invalid(None, format!("The body is not a chat request: {start}."))
-}
-
-impl Message {
-    fn add_to(self, prompt: &mut Prompt) -> Result<(), &'static str> {
-        if has_items(&self.tool_calls) || self.function_call.is_some() {
+impl Conversation {
+    fn push(&mut self, message: Message) -> Result<(), &'static str> {
+        if has_items(&message.tool_calls) || message.function_call.is_some() {
             return Err("Tool calls are not supported.");
         }
-        prompt.role(match self.role {
-            Role::System => "system",
-            Role::Developer => "developer",
-            Role::User => "user",
-            Role::Assistant => "assistant",
-        });
-        match self.content {
-            Some(Content(content)) => prompt.append(&content),
-            None if self.role == Role::Assistant => {}
+        let content = match message.content {
+            Some(Content(content)) => content,
+            None if message.role == Role::Assistant => Cow::default(),
             None => return Err("A message needs `content`."),
-        }
-        if prompt.is_full() {
-            return Err("The prompt is longer than the model's context. Send fewer tokens.");
-        }
+        };
+        self.text += &content;
+        self.messages.push((message.role, content.len() as u32));
         Ok(())
+    }
+
+    fn iter(&self) -> impl Iterator<Item = baton_protocol::Message<'_>> {
+        let mut rest = self.text.as_str();
+        self.messages.iter().map(move |&(role, length)| {
+            let content;
+            (content, rest) = rest.split_at(length as usize);
+            baton_protocol::Message { role: role.as_str(), content }
+        })
+    }
+}
+
+impl Role {
+    const fn as_str(self) -> &'static str {
+        match self {
+            Self::System => "system",
+            Self::Developer => "developer",
+            Self::User => "user",
+            Self::Assistant => "assistant",
+        }
     }
 }
 
@@ -187,6 +206,10 @@ impl Body<'_> {
         ];
         fields.into_iter().find_map(|(field, is_asked_for)| is_asked_for.then_some(field))
     }
+}
+
+fn number<T: FromStr>(json: Option<&RawValue>) -> Option<T> {
+    json?.get().parse().ok()
 }
 
 fn has_items(list: &Option<Vec<IgnoredAny>>) -> bool {
@@ -216,20 +239,20 @@ impl<'de> Visitor<'de> for MessagesVisitor {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut messages: A) -> Result<Messages, A::Error> {
-        let mut prompt = Prompt::default();
+        let mut conversation = Conversation::default();
         let mut verdict = Err("`messages` must hold at least one message.");
         while let Some(message) = messages.next_element::<Message>()? {
-            verdict = message.add_to(&mut prompt);
+            verdict = conversation.push(message);
             if verdict.is_err() {
                 IgnoredAny.visit_seq(messages)?;
                 break;
             }
         }
-        Ok(Messages(verdict.map(|()| prompt)))
+        Ok(Messages(verdict.map(|()| conversation)))
     }
 }
 
-impl<'de> Deserialize<'de> for Content {
+impl<'de: 'a, 'a> Deserialize<'de> for Content<'a> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         deserializer.deserialize_any(ContentVisitor)
     }
@@ -239,24 +262,28 @@ impl<'de> Deserialize<'de> for Content {
 struct ContentVisitor;
 
 impl<'de> Visitor<'de> for ContentVisitor {
-    type Value = Content;
+    type Value = Content<'de>;
 
     fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.write_str("a string or a list of text parts")
     }
 
-    fn visit_str<E>(self, text: &str) -> Result<Content, E> {
-        let mut tokens = Prompt::default();
-        tokens.text(text);
-        Ok(Content(tokens))
+    fn visit_borrowed_str<E>(self, text: &'de str) -> Result<Self::Value, E> {
+        Ok(Content(text.into()))
     }
 
-    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Content, A::Error> {
-        let mut tokens = Prompt::default();
+    fn visit_str<E>(self, text: &str) -> Result<Self::Value, E> {
+        Ok(Content(text.to_owned().into()))
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Self::Value, A::Error> {
+        let mut joined = String::new();
         while let Some(Part { r#type, text }) = parts.next_element()? {
             let text = text.filter(|_| r#type == "text");
-            tokens.text(&text.ok_or_else(|| de::Error::custom("only text parts are supported"))?);
+            joined += &text.ok_or_else(|| de::Error::custom("only text parts are supported"))?;
+            joined.push(' ');
         }
-        Ok(Content(tokens))
+        joined.pop();
+        Ok(Content(joined.into()))
     }
 }

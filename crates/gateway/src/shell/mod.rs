@@ -1,4 +1,8 @@
-//! The gateway on real sockets.
+//! The gateway on real sockets. Its links run on one thread, and clients call in from any.
+
+mod request_log;
+mod subscription;
+pub mod traces;
 
 use std::io;
 use std::sync::Arc;
@@ -7,102 +11,100 @@ use std::time::Duration;
 use baton_cluster::{Callee, Callers};
 use baton_protocol::{Call, CallerId, Member, Reply, RequestKey, Tenant};
 use baton_runtime::{Driver, Link, Metrics, Pump, Purpose, Secret, Shell, admin::Admin, net};
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use slab::Slab;
 use tokio::sync::oneshot;
 
-use crate::api::{Courier, Mailbox};
-use crate::otlp::Tracer;
-use crate::story::{Stories, Title, log_failure};
-use crate::{Action, Chat, ClientId, Error, Gateway, LinkId};
+use self::request_log::{RequestLog, log_failure};
+use self::subscription::Mailbox;
+pub use self::subscription::{Subscription, Unread};
+use self::traces::Tracer;
+use crate::{Action, ClientId, Error, Gateway, LinkId, Update};
 
-/// Answers that are open, or have ended and are still unread.
-const ANSWERS_MAX: usize = 100_000;
+/// A [`ClientId`] is a serial number, and below that the place of its mailbox.
+const PLACE_BITS: u32 = 20;
 
 pub struct GatewayShell {
     pub gateway: Gateway,
     secret: Secret,
     links: FxHashMap<LinkId, Link>,
     callers: Callers,
-    mailboxes: FxHashMap<ClientId, Mailbox>,
-
-    courier: Courier,
-    stories: Stories,
+    mailboxes: Slab<(ClientId, Arc<Mutex<Mailbox>>)>,
     cancels: FxHashMap<ClientId, oneshot::Sender<Result<(), Error>>>,
     clients: u64,
+    request_log: RequestLog,
+    other_metrics: Box<dyn Fn(&mut Metrics) + Send>,
 }
 
+/// Only workers that serve `model` get work.
 pub fn start(
     me: Member,
+    model: &str,
     secret: Secret,
     tracer: Option<Tracer>,
 ) -> io::Result<Driver<GatewayShell>> {
-    let mut gateway = Gateway::new(me, baton_model::NAME, &secret);
+    let mut gateway = Gateway::new(me, model, &secret);
     (gateway.telemetry.keeps_moves, gateway.telemetry.keeps_stages) = (true, tracer.is_some());
     Driver::start(GatewayShell {
         gateway,
         secret,
         links: FxHashMap::default(),
         callers: Callers::default(),
-        mailboxes: FxHashMap::default(),
-
-        courier: Courier::start()?,
-        stories: Stories::new(tracer),
+        mailboxes: Slab::new(),
         cancels: FxHashMap::default(),
         clients: 0,
+        request_log: RequestLog::new(tracer),
+        other_metrics: Box::new(|_| ()),
     })
 }
 
+/// Cancels a request, wherever it is running.
+pub async fn cancel(
+    driver: &Driver<GatewayShell>,
+    tenant: Tenant,
+    key: RequestKey,
+) -> Result<(), Error> {
+    let (sender, done) = oneshot::channel();
+    driver.with(|shell, now| {
+        let client = shell.next_client(0);
+        shell.cancels.insert(client, sender);
+        shell.gateway.handle_cancel(now, client, tenant, key);
+    });
+    done.await.unwrap_or(Err(Error::STOPPING))
+}
+
+/// Notes a request that failed before the state machine could hear of it.
+pub fn turn_away(driver: &Driver<GatewayShell>, request_id: &str, error: &Error) {
+    driver.inspect(|shell| shell.gateway.telemetry.counters.count(error.code.as_str()));
+    log_failure(request_id, None, error);
+}
+
 impl GatewayShell {
-    pub(crate) fn open(
-        &mut self,
-        now: Duration,
-        title: Title,
-        chat: Chat,
-        mailbox: Mailbox,
-    ) -> Result<ClientId, Error> {
-        if self.mailboxes.len() >= ANSWERS_MAX {
-            self.turn_away(&title.id, &Error::BUSY);
-            return Err(Error::BUSY);
-        }
-        let client = self.next_client();
-        self.mailboxes.insert(client, mailbox);
-        self.stories.begin(now, client, title);
-        self.gateway.handle_request(now, client, chat, false);
-        Ok(client)
+    /// Adds the metrics of whatever serves the clients.
+    pub fn report_also(&mut self, metrics: impl Fn(&mut Metrics) + Send + 'static) {
+        self.other_metrics = Box::new(metrics);
     }
 
-    /// Notes a request that failed before the state machine could hear of it.
-    pub(crate) fn turn_away(&mut self, request_id: &str, error: &Error) {
-        self.gateway.telemetry.counters.count(error.code.as_str());
-        log_failure(request_id, None, error);
+    fn subscribe(&mut self, mailbox: Arc<Mutex<Mailbox>>) -> ClientId {
+        let client = self.next_client(self.mailboxes.vacant_key());
+        self.mailboxes.insert((client, mailbox));
+        client
     }
 
-    pub(crate) fn mailbox(&mut self, client: ClientId) -> &mut Mailbox {
-        self.mailboxes.get_mut(&client).expect("a mailbox stays until its client is closed")
+    fn unsubscribe(&mut self, client: ClientId) {
+        self.mailboxes.remove(place_of(client));
     }
 
-    pub(crate) fn close(&mut self, now: Duration, client: ClientId) {
-        self.mailboxes.remove(&client);
-        self.stories.end(now, client, None);
-        self.gateway.handle_close(now, client);
-    }
-
-    pub(crate) fn cancel(
-        &mut self,
-        now: Duration,
-        tenant: Tenant,
-        key: RequestKey,
-    ) -> oneshot::Receiver<Result<(), Error>> {
-        let (client, (sender, receiver)) = (self.next_client(), oneshot::channel());
-        self.cancels.insert(client, sender);
-        self.gateway.handle_cancel(now, client, tenant, key);
-        receiver
-    }
-
-    fn next_client(&mut self) -> ClientId {
+    fn next_client(&mut self, place: usize) -> ClientId {
+        assert!(place < 1 << PLACE_BITS, "the door lets in fewer clients than that");
         self.clients += 1;
-        ClientId(self.clients)
+        ClientId(self.clients << PLACE_BITS | place as u64)
     }
+}
+
+fn place_of(client: ClientId) -> usize {
+    client.0 as usize % (1 << PLACE_BITS)
 }
 
 impl Shell for GatewayShell {
@@ -111,17 +113,20 @@ impl Shell for GatewayShell {
     }
 
     fn settle(&mut self, now: Duration, driver: &Driver<Self>) -> Option<Duration> {
-        for (client, mark) in self.gateway.telemetry.span_events.drain(..) {
-            self.stories.mark(client, mark);
+        for (client, event) in self.gateway.telemetry.span_events.drain(..) {
+            self.request_log.note(client, event);
         }
         // Updates go first, so that a stream ends before its cancel is acknowledged.
         for (client, update) in self.gateway.poll_updates() {
-            self.stories.hear(now, client, &update);
-            if let Some(mailbox) = self.mailboxes.get_mut(&client) {
-                mailbox.post(update, &mut self.courier);
+            if matches!(update, Update::Finished(_) | Update::Failed(_)) {
+                self.request_log.end(now, client, Some(&update));
+            }
+            if let Some((_, mailbox)) =
+                self.mailboxes.get(place_of(client)).filter(|it| it.0 == client)
+            {
+                mailbox.lock().post(update);
             }
         }
-        self.courier.flush();
         for action in self.gateway.poll_actions() {
             match action {
                 Action::Dial(id, address) => {
@@ -189,7 +194,8 @@ impl Callee for GatewayShell {
 impl Admin for GatewayShell {
     fn metrics(&self, now: Duration, metrics: &mut Metrics) {
         self.gateway.metrics(now, metrics);
-        self.stories.metrics(metrics);
+        self.request_log.metrics(metrics);
+        (self.other_metrics)(metrics);
         metrics.gauge(
             "links",
             "Connections to other nodes",

@@ -1,7 +1,7 @@
 //! What happened to each client's request, for the log, the metrics and the traces.
 //!
-//! Only the gateway knows a request's ID, and it sees every stage begin and end. So it tells the
-//! whole story, and the workers tell none.
+//! Only the gateway knows a request's ID, and it sees every stage begin and end. So the workers log
+//! nothing about requests.
 
 use std::time::Duration;
 
@@ -9,61 +9,53 @@ use baton_runtime::{Histogram, Metrics};
 use rustc_hash::FxHashMap;
 use tracing::{debug, error, info};
 
-use crate::otlp::{Parent, Trace, Tracer};
+use super::traces::{FinishedTrace, Parent, Trace, Tracer};
 use crate::telemetry::{Milestone, SpanEvent};
 use crate::{ClientId, Code, Error, Update};
 
-/// How a request is known outside the fleet.
-pub(crate) struct Title {
-    pub(crate) id: Box<str>,
-    pub(crate) parent: Option<Parent>,
-}
-
-struct Story {
+struct OpenRequest {
     id: Box<str>,
     began: Duration,
     trace: Option<Box<Trace>>,
 }
 
 #[derive(Default)]
-pub(crate) struct Stories {
-    open: FxHashMap<ClientId, Story>,
+pub(super) struct RequestLog {
+    open: FxHashMap<ClientId, OpenRequest>,
     tracer: Option<Tracer>,
     answer_seconds: Histogram,
     busy_seconds: Histogram,
 }
 
-impl Stories {
-    pub(crate) fn new(tracer: Option<Tracer>) -> Self {
+impl RequestLog {
+    pub(super) fn new(tracer: Option<Tracer>) -> Self {
         Self { tracer, ..Self::default() }
     }
 
-    pub(crate) fn begin(&mut self, now: Duration, client: ClientId, Title { id, parent }: Title) {
+    pub(super) fn begin(
+        &mut self,
+        now: Duration,
+        client: ClientId,
+        id: &str,
+        parent: Option<Parent>,
+    ) {
         let trace = self.tracer.as_ref().and_then(|tracer| tracer.begin(now, parent));
-        self.open.insert(client, Story { id, began: now, trace });
+        self.open.insert(client, OpenRequest { id: id.into(), began: now, trace });
     }
 
-    pub(crate) fn mark(&mut self, client: ClientId, mark: SpanEvent) {
-        let Some(Story { id, trace, .. }) = self.open.get_mut(&client) else { return };
-        if let Milestone::Moved(reason) = mark.milestone {
-            info!(request_id = &**id, from = &*mark.node, reason, "stream moved");
+    pub(super) fn note(&mut self, client: ClientId, event: SpanEvent) {
+        let Some(OpenRequest { id, trace, .. }) = self.open.get_mut(&client) else { return };
+        if let Milestone::Moved(reason) = event.milestone {
+            info!(request_id = &**id, from = &*event.node, reason, "stream moved");
         }
         if let Some(trace) = trace {
-            trace.mark(mark);
-        }
-    }
-
-    /// Every token passes through here.
-    #[inline]
-    pub(crate) fn hear(&mut self, now: Duration, client: ClientId, update: &Update) {
-        if matches!(update, Update::Finished(_) | Update::Failed(_)) {
-            self.end(now, client, Some(update));
+            trace.note(event);
         }
     }
 
     /// With no last update, the client has hung up.
-    pub(crate) fn end(&mut self, now: Duration, client: ClientId, last: Option<&Update>) {
-        let Some(Story { id, began, trace }) = self.open.remove(&client) else { return };
+    pub(super) fn end(&mut self, now: Duration, client: ClientId, last: Option<&Update>) {
+        let Some(OpenRequest { id, began, trace }) = self.open.remove(&client) else { return };
         let (request_id, took) = (&*id, now - began);
         let took_ms = took.as_millis() as u64;
         match last {
@@ -81,12 +73,12 @@ impl Stories {
             _ => debug!(request_id, took_ms, "client hung up"),
         }
         if let (Some(tracer), Some(trace)) = (&self.tracer, trace) {
-            tracer.end(now, trace, id, last.cloned());
+            tracer.end(FinishedTrace { trace, ended: now, request_id: id, last: last.cloned() });
         }
     }
 
     #[rustfmt::skip]
-    pub(crate) fn metrics(&self, metrics: &mut Metrics) {
+    pub(super) fn metrics(&self, metrics: &mut Metrics) {
         metrics.histogram("e2e_request_latency_seconds", "Time until an answer's last token", &self.answer_seconds);
         metrics.histogram("time_to_busy_seconds", "Time until a request was refused as busy", &self.busy_seconds);
         if let Some(tracer) = &self.tracer {
@@ -97,7 +89,7 @@ impl Stories {
 
 /// Each line here has its own limit in the log. An error's message is left out, because it may
 /// quote the request's body.
-pub(crate) fn log_failure(request_id: &str, took_ms: Option<u64>, error: &Error) {
+pub(super) fn log_failure(request_id: &str, took_ms: Option<u64>, error: &Error) {
     let code = error.code.as_str();
     match error.code {
         Code::Integrity => error!(request_id, took_ms, code, "a page failed its check"),

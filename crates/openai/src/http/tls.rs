@@ -3,16 +3,16 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use tokio::net::TcpStream;
-use tokio::time::timeout;
-use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use tokio_rustls::rustls::{ServerConfig, crypto::ring};
+use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
-use super::chunks::Socket;
-use super::http1::HypersEnd;
-use super::routes::Api;
-use super::{CLIENT_SILENCE_MAX, Closing, http1, http2};
+use super::socket::Socket;
+use crate::door::Connection;
+
+/// What rustls holds for a slow reader, and for everything.
+const UNSENT_BYTES_MAX: usize = 16 << 10;
+const CONNECTION_BYTES: usize = 32 << 10;
 
 #[derive(Clone)]
 pub struct Tls(TlsAcceptor);
@@ -40,22 +40,16 @@ impl Tls {
         Ok(Self(Arc::new(config).into()))
     }
 
-    pub(super) async fn serve(
+    /// Also returns whether the client chose HTTP/2.
+    pub(super) async fn accept(
         self,
-        stream: TcpStream,
-        api: Arc<Api>,
-        mut closing: Closing,
-    ) -> Option<()> {
-        let socket = Socket::new(stream);
-        let stream = HypersEnd::new(socket.clone());
-        let stream = tokio::select! {
-            shaken = timeout(CLIENT_SILENCE_MAX, self.0.accept(stream)) => shaken.ok()?.ok()?,
-            _ = closing.changed() => return None,
-        };
-        if stream.get_ref().1.alpn_protocol() == Some(b"h2") {
-            http2::serve(stream, api, closing).await
-        } else {
-            http1::serve_encrypted(stream, &socket, api, closing).await
-        }
+        socket: Socket,
+        connection: &Connection,
+    ) -> Option<(Box<TlsStream<Socket>>, bool)> {
+        connection.grow(CONNECTION_BYTES).then_some(())?;
+        let accept = self.0.accept_with(socket, |tls| tls.set_buffer_limit(Some(UNSENT_BYTES_MAX)));
+        let stream = accept.await.ok()?;
+        let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
+        Some((Box::new(stream), is_http2))
     }
 }

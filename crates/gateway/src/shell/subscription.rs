@@ -1,0 +1,104 @@
+//! How an answer gets from the gateway's thread to its client's.
+//!
+//! A [`ClientId`] holds its place in a table, so a token finds its mailbox with one look-up. While a
+//! client is slow, or its thread is, the tokens pile up there at four bytes each, and leave together.
+
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+
+use baton_protocol::TokenId;
+use baton_runtime::Driver;
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+
+use super::GatewayShell;
+use super::traces::Parent;
+use crate::{Chat, ClientId, Cursor, Ending, Error, Update, WorkerHint};
+
+/// What a client has been told, and has not taken yet.
+#[derive(Default)]
+pub struct Unread {
+    /// The place just before the first token.
+    pub start: Option<Box<Cursor>>,
+    pub moved_to: Option<WorkerHint>,
+    pub tokens: SmallVec<[TokenId; 4]>,
+    /// An ending follows `tokens`. A failure overtakes them, and can follow an ending.
+    pub end: Option<Box<Result<Ending, Error>>>,
+}
+
+#[derive(Default)]
+pub(super) struct Mailbox {
+    unread: Unread,
+    /// Kept between waits, to save cloning it for every token.
+    reader: Option<Waker>,
+    is_waiting: bool,
+}
+
+impl Mailbox {
+    pub(super) fn post(&mut self, update: Update) {
+        let unread = &mut self.unread;
+        match update {
+            Update::Start(cursor) => return unread.start = Some(Box::new(cursor)),
+            Update::Moved(worker) => return unread.moved_to = Some(worker),
+            Update::Tokens(tokens) if unread.tokens.is_empty() => unread.tokens = tokens,
+            Update::Tokens(tokens) => unread.tokens.extend_from_slice(&tokens),
+            Update::Finished(ending) => unread.end = Some(Box::new(Ok(ending))),
+            Update::Failed(error) => {
+                (unread.tokens, unread.end) = (SmallVec::new(), Some(Box::new(Err(error))));
+            }
+        }
+        if let (true, Some(reader)) = (std::mem::take(&mut self.is_waiting), &self.reader) {
+            reader.wake_by_ref();
+        }
+    }
+}
+
+/// A client's end of its answer. Dropping it tells the gateway that the client has gone.
+pub struct Subscription {
+    driver: Driver<GatewayShell>,
+    client: ClientId,
+    mailbox: Arc<Mutex<Mailbox>>,
+}
+
+impl Subscription {
+    /// `is_behind`: tokens are queueing up on their way to this client's connection.
+    pub fn open(
+        driver: &Driver<GatewayShell>,
+        request_id: &str,
+        parent: Option<Parent>,
+        chat: Chat,
+        is_behind: bool,
+    ) -> Self {
+        let mailbox = Arc::<Mutex<Mailbox>>::default();
+        let client = driver.with(|shell, now| {
+            let client = shell.subscribe(mailbox.clone());
+            shell.request_log.begin(now, client, request_id, parent);
+            shell.gateway.handle_request(now, client, chat, is_behind);
+            client
+        });
+        Self { driver: driver.clone(), client, mailbox }
+    }
+
+    /// Ready once `take` finds what it is waiting for.
+    pub fn poll<T>(
+        &self,
+        context: &Context<'_>,
+        take: impl FnOnce(&mut Unread) -> Option<T>,
+    ) -> Poll<T> {
+        let mailbox = &mut *self.mailbox.lock();
+        let taken = take(&mut mailbox.unread);
+        mailbox.is_waiting = taken.is_none();
+        mailbox.reader.get_or_insert_with(|| context.waker().clone()).clone_from(context.waker());
+        taken.map_or(Poll::Pending, Poll::Ready)
+    }
+}
+
+impl Drop for Subscription {
+    fn drop(&mut self) {
+        self.driver.with(|shell, now| {
+            shell.unsubscribe(self.client);
+            shell.request_log.end(now, self.client, None);
+            shell.gateway.handle_close(now, self.client);
+        });
+    }
+}

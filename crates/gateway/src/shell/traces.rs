@@ -1,0 +1,86 @@
+//! Sampled traces of requests, queued for an exporter.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, SystemTime};
+
+use tokio::sync::mpsc;
+
+use crate::Update;
+pub use crate::telemetry::{Milestone, SpanEvent};
+
+/// Beyond this, traces are dropped: a slow collector must cost the gateway nothing.
+const QUEUED_TRACES_MAX: usize = 4096;
+
+/// A dozen attempts.
+const EVENTS_MAX: usize = 64;
+
+/// The caller's span.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Parent {
+    pub trace: u128,
+    pub span: u64,
+    pub is_sampled: bool,
+}
+
+pub struct Trace {
+    pub parent: Option<Parent>,
+    pub began: Duration,
+    pub began_on_the_calendar: SystemTime,
+    pub events: Vec<SpanEvent>,
+}
+
+pub struct FinishedTrace {
+    pub trace: Box<Trace>,
+    pub ended: Duration,
+    pub request_id: Box<str>,
+    /// None if the client hung up.
+    pub last: Option<Update>,
+}
+
+pub struct Tracer {
+    share: f64,
+    queue: mpsc::Sender<FinishedTrace>,
+    dropped: Arc<AtomicU64>,
+}
+
+/// The exporter's end.
+pub struct TraceQueue {
+    pub traces: mpsc::Receiver<FinishedTrace>,
+    /// It adds those that it cannot deliver.
+    pub dropped: Arc<AtomicU64>,
+}
+
+impl Tracer {
+    /// `share` of the requests without a parent are traced. The others say for themselves.
+    pub fn new(share: f64) -> (Self, TraceQueue) {
+        let ((queue, traces), dropped) = (mpsc::channel(QUEUED_TRACES_MAX), Arc::default());
+        (Self { share, queue, dropped: Arc::clone(&dropped) }, TraceQueue { traces, dropped })
+    }
+
+    pub(super) fn begin(&self, now: Duration, parent: Option<Parent>) -> Option<Box<Trace>> {
+        let by_lot = || rand::random::<f64>() < self.share;
+        parent.map_or_else(by_lot, |parent| parent.is_sampled).then(|| {
+            let began_on_the_calendar = SystemTime::now();
+            Box::new(Trace { parent, began: now, began_on_the_calendar, events: Vec::new() })
+        })
+    }
+
+    pub(super) fn end(&self, trace: FinishedTrace) {
+        if self.queue.try_send(trace).is_err() {
+            self.dropped.fetch_add(1, Relaxed);
+        }
+    }
+
+    pub(super) fn dropped(&self) -> u64 {
+        self.dropped.load(Relaxed)
+    }
+}
+
+impl Trace {
+    pub(super) fn note(&mut self, event: SpanEvent) {
+        if self.events.len() < EVENTS_MAX {
+            self.events.push(event);
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! One client's answer, from the gateway's tokens to the bytes of a response.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use baton_gateway::shell::{Subscription, Unread};
+use baton_gateway::{Cursor, Ending, Error};
+use baton_protocol::TokenId;
+use smallvec::SmallVec;
+
+use crate::Model;
+use crate::detokenizer::Detokenizer;
+use crate::dialect::{Dialect, Envelope, Framing};
+use crate::door::Serving;
+
+/// Room for an event with one ordinary token.
+const EVENT_BYTES_USUAL: usize = 320;
+
+/// Dropping it tells the gateway that the client has gone.
+pub(crate) struct Answer {
+    subscription: Subscription,
+    renderer: Renderer,
+    _serving: Serving,
+}
+
+/// The part with no I/O.
+pub(crate) struct Renderer {
+    model: Arc<Model>,
+    dialect: &'static dyn Dialect,
+    envelope: Envelope,
+    detokenizer: Detokenizer,
+    /// Just before `tokens[rendered]`.
+    cursor: Option<Cursor>,
+    tokens: SmallVec<[TokenId; 4]>,
+    rendered: usize,
+    /// It comes after `tokens`.
+    end: Option<Box<Result<Ending, Error>>>,
+    has_ended: bool,
+}
+
+impl Answer {
+    pub(crate) fn new(subscription: Subscription, renderer: Renderer, serving: Serving) -> Self {
+        Self { subscription, renderer, _serving: serving }
+    }
+
+    /// Waits until the status is known: for a stream's first token, or for all of a whole answer.
+    pub(crate) async fn status(&mut self) -> Result<(), Error> {
+        let is_stream = self.renderer.envelope.framing != Framing::Whole;
+        let mut status = |unread: &mut Unread| match unread.end.as_deref() {
+            Some(Err(error)) => Some(Err(error.clone())),
+            None if !is_stream || unread.tokens.is_empty() => None,
+            _ => self.renderer.take(unread).then_some(Ok(())),
+        };
+        poll_fn(|context| self.subscription.poll(context, &mut status)).await
+    }
+
+    pub(crate) fn has_ended(&self) -> bool {
+        self.renderer.has_ended
+    }
+
+    /// What comes next, with about `text_bytes` of text at most.
+    pub(crate) fn poll_render(
+        &mut self,
+        context: &Context<'_>,
+        text_bytes: usize,
+    ) -> Poll<Vec<u8>> {
+        loop {
+            ready!(
+                self.subscription.poll(context, |unread| self.renderer.take(unread).then_some(()))
+            );
+            let bytes = self.renderer.render(text_bytes);
+            if !bytes.is_empty() {
+                return Poll::Ready(bytes);
+            }
+        }
+    }
+}
+
+impl Renderer {
+    pub(crate) fn new(
+        model: Arc<Model>,
+        dialect: &'static dyn Dialect,
+        envelope: Envelope,
+    ) -> Self {
+        let (detokenizer, cursor, tokens, rendered, end, has_ended) = Default::default();
+        Self { model, dialect, envelope, detokenizer, cursor, tokens, rendered, end, has_ended }
+    }
+
+    /// Returns whether there is anything to render.
+    fn take(&mut self, unread: &mut Unread) -> bool {
+        if let Some(start) = unread.start.take() {
+            self.cursor = Some(*start);
+        }
+        if let (Some(cursor), Some(worker)) = (&mut self.cursor, unread.moved_to.take()) {
+            cursor.move_to(worker);
+        }
+        // A whole answer has had its 200, and JSON has no way to take that back.
+        let may_fail = self.envelope.framing != Framing::Whole;
+        if let Some(failure) = unread.end.take_if(|end| may_fail && end.is_err()) {
+            (self.tokens, self.rendered, self.end) = (SmallVec::new(), 0, Some(failure));
+        } else if self.rendered == self.tokens.len() && self.end.is_none() {
+            (self.tokens, self.rendered) = (std::mem::take(&mut unread.tokens), 0);
+            self.end = unread.end.take();
+        }
+        !self.tokens.is_empty() || self.end.is_some()
+    }
+
+    /// It may be nothing, if the tokens have no text yet.
+    fn render(&mut self, text_bytes: usize) -> Vec<u8> {
+        let Self { model, dialect, envelope, detokenizer, .. } = self;
+        let mut bytes = Vec::with_capacity(EVENT_BYTES_USUAL);
+        let has_failed = self.end.as_deref().is_some_and(Result::is_err);
+        if let Some(cursor) = self.cursor.as_mut().filter(|_| !has_failed) {
+            let (tokens, is_last) = (&self.tokens[self.rendered..], self.end.is_some());
+            detokenizer.decode(&*model.tokenizer, tokens, is_last, text_bytes, |taken, text| {
+                cursor.advance(&tokens[..taken]);
+                self.rendered += taken;
+                if let Some(text) = text {
+                    dialect.text(model, envelope, cursor.id(), text, &mut bytes);
+                    envelope.has_begun = true;
+                }
+            });
+        }
+        if let Some(end) = self.end.take_if(|_| self.rendered == self.tokens.len()) {
+            match *end {
+                Ok(ending) => dialect.ending(model, envelope, &ending, &mut bytes),
+                Err(error) => dialect.failure(&error, &mut bytes),
+            }
+            self.has_ended = true;
+        }
+        bytes
+    }
+}
+
+#[cfg(test)]
+mod tests;

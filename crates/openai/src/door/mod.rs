@@ -1,0 +1,145 @@
+//! Who pays for what a client makes this process hold.
+//!
+//! | What | Charged to | When it is short |
+//! |---|---|---|
+//! | a connection: its file, its buffers, h2's tables | its [`Payer`] | [`connections`] closes idle ones |
+//! | a request: its body, its stream, an unsent response | the tenant that it names | [`shares`] refuses it |
+//! | time on a thread | the connection's payer | the [scheduler](crate::scheduler) makes it wait |
+//!
+//! Prompts and tokens are charged by the gateway's admission, which comes next.
+
+mod connections;
+mod shares;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::task::Wake;
+
+use baton_gateway::Error;
+use baton_runtime::Metrics;
+use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
+
+use self::connections::Connections;
+pub(crate) use self::shares::{Budget, Lease};
+use crate::Payer;
+use crate::scheduler::Task;
+
+const CONNECTION_BYTES_MAX: usize = 384 << 20;
+
+/// What hyper holds for HTTP/1.1, and so the least that a connection is charged.
+const CONNECTION_BYTES_MIN: usize = 20 << 10;
+
+/// The part of the process's files that is kept for links and the admin port.
+const FILES_KEPT_DIVISOR: usize = 10;
+
+pub(crate) struct Door {
+    pub(crate) budget: Budget,
+    connections: Mutex<Connections<Arc<Task>>>,
+    /// Enough that memory runs out before files do.
+    new_connection_bytes: usize,
+    evicted: AtomicU64,
+    is_closing: AtomicBool,
+}
+
+/// A connection's place, until it is dropped.
+pub(crate) struct Connection {
+    pub(crate) id: u64,
+    pub(crate) task: Arc<Task>,
+    door: Arc<Door>,
+}
+
+/// While this lasts, the connection carries an answer, and is not closed to make room.
+pub(crate) struct Serving(Arc<Connection>);
+
+impl Door {
+    pub(crate) fn new() -> Arc<Self> {
+        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
+        let file_bytes = CONNECTION_BYTES_MAX.div_ceil(files - files / FILES_KEPT_DIVISOR);
+        Arc::new(Self {
+            budget: Budget::default(),
+            connections: Mutex::new(Connections::new(CONNECTION_BYTES_MAX)),
+            new_connection_bytes: file_bytes.max(CONNECTION_BYTES_MIN),
+            evicted: AtomicU64::new(0),
+            is_closing: AtomicBool::new(false),
+        })
+    }
+
+    /// `task` is to serve the connection, and is aborted to close it.
+    pub(crate) fn enter(self: &Arc<Self>, task: Arc<Task>) -> Arc<Connection> {
+        let id = self.connections.lock().add(task.clone(), self.new_connection_bytes);
+        self.make_room();
+        Arc::new(Connection { id, task, door: self.clone() })
+    }
+
+    /// Has every connection finish its responses and close.
+    pub(crate) fn close(&self) {
+        self.is_closing.store(true, Relaxed);
+        self.connections.lock().handles().for_each(Task::wake_by_ref);
+    }
+
+    pub(crate) fn connections(&self) -> usize {
+        self.connections.lock().handles().len()
+    }
+
+    #[rustfmt::skip]
+    pub(crate) fn metrics(&self, metrics: &mut Metrics) {
+        let held = [("connections", self.connections.lock().bytes()), ("requests", self.budget.bytes())];
+        metrics.gauge("http_connections", "Clients' open connections", self.connections());
+        metrics.gauges("http_charged_bytes", "kind", "Memory that clients are charged for", held);
+        metrics.counter("http_connections_evicted", "Idle connections closed to make room", self.evicted.load(Relaxed));
+    }
+
+    fn make_room(&self) {
+        // An aborted connection leaves, so the lock must not be held.
+        for task in std::iter::from_fn(|| self.connections.lock().pop_excess()) {
+            self.evicted.fetch_add(1, Relaxed);
+            task.abort();
+        }
+    }
+}
+
+impl Connection {
+    /// A request has come from `payer`. The first tenant to use a connection pays for it.
+    pub(crate) fn claim(&self, payer: Payer) {
+        let current = self.task.payer();
+        if !matches!(current, Payer::Tenant(_)) {
+            self.task.set_payer(payer);
+            self.door.connections.lock().set_payer(self.id, payer);
+        }
+    }
+
+    /// Returns whether it may hold that much more, until it closes.
+    #[must_use]
+    pub(crate) fn grow(&self, bytes: usize) -> bool {
+        let may = self.door.connections.lock().grow(self.id, bytes);
+        self.door.make_room();
+        may
+    }
+
+    pub(crate) fn serve(self: &Arc<Self>) -> Result<Serving, Error> {
+        let may = self.door.connections.lock().begin_answer(self.id);
+        may.then(|| Serving(self.clone())).ok_or(Error::BUSY)
+    }
+
+    pub(crate) fn budget(&self) -> &Budget {
+        &self.door.budget
+    }
+
+    /// Its task is woken when this changes.
+    pub(crate) fn is_closing(&self) -> bool {
+        self.door.is_closing.load(Relaxed)
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.door.connections.lock().remove(self.id);
+    }
+}
+
+impl Drop for Serving {
+    fn drop(&mut self) {
+        self.0.door.connections.lock().end_answer(self.0.id);
+    }
+}

@@ -1,0 +1,87 @@
+//! The request headers that Baton reads, other than the key.
+
+use std::time::Duration;
+
+use baton_gateway::shell::traces::Parent;
+use baton_gateway::{Error, EventId};
+use http::{HeaderMap, header::ACCEPT};
+
+pub(crate) fn request_id(headers: &HeaderMap) -> Result<Option<String>, Error> {
+    let value = headers.get("x-request-id").or_else(|| headers.get("idempotency-key"));
+    value.map(|value| checked_id(value.as_bytes())).transpose()
+}
+
+pub(crate) fn checked_id(id: &[u8]) -> Result<String, Error> {
+    let is_allowed = |byte: &u8| byte.is_ascii_alphanumeric() || b"._:-".contains(byte);
+    if !(1..=128).contains(&id.len()) || !id.iter().all(is_allowed) {
+        return Err(Error::invalid(
+            None,
+            "A request ID must be 1 to 128 of A-Z, a-z, 0-9 and `._:-`.",
+        ));
+    }
+    Ok(String::from_utf8_lossy(id).into_owned())
+}
+
+pub(crate) fn allowed_time(headers: &HeaderMap) -> Result<Option<Duration>, Error> {
+    let Some(value) = headers.get("x-request-timeout-ms") else { return Ok(None) };
+    match value.to_str().ok().and_then(|text| text.parse().ok()) {
+        Some(milliseconds @ 1..) => Ok(Some(Duration::from_millis(milliseconds))),
+        _ => Err(Error::invalid(None, "X-Request-Timeout-Ms must be a whole number, at least 1.")),
+    }
+}
+
+pub(crate) fn last_event_id(headers: &HeaderMap) -> Result<Option<EventId>, Error> {
+    let Some(value) = headers.get("last-event-id").filter(|value| !value.is_empty()) else {
+        return Ok(None);
+    };
+    value.to_str().ok().and_then(|text| text.parse().ok()).map(Some).ok_or(Error::FOREIGN_EVENT)
+}
+
+/// Whether `Accept` names `text/event-stream`. A wildcard does not.
+pub(crate) fn accepts_events(headers: &HeaderMap) -> bool {
+    let values = headers.get_all(ACCEPT).iter().filter_map(|value| value.to_str().ok());
+    let mut words = values.flat_map(|value| value.split([',', ';']));
+    words.any(|word| word.trim().eq_ignore_ascii_case("text/event-stream"))
+}
+
+/// W3C's `traceparent`. The standard asks that a malformed one be ignored.
+pub(crate) fn trace_parent(headers: &HeaderMap) -> Option<Parent> {
+    let mut fields = headers.get("traceparent")?.to_str().ok()?.split('-');
+    let mut next = |digits: usize| {
+        let field = fields.next().filter(|field| field.len() == digits)?;
+        let is_hex = field.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'));
+        u128::from_str_radix(field, 16).ok().filter(|_| is_hex)
+    };
+    let (version, trace, span, flags) = (next(2)?, next(32)?, next(16)? as u64, next(2)?);
+    let is_valid = version != 0xff && trace != 0 && span != 0;
+    is_valid.then_some(Parent { trace, span, is_sampled: flags & 1 == 1 })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn header(name: &str, value: &str) -> HeaderMap {
+        HeaderMap::from_iter([(name.parse().unwrap(), value.parse().unwrap())])
+    }
+
+    #[test]
+    fn a_malformed_traceparent_is_ignored() {
+        let parent = |text: &str| trace_parent(&header("traceparent", text));
+        let good = format!("00-{:032x}-{:016x}-01", 10, 11);
+        assert_eq!(parent(&good), Some(Parent { trace: 10, span: 11, is_sampled: true }));
+        for (right, wrong) in [("a-", "0-"), ("b-", "0-"), ("a-", "A-"), ("-01", ""), ("-0", "-+")]
+        {
+            assert_eq!(parent(&good.replace(right, wrong)), None, "{wrong}");
+        }
+    }
+
+    #[test]
+    fn only_a_client_that_names_events_accepts_them() {
+        let accepts = |value| accepts_events(&header("accept", value));
+        assert!(
+            accepts("text/event-stream") && accepts("application/json, Text/Event-Stream;q=0.9")
+        );
+        assert!(!accepts("*/*") && !accepts("text/*") && !accepts("application/json"));
+    }
+}

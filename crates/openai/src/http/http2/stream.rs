@@ -1,0 +1,171 @@
+//! One request and its response.
+//!
+//! No error can overtake what h2 has queued. So a stream gives it only what flow control would let
+//! go, and the rest waits as tokens, which merge.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use h2::server::SendResponse;
+use h2::{Reason, RecvStream, SendStream};
+use hyper::body::{Body, Frame};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
+
+use crate::body;
+use crate::content::Content;
+use crate::door::Connection;
+use crate::http::CLIENT_SILENCE_MAX;
+use crate::routes::{Api, Call};
+
+/// A stream looks at its window again after this much at the latest.
+const ROOM_BYTES_MAX: usize = 16 << 10;
+
+/// Using every scrap of a window as it comes back would cut the stream into ever smaller frames.
+const ROOM_BYTES_MIN: usize = 512;
+const SCRAPS_WAIT_MAX: Duration = Duration::from_millis(50);
+
+/// h2 makes a system call of its own for anything longer.
+const FRAME_BYTES_MAX: usize = 1023;
+
+/// What h2 keeps for a queued frame, beside its bytes.
+const FRAME_OVERHEAD_BYTES: usize = 320;
+
+/// A frame's bytes, and its place in the connection's send queue.
+pub(super) struct Data {
+    bytes: Bytes,
+    _place: OwnedSemaphorePermit,
+}
+
+/// `None` if the stream was reset.
+pub(super) async fn respond(
+    call: Call,
+    body: RecvStream,
+    mut reply: SendResponse<Data>,
+    send_queue: Arc<Semaphore>,
+    api: Arc<Api>,
+    connection: Arc<Connection>,
+) -> Option<()> {
+    let (is_head, mut body) = (call.is_head, RequestBody(body));
+    // Boxed, so that a stream does not carry the state of its parsing for its whole life.
+    let (stream, content) = Box::pin(async {
+        let response = tokio::select! {
+            biased;
+            response = api.respond(call, &mut body, &connection) => response,
+            _ = poll_fn(|context| reply.poll_reset(context)) => return None,
+        };
+        let (head, content) = response.into_parts();
+        Some((reply.send_response(http::Response::from_parts(head, ()), is_head).ok()?, content))
+    })
+    .await?;
+    if !is_head {
+        send(stream, content, &send_queue).await?;
+    }
+    Box::pin(body::discard(body)).await;
+    Some(())
+}
+
+async fn send(
+    mut stream: SendStream<Data>,
+    mut content: Content,
+    send_queue: &Arc<Semaphore>,
+) -> Option<()> {
+    let mut room = 0;
+    while !content.has_ended() {
+        if room < ROOM_BYTES_MIN {
+            room = Box::pin(wait_for_room(&mut stream)).await?;
+        }
+        let bytes = poll_fn(|context| {
+            let piece = content.poll_piece(context, room.min(FRAME_BYTES_MAX));
+            let is_reset = piece.is_pending() && stream.poll_reset(context).is_ready();
+            if is_reset { Poll::Ready(None) } else { piece.map(Some) }
+        })
+        .await?;
+        room -= bytes.len();
+        let cost = (bytes.len() + FRAME_OVERHEAD_BYTES) as u32;
+        let place = match send_queue.clone().try_acquire_many_owned(cost) {
+            Ok(place) => place,
+            Err(_) => Box::pin(wait_for_place(&mut stream, send_queue, cost)).await?,
+        };
+        stream.send_data(Data { bytes, _place: place }, content.has_ended()).ok()?;
+    }
+    Some(())
+}
+
+/// How many bytes flow control would let go now, after everything that is queued.
+async fn wait_for_room(stream: &mut SendStream<Data>) -> Option<usize> {
+    stream.reserve_capacity(ROOM_BYTES_MAX);
+    let Ok(scrap) = timeout(CLIENT_SILENCE_MAX, capacity_of(stream, 1)).await else {
+        stream.send_reset(Reason::CANCEL);
+        return None;
+    };
+    scrap?;
+    timeout(SCRAPS_WAIT_MAX, capacity_of(stream, ROOM_BYTES_MIN)).await.unwrap_or(Some(()))?;
+    let room = stream.capacity().max(1);
+    // The connection's window is for all its streams.
+    stream.reserve_capacity(0);
+    Some(room)
+}
+
+async fn capacity_of(stream: &mut SendStream<Data>, bytes: usize) -> Option<()> {
+    while stream.capacity() < bytes {
+        poll_fn(|context| stream.poll_capacity(context)).await?.ok()?;
+    }
+    Some(())
+}
+
+async fn wait_for_place(
+    stream: &mut SendStream<Data>,
+    send_queue: &Arc<Semaphore>,
+    bytes: u32,
+) -> Option<OwnedSemaphorePermit> {
+    tokio::select! {
+        biased;
+        place = timeout(CLIENT_SILENCE_MAX, send_queue.clone().acquire_many_owned(bytes)) => place.ok()?.ok(),
+        _ = poll_fn(|context| stream.poll_reset(context)) => None,
+    }
+}
+
+impl Buf for Data {
+    fn remaining(&self) -> usize {
+        self.bytes.len()
+    }
+
+    fn chunk(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    fn advance(&mut self, count: usize) {
+        self.bytes.advance(count);
+    }
+}
+
+struct RequestBody(RecvStream);
+
+impl Body for RequestBody {
+    type Data = Bytes;
+    type Error = h2::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, h2::Error>>> {
+        let Some(data) = ready!(self.0.poll_data(context)) else {
+            // h2 would keep them for as long as the stream.
+            _ = self.0.poll_trailers(context);
+            return Poll::Ready(None);
+        };
+        Poll::Ready(Some(data.and_then(|data| {
+            self.0.flow_control().release_capacity(data.len())?;
+            Ok(Frame::data(data))
+        })))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.0.is_end_stream()
+    }
+}

@@ -1,0 +1,81 @@
+//! Connections: HTTP/1.1 and HTTP/2 on one port, with or without TLS.
+
+mod http1;
+mod http2;
+mod socket;
+mod tls;
+
+use std::future::poll_fn;
+use std::io;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use baton_runtime::net;
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
+
+use self::socket::Socket;
+pub use self::tls::Tls;
+use crate::door::Connection;
+use crate::routes::Api;
+
+/// How long a client may take over its headers, stay idle, or leave its stream unread.
+const CLIENT_SILENCE_MAX: Duration = Duration::from_secs(60);
+
+/// The kernel would take megabytes for a slow reader, and a cancel would have to queue behind them.
+const UNSENT_BYTES_MAX: u32 = 32 << 10;
+
+trait Io: AsyncRead + AsyncWrite + Unpin + Send + 'static {}
+
+impl<T: AsyncRead + AsyncWrite + Unpin + Send + 'static> Io for T {}
+
+/// Connections inherit these options, which saves each of them five system calls.
+pub(crate) fn prepare(listener: &TcpListener) -> io::Result<()> {
+    net::give_up_after(listener, CLIENT_SILENCE_MAX)?;
+    SockRef::from(listener).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)
+}
+
+/// Returns when the connection has ended. The futures are boxed, or each would be as large as the largest.
+pub(crate) async fn serve(
+    stream: TcpStream,
+    tls: Option<Tls>,
+    api: Arc<Api>,
+    connection: Arc<Connection>,
+) -> Option<()> {
+    let socket = Socket::new(stream);
+    let Some(tls) = tls else {
+        let is_http2 = opening(&connection, socket.speaks_http2()).await?.ok()?;
+        return speak(is_http2, socket.clone(), socket, api, connection).await;
+    };
+    let (stream, is_http2) =
+        Box::pin(opening(&connection, tls.accept(socket.clone(), &connection))).await??;
+    speak(is_http2, stream, socket, api, connection).await
+}
+
+async fn speak(
+    is_http2: bool,
+    io: impl Io,
+    socket: Socket,
+    api: Arc<Api>,
+    connection: Arc<Connection>,
+) -> Option<()> {
+    if is_http2 {
+        Box::pin(http2::serve(io, api, connection)).await
+    } else {
+        Box::pin(http1::serve(io, socket, api, connection)).await
+    }
+}
+
+/// A step before the first request, unless it takes too long or the gateway is closing.
+async fn opening<T>(connection: &Connection, step: impl Future<Output = T>) -> Option<T> {
+    let closing =
+        poll_fn(|_| if connection.is_closing() { Poll::Ready(()) } else { Poll::Pending });
+    tokio::select! {
+        biased;
+        done = timeout(CLIENT_SILENCE_MAX, step) => done.ok(),
+        () = closing => None,
+    }
+}

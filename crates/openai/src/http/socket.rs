@@ -1,0 +1,101 @@
+//! A client's socket.
+
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use rustix::net::{RecvFlags, Shutdown, recv, shutdown};
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
+use tokio::net::TcpStream;
+
+use crate::scheduler::is_turn_over;
+
+/// It is shared so that it can be watched while hyper has it. It reads nothing once the turn is over.
+#[derive(Clone)]
+pub(super) struct Socket(Arc<TcpStream>);
+
+impl Socket {
+    pub(super) fn new(stream: TcpStream) -> Self {
+        Self(Arc::new(stream))
+    }
+
+    /// HTTP/2 opens with a method that HTTP/1.1 reserves for the purpose.
+    pub(super) async fn speaks_http2(&self) -> io::Result<bool> {
+        const PREFACE: &[u8; 4] = b"PRI ";
+        let peek = || {
+            let mut start = [0; PREFACE.len()];
+            let (length, _) = recv(&*self.0, &mut start, RecvFlags::PEEK)?;
+            if length < PREFACE.len() && PREFACE.starts_with(&start[..length]) {
+                // Too few bytes to tell. This clears the socket's readiness until more arrive.
+                return Err(io::ErrorKind::WouldBlock.into());
+            }
+            Ok(start == *PREFACE)
+        };
+        loop {
+            let has_hung_up = self.0.ready(Interest::READABLE).await?.is_read_closed();
+            match self.0.try_io(Interest::READABLE, peek) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock && !has_hung_up => {}
+                result => return result,
+            }
+        }
+    }
+
+    /// Waits for the client to close its end, even behind bytes that have not been read.
+    pub(super) async fn hung_up(&self) -> io::Error {
+        // Tokio wakes this interest on `EPOLLRDHUP`, and the socket is not registered for urgent data.
+        let closed = self.0.ready(Interest::PRIORITY).await;
+        closed.err().unwrap_or_else(|| io::ErrorKind::UnexpectedEof.into())
+    }
+}
+
+/// Ready while the turn lasts. After that the task goes to the back of its queue.
+pub(super) fn poll_turn(context: &Context<'_>) -> Poll<()> {
+    if is_turn_over() {
+        context.waker().wake_by_ref();
+        return Poll::Pending;
+    }
+    Poll::Ready(())
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        loop {
+            ready!(self.0.poll_read_ready(context))?;
+            ready!(poll_turn(context));
+            match self.0.try_read_buf(buffer) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                result => return Poll::Ready(result.map(drop)),
+            }
+        }
+    }
+}
+
+/// Not vectored, on purpose: h2 then copies frames of up to 1 KiB together, and not only of 256 bytes.
+impl AsyncWrite for Socket {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        loop {
+            ready!(self.0.poll_write_ready(context))?;
+            match self.0.try_write(bytes) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                result => return Poll::Ready(result),
+            }
+        }
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(shutdown(&*self.0, Shutdown::Write)?))
+    }
+}

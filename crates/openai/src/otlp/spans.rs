@@ -1,0 +1,132 @@
+//! A trace as OTLP's JSON: one span for the request, and under it one for each stage of each attempt.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use baton_gateway::shell::traces::{FinishedTrace, Milestone, SpanEvent, Trace};
+use baton_gateway::{Code, Update};
+use serde::Serialize;
+use serde_json::{Value, json};
+
+/// The protocol's numbers for two kinds of span, and for a failure.
+const INTERNAL: u8 = 1;
+const SERVER: u8 = 2;
+const FAILED: u8 = 2;
+
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+struct Span {
+    trace_id: String,
+    span_id: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    parent_span_id: Option<String>,
+    name: &'static str,
+    kind: u8,
+    start_time_unix_nano: String,
+    end_time_unix_nano: String,
+    attributes: Vec<Value>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    status: Option<Value>,
+}
+
+pub(super) fn encode(gateway: &str, model: &str, batch: &[FinishedTrace]) -> String {
+    let resource = [text("service.name", "baton"), text("service.instance.id", gateway)];
+    let spans = Vec::from_iter(batch.iter().flat_map(|trace| spans(trace, model)));
+    json!({"resourceSpans": [{
+        "resource": {"attributes": resource},
+        "scopeSpans": [{"scope": {"name": "baton"}, "spans": spans}],
+    }]})
+    .to_string()
+}
+
+fn spans(finished: &FinishedTrace, model: &str) -> Vec<Span> {
+    let (root, events) = (root(finished, model), &finished.trace.events);
+    let to_span = |(place, event)| stage(finished, &root, event, events.get(place + 1));
+    let mut spans = Vec::from_iter(events.iter().enumerate().filter_map(to_span));
+    spans.push(root);
+    spans
+}
+
+/// Its attributes follow OpenTelemetry's conventions for generative AI.
+fn root(finished: &FinishedTrace, model: &str) -> Span {
+    let Trace { parent, began, .. } = *finished.trace;
+    let mut status = None;
+    let mut attributes = vec![
+        text("gen_ai.operation.name", "chat"),
+        text("gen_ai.request.model", model),
+        text("gen_ai.request.id", &finished.request_id),
+    ];
+    match &finished.last {
+        Some(Update::Finished(ending)) => attributes.extend([
+            text("baton.outcome", "ok"),
+            number("gen_ai.usage.input_tokens", ending.prompt_tokens),
+            number("gen_ai.usage.output_tokens", ending.completion_tokens),
+        ]),
+        Some(Update::Failed(error)) => {
+            attributes.push(text("baton.outcome", error.code.as_str()));
+            if error.code != Code::Cancelled {
+                attributes.push(text("error.type", error.code.as_str()));
+                status = Some(json!({"code": FAILED}));
+            }
+        }
+        _ => attributes.push(text("baton.outcome", "closed")),
+    }
+    Span {
+        trace_id: format!("{:032x}", parent.map_or_else(rand::random, |parent| parent.trace)),
+        span_id: span_id(rand::random()),
+        parent_span_id: parent.map(|parent| span_id(parent.span)),
+        name: "gateway",
+        kind: SERVER,
+        start_time_unix_nano: unix_nanoseconds(finished, began),
+        end_time_unix_nano: unix_nanoseconds(finished, finished.ended),
+        attributes,
+        status,
+    }
+}
+
+/// The stage that `event` begins, if it begins one.
+fn stage(
+    finished: &FinishedTrace,
+    root: &Span,
+    event: &SpanEvent,
+    next: Option<&SpanEvent>,
+) -> Option<Span> {
+    let name = match event.milestone {
+        Milestone::Reserve => "reserve",
+        Milestone::Prefill => "prefill",
+        Milestone::Transfer => "transfer",
+        Milestone::Decode => "decode",
+        Milestone::Moved(_) => return None,
+    };
+    let status = match next.map(|next| next.milestone) {
+        Some(Milestone::Moved(reason)) => Some(json!({"code": FAILED, "message": reason})),
+        _ => None,
+    };
+    Some(Span {
+        trace_id: root.trace_id.clone(),
+        span_id: span_id(rand::random()),
+        parent_span_id: Some(root.span_id.clone()),
+        name,
+        kind: INTERNAL,
+        start_time_unix_nano: unix_nanoseconds(finished, event.at),
+        end_time_unix_nano: unix_nanoseconds(finished, next.map_or(finished.ended, |next| next.at)),
+        attributes: vec![text("baton.node", &event.node)],
+        status,
+    })
+}
+
+fn unix_nanoseconds(finished: &FinishedTrace, time: Duration) -> String {
+    let time = finished.trace.began_on_the_calendar + (time - finished.trace.began);
+    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos().to_string()
+}
+
+fn span_id(id: u64) -> String {
+    format!("{id:016x}")
+}
+
+fn text(key: &str, value: &str) -> Value {
+    json!({"key": key, "value": {"stringValue": value}})
+}
+
+fn number(key: &str, value: u32) -> Value {
+    json!({"key": key, "value": {"intValue": value.to_string()}})
+}

@@ -1,0 +1,195 @@
+//! Whose turn is next.
+//!
+//! Between payers it is start-time fair queueing: the one that has had the least time goes first.
+//! Within a payer, tasks that have been quiet alternate with those that have not, as FQ-CoDel's new
+//! and old flows do. So a cancel waits for neither another tenant's flood nor its own tenant's.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use crate::Payer;
+
+/// Strangers get a quarter of one thread, however many are idle. They pause once they are this far ahead.
+const STRANGERS_PRICE: u32 = 4;
+const STRANGERS_BURST_MAX: Duration = Duration::from_millis(20);
+
+/// A payer is behind once its tasks have waited this long on average, for that long.
+const DELAY_MAX: Duration = Duration::from_millis(40);
+const LATE_FOR_MAX: Duration = Duration::from_millis(250);
+
+const ACCOUNTS_KEPT_MIN: usize = 256;
+
+pub(super) struct FairQueue<T> {
+    accounts: FxHashMap<Payer, Account<T>>,
+    /// Those with a task that may run, by virtual time.
+    backlogged: BTreeSet<(Duration, Payer)>,
+    /// The virtual time at which the latest turn began.
+    clock: Duration,
+    accounts_after_sweep: usize,
+    strangers_paid_until: Duration,
+    are_strangers_paused: bool,
+}
+
+struct Account<T> {
+    virtual_time: Duration,
+    /// The quiet tasks and the busy ones, each with when it became ready.
+    lists: [VecDeque<(Duration, T)>; 2],
+    last_list: usize,
+    /// A moving average.
+    delay: Duration,
+    late_since: Option<Duration>,
+}
+
+impl<T> FairQueue<T> {
+    pub(super) fn new() -> Self {
+        Self {
+            accounts: FxHashMap::default(),
+            backlogged: BTreeSet::new(),
+            clock: Duration::ZERO,
+            accounts_after_sweep: 0,
+            strangers_paid_until: Duration::ZERO,
+            are_strangers_paused: false,
+        }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.backlogged.is_empty()
+    }
+
+    pub(super) fn push(&mut self, now: Duration, payer: Payer, was_quiet: bool, task: T) {
+        self.sweep();
+        let account = self.accounts.entry(payer).or_insert_with(Account::new);
+        if account.is_empty() && !(payer == Payer::Strangers && self.are_strangers_paused) {
+            // Time that was not used is not saved up.
+            account.virtual_time = account.virtual_time.max(self.clock);
+            self.backlogged.insert((account.virtual_time, payer));
+        }
+        account.lists[usize::from(!was_quiet)].push_back((now, task));
+    }
+
+    pub(super) fn pop(&mut self, now: Duration) -> Option<(Payer, T)> {
+        let &(virtual_time, payer) = self.backlogged.first()?;
+        self.clock = self.clock.max(virtual_time);
+        let account = self.accounts.get_mut(&payer).expect("a backlogged payer has an account");
+        let task = account.pop(now).expect("a backlogged payer has a task");
+        if account.is_empty() {
+            self.backlogged.pop_first();
+        }
+        Some((payer, task))
+    }
+
+    /// If it returns a time, call [`FairQueue::resume_strangers`] after that long.
+    pub(super) fn charge(
+        &mut self,
+        now: Duration,
+        payer: Payer,
+        cost: Duration,
+    ) -> Option<Duration> {
+        let account = self.accounts.get_mut(&payer)?;
+        let was_backlogged = self.backlogged.remove(&(account.virtual_time, payer));
+        account.virtual_time += cost;
+        if payer == Payer::Strangers {
+            self.strangers_paid_until = self.strangers_paid_until.max(now) + STRANGERS_PRICE * cost;
+            let ahead = self.strangers_paid_until - now;
+            if ahead > STRANGERS_BURST_MAX && !self.are_strangers_paused {
+                self.are_strangers_paused = true;
+                return Some(ahead - STRANGERS_BURST_MAX / 2);
+            }
+        }
+        if was_backlogged {
+            self.backlogged.insert((account.virtual_time, payer));
+        }
+        None
+    }
+
+    pub(super) fn resume_strangers(&mut self) {
+        self.are_strangers_paused = false;
+        if let Some(account) = self.accounts.get_mut(&Payer::Strangers).filter(|it| !it.is_empty())
+        {
+            account.virtual_time = account.virtual_time.max(self.clock);
+            self.backlogged.insert((account.virtual_time, Payer::Strangers));
+        }
+    }
+
+    pub(super) fn is_behind(&self, now: Duration, payer: Payer) -> bool {
+        let late_since = self.accounts.get(&payer).and_then(|account| account.late_since);
+        late_since.is_some_and(|since| now > since + LATE_FOR_MAX)
+    }
+
+    /// Forgets idle tenants whenever the table has doubled.
+    fn sweep(&mut self) {
+        if self.accounts.len() > 2 * self.accounts_after_sweep + ACCOUNTS_KEPT_MIN {
+            let is_keyless = |payer: &Payer| !matches!(payer, Payer::Tenant(_));
+            self.accounts.retain(|payer, account| is_keyless(payer) || !account.is_empty());
+            self.accounts_after_sweep = self.accounts.len();
+        }
+    }
+}
+
+impl<T> Account<T> {
+    fn new() -> Self {
+        let (virtual_time, lists, last_list, delay, late_since) = Default::default();
+        Self { virtual_time, lists, last_list, delay, late_since }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.lists.iter().all(VecDeque::is_empty)
+    }
+
+    fn pop(&mut self, now: Duration) -> Option<T> {
+        if !self.lists[1 - self.last_list].is_empty() {
+            self.last_list = 1 - self.last_list;
+        }
+        let (since, task) = self.lists[self.last_list].pop_front()?;
+        // One long stall counts for little. Turns must keep coming late.
+        self.delay = (7 * self.delay + now.saturating_sub(since).min(2 * DELAY_MAX)) / 8;
+        self.late_since = (self.delay > DELAY_MAX).then(|| self.late_since.unwrap_or(now));
+        Some(task)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::Tenant;
+
+    use super::*;
+
+    const HOG: Payer = Payer::Tenant(Tenant([1; 16]));
+    const BYSTANDER: Payer = Payer::Tenant(Tenant([2; 16]));
+    const TURN: Duration = Duration::from_millis(1);
+
+    /// Runs a thousand tasks of `payer` that are always ready, for a second. Returns their turns.
+    fn flood(queue: &mut FairQueue<&'static str>, payer: Payer) -> u32 {
+        (0..1000).for_each(|_| queue.push(Duration::ZERO, payer, false, "flood"));
+        let (mut turns, mut resume_at) = (0, None);
+        for now in (0..1000).map(|turn| turn * TURN) {
+            if resume_at.take_if(|at| *at <= now).is_some() {
+                queue.resume_strangers();
+            }
+            if let Some((payer, task)) = queue.pop(now) {
+                resume_at = queue.charge(now, payer, TURN).map(|pause| now + pause);
+                queue.push(now, payer, false, task);
+                turns += 1;
+            }
+        }
+        turns
+    }
+
+    #[test]
+    fn a_flood_delays_neither_another_tenant_nor_its_own_quiet_connections() {
+        let (mut queue, now) = (FairQueue::new(), 1000 * TURN);
+        assert_eq!(flood(&mut queue, HOG), 1000);
+        queue.push(now, HOG, true, "quiet");
+        queue.push(now, BYSTANDER, false, "bystander");
+        assert!(queue.is_behind(now, HOG) && !queue.is_behind(now, BYSTANDER));
+        assert_eq!(queue.pop(now), Some((BYSTANDER, "bystander")));
+        assert_eq!(queue.pop(now), Some((HOG, "quiet")));
+    }
+
+    #[test]
+    fn strangers_get_a_quarter_of_a_thread() {
+        assert!((245..=260).contains(&flood(&mut FairQueue::new(), Payer::Strangers)));
+    }
+}

@@ -1,0 +1,205 @@
+//! Runs connections in short turns, fairly, on as few threads as will do.
+//!
+//! Tokio watches the sockets and timers, on the thread that also has the links to the workers. While
+//! connections take little time, they run there too, and a token wakes nobody. Past that they move
+//! to helper threads, and one more helper is woken whenever work has been waiting for a millisecond.
+//!
+//! Tokio's own scheduler is first come, first served, so a client could buy time with connections.
+
+mod fair_queue;
+mod task;
+
+use std::cell::Cell;
+use std::io;
+use std::num::NonZero;
+use std::sync::Arc;
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Mutex, MutexGuard};
+use tokio::runtime::Handle;
+use tokio::sync::Notify;
+use tokio::task::{coop, yield_now};
+
+use self::fair_queue::FairQueue;
+pub(crate) use self::task::Task;
+use crate::Payer;
+
+/// A task should return once it has run for this long: see [`is_turn_over`].
+const TURN: Duration = Duration::from_micros(500);
+const NEWCOMERS_TURN: Duration = Duration::from_micros(100);
+
+/// A longer turn was probably preempted, which is not its payer's doing.
+const CHARGE_MAX: Duration = Duration::from_millis(2);
+
+/// How long the links wait for connections, and connections for one more helper. A wake-up costs
+/// about 3% of this.
+const SLICE: Duration = Duration::from_millis(1);
+
+/// Connections that take more than this part of a thread leave the links' thread.
+const LIGHT_LOAD_MAX: f32 = 0.35;
+const LOAD_WINDOW: Duration = Duration::from_millis(100);
+
+thread_local! {
+    static TURN_ENDS_AT: Cell<Option<Instant>> = const { Cell::new(None) };
+}
+
+/// Whether the running task should wake itself and return.
+pub(crate) fn is_turn_over() -> bool {
+    TURN_ENDS_AT.get().is_some_and(|end| Instant::now() >= end)
+}
+
+pub(crate) struct Scheduler {
+    state: Mutex<State>,
+    started: Instant,
+    has_helpers: bool,
+    /// Wakes the task that takes turns on the links' thread.
+    home: Notify,
+}
+
+struct State {
+    queue: FairQueue<Arc<Task>>,
+    /// Threads that will look at the queue before they sleep.
+    awake: usize,
+    is_home_awake: bool,
+    /// A stack, so that the same few stay warm.
+    asleep: Vec<Thread>,
+    /// Since the queue was last empty, or a helper was last woken.
+    waiting_since: Duration,
+    window_began: Duration,
+    busy_in_window: Duration,
+    is_light: bool,
+}
+
+impl Scheduler {
+    /// `threads` counts this one.
+    pub(crate) fn start(threads: NonZero<usize>) -> io::Result<Arc<Self>> {
+        let state = State {
+            queue: FairQueue::new(),
+            awake: 0,
+            is_home_awake: false,
+            asleep: Vec::new(),
+            waiting_since: Duration::ZERO,
+            window_began: Duration::ZERO,
+            busy_in_window: Duration::ZERO,
+            is_light: true,
+        };
+        let scheduler = Arc::new(Self {
+            state: Mutex::new(state),
+            started: Instant::now(),
+            has_helpers: threads.get() > 1,
+            home: Notify::new(),
+        });
+        for _ in 1..threads.get() {
+            let (scheduler, runtime) = (scheduler.clone(), Handle::current());
+            thread::Builder::new().name("connections".into()).spawn(move || {
+                let _in_runtime = runtime.enter();
+                scheduler.help();
+            })?;
+        }
+        tokio::spawn(coop::unconstrained(scheduler.clone().run_at_home()));
+        Ok(scheduler)
+    }
+
+    /// Whether this payer's connections have been waiting too long for their turns.
+    pub(crate) fn is_behind(&self, payer: Payer) -> bool {
+        self.state.lock().queue.is_behind(self.now(), payer)
+    }
+
+    fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    fn enqueue(&self, now: Duration, payer: Payer, was_quiet: bool, task: Arc<Task>) {
+        let state = &mut *self.state.lock();
+        if state.queue.is_empty() {
+            state.waiting_since = now;
+        }
+        state.queue.push(now, payer, was_quiet, task);
+        self.wake_thread(state, now);
+    }
+
+    /// Wakes a thread if none is awake, or if those that are cannot keep up.
+    fn wake_thread(&self, state: &mut State, now: Duration) {
+        if state.queue.is_empty() || (state.awake > 0 && now < state.waiting_since + SLICE) {
+            return;
+        }
+        state.waiting_since = now;
+        if state.is_light && !state.is_home_awake {
+            (state.is_home_awake, state.awake) = (true, state.awake + 1);
+            self.home.notify_one();
+        } else if let Some(helper) = state.asleep.pop() {
+            state.awake += 1;
+            helper.unpark();
+        }
+    }
+
+    async fn run_at_home(self: Arc<Self>) {
+        loop {
+            self.home.notified().await;
+            while self.run_slice() {
+                yield_now().await;
+            }
+        }
+    }
+
+    /// Returns whether there is more to do on this thread.
+    fn run_slice(self: &Arc<Self>) -> bool {
+        let (mut state, mut now) = (self.state.lock(), self.now());
+        let until = now + SLICE;
+        while state.is_light && !state.queue.is_empty() {
+            if now >= until {
+                return true;
+            }
+            now = self.take_turn(&mut state, now);
+        }
+        (state.is_home_awake, state.awake) = (false, state.awake - 1);
+        self.wake_thread(&mut state, now);
+        false
+    }
+
+    fn help(self: &Arc<Self>) {
+        let (me, mut state) = (thread::current(), self.state.lock());
+        state.awake += 1;
+        loop {
+            let mut now = self.now();
+            while !state.queue.is_empty() {
+                now = self.take_turn(&mut state, now);
+            }
+            state.awake -= 1;
+            state.asleep.push(me.clone());
+            while state.asleep.iter().any(|helper| helper.id() == me.id()) {
+                MutexGuard::unlocked(&mut state, thread::park);
+            }
+        }
+    }
+
+    /// Runs the next task, and returns the time.
+    fn take_turn(self: &Arc<Self>, state: &mut MutexGuard<'_, State>, began: Duration) -> Duration {
+        let Some((payer, task)) = state.queue.pop(began) else { return began };
+        let turn = if payer == Payer::Newcomers { NEWCOMERS_TURN } else { TURN };
+        TURN_ENDS_AT.set(Some(self.started + began + turn));
+        let now = MutexGuard::unlocked(state, || task.run());
+
+        let cost = (now - began).min(CHARGE_MAX);
+        if let Some(pause) = state.queue.charge(now, payer, cost) {
+            tokio::spawn(self.clone().resume_strangers(pause));
+        }
+        state.busy_in_window += cost;
+        let window = now.saturating_sub(state.window_began);
+        if window >= LOAD_WINDOW {
+            let load = state.busy_in_window.div_duration_f32(window);
+            state.is_light = load <= LIGHT_LOAD_MAX || !self.has_helpers;
+            (state.window_began, state.busy_in_window) = (now, Duration::ZERO);
+        }
+        self.wake_thread(state, now);
+        now
+    }
+
+    async fn resume_strangers(self: Arc<Self>, pause: Duration) {
+        tokio::time::sleep(pause).await;
+        let (state, now) = (&mut *self.state.lock(), self.now());
+        state.queue.resume_strangers();
+        self.wake_thread(state, now);
+    }
+}

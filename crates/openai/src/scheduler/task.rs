@@ -1,0 +1,132 @@
+//! A future, and who pays for its turns.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Wake, Waker};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use super::Scheduler;
+use crate::Payer;
+
+/// A task that has not run for this long is quiet.
+const QUIET_AFTER: Duration = Duration::from_millis(10);
+
+/// Enough for a TLS handshake and a request's head.
+const NEWCOMERS_TURNS_MAX: u32 = 16;
+
+type BoxFuture = Pin<Box<dyn Future<Output = ()> + Send>>;
+
+pub(crate) struct Task {
+    scheduler: Arc<Scheduler>,
+    status: Mutex<Status>,
+    future: Mutex<Option<BoxFuture>>,
+}
+
+struct Status {
+    state: State,
+    payer: Payer,
+    turns: u32,
+    ran_at: Duration,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    Asleep,
+    Queued,
+    Running { was_woken: bool },
+    Ended,
+}
+
+impl Task {
+    /// It does nothing until it is started.
+    pub(crate) fn new(scheduler: Arc<Scheduler>, payer: Payer) -> Arc<Self> {
+        let status = Status { state: State::Asleep, payer, turns: 0, ran_at: Duration::ZERO };
+        Arc::new(Self { scheduler, status: Mutex::new(status), future: Mutex::new(None) })
+    }
+
+    pub(crate) fn start(self: &Arc<Self>, future: impl Future + Send + 'static) {
+        *self.future.lock() = Some(Box::pin(async move { drop(future.await) }));
+        if self.status.lock().state == State::Ended {
+            return self.abort();
+        }
+        self.wake_by_ref();
+    }
+
+    /// Starts another task, with the same payer.
+    pub(crate) fn spawn(&self, future: impl Future + Send + 'static) {
+        Self::new(self.scheduler.clone(), self.payer()).start(future);
+    }
+
+    pub(crate) fn payer(&self) -> Payer {
+        self.status.lock().payer
+    }
+
+    pub(crate) fn set_payer(&self, payer: Payer) {
+        self.status.lock().payer = payer;
+    }
+
+    pub(crate) fn is_behind(&self) -> bool {
+        self.scheduler.is_behind(self.payer())
+    }
+
+    /// Drops the future now, or at the end of its turn if it is running.
+    pub(crate) fn abort(&self) {
+        let state = std::mem::replace(&mut self.status.lock().state, State::Ended);
+        if !matches!(state, State::Running { .. }) {
+            *self.future.lock() = None;
+        }
+    }
+
+    /// Gives it a turn, and returns the time afterwards.
+    pub(super) fn run(self: Arc<Self>) -> Duration {
+        match &mut self.status.lock().state {
+            State::Ended => return self.scheduler.now(),
+            state => *state = State::Running { was_woken: false },
+        }
+        let waker = Waker::from(self.clone());
+        let poll = |future: &mut BoxFuture| future.as_mut().poll(&mut Context::from_waker(&waker));
+        let has_ended = self.future.lock().as_mut().is_some_and(|future| poll(future).is_ready());
+
+        let (mut status, now) = (self.status.lock(), self.scheduler.now());
+        (status.ran_at, status.turns) = (now, status.turns.saturating_add(1));
+        if status.payer == Payer::Newcomers && status.turns >= NEWCOMERS_TURNS_MAX {
+            status.payer = Payer::Strangers;
+        }
+        match status.state {
+            State::Running { was_woken: false } if !has_ended => status.state = State::Asleep,
+            State::Running { was_woken: true } if !has_ended => {
+                status.state = State::Queued;
+                self.scheduler.enqueue(now, status.payer, false, self.clone());
+            }
+            _ => {
+                status.state = State::Ended;
+                drop(status);
+                *self.future.lock() = None;
+            }
+        }
+        now
+    }
+}
+
+impl Wake for Task {
+    fn wake(self: Arc<Self>) {
+        self.wake_by_ref();
+    }
+
+    fn wake_by_ref(self: &Arc<Self>) {
+        let mut status = self.status.lock();
+        match status.state {
+            State::Asleep => {
+                status.state = State::Queued;
+                let (now, payer) = (self.scheduler.now(), status.payer);
+                let was_quiet = status.turns == 0 || now >= status.ran_at + QUIET_AFTER;
+                drop(status);
+                self.scheduler.enqueue(now, payer, was_quiet, self.clone());
+            }
+            State::Running { .. } => status.state = State::Running { was_woken: true },
+            State::Queued | State::Ended => {}
+        }
+    }
+}
