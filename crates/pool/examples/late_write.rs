@@ -59,5 +59,5 @@ fn main() {
 
     let live = pool.accept(transfer, nic.close(bob));
     println!("Bob's page holds {:?}", nic.memory[live.pages()[0].id.0 as usize]);
-    pool.free(live);
+    pool.release(live);
 }

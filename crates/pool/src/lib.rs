@@ -4,6 +4,7 @@
 //! never touches a page's bytes. Start with [`Pool`].
 
 mod lifecycle;
+mod lru;
 mod ticket;
 
 pub use lifecycle::{Counts, Live, Pool, Proof, Transfer};

@@ -1,22 +1,26 @@
 //! The life of a page.
 //!
 //! ```text
-//!              open               accept(Proof)
-//!     free ──────────▶ receiving ───────────────▶ live ──┐
-//!     ▲  ▲                 │                             │
-//!     │  │                 │ cancel                      │ free
-//!     │  │ reclaim(Proof)  ▼                             │
-//!     │  └──────────── quarantined                       │
-//!     └──────────────────────────────────────────────────┘
+//!       ┌────────────────────── grow ───────────────────────┐
+//!       │      open               accept(Proof)             ▼    last release, if kept
+//!     free ──────────▶ receiving ───────────────────────▶ live ───────────────────────▶ cached
+//!     ▲  ▲                 │                              │  ▲                           │  │
+//!     │  │                 │ cancel          last release │  └─────────── pin ───────────┘  │
+//!     │  │ reclaim(Proof)  ▼                              │                                 │
+//!     │  └──────────── quarantined                        │                 evict, discard  │
+//!     └───────────────────────────────────────────────────┴─────────────────────────────────┘
 //! ```
 //!
 //! A remote machine can write a page while it is receiving or quarantined. Both ways out of those
-//! states take a [`Proof`], and every way back to free advances the page's generation.
+//! states take a [`Proof`]. Whatever uses a page's bytes on this machine holds a pin, in a [`Live`],
+//! and a page is live for as long as it has one. Every way back to free advances its generation, so
+//! a [`Page`] without a pin is a weak reference: [`Pool::pin`] fails once it has been reused.
 
 use std::collections::BTreeMap;
 
 use serde::Serialize;
 
+use crate::lru::Lru;
 use crate::{Generation, Incarnation, Key, Page, PageId, Ticket};
 
 /// A fixed number of pages, each in exactly one state.
@@ -40,17 +44,27 @@ use crate::{Generation, Incarnation, Key, Page, PageId, Ticket};
 /// # use baton_pool::{Incarnation, Key, Pool};
 /// # let mut pool = Pool::new(Incarnation(1), 4);
 /// let transfer = pool.open(Key([7; 16]), 4).unwrap();
-/// pool.free(transfer);
+/// pool.release(transfer);
 /// ```
 #[derive(Debug)]
 pub struct Pool {
     incarnation: Incarnation,
-    generations: Vec<Generation>,
+    /// Grows as pages are first used, so that a large pool costs nothing until it fills.
+    slots: Vec<Slot>,
     /// A stack: the page freed last goes out first. Instant reuse is the dangerous case, so it had
     /// better be the everyday one.
     free: Vec<PageId>,
+    cached: Lru,
     quarantine: BTreeMap<Key, Vec<Page>>,
     counts: Counts,
+}
+
+/// A page is live if it has pins, and cached if it has none and is kept.
+#[derive(Debug)]
+struct Slot {
+    generation: Generation,
+    pins: u32,
+    is_kept: bool,
 }
 
 /// How many pages are in each state. They always add up to the pool's size.
@@ -59,6 +73,7 @@ pub struct Counts {
     pub free: usize,
     pub receiving: usize,
     pub live: usize,
+    pub cached: usize,
     pub quarantined: usize,
 }
 
@@ -69,9 +84,10 @@ pub struct Transfer {
     ticket: Ticket,
 }
 
-/// Pages that only this machine can write.
-#[derive(Debug)]
-#[must_use = "live pages go back to the pool only through `Pool::free`"]
+/// A pin on each of some pages, which no remote machine can write. It is not `Clone`: giving it back
+/// ends the right to use them.
+#[derive(Debug, Default)]
+#[must_use = "pins go back to the pool only through `Pool::release`"]
 pub struct Live {
     pages: Vec<Page>,
 }
@@ -98,20 +114,21 @@ impl Pool {
     pub fn new(incarnation: Incarnation, pages: u32) -> Self {
         Self {
             incarnation,
-            generations: vec![Generation(0); pages as usize],
-            free: (0..pages).rev().map(PageId).collect(),
+            slots: Vec::new(),
+            free: Vec::new(),
+            cached: Lru::new(),
             quarantine: BTreeMap::new(),
             counts: Counts { free: pages as usize, ..Counts::default() },
         }
     }
 
-    /// free → receiving, if there are enough pages. `key` must never have been used before.
+    /// free → receiving, if enough pages are available. `key` must never have been used before.
     pub fn open(&mut self, key: Key, pages: usize) -> Option<Transfer> {
         assert!(pages > 0, "a ticket names at least one page");
-        if pages > self.free.len() {
+        if pages > self.available() {
             return None;
         }
-        let pages: Vec<Page> = (0..pages).map_while(|_| self.take()).collect();
+        let pages: Vec<Page> = (0..pages).map(|_| self.take()).collect();
         self.counts.receiving += pages.len();
         let ticket = Ticket { incarnation: self.incarnation, key, pages };
         Some(Transfer { ticket })
@@ -122,6 +139,7 @@ impl Pool {
         assert_eq!(transfer.ticket.incarnation, self.incarnation, "another pool's transfer");
         assert_eq!(transfer.ticket.key, key, "another ticket's proof");
         let pages = transfer.ticket.pages;
+        pages.iter().for_each(|&page| self.slot(page).pins = 1);
         self.counts.receiving -= pages.len();
         self.counts.live += pages.len();
         Live { pages }
@@ -142,22 +160,80 @@ impl Pool {
     pub fn reclaim(&mut self, Proof(key): Proof) -> usize {
         let pages = self.quarantine.remove(&key).unwrap_or_default();
         self.counts.quarantined -= pages.len();
-        self.give_back(&pages);
+        pages.iter().rev().for_each(|&page| self.give_back(page));
         pages.len()
     }
 
     /// free → live, for a page that no ticket will ever name.
     pub fn grow(&mut self, live: &mut Live) -> Option<Page> {
-        let page = self.take()?;
+        let page = (self.available() > 0).then(|| self.take())?;
+        self.slot(page).pins = 1;
         self.counts.live += 1;
         live.pages.push(page);
         Some(page)
     }
 
-    /// live → free.
-    pub fn free(&mut self, live: Live) {
-        self.counts.live -= live.pages.len();
-        self.give_back(&live.pages);
+    /// cached → live, or one more pin on a live page. False if the page is neither.
+    #[must_use]
+    pub fn pin(&mut self, live: &mut Live, page: Page) -> bool {
+        let Some(pins) = self.pins(page) else { return false };
+        if pins == 0 {
+            self.cached.remove(page.id);
+            self.counts.cached -= 1;
+            self.counts.live += 1;
+        }
+        self.slot(page).pins += 1;
+        live.pages.push(page);
+        true
+    }
+
+    /// live → cached or free, for the pages that have no other pin. The last page goes first, so
+    /// that a prefix is evicted after everything that depends on it.
+    pub fn release(&mut self, live: Live) {
+        for &page in live.pages.iter().rev() {
+            let slot = self.slot(page);
+            slot.pins -= 1;
+            if slot.pins > 0 {
+                continue;
+            } else if slot.is_kept {
+                self.cached.push(page.id);
+                self.counts.cached += 1;
+            } else {
+                self.give_back(page);
+            }
+            self.counts.live -= 1;
+        }
+    }
+
+    /// A live page is to be cached when its last pin goes.
+    pub fn keep(&mut self, page: Page) {
+        assert!(self.slot(page).pins > 0, "only a live page can be kept");
+        self.slot(page).is_kept = true;
+    }
+
+    /// cached → free. A live page will go that way with its last pin.
+    pub fn discard(&mut self, page: Page) {
+        let Some(pins) = self.pins(page) else { return };
+        self.slot(page).is_kept = false;
+        if pins == 0 {
+            self.cached.remove(page.id);
+            self.counts.cached -= 1;
+            self.give_back(page);
+        }
+    }
+
+    /// cached → free, for the page that was released longest ago.
+    pub fn evict(&mut self) {
+        if let Some(id) = self.cached.oldest() {
+            self.discard(Page { id, generation: self.generation(id) });
+        }
+    }
+
+    /// How many pins a page has, if it is live or cached.
+    pub fn pins(&self, page: Page) -> Option<u32> {
+        let slot = self.slots.get(page.id.0 as usize)?;
+        let is_held = slot.pins > 0 || slot.is_kept;
+        (is_held && slot.generation == page.generation).then_some(slot.pins)
     }
 
     pub fn incarnation(&self) -> Incarnation {
@@ -165,7 +241,12 @@ impl Pool {
     }
 
     pub fn size(&self) -> usize {
-        self.generations.len()
+        self.available() + self.counts.receiving + self.counts.live + self.counts.quarantined
+    }
+
+    /// How many pages could be opened or grown. Cached ones are evicted for that.
+    pub fn available(&self) -> usize {
+        self.counts.free + self.counts.cached
     }
 
     pub fn counts(&self) -> Counts {
@@ -173,7 +254,7 @@ impl Pool {
     }
 
     pub fn generation(&self, page: PageId) -> Generation {
-        self.generations[page.0 as usize]
+        self.slots.get(page.0 as usize).map_or(Generation(0), |slot| slot.generation)
     }
 
     /// The pages that are waiting for proof about `key`.
@@ -181,20 +262,28 @@ impl Pool {
         self.quarantine.get(&key).map_or(&[], Vec::as_slice)
     }
 
-    fn take(&mut self) -> Option<Page> {
-        let id = self.free.pop()?;
-        self.counts.free -= 1;
-        Some(Page { id, generation: self.generation(id) })
+    fn slot(&mut self, page: Page) -> &mut Slot {
+        let slot = &mut self.slots[page.id.0 as usize];
+        assert_eq!(slot.generation, page.generation, "a page was used after it was freed");
+        slot
     }
 
-    fn give_back(&mut self, pages: &[Page]) {
-        for page in pages.iter().rev() {
-            let generation = &mut self.generations[page.id.0 as usize];
-            assert_eq!(*generation, page.generation, "a page was freed twice");
-            generation.0 += 1;
-            self.free.push(page.id);
+    fn take(&mut self) -> Page {
+        if self.counts.free == 0 {
+            self.evict();
         }
-        self.counts.free += pages.len();
+        self.counts.free -= 1;
+        let id = self.free.pop().unwrap_or_else(|| {
+            self.slots.push(Slot { generation: Generation(0), pins: 0, is_kept: false });
+            PageId(self.slots.len() as u32 - 1)
+        });
+        Page { id, generation: self.generation(id) }
+    }
+
+    fn give_back(&mut self, page: Page) {
+        self.slot(page).generation.0 += 1;
+        self.free.push(page.id);
+        self.counts.free += 1;
     }
 }
 
@@ -207,5 +296,14 @@ impl Transfer {
 impl Live {
     pub fn pages(&self) -> &[Page] {
         &self.pages
+    }
+
+    pub fn append(&mut self, mut other: Self) {
+        self.pages.append(&mut other.pages);
+    }
+
+    /// Takes the pins from `position` on.
+    pub fn split_off(&mut self, position: usize) -> Self {
+        Self { pages: self.pages.split_off(position) }
     }
 }

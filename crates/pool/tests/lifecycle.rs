@@ -1,4 +1,4 @@
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use baton_pool::{Counts, Generation, Incarnation, Key, Live, Page, Pool, Proof, Transfer};
 use proptest::prelude::*;
@@ -52,15 +52,51 @@ fn one_tickets_proof_does_not_open_another() {
     let _ = pool.accept(transfer, Proof::closed_by_nic(Key([2; 16])));
 }
 
+/// Fills the pool with kept pages, which one holder has pinned.
+fn kept(pool: &mut Pool) -> Live {
+    let mut live = Live::default();
+    while let Some(page) = pool.grow(&mut live) {
+        pool.keep(page);
+    }
+    live
+}
+
+#[test]
+fn a_page_is_not_evicted_while_anyone_has_it_pinned() {
+    let (mut pool, mut sender) = (pool(), Live::default());
+    let owner = kept(&mut pool);
+    let page = owner.pages()[0];
+    assert!(pool.pin(&mut sender, page));
+    pool.release(owner);
+    assert!(pool.open(Key([1; 16]), PAGES).is_none());
+
+    pool.release(sender);
+    assert!(pool.open(Key([1; 16]), PAGES).is_some());
+    assert!(!pool.pin(&mut Live::default(), page));
+}
+
+#[test]
+fn a_sequence_is_evicted_from_its_end() {
+    let mut pool = pool();
+    let live = kept(&mut pool);
+    let pages = live.pages().to_vec();
+    pool.release(live);
+    pool.evict();
+    let pins: Vec<_> = pages.iter().map(|&page| pool.pins(page)).collect();
+    assert_eq!(pins, [Some(0), Some(0), Some(0), None]);
+}
+
 proptest! {
     #[test]
-    fn no_page_has_two_owners_or_goes_missing(steps in prop::collection::vec((0..6, 0..PAGES), 0..200)) {
+    fn no_page_is_in_two_states_or_goes_missing(steps in prop::collection::vec((0..10, 0..PAGES), 0..200)) {
         let mut pool = pool();
         let (mut receiving, mut live) = (Vec::<Transfer>::new(), Vec::<Live>::new());
         let mut quarantined: Vec<Key> = Vec::new();
-        let mut ever_issued = HashSet::new();
+        let (mut ever_issued, mut kept) = (BTreeSet::<Page>::new(), HashSet::new());
 
         for (serial, (operation, pick)) in steps.into_iter().enumerate() {
+            // It may be in any state, or long gone.
+            let any_page = ever_issued.iter().cycle().nth(serial + pick).copied();
             match operation {
                 0 => if let Some(transfer) = pool.open(Key([serial as u8; 16]), pick + 1) {
                     prop_assert!(transfer.ticket().pages.iter().all(|page| ever_issued.insert(*page)));
@@ -80,20 +116,40 @@ proptest! {
                 4 if pick < live.len() => {
                     prop_assert!(pool.grow(&mut live[pick]).is_none_or(|page| ever_issued.insert(page)));
                 }
-                5 if pick < live.len() => pool.free(live.swap_remove(pick)),
+                5 if pick < live.len() => pool.release(live.swap_remove(pick)),
+                6 if pick < live.len() => for &page in live[pick].pages() {
+                    pool.keep(page);
+                    kept.insert(page);
+                },
+                7 => if let Some(page) = any_page {
+                    let is_held = kept.contains(&page) || live.iter().any(|it| it.pages().contains(&page));
+                    let mut pin = Live::default();
+                    prop_assert_eq!(pool.pin(&mut pin, page), is_held);
+                    live.extend(is_held.then_some(pin));
+                },
+                8 => if let Some(page) = any_page {
+                    pool.discard(page);
+                    kept.remove(&page);
+                },
+                9 => pool.evict(),
                 _ => {}
             }
 
-            let held: [Vec<&Page>; 3] = [
+            let is_current = |page: &Page| pool.generation(page.id) == page.generation;
+            kept.retain(is_current);
+            let pinned: HashSet<&Page> = live.iter().flat_map(Live::pages).collect();
+            let held: [Vec<&Page>; 4] = [
                 receiving.iter().flat_map(|transfer| &transfer.ticket().pages).collect(),
-                live.iter().flat_map(Live::pages).collect(),
+                pinned.iter().copied().collect(),
+                kept.iter().filter(|page| !pinned.contains(page)).collect(),
                 quarantined.iter().flat_map(|key| pool.quarantined(*key)).collect(),
             ];
+            prop_assert!(held.iter().flatten().all(|page| is_current(page)));
             let distinct: HashSet<_> = held.iter().flatten().map(|page| page.id).collect();
-            let [receiving, live, quarantined] = held.map(|pages| pages.len());
-            prop_assert_eq!(distinct.len(), receiving + live + quarantined);
+            let [receiving, live, cached, quarantined] = held.map(|pages| pages.len());
+            prop_assert_eq!(distinct.len(), receiving + live + cached + quarantined);
             let free = PAGES - distinct.len();
-            prop_assert_eq!(pool.counts(), Counts { free, receiving, live, quarantined });
+            prop_assert_eq!(pool.counts(), Counts { free, receiving, live, cached, quarantined });
         }
     }
 }
