@@ -39,6 +39,7 @@ spec:
           ports:
             - {name: calls, containerPort: 7000}
             - {name: admin, containerPort: 7001}
+            - {name: nic, containerPort: 7002}
           readinessProbe:
             httpGet: {path: /health, port: admin}
             periodSeconds: 2

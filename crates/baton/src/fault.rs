@@ -23,7 +23,7 @@ pub struct Args {
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     up_to: Option<Duration>,
 
-    /// Only this decode node, instead of all of them.
+    /// Only this worker, instead of all of them.
     #[arg(long, value_name = "NAME")]
     node: Option<String>,
 
@@ -35,10 +35,11 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let fleet = Fleet::attach(&args.state_dir)
         .context("no fleet is running there (start one with `baton up --faults`)")?;
-    let mut nodes = fleet.nodes_of(Role::Decode)?;
+    let mut nodes = fleet.nodes()?;
+    nodes.retain(|node| node.role != Role::Gateway);
     if let Some(name) = &args.node {
         nodes.retain(|node| node.name == *name);
-        ensure!(!nodes.is_empty(), "--node {name}: the fleet has no decode node of that name");
+        ensure!(!nodes.is_empty(), "--node {name}: the fleet has no worker of that name");
     }
     inject(&nodes, NicFault { kind: args.kind, lasts: args.duration, up_to: args.up_to })
 }

@@ -11,6 +11,7 @@ mod up;
 use std::process::ExitCode;
 
 use anyhow::Result;
+use baton_protocol::Role;
 use clap::{CommandFactory, FromArgMatches, Parser};
 
 /// Two-stage chat serving in which a late write can never land on a reused page.
@@ -33,11 +34,11 @@ enum Command {
     Sim(baton_sim::cli::Args),
     /// Run one gateway: it takes clients' requests, and sees them through.
     Gateway(node::GatewayArgs),
-    /// Run one prefill node: it turns prompts into pages.
-    Prefill(node::PrefillArgs),
-    /// Run one decode node and its NIC: it turns pages into tokens.
-    Decode(node::DecodeArgs),
-    /// Run the NIC of the decode node that starts this.
+    /// Run one worker and its NIC, for prefill: it turns prompts into pages.
+    Prefill(node::WorkerArgs),
+    /// Run one worker and its NIC, for decode: it turns pages into tokens.
+    Decode(node::WorkerArgs),
+    /// Run the NIC of the worker that starts this.
     #[command(hide = true)]
     Nic,
 }
@@ -56,8 +57,8 @@ fn run() -> Result<ExitCode> {
         Command::Up(args) => up::run(args)?,
         Command::Fault(args) => fault::run(args)?,
         Command::Gateway(args) => node::gateway(args)?,
-        Command::Prefill(args) => node::prefill(args)?,
-        Command::Decode(args) => node::decode(args)?,
+        Command::Prefill(args) => node::worker(Role::Prefill, args)?,
+        Command::Decode(args) => node::worker(Role::Decode, args)?,
         Command::Nic => node::nic()?,
         // These judge a fleet, and the exit code is their verdict.
         Command::Status(args) => return status::run(args),

@@ -6,7 +6,6 @@
 mod page;
 mod profile;
 mod reference;
-pub mod seal;
 mod token;
 
 pub use baton_protocol::{Finish, TokenId};
@@ -20,16 +19,6 @@ pub const NAME: &str = "baton-fake";
 
 /// The most tokens that a prompt and its answer may have together.
 pub const CONTEXT_TOKENS_MAX: usize = 262_144;
-
-/// What a worker with a pool of that many pages tells a gateway of itself.
-pub fn worker_info(layout: PageLayout, pages: usize) -> baton_protocol::WorkerInfo {
-    baton_protocol::WorkerInfo {
-        model: NAME.into(),
-        layout: layout.to_string().into(),
-        pool_tokens: (pages * PAGE_TOKENS) as u64,
-        capabilities: baton_protocol::Capabilities::default(),
-    }
-}
 
 /// The state before the first token.
 pub const INITIAL_STATE: u64 = 0;

@@ -33,7 +33,7 @@ impl PageLayout {
         self.page_bytes
     }
 
-    const fn slot_bytes(self) -> usize {
+    pub const fn slot_bytes(self) -> usize {
         self.page_bytes / PAGE_TOKENS
     }
 

@@ -8,8 +8,8 @@ use baton_transport::verbs::Epoch;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttemptId, BlockHash, BodyDigest, Finish, Member, NodeId, RequestKey, Sampling, Tenant,
-    TokenId, packed, peer,
+    AttemptId, BLOCK_TOKENS, BlockHash, BodyDigest, Finish, Member, NodeId, RequestKey, Sampling,
+    Tenant, TokenId, packed, peer,
 };
 
 /// From a gateway.
@@ -190,6 +190,16 @@ pub struct Destination {
     pub nic: Arc<str>,
     pub epoch: Epoch,
     pub ticket: Ticket,
+    /// The receiver has this many of the sequence's first pages already. The ticket is for the rest.
+    pub held_pages: u32,
+}
+
+impl Destination {
+    /// Whether it has a page for each block of such a sequence that is not held, and at least one.
+    pub fn is_for(&self, tokens: usize, blocks: &[BlockHash]) -> bool {
+        let (held, wanted) = (self.held_pages as usize, self.ticket.pages.len());
+        blocks.len() == tokens.div_ceil(BLOCK_TOKENS) && wanted > 0 && held + wanted == blocks.len()
+    }
 }
 
 /// A worker that is short of room refuses the lowest first.

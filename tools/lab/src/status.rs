@@ -202,7 +202,7 @@ impl fmt::Display for FleetStatus {
 
 impl FleetStatus {
     fn print_nodes(&self, out: &mut fmt::Formatter<'_>, width: usize) -> fmt::Result {
-        const STATES: [&str; 6] = ["free", "receiving", "live", "pinned", "cached", "quarantined"];
+        const STATES: [&str; 5] = ["free", "receiving", "live", "cached", "quarantined"];
         write!(out, "{:width$}  health     requests", "node")?;
         STATES.iter().try_for_each(|state| write!(out, "{state:>12}"))?;
         for node in &self.nodes {

@@ -26,7 +26,7 @@ pub(crate) struct Fault {
 
 #[derive(Clone, Debug)]
 pub(crate) enum Harm {
-    /// A node is restarted at the end, and a NIC by its decode.
+    /// A node is restarted at the end, and a NIC by its worker.
     Kill(ProcessId),
     Freeze(ProcessId),
     /// Stopped politely, and restarted at the end whether it has finished or not.
@@ -73,9 +73,9 @@ pub(crate) enum Operation {
     ReadMembers(ProcessId),
     /// A node has drained, and said its last words.
     Exit(Life),
-    /// A NIC that its decode has killed is gone at last.
+    /// A NIC that its worker has killed is gone at last.
     Reap {
-        decode: Life,
+        worker: Life,
         nic: ProcessId,
     },
 }
@@ -122,9 +122,9 @@ impl World {
             Operation::Exit(life) if life == self.network.life(life.process) => {
                 self.kill(life.process);
             }
-            Operation::Reap { decode, nic } if decode == self.network.life(decode.process) => {
+            Operation::Reap { worker, nic } if worker == self.network.life(worker.process) => {
                 self.kill(nic);
-                self.network.post(decode.process, Duration::ZERO, Input::NicExited);
+                self.network.post(worker.process, Duration::ZERO, Input::NicExited);
             }
             Operation::Exit(_) | Operation::Reap { .. } => {}
         }

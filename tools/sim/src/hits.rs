@@ -9,7 +9,10 @@ pub struct Hits {
     pub tickets_quarantined: u64,
     pub stale_writes_refused: u64,
     pub streams_moved: u64,
-    pub streams_evicted: u64,
+    pub streams_preempted: u64,
+    pub streams_migrated: u64,
+    pub streams_adopted: u64,
+    pub pages_reused: u64,
     pub nic_restarts: u64,
     pub seal_failures: u64,
     /// The network's counts.
@@ -22,7 +25,10 @@ impl AddAssign for Hits {
         self.tickets_quarantined += other.tickets_quarantined;
         self.stale_writes_refused += other.stale_writes_refused;
         self.streams_moved += other.streams_moved;
-        self.streams_evicted += other.streams_evicted;
+        self.streams_preempted += other.streams_preempted;
+        self.streams_migrated += other.streams_migrated;
+        self.streams_adopted += other.streams_adopted;
+        self.pages_reused += other.pages_reused;
         self.nic_restarts += other.nic_restarts;
         self.seal_failures += other.seal_failures;
         self.frames_damaged += other.frames_damaged;
@@ -34,12 +40,16 @@ impl fmt::Display for Hits {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             formatter,
-            "{} tickets quarantined, {} stale writes refused, {} streams moved, {} evicted, \
+            "{} tickets quarantined, {} stale writes refused, {} streams moved, {} preempted, \
+             {} migrated, {} adopted, {} pages reused, \
              {} NICs replaced, {} seal failures, {} frames damaged, {} bits of pages flipped",
             self.tickets_quarantined,
             self.stale_writes_refused,
             self.streams_moved,
-            self.streams_evicted,
+            self.streams_preempted,
+            self.streams_migrated,
+            self.streams_adopted,
+            self.pages_reused,
             self.nic_restarts,
             self.seal_failures,
             self.frames_damaged,

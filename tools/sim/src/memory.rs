@@ -1,5 +1,6 @@
 //! A pool's memory that knows who may touch each page, and crashes the run if anyone else does.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use baton_pool::{Page, Pool};
@@ -13,7 +14,7 @@ const STAMP_BYTES: usize = 16;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Party {
     Nic = 1,
-    Decode,
+    Worker,
 }
 
 /// One party's mapping of the pool.
@@ -35,10 +36,10 @@ struct Shared {
 }
 
 impl CheckedMemory {
-    /// Fresh memory, as decode maps it.
+    /// Fresh memory, as its worker maps it.
     pub(crate) fn new(pages: u32, page_bytes: usize, is_checked: bool) -> Self {
         Self {
-            party: Party::Decode,
+            party: Party::Worker,
             pages: pages as usize,
             page_bytes,
             is_checked,
@@ -46,15 +47,15 @@ impl CheckedMemory {
         }
     }
 
-    pub(crate) fn for_decode(&self) -> Self {
-        Self { party: Party::Decode, shared: self.shared.clone(), ..*self }
+    pub(crate) fn for_worker(&self) -> Self {
+        Self { party: Party::Worker, shared: self.shared.clone(), ..*self }
     }
 
     pub(crate) fn for_nic(&self) -> Self {
         Self { party: Party::Nic, shared: self.shared.clone(), ..*self }
     }
 
-    /// Holds the NIC's latest writes against the pool's books. Call it before decode hears of them.
+    /// Holds the NIC's latest writes against the pool's books. Call it before the worker hears of them.
     pub(crate) fn audit(&self, pool: &Pool) {
         for page in self.shared.lock().unaudited.drain(..) {
             let current = pool.generation(page.id);
@@ -77,7 +78,7 @@ impl CheckedMemory {
         let last = u128::from_le_bytes(*stamp);
         let ours = u128::from(page.generation.0) << 8 | self.party as u128;
 
-        // Stamps only rise. Decode's is above the NIC's, so a page is live from decode's first look.
+        // Stamps only rise. The worker's is above the NIC's, so a page is live from the worker's first look.
         let is_same_generation = last != 0 && last >> 8 == ours >> 8;
         assert!(ours >= last || is_same_generation, "a stale write or read: {page:?} was reused");
         assert!(ours >= last, "a stale write: to {page:?}, which is live");
@@ -105,5 +106,46 @@ impl Memory for CheckedMemory {
         if self.party == Party::Nic && self.is_checked {
             self.shared.lock().unaudited.push(page);
         }
+    }
+}
+
+/// Memory as a job or the sender has it. The worker cannot stop those, so their pages must be pinned.
+pub(crate) struct ThreadView<'a, M> {
+    memory: &'a mut M,
+    pool: &'a Pool,
+    unpinned_uses: Cell<usize>,
+}
+
+impl<'a, M> ThreadView<'a, M> {
+    pub(crate) fn new(memory: &'a mut M, pool: &'a Pool) -> Self {
+        Self { memory, pool, unpinned_uses: Cell::new(0) }
+    }
+
+    pub(crate) fn unpinned_uses(&self) -> usize {
+        self.unpinned_uses.get()
+    }
+
+    fn note(&self, page: Page) {
+        self.unpinned_uses.update(|uses| uses + usize::from(self.pool.pins(page) < Some(1)));
+    }
+}
+
+impl<M: Memory> Memory for ThreadView<'_, M> {
+    fn pages(&self) -> usize {
+        self.memory.pages()
+    }
+
+    fn page_bytes(&self) -> usize {
+        self.memory.page_bytes()
+    }
+
+    fn read(&self, page: Page, offset: usize, bytes: &mut [u8]) {
+        self.note(page);
+        self.memory.read(page, offset, bytes);
+    }
+
+    fn write(&mut self, page: Page, offset: usize, bytes: &[u8]) {
+        self.note(page);
+        self.memory.write(page, offset, bytes);
     }
 }

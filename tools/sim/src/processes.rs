@@ -7,7 +7,7 @@ use baton_protocol::{Member, Role};
 use crate::agenda::{Event, ProcessId};
 use crate::faults::Operation;
 use crate::setup::Setup;
-use crate::shells::{DecodeShell, GatewayShell, Input, PrefillShell, Shell};
+use crate::shells::{GatewayShell, Input, Shell, WorkerShell};
 use crate::world::World;
 
 /// A gateway reads the list of members a little after it starts, or the list changes.
@@ -48,17 +48,18 @@ impl World {
         self.network.next_life(node);
         let shell = match role {
             Role::Gateway => Shell::Gateway(Box::new(GatewayShell::new(node, member))),
-            Role::Prefill => {
-                let pages = self.setup.prefill_pages;
-                let settings = baton_prefill::Settings { layout, profile, pages };
-                Shell::Prefill(Box::new(PrefillShell::new(node, settings)))
-            }
-            Role::Decode => {
-                let nic = self.setup.nic_of(node);
-                let nic_address = self.processes[nic.0].member.address.clone();
-                let settings = baton_decode::Settings { layout, profile, nic_address, sabotage };
-                let shell = DecodeShell::new(node, nic, settings, &self.setup, &mut self.network);
-                Shell::Decode(Box::new(shell))
+            Role::Prefill | Role::Decode => {
+                let settings = baton_worker::Settings {
+                    role,
+                    layout,
+                    profile,
+                    slowdown: 1.0,
+                    cache_pages: self.setup.pages(role),
+                    nic_address: self.processes[self.setup.nic_of(node).0].member.address.clone(),
+                    sabotage,
+                };
+                let shell = WorkerShell::new(node, settings, &self.setup, &mut self.network);
+                Shell::Worker(Box::new(shell))
             }
         };
         self.install(node, shell);
@@ -67,14 +68,13 @@ impl World {
                 self.clients.gateway_started(node);
                 self.read_members_soon(node);
             }
-            Role::Prefill => {}
-            Role::Decode => self.start_nic(node),
+            Role::Prefill | Role::Decode => self.start_nic(node),
         }
     }
 
-    pub(crate) fn start_nic(&mut self, decode: ProcessId) {
-        if let Some(Running { shell: Shell::Decode(owner), .. }) =
-            &mut self.processes[decode.0].running
+    pub(crate) fn start_nic(&mut self, worker: ProcessId) {
+        if let Some(Running { shell: Shell::Worker(owner), .. }) =
+            &mut self.processes[worker.0].running
         {
             let nic = owner.nic;
             self.network.next_life(nic);
@@ -108,8 +108,8 @@ impl World {
         frozen.into_iter().flatten().for_each(|it| self.network.agenda.after(Duration::ZERO, it));
         match shell {
             Shell::Gateway(_) => self.clients.gateway_died(process, &mut self.network),
-            Shell::Decode(shell) => self.kill(shell.nic),
-            Shell::Prefill(_) | Shell::Nic(_) => {}
+            Shell::Worker(shell) => self.kill(shell.nic),
+            Shell::Nic(_) => {}
         }
     }
 

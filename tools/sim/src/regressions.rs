@@ -3,13 +3,13 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use baton_decode::Sabotage;
 use baton_gateway::{Action, ClientId};
 use baton_lab::record::Cancel;
 use baton_lab::traffic::{self, CancelBy, Conduct, Part, Plan, PlanId, Speaker};
 use baton_model::{PageLayout, Profile};
 use baton_protocol::{Member, RequestKey, Role, Tenant};
 use baton_transport::{FaultKind, FenceKind};
+use baton_worker::Sabotage;
 
 use crate::Scenario;
 use crate::agenda::ProcessId;

@@ -7,11 +7,11 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
-use baton_decode::Sabotage;
 use baton_lab::traffic::{CancelBy, Conduct, Part, Plan, PlanId, Speaker, Tenant};
 use baton_model::{PAGE_TOKENS, Profile};
 use baton_protocol::Role;
 use baton_transport::{FaultKind, FenceKind};
+use baton_worker::Sabotage;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::agenda::ProcessId;

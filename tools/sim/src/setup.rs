@@ -1,9 +1,9 @@
 //! What a world is made of, and how its processes are numbered.
 
-use baton_decode::Sabotage;
 use baton_model::{PageLayout, Profile};
 use baton_protocol::Role;
 use baton_transport::FenceKind;
+use baton_worker::Sabotage;
 
 use crate::agenda::ProcessId;
 use crate::network::Conditions;
@@ -38,8 +38,16 @@ impl Setup {
         (first..first + count).map(ProcessId)
     }
 
-    pub(crate) fn nic_of(&self, decode: ProcessId) -> ProcessId {
-        ProcessId(decode.0 + self.decode)
+    pub(crate) fn workers(&self) -> impl Iterator<Item = ProcessId> + use<> {
+        self.nodes().skip(self.gateways)
+    }
+
+    pub(crate) fn nic_of(&self, worker: ProcessId) -> ProcessId {
+        ProcessId(worker.0 + self.prefill + self.decode)
+    }
+
+    pub(crate) fn pages(&self, role: Role) -> u32 {
+        if role == Role::Prefill { self.prefill_pages } else { self.decode_pages }
     }
 
     /// The drain fence checks a write's connection and not its address, so a bit that flips in the

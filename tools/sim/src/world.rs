@@ -19,7 +19,7 @@ use crate::faults::{NicFault, Operation};
 use crate::network::{Listener, Network};
 use crate::processes::{Process, Running, Stage};
 use crate::setup::Setup;
-use crate::shells::{DecodeShell, Input, Shell};
+use crate::shells::{Input, Shell, WorkerShell};
 
 /// From a drained node's last work to its exit, as in a real one.
 const LAST_WORDS: Duration = Duration::from_millis(250);
@@ -67,8 +67,9 @@ impl World {
                 world.add(format!("{kind}-{number}").into(), role, None);
             }
         }
-        for (number, decode) in setup.with_role(Role::Decode).enumerate() {
-            world.add(format!("nic-{number}").into(), Role::Decode, Some(decode));
+        for worker in setup.workers() {
+            let Member { name, role, .. } = world.processes[worker.0].member.clone();
+            world.add(format!("{name}/nic").into(), role, Some(worker));
         }
         setup.nodes().for_each(|node| world.start(node));
         world
@@ -125,7 +126,7 @@ impl World {
             self.processes[process.0].running = Some(running);
             process
         };
-        // All go back before any settles, as a NIC's writes are held against its decode's pool.
+        // All go back before any settles, as a NIC's writes are held against its worker's pool.
         let restored: Vec<_> = busy.into_iter().map(restore).collect();
         restored.into_iter().for_each(|process| self.settle(process));
     }
@@ -147,22 +148,22 @@ impl World {
         self.processes.iter().filter_map(|it| Some((&it.member, &it.running.as_ref()?.shell)))
     }
 
-    pub(crate) fn decodes(&self) -> impl Iterator<Item = &DecodeShell> {
-        self.shells().filter_map(|(_, shell)| match shell {
-            Shell::Decode(shell) => Some(&**shell),
+    pub(crate) fn decodes(&self) -> impl Iterator<Item = &WorkerShell> {
+        self.shells().filter_map(|(member, shell)| match shell {
+            Shell::Worker(shell) if member.role == Role::Decode => Some(&**shell),
             _ => None,
         })
     }
 
     pub(crate) fn pages_quarantined(&self) -> u64 {
-        self.decodes().map(|shell| shell.decode.pool().counts().quarantined as u64).sum()
+        self.decodes().map(|shell| shell.worker.pool().counts().quarantined as u64).sum()
     }
 
     /// Of the pages that are in quarantine now.
     pub(crate) fn longest_quarantine(&self) -> Duration {
         let running = self.processes.iter().filter_map(|it| it.running.as_ref());
         let waits = running.filter_map(|Running { shell, started_at, .. }| match shell {
-            Shell::Decode(shell) => Some(shell.decode.longest_quarantine(self.now() - *started_at)),
+            Shell::Worker(shell) => Some(shell.worker.longest_quarantine(self.now() - *started_at)),
             _ => None,
         });
         waits.max().unwrap_or_default()
@@ -232,7 +233,7 @@ impl World {
             self.log(format!("{:<10} {from:<10} {input:?}", self.processes[process.0].member.name));
         }
         if matches!(input, Input::NicExited) {
-            // What decode has said so far was meant for the old NIC.
+            // What the worker has said so far was meant for the old NIC.
             self.end_round();
             self.start_nic(process);
         }
@@ -264,7 +265,7 @@ impl World {
             network.agenda.after(LAST_WORDS, Operation::Exit(network.life(process)));
         }
         if matches!(running.shell, Shell::Nic(_))
-            && let Some(Running { shell: Shell::Decode(owner), .. }) =
+            && let Some(Running { shell: Shell::Worker(owner), .. }) =
                 &self.processes[self.network.machine(process).0].running
         {
             owner.audit_nic();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_gateway::{Action, ClientId, Gateway};
-use baton_protocol::{AttemptId, Call, Reply, Role, Run, Step};
+use baton_protocol::{AttemptId, Call, Capabilities, Reply, Role, Run, Step, WorkerInfo};
 use baton_sim::rig::{chat, gateway_node, member};
 
 /// A gateway whose links to these nodes are all up.
@@ -14,7 +14,12 @@ fn gateway_among(nodes: &[(&str, Role)]) -> Gateway {
     for action in Vec::from_iter(gateway.poll_actions()) {
         if let Action::Dial(link, _) = action {
             gateway.handle_link_up(Duration::ZERO, link);
-            let info = baton_model::worker_info(Default::default(), 250_000);
+            let info = WorkerInfo {
+                model: baton_model::NAME.into(),
+                layout: "any".into(),
+                pool_tokens: 4_000_000,
+                capabilities: Capabilities::default(),
+            };
             gateway.handle_reply(Duration::ZERO, link, Reply::Welcome(info));
             gateway.handle_reply(Duration::ZERO, link, Reply::Gateways(Vec::new()));
         }

@@ -1,12 +1,13 @@
 //! What admission promises must still be true when the first token reaches the client.
 
+use std::iter;
 use std::time::Duration;
 
-use baton_decode::Action;
 use baton_model::{PAGE_TOKENS, Profile};
-use baton_protocol::{BlockHash, Call, CallerId, Priority, Refusal, Reply};
-use baton_sim::rig::{Lane, Ram, Rig, chat, decode_node, reservation};
+use baton_protocol::{BlockHash, Call, CallerId, Priority, Refusal, Reply, Role};
+use baton_sim::rig::{Lane, Ram, Rig, chat, reservation, worker_node};
 use baton_transport::FenceKind;
+use baton_worker::{Action, Sabotage};
 
 /// Prefill can do a hundred of these prompts a second, and is offered two hundred.
 #[test]
@@ -34,14 +35,17 @@ fn whoever_is_admitted_under_overload_gets_a_first_token_in_time() {
 
 #[test]
 fn short_prompts_do_not_take_the_room_that_a_moved_stream_is_waiting_for() {
-    let mut decode = decode_node(&Ram::new(4), Profile::Quillmark, 0);
+    let mut decode =
+        worker_node(Role::Decode, &Ram::new(4), Profile::Quillmark, 0, Sabotage::default());
     let mut refusal = |at_ms, priority, pages| {
         let reserve =
             reservation(at_ms, priority, pages * PAGE_TOKENS, vec![BlockHash([0; 16]); pages]);
         decode.call(Duration::from_millis(at_ms), CallerId(0), Call::Reserve(reserve));
-        decode.actions().find_map(|action| match action {
-            Action::Reply(_, Reply::Refused { refusal, .. }) => Some(refusal),
-            _ => None,
+        Vec::from_iter(iter::from_fn(|| decode.poll_action())).into_iter().find_map(|action| {
+            match action {
+                Action::Reply(_, Reply::Refused { refusal, .. }) => Some(refusal),
+                _ => None,
+            }
         })
     };
     assert_eq!(refusal(0, Priority::New, 2), None);

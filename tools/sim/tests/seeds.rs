@@ -14,9 +14,9 @@ fn a_thousand_seeds_keep_every_promise() {
         sweep.failures
     );
 
-    let Hits { stale_writes_refused, streams_moved, streams_evicted, nic_restarts, .. } =
+    let Hits { stale_writes_refused, streams_moved, streams_preempted, nic_restarts, .. } =
         sweep.hits;
-    let hits = [stale_writes_refused, streams_moved, streams_evicted, nic_restarts];
+    let hits = [stale_writes_refused, streams_moved, streams_preempted, nic_restarts];
     assert!(hits.iter().all(|&count| count > 50), "the faults hit too little: {}", sweep.hits);
 }
 

@@ -30,7 +30,7 @@ fn may_depend(user: &str, used: &str) -> Result<bool> {
         "model" => used == "protocol",
         "transport" => matches!(used, "pool" | "runtime"),
         // Nodes know each other only by their messages, and no crate below them knows any.
-        "protocol" | "cluster" | "prefill" | "decode" => is_below_nodes,
+        "protocol" | "cluster" | "worker" => is_below_nodes,
         // Of a model, they know only a tokenizer.
         "gateway" => is_below_nodes && used != "model",
         "openai" => matches!(used, "gateway" | "protocol" | "runtime"),

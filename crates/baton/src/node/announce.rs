@@ -15,7 +15,7 @@ pub struct Addresses {
     /// Only a gateway has this.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub http: Option<SocketAddr>,
-    /// Only a decode node has this.
+    /// Only a worker has this.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub nic: Option<SocketAddr>,
 }

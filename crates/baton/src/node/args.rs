@@ -58,12 +58,19 @@ pub struct Model {
     #[arg(long, value_name = "N", default_value_t = 250_000)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     pub(super) pages: u32,
+    /// The most pages that a worker keeps as idle prefix cache. [default: all that are not in use]
+    #[arg(long, value_name = "N")]
+    pub(super) cache_pages: Option<u32>,
     /// The size of a page of 16 tokens: a multiple of 128, and the same on every node.
     #[arg(long, value_name = "BYTES", default_value_t)]
     pub(super) page_bytes: PageLayout,
     /// How long the model takes: `quillmark` or `instant`.
     #[arg(long, default_value_t)]
     pub(super) profile: Profile,
+    /// With `fixed`, a worker does only the stage that it was started for. So far, `elastic` is
+    /// the same.
+    #[arg(long, default_value = "elastic", value_parser = ["elastic", "fixed"])]
+    roles: String,
     /// Send pages unencrypted, which takes less CPU. Anyone on the network can then read what
     /// prompts put in the KV cache. Give it to every worker, or to none.
     #[arg(long)]
@@ -77,7 +84,9 @@ impl Model {
             format!("--pages={}", self.pages),
             format!("--page-bytes={}", self.page_bytes),
             format!("--profile={}", self.profile),
+            format!("--roles={}", self.roles),
         ];
+        flags.extend(self.cache_pages.map(|pages| format!("--cache-pages={pages}")));
         flags.extend(self.insecure_plaintext_pages.then(|| "--insecure-plaintext-pages".into()));
         flags
     }
@@ -124,29 +133,29 @@ pub struct GatewayArgs {
     pub(super) otlp_percent: f64,
 }
 
+pub fn slowdown(text: &str) -> Result<f64, &'static str> {
+    let factor = text.parse().ok().filter(|factor| (1.0..=100.0).contains(factor));
+    factor.ok_or("must be a number from 1 to 100")
+}
+
 fn percent(text: &str) -> Result<f64, &'static str> {
     let percent = text.parse().ok().filter(|percent| (0.0..=100.0).contains(percent));
     percent.ok_or("must be a number from 0 to 100")
 }
 
 #[derive(clap::Args)]
-pub struct PrefillArgs {
+pub struct WorkerArgs {
     #[command(flatten)]
     pub(super) common: Common,
     #[command(flatten)]
     pub(super) model: Model,
-}
-
-#[derive(clap::Args)]
-pub struct DecodeArgs {
-    #[command(flatten)]
-    pub(super) common: Common,
-    #[command(flatten)]
-    pub(super) model: Model,
+    /// Take this many times as long as --profile says, like an older machine in a mixed fleet.
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.0, value_parser = slowdown)]
+    pub(super) slowdown: f64,
     /// Where this node's NIC takes writes. [default: the second port after --listen]
     #[arg(long, value_name = "IP:PORT")]
     pub(super) nic_listen: Option<SocketAddr>,
-    /// How prefill nodes reach --nic-listen. [default: the host of --advertise]
+    /// How other workers reach --nic-listen. [default: the host of --advertise]
     #[arg(long, value_name = "HOST[:PORT]")]
     pub(super) nic_advertise: Option<Advertised>,
     /// How the NIC closes a ticket: `revoke` or `drain`.
@@ -155,8 +164,8 @@ pub struct DecodeArgs {
     /// Accept injected faults from anyone who can reach the admin port.
     #[arg(long)]
     pub(super) faults: bool,
-    /// Switch defences off: `no-fence`, `no-seals` or both.
+    /// Switch defences off: any of `no-fence`, `no-pin` and `no-seals`.
     #[cfg(feature = "sabotage")]
     #[arg(long)]
-    pub(super) sabotage: Option<baton_decode::Sabotage>,
+    pub(super) sabotage: Option<baton_worker::Sabotage>,
 }

@@ -8,7 +8,7 @@ mod gateway;
 mod log;
 mod nic;
 mod process;
-mod workers;
+mod worker;
 
 use std::time::Duration;
 
@@ -16,11 +16,11 @@ use baton_protocol::Role;
 
 pub use address::Advertised;
 pub use announce::{Addresses, Announcement};
-pub use args::{DecodeArgs, GatewayArgs, Model, PrefillArgs};
+pub use args::{GatewayArgs, Model, WorkerArgs, slowdown};
 pub use config::with_settings;
 pub use gateway::gateway;
 pub use nic::nic;
-pub use workers::{decode, prefill};
+pub use worker::worker;
 
 /// Time for a drained node's last bytes to leave, and to have their effect.
 const LINGER: Duration = Duration::from_millis(250);

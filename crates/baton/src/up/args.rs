@@ -10,7 +10,7 @@ use baton_protocol::Role;
 
 use super::host::Host;
 use super::supervisor::Supervisor;
-use crate::node::{Model, subcommand};
+use crate::node::{Model, slowdown, subcommand};
 use crate::state_dir;
 
 #[derive(clap::Args)]
@@ -19,11 +19,11 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub(super) gateways: u16,
 
-    /// How many prefill nodes.
+    /// How many prefill workers, each with a NIC process.
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub(super) prefill: u16,
 
-    /// How many decode nodes, each with a NIC process.
+    /// How many decode workers, each with a NIC process.
     #[arg(long, value_name = "N", default_value_t = 4)]
     pub(super) decode: u16,
 
@@ -37,6 +37,10 @@ pub struct Args {
 
     #[command(flatten)]
     model: Model,
+
+    /// Make this worker take so many times as long as --profile says, as in `decode-0=2`.
+    #[arg(long, value_name = "NAME=FACTOR", value_parser = slow_worker)]
+    slow: Vec<(String, f64)>,
 
     /// How a NIC shuts out late writes: ticket by ticket, or a connection at a time.
     #[arg(long, default_value = "revoke", value_parser = ["revoke", "drain"])]
@@ -72,7 +76,7 @@ pub struct Args {
 
     /// Switch off safeguards, to prove that the tests can fail.
     #[cfg(feature = "sabotage")]
-    #[arg(long, value_name = "WHAT", value_parser = ["no-fence", "no-fence,no-seals"])]
+    #[arg(long, value_name = "WHAT", value_parser = ["no-fence", "no-fence,no-seals", "no-pin", "no-pin,no-seals"])]
     sabotage: Option<String>,
 
     /// Leave this node dead if it dies.
@@ -85,6 +89,11 @@ pub struct Args {
 
     #[command(flatten)]
     pub(super) host: Host,
+}
+
+fn slow_worker(text: &str) -> Result<(String, f64), &'static str> {
+    let (name, factor) = text.split_once('=').ok_or("must be like `decode-0=2`")?;
+    Ok((name.into(), slowdown(factor)?))
 }
 
 impl Args {
@@ -105,8 +114,7 @@ impl Args {
                     addresses.http = Some(self.gateway_address(index)?);
                     self.gateway_flags(&mut command, members);
                 }
-                Role::Prefill => _ = command.args(self.model.flags()),
-                Role::Decode => self.decode_flags(command.args(self.model.flags())),
+                Role::Prefill | Role::Decode => self.worker_flags(&mut command, &name),
             }
             supervisors.push(Supervisor {
                 restarts: !self.no_restart.contains(&name),
@@ -121,6 +129,11 @@ impl Args {
         for name in &self.no_restart {
             let is_known = supervisors.iter().any(|supervisor| supervisor.name == *name);
             ensure!(is_known, "--no-restart {name}: the fleet has no node of that name");
+        }
+        for (name, _) in &self.slow {
+            let is_known =
+                supervisors.iter().any(|it| it.name == *name && it.role != Role::Gateway);
+            ensure!(is_known, "--slow {name}: the fleet has no worker of that name");
         }
         Ok(supervisors)
     }
@@ -175,8 +188,10 @@ impl Args {
         }
     }
 
-    fn decode_flags(&self, command: &mut Command) {
-        command.args(["--fence", &self.fence]);
+    fn worker_flags(&self, command: &mut Command, name: &str) {
+        let slow = self.slow.iter().rfind(|(slow, _)| slow == name);
+        command.args(slow.map(|(_, factor)| format!("--slowdown={factor}")));
+        command.args(self.model.flags()).args(["--fence", &self.fence]);
         command.args(self.faults.then_some("--faults"));
         #[cfg(feature = "sabotage")]
         if let Some(what) = &self.sabotage {

@@ -75,7 +75,7 @@ impl Host {
     /// All but the public port, for the node at `place` among this host's.
     pub fn internal_addresses(&self, role: Role, place: usize) -> Result<Addresses> {
         let [listen, admin, nic] = self.internal_ports(place)?.map(|port| self.address(port));
-        Ok(Addresses { listen, admin, http: None, nic: (role == Role::Decode).then_some(nic) })
+        Ok(Addresses { listen, admin, http: None, nic: (role != Role::Gateway).then_some(nic) })
     }
 
     fn internal_ports(&self, place: usize) -> Result<[u16; PORTS_PER_NODE]> {

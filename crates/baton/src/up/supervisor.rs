@@ -113,7 +113,7 @@ impl Supervisor {
         _ = child.start_kill();
         let status = child.wait().await?;
         if let Some(nic) = nic_pid.and_then(|pid| Pid::from_raw(pid.cast_signed())) {
-            // The kernel is killing it. This fails, harmlessly, if its decode saw it die first.
+            // The kernel is killing it. This fails, harmlessly, if its worker saw it die first.
             _ = spawn_blocking(move || waitpid(Some(nic), WaitOptions::empty())).await;
         }
         followed?;

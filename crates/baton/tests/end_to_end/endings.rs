@@ -218,7 +218,7 @@ fn an_admitted_request_never_fails_because_the_pool_filled_up() {
             chat.assert_answered(answer);
         }
     }
-    assert!(metric(&fleet, "baton_streams_evicted_total") > 0, "the pool never filled");
+    assert!(metric(&fleet, "baton_streams_preempted_total") > 0, "the pool never filled");
     wait_until_idle(&fleet);
 }
 

@@ -12,7 +12,7 @@ use baton_lab::fleet::{Fleet, NicFaultKind, Role};
 use serde::Deserialize;
 
 use crate::support::{
-    Answer, Chat, Gateway, gateway, heal, inject, metric, pages, start, wait_for,
+    Answer, Chat, Gateway, gateway, heal, idle_pages, inject, metric, pages, start, wait_for,
     wait_for_delayed_writes, wait_until, wait_until_idle,
 };
 
@@ -77,7 +77,7 @@ fn a_late_write_to_a_reused_page_is_refused() {
         bob.assert_answered(&pending.reply().answer());
         assert!(metric(&fleet, REFUSED) >= 4);
         assert_eq!(metric(&fleet, SEAL_FAILURES), 0);
-        wait_until("every page to be back", || pages(&fleet, "free") == 64);
+        wait_until("every page to be back", || idle_pages(&fleet) == 64);
     }
 }
 
@@ -101,7 +101,7 @@ fn a_page_stays_quarantined_until_a_stalled_copy_ends() {
 
         heal(&fleet, NicFaultKind::StallCopies);
         bob.assert_answered(&pending.reply().answer());
-        wait_until("every page to be back", || pages(&fleet, "free") == 256);
+        wait_until("every page to be back", || idle_pages(&fleet) == 256);
         assert_eq!(metric(&fleet, SEAL_FAILURES), 0);
         assert_eq!(metric(&fleet, "baton_nic_restarts_total"), 0, "the copy's end freed them");
     }
@@ -123,7 +123,7 @@ fn a_byte_changed_from_outside_is_noticed_and_gives_no_wrong_token() {
     chat.assert_answered(&reply.answer());
     assert_eq!(metric(&fleet, SEAL_FAILURES), 1);
     gateway.assert_answers(&Chat::new(4, 8));
-    wait_until("every page to be back", || pages(&fleet, "free") == 1000);
+    wait_until("every page to be back", || idle_pages(&fleet) == 1000);
 }
 
 const STORM_PAGES: u64 = 8000;
@@ -186,7 +186,7 @@ impl Storm {
         assert_eq!(self.failures(), [""; 0]);
         assert!(self.endings["length"] >= STORM_CLIENTS * STORM_ROUNDS / 2, "too few were served");
         assert_eq!(metric(&self.fleet, SEAL_FAILURES), 0);
-        assert_eq!(pages(&self.fleet, "free"), STORM_PAGES);
+        assert_eq!(idle_pages(&self.fleet), STORM_PAGES);
     }
 }
 

@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use baton_lab::fleet::call_admin;
 use baton_model::PageLayout;
-use baton_model::seal::sealed_bytes;
 use baton_protocol::{BlockHash, Call, Destination, Priority, Reply};
 use baton_runtime::{Link, Purpose, Secret, encode_frame, encrypt_records, net};
 use baton_transport::wire::{self, Encryption, Packet, Terms};
+use baton_worker::sealed_bytes;
 use serde_json::json;
 use tempfile::NamedTempFile;
 use tokio::io::AsyncWriteExt;

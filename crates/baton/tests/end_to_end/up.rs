@@ -38,10 +38,10 @@ fn fleet_json_lists_a_process_for_every_node_and_nic() {
     );
     for node in &nodes {
         assert_eq!(node.url.is_some(), node.role == Role::Gateway);
-        assert_eq!(node.nic_pid.is_some(), node.role == Role::Decode);
+        assert_eq!(node.nic_pid.is_some(), node.role != Role::Gateway);
         node.metrics().unwrap();
     }
-    assert_eq!(pids(&fleet).into_iter().filter(|&pid| is_running(pid)).count(), 1 + 7 + 3);
+    assert_eq!(pids(&fleet).into_iter().filter(|&pid| is_running(pid)).count(), 1 + 7 + 5);
     assert_eq!(metric(&fleet, r#"baton_pages{state="free"}"#), 3 * 250_000);
     gateway(&fleet, 1).assert_answers(&Chat::new(1, 2));
 }

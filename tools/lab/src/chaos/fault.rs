@@ -18,7 +18,7 @@ use crate::{
     clock::sleep_until,
     fleet::{
         Fleet, LinkKind, NicFault, NicFaultKind, Node, Relays, Role, Signal,
-        metrics::{PAGES_LIVE, PAGES_PINNED, SEAL_FAILURES},
+        metrics::{PAGES_LIVE, SEAL_FAILURES},
         signal,
     },
     plot::Mark,
@@ -165,8 +165,8 @@ impl Victim {
             Self::Gateway(_) => {}
             Self::Prefill(_) => {
                 let long_prompt = baton_model::pages_for(AIMING_PROMPT_TOKENS as usize) as f64;
-                wait_until(|| gauge(PAGES_PINNED) < long_prompt);
-                wait_until(|| gauge(PAGES_PINNED) >= long_prompt);
+                wait_until(|| gauge(PAGES_LIVE) < long_prompt);
+                wait_until(|| gauge(PAGES_LIVE) >= long_prompt);
                 sleep(HALFWAY);
             }
             Self::Decode(_) | Self::Nic(_) => wait_until(|| {

@@ -12,7 +12,7 @@ use crate::{
     check::RECLAIM_LIMIT,
     fleet::{
         Fleet, Metrics, Node, Role,
-        metrics::{PAGES_LIVE, PAGES_PINNED, PAGES_QUARANTINED, PAGES_RECEIVING, SEAL_FAILURES},
+        metrics::{PAGES_LIVE, PAGES_QUARANTINED, PAGES_RECEIVING, SEAL_FAILURES},
     },
     usage::{memory_bytes, peak_memory_bytes},
 };
@@ -120,7 +120,6 @@ pub struct Leftovers {
     pub receiving: u64,
     pub live: u64,
     pub quarantined: u64,
-    pub pinned: u64,
     pub requests: u64,
     /// From the end of the load until this count.
     pub after: Duration,
@@ -128,7 +127,7 @@ pub struct Leftovers {
 
 impl Leftovers {
     pub fn is_none(&self) -> bool {
-        self.receiving + self.live + self.quarantined + self.pinned + self.requests == 0
+        self.receiving + self.live + self.quarantined + self.requests == 0
     }
 
     /// Every node but `dead` must answer.
@@ -143,7 +142,6 @@ impl Leftovers {
                 receiving: total.get(PAGES_RECEIVING) as u64,
                 live: total.get(PAGES_LIVE) as u64,
                 quarantined: total.get(PAGES_QUARANTINED) as u64,
-                pinned: total.get(PAGES_PINNED) as u64,
                 requests: total.get("baton_requests_open") as u64,
                 after: began.elapsed(),
             })

@@ -12,12 +12,12 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use baton_decode::Sabotage;
 use baton_lab::bench::{self, WorkloadArgs};
 use baton_lab::plot::Plot;
 use baton_lab::traffic::{Lane, PEAK_RATE, Plan, Plans, Traffic, ideal_cache_hits};
 use baton_model::{PageLayout, Profile};
 use baton_transport::FenceKind;
+use baton_worker::Sabotage;
 
 use crate::clients::{Clients, Script};
 use crate::network::Conditions;

@@ -24,8 +24,8 @@ impl Survey {
         for (total, rank) in self.streams.iter_mut().zip([0, last / 2, last]) {
             *total += streams[rank] as f64;
         }
-        for pool in world.decodes().map(|shell| shell.decode.pool()) {
-            let used = pool.size() - pool.counts().free;
+        for pool in world.decodes().map(|shell| shell.worker.pool()) {
+            let used = pool.size() - pool.available();
             self.fullest_percent =
                 self.fullest_percent.max(100.0 * used as f64 / pool.size() as f64);
         }
@@ -34,7 +34,7 @@ impl Survey {
     /// Call it when the load ends, before the batches thin out.
     pub(super) fn count_frames(&mut self, world: &World) {
         let frames: u64 = world.decodes().map(|shell| shell.step_frames).sum();
-        let tokens: u64 = world.decodes().map(|shell| shell.decode.counters().tokens).sum();
+        let tokens: u64 = world.decodes().map(|shell| shell.worker.counters().tokens).sum();
         self.tokens_per_frame = tokens as f64 / frames.max(1) as f64;
     }
 

@@ -3,20 +3,19 @@
 //! A test [holds](Rig::hold) a lane to open a race, acts, and [finishes](Rig::finish). Every step
 //! delivers all that is not held before it returns, and time passes only in [`Rig::run_ms`].
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use baton_decode::{self as decode, Decode};
 use baton_gateway::{self as gateway, Chat, ClientId, Gateway, LinkId};
 use baton_model::Profile;
 use baton_pool::{Counts, Ticket};
-use baton_prefill::{self as prefill, OutletId, Prefill};
 use baton_protocol::{CallerId, Role};
+use baton_transport::send;
 use baton_transport::verbs::Command;
-use baton_transport::{Fault, FaultKind, FaultyNic, FenceKind, Memory, wire::Packet};
+use baton_transport::{Fault, FaultKind, FaultyNic, FenceKind, Memory, Nic, wire::Packet};
+use baton_worker::{Action, Sabotage};
 
-use super::nodes::{nic_for, prefill_node};
-use super::{Answer, Lane, Message, Ram, decode_node, gateway_node, member, page_bytes};
+use super::{Answer, Lane, Machine, Message, Outlet, Ram, gateway_node, member, page_bytes};
 
 /// Whom the gateway can call, by name. The peer is listed only on request.
 const MEMBERS: [(&str, Role); 3] =
@@ -25,9 +24,8 @@ const MEMBERS: [(&str, Role); 3] =
 pub struct Rig {
     pub now: Duration,
     pub gateway: Gateway,
-    pub prefill: Prefill,
-    pub decode: Decode<Ram>,
-    pub ram: Ram,
+    pub prefill: Machine,
+    pub decode: Machine,
     in_flight: VecDeque<Message>,
     /// Every message that has been sent, for a test to inspect or to send again.
     pub history: Vec<Message>,
@@ -39,22 +37,27 @@ pub struct Rig {
     held: Vec<Lane>,
     /// The gateway's links, by the names that their far ends have for them.
     links: BTreeMap<CallerId, (Role, LinkId)>,
-    broken_outlets: BTreeSet<OutletId>,
+    /// By the numbers that the NIC knows them by.
+    outlets: Vec<Outlet>,
+    broken_outlets: Vec<Outlet>,
     serial: u64,
 }
 
 impl Rig {
     /// Each worker has `pages` pages. Keep them few, so that everything collides.
     pub fn new(fence: FenceKind, pages: u32) -> Self {
-        let ram = Ram::new(pages);
-        let decode = decode_node(&ram, Profile::Quillmark, 0);
+        Self::sabotaged(fence, pages, Sabotage::default())
+    }
+
+    pub fn sabotaged(fence: FenceKind, pages: u32, sabotage: Sabotage) -> Self {
+        let machine = |role| Machine::new(role, pages, Profile::Quillmark, 0, sabotage);
+        let decode = machine(Role::Decode);
         let mut rig = Self {
             now: Duration::ZERO,
             gateway: gateway_node(member("gateway", Role::Gateway)),
-            prefill: prefill_node(pages),
-            nic: nic_for(&decode, &ram, fence),
+            prefill: machine(Role::Prefill),
+            nic: nic_for(&decode, fence),
             decode,
-            ram,
             in_flight: VecDeque::new(),
             history: Vec::new(),
             answers: BTreeMap::new(),
@@ -62,7 +65,8 @@ impl Rig {
             fence,
             held: Vec::new(),
             links: BTreeMap::new(),
-            broken_outlets: BTreeSet::new(),
+            outlets: Vec::new(),
+            broken_outlets: Vec::new(),
             serial: 0,
         };
         rig.list(&MEMBERS[1..]);
@@ -123,14 +127,11 @@ impl Rig {
 
     /// The node loses its state and its links. Packets that are on their way stay so.
     pub fn restart(&mut self, role: Role) {
-        let pages = self.ram.pages() as u32;
-        if role == Role::Prefill {
-            self.prefill = prefill_node(pages);
-            self.broken_outlets.clear();
-        } else {
-            self.ram = Ram::new(pages);
-            let seed = self.next_serial() as u8;
-            self.decode = decode_node(&self.ram, Profile::Quillmark, seed);
+        let (pages, seed) = (self.decode.ram.pages() as u32, self.next_serial() as u8);
+        *self.machine(role) =
+            Machine::new(role, pages, Profile::Quillmark, seed, Sabotage::default());
+        self.broken_outlets.retain(|outlet| outlet.0 != role);
+        if role == Role::Decode {
             self.replace_nic();
         }
         self.in_flight.retain(|message| message.lane() != Lane::To(role));
@@ -149,13 +150,17 @@ impl Rig {
         let end = self.now + Duration::from_millis(milliseconds);
         self.settle();
         while self.now < end {
-            let wakes = [self.prefill.wake_at(), self.decode.wake_at(), self.nic.wake_at()];
-            let next = wakes.into_iter().flatten().fold(self.gateway.wake_at(), Duration::min);
+            let wakes =
+                [&self.prefill, &self.decode].map(|it| [it.worker.wake_at(), it.sender.wake_at()]);
+            let wakes = wakes.into_iter().flatten().chain([self.nic.wake_at()]);
+            let next = wakes.flatten().fold(self.gateway.wake_at(), Duration::min);
             self.now = next.clamp(self.now, end);
             self.nic.tick(self.now);
-            self.stray_copies += self.ram.stray_copies(self.decode.pool());
-            self.decode.tick(self.now);
-            self.prefill.tick(self.now);
+            self.stray_copies += self.decode.ram.stray_copies(self.decode.worker.pool());
+            for machine in [&mut self.decode, &mut self.prefill] {
+                machine.sender.tick(self.now);
+                machine.worker.tick(self.now);
+            }
             self.gateway.tick(self.now);
             self.settle();
         }
@@ -175,8 +180,9 @@ impl Rig {
     pub fn heal(&mut self) {
         self.held.clear();
         self.run_ms(5000);
-        assert_eq!(self.pages(), Counts { free: self.ram.pages(), ..Counts::default() });
-        assert_eq!(self.prefill.counts().pinned, 0);
+        for machine in [&self.prefill, &self.decode] {
+            assert!(machine.is_idle(), "{:?}", machine.worker.pool().counts());
+        }
     }
 
     /// Heals, and checks that those clients succeeded, and that it was the fence that saved them.
@@ -184,7 +190,9 @@ impl Rig {
     pub fn finish(&mut self, served: &[ClientId]) {
         self.heal();
         assert_eq!(self.stray_copies, 0, "a stale write landed");
-        assert_eq!(self.decode.counters().seal_failures, 0);
+        for machine in [&self.prefill, &self.decode] {
+            assert_eq!((machine.unpinned_uses, machine.worker.seal_failures()), (0, 0));
+        }
         for (client, answer) in &self.answers {
             assert!(answer.is_right(), "{answer:?}");
             assert!(answer.succeeded() || !served.contains(client), "{answer:?}");
@@ -192,7 +200,7 @@ impl Rig {
     }
 
     pub fn pages(&self) -> Counts {
-        self.decode.pool().counts()
+        self.decode.worker.pool().counts()
     }
 
     /// Every ticket that decode has issued.
@@ -228,49 +236,49 @@ impl Rig {
             let Some(next) = self.in_flight.iter().position(is_free) else { return };
             let message = self.in_flight.remove(next).expect("it was just found");
             self.deliver(message);
-            self.stray_copies += self.ram.stray_copies(self.decode.pool());
+            self.stray_copies += self.decode.ram.stray_copies(self.decode.worker.pool());
         }
     }
 
     fn deliver(&mut self, message: Message) {
         let now = self.now;
         match message {
-            Message::Call(Role::Prefill, caller, call) => self.prefill.call(now, caller, call),
-            Message::Call(Role::Decode, caller, call) => self.decode.call(now, caller, call),
-            Message::HangUp(Role::Prefill, caller) => self.prefill.hang_up(now, caller),
-            Message::HangUp(Role::Decode, caller) => self.decode.hang_up(now, caller),
             Message::Call(Role::Gateway, ..) | Message::HangUp(Role::Gateway, _) => {}
+            Message::Call(role, caller, call) => self.machine(role).worker.call(now, caller, call),
+            Message::HangUp(role, caller) => self.machine(role).worker.hang_up(now, caller),
             Message::Reply(_, caller, reply) => {
                 if let Some(&(_, link)) = self.links.get(&caller) {
                     self.gateway.handle_reply(now, link, reply);
                 }
             }
+            Message::Job(role) => self.machine(role).run_job(now, 0),
             Message::Room(outlet) => self.empty_outlet(outlet),
             Message::Packet(outlet, bytes) => {
                 if let Ok(Some(packet)) = Packet::decode(&mut &bytes[..], page_bytes())
                     && !self.broken_outlets.contains(&outlet)
                 {
-                    self.nic.receive(now, outlet.0, packet);
+                    let number = self.outlets.iter().rposition(|&it| it == outlet);
+                    self.nic.receive(now, number.expect("it was connected") as u64, packet);
                 }
             }
             Message::Command(command) => self.nic.command(now, command),
-            Message::Event(event) => self.decode.nic_event(now, event),
+            Message::Event(event) => self.decode.worker.nic_event(now, event),
             Message::NicExit => {
                 self.replace_nic();
-                self.decode.nic_replaced(now);
+                self.decode.worker.nic_replaced(now);
             }
         }
     }
 
     fn replace_nic(&mut self) {
-        self.nic = nic_for(&self.decode, &self.ram, self.fence);
+        self.nic = nic_for(&self.decode, self.fence);
         self.in_flight.retain(|message| !matches!(message.lane(), Lane::Commands | Lane::Events));
     }
 
     /// Each packet becomes a message of its own, so that a test can reorder them.
-    fn empty_outlet(&mut self, outlet: OutletId) {
-        let mut bytes = Vec::new();
-        self.prefill.fill(self.now, outlet, &mut bytes);
+    fn empty_outlet(&mut self, outlet: Outlet) {
+        let now = self.now;
+        let bytes = self.machine(outlet.0).fill(now, outlet.1);
         let mut rest = bytes.as_slice();
         while let Some(packet) = Packet::decode(&mut rest, page_bytes()).expect("prefill made it") {
             let mut one = Vec::new();
@@ -284,23 +292,14 @@ impl Rig {
 
     /// Turns what the nodes want done into messages.
     fn collect(&mut self) {
-        for outlet in self.nic.connections_to_break().map(OutletId) {
-            self.broken_outlets.insert(outlet);
-            self.prefill.outlet_broke(outlet);
+        for number in Vec::from_iter(self.nic.connections_to_break()) {
+            let outlet = self.outlets[number as usize];
+            self.broken_outlets.push(outlet);
+            self.machine(outlet.0).sender.closed(outlet.1);
         }
         let mut messages: Vec<Message> = self.nic.events().map(Message::Event).collect();
-        messages.extend(self.decode.actions().map(|action| match action {
-            decode::Action::Reply(caller, reply) => Message::Reply(Role::Decode, caller, reply),
-            decode::Action::Nic(command) => Message::Command(command),
-            decode::Action::ReplaceNic => Message::NicExit,
-        }));
-        messages.extend(self.prefill.actions().filter_map(|action| match action {
-            prefill::Action::Reply(caller, reply) => {
-                Some(Message::Reply(Role::Prefill, caller, reply))
-            }
-            prefill::Action::Flush(outlet) => Some(Message::Room(outlet)),
-            prefill::Action::Connect(..) | prefill::Action::Disconnect(_) => None,
-        }));
+        self.collect_from(Role::Decode, &mut messages);
+        self.collect_from(Role::Prefill, &mut messages);
         let mut actions: VecDeque<_> = self.gateway.poll_actions().collect();
         while let Some(action) = actions.pop_front() {
             messages.extend(self.carry_out(action));
@@ -312,6 +311,35 @@ impl Rig {
             answer.hear(update);
             if answer.succeeded() && !answer.is_unread {
                 self.gateway.handle_close(self.now, client);
+            }
+        }
+    }
+
+    fn collect_from(&mut self, role: Role, messages: &mut Vec<Message>) {
+        let Self { now, prefill, decode, outlets, .. } = self;
+        let Machine { worker, sender, jobs, .. } =
+            if role == Role::Prefill { prefill } else { decode };
+        loop {
+            for action in Vec::from_iter(sender.actions()) {
+                match action {
+                    send::Action::Connect(id, _) => outlets.push(Outlet(role, id)),
+                    send::Action::Flush(id) => messages.push(Message::Room(Outlet(role, id))),
+                    send::Action::Disconnect(id) => sender.closed(id),
+                }
+            }
+            sender.events().for_each(|event| worker.send_event(*now, event));
+            match worker.poll_action() {
+                Some(Action::Reply(caller, reply)) => {
+                    messages.push(Message::Reply(role, caller, reply))
+                }
+                Some(Action::Job(job)) => {
+                    jobs.push_back(job);
+                    messages.push(Message::Job(role));
+                }
+                Some(Action::Send(command)) => sender.command(*now, command),
+                Some(Action::Nic(command)) => messages.push(Message::Command(command)),
+                Some(Action::ReplaceNic) => messages.push(Message::NicExit),
+                None => return,
             }
         }
     }
@@ -341,6 +369,10 @@ impl Rig {
         }
     }
 
+    fn machine(&mut self, role: Role) -> &mut Machine {
+        if role == Role::Prefill { &mut self.prefill } else { &mut self.decode }
+    }
+
     fn post(&mut self, message: Message) {
         self.history.push(message.clone());
         self.in_flight.push_back(message);
@@ -350,4 +382,8 @@ impl Rig {
         self.serial += 1;
         self.serial
     }
+}
+
+fn nic_for(Machine { worker, ram, .. }: &Machine, fence: FenceKind) -> FaultyNic<Ram> {
+    FaultyNic::new(Nic::new(worker.pool().incarnation(), ram.for_nic(), fence), 0)
 }

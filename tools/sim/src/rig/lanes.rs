@@ -1,7 +1,7 @@
 //! What the nodes of a [`Rig`](super::Rig) say to each other, and the lanes that it travels in.
 
-use baton_prefill::OutletId;
 use baton_protocol::{Call, CallerId, Reply, Role};
+use baton_transport::send::ConnectionId;
 use baton_transport::verbs::{Command, Event};
 
 /// Messages in one lane keep their order, and take no time unless the lane is held.
@@ -15,6 +15,8 @@ pub enum Lane {
     Socket,
     /// Held, pages have left prefill and have not reached the NIC.
     Writes,
+    /// Held, that worker's threads fill and check no page.
+    Jobs(Role),
     /// From decode to its NIC.
     Commands,
     /// From the NIC to its decode.
@@ -30,12 +32,18 @@ pub enum Message {
     HangUp(Role, CallerId),
     Reply(Role, CallerId, Reply),
     /// Prefill's connection can take more bytes.
-    Room(OutletId),
-    Packet(OutletId, Vec<u8>),
+    Room(Outlet),
+    Packet(Outlet, Vec<u8>),
+    /// That worker's oldest job runs.
+    Job(Role),
     Command(Command),
     Event(Event),
     NicExit,
 }
+
+/// A worker's connection to the NIC.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Outlet(pub Role, pub ConnectionId);
 
 impl Message {
     pub(crate) fn lane(&self) -> Lane {
@@ -44,6 +52,7 @@ impl Message {
             Self::Reply(role, ..) => Lane::From(role),
             Self::Room(_) => Lane::Socket,
             Self::Packet(..) => Lane::Writes,
+            Self::Job(role) => Lane::Jobs(role),
             Self::Command(_) => Lane::Commands,
             Self::Event(_) => Lane::Events,
             Self::NicExit => Lane::NicExit,

@@ -8,11 +8,15 @@ mod client;
 mod fleet;
 pub mod fuzz;
 mod lanes;
+mod machine;
 mod nodes;
 mod ram;
 
 pub use client::{Answer, chat};
 pub use fleet::Rig;
-pub use lanes::{Lane, Message};
-pub use nodes::{decode_node, gateway_node, member, page_bytes, reservation};
+pub use lanes::{Lane, Message, Outlet};
+pub use machine::{Machine, sealed_pages};
+pub use nodes::{
+    blocks_of, destination, gateway_node, member, order, page_bytes, reservation, worker_node,
+};
 pub use ram::Ram;

@@ -1,16 +1,17 @@
 //! Fresh nodes, with the settings that every test here uses.
 
-use baton_decode::{self as decode, Decode, Sabotage};
+use std::time::Duration;
+
 use baton_gateway::Gateway;
-use baton_model::seal;
-use baton_model::{PageLayout, Profile};
-use baton_prefill::{self as prefill, Prefill};
+use baton_model::{PageLayout, Profile, pages_for};
+use baton_pool::{Generation, Incarnation, Key, Page, PageId, Ticket};
 use baton_protocol::{
-    AttemptId, BlockHash, BodyDigest, Member, NodeId, Priority, RequestKey, Reserve, Role,
-    Sampling, SealedLog, Tenant,
+    AttemptId, BlockHash, BodyDigest, Destination, Member, NodeId, Prefill, Priority, RequestKey,
+    Reserve, Role, Sampling, SealedLog, Tenant, TokenId,
 };
 use baton_runtime::Secret;
-use baton_transport::{FaultyNic, FenceKind, Nic};
+use baton_transport::verbs::Epoch;
+use baton_worker::{Sabotage, Settings, Worker, sealed_bytes};
 
 use super::Ram;
 
@@ -21,7 +22,7 @@ pub fn member(name: &str, role: Role) -> Member {
 
 /// Of a page with its seal.
 pub fn page_bytes() -> usize {
-    seal::sealed_bytes(PageLayout::default())
+    sealed_bytes(PageLayout::default())
 }
 
 pub fn gateway_node(me: Member) -> Gateway {
@@ -50,18 +51,47 @@ pub fn reservation(
     }
 }
 
+pub fn blocks_of(tokens: &[TokenId]) -> Vec<BlockHash> {
+    BlockHash([0; 16]).chain(tokens).collect()
+}
+
+/// Has a prompt computed, and sent to [`destination`].
+pub fn order(attempt: u64, tokens: &[TokenId]) -> Prefill {
+    Prefill {
+        attempt: AttemptId(attempt),
+        priority: Priority::New,
+        tenant: Tenant([0; 16]),
+        due_in: Duration::from_millis(650),
+        tokens: tokens.to_vec(),
+        blocks: blocks_of(tokens),
+        destination: destination(tokens.len()),
+    }
+}
+
+/// A ticket for so many tokens, which no NIC has bound.
+pub fn destination(tokens: usize) -> Destination {
+    let page = |id| Page { id: PageId(id as u32), generation: Generation(0) };
+    let pages = (0..pages_for(tokens)).map(page).collect();
+    let ticket = Ticket { incarnation: Incarnation(0), key: Key([0; 16]), pages };
+    Destination { nic: "nowhere".into(), epoch: Epoch::NONE, ticket, held_pages: 0 }
+}
+
 /// `seed` decides its incarnation and its keys.
-pub fn decode_node(ram: &Ram, profile: Profile, seed: u8) -> Decode<Ram> {
-    let (layout, sabotage) = (PageLayout::default(), Sabotage::default());
-    let settings = decode::Settings { layout, profile, nic_address: "nic".into(), sabotage };
-    Decode::new(settings, ram.clone(), [seed; 32])
-}
-
-pub(crate) fn prefill_node(pages: u32) -> Prefill {
-    let (layout, profile) = (PageLayout::default(), Profile::Quillmark);
-    Prefill::new(prefill::Settings { layout, profile, pages })
-}
-
-pub(crate) fn nic_for(decode: &Decode<Ram>, ram: &Ram, fence: FenceKind) -> FaultyNic<Ram> {
-    FaultyNic::new(Nic::new(decode.pool().incarnation(), ram.for_nic(), fence), 0)
+pub fn worker_node(
+    role: Role,
+    ram: &Ram,
+    profile: Profile,
+    seed: u8,
+    sabotage: Sabotage,
+) -> Worker<Ram> {
+    let settings = Settings {
+        role,
+        layout: PageLayout::default(),
+        profile,
+        slowdown: 1.0,
+        cache_pages: u32::MAX,
+        nic_address: "nic".into(),
+        sabotage,
+    };
+    Worker::new(settings, ram.clone(), [seed; 32])
 }

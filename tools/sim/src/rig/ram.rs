@@ -1,4 +1,4 @@
-//! A pool's memory that notes what the NIC copies and decode reads, to catch a stale write in the act.
+//! A pool's memory that notes what the NIC copies and its worker reads, to catch a stale write in the act.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -9,7 +9,7 @@ use baton_transport::Memory;
 
 use super::page_bytes;
 
-/// Decode's handle to the memory, or the NIC's.
+/// The worker's handle to the memory, or the NIC's.
 #[derive(Clone)]
 pub struct Ram {
     shared: Rc<RefCell<Shared>>,
@@ -22,7 +22,7 @@ struct Shared {
     read: BTreeSet<Page>,
     /// By the NIC, since [`Ram::stray_copies`] was last called.
     copied: Vec<Page>,
-    uses_by_decode: usize,
+    uses_by_worker: usize,
 }
 
 impl Ram {
@@ -36,7 +36,7 @@ impl Ram {
     }
 
     /// How many of the NIC's copies since the last call hit a page that had been freed since its
-    /// ticket was issued, or that decode had begun to read. Call it before decode acts again.
+    /// ticket was issued, or that the worker had begun to read. Call it before that acts again.
     pub fn stray_copies(&self, pool: &Pool) -> usize {
         let Shared { read, copied, .. } = &mut *self.shared.borrow_mut();
         let is_stray =
@@ -44,8 +44,12 @@ impl Ram {
         copied.drain(..).filter(is_stray).count()
     }
 
-    pub fn uses_by_decode(&self) -> usize {
-        self.shared.borrow().uses_by_decode
+    pub fn uses_by_worker(&self) -> usize {
+        self.shared.borrow().uses_by_worker
+    }
+
+    pub fn bytes(&self, page: PageId) -> Vec<u8> {
+        self.shared.borrow().pages[page.0 as usize].clone()
     }
 
     pub fn flip_a_bit(&self, page: PageId) {
@@ -66,7 +70,7 @@ impl Memory for Ram {
         let mut shared = self.shared.borrow_mut();
         bytes.copy_from_slice(&shared.pages[page.id.0 as usize][offset..][..bytes.len()]);
         shared.read.insert(page);
-        shared.uses_by_decode += 1;
+        shared.uses_by_worker += 1;
     }
 
     fn write(&mut self, page: Page, offset: usize, bytes: &[u8]) {
@@ -75,7 +79,7 @@ impl Memory for Ram {
         if self.is_the_nics {
             shared.copied.push(page);
         } else {
-            shared.uses_by_decode += 1;
+            shared.uses_by_worker += 1;
         }
     }
 }

@@ -2,10 +2,9 @@
 //! the places where those would crash.
 
 mod callers;
-mod decode;
 mod gateway;
 mod nic;
-mod prefill;
+mod worker;
 
 use std::time::Duration;
 
@@ -13,10 +12,9 @@ use baton_gateway::{Chat, ClientId};
 use baton_protocol::{Member, RequestKey, Tenant};
 
 use callers::{Callers, Heard};
-pub(crate) use decode::DecodeShell;
 pub(crate) use gateway::GatewayShell;
 pub(crate) use nic::NicShell;
-pub(crate) use prefill::PrefillShell;
+pub(crate) use worker::WorkerShell;
 
 use crate::Hits;
 use crate::clients::Clients;
@@ -39,8 +37,10 @@ pub(crate) enum Input {
     Close(ClientId),
     Cancel(ClientId, Tenant, RequestKey),
 
-    // To decode.
+    // To a worker.
     NicExited,
+    /// One of its threads gets round to this.
+    Job(baton_worker::Job),
 
     // To a NIC.
     Inject(baton_transport::Fault),
@@ -48,8 +48,7 @@ pub(crate) enum Input {
 
 pub(crate) enum Shell {
     Gateway(Box<GatewayShell>),
-    Prefill(Box<PrefillShell>),
-    Decode(Box<DecodeShell>),
+    Worker(Box<WorkerShell>),
     Nic(Box<NicShell>),
 }
 
@@ -58,8 +57,7 @@ impl Shell {
     pub(crate) fn take(&mut self, now: Duration, input: Input) {
         match self {
             Self::Gateway(shell) => shell.take(now, input),
-            Self::Prefill(shell) => shell.take(now, input),
-            Self::Decode(shell) => shell.take(now, input),
+            Self::Worker(shell) => shell.take(now, input),
             Self::Nic(shell) => shell.take(now, input),
         }
     }
@@ -72,8 +70,7 @@ impl Shell {
     ) -> Option<Duration> {
         match self {
             Self::Gateway(shell) => shell.settle(network, clients),
-            Self::Prefill(shell) => shell.settle(network),
-            Self::Decode(shell) => shell.settle(network),
+            Self::Worker(shell) => shell.settle(network),
             Self::Nic(shell) => shell.settle(network),
         }
     }
@@ -81,8 +78,7 @@ impl Shell {
     pub(crate) fn is_drained(&self) -> bool {
         match self {
             Self::Gateway(shell) => shell.gateway.open_requests() == 0,
-            Self::Prefill(shell) => shell.prefill.is_drained(),
-            Self::Decode(shell) => shell.decode.is_drained(),
+            Self::Worker(shell) => shell.worker.is_drained(),
             Self::Nic(_) => false,
         }
     }
@@ -94,13 +90,9 @@ impl Shell {
                 let open = shell.gateway.open_requests();
                 (open > 0).then(|| format!("{open} open requests"))
             }
-            Self::Prefill(shell) => {
-                let counts = shell.prefill.counts();
-                (counts.pinned > 0).then(|| format!("{counts:?}"))
-            }
-            Self::Decode(shell) => {
-                let pool = shell.decode.pool();
-                (pool.counts().free < pool.size()).then(|| format!("{:?}", pool.counts()))
+            Self::Worker(shell) => {
+                let pool = shell.worker.pool();
+                (pool.available() < pool.size()).then(|| format!("{:?}", pool.counts()))
             }
             Self::Nic(_) => None,
         }
@@ -111,18 +103,21 @@ impl Shell {
             Self::Gateway(shell) => {
                 Hits { streams_moved: shell.gateway.counters().streams_moved, ..Hits::default() }
             }
-            Self::Decode(shell) => {
-                let counters = shell.decode.counters();
+            Self::Worker(shell) => {
+                let counters = shell.worker.counters();
                 Hits {
                     tickets_quarantined: counters.tickets_quarantined,
                     stale_writes_refused: counters.stale_writes_refused,
-                    streams_evicted: counters.streams_evicted,
+                    streams_preempted: counters.streams_preempted,
+                    streams_migrated: counters.streams_migrated,
+                    streams_adopted: counters.streams_adopted,
+                    pages_reused: counters.pages_reused,
                     nic_restarts: counters.nic_restarts,
-                    seal_failures: counters.seal_failures,
+                    seal_failures: shell.worker.seal_failures(),
                     ..Hits::default()
                 }
             }
-            Self::Prefill(_) | Self::Nic(_) => Hits::default(),
+            Self::Nic(_) => Hits::default(),
         }
     }
 }

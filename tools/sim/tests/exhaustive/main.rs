@@ -1,17 +1,16 @@
-//! Every order of events in a tiny world, on the real `Decode`, `Pool` and `Nic`.
+//! Every order of events in a tiny world, on the real `Worker`, `Pool` and `Nic`.
 //!
 //! A sender that has its ticket may get any of its writes to the NIC at any moment, any number of
 //! times or never, which covers delay, reordering, duplicates and loss. A write that has passed its
-//! check may wait for ever for its copy. Commands and events wait in queues. A request may be
+//! check may wait for ever for its copy. Commands, events and jobs wait in queues. A request may be
 //! cancelled, and the NIC killed, at any point.
 
 mod model;
 mod world;
 
-use baton_model::seal;
 use baton_model::{PAGE_TOKENS, TokenId};
-use baton_protocol::{BlockHash, Priority, Reserve};
-use baton_sim::rig::page_bytes;
+use baton_protocol::{Priority, Reserve};
+use baton_sim::rig::{blocks_of, reservation, sealed_pages};
 use baton_transport::FenceKind;
 use stateright::{Checker, HasDiscoveries, Model};
 
@@ -43,14 +42,18 @@ struct Prompt {
 
 impl Tiny {
     fn new(fence: FenceKind, pages: u32, prompt_pages: &[usize]) -> Self {
-        let prompts = prompt_pages.iter().enumerate().map(|(index, &pages)| {
-            let tokens = vec![TokenId(index as u32); pages * PAGE_TOKENS];
-            let origins: Vec<_> = BlockHash([0; 16]).chain(&tokens).collect();
-            let mut sealed = vec![vec![index as u8; page_bytes()]; pages];
-            (0..pages).for_each(|at| seal::seal(&mut sealed[at], at, origins[at]));
-            let reserve =
-                baton_sim::rig::reservation(index as u64, Priority::Running, tokens.len(), origins);
-            Prompt { reserve, sealed }
+        let prompts = prompt_pages.iter().enumerate();
+        Self::of(
+            fence,
+            pages,
+            prompts.map(|(index, &pages)| vec![TokenId(index as u32); pages * PAGE_TOKENS]),
+        )
+    }
+
+    fn of(fence: FenceKind, pages: u32, prompts: impl Iterator<Item = Vec<TokenId>>) -> Self {
+        let prompts = prompts.zip(0..).map(|(tokens, attempt)| Prompt {
+            reserve: reservation(attempt, Priority::Running, tokens.len(), blocks_of(&tokens)),
+            sealed: sealed_pages(&tokens),
         });
         Self { fence, pages, prompts: prompts.collect(), mistake: None }
     }
@@ -62,8 +65,12 @@ impl Tiny {
 }
 
 fn holds(fence: FenceKind, pages: u32, prompt_pages: &[usize]) {
-    let checker = Tiny::new(fence, pages, prompt_pages).check();
-    println!("{fence}, {pages} pages, {prompt_pages:?}: {} states", checker.unique_state_count());
+    holds_in(Tiny::new(fence, pages, prompt_pages), &format!("{prompt_pages:?}"));
+}
+
+fn holds_in(tiny: Tiny, name: &str) {
+    let (fence, pages, checker) = (tiny.fence, tiny.pages, tiny.check());
+    println!("{fence}, {pages} pages, {name}: {} states", checker.unique_state_count());
     if let Some(path) = checker.discovery(NO_STRAY) {
         panic!("a stale write lands after {:?}", path.into_actions());
     }
@@ -86,6 +93,14 @@ fn no_order_of_events_gets_a_write_past_the_revoke_fence() {
 fn no_order_of_events_gets_a_write_past_the_drain_fence() {
     holds(FenceKind::Drain, 2, &[2, 1, 1]);
     holds(FenceKind::Drain, 3, &[2, 1, 3]);
+}
+
+/// The first two have their first page in common, and the third needs the room.
+#[test]
+fn no_order_of_events_gets_a_write_into_a_page_that_is_shared_or_cached() {
+    let prompts = [[0, 0], [0, 1], [2, 2]].map(|pages| pages.map(|id| [TokenId(id); PAGE_TOKENS]));
+    let prompts = prompts.iter().map(|pages| pages.concat());
+    holds_in(Tiny::of(FenceKind::Revoke, 4, prompts), "a shared prefix");
 }
 
 #[test]

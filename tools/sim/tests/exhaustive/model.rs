@@ -11,7 +11,8 @@ use stateright::{Model, Property};
 use crate::Tiny;
 use crate::world::{Move, World};
 
-pub(crate) const NO_STRAY: &str = "no copy lands on a page that is live or has another generation";
+pub(crate) const NO_STRAY: &str =
+    "no copy lands on a page that has been read or has another generation";
 
 #[derive(Clone, Debug)]
 pub(crate) struct State {
@@ -74,10 +75,10 @@ fn no_copy_strays(tiny: &Tiny, state: &State) -> bool {
 
 fn pages_are_sound(tiny: &Tiny, state: &State) -> bool {
     let (world, pages) = (World::after(tiny, &state.moves), tiny.pages as usize);
-    let Counts { free, receiving, live, quarantined } = world.counts();
-    free + receiving + live + quarantined == pages
+    let Counts { free, receiving, live, cached, quarantined } = world.counts();
+    free + receiving + live + cached + quarantined == pages
         && world.seal_failures() == 0
-        && world.wind_down().free == pages
+        && world.wind_down()
 }
 
 /// Without this, a world in which nothing happens would pass.

@@ -2,15 +2,16 @@
 
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::mem;
 use std::time::Duration;
 
-use baton_decode::{Action, Decode};
 use baton_model::Profile;
 use baton_pool::{Counts, Key, Ticket};
-use baton_protocol::{AttemptId, Call, CallerId, Reply};
-use baton_sim::rig::{Ram, decode_node};
+use baton_protocol::{AttemptId, Call, CallerId, Reply, Role};
+use baton_sim::rig::{Machine, Ram};
 use baton_transport::verbs::{Command, Epoch, Event};
 use baton_transport::{FenceKind, Nic, Permit, wire::Write};
+use baton_worker::{Action, Sabotage};
 
 use crate::{COPIES_UNDER_WAY_MAX, Mistake, Prompt, Tiny};
 
@@ -37,15 +38,16 @@ pub(crate) enum Move {
     End(usize),
     /// Drain only: the NIC stops waiting for that word.
     LosePatience,
+    /// A thread checks the pages of that one of the jobs.
+    RunJob(usize),
     Step,
     KillNic,
 }
 
 pub(crate) struct World<'a> {
     tiny: &'a Tiny,
-    decode: Decode<Ram>,
+    decode: Machine,
     nic: Nic<Ram>,
-    ram: Ram,
     permits: Vec<(Write, Permit)>,
     seen: Seen,
 }
@@ -82,40 +84,42 @@ struct AtNic {
 
 impl<'a> World<'a> {
     pub(crate) fn after(tiny: &'a Tiny, moves: &[Move]) -> Self {
-        let ram = Ram::new(tiny.pages);
-        let decode = decode_node(&ram, Profile::Instant, 0);
-        let nic = Nic::new(decode.pool().incarnation(), ram.for_nic(), tiny.fence);
-        let mut world = Self { tiny, decode, nic, ram, permits: Vec::new(), seen: Seen::default() };
+        let decode =
+            Machine::new(Role::Decode, tiny.pages, Profile::Instant, 0, Sabotage::default());
+        let nic = Nic::new(decode.worker.pool().incarnation(), decode.ram.for_nic(), tiny.fence);
+        let mut world = Self { tiny, decode, nic, permits: Vec::new(), seen: Seen::default() };
         moves.iter().for_each(|&next| world.play(next));
         world
     }
 
     pub(crate) fn fingerprint(&self) -> u64 {
         let writes: Vec<&Write> = self.permits.iter().map(|(write, _)| write).collect();
-        let decode = (format!("{:?}", self.decode.pool()), self.decode.wake_at());
-        let all = (&self.seen, writes, decode, self.seal_failures());
+        let decode = (format!("{:?}", self.decode.worker.pool()), self.decode.worker.wake_at());
+        let jobs = Vec::from_iter(self.decode.jobs.iter().map(|job| Vec::from_iter(job.pages())));
+        let all = (&self.seen, writes, jobs, decode, self.seal_failures());
         BuildHasherDefault::<DefaultHasher>::new().hash_one(all)
     }
 
     pub(crate) fn moves(&self) -> Vec<Move> {
         let Seen { requests, commands, events, nic_was_killed, .. } = &self.seen;
         let is_drain = self.tiny.fence == FenceKind::Drain;
-        let fits = |prompt: &Prompt| prompt.sealed.len() <= self.counts().free;
+        let fits = |prompt: &Prompt| prompt.sealed.len() <= self.decode.worker.pool().available();
         let mut moves = vec![
             (Move::Reserve, self.tiny.prompts.get(requests.len()).is_some_and(fits)),
             (Move::DeliverCommand, !commands.is_empty()),
             (Move::DeliverEvent, !events.is_empty()),
             (Move::LosePatience, self.nic.wake_at().is_some()),
-            (Move::Step, self.counts().live > 0),
+            (Move::Step, self.decode.worker.is_stepping()),
             (Move::KillNic, !nic_was_killed),
         ];
+        moves.extend((0..self.decode.jobs.len()).map(|place| (Move::RunJob(place), true)));
         moves.extend((0..self.permits.len()).map(|permit| (Move::Copy(permit), true)));
         for (index, request) in requests.iter().enumerate() {
             let may_write = request.may_write.is_some();
             let may_check = may_write && self.permits.len() < COPIES_UNDER_WAY_MAX;
             moves.push((Move::Cancel(index), request.is_wanted));
             moves.push((Move::End(index), may_write && is_drain));
-            for position in 0..self.tiny.prompts[index].sealed.len() {
+            for position in 0..request.ticket.as_ref().map_or(0, |ticket| ticket.pages.len()) {
                 moves.push((Move::Check { request: index, position }, may_check));
             }
         }
@@ -128,14 +132,16 @@ impl<'a> World<'a> {
             Move::Reserve => {
                 let reserve = self.tiny.prompts[requests.len()].reserve.clone();
                 requests.push(Request { is_wanted: true, ..Request::default() });
-                self.decode.call(NOW, GATEWAY, Call::Reserve(reserve));
+                self.decode.worker.call(NOW, GATEWAY, Call::Reserve(reserve));
             }
             Move::Cancel(index) => {
                 requests[index].is_wanted = false;
-                self.decode.call(NOW, GATEWAY, Call::Abort(AttemptId(index as u64)));
+                self.decode.worker.call(NOW, GATEWAY, Call::Abort(AttemptId(index as u64)));
             }
             Move::DeliverCommand => self.deliver_command(),
-            Move::DeliverEvent => self.decode.nic_event(NOW, self.seen.events.pop_front().unwrap()),
+            Move::DeliverEvent => {
+                self.decode.worker.nic_event(NOW, self.seen.events.pop_front().unwrap())
+            }
             Move::Check { request, position } => {
                 let Request { ticket, may_write, .. } = &requests[request];
                 let write = Write::new(ticket.as_ref().unwrap(), may_write.unwrap(), position);
@@ -144,10 +150,12 @@ impl<'a> World<'a> {
             }
             Move::Copy(permit) => {
                 let (Write { key, position, .. }, permit) = self.permits.remove(permit);
-                let sealed = &self.tiny.prompts[self.index(key)].sealed[position];
-                self.nic.copy(&permit, 0, sealed);
+                let (sealed, request) =
+                    (&self.tiny.prompts[self.index(key)].sealed, self.request(key));
+                let held = sealed.len() - request.ticket.as_ref().unwrap().pages.len();
+                self.nic.copy(&permit, 0, &sealed[held + position]);
                 self.nic.finish(NOW, permit);
-                self.seen.stray_copies += self.ram.stray_copies(self.decode.pool());
+                self.seen.stray_copies += self.decode.ram.stray_copies(self.decode.worker.pool());
                 self.note(key, |at_nic| at_nic.copied |= 1 << position);
             }
             Move::End(index) => {
@@ -162,7 +170,11 @@ impl<'a> World<'a> {
                 self.seen.open_epoch = None;
                 self.nic.tick(Duration::MAX);
             }
-            Move::Step => self.decode.tick(NOW),
+            Move::RunJob(place) => {
+                self.decode.run_job(NOW, place);
+                self.seen.stray_copies += mem::take(&mut self.decode.unpinned_uses);
+            }
+            Move::Step => self.decode.worker.tick(NOW),
             Move::KillNic => self.kill_nic(),
         }
         self.collect();
@@ -190,9 +202,9 @@ impl<'a> World<'a> {
         self.seen.commands.clear();
         self.seen.events.clear();
         self.permits.clear();
-        let incarnation = self.decode.pool().incarnation();
-        self.nic = Nic::new(incarnation, self.ram.for_nic(), self.tiny.fence);
-        self.decode.nic_replaced(NOW);
+        let incarnation = self.decode.worker.pool().incarnation();
+        self.nic = Nic::new(incarnation, self.decode.ram.for_nic(), self.tiny.fence);
+        self.decode.worker.nic_replaced(NOW);
     }
 
     /// Queues what the nodes have said, and notes what it means for each request.
@@ -205,7 +217,7 @@ impl<'a> World<'a> {
             }
             self.seen.events.push_back(event);
         }
-        for action in self.decode.actions().collect::<Vec<_>>() {
+        while let Some(action) = self.decode.worker.poll_action() {
             let requests = &mut self.seen.requests;
             match action {
                 Action::Nic(command) => {
@@ -218,6 +230,7 @@ impl<'a> World<'a> {
                     }
                     self.seen.commands.push_back(command);
                 }
+                Action::Job(job) => self.decode.jobs.push_back(job),
                 Action::Reply(_, Reply::Granted { attempt, destination }) => {
                     requests[attempt.0 as usize].may_write = Some(destination.epoch);
                 }
@@ -236,12 +249,13 @@ impl<'a> World<'a> {
 
     fn forge_proof_if(&mut self, mistake: Mistake, key: Key) {
         if self.tiny.mistake == Some(mistake) {
-            self.decode.nic_event(NOW, Event::Closed { key, complete: false });
+            self.decode.worker.nic_event(NOW, Event::Closed { key, complete: false });
         }
     }
 
     /// Cancels everything and lets the queues empty, with no help from a sender and no kill.
-    pub(crate) fn wind_down(mut self) -> Counts {
+    /// True if every page is back by then.
+    pub(crate) fn wind_down(mut self) -> bool {
         let helps = |next: &Move| {
             !matches!(next, Move::Reserve | Move::Check { .. } | Move::End(_) | Move::KillNic)
         };
@@ -249,11 +263,11 @@ impl<'a> World<'a> {
             let Some(next) = self.moves().into_iter().find(helps) else { break };
             self.play(next);
         }
-        self.counts()
+        self.decode.is_idle()
     }
 
     pub(crate) fn counts(&self) -> Counts {
-        self.decode.pool().counts()
+        self.decode.worker.pool().counts()
     }
 
     pub(crate) fn stray_copies(&self) -> usize {
@@ -261,7 +275,7 @@ impl<'a> World<'a> {
     }
 
     pub(crate) fn seal_failures(&self) -> u64 {
-        self.decode.counters().seal_failures
+        self.decode.worker.seal_failures()
     }
 
     pub(crate) fn refused(&self) -> u64 {

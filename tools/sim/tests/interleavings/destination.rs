@@ -125,11 +125,11 @@ fn a_second_failed_check_gives_an_error_and_no_token() {
 /// Lets those writes land, and holds back the next attempt's, which it also returns.
 #[track_caller]
 fn assert_gives_no_token(rig: &mut Rig, client: ClientId, packets: Vec<Message>) -> Vec<Message> {
-    let failures = rig.decode.counters().seal_failures;
+    let failures = rig.decode.worker.seal_failures();
     rig.hold(Lane::Socket);
     rig.send(packets);
     rig.run_ms(100);
-    assert_eq!(rig.decode.counters().seal_failures, failures + 1);
+    assert_eq!(rig.decode.worker.seal_failures(), failures + 1);
     assert_eq!(rig.answers[&client].words, []);
     rig.hold(Lane::Writes);
     rig.release(Lane::Socket);
@@ -140,7 +140,7 @@ fn assert_gives_no_token(rig: &mut Rig, client: ClientId, packets: Vec<Message>)
 fn assert_healed(rig: &mut Rig, client: ClientId) {
     rig.heal();
     assert!(rig.answers[&client].succeeded() && rig.answers[&client].is_right());
-    assert_eq!(rig.decode.counters().seal_failures, 1);
+    assert_eq!(rig.decode.worker.seal_failures(), 1);
 }
 
 #[test]
@@ -149,7 +149,7 @@ fn a_live_page_that_changes_gives_no_wrong_token_and_is_computed_again() {
         let mut rig = Rig::new(FenceKind::Revoke, 8);
         let client = rig.open(chat("victim", 8));
         rig.run_until(|rig| rig.answers[&client].words.len() == 5);
-        rig.ram.flip_a_bit(PageId(page));
+        rig.decode.ram.flip_a_bit(PageId(page));
         assert_healed(&mut rig, client);
     }
 }
@@ -173,10 +173,10 @@ fn a_step_does_not_touch_the_pages_of_a_stream_that_left_during_it() {
         let client = open_and_stream(&mut rig, "leaver");
         rig.run_ms(10);
         rig.close(client);
-        assert_eq!(rig.pages().free, 2);
-        let uses = rig.ram.uses_by_decode();
+        assert!(rig.decode.is_idle());
+        let uses = rig.decode.ram.uses_by_worker();
         rig.finish(&[]);
-        assert_eq!(rig.ram.uses_by_decode(), uses);
+        assert_eq!(rig.decode.ram.uses_by_worker(), uses);
     });
 }
 

@@ -14,7 +14,7 @@ fn a_page_stays_pinned_until_its_bytes_have_left() {
         rig.run_ms(50);
         let second = rig.open(chat("second", 2));
         rig.run_ms(50);
-        let pinned = rig.prefill.counts().pinned;
+        let pinned = rig.prefill.worker.pool().counts().live;
         rig.finish(&[first, second]);
         assert_eq!(pinned, 4);
     });
@@ -52,9 +52,9 @@ fn prefill_takes_its_pages_back_by_itself_when_the_receiver_is_gone() {
         let client = rig.open(chat("only", 2));
         rig.hold(Lane::To(Role::Prefill));
         rig.run_ms(50);
-        assert_eq!(rig.prefill.counts().pinned, 2);
+        assert_eq!(rig.prefill.worker.pool().counts().live, 2);
         rig.run_ms(1000);
-        assert_eq!(rig.prefill.counts().pinned, 0);
+        assert_eq!(rig.prefill.worker.pool().counts().live, 0);
         rig.finish(&[client]);
     });
 }

@@ -4,7 +4,7 @@ import { $, element, number, sum } from './common.js';
 
 // A role with more nodes than this gets small tiles.
 const CROWD = 24;
-const STATES = ['quarantined', 'receiving', 'pinned', 'live', 'cached', 'free'];
+const STATES = ['quarantined', 'receiving', 'live', 'cached', 'free'];
 const WORK = { gateway: 'requests', prefill: 'prompts', decode: 'streams' };
 
 const tiles = new Map();

@@ -85,12 +85,19 @@ pub fn pages(fleet: &Fleet, state: &str) -> u64 {
     metric(fleet, &format!(r#"baton_pages{{state="{state}"}}"#))
 }
 
+/// Those that no request, ticket or quarantine holds.
+pub fn idle_pages(fleet: &Fleet) -> u64 {
+    let metrics = fleet.metrics(Role::Decode).unwrap();
+    let pages = |state| metrics.get(&format!(r#"baton_pages{{state="{state}"}}"#)) as u64;
+    pages("free") + pages("cached")
+}
+
 /// Waits until no node holds anything for any request.
 #[track_caller]
 pub fn wait_until_idle(fleet: &Fleet) {
     let held = [
         (Role::Gateway, "baton_requests_open"),
-        (Role::Prefill, r#"baton_prefill_pages{state="pinned"}"#),
+        (Role::Prefill, r#"baton_pages{state="live"}"#),
         (Role::Decode, r#"baton_pages{state="receiving"}"#),
         (Role::Decode, r#"baton_pages{state="live"}"#),
         (Role::Decode, r#"baton_pages{state="quarantined"}"#),

@@ -145,7 +145,7 @@ impl Judge<'_> {
         let used: Vec<_> = samples.filter(|it| settled.contains(&it.at)).collect();
         let mean = used.iter().map(|it| it.pages_in_use).sum::<f64>() / used.len() as f64;
         let percent = 100.0 * mean / f64::from(self.script.pages);
-        let evicted = self.totals.get("baton_streams_evicted_total");
+        let evicted = self.totals.get("baton_streams_preempted_total");
         let figures =
             format!("{percent:.1}% on average, after the first third; {evicted} evictions");
         self.require_speed("pools full", percent >= 95.0, figures);

@@ -152,10 +152,10 @@ impl<'a> Judge<'a> {
 
     fn nothing_held(&mut self) {
         let leftovers = &self.history.leftovers;
-        let Leftovers { receiving, live, quarantined, pinned, requests, after } = leftovers;
+        let Leftovers { receiving, live, quarantined, requests, after } = leftovers;
         let in_time = self.args.untimed || *after <= self.args.fence.reclaim_limit();
         let figures = format!(
-            "{receiving} pages receiving, {live} live, {quarantined} quarantined, {pinned} pinned \
+            "{receiving} pages receiving, {live} live, {quarantined} quarantined \
              and {requests} requests open, {} ms after the load",
             after.as_millis()
         );

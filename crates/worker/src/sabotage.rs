@@ -5,6 +5,8 @@
 pub struct Sabotage {
     /// Free a transfer's pages when it is abandoned, and leave its ticket open.
     pub(crate) no_fence: bool,
+    /// Let go of a page when it is handed to the sender, and not when its bytes have left.
+    pub(crate) no_pin: bool,
     /// Check no page.
     pub(crate) no_seals: bool,
 }
@@ -16,8 +18,9 @@ impl std::str::FromStr for Sabotage {
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         text.split(',').try_fold(Self::default(), |sabotage, switch| match switch {
             "no-fence" => Ok(Self { no_fence: true, ..sabotage }),
+            "no-pin" => Ok(Self { no_pin: true, ..sabotage }),
             "no-seals" => Ok(Self { no_seals: true, ..sabotage }),
-            _ => Err("must be `no-fence`, `no-seals` or both, with a comma between"),
+            _ => Err("must be any of `no-fence`, `no-pin` and `no-seals`, with commas between"),
         })
     }
 }

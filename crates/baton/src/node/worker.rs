@@ -1,48 +1,41 @@
-//! The processes of prefill and decode nodes.
+//! A worker's process, for either stage.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use baton_protocol::Role;
+use baton_worker::{Settings, shell};
 use tokio::time::{sleep, timeout};
 
 use super::process::{Listed, Node, advertise, run};
-use super::{Advertised, DecodeArgs, LINGER, Model, PrefillArgs, nic};
+use super::{Advertised, LINGER, Model, WorkerArgs, nic};
 
-pub fn prefill(PrefillArgs { common, model }: PrefillArgs) -> Result<()> {
-    run(common.supervised, async {
-        let node = Node::bind(&common, Role::Prefill)?;
-        let Model { pages, page_bytes: layout, profile, .. } = model;
-        let settings = baton_prefill::Settings { layout, profile, pages };
-        let driver =
-            baton_prefill::shell::start(settings, node.secret.clone(), model.encryption())?;
-        node.announce();
-
-        let listed = node.serve_until_stopped(&driver).await?;
-        driver.with(|shell, _| shell.prefill.drain());
-        let drained = driver.until(|shell| shell.prefill.is_drained());
-        retire(listed, common.drain_timeout, drained).await;
-        Ok(())
-    })
-}
-
-pub fn decode(args: DecodeArgs) -> Result<()> {
+pub fn worker(role: Role, args: WorkerArgs) -> Result<()> {
     #[cfg(feature = "sabotage")]
     let sabotage = args.sabotage.unwrap_or_default();
     #[cfg(not(feature = "sabotage"))]
-    let sabotage = baton_decode::Sabotage::default();
+    let sabotage = baton_worker::Sabotage::default();
 
     run(args.common.supervised, async {
-        let mut node = Node::bind(&args.common, Role::Decode)?;
+        let mut node = Node::bind(&args.common, role)?;
         let nic_listen = args.nic_listen.unwrap_or(node.ports.after_first(2));
         let nic_listener = node.ports.listen("--nic-listen", nic_listen)?;
         let host = args.common.advertise.as_ref().map(Advertised::without_port);
         let nic_address = advertise(&nic_listener, args.nic_advertise.or(host).as_ref())?.into();
         node.addresses.nic = Some(nic_listener.local_addr()?);
         let announce = node.announcer();
-        let Model { pages, page_bytes: layout, profile, .. } = args.model;
-        let (driver, keeper) = baton_decode::shell::start(baton_decode::shell::Options {
-            settings: baton_decode::Settings { layout, profile, nic_address, sabotage },
+        let Model { pages, page_bytes: layout, profile, cache_pages, .. } = args.model;
+        let (slowdown, cache_pages) = (args.slowdown, cache_pages.unwrap_or(pages));
+        let (driver, keeper) = shell::start(shell::Options {
+            settings: Settings {
+                role,
+                layout,
+                profile,
+                slowdown,
+                cache_pages,
+                nic_address,
+                sabotage,
+            },
             pages,
             fence: args.fence,
             allow_faults: args.faults,
@@ -56,8 +49,8 @@ pub fn decode(args: DecodeArgs) -> Result<()> {
         let keep_nic = keeper.run(nic_command, |pid| announce(Some(pid)));
         let serve = async {
             let listed = node.serve_until_stopped(&driver).await?;
-            driver.with(|shell, _| shell.decode.drain());
-            let drained = driver.until(|shell| shell.decode.is_drained());
+            driver.with(|shell, _| shell.worker.drain());
+            let drained = driver.until(|shell| shell.worker.is_drained());
             retire(listed, args.common.drain_timeout, drained).await;
             Ok(())
         };

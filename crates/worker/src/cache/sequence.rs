@@ -1,0 +1,197 @@
+//! A request's tokens as pages, and the model run over their bytes.
+
+use std::ops::Range;
+
+use baton_model::{INITIAL_STATE, PAGE_TOKENS, Sample, look_position, next_state, pages_for};
+use baton_pool::{Live, Page};
+use baton_protocol::{BlockHash, TokenId};
+use baton_transport::Memory;
+
+use super::store::{BrokenSeal, Cache};
+
+/// Pinned pages, in order. All but the last are full.
+#[derive(Default)]
+pub(crate) struct Sequence {
+    pins: Live,
+    summary: Summary,
+}
+
+/// A sequence that has let go of its pages. They are cached, and may be evicted at any time.
+#[derive(Default)]
+pub(crate) struct Suspended {
+    pages: Vec<Page>,
+    summary: Summary,
+}
+
+/// What the model carries from one token to the next.
+#[derive(Clone, Copy)]
+struct Summary {
+    tokens: usize,
+    total: u64,
+    last_state: u64,
+}
+
+impl Default for Summary {
+    fn default() -> Self {
+        Self { tokens: 0, total: 0, last_state: INITIAL_STATE }
+    }
+}
+
+impl Summary {
+    fn add(&mut self, state: u64) {
+        self.tokens += 1;
+        self.total = self.total.wrapping_add(state);
+        self.last_state = state;
+    }
+
+    fn advance(&mut self, token: TokenId) -> u64 {
+        self.add(next_state(self.last_state, token));
+        self.last_state
+    }
+}
+
+impl Sequence {
+    pub(crate) fn tokens(&self) -> usize {
+        self.summary.tokens
+    }
+
+    pub(crate) fn pages(&self) -> &[Page] {
+        self.pins.pages()
+    }
+
+    /// Goes on with as many of the request's next blocks as the cache has, and stops at a bad one.
+    /// The last block is never reused: as with a real model, every request has a pass over its end.
+    pub(crate) fn reuse(&mut self, cache: &mut Cache<impl Memory>, blocks: &[BlockHash]) {
+        let found = cache.pin_blocks(&blocks[self.pages().len()..blocks.len() - 1]);
+        _ = self.load(cache, found);
+    }
+
+    /// Goes on with pages that have been computed or checked, as far as their states are right.
+    pub(crate) fn load(
+        &mut self,
+        cache: &mut Cache<impl Memory>,
+        mut pins: Live,
+    ) -> Result<(), BrokenSeal> {
+        let mut add = |states: &[u64]| states.iter().for_each(|&state| self.summary.add(state));
+        let bad = pins.pages().iter().position(|&page| cache.read_states(page, &mut add).is_err());
+        if let Some(position) = bad {
+            cache.pool.release(pins.split_off(position));
+        }
+        self.pins.append(pins);
+        bad.map_or(Ok(()), |_| Err(BrokenSeal))
+    }
+
+    /// Goes on with blank pages, and returns the states that a pass must fill them with.
+    pub(crate) fn compute(&mut self, blank: Live, tokens: &[TokenId]) -> Vec<u64> {
+        self.pins.append(blank);
+        tokens.iter().map(|&token| self.summary.advance(token)).collect()
+    }
+
+    /// After a step's sleep every read is a cache miss. Asking for all of a batch's reads first
+    /// lets the misses overlap.
+    pub(crate) fn prefetch(&self, cache: &Cache<impl Memory>) {
+        cache.prefetch(self.look_page());
+        cache.prefetch(self.pages()[self.pages().len() - 1]);
+    }
+
+    pub(crate) fn sample(&self, cache: &mut Cache<impl Memory>) -> Result<Sample, BrokenSeal> {
+        let xor = |states: &[u64]| states.iter().fold(0, |look, state| look ^ state);
+        Ok(Sample::new(self.summary.total, cache.read_states(self.look_page(), xor)?))
+    }
+
+    /// Writes the token's slot to the pool. False if it needs a page, and the pool has none.
+    #[must_use]
+    pub(crate) fn append(&mut self, cache: &mut Cache<impl Memory>, token: TokenId) -> bool {
+        let is_first = self.tokens().is_multiple_of(PAGE_TOKENS);
+        if is_first && cache.pool.grow(&mut self.pins).is_none() {
+            return false;
+        }
+        let page = self.pages()[self.pages().len() - 1];
+        cache.append(page, is_first, self.summary.advance(token));
+        true
+    }
+
+    /// A step reads only one page, so all states are checked before an answer counts as a success.
+    pub(crate) fn check_all(&self, cache: &mut Cache<impl Memory>) -> Result<(), BrokenSeal> {
+        self.pages().iter().for_each(|&page| cache.prefetch(page));
+        self.pages().iter().try_for_each(|&page| cache.read_states(page, |_| ()))
+    }
+
+    /// Its published pages stay in the cache, and the others are freed.
+    pub(crate) fn release(self, cache: &mut Cache<impl Memory>) {
+        cache.pool.release(self.pins);
+    }
+
+    pub(crate) fn suspend(self, cache: &mut Cache<impl Memory>) -> Suspended {
+        let pages = self.pages().to_vec();
+        pages.iter().for_each(|&page| cache.pool.keep(page));
+        cache.pool.release(self.pins);
+        Suspended { pages, summary: self.summary }
+    }
+
+    fn look_page(&self) -> Page {
+        self.pages()[look_position(self.summary.total, self.tokens())]
+    }
+}
+
+impl Suspended {
+    pub(crate) fn tokens(&self) -> usize {
+        self.summary.tokens
+    }
+
+    pub(crate) fn heap_bytes(&self) -> usize {
+        size_of_val(self.pages.as_slice())
+    }
+
+    /// None if a page has been evicted, or the one that steps would write is being sent.
+    pub(crate) fn resume(&self, cache: &mut Cache<impl Memory>) -> Option<Sequence> {
+        let &last = self.pages.last()?;
+        let sequence = Sequence { pins: cache.pin_all(&self.pages)?, summary: self.summary };
+        if self.tokens().is_multiple_of(PAGE_TOKENS) || cache.is_writable(last) {
+            return Some(sequence);
+        }
+        sequence.release(cache);
+        None
+    }
+
+    /// Pins and seals the pages of its first `tokens`, but for the first `skipped`, to be sent.
+    pub(crate) fn export(
+        &self,
+        cache: &mut Cache<impl Memory>,
+        tokens: usize,
+        blocks: &[BlockHash],
+        skipped: usize,
+    ) -> Option<Live> {
+        let positions = (tokens <= self.tokens()).then_some(skipped..pages_for(tokens))?;
+        self.seal(cache, positions, &blocks[skipped..])
+    }
+
+    /// Publishes the full pages from `first` on under those names, and frees the rest.
+    pub(crate) fn publish(
+        self,
+        cache: &mut Cache<impl Memory>,
+        first: usize,
+        blocks: &[BlockHash],
+    ) {
+        let end = (first + blocks.len()).min(self.tokens() / PAGE_TOKENS);
+        if let Some(pins) = self.seal(cache, first..end, blocks) {
+            cache.publish(pins.pages(), blocks);
+            cache.pool.release(pins);
+            self.pages[end..].iter().for_each(|&page| cache.pool.discard(page));
+        }
+    }
+
+    fn seal(
+        &self,
+        cache: &mut Cache<impl Memory>,
+        positions: Range<usize>,
+        blocks: &[BlockHash],
+    ) -> Option<Live> {
+        let pins = cache.pin_all(self.pages.get(positions)?)?;
+        if pins.pages().iter().zip(blocks).all(|(&page, &block)| cache.seal(page, block)) {
+            return Some(pins);
+        }
+        cache.pool.release(pins);
+        None
+    }
+}

@@ -1,0 +1,223 @@
+//! The pool together with its bytes, and what is known of each page.
+//!
+//! A full page that has been computed or checked is *published* under its block's hash. From then on
+//! it is read-only, and any request with that prefix may pin it. Hashes start from a tenant's secret,
+//! so no tenant can hit, or time, another's pages. Any other page has one writer.
+
+use std::hint::black_box;
+use std::mem;
+
+use baton_model::{PAGE_TOKENS, PageLayout};
+use baton_pool::{Live, Page, Pool};
+use baton_protocol::BlockHash;
+use baton_transport::{JOB_BYTES, Memory};
+use rustc_hash::FxHashMap;
+
+use super::index::Index;
+use super::job::{Done, Job, JobId, Task};
+use super::seal::{Checksums, Copier};
+
+/// A page is not what it should be.
+#[derive(Debug)]
+pub(crate) struct BrokenSeal;
+
+/// What a job is part of.
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose {
+    Pass,
+    Arrival(baton_pool::Key),
+}
+
+pub(crate) struct Cache<M> {
+    pub(crate) pool: Pool,
+    pub(crate) seal_failures: u64,
+    memory: M,
+    layout: PageLayout,
+    copier: Copier,
+    /// By page id. They mean something from when a job or a step has written them.
+    checksums: Vec<Checksums>,
+    index: Index,
+    /// Each job has pins of its own, so nothing that happens to its request can free its pages.
+    jobs: FxHashMap<JobId, (Purpose, Live)>,
+    jobs_started: u64,
+    checks_seals: bool,
+}
+
+impl<M: Memory> Cache<M> {
+    pub(crate) fn new(pool: Pool, memory: M, layout: PageLayout, checks_seals: bool) -> Self {
+        Self {
+            pool,
+            seal_failures: 0,
+            memory,
+            layout,
+            copier: Copier::new(layout),
+            checksums: Vec::new(),
+            index: Index::default(),
+            jobs: FxHashMap::default(),
+            jobs_started: 0,
+            checks_seals,
+        }
+    }
+
+    pub(crate) fn page_bytes(&self) -> usize {
+        self.layout.page_bytes()
+    }
+
+    /// More pins on pages that the caller has pinned.
+    pub(crate) fn share(&mut self, pages: &[Page]) -> Live {
+        self.pin_all(pages).expect("they are pinned")
+    }
+
+    /// None if any of them has been evicted.
+    pub(super) fn pin_all(&mut self, pages: &[Page]) -> Option<Live> {
+        let mut pins = Live::default();
+        if pages.iter().all(|&page| self.pool.pin(&mut pins, page)) {
+            return Some(pins);
+        }
+        self.pool.release(pins);
+        None
+    }
+
+    /// Pins the pages of as many of those blocks as are here, from the first on.
+    pub(super) fn pin_blocks(&mut self, blocks: &[BlockHash]) -> Live {
+        let mut pins = Live::default();
+        for &block in blocks {
+            match self.index.find(block) {
+                Some(page) if self.pool.pin(&mut pins, page) => self.prefetch(page),
+                _ => break,
+            }
+        }
+        pins
+    }
+
+    /// Offers sealed pages to later requests. One that is not full is passed over.
+    pub(crate) fn publish(&mut self, pages: &[Page], blocks: &[BlockHash]) {
+        for (&page, &block) in pages.iter().zip(blocks) {
+            if usize::from(self.checksums[page.id.0 as usize].slots) == PAGE_TOKENS {
+                self.index.insert(page, block);
+                self.pool.keep(page);
+            }
+        }
+    }
+
+    /// Nothing new will pin that block's page, and it is freed when its users have gone.
+    pub(crate) fn discard(&mut self, block: BlockHash) {
+        if let Some(page) = self.index.find(block) {
+            self.index.unlist(page.id);
+            self.pool.discard(page);
+        }
+    }
+
+    /// Seals a page that steps have written. False if that would change a page that others can read.
+    pub(super) fn seal(&mut self, page: Page, block: BlockHash) -> bool {
+        if !self.is_writable(page) {
+            return self.index.name_of(page) == Some(block);
+        }
+        self.copier.seal(&mut self.memory, page, &self.checksums[page.id.0 as usize], block);
+        true
+    }
+
+    /// Unpublished, and with no pin but the caller's.
+    pub(super) fn is_writable(&self, page: Page) -> bool {
+        self.pool.pins(page) == Some(1) && self.index.name_of(page).is_none()
+    }
+
+    /// Reads and checks the page's states, and passes them to `fold`. A bad page is discarded.
+    pub(super) fn read_states<T>(
+        &mut self,
+        page: Page,
+        fold: impl FnOnce(&[u64]) -> T,
+    ) -> Result<T, BrokenSeal> {
+        let checksums = &mut self.checksums[page.id.0 as usize];
+        let states = &mut [0; PAGE_TOKENS][..checksums.slots.into()];
+        self.copier.read_states(&self.memory, page, states);
+        if checksums.vouch_for(states) || !self.checks_seals {
+            return Ok(fold(states));
+        }
+        self.seal_failures += u64::from(!mem::replace(&mut checksums.is_broken, true));
+        self.index.unlist(page.id);
+        self.pool.discard(page);
+        Err(BrokenSeal)
+    }
+
+    /// Writes the next slot of a page, or the first.
+    pub(super) fn append(&mut self, page: Page, is_first: bool, state: u64) {
+        if is_first {
+            self.record(page, Checksums::default());
+        }
+        let checksums = &mut self.checksums[page.id.0 as usize];
+        self.copier.append(&mut self.memory, page, checksums, &[state]);
+    }
+
+    pub(super) fn prefetch(&self, page: Page) {
+        self.memory.prefetch(page);
+        black_box(self.checksums[page.id.0 as usize].slots);
+    }
+
+    /// Jobs that write and seal pages, which the caller has pinned.
+    pub(crate) fn fill(
+        &mut self,
+        pages: &[Page],
+        blocks: &[BlockHash],
+        states: &[u64],
+    ) -> Vec<Job> {
+        self.start_jobs(Purpose::Pass, pages, blocks, |first, end| Task::Fill {
+            states: states[first..end.min(states.len())].to_vec(),
+        })
+    }
+
+    /// Jobs that check pages whole, which hold `tokens` together.
+    pub(crate) fn check(
+        &mut self,
+        purpose: Purpose,
+        pages: &[Page],
+        blocks: &[BlockHash],
+        tokens: usize,
+    ) -> Vec<Job> {
+        self.start_jobs(purpose, pages, blocks, |first, _| Task::Check { tokens: tokens - first })
+    }
+
+    /// The job's thread has let go of its pages.
+    pub(crate) fn job_done(&mut self, done: Done) -> (Purpose, Result<(), BrokenSeal>) {
+        let (purpose, pins) = self.jobs.remove(&done.id).expect("a job is done once");
+        for (&page, checksums) in pins.pages().iter().zip(done.checksums) {
+            self.record(page, checksums);
+        }
+        self.pool.release(pins);
+        let broken_seals = if self.checks_seals { done.broken_seals } else { 0 };
+        self.seal_failures += broken_seals;
+        (purpose, if broken_seals == 0 { Ok(()) } else { Err(BrokenSeal) })
+    }
+
+    /// `task` is given the range of tokens that a job's pages have room for.
+    fn start_jobs(
+        &mut self,
+        purpose: Purpose,
+        pages: &[Page],
+        blocks: &[BlockHash],
+        task: impl Fn(usize, usize) -> Task,
+    ) -> Vec<Job> {
+        let each = (JOB_BYTES / self.page_bytes()).max(1);
+        let pieces = pages.chunks(each).zip(blocks.chunks(each)).zip((0..).step_by(each));
+        let jobs = pieces.map(|((pages, blocks), position)| {
+            self.jobs_started += 1;
+            let (id, pins) = (JobId(self.jobs_started), self.share(pages));
+            self.jobs.insert(id, (purpose, pins));
+            Job {
+                id,
+                layout: self.layout,
+                pages: pages.iter().copied().zip(blocks.iter().copied()).collect(),
+                task: task(position * PAGE_TOKENS, (position + each) * PAGE_TOKENS),
+            }
+        });
+        jobs.collect()
+    }
+
+    fn record(&mut self, page: Page, checksums: Checksums) {
+        let place = page.id.0 as usize;
+        if self.checksums.len() <= place {
+            self.checksums.resize(place + 1, Checksums::default());
+        }
+        self.checksums[place] = checksums;
+    }
+}

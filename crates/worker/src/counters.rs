@@ -1,0 +1,45 @@
+//! What a worker counts for its operator.
+
+use std::time::Duration;
+
+use baton_runtime::Histogram;
+
+#[derive(Debug, Default)]
+pub struct Counters {
+    pub prompt_tokens: u64,
+    pub cached_tokens: u64,
+    pub prompts_deferred: u64,
+    pub tokens: u64,
+    pub streams_preempted: u64,
+    pub streams_migrated: u64,
+    pub streams_adopted: u64,
+    pub streams_held_back: u64,
+    pub pages_sent: u64,
+    pub pages_reused: u64,
+    pub stale_writes_refused: u64,
+    pub outdated_writes_refused: u64,
+    pub tickets_quarantined: u64,
+    pub transfers_broken: u64,
+    pub nic_restarts: u64,
+    pub writes_delayed: usize,
+    pub quarantine_page_seconds: f64,
+    pub(crate) reclaim_seconds: Histogram,
+    pub(crate) reuse_seconds: Histogram,
+    last_reclaimed_at: Option<Duration>,
+}
+
+impl Counters {
+    pub(crate) fn reclaimed(&mut self, now: Duration, quarantined_at: Duration, pages: usize) {
+        let held = now - quarantined_at;
+        self.reclaim_seconds.observe(held);
+        self.quarantine_page_seconds += held.as_secs_f64() * pages as f64;
+        self.last_reclaimed_at = Some(now);
+    }
+
+    /// The pool hands out the page that was freed last, so this is that page's time of rest.
+    pub(crate) fn pages_taken(&mut self, now: Duration) {
+        if let Some(reclaimed_at) = self.last_reclaimed_at.take() {
+            self.reuse_seconds.observe(now - reclaimed_at);
+        }
+    }
+}

@@ -1,0 +1,237 @@
+//! Which streams there is room for, in the step's time and in the pool, and who gives way.
+
+use std::time::Duration;
+
+use baton_model::pages_for;
+use baton_pool::Pool;
+use baton_protocol::{Priority, Refusal, Tenant};
+
+use super::arrivals::Arrivals;
+use super::batch::Batch;
+use super::stream::{Stream, stream_work};
+use crate::counters::Counters;
+use crate::fairness::{Contention, Shares};
+use crate::outbox::Owner;
+use crate::pace::WORK;
+
+/// A good answer's tokens come 50 ms apart at most, on average.
+const NEW_STEP_MAX: Duration = Duration::from_micros(49_400);
+
+/// A machine that misses that objective with hardly any streams still serves a few.
+const SLOW_STEP_FACTOR: f64 = 1.5;
+const SLOW_FROM: Duration = Duration::from_millis(47);
+
+/// For a stream that has lost its machine, slow is better than stopped.
+const RUNNING_STEP_FACTOR: f64 = 1.62;
+
+/// A tenant over its share leaves room for about a dozen streams of the others'.
+const SLACK: Duration = Duration::from_micros(800);
+
+/// The share that is no sign of a hog. It is higher for pages, which a few long streams can fill,
+/// and where giving way means moving to another machine.
+const ORDINARY_TIME_SHARE: f64 = 0.25;
+const ORDINARY_PAGE_SHARE: f64 = 0.5;
+
+/// A long stream that needs a new home would never find room if short prompts took every page as
+/// it came free. Its gateway asks again well within this time.
+const ROOM_SAVED_FOR: Duration = Duration::from_millis(200);
+
+/// The bounds that are left when steps take no time: for any tenant, and for one that is no hog.
+const STREAMS_MAX: usize = 4096;
+const STREAMS_BESIDE_A_HOG_MAX: usize = 5120;
+
+/// A stream that wants to join.
+#[derive(Clone, Copy)]
+pub(super) struct Applicant {
+    pub(super) tenant: Tenant,
+    pub(super) priority: Priority,
+    pub(super) tokens: usize,
+}
+
+/// Everything that has been admitted.
+#[derive(Clone, Copy)]
+pub(super) struct Admitted<'a> {
+    pub(super) batch: &'a Batch,
+    pub(super) arriving: &'a Arrivals,
+}
+
+#[derive(Default)]
+pub(super) struct Admission {
+    time: Contention,
+    pages: Contention,
+    saves_room_until: Duration,
+}
+
+impl Admission {
+    /// If it is admitted at a hog's expense, [`Admission::balance`] will hold that one back.
+    pub(super) fn find_time(
+        &mut self,
+        now: Duration,
+        Applicant { tenant, priority, tokens }: Applicant,
+        admitted: Admitted,
+    ) -> Result<(), Refusal> {
+        let (limit, need) = (admitted.work_max(now, priority), stream_work(tokens));
+        let work = admitted.work().saturating_add(need);
+        if admitted.batch.held().any(|stream| stream.answer.tenant == tenant) {
+            return Err(Refusal::OverShare);
+        } else if work + SLACK <= limit && admitted.len() < STREAMS_MAX {
+            return Ok(());
+        }
+        let shares = admitted.time_shares(now, Some(tenant));
+        let claimable = Duration::from_secs_f64(shares.claimable(tenant, need.as_secs_f64()));
+        if work <= limit && admitted.len() < STREAMS_MAX {
+            let keeps_slack = self.time.keeps_slack_from(now, &shares, tenant);
+            return if keeps_slack && priority == Priority::New {
+                Err(Refusal::OverShare)
+            } else {
+                Ok(())
+            };
+        }
+        self.time.found_full(now, &shares, tenant);
+        let streams_max = if claimable.is_zero() { STREAMS_MAX } else { STREAMS_BESIDE_A_HOG_MAX };
+        if work <= limit + claimable && admitted.len() < streams_max {
+            return Ok(());
+        }
+        Err(if shares.is_outranked(tenant) { Refusal::OverShare } else { Refusal::Busy })
+    }
+
+    /// Returns how many pages must be available, which a hog may have to be preempted for.
+    ///
+    /// Pages are grown as they are needed, because most clients ask for far more tokens than they
+    /// get. New requests leave a little for that, and nothing while a stream is waiting.
+    pub(super) fn find_pages(
+        &mut self,
+        now: Duration,
+        Applicant { tenant, priority, tokens }: Applicant,
+        new_pages: usize,
+        pool: &Pool,
+        admitted: Admitted,
+    ) -> Result<usize, Refusal> {
+        let is_new = priority == Priority::New;
+        let need = new_pages + if is_new { admitted.len().min(pool.size() / 50) } else { 0 };
+        let is_door_shut = is_new && now < self.saves_room_until;
+        if need + pool.size() / 100 <= pool.available() && !is_door_shut {
+            return Ok(need);
+        }
+        let (shares, own) = (admitted.page_shares(pool, Some(tenant)), pages_for(tokens) as f64);
+        let is_modest = shares.has_one_tenant() || shares.is_within_level(tenant, own);
+        if need <= pool.available() && !is_door_shut {
+            // Even a hog's running stream leaves slack, or it would take back what it has just lost.
+            let keeps_slack = self.pages.keeps_slack_from(now, &shares, tenant);
+            return if keeps_slack && (is_new || !is_modest) {
+                Err(Refusal::OverShare)
+            } else {
+                Ok(need)
+            };
+        }
+        self.pages.found_full(now, &shares, tenant);
+        let claimable = shares.claimable(tenant, own) as usize;
+        if claimable > 0 && need <= pool.available() + claimable {
+            return Ok(need);
+        } else if !is_new && is_modest {
+            self.save_room(now);
+        }
+        Err(match is_door_shut {
+            _ if is_new && shares.is_outranked(tenant) => Refusal::OverShare,
+            true => Refusal::Busy,
+            false => Refusal::NoRoom,
+        })
+    }
+
+    /// A stream is waiting for pages.
+    pub(super) fn save_room(&mut self, now: Duration) {
+        self.saves_room_until = now + ROOM_SAVED_FOR;
+    }
+
+    /// Between steps: holds a hog's streams back while the step is too slow, and releases them
+    /// when there is room. Streams grow, so this is needed even when nobody is asking to join.
+    pub(super) fn balance(
+        &mut self,
+        now: Duration,
+        batch: &mut Batch,
+        arriving: &Arrivals,
+        counters: &mut Counters,
+    ) {
+        let admitted = Admitted { batch, arriving };
+        let (limit, mut work) = (admitted.work_max(now, Priority::New), admitted.work());
+        if work <= limit && batch.held().len() == 0 {
+            return;
+        }
+        let mut shares = admitted.time_shares(now, None);
+        while work > limit
+            && let Some(hog) = shares.hog()
+            && let Some(saved) = batch.hold_back(hog)
+        {
+            shares.add(hog, -saved.as_secs_f64());
+            work -= saved;
+            counters.streams_held_back += 1;
+        }
+        let first = |batch: &Batch| batch.held().next().map(|it| (it.answer.tenant, it.work()));
+        while let Some((tenant, need)) = first(batch)
+            && (work + need + SLACK <= limit
+                || shares.is_within_level(tenant, need.as_secs_f64())
+                || batch.active().next().is_none())
+        {
+            batch.release(now);
+            shares.add(tenant, need.as_secs_f64());
+            work += need;
+        }
+    }
+}
+
+impl Admitted<'_> {
+    pub(super) fn len(self) -> usize {
+        self.batch.len() + self.arriving.len()
+    }
+
+    /// Of a step with all of them, but for those that are held back.
+    pub(super) fn work(self) -> Duration {
+        self.batch.work_with(self.arriving.len(), self.arriving.tokens())
+    }
+
+    /// The longest stream of the tenant that is hogging the pool, if one is.
+    pub(super) fn hogs_longest(self, pool: &Pool, beside: Option<Tenant>) -> Option<Owner> {
+        let hog = self.page_shares(pool, beside).hog()?;
+        let own = self.batch.streams().filter(|stream| stream.answer.tenant == hog);
+        Some(own.max_by_key(|stream| stream.sequence.tokens())?.answer.owner)
+    }
+
+    /// The most work that a step may have, at the pace that has been measured.
+    fn work_max(self, now: Duration, priority: Priority) -> Duration {
+        let empty = WORK.step(0, 0);
+        let pace = self.batch.pace().ratio(now).max(0.001);
+        let is_slow = empty.mul_f64(pace) > SLOW_FROM;
+        let limit =
+            if is_slow { empty.mul_f64(SLOW_STEP_FACTOR) } else { NEW_STEP_MAX.div_f64(pace) };
+        match priority {
+            Priority::New => limit,
+            Priority::Running => limit.mul_f64(RUNNING_STEP_FACTOR),
+        }
+    }
+
+    fn time_shares(self, now: Duration, applicant: Option<Tenant>) -> Shares {
+        let capacity = match self.len() {
+            STREAMS_MAX.. => Duration::ZERO,
+            _ => self.work_max(now, Priority::New) - WORK.step(0, 0),
+        };
+        let holdings = self
+            .holdings(self.batch.active(), applicant, |tokens| stream_work(tokens).as_secs_f64());
+        Shares::new(capacity.as_secs_f64(), ORDINARY_TIME_SHARE, holdings)
+    }
+
+    fn page_shares(self, pool: &Pool, applicant: Option<Tenant>) -> Shares {
+        let holdings = self.holdings(self.batch.streams(), applicant, |it| pages_for(it) as f64);
+        Shares::new(pool.size() as f64, ORDINARY_PAGE_SHARE, holdings)
+    }
+
+    fn holdings<'a>(
+        self,
+        streams: impl Iterator<Item = &'a Stream>,
+        applicant: Option<Tenant>,
+        cost: fn(usize) -> f64,
+    ) -> impl Iterator<Item = (Tenant, f64)> {
+        let streams = streams.map(|stream| (stream.answer.tenant, stream.sequence.tokens()));
+        let all = streams.chain(self.arriving.lengths());
+        all.map(move |(tenant, tokens)| (tenant, cost(tokens))).chain(applicant.map(|it| (it, 0.0)))
+    }
+}

@@ -1,0 +1,197 @@
+//! Continuous batching: streams join and leave between steps, and each step gives each a token.
+//!
+//! A step touches its streams' pages at the instant when it ends, so a stream can be taken out at
+//! any other time.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use baton_protocol::{CallerId, Step, Tenant};
+use baton_transport::Memory;
+
+use super::stream::{Outcome, Stream};
+use crate::cache::Cache;
+use crate::pace::{Pace, WORK};
+
+/// How late this process may be without delaying the next step.
+const OVERLAP_MAX: Duration = Duration::from_millis(2);
+
+/// When steps take no time, several run between two looks at the sockets, within this much writing.
+const BURST_STEPS_MAX: usize = 64;
+const BURST_PAGE_BYTES_MAX: usize = 16 << 20;
+
+/// How often a gateway hears that a stream is being held back.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
+
+pub(super) struct Batch {
+    /// The streams that were there when the current step began.
+    stepping: Vec<Stream>,
+    /// Each with the time when it came.
+    joining: Vec<(Duration, Stream)>,
+    /// A hog's streams, which keep their pages and take no steps.
+    held: VecDeque<Stream>,
+    /// Of the streams that are stepping or joining.
+    tokens: usize,
+    current: Option<CurrentStep>,
+    heartbeat_at: Duration,
+    pace: Pace,
+}
+
+#[derive(Clone, Copy)]
+struct CurrentStep {
+    began_at: Duration,
+    work: Duration,
+}
+
+/// What came of a step.
+#[derive(Default)]
+pub(super) struct Stepped {
+    pub(super) frames: BTreeMap<CallerId, Step>,
+    pub(super) left: Vec<(Stream, Outcome)>,
+    pub(super) starved: usize,
+    pub(super) next_begins_at: Duration,
+}
+
+impl Batch {
+    pub(super) fn new(pace: Pace) -> Self {
+        Self {
+            stepping: Vec::new(),
+            joining: Vec::new(),
+            held: VecDeque::new(),
+            tokens: 0,
+            current: None,
+            heartbeat_at: Duration::ZERO,
+            pace,
+        }
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.stepping.len() + self.joining.len() + self.held.len()
+    }
+
+    pub(super) fn pace(&self) -> &Pace {
+        &self.pace
+    }
+
+    /// Of a step with every stream that is not held back, and some more.
+    pub(super) fn work_with(&self, streams: usize, tokens: usize) -> Duration {
+        WORK.step(self.stepping.len() + self.joining.len() + streams, self.tokens + tokens)
+    }
+
+    pub(super) fn active(&self) -> impl Iterator<Item = &Stream> {
+        self.stepping.iter().chain(self.joining.iter().map(|(_, stream)| stream))
+    }
+
+    pub(super) fn held(&self) -> impl ExactSizeIterator<Item = &Stream> {
+        self.held.iter()
+    }
+
+    pub(super) fn streams(&self) -> impl Iterator<Item = &Stream> {
+        self.active().chain(self.held())
+    }
+
+    pub(super) fn join(&mut self, now: Duration, stream: Stream) {
+        self.tokens += stream.sequence.tokens();
+        self.joining.push((now, stream));
+    }
+
+    pub(super) fn remove(&mut self, is_removed: impl Fn(&Stream) -> bool) -> Vec<Stream> {
+        let mut removed: Vec<Stream> = self.stepping.extract_if(.., |it| is_removed(it)).collect();
+        removed.extend(self.joining.extract_if(.., |(_, it)| is_removed(it)).map(|(_, it)| it));
+        self.tokens -= removed.iter().map(|stream| stream.sequence.tokens()).sum::<usize>();
+        while let Some(place) = self.held.iter().position(&is_removed) {
+            removed.extend(self.held.remove(place));
+        }
+        removed
+    }
+
+    /// Holds back the tenant's longest stream, which frees the most time for the least harm.
+    /// Returns the work that it saves.
+    pub(super) fn hold_back(&mut self, tenant: Tenant) -> Option<Duration> {
+        let own = self.stepping.iter().enumerate().filter(|(_, it)| it.answer.tenant == tenant);
+        let (place, _) = own.max_by_key(|(_, stream)| stream.sequence.tokens())?;
+        let stream = self.stepping.swap_remove(place);
+        self.tokens -= stream.sequence.tokens();
+        self.held.push_back(stream);
+        self.held.back().map(Stream::work)
+    }
+
+    /// Lets the stream go on that has been held back longest.
+    pub(super) fn release(&mut self, now: Duration) {
+        if let Some(stream) = self.held.pop_front() {
+            self.join(now, stream);
+        }
+    }
+
+    pub(super) fn step_ends_at(&self) -> Option<Duration> {
+        self.current.map(|step| step.began_at + self.pace.model_time(step.work))
+    }
+
+    /// Does nothing if a step is under way, or there is no stream.
+    pub(super) fn begin_step(&mut self, at: Duration) {
+        if self.current.is_some() {
+            return;
+        }
+        // `at` may be in the past, and no stream may gain a step that began before it came.
+        let began_at = match self.joining.first() {
+            Some(&(joined_at, _)) if self.stepping.is_empty() => at.max(joined_at),
+            _ => at,
+        };
+        let joined = self.joining.extract_if(.., |(joined_at, _)| *joined_at <= began_at);
+        self.stepping.extend(joined.map(|(_, stream)| stream));
+        let late: usize = self.joining.iter().map(|(_, stream)| stream.sequence.tokens()).sum();
+        let work = WORK.step(self.stepping.len(), self.tokens - late);
+        self.current = (!self.stepping.is_empty()).then_some(CurrentStep { began_at, work });
+    }
+
+    /// None if no step is due to end.
+    pub(super) fn end_step(
+        &mut self,
+        now: Duration,
+        cache: &mut Cache<impl Memory>,
+    ) -> Option<Stepped> {
+        let ended_at = self.step_ends_at().filter(|&ends_at| ends_at <= now)?;
+        let CurrentStep { began_at, work } = self.current.take()?;
+        // An accelerator starts its next step while the host handles the last one's tokens.
+        let next_begins_at = ended_at.max(now.saturating_sub(OVERLAP_MAX));
+        let burst = self.burst(cache.page_bytes());
+        self.pace.observe(now, work * burst as u32, next_begins_at - began_at);
+
+        let mut stepped = Stepped { next_begins_at, ..Stepped::default() };
+        self.stepping.iter().for_each(|stream| stream.prefetch(cache));
+        let mut place = 0;
+        while let Some(stream) = self.stepping.get_mut(place) {
+            self.tokens -= stream.sequence.tokens();
+            match stream.run(
+                burst,
+                cache,
+                stepped.frames.entry(stream.answer.owner.caller).or_default(),
+            ) {
+                outcome @ (Outcome::Finished | Outcome::BadMemory) => {
+                    stepped.left.push((self.stepping.swap_remove(place), outcome));
+                    continue;
+                }
+                Outcome::Starved => stepped.starved += 1,
+                Outcome::GoesOn => {}
+            }
+            self.tokens += stream.sequence.tokens();
+            place += 1;
+        }
+        if now >= self.heartbeat_at {
+            self.heartbeat_at = now + HEARTBEAT_INTERVAL;
+            for stream in &self.held {
+                let frame = stepped.frames.entry(stream.answer.owner.caller).or_default();
+                frame.runs.push(stream.empty_run());
+            }
+        }
+        Some(stepped)
+    }
+
+    /// How many steps to run at once.
+    fn burst(&self, page_bytes: usize) -> usize {
+        if !self.pace.is_instant() {
+            return 1;
+        }
+        (BURST_PAGE_BYTES_MAX / page_bytes / self.stepping.len().max(1)).clamp(1, BURST_STEPS_MAX)
+    }
+}

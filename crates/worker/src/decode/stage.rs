@@ -1,0 +1,322 @@
+//! What gateways ask of the decode stage, and how a stream goes from one of its parts to the next.
+
+use std::time::Duration;
+
+use baton_model::{CONTEXT_TOKENS_MAX, PAGE_TOKENS, pages_for};
+use baton_pool::Live;
+use baton_protocol::{
+    Adopt, BlockHash, CallerId, Failure, Migrate, ParkedLog, Priority, Refusal, Reply, Reserve,
+};
+use baton_transport::Memory;
+
+use super::admission::{Admission, Admitted, Applicant};
+use super::arrivals::Arrivals;
+use super::batch::Batch;
+use super::parked::{Parked, ParkedStream};
+use super::stream::{Answer, Outcome, Stream, stream_work};
+use crate::cache::{Cache, Sequence, Suspended};
+use crate::outbox::{Outbox, Owner};
+use crate::pace::Pace;
+use crate::transfer::{Arrived, Expected};
+
+/// Other streams end all the time, so a short wait for a page is cheaper than a move.
+const STARVATION_MAX: Duration = Duration::from_millis(200);
+
+pub(crate) struct Decode {
+    arriving: Arrivals,
+    batch: Batch,
+    parked: Parked,
+    admission: Admission,
+    /// Since when some stream has been waiting for a page, at every step.
+    starved_since: Option<Duration>,
+}
+
+impl Decode {
+    pub(crate) fn new(pace: Pace) -> Self {
+        Self {
+            arriving: Arrivals::default(),
+            batch: Batch::new(pace),
+            parked: Parked::default(),
+            admission: Admission::default(),
+            starved_since: None,
+        }
+    }
+
+    /// Admits a stream, and pins the pages of it that are here. The pool has room for the rest.
+    pub(crate) fn reserve(
+        &mut self,
+        now: Duration,
+        owner: Owner,
+        reserve: Reserve,
+        cache: &mut Cache<impl Memory>,
+        outbox: &mut Outbox,
+    ) -> Result<Expected, Refusal> {
+        let Reserve { tenant, priority, key, body, earlier, source, blocks, .. } = reserve;
+        let (tokens, tokens_left) = (reserve.tokens as usize, reserve.max_tokens.max(1));
+        // The last token is never stored.
+        if !(1..=CONTEXT_TOKENS_MAX).contains(&tokens)
+            || blocks.len() != pages_for(tokens)
+            || pages_for(tokens + tokens_left as usize - 1) > cache.pool.size()
+        {
+            return Err(Refusal::TooLarge);
+        } else if self.arriving.contains(owner) {
+            return Err(Refusal::Busy);
+        }
+        let applicant = Applicant { tenant, priority, tokens };
+        self.find_time(now, applicant)?;
+        let mut sequence = Sequence::default();
+        sequence.reuse(cache, &blocks);
+        let held_pages = sequence.pages().len();
+        if let Err(refusal) =
+            self.find_pages(now, applicant, blocks.len() - held_pages, cache, outbox)
+        {
+            sequence.release(cache);
+            return Err(refusal);
+        }
+        outbox.counters.pages_reused += held_pages as u64;
+        let (log, ignore_eos) =
+            (ParkedLog { earlier, ..ParkedLog::default() }, reserve.sampling.ignore_eos);
+        let answer = Answer { owner, tenant, key, body, log, tokens_left, ignore_eos };
+        self.arriving.insert(Stream { answer, sequence }, tokens);
+        Ok(Expected { owner, source, tokens, blocks, held_pages })
+    }
+
+    pub(crate) fn handle_arrival(
+        &mut self,
+        now: Duration,
+        Arrived { owner, pages }: Arrived,
+        cache: &mut Cache<impl Memory>,
+        outbox: &mut Outbox,
+    ) {
+        let mut stream = self.arriving.remove(owner).expect("a cancel takes the transfer too");
+        let load = |pins| stream.sequence.load(cache, pins).map_err(|_| Failure::BadMemory);
+        if let Err(failure) = pages.and_then(load) {
+            stream.sequence.release(cache);
+            return outbox.fail(owner, failure);
+        }
+        self.batch.join(now, stream);
+        self.batch.begin_step(now);
+    }
+
+    pub(crate) fn cancel(
+        &mut self,
+        now: Duration,
+        is_cancelled: impl Fn(Owner) -> bool,
+        cache: &mut Cache<impl Memory>,
+    ) {
+        for owner in self.arriving.owners().filter(|&it| is_cancelled(it)).collect::<Vec<_>>() {
+            self.arriving.remove(owner).expect("it is there").sequence.release(cache);
+        }
+        self.stop(now, is_cancelled, cache);
+    }
+
+    /// Stops the stream, and pins the pages that are to be sent.
+    pub(crate) fn migrate(
+        &mut self,
+        now: Duration,
+        caller: CallerId,
+        migrate: &Migrate,
+        cache: &mut Cache<impl Memory>,
+    ) -> Option<Live> {
+        let from = Owner { caller, attempt: migrate.from };
+        self.stop(now, |owner| owner == from, cache);
+        let (tokens, skipped) = (migrate.tokens as usize, migrate.destination.held_pages as usize);
+        self.parked.of_owner(from)?.sequence.export(cache, tokens, &migrate.blocks, skipped)
+    }
+
+    /// Gives a finished answer's pages their names, so that the next turn can reuse them.
+    pub(crate) fn publish(
+        &mut self,
+        owner: Owner,
+        blocks: &[BlockHash],
+        cache: &mut Cache<impl Memory>,
+    ) {
+        let finished = self.parked.of_owner(owner).filter(|it| it.answer.log.finish.is_some());
+        let Some(made) = finished.map(|stream| stream.answer.log.tokens.len()) else { return };
+        let sequence = self.parked.take_sequence(owner).expect("it is there");
+        if let Some(began_with) = (sequence.tokens() + 1).checked_sub(made) {
+            sequence.publish(cache, began_with / PAGE_TOKENS, blocks);
+        }
+    }
+
+    /// Answers with what is known of a request, which goes on for its new owner if it `may` and can.
+    pub(crate) fn adopt(
+        &mut self,
+        now: Duration,
+        caller: CallerId,
+        Adopt { attempt, key, body }: Adopt,
+        may_go_on: bool,
+        cache: &mut Cache<impl Memory>,
+        outbox: &mut Outbox,
+    ) {
+        // Its gateway is frozen or cut off, and has not been missed yet.
+        for stream in self.batch.remove(|it| (it.answer.key, it.answer.body) == (key, body)) {
+            outbox.fail(stream.answer.owner, Failure::Preempted);
+            self.park(now, stream, cache);
+        }
+        let found = self.parked.of_request(key, body);
+        let log = found.map(|stream| stream.answer.log.clone()).unwrap_or_default();
+        let resumable = found.filter(|_| may_go_on && log.finish.is_none());
+        let sequence = resumable.and_then(|ParkedStream { answer, sequence }| {
+            let applicant = Applicant {
+                tenant: answer.tenant,
+                priority: Priority::New,
+                tokens: sequence.tokens(),
+            };
+            let admitted = Admitted { batch: &self.batch, arriving: &self.arriving };
+            self.admission.find_time(now, applicant, admitted).ok()?;
+            sequence.resume(cache)
+        });
+        outbox.reply(caller, Reply::Adopted { attempt, log, goes_on: sequence.is_some() });
+        if let Some(sequence) = sequence {
+            let mut answer = self.parked.take_request(key).expect("it was found").answer;
+            answer.owner = Owner { caller, attempt };
+            outbox.counters.streams_adopted += 1;
+            self.batch.join(now, Stream { answer, sequence });
+            self.batch.begin_step(now);
+        }
+    }
+
+    /// Returns the gateways that have been sent a step.
+    pub(crate) fn tick(
+        &mut self,
+        now: Duration,
+        cache: &mut Cache<impl Memory>,
+        outbox: &mut Outbox,
+    ) -> Vec<CallerId> {
+        self.parked.expire(now);
+        let Some(stepped) = self.batch.end_step(now, cache) else { return Vec::new() };
+        let callers = stepped.frames.keys().copied().collect();
+        for (caller, step) in stepped.frames {
+            outbox.counters.tokens += step.tokens.len() as u64;
+            outbox.reply(caller, Reply::Step(step));
+        }
+        for (stream, outcome) in stepped.left {
+            if matches!(outcome, Outcome::BadMemory) {
+                outbox.fail(stream.answer.owner, Failure::BadMemory);
+                self.park_log(now, stream, cache);
+            } else {
+                self.park(now, stream, cache);
+            }
+        }
+        self.feed_starved(now, stepped.starved, cache, outbox);
+        self.admission.balance(now, &mut self.batch, &self.arriving, &mut outbox.counters);
+        self.batch.begin_step(stepped.next_begins_at);
+        callers
+    }
+
+    pub(crate) fn wake_at(&self) -> Option<Duration> {
+        self.batch.step_ends_at().into_iter().chain(self.parked.expires_at()).min()
+    }
+
+    pub(crate) fn is_stepping(&self) -> bool {
+        self.batch.step_ends_at().is_some()
+    }
+
+    /// Streams that are arriving, stepping or held back.
+    pub(crate) fn len(&self) -> usize {
+        self.admitted().len()
+    }
+
+    /// How many are in the batch, how many of those are held back, and how many are parked.
+    pub(crate) fn stream_counts(&self) -> [usize; 3] {
+        [self.batch.len(), self.batch.held().len(), self.parked.len()]
+    }
+
+    pub(crate) fn pace(&self) -> &Pace {
+        self.batch.pace()
+    }
+
+    /// With every stream that has been admitted.
+    pub(crate) fn step_time(&self, now: Duration) -> Duration {
+        self.pace().expected_time(now, self.admitted().work())
+    }
+
+    pub(crate) fn stream_time(&self, now: Duration) -> Duration {
+        self.pace().expected_time(now, stream_work(0))
+    }
+
+    fn admitted(&self) -> Admitted<'_> {
+        Admitted { batch: &self.batch, arriving: &self.arriving }
+    }
+
+    fn find_time(&mut self, now: Duration, applicant: Applicant) -> Result<(), Refusal> {
+        let admitted = Admitted { batch: &self.batch, arriving: &self.arriving };
+        self.admission.find_time(now, applicant, admitted)
+    }
+
+    fn find_pages(
+        &mut self,
+        now: Duration,
+        applicant: Applicant,
+        new_pages: usize,
+        cache: &mut Cache<impl Memory>,
+        outbox: &mut Outbox,
+    ) -> Result<(), Refusal> {
+        let admitted = Admitted { batch: &self.batch, arriving: &self.arriving };
+        let need = self.admission.find_pages(now, applicant, new_pages, &cache.pool, admitted)?;
+        while cache.pool.available() < need
+            && let Some(victim) = self.admitted().hogs_longest(&cache.pool, Some(applicant.tenant))
+        {
+            self.preempt(now, victim, cache, outbox);
+        }
+        if cache.pool.available() < new_pages { Err(Refusal::NoRoom) } else { Ok(()) }
+    }
+
+    /// Finds a page for each stream that could not take its step. A hog gives way at once. Otherwise
+    /// the shortest streams do after a while, as they are the cheapest to move and to find room for.
+    fn feed_starved(
+        &mut self,
+        now: Duration,
+        starved: usize,
+        cache: &mut Cache<impl Memory>,
+        outbox: &mut Outbox,
+    ) {
+        self.starved_since = self.starved_since.or(Some(now)).filter(|_| starved > 0);
+        let Some(since) = self.starved_since else { return };
+        self.admission.save_room(now);
+        while cache.pool.available() < starved.min(self.batch.len()) {
+            let shortest = self.batch.streams().min_by_key(|stream| stream.sequence.tokens());
+            let shortest = shortest.filter(|_| now - since > STARVATION_MAX);
+            let hogs = self.admitted().hogs_longest(&cache.pool, None);
+            let Some(victim) = hogs.or(shortest.map(|stream| stream.answer.owner)) else { return };
+            self.preempt(now, victim, cache, outbox);
+        }
+    }
+
+    fn preempt(
+        &mut self,
+        now: Duration,
+        victim: Owner,
+        cache: &mut Cache<impl Memory>,
+        outbox: &mut Outbox,
+    ) {
+        self.stop(now, |owner| owner == victim, cache);
+        outbox.fail(victim, Failure::Preempted);
+    }
+
+    fn stop(
+        &mut self,
+        now: Duration,
+        is_stopped: impl Fn(Owner) -> bool,
+        cache: &mut Cache<impl Memory>,
+    ) {
+        for stream in self.batch.remove(|stream| is_stopped(stream.answer.owner)) {
+            self.park(now, stream, cache);
+        }
+    }
+
+    fn park(&mut self, now: Duration, stream: Stream, cache: &mut Cache<impl Memory>) {
+        let position = stream.position();
+        let (answer, sequence) = (stream.answer, stream.sequence.suspend(cache));
+        self.parked.insert(now, ParkedStream { answer, sequence }, position);
+    }
+
+    /// For a stream whose pages cannot be trusted. The tokens that it has made can.
+    fn park_log(&mut self, now: Duration, stream: Stream, cache: &mut Cache<impl Memory>) {
+        let position = stream.position();
+        stream.sequence.release(cache);
+        let (answer, sequence) = (stream.answer, Suspended::default());
+        self.parked.insert(now, ParkedStream { answer, sequence }, position);
+    }
+}

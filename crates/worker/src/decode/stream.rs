@@ -1,0 +1,99 @@
+//! One request on its decode worker, and its part in a step.
+
+use std::hint::black_box;
+use std::time::Duration;
+
+use baton_protocol::{BodyDigest, ParkedLog, RequestKey, Run, Step, Tenant};
+use baton_transport::Memory;
+
+use crate::cache::{BrokenSeal, Cache, Sequence};
+use crate::outbox::Owner;
+use crate::pace::WORK;
+
+pub(super) struct Stream {
+    pub(super) answer: Answer,
+    pub(super) sequence: Sequence,
+}
+
+/// All of a stream but its pages.
+pub(super) struct Answer {
+    pub(super) owner: Owner,
+    pub(super) tenant: Tenant,
+    pub(super) key: RequestKey,
+    pub(super) body: BodyDigest,
+    pub(super) log: ParkedLog,
+    pub(super) tokens_left: u32,
+    pub(super) ignore_eos: bool,
+}
+
+pub(super) enum Outcome {
+    GoesOn,
+    /// It needs a page, and the pool has none.
+    Starved,
+    Finished,
+    BadMemory,
+}
+
+impl Stream {
+    pub(super) fn work(&self) -> Duration {
+        stream_work(self.sequence.tokens())
+    }
+
+    /// Where its next token would go in the whole sequence.
+    pub(super) fn position(&self) -> usize {
+        self.sequence.tokens() + usize::from(self.answer.log.finish.is_some())
+    }
+
+    pub(super) fn prefetch(&self, cache: &Cache<impl Memory>) {
+        self.sequence.prefetch(cache);
+        black_box(self.answer.log.tokens.last().copied());
+    }
+
+    /// Adds up to `steps` tokens to `step`, as one run.
+    pub(super) fn run(
+        &mut self,
+        steps: usize,
+        cache: &mut Cache<impl Memory>,
+        step: &mut Step,
+    ) -> Outcome {
+        let (mut run, before) = (self.empty_run(), self.answer.log.tokens.len());
+        let outcome = (0..steps)
+            .map(|_| self.step(cache).unwrap_or(Outcome::BadMemory))
+            .find(|outcome| !matches!(outcome, Outcome::GoesOn));
+        let tokens = &self.answer.log.tokens[before..];
+        if !tokens.is_empty() {
+            (run.count, run.finish) = (tokens.len() as u32, self.answer.log.finish);
+            step.tokens.extend(tokens.iter().copied());
+            step.runs.push(run);
+        }
+        outcome.unwrap_or(Outcome::GoesOn)
+    }
+
+    pub(super) fn empty_run(&self) -> Run {
+        let position = self.position() as u32;
+        Run { attempt: self.answer.owner.attempt, position, count: 0, finish: None }
+    }
+
+    /// A token enters the log only once its state is in the pool, so a stream can be moved at any
+    /// moment. The last token has no use for a state.
+    fn step(&mut self, cache: &mut Cache<impl Memory>) -> Result<Outcome, BrokenSeal> {
+        let Self { answer, sequence } = self;
+        let sample = sequence.sample(cache)?;
+        let finish = sample.finish(answer.tokens_left - 1, answer.ignore_eos);
+        let token = sample.word.id();
+        if finish.is_some() {
+            sequence.check_all(cache)?;
+        } else if !sequence.append(cache, token) {
+            return Ok(Outcome::Starved);
+        }
+        answer.tokens_left -= 1;
+        answer.log.tokens.push(token);
+        answer.log.finish = finish;
+        Ok(if finish.is_some() { Outcome::Finished } else { Outcome::GoesOn })
+    }
+}
+
+/// What a stream of this length adds to a step.
+pub(super) fn stream_work(tokens: usize) -> Duration {
+    WORK.step(1, tokens) - WORK.step(0, 0)
+}

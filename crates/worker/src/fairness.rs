@@ -1,0 +1,138 @@
+//! How one resource of a worker is divided among tenants.
+//!
+//! With room to spare, nobody asks. When room is short there are two remedies:
+//!
+//! 1. Once a tenant under an equal share has found the worker full, those over it are refused a
+//!    little sooner. That leaves slack for the others, and harms nothing that was admitted.
+//! 2. Slack does not help against work that never ends. So a tenant that holds far more than the
+//!    others, a *hog*, gives up what it has above a level.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_protocol::Tenant;
+
+/// How long slack is kept after it was last missed.
+const CONTENTION_MEMORY: Duration = Duration::from_secs(3);
+
+/// A tenant with this many times as much as the next is a hog, however little that is.
+const HOG_FACTOR: f64 = 4.0;
+
+/// What each active tenant holds, in any one unit.
+pub(crate) struct Shares {
+    usage: BTreeMap<Tenant, f64>,
+    capacity: f64,
+    equal: f64,
+    /// Above this, a tenant is a hog.
+    level: f64,
+}
+
+impl Shares {
+    /// A tenant may be listed many times, and with nothing. Ordinary traffic is skewed too, so a
+    /// tenant may have up to `ordinary` of the capacity and be no hog.
+    pub(crate) fn new(
+        capacity: f64,
+        ordinary: f64,
+        holdings: impl Iterator<Item = (Tenant, f64)>,
+    ) -> Self {
+        let mut usage = BTreeMap::new();
+        holdings.for_each(|(tenant, amount)| *usage.entry(tenant).or_default() += amount);
+        let capacity = capacity.max(usage.values().sum());
+        let top_two = |(first, second): (f64, f64), &next: &f64| {
+            (first.max(next), second.max(first.min(next)))
+        };
+        let (_, runner_up) = usage.values().fold((0.0, 0.0), top_two);
+        let equal = capacity / usage.len().max(1) as f64;
+        let level = equal.max((ordinary * capacity).min(HOG_FACTOR * runner_up));
+        Self { usage, capacity, equal, level }
+    }
+
+    /// The tenant that has the most, if it is above the level.
+    pub(crate) fn hog(&self) -> Option<Tenant> {
+        let (&tenant, &usage) = self.usage.iter().max_by(|one, other| one.1.total_cmp(other.1))?;
+        (usage > self.level).then_some(tenant)
+    }
+
+    pub(crate) fn has_one_tenant(&self) -> bool {
+        self.usage.len() == 1
+    }
+
+    pub(crate) fn is_within_level(&self, tenant: Tenant, more: f64) -> bool {
+        self.of(tenant) + more <= self.level
+    }
+
+    /// How much hogs can be made to give up, so that this tenant may have `more`.
+    pub(crate) fn claimable(&self, tenant: Tenant, more: f64) -> f64 {
+        let surplus = self.usage.values().map(|usage| (usage - self.level).max(0.0)).sum();
+        if self.is_within_level(tenant, more) { surplus } else { 0.0 }
+    }
+
+    /// Over an equal share, and with no hog that should give way first.
+    pub(crate) fn must_leave_slack(&self, tenant: Tenant) -> bool {
+        self.of(tenant) > self.equal && self.claimable(tenant, 0.0) == 0.0
+    }
+
+    /// Whether some other tenant, even one that has yet to come, would be given room in its place.
+    pub(crate) fn is_outranked(&self, tenant: Tenant) -> bool {
+        self.of(tenant) > self.level.min(self.capacity / 2.0)
+    }
+
+    pub(crate) fn add(&mut self, tenant: Tenant, amount: f64) {
+        *self.usage.entry(tenant).or_default() += amount;
+    }
+
+    fn of(&self, tenant: Tenant) -> f64 {
+        self.usage.get(&tenant).copied().unwrap_or_default()
+    }
+}
+
+/// Whether slack is being kept for the tenants under their share.
+#[derive(Default)]
+pub(crate) struct Contention {
+    until: Duration,
+}
+
+impl Contention {
+    pub(crate) fn found_full(&mut self, now: Duration, shares: &Shares, tenant: Tenant) {
+        if !shares.must_leave_slack(tenant) {
+            self.until = now + CONTENTION_MEMORY;
+        }
+    }
+
+    pub(crate) fn keeps_slack_from(&self, now: Duration, shares: &Shares, tenant: Tenant) -> bool {
+        now < self.until && shares.must_leave_slack(tenant)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn shares(usage: impl IntoIterator<Item = f64>) -> Shares {
+        Shares::new(100.0, 0.25, (0..).map(|index| Tenant([index; 16])).zip(usage))
+    }
+
+    #[test]
+    fn a_lone_tenant_is_no_hog_until_another_asks() {
+        assert_eq!(shares([100.0]).hog(), None);
+        let shares = shares([100.0, 0.0]);
+        assert_eq!(shares.hog(), Some(Tenant([0; 16])));
+        assert_eq!(shares.claimable(Tenant([1; 16]), 1.0), 50.0);
+        assert_eq!(shares.claimable(Tenant([1; 16]), 51.0), 0.0);
+    }
+
+    #[test]
+    fn the_head_of_a_zipf_distribution_leaves_slack_and_is_no_hog() {
+        let shares = shares((1..=50).map(|rank| 22.2 / f64::from(rank)));
+        assert_eq!(shares.hog(), None);
+        assert!(shares.must_leave_slack(Tenant([0; 16])));
+        assert!(!shares.must_leave_slack(Tenant([20; 16])));
+    }
+
+    #[test]
+    fn a_hog_gives_way_before_others_that_are_over_an_equal_share() {
+        let shares = shares([70.0, 20.0].into_iter().chain([0.5; 20]));
+        assert!(shares.must_leave_slack(Tenant([0; 16])));
+        assert!(!shares.must_leave_slack(Tenant([1; 16])));
+    }
+}

@@ -1,0 +1,282 @@
+//! A worker's inputs and outputs. It routes each call and event to the part that it concerns.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_model::{PAGE_TOKENS, PageLayout, Profile};
+use baton_pool::{Incarnation, Pool};
+use baton_protocol::{
+    self as protocol, Call, CallerId, Capabilities, Load, Member, Migrate, Refusal, Reply, Reserve,
+    Role, WorkerInfo,
+};
+use baton_transport::{Memory, send, verbs};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use crate::cache::{Cache, Done, Purpose};
+use crate::counters::Counters;
+use crate::decode::Decode;
+use crate::outbox::{Action, Outbox, Owner};
+use crate::pace::Pace;
+use crate::prefill::Prefill;
+use crate::sabotage::Sabotage;
+use crate::transfer::{Cause, Incoming, Outgoing};
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// The stage that it does. It refuses work of the other.
+    pub role: Role,
+    pub layout: PageLayout,
+    pub profile: Profile,
+    /// How many times as long as the profile says a pass or a step takes.
+    pub slowdown: f64,
+    /// The most pages that are kept while no request uses them.
+    pub cache_pages: u32,
+    /// Where senders reach this worker's NIC.
+    pub nic_address: Arc<str>,
+    pub sabotage: Sabotage,
+}
+
+/// A worker. Feed it events and the time, and then carry out each [`Worker::poll_action`].
+pub struct Worker<M> {
+    settings: Settings,
+    pub(crate) cache: Cache<M>,
+    pub(crate) incoming: Incoming,
+    pub(crate) outgoing: Outgoing,
+    pub(crate) prefill: Prefill,
+    pub(crate) decode: Decode,
+    outbox: Outbox,
+    callers: BTreeMap<CallerId, Member>,
+    is_draining: bool,
+}
+
+impl<M: Memory> Worker<M> {
+    /// `memory` must be fresh: no NIC of an earlier incarnation may have mapped it. The incarnation
+    /// and every key come from `seed`.
+    pub fn new(settings: Settings, memory: M, seed: [u8; 32]) -> Self {
+        let Settings { layout, profile, slowdown, sabotage, .. } = settings;
+        let mut keys = StdRng::from_seed(seed);
+        let pool = Pool::new(Incarnation(keys.random()), memory.pages() as u32);
+        Self {
+            cache: Cache::new(pool, memory, layout, !sabotage.no_seals),
+            incoming: Incoming::new(settings.nic_address.clone(), keys, sabotage),
+            outgoing: Outgoing::new(sabotage),
+            prefill: Prefill::new(Pace::new(profile, slowdown)),
+            decode: Decode::new(Pace::new(profile, slowdown)),
+            outbox: Outbox::default(),
+            callers: BTreeMap::new(),
+            is_draining: false,
+            settings,
+        }
+    }
+
+    pub fn call(&mut self, now: Duration, caller: CallerId, call: Call) {
+        let owner = |attempt| Owner { caller, attempt };
+        match call {
+            Call::Hello(member) => self.welcome(now, caller, member),
+            Call::Ping => self.report_load(now, caller),
+            Call::Reserve(reserve) => self.reserve(now, owner(reserve.attempt), reserve),
+            Call::Prefill(order) => self.take_order(now, owner(order.attempt), order),
+            Call::Migrate(migrate) => self.migrate(now, owner(migrate.attempt), migrate),
+            Call::Adopt(adopt) => {
+                let may_go_on = self.takes(Role::Decode).is_ok();
+                self.decode.adopt(now, caller, adopt, may_go_on, &mut self.cache, &mut self.outbox);
+            }
+            Call::Abort(attempt) => self.cancel(now, Cause::Aborted, |it| it == owner(attempt)),
+            Call::Cache { attempt, blocks } => {
+                self.decode.publish(owner(attempt), &blocks, &mut self.cache);
+            }
+            Call::Discard(blocks) => blocks.into_iter().for_each(|block| self.cache.discard(block)),
+            Call::Peer(_) => {}
+        }
+    }
+
+    pub fn hang_up(&mut self, now: Duration, caller: CallerId) {
+        self.callers.remove(&caller);
+        self.cancel(now, Cause::GatewayLost, |owner| owner.caller == caller);
+    }
+
+    pub fn nic_event(&mut self, now: Duration, event: verbs::Event) {
+        self.incoming.handle_event(now, event, &mut self.cache, &mut self.outbox);
+        self.take_arrivals(now);
+    }
+
+    /// The NIC has been seen to exit, and commands go to a new one from now on.
+    pub fn nic_replaced(&mut self, now: Duration) {
+        self.incoming.nic_replaced(now, &mut self.cache, &mut self.outbox);
+        self.take_arrivals(now);
+    }
+
+    pub fn send_event(&mut self, now: Duration, event: send::Event) {
+        let broken = self.outgoing.handle_event(now, event, &mut self.cache.pool, &mut self.outbox);
+        if let Some(broken) = broken {
+            self.prefill.cancel(|owner| owner == broken, &mut self.cache);
+        }
+    }
+
+    pub fn job_done(&mut self, now: Duration, done: Done) {
+        let Self { cache, outgoing, outbox, .. } = self;
+        match cache.job_done(done) {
+            (Purpose::Pass, _) => {
+                self.prefill.filled(now, outbox);
+                self.prefill.tick(now, cache, outgoing, outbox);
+            }
+            (Purpose::Arrival(key), verdict) => {
+                self.incoming.checked(now, key, verdict, cache, outbox);
+                self.take_arrivals(now);
+            }
+        }
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        self.incoming.tick(now, &mut self.cache.pool, &mut self.outbox);
+        self.take_arrivals(now);
+        self.prefill.tick(now, &mut self.cache, &mut self.outgoing, &mut self.outbox);
+        for caller in self.decode.tick(now, &mut self.cache, &mut self.outbox) {
+            self.report_load(now, caller);
+        }
+        while self.cache.pool.counts().cached > self.settings.cache_pages as usize {
+            self.cache.pool.evict();
+        }
+    }
+
+    pub fn wake_at(&self) -> Option<Duration> {
+        let wakes = [self.incoming.wake_at(), self.prefill.wake_at(), self.decode.wake_at()];
+        wakes.into_iter().flatten().min()
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.outbox.actions.pop_front()
+    }
+
+    /// Takes no more work. Its prompts are finished, and its streams run on until gateways move them.
+    pub fn drain(&mut self) {
+        self.is_draining = true;
+        self.callers.keys().for_each(|&caller| self.outbox.reply(caller, Reply::Draining));
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.is_draining && self.decode.len() == 0 && self.outgoing.len() == 0
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.takes(self.settings.role).is_ok()
+    }
+
+    /// A step is under way, so a tick will come soon whatever else happens.
+    pub fn is_stepping(&self) -> bool {
+        self.decode.is_stepping()
+    }
+
+    pub fn pool(&self) -> &Pool {
+        &self.cache.pool
+    }
+
+    pub fn counters(&self) -> &Counters {
+        &self.outbox.counters
+    }
+
+    /// How many pages have failed a check.
+    pub fn seal_failures(&self) -> u64 {
+        self.cache.seal_failures
+    }
+
+    fn welcome(&mut self, now: Duration, caller: CallerId, member: Member) {
+        let info = WorkerInfo {
+            model: baton_model::NAME.into(),
+            layout: format!("{} bytes a page", self.settings.layout).into(),
+            pool_tokens: (self.pool().size() * PAGE_TOKENS) as u64,
+            capabilities: Capabilities { migrates: true, parks: true, caches_answers: true },
+        };
+        self.outbox.reply(caller, Reply::Welcome(info));
+        // Every gateway calls every prefill node, so they meet here even if the list of members is wrong.
+        if self.settings.role == Role::Prefill {
+            for &other in self.callers.keys() {
+                self.outbox.reply(other, Reply::Gateways(vec![member.clone()]));
+            }
+            self.outbox.reply(caller, Reply::Gateways(self.callers.values().cloned().collect()));
+        }
+        self.callers.insert(caller, member);
+        self.report_load(now, caller);
+    }
+
+    /// Whether new work of that stage is wanted at all.
+    fn takes(&self, stage: Role) -> Result<(), Refusal> {
+        let is_able = match stage {
+            Role::Decode => !self.incoming.is_nic_being_replaced(),
+            _ => !self.outgoing.is_full(),
+        };
+        let is_willing = stage == self.settings.role && !self.is_draining;
+        if is_able && is_willing { Ok(()) } else { Err(Refusal::Busy) }
+    }
+
+    fn reserve(&mut self, now: Duration, owner: Owner, reserve: Reserve) {
+        let admitted = self.takes(Role::Decode).and_then(|()| {
+            self.decode.reserve(now, owner, reserve, &mut self.cache, &mut self.outbox)
+        });
+        self.report_load(now, owner.caller);
+        match admitted {
+            Ok(it) => self.incoming.open(now, it, &mut self.cache.pool, &mut self.outbox),
+            Err(refusal) => self.refuse(owner, refusal),
+        }
+    }
+
+    fn take_order(&mut self, now: Duration, owner: Owner, mut order: protocol::Prefill) {
+        let admitted = self.takes(Role::Prefill).and_then(|()| {
+            let Self { cache, outgoing, outbox, .. } = self;
+            self.prefill.handle_order(now, owner, &mut order, cache, outgoing, outbox)
+        });
+        self.report_load(now, owner.caller);
+        if let Err(refusal) = admitted {
+            self.outgoing.decline(order.destination, &mut self.outbox);
+            self.refuse(owner, refusal);
+        }
+    }
+
+    fn migrate(&mut self, now: Duration, owner: Owner, migrate: Migrate) {
+        let can_send = !self.outgoing.is_full()
+            && migrate.destination.is_for(migrate.tokens as usize, &migrate.blocks);
+        let export = || self.decode.migrate(now, owner.caller, &migrate, &mut self.cache);
+        let Some(pins) = can_send.then(export).flatten() else {
+            self.outgoing.decline(migrate.destination, &mut self.outbox);
+            return self.refuse(owner, Refusal::Gone);
+        };
+        let id = self.outgoing.open(now, owner, migrate.destination, &mut self.outbox);
+        self.outgoing.send(id, pins, &mut self.cache.pool, &mut self.outbox);
+        self.outbox.counters.streams_migrated += 1;
+        let (attempt, cached_tokens) = (owner.attempt, migrate.tokens);
+        self.outbox.reply(owner.caller, Reply::Accepted { attempt, cached_tokens });
+    }
+
+    /// Each part lets go of its own pins. Pages that a NIC, a job or the sender may still be using
+    /// wait for that one's word.
+    fn cancel(&mut self, now: Duration, cause: Cause, is_cancelled: impl Fn(Owner) -> bool) {
+        self.incoming.cancel(now, cause, &is_cancelled, &mut self.cache.pool, &mut self.outbox);
+        self.outgoing.cancel(&is_cancelled, &mut self.outbox);
+        self.prefill.cancel(&is_cancelled, &mut self.cache);
+        self.decode.cancel(now, &is_cancelled, &mut self.cache);
+    }
+
+    fn take_arrivals(&mut self, now: Duration) {
+        while let Some(arrived) = self.incoming.poll_arrived() {
+            self.decode.handle_arrival(now, arrived, &mut self.cache, &mut self.outbox);
+        }
+    }
+
+    fn refuse(&mut self, Owner { caller, attempt }: Owner, refusal: Refusal) {
+        self.outbox.reply(caller, Reply::Refused { attempt, refusal });
+    }
+
+    fn report_load(&mut self, now: Duration, caller: CallerId) {
+        let load = Load {
+            step_time: self.decode.step_time(now),
+            stream_time: self.decode.stream_time(now),
+            streams: self.decode.len() as u32,
+            queue_time: self.prefill.queue_time(now),
+            prompt_token_time: self.prefill.token_time(now),
+            free_tokens: (self.pool().available() * PAGE_TOKENS) as u64,
+        };
+        self.outbox
+            .reply(caller, if self.is_draining { Reply::Draining } else { Reply::Load(load) });
+    }
+}

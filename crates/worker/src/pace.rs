@@ -1,0 +1,97 @@
+//! How fast this machine really is.
+//!
+//! Work is counted in the time that the `quillmark` profile gives it. The pace is wall time over
+//! work, for the last few passes or steps, so it has freezes, page faults and a busy host in it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use baton_model::Profile;
+
+/// Gives a pass or a step its amount of work.
+pub(crate) const WORK: Profile = Profile::Quillmark;
+
+const SAMPLES_MAX: usize = 16;
+const SAMPLES_MIN: usize = 3;
+
+/// A machine that is given no work has no way to show that it has recovered.
+const MEMORY: Duration = Duration::from_secs(2);
+
+pub(crate) struct Pace {
+    /// The pace that the fake model keeps by sleeping.
+    intended: f64,
+    measured: f64,
+    measured_at: Duration,
+    samples: VecDeque<Sample>,
+}
+
+#[derive(Clone, Copy)]
+struct Sample {
+    work: Duration,
+    took: Duration,
+}
+
+impl Pace {
+    pub(crate) fn new(profile: Profile, slowdown: f64) -> Self {
+        let intended = match profile {
+            Profile::Quillmark => slowdown,
+            Profile::Instant => 0.0,
+        };
+        Self { intended, measured: intended, measured_at: Duration::ZERO, samples: VecDeque::new() }
+    }
+
+    pub(crate) fn is_instant(&self) -> bool {
+        self.intended == 0.0
+    }
+
+    /// How long the model sleeps for this work.
+    pub(crate) fn model_time(&self, work: Duration) -> Duration {
+        work.mul_f64(self.intended)
+    }
+
+    /// Wall time for each unit of work.
+    pub(crate) fn ratio(&self, now: Duration) -> f64 {
+        if now - self.measured_at > MEMORY { self.intended } else { self.measured }
+    }
+
+    pub(crate) fn expected_time(&self, now: Duration, work: Duration) -> Duration {
+        work.mul_f64(self.ratio(now))
+    }
+
+    /// A trimmed mean: the worst sample is left out, so that one hiccup changes nothing.
+    pub(crate) fn observe(&mut self, now: Duration, work: Duration, took: Duration) {
+        if now.saturating_sub(self.measured_at + took) > MEMORY {
+            self.samples.clear();
+        } else if self.samples.len() == SAMPLES_MAX {
+            self.samples.pop_front();
+        }
+        self.samples.push_back(Sample { work, took });
+        self.measured_at = now;
+
+        let delay = |sample: &&Sample| sample.took.saturating_sub(self.model_time(sample.work));
+        let worst = self.samples.iter().max_by_key(delay).expect("one was just added");
+        let work = self.samples.iter().map(|sample| sample.work).sum::<Duration>() - worst.work;
+        let took = self.samples.iter().map(|sample| sample.took).sum::<Duration>() - worst.took;
+        let is_enough = self.samples.len() >= SAMPLES_MIN;
+        self.measured = if is_enough { took.div_duration_f64(work) } else { self.intended };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_hiccup_is_ignored_a_limp_is_not_and_an_idle_machine_starts_afresh() {
+        let (mut pace, mut now) = (Pace::new(Profile::Quillmark, 1.0), Duration::ZERO);
+        let mut run = |times_ms: &[u64]| {
+            for took in times_ms.iter().copied().map(Duration::from_millis) {
+                now += took;
+                pace.observe(now, Duration::from_millis(25), took);
+            }
+            (pace.ratio(now), pace.ratio(now + 2 * MEMORY))
+        };
+        assert_eq!(run(&[25, 25, 5000, 25]), (1.0, 1.0));
+        assert_eq!(run(&[100; SAMPLES_MAX]), (4.0, 1.0));
+    }
+}

@@ -1,0 +1,104 @@
+//! Which prompts there is time for, and whose are refused when there is not time for all.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_protocol::{Priority, Refusal, Tenant};
+
+use super::queue::{Forecast, Queue, Waiting};
+use crate::counters::Counters;
+use crate::fairness::{Contention, Shares};
+
+/// A stream that has lost its machine may wait this long for its turn.
+const RUNNING_WAIT_MAX: Duration = Duration::from_secs(3);
+
+/// What a tenant over its share must leave for the others.
+const SLACK: Duration = Duration::from_millis(200);
+
+/// Prompts differ so much in length that one tenant often has a good part of a few seconds' work.
+const ORDINARY_SHARE: f64 = 0.4;
+
+/// A tenant's share is the work that it has been given lately.
+const HALF_LIFE: Duration = Duration::from_secs(2);
+const DECAY_INTERVAL: Duration = Duration::from_millis(250);
+const FORGOTTEN_BELOW_SECONDS: f64 = 50e-6;
+
+/// With no keys configured, anyone can make up tenants.
+const TENANTS_MAX: usize = 4096;
+
+#[derive(Default)]
+pub(super) struct Admission {
+    recent_seconds: BTreeMap<Tenant, f64>,
+    decayed_at: Duration,
+    contention: Contention,
+}
+
+impl Admission {
+    /// May defer a hog's prompts, to make time.
+    pub(super) fn admit(
+        &mut self,
+        now: Duration,
+        (new, priority): (&Waiting, Priority),
+        forecast: Forecast,
+        queue: &mut Queue,
+        counters: &mut Counters,
+    ) -> Result<(), Refusal> {
+        self.decay(now);
+        if queue.has_deferred(new.tenant) {
+            return Err(Refusal::OverShare);
+        }
+        match priority {
+            Priority::New if queue.has_time_for(forecast, new, SLACK, None) => {}
+            Priority::New => self.admit_when_short(now, new, forecast, queue, counters)?,
+            Priority::Running if forecast.done_at(queue.timely_work()) > now + RUNNING_WAIT_MAX => {
+                return Err(Refusal::NoRoom);
+            }
+            Priority::Running => {}
+        }
+        if self.recent_seconds.len() < TENANTS_MAX || self.recent_seconds.contains_key(&new.tenant)
+        {
+            *self.recent_seconds.entry(new.tenant).or_default() += new.work.as_secs_f64();
+        }
+        Ok(())
+    }
+
+    fn admit_when_short(
+        &mut self,
+        now: Duration,
+        new: &Waiting,
+        forecast: Forecast,
+        queue: &mut Queue,
+        counters: &mut Counters,
+    ) -> Result<(), Refusal> {
+        let recent = self.recent_seconds.iter().map(|(&tenant, &seconds)| (tenant, seconds));
+        let shares = Shares::new(0.0, ORDINARY_SHARE, recent.chain([(new.tenant, 0.0)]));
+        let fits =
+            |queue: &Queue, without| queue.has_time_for(forecast, new, Duration::ZERO, without);
+        if fits(queue, None) {
+            let keeps_slack = self.contention.keeps_slack_from(now, &shares, new.tenant);
+            return if keeps_slack { Err(Refusal::OverShare) } else { Ok(()) };
+        }
+        self.contention.found_full(now, &shares, new.tenant);
+        if let Some(hog) = shares.hog()
+            && shares.is_within_level(new.tenant, new.work.as_secs_f64())
+            && fits(queue, Some(hog))
+        {
+            while !fits(queue, None) && queue.defer(hog) {
+                counters.prompts_deferred += 1;
+            }
+            return Ok(());
+        }
+        Err(if shares.is_outranked(new.tenant) { Refusal::OverShare } else { Refusal::NoRoom })
+    }
+
+    fn decay(&mut self, now: Duration) {
+        if now - self.decayed_at >= DECAY_INTERVAL {
+            let left = 0.5_f64.powf((now - self.decayed_at).div_duration_f64(HALF_LIFE));
+            self.decayed_at = now;
+            self.recent_seconds.retain(|_, seconds| {
+                *seconds *= left;
+                *seconds > FORGOTTEN_BELOW_SECONDS
+            });
+        }
+    }
+}

@@ -1,0 +1,264 @@
+//! Chunked passes, one at a time. A pass ends when the model's time has passed and its pages are
+//! filled. Only then are they published and sent.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::time::Duration;
+
+use baton_model::{CONTEXT_TOKENS_MAX, PAGE_TOKENS, PASS_TOKENS_MAX, pages_for};
+use baton_pool::Live;
+use baton_protocol::{self as protocol, BlockHash, Refusal, Reply, TokenId};
+use baton_transport::Memory;
+use baton_transport::send::TransferId;
+
+use super::admission::Admission;
+use super::queue::{Forecast, Queue, Waiting};
+use crate::cache::{Cache, Sequence};
+use crate::outbox::{Action, Outbox, Owner};
+use crate::pace::{Pace, WORK};
+use crate::transfer::Outgoing;
+
+/// Deep in a long prompt a full pass would take 250 ms, and a short prompt might wait for two.
+const PASS_WORK_MAX: Duration = Duration::from_millis(80);
+
+/// Large pages leave while the next ones are being filled.
+const PASS_BYTES_MAX: usize = 128 << 20;
+
+pub(crate) struct Prefill {
+    prompts: BTreeMap<Owner, Prompt>,
+    queue: Queue,
+    pass: Option<Pass>,
+    admission: Admission,
+    pace: Pace,
+}
+
+/// From its arrival until its last page has been handed to the sender.
+struct Prompt {
+    tokens: Vec<TokenId>,
+    blocks: Vec<BlockHash>,
+    /// As far as it was cached, or has been taken by a pass.
+    sequence: Sequence,
+    /// A page for each block of the rest.
+    blank: Live,
+    transfer: TransferId,
+    /// The first page that the receiver neither has nor has been sent.
+    next_to_send: usize,
+    due_at: Duration,
+    told_at: Duration,
+}
+
+struct Pass {
+    began_at: Duration,
+    work: Duration,
+    jobs_left: usize,
+    /// Each prompt that is in it, with the first page that it computes.
+    chunks: Vec<(Owner, usize)>,
+}
+
+impl Prefill {
+    pub(crate) fn new(pace: Pace) -> Self {
+        Self {
+            prompts: BTreeMap::new(),
+            queue: Queue::default(),
+            pass: None,
+            admission: Admission::default(),
+            pace,
+        }
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.prompts.len()
+    }
+
+    /// How long until everything that a new prompt might wait for is computed.
+    pub(crate) fn queue_time(&self, now: Duration) -> Duration {
+        self.forecast(now).done_at(self.queue.timely_work()) - now
+    }
+
+    pub(crate) fn token_time(&self, now: Duration) -> Duration {
+        self.pace.expected_time(now, WORK.chunk(1, 0))
+    }
+
+    pub(crate) fn pace(&self) -> &Pace {
+        &self.pace
+    }
+
+    /// Queues the prompt, and takes its tokens and blocks. A refusal is the caller's to report.
+    pub(crate) fn handle_order(
+        &mut self,
+        now: Duration,
+        owner: Owner,
+        order: &mut protocol::Prefill,
+        cache: &mut Cache<impl Memory>,
+        outgoing: &mut Outgoing,
+        outbox: &mut Outbox,
+    ) -> Result<(), Refusal> {
+        let pages = pages_for(order.tokens.len());
+        if order.tokens.len() > CONTEXT_TOKENS_MAX
+            || pages > cache.pool.size()
+            || !order.destination.is_for(order.tokens.len(), &order.blocks)
+        {
+            return Err(Refusal::TooLarge);
+        } else if self.prompts.contains_key(&owner) {
+            return Err(Refusal::Busy);
+        }
+        let mut sequence = Sequence::default();
+        sequence.reuse(cache, &order.blocks);
+        let (cached_tokens, blank_pages) = (sequence.tokens(), pages - sequence.pages().len());
+        let waiting = Waiting {
+            due_at: now.saturating_add(order.due_in),
+            owner,
+            tenant: order.tenant,
+            work: work_left(cached_tokens, order.tokens.len()),
+            is_deferred: false,
+        };
+        let admitted = if blank_pages > cache.pool.available() {
+            Err(Refusal::NoRoom)
+        } else {
+            let (new, forecast) = ((&waiting, order.priority), self.forecast(now));
+            self.admission.admit(now, new, forecast, &mut self.queue, &mut outbox.counters)
+        };
+        if admitted.is_err() {
+            sequence.release(cache);
+            return admitted;
+        }
+
+        let mut blank = Live::default();
+        (0..blank_pages).for_each(|_| _ = cache.pool.grow(&mut blank));
+        outbox.counters.prompt_tokens += order.tokens.len() as u64;
+        outbox.counters.cached_tokens += cached_tokens as u64;
+        let prompt = Prompt {
+            tokens: mem::take(&mut order.tokens),
+            blocks: mem::take(&mut order.blocks),
+            sequence,
+            blank,
+            transfer: outgoing.open(now, owner, order.destination.clone(), outbox),
+            next_to_send: order.destination.held_pages as usize,
+            due_at: waiting.due_at,
+            told_at: now,
+        };
+        self.prompts.insert(owner, prompt);
+        self.queue.push(waiting);
+        let (attempt, cached_tokens) = (owner.attempt, cached_tokens as u32);
+        outbox.reply(owner.caller, Reply::Accepted { attempt, cached_tokens });
+        self.begin_pass(now, cache, outbox);
+        Ok(())
+    }
+
+    /// Safe at any moment: a pass's jobs and the sender have pins of their own.
+    pub(crate) fn cancel(
+        &mut self,
+        is_cancelled: impl Fn(Owner) -> bool,
+        cache: &mut Cache<impl Memory>,
+    ) {
+        for (owner, prompt) in self.prompts.extract_if(.., |&owner, _| is_cancelled(owner)) {
+            self.queue.remove(prompt.due_at, owner);
+            cache.pool.release(prompt.blank);
+            prompt.sequence.release(cache);
+        }
+        if let Some(pass) = &mut self.pass {
+            pass.chunks.retain(|&(owner, _)| !is_cancelled(owner));
+        }
+    }
+
+    /// One of the jobs that fill the pass's pages is done.
+    pub(crate) fn filled(&mut self, now: Duration, outbox: &mut Outbox) {
+        let pass = self.pass.as_mut().expect("a pass outlasts its jobs");
+        pass.jobs_left -= 1;
+        for &(owner, _) in &pass.chunks {
+            let prompt = self.prompts.get_mut(&owner).expect("a prompt takes its chunk with it");
+            outbox.progress(now, owner, &mut prompt.told_at);
+        }
+    }
+
+    /// When the pass ends, unless it is waiting for its jobs.
+    pub(crate) fn wake_at(&self) -> Option<Duration> {
+        let pass = self.pass.as_ref().filter(|pass| pass.jobs_left == 0)?;
+        Some(pass.began_at + self.pace.model_time(pass.work))
+    }
+
+    pub(crate) fn tick(
+        &mut self,
+        now: Duration,
+        cache: &mut Cache<impl Memory>,
+        outgoing: &mut Outgoing,
+        outbox: &mut Outbox,
+    ) {
+        let has_ended = self.wake_at().is_some_and(|ends_at| ends_at <= now);
+        let Some(pass) = self.pass.take_if(|_| has_ended) else { return };
+        self.pace.observe(now, pass.work, now - pass.began_at);
+        for (owner, first) in pass.chunks {
+            let prompt = self.prompts.get_mut(&owner).expect("a prompt takes its chunk with it");
+            let pages = prompt.sequence.pages();
+            cache.publish(&pages[first..], &prompt.blocks[first..]);
+            if prompt.next_to_send < pages.len() {
+                let pins = cache.share(&pages[prompt.next_to_send..]);
+                outgoing.send(prompt.transfer, pins, &mut cache.pool, outbox);
+                prompt.next_to_send = pages.len();
+            }
+            if pages.len() == prompt.blocks.len() {
+                self.prompts.remove(&owner).expect("it is there").sequence.release(cache);
+            }
+        }
+        self.begin_pass(now, cache, outbox);
+    }
+
+    fn begin_pass(&mut self, now: Duration, cache: &mut Cache<impl Memory>, outbox: &mut Outbox) {
+        if self.pass.is_some() {
+            return;
+        }
+        let work = WORK.pass_overhead();
+        let mut pass = Pass { began_at: now, work, jobs_left: 0, chunks: Vec::new() };
+        let mut pages_left =
+            (PASS_TOKENS_MAX / PAGE_TOKENS).min(PASS_BYTES_MAX / cache.page_bytes());
+        while let Some(waiting) = self.queue.first() {
+            let prompt = self.prompts.get_mut(&waiting.owner).expect("only prompts wait");
+            prompt.catch_up(cache);
+            let (first, earlier) = (prompt.sequence.pages().len(), prompt.sequence.tokens());
+            let page_work = WORK.chunk(PAGE_TOKENS, earlier);
+            let affordable = PASS_WORK_MAX.saturating_sub(pass.work).div_duration_f64(page_work);
+            let pages = prompt.blank.pages().len().min(pages_left).min(affordable as usize);
+            if pages == 0 {
+                break;
+            }
+            let end = prompt.tokens.len().min(earlier + pages * PAGE_TOKENS);
+            let blank = prompt.blank.split_off(prompt.blank.pages().len() - pages);
+            let states = prompt.sequence.compute(blank, &prompt.tokens[earlier..end]);
+            let jobs =
+                cache.fill(&prompt.sequence.pages()[first..], &prompt.blocks[first..], &states);
+            pages_left -= pages;
+            pass.work += WORK.chunk(end - earlier, earlier);
+            pass.jobs_left += jobs.len();
+            pass.chunks.push((waiting.owner, first));
+            outbox.actions.extend(jobs.into_iter().map(Action::Job));
+
+            self.queue.remove(waiting.due_at, waiting.owner);
+            if end < prompt.tokens.len() {
+                self.queue.push(Waiting { work: work_left(end, prompt.tokens.len()), ..waiting });
+                break;
+            }
+        }
+        self.pass = (pass.jobs_left > 0).then_some(pass);
+    }
+
+    fn forecast(&self, now: Duration) -> Forecast {
+        let ends_at = |pass: &Pass| pass.began_at + self.pace.expected_time(now, pass.work);
+        let starts_at = self.pass.as_ref().map_or(now, ends_at).max(now);
+        Forecast { starts_at, pace: self.pace.ratio(now) }
+    }
+}
+
+impl Prompt {
+    /// Another prompt may have computed the same prefix while this one waited.
+    fn catch_up(&mut self, cache: &mut Cache<impl Memory>) {
+        self.sequence.reuse(cache, &self.blocks);
+        let spare = self.blank.split_off(self.blocks.len() - self.sequence.pages().len());
+        cache.pool.release(spare);
+    }
+}
+
+/// For a prompt's tokens after the `earlier` ones, with their share of the passes' overhead.
+fn work_left(earlier: usize, tokens: usize) -> Duration {
+    let overhead = WORK.pass_overhead() * (tokens - earlier) as u32 / PASS_TOKENS_MAX as u32;
+    WORK.chunk(tokens - earlier, earlier) + overhead
+}

@@ -1,0 +1,112 @@
+//! Prompts that are waiting for a pass, earliest deadline first.
+//!
+//! A long prompt has a later deadline, so short ones slip in between its chunks. The same order
+//! tells admission exactly whether one more prompt would make any other late.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_protocol::Tenant;
+
+use crate::outbox::Owner;
+
+#[derive(Clone, Copy)]
+pub(super) struct Waiting {
+    pub(super) due_at: Duration,
+    pub(super) owner: Owner,
+    pub(super) tenant: Tenant,
+    /// What no pass has taken yet.
+    pub(super) work: Duration,
+    /// Its tenant is a hog. It has lost its deadline, and runs when nothing else is waiting.
+    pub(super) is_deferred: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Queue {
+    timely: BTreeMap<(Duration, Owner), Waiting>,
+    timely_work: Duration,
+    deferred: BTreeMap<(Duration, Owner), Waiting>,
+}
+
+/// When the machine could start on the queue, and how fast it would go.
+#[derive(Clone, Copy)]
+pub(super) struct Forecast {
+    pub(super) starts_at: Duration,
+    pub(super) pace: f64,
+}
+
+impl Forecast {
+    pub(super) fn done_at(self, work: Duration) -> Duration {
+        self.starts_at + work.mul_f64(self.pace)
+    }
+}
+
+impl Queue {
+    pub(super) fn push(&mut self, waiting: Waiting) {
+        let place = (waiting.due_at, waiting.owner);
+        if waiting.is_deferred {
+            self.deferred.insert(place, waiting);
+        } else {
+            self.timely.insert(place, waiting);
+            self.timely_work += waiting.work;
+        }
+    }
+
+    pub(super) fn first(&self) -> Option<Waiting> {
+        self.timely.values().chain(self.deferred.values()).next().copied()
+    }
+
+    pub(super) fn remove(&mut self, due_at: Duration, owner: Owner) {
+        match self.timely.remove(&(due_at, owner)) {
+            Some(waiting) => self.timely_work -= waiting.work,
+            None => _ = self.deferred.remove(&(due_at, owner)),
+        }
+    }
+
+    /// All that a new prompt might have to wait for.
+    pub(super) fn timely_work(&self) -> Duration {
+        self.timely_work
+    }
+
+    pub(super) fn has_deferred(&self, tenant: Tenant) -> bool {
+        self.deferred.values().any(|waiting| waiting.tenant == tenant)
+    }
+
+    /// Defers the tenant's largest prompt. False if it has none.
+    pub(super) fn defer(&mut self, tenant: Tenant) -> bool {
+        let own = self.timely.values().filter(|waiting| waiting.tenant == tenant);
+        let Some(&largest) = own.max_by_key(|waiting| waiting.work) else { return false };
+        self.remove(largest.due_at, largest.owner);
+        self.push(Waiting { is_deferred: true, ..largest });
+        true
+    }
+
+    /// Whether `new` can be done in time, and leave `slack` before every deadline that it affects,
+    /// were the prompts of the tenant `without` deferred.
+    pub(super) fn has_time_for(
+        &self,
+        forecast: Forecast,
+        new: &Waiting,
+        slack: Duration,
+        without: Option<Tenant>,
+    ) -> bool {
+        let is_in_time = |work, due_at| forecast.done_at(work) + slack <= due_at;
+        let mut queued = self.timely.values().filter(|it| Some(it.tenant) != without).peekable();
+        // The longest prompts are late even on an idle machine, and must still run somewhere.
+        let Some(first) = queued.peek() else { return true };
+        // Short of overload there is time for everything before the first deadline.
+        if is_in_time(self.timely_work + new.work, first.due_at.min(new.due_at)) {
+            return true;
+        }
+        // Play the queue through, with the new work in its place.
+        let mut work = new.work;
+        while let Some(earlier) = queued.next_if(|other| other.due_at <= new.due_at) {
+            work += earlier.work;
+        }
+        is_in_time(work, new.due_at)
+            && queued.all(|later| {
+                work += later.work;
+                is_in_time(work, later.due_at)
+            })
+    }
+}

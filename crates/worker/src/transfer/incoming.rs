@@ -1,0 +1,317 @@
+//! From a ticket to pages that are safe to read, or safe to reuse.
+//!
+//! ```text
+//! open ─▶ receiving ── proof, complete ──▶ checking ── every job done ──▶ arrived
+//!             └────── cancel ──▶ quarantined ── proof ──▶ free
+//! ```
+//!
+//! Timers here start fences and kill NICs. Only a [`Proof`] ever frees a page.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_model::PAGE_TOKENS;
+use baton_pool::{Key, Live, Pool, Proof, Ticket, Transfer};
+use baton_protocol::{BlockHash, Destination, Failure, NodeId, Reply};
+use baton_transport::Memory;
+use baton_transport::verbs::{Command, Event, Sender};
+use rand::{Rng, rngs::StdRng};
+
+use super::watchdog::Watchdog;
+use crate::cache::{BrokenSeal, Cache, Purpose};
+use crate::outbox::{Action, Outbox, Owner};
+use crate::sabotage::Sabotage;
+
+/// Gateways abort the transfers that they give up on. The lease is for one that never gets to. It
+/// allows for a long prompt's passes, and starts again whenever the NIC reports progress.
+const LEASE: Duration = Duration::from_secs(20);
+const LEASE_PER_TOKEN: Duration = Duration::from_micros(200);
+const LEASE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct Incoming {
+    receiving: BTreeMap<Key, Receiving>,
+    checking: BTreeMap<Key, Checking>,
+    quarantined: BTreeMap<Key, Quarantined>,
+    arrived: Vec<Arrived>,
+    leases_checked_at: Duration,
+    watchdog: Watchdog,
+    nic_address: Arc<str>,
+    keys: StdRng,
+    sabotage: Sabotage,
+}
+
+/// A sequence, of which the pages from `held_pages` on are to come.
+pub(crate) struct Expected {
+    pub(crate) owner: Owner,
+    pub(crate) source: NodeId,
+    pub(crate) tokens: usize,
+    pub(crate) blocks: Vec<BlockHash>,
+    pub(crate) held_pages: usize,
+}
+
+/// How a transfer that was not cancelled has ended. Its pages have been checked and published.
+pub(crate) struct Arrived {
+    pub(crate) owner: Owner,
+    pub(crate) pages: Result<Live, Failure>,
+}
+
+struct Receiving {
+    expected: Expected,
+    transfer: Transfer,
+    since: Duration,
+    advanced_at: Duration,
+    told_at: Duration,
+}
+
+struct Checking {
+    expected: Expected,
+    pins: Live,
+    jobs_left: usize,
+    told_at: Duration,
+}
+
+/// A ticket whose pages are waiting for proof.
+#[derive(Clone, Copy)]
+pub(crate) struct Quarantined {
+    pub(crate) since: Duration,
+    pub(crate) cause: Cause,
+}
+
+/// Why a transfer was cancelled. It is kept for the operator, and decides nothing.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Cause {
+    Aborted,
+    GatewayLost,
+    LeaseExpired,
+}
+
+impl Incoming {
+    /// Every ticket's key comes from `keys`.
+    pub(crate) fn new(nic_address: Arc<str>, keys: StdRng, sabotage: Sabotage) -> Self {
+        Self {
+            receiving: BTreeMap::new(),
+            checking: BTreeMap::new(),
+            quarantined: BTreeMap::new(),
+            arrived: Vec::new(),
+            leases_checked_at: Duration::ZERO,
+            watchdog: Watchdog::Heard { at: Duration::ZERO },
+            nic_address,
+            keys,
+            sabotage,
+        }
+    }
+
+    /// Opens a ticket, for which the pool must have room. The gateway gets it once the NIC has bound it.
+    pub(crate) fn open(
+        &mut self,
+        now: Duration,
+        expected: Expected,
+        pool: &mut Pool,
+        outbox: &mut Outbox,
+    ) {
+        let (key, pages) = (Key(self.keys.random()), expected.blocks.len() - expected.held_pages);
+        let transfer = pool.open(key, pages).expect("it was admitted");
+        outbox.counters.pages_taken(now);
+        // A NIC with no ticket has had nothing to say, so its silence counts from now.
+        if !self.nic_has_tickets() {
+            self.watchdog.heard(now);
+        }
+        let (ticket, sender) = (transfer.ticket().clone(), Sender(expected.source.0));
+        outbox.actions.push_back(Action::Nic(Command::Bind { ticket, sender }));
+        let receiving =
+            Receiving { expected, transfer, since: now, advanced_at: now, told_at: now };
+        self.receiving.insert(key, receiving);
+    }
+
+    pub(crate) fn poll_arrived(&mut self) -> Option<Arrived> {
+        self.arrived.pop()
+    }
+
+    pub(crate) fn handle_event(
+        &mut self,
+        now: Duration,
+        event: Event,
+        cache: &mut Cache<impl Memory>,
+        outbox: &mut Outbox,
+    ) {
+        // A bind can complete without the NIC.
+        if !matches!(event, Event::Bound { .. }) {
+            self.watchdog.heard(now);
+        }
+        match event {
+            Event::Bound { key, epoch } => {
+                let Some(Receiving { expected, transfer, .. }) = self.receiving.get(&key) else {
+                    return;
+                };
+                let destination = Destination {
+                    nic: self.nic_address.clone(),
+                    epoch,
+                    ticket: transfer.ticket().clone(),
+                    held_pages: expected.held_pages as u32,
+                };
+                let Owner { caller, attempt } = expected.owner;
+                outbox.reply(caller, Reply::Granted { attempt, destination });
+            }
+            Event::Progress { key, .. } => {
+                if let Some(receiving) = self.receiving.get_mut(&key) {
+                    receiving.advanced_at = now;
+                    outbox.progress(now, receiving.expected.owner, &mut receiving.told_at);
+                }
+            }
+            Event::Closed { key, complete } => {
+                self.closed(now, key, Proof::closed_by_nic(key), complete, cache, outbox);
+            }
+            Event::Counters { refused, outdated, delayed } => {
+                outbox.counters.stale_writes_refused += refused;
+                outbox.counters.outdated_writes_refused += outdated;
+                outbox.counters.writes_delayed = delayed;
+            }
+            Event::Pong => {}
+        }
+    }
+
+    /// The NIC has been seen to exit, and commands go to a new one from now on.
+    pub(crate) fn nic_replaced(
+        &mut self,
+        now: Duration,
+        cache: &mut Cache<impl Memory>,
+        outbox: &mut Outbox,
+    ) {
+        let keys: Vec<Key> =
+            self.receiving.keys().chain(self.quarantined.keys()).copied().collect();
+        for key in keys {
+            self.closed(now, key, Proof::nic_exited(key), false, cache, outbox);
+        }
+        self.watchdog = Watchdog::Heard { at: now };
+        outbox.counters.nic_restarts += 1;
+        outbox.counters.writes_delayed = 0;
+    }
+
+    /// No write can land under `key` any more, so its pages can be read or reused.
+    fn closed(
+        &mut self,
+        now: Duration,
+        key: Key,
+        proof: Proof,
+        complete: bool,
+        cache: &mut Cache<impl Memory>,
+        outbox: &mut Outbox,
+    ) {
+        if let Some(Quarantined { since, .. }) = self.quarantined.remove(&key) {
+            return outbox.counters.reclaimed(now, since, cache.pool.reclaim(proof));
+        }
+        let Some(Receiving { expected, transfer, told_at, .. }) = self.receiving.remove(&key)
+        else {
+            return;
+        };
+        let pins = cache.pool.accept(transfer, proof);
+        if !complete {
+            cache.pool.release(pins);
+            return self.end(expected.owner, Err(Failure::TransferBroken));
+        }
+        let blocks = &expected.blocks[expected.held_pages..];
+        let tokens = expected.tokens - expected.held_pages * PAGE_TOKENS;
+        let jobs = cache.check(Purpose::Arrival(key), pins.pages(), blocks, tokens);
+        self.checking.insert(key, Checking { expected, pins, jobs_left: jobs.len(), told_at });
+        outbox.actions.extend(jobs.into_iter().map(Action::Job));
+    }
+
+    /// One of the jobs that check a ticket's pages is done.
+    pub(crate) fn checked(
+        &mut self,
+        now: Duration,
+        key: Key,
+        verdict: Result<(), BrokenSeal>,
+        cache: &mut Cache<impl Memory>,
+        outbox: &mut Outbox,
+    ) {
+        let Some(checking) = self.checking.get_mut(&key) else { return };
+        checking.jobs_left -= 1;
+        if verdict.is_ok() && checking.jobs_left > 0 {
+            return outbox.progress(now, checking.expected.owner, &mut checking.told_at);
+        }
+        let Checking { expected, pins, .. } = self.checking.remove(&key).expect("it is there");
+        if verdict.is_ok() {
+            cache.publish(pins.pages(), &expected.blocks[expected.held_pages..]);
+            self.end(expected.owner, Ok(pins));
+        } else {
+            cache.pool.release(pins);
+            self.end(expected.owner, Err(Failure::BadArrival));
+        }
+    }
+
+    /// Quarantines the pages that may still be written. This is the only way for a ticket to end
+    /// without a proof. Pages that are being checked stay pinned by their jobs.
+    pub(crate) fn cancel(
+        &mut self,
+        now: Duration,
+        cause: Cause,
+        is_cancelled: impl Fn(Owner) -> bool,
+        pool: &mut Pool,
+        outbox: &mut Outbox,
+    ) {
+        for (_, checking) in self.checking.extract_if(.., |_, it| is_cancelled(it.expected.owner)) {
+            pool.release(checking.pins);
+        }
+        for (_, receiving) in self.receiving.extract_if(.., |_, it| is_cancelled(it.expected.owner))
+        {
+            let key = pool.cancel(receiving.transfer);
+            if self.sabotage.no_fence {
+                pool.reclaim(Proof::closed_by_nic(key));
+                continue;
+            }
+            self.quarantined.insert(key, Quarantined { since: now, cause });
+            outbox.counters.tickets_quarantined += 1;
+            outbox.actions.push_back(Action::Nic(Command::Close(key)));
+        }
+    }
+
+    pub(crate) fn tick(&mut self, now: Duration, pool: &mut Pool, outbox: &mut Outbox) {
+        if self.nic_has_tickets() {
+            self.watchdog.tick(now, outbox);
+        }
+        if self.next_lease_check().is_none_or(|due| now < due) {
+            return;
+        }
+        self.leases_checked_at = now;
+        let expired =
+            self.receiving.values().filter(|Receiving { expected, advanced_at, .. }| {
+                now - *advanced_at > LEASE + LEASE_PER_TOKEN * expected.tokens as u32
+            });
+        for owner in expired.map(|receiving| receiving.expected.owner).collect::<Vec<_>>() {
+            self.cancel(now, Cause::LeaseExpired, |other| other == owner, pool, outbox);
+            self.end(owner, Err(Failure::TransferBroken));
+        }
+    }
+
+    pub(crate) fn wake_at(&self) -> Option<Duration> {
+        let watchdog = self.watchdog.due_at().filter(|_| self.nic_has_tickets());
+        watchdog.into_iter().chain(self.next_lease_check()).min()
+    }
+
+    pub(crate) fn is_nic_being_replaced(&self) -> bool {
+        self.watchdog == Watchdog::BeingReplaced
+    }
+
+    /// Each open ticket, and since when.
+    pub(crate) fn tickets(&self) -> impl Iterator<Item = (&Ticket, Duration)> {
+        self.receiving.values().map(|receiving| (receiving.transfer.ticket(), receiving.since))
+    }
+
+    pub(crate) fn quarantined(&self) -> &BTreeMap<Key, Quarantined> {
+        &self.quarantined
+    }
+
+    fn end(&mut self, owner: Owner, pages: Result<Live, Failure>) {
+        self.arrived.push(Arrived { owner, pages });
+    }
+
+    fn nic_has_tickets(&self) -> bool {
+        !(self.receiving.is_empty() && self.quarantined.is_empty())
+    }
+
+    fn next_lease_check(&self) -> Option<Duration> {
+        (!self.receiving.is_empty()).then_some(self.leases_checked_at + LEASE_CHECK_INTERVAL)
+    }
+}

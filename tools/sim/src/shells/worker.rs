@@ -1,0 +1,220 @@
+//! A worker, with its threads and its connections to NICs. It also starts and kills its own NIC.
+
+use std::mem;
+use std::time::Duration;
+
+use baton_protocol::Reply;
+use baton_transport::send::{self, ConnectionId, SendQueue};
+use baton_transport::{FaultyNic, FenceKind, Memory, Nic};
+use baton_worker::{Action, Job, Settings, Worker, sealed_bytes};
+use rand::Rng;
+use rustc_hash::FxHashMap;
+
+use super::{Callers, Heard, Input, NicShell};
+use crate::agenda::ProcessId;
+use crate::faults::Operation;
+use crate::memory::{CheckedMemory, ThreadView};
+use crate::network::{Frame, Network, Socket};
+use crate::setup::Setup;
+
+/// A killed NIC may go on copying for this long before its exit is confirmed.
+const NIC_EXIT_MAX: Duration = Duration::from_millis(100);
+
+pub(crate) struct WorkerShell {
+    pub(crate) worker: Worker<CheckedMemory>,
+    me: ProcessId,
+    pub(crate) nic: ProcessId,
+    memory: CheckedMemory,
+    /// None from the kill of one NIC to the start of the next.
+    verbs: Option<Socket>,
+    has_lost_nic: bool,
+    callers: Callers,
+    sender: SendQueue,
+    sockets: FxHashMap<ConnectionId, Socket>,
+    writers: FxHashMap<Socket, Writer>,
+    /// Taken from the pool in this round, to be sent at its end.
+    filled: Vec<(Socket, Vec<u8>)>,
+    /// Of its last input, by its own clock.
+    now: Duration,
+    pub(crate) step_frames: u64,
+    /// How many the last step had.
+    pub(crate) streams: usize,
+}
+
+struct Writer {
+    connection: ConnectionId,
+    /// It is connected, has room, and waits for work.
+    is_idle: bool,
+}
+
+impl WorkerShell {
+    pub(crate) fn new(
+        me: ProcessId,
+        settings: Settings,
+        setup: &Setup,
+        network: &mut Network,
+    ) -> Self {
+        let (pages, page_bytes) = (setup.pages(settings.role), sealed_bytes(settings.layout));
+        let memory = CheckedMemory::new(pages, page_bytes, !setup.admits_stray_writes());
+        Self {
+            worker: Worker::new(settings, memory.for_worker(), network.random.random()),
+            me,
+            nic: setup.nic_of(me),
+            memory,
+            verbs: None,
+            has_lost_nic: false,
+            callers: Callers::default(),
+            sender: SendQueue::new(page_bytes),
+            sockets: FxHashMap::default(),
+            writers: FxHashMap::default(),
+            filled: Vec::new(),
+            now: Duration::ZERO,
+            step_frames: 0,
+            streams: 0,
+        }
+    }
+
+    pub(crate) fn spawn_nic(&mut self, fence: FenceKind, network: &mut Network) -> NicShell {
+        let (ours, theirs) = network.pair(self.me, self.nic);
+        self.verbs = Some(ours);
+        let nic = Nic::new(self.worker.pool().incarnation(), self.memory.for_nic(), fence);
+        let page_bytes = self.memory.page_bytes();
+        NicShell::new(FaultyNic::new(nic, network.random.random()), theirs, page_bytes)
+    }
+
+    pub(crate) fn audit_nic(&self) {
+        self.memory.audit(self.worker.pool());
+    }
+
+    pub(super) fn take(&mut self, now: Duration, input: Input) {
+        self.now = now;
+        match input {
+            Input::Timer => {
+                self.sender.tick(now);
+                self.worker.tick(now);
+            }
+            Input::Drain => self.worker.drain(),
+            Input::NicExited => self.worker.nic_replaced(now),
+            Input::Job(job) => self.run(job),
+            Input::Writable(socket) | Input::Frame(socket, Frame::Connected) => self.fill(socket),
+            Input::Frame(_, Frame::Event(event)) => self.worker.nic_event(now, event),
+            Input::Frame(socket, Frame::Ended { .. }) if self.verbs == Some(socket) => {
+                self.has_lost_nic = true;
+            }
+            Input::Frame(socket, Frame::Ended { .. }) if self.writers.contains_key(&socket) => {
+                self.forget(self.writers[&socket].connection);
+            }
+            Input::Frame(socket, frame) => match self.callers.hear(socket, frame) {
+                Some(Heard::Call(caller, call)) => self.worker.call(now, caller, call),
+                Some(Heard::HangUp(caller)) => self.worker.hang_up(now, caller),
+                None => {}
+            },
+            _ => {}
+        }
+    }
+
+    fn run(&mut self, job: Job) {
+        let mut view = ThreadView::new(&mut self.memory, self.worker.pool());
+        let done = job.run(&mut view);
+        assert_eq!(view.unpinned_uses(), 0, "a job used a page that had no pin");
+        self.worker.job_done(self.now, done);
+    }
+
+    fn fill(&mut self, socket: Socket) {
+        let Some(writer) = self.writers.get_mut(&socket) else { return };
+        let (view, mut bytes) = (ThreadView::new(&mut self.memory, self.worker.pool()), Vec::new());
+        self.sender.fill(self.now, writer.connection, &view, &mut bytes);
+        assert_eq!(view.unpinned_uses(), 0, "the sender used a page that had no pin");
+        writer.is_idle = bytes.is_empty();
+        if !writer.is_idle {
+            self.filled.push((socket, bytes));
+        }
+    }
+
+    fn forget(&mut self, connection: ConnectionId) -> Option<Socket> {
+        let socket = self.sockets.remove(&connection)?;
+        self.writers.remove(&socket);
+        self.sender.closed(connection);
+        Some(socket)
+    }
+
+    pub(super) fn settle(&mut self, network: &mut Network) -> Option<Duration> {
+        self.callers.settle(network);
+        for (socket, bytes) in self.filled.drain(..) {
+            if network.send_bytes(socket, bytes) {
+                network.post(self.me, Duration::ZERO, Input::Writable(socket));
+            }
+        }
+        let mut streams = 0;
+        loop {
+            self.settle_sender(network);
+            let Some(action) = self.worker.poll_action() else { break };
+            if let Action::Reply(_, Reply::Step(step)) = &action {
+                self.step_frames += 1;
+                streams += step.runs.len();
+            }
+            self.carry_out(action, network);
+        }
+        if mem::take(&mut self.has_lost_nic) {
+            self.kill_nic(network);
+        }
+        if streams > 0 || !self.worker.is_stepping() {
+            self.streams = streams;
+        }
+        self.worker.wake_at().into_iter().chain(self.sender.wake_at()).min()
+    }
+
+    fn carry_out(&mut self, action: Action, network: &mut Network) {
+        match action {
+            Action::Reply(caller, reply) => self.callers.reply(caller, reply, network),
+            Action::Job(job) => {
+                let delay = network.jitter();
+                network.post(self.me, delay, Input::Job(job));
+            }
+            Action::Send(command) => self.sender.command(self.now, command),
+            Action::Nic(command) => {
+                if let Some(socket) = self.verbs {
+                    network.send(socket, Frame::Command(command));
+                }
+            }
+            Action::ReplaceNic => self.has_lost_nic = true,
+        }
+    }
+
+    fn settle_sender(&mut self, network: &mut Network) {
+        for action in Vec::from_iter(self.sender.actions()) {
+            match action {
+                send::Action::Connect(connection, address) => {
+                    let socket = network.dial(self.me, &address);
+                    self.sockets.insert(connection, socket);
+                    self.writers.insert(socket, Writer { connection, is_idle: false });
+                }
+                send::Action::Flush(connection) => {
+                    let Some(&socket) = self.sockets.get(&connection) else { continue };
+                    if let Some(writer) = self.writers.get_mut(&socket).filter(|it| it.is_idle) {
+                        writer.is_idle = false;
+                        let delay = network.jitter();
+                        network.post(self.me, delay, Input::Writable(socket));
+                    }
+                }
+                send::Action::Disconnect(connection) => {
+                    if let Some(socket) = self.forget(connection) {
+                        network.close(socket);
+                    }
+                }
+            }
+        }
+        self.sender.events().for_each(|event| self.worker.send_event(self.now, event));
+    }
+
+    /// Even a frozen NIC may wake for a last copy before it dies.
+    fn kill_nic(&mut self, network: &mut Network) {
+        let Some(socket) = self.verbs.take() else { return };
+        network.close(socket);
+        let exit = network.up_to(NIC_EXIT_MAX);
+        let wake = network.up_to(exit);
+        network.agenda.after(wake, Operation::Thaw(self.nic));
+        let reap = Operation::Reap { worker: network.life(self.me), nic: self.nic };
+        network.agenda.after(exit, reap);
+    }
+}
