@@ -46,6 +46,11 @@ fn a_slot_is_a_state_and_then_its_filler() {
     let mut page = [0; 384];
     PageLayout::new(384).unwrap().write_state(&mut page, 1, 7);
     assert_eq!(page[24..48], [7, mix(8), mix(9)].map(u64::to_le_bytes).concat());
+
+    // Long enough for vector instructions, with some words left over.
+    let mut slot = [0; 8 * 101];
+    PageLayout::new(128 * 101).unwrap().write_state(&mut slot, 0, 7);
+    assert!(slot[8..].iter().copied().eq((8..108).flat_map(|it| mix(it).to_le_bytes())));
 }
 
 #[test]
