@@ -17,7 +17,7 @@ pub use cipher::{
 };
 pub use driver::{Driver, Shell};
 pub use handshake::Purpose;
-pub use link::{FRAME_BYTES_MAX, Link, Pump, decode_frames, encode_frame};
+pub use link::{FRAME_BYTES_MAX, Link, Pump, count_bad_frame, decode_frames, encode_frame};
 pub use memory::check_memory;
 pub use metrics::{Histogram, Metrics};
 pub use net::Connection;

@@ -100,7 +100,7 @@ impl Pump {
             Err(error) = write => error,
         };
         if error.kind() == io::ErrorKind::InvalidData {
-            BAD_FRAMES.fetch_add(1, Ordering::Relaxed);
+            count_bad_frame();
         }
         error
     }
@@ -149,6 +149,11 @@ async fn read<M: DeserializeOwned>(
             deliver(messages);
         }
     }
+}
+
+/// A connection was dropped for what it sent, by this process or by its NIC.
+pub fn count_bad_frame() {
+    BAD_FRAMES.fetch_add(1, Ordering::Relaxed);
 }
 
 pub(crate) fn metrics(metrics: &mut Metrics) {

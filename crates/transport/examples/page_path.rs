@@ -119,7 +119,8 @@ async fn page_path(args: &Args, encryption: Encryption) -> Result<Cost> {
         let (mut firsts, mut open) = ((0..laps * pages).step_by(transfer_pages), 0);
         let mut tickets = Vec::new();
         loop {
-            let mut events = nic.borrow_mut().poll(false);
+            let events = nic.borrow_mut().poll(Duration::ZERO, false);
+            let mut events = Vec::from_iter(events.into_iter().map(|(_, event)| event));
             for first in firsts.by_ref().take(args.transfers - open) {
                 let pages = (first..first + transfer_pages).map(page).collect();
                 let ticket = Ticket { incarnation, key: Key(rand::random()), pages };

@@ -1,7 +1,7 @@
 //! The owner's side of a NIC: posting verbs to it, and keeping one running.
 
 use std::io::{self, IoSlice, Write};
-use std::mem::MaybeUninit;
+use std::mem::{self, MaybeUninit};
 use std::net::{Shutdown, TcpListener};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
@@ -12,7 +12,7 @@ use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
 use tokio::io::AsyncReadExt;
 use tokio::process;
 
-use crate::process::Setup;
+use crate::process::{Completion, Setup, machine_time};
 use crate::queue_pair::{self, Doorbell, QueuePair, Side};
 use crate::verbs::{Command, Epoch, Event};
 use crate::{FenceKind, SharedMemory, is_large};
@@ -29,6 +29,7 @@ pub struct NicLink {
     page_bytes: usize,
     /// Binds that the ring has had no room for yet.
     unposted: Vec<Key>,
+    polled_at: Duration,
 }
 
 pub enum NicReport {
@@ -82,11 +83,24 @@ impl NicLink {
 
     /// `will_poll_again` promises another call soon, such as at the end of a step. Until a call
     /// says otherwise, completions then wake nobody.
-    pub fn poll(&mut self, will_poll_again: bool) -> Vec<Event> {
+    ///
+    /// Each event comes with the time when it happened, between the last call's `now` and this one's.
+    pub fn poll(&mut self, now: Duration, will_poll_again: bool) -> Vec<(Duration, Event)> {
+        let mut earliest = mem::replace(&mut self.polled_at, now);
+        let mut events = Vec::new();
         // Large pages are checked on other threads, which should not wait for the step to end.
-        let mut events = self.queues.poll(will_poll_again && !is_large(self.page_bytes));
+        for completion in self.queues.poll(will_poll_again && !is_large(self.page_bytes)) {
+            match completion {
+                Completion::Event(at, event) => {
+                    let age = machine_time().saturating_sub(at);
+                    earliest = earliest.max(now.saturating_sub(age));
+                    events.push((earliest, event));
+                }
+                Completion::BadFrame => baton_runtime::count_bad_frame(),
+            }
+        }
         if self.queues.is_flushed() {
-            events.splice(..0, self.unposted.drain(..).map(bound));
+            events.extend(self.unposted.drain(..).map(|key| (now, bound(key))));
         }
         events
     }
@@ -170,7 +184,14 @@ impl Inheritance {
         let ours = tokio::net::UnixStream::from_std(socket.try_clone()?)?;
         let (queues, doorbell) = QueuePair::open(queue_files, Side::Owner)?;
         let Setup { fence, page_bytes, .. } = self.setup;
-        let link = NicLink { queues, socket, fence, page_bytes, unposted: Vec::new() };
+        let link = NicLink {
+            queues,
+            socket,
+            fence,
+            page_bytes,
+            unposted: Vec::new(),
+            polled_at: Duration::ZERO,
+        };
         Ok((link, Unstarted { stdin: stdin.into(), socket: ours, doorbell }))
     }
 }

@@ -14,6 +14,7 @@ use baton_pool::Incarnation;
 use baton_runtime::{Connection, Driver, Purpose, Secret, Shell, net};
 use rustc_hash::FxHashMap;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
@@ -33,6 +34,20 @@ pub struct Setup {
     pub fence: FenceKind,
     pub secret: Secret,
     pub encryption: Encryption,
+}
+
+/// What the NIC posts to its owner.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Completion {
+    /// With its [`machine_time`], because the owner may not look for a while.
+    Event(Duration, Event),
+    /// A connection was dropped for what it sent.
+    BadFrame,
+}
+
+/// A clock that both processes share.
+pub(crate) fn machine_time() -> Duration {
+    clock_gettime(ClockId::Monotonic).try_into().expect("it is not negative")
 }
 
 /// Plays the NIC until its owner goes away.
@@ -110,7 +125,7 @@ impl Shell for NicShell {
         let is_known = |event: &Event| matches!(event, Event::Bound { epoch: Epoch::NONE, .. });
         let mut has_posted = false;
         for event in self.nic.events().filter(|event| !is_known(event)) {
-            self.queues.post(&event);
+            self.queues.post(&Completion::Event(machine_time(), event));
             has_posted = true;
         }
         if has_posted {
@@ -142,6 +157,12 @@ async fn serve_sender(connection: Connection, terms: Terms, table: Driver<NicShe
         }
     });
     let error = task.await.unwrap_or_else(io::Error::from);
-    table.with(|shell, _| shell.connections.remove(&number));
+    table.with(|shell, _| {
+        shell.connections.remove(&number);
+        if error.kind() == io::ErrorKind::InvalidData {
+            shell.queues.post(&Completion::BadFrame);
+            shell.queues.notify();
+        }
+    });
     error
 }

@@ -81,7 +81,8 @@ impl Bench {
     /// Other events are dropped.
     async fn event<T>(&self, pick: impl Fn(Event) -> Option<T>) -> T {
         loop {
-            if let Some(found) = self.nic.borrow_mut().poll(false).into_iter().find_map(&pick) {
+            let events = self.nic.borrow_mut().poll(Duration::ZERO, false);
+            if let Some(found) = events.into_iter().find_map(|(_, event)| pick(event)) {
                 return found;
             }
             self.rung.notified().await;

@@ -102,13 +102,8 @@ impl NicSupervisor {
 }
 
 impl WorkerShell {
-    /// False if the NIC had nothing to say.
-    fn poll_nic(&mut self, now: Duration) -> bool {
-        let Some(nic) = &mut self.nic else { return false };
-        let events = nic.poll(self.worker.is_stepping());
-        let has_events = !events.is_empty();
-        events.into_iter().for_each(|event| self.worker.nic_event(now, event));
-        has_events
+    fn poll_nic(&mut self, now: Duration) -> Vec<(Duration, verbs::Event)> {
+        self.nic.as_mut().map_or(Vec::new(), |nic| nic.poll(now, self.worker.is_stepping()))
     }
 
     /// Binds and small jobs complete at once, and may lead to more actions.
@@ -139,18 +134,23 @@ impl WorkerShell {
 
 impl Shell for WorkerShell {
     fn tick(&mut self, now: Duration) {
-        // Before the next step begins, so that what has arrived is checked and in it.
-        self.poll_nic(now);
-        self.carry_out_all(now);
+        // Each at its own time, so that what arrived during the last step is in the next one.
+        for (at, event) in self.poll_nic(now) {
+            self.worker.nic_event(at, event);
+            self.carry_out_all(at);
+        }
         self.worker.tick(now);
     }
 
     fn settle(&mut self, now: Duration, _: &Driver<Self>) -> Option<Duration> {
-        self.carry_out_all(now);
-        while self.poll_nic(now) {
+        loop {
             self.carry_out_all(now);
+            let events = self.poll_nic(now);
+            if events.is_empty() {
+                return self.worker.wake_at();
+            }
+            events.into_iter().for_each(|(_, event)| self.worker.nic_event(now, event));
         }
-        self.worker.wake_at()
     }
 }
 
