@@ -114,15 +114,15 @@ async def replays(p):
 
 
 async def silent_gateway(p):
-    """While one gateway is silent a cancel answers 503, and the others must still act on it."""
+    """One silent gateway of three, with no clients, must hold up no cancel."""
     calls = [Call(p.a, prompt(20, 2000)) for _ in range(2)]
     tasks = [await p.begun(call) for call in calls]
     frozen = asyncio.create_task(p.fleet.hurt("freeze", "gateway", 2, 4))
     for call, task, url in zip(calls, tasks, p.fleet.urls):
         await asyncio.sleep(1.5)
         start, status = now(), await p.record.cancel(url, call.id)
-        p.v.check("cancels", (status, (await task).ending) == (503, "cancelled"), f"beside a silent one: {status} {call.ending}")
-        p.v.timed("P2", start, call.ended, 0.2, "a stream after a cancel that got 503")
+        p.v.check("cancels", (status, (await task).ending) == (200, "cancelled"), f"beside a silent one: {status} {call.ending}")
+        p.v.timed("P2", start, call.ended, 0.2, "a stream cancelled beside a silent gateway")
     await frozen
 
 

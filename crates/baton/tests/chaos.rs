@@ -56,6 +56,7 @@ scenarios! {
     a_frozen_nic_fails_no_request: "nic-freeze",
     clients_of_a_dead_gateway_resume_at_another: "gateway-crash",
     a_thawed_gateway_finishes_its_streams: "gateway-freeze",
+    cancels_are_confirmed_beside_a_frozen_gateway: "gateway-silent",
     writes_for_an_old_incarnation_are_refused: "old-incarnation",
     retries_duplicates_and_stalled_readers_get_whole_answers: "retry-storm",
     overload_is_refused_and_leaves_nothing_behind: "overload-10x",

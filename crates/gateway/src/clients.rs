@@ -15,32 +15,35 @@ use crate::ClientId;
 pub(crate) struct Clients {
     connected: FxHashMap<ClientId, Client>,
     deadlines: BTreeSet<(Duration, ClientId)>,
-    /// Those that have been handed the whole answer.
-    finished: BTreeSet<(RequestKey, ClientId)>,
+    by_key: BTreeSet<(RequestKey, ClientId)>,
 }
 
 struct Client {
     key: RequestKey,
     deadline: Option<Duration>,
+    /// It has been handed the whole answer.
+    has_finished: bool,
 }
 
 impl Clients {
     pub(crate) fn add(&mut self, id: ClientId, key: RequestKey, deadline: Option<Duration>) {
-        self.connected.insert(id, Client { key, deadline });
+        self.connected.insert(id, Client { key, deadline, has_finished: false });
+        self.by_key.insert((key, id));
         self.deadlines.extend(deadline.map(|deadline| (deadline, id)));
     }
 
     pub(crate) fn finish(&mut self, id: ClientId) {
-        self.finished.extend(self.connected.get(&id).map(|client| (client.key, id)));
+        self.connected.entry(id).and_modify(|client| client.has_finished = true);
     }
 
     /// Returns its request, and whether it had been handed the whole answer.
     pub(crate) fn remove(&mut self, id: ClientId) -> Option<(RequestKey, bool)> {
-        let Client { key, deadline } = self.connected.remove(&id)?;
+        let Client { key, deadline, has_finished } = self.connected.remove(&id)?;
         if let Some(deadline) = deadline {
             self.deadlines.remove(&(deadline, id));
         }
-        Some((key, self.finished.remove(&(key, id))))
+        self.by_key.remove(&(key, id));
+        Some((key, has_finished))
     }
 
     /// A deadline that has passed, with its client and that client's request.
@@ -54,6 +57,10 @@ impl Clients {
     }
 
     pub(crate) fn finished_with(&self, key: RequestKey) -> impl Iterator<Item = ClientId> {
-        self.finished.range((key, ClientId(0))..=(key, ClientId(u64::MAX))).map(|&(_, id)| id)
+        self.with(key).filter(|id| self.connected[id].has_finished)
+    }
+
+    pub(crate) fn with(&self, key: RequestKey) -> impl Iterator<Item = ClientId> {
+        self.by_key.range((key, ClientId(0))..=(key, ClientId(u64::MAX))).map(|&(_, id)| id)
     }
 }

@@ -1,7 +1,6 @@
 //! A map whose entries expire.
 
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use baton_protocol::RequestKey;
@@ -9,20 +8,16 @@ use baton_protocol::RequestKey;
 /// For how long an ID is remembered: a minute, and a little for the reply to reach the client.
 pub(crate) const MEMORY: Duration = Duration::from_secs(61);
 
-/// It is a tree, because a hash table of this size stops the gateway whenever it grows, and a cancel
-/// cannot wait for that.
+/// It is made of trees, because a hash table of this size stops the gateway whenever it grows, and a
+/// cancel cannot wait for that.
+#[derive(Clone, Hash)]
 pub(crate) struct Expiring<V> {
-    entries: BTreeMap<RequestKey, Timed<V>>,
-    /// Each key once, with its expiry when it was queued, and so nearly in order.
-    queue: VecDeque<(Milliseconds, RequestKey)>,
+    entries: BTreeMap<RequestKey, (Milliseconds, V)>,
+    expiries: BTreeSet<(Milliseconds, RequestKey)>,
 }
 
+/// Half the size of a `Duration`.
 type Milliseconds = u64;
-
-struct Timed<V> {
-    until: Milliseconds,
-    value: V,
-}
 
 fn milliseconds(time: Duration) -> Milliseconds {
     time.as_millis().try_into().unwrap_or(Milliseconds::MAX)
@@ -30,7 +25,7 @@ fn milliseconds(time: Duration) -> Milliseconds {
 
 impl<V> Default for Expiring<V> {
     fn default() -> Self {
-        Self { entries: BTreeMap::new(), queue: VecDeque::new() }
+        Self { entries: BTreeMap::new(), expiries: BTreeSet::new() }
     }
 }
 
@@ -39,36 +34,54 @@ impl<V> Expiring<V> {
         self.entries.len()
     }
 
-    pub(crate) fn get(&self, now: Duration, key: RequestKey) -> Option<&V> {
-        let entry = self.entries.get(&key).filter(|entry| milliseconds(now) < entry.until);
-        entry.map(|entry| &entry.value)
+    pub(crate) fn get(&self, key: RequestKey) -> Option<&V> {
+        self.entries.get(&key).map(|(_, value)| value)
     }
 
-    /// Never shortens an entry's life. Returns the value that was there.
+    pub(crate) fn get_mut(&mut self, key: RequestKey) -> Option<&mut V> {
+        self.entries.get_mut(&key).map(|(_, value)| value)
+    }
+
+    /// Each with the time at which it expires.
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (RequestKey, Duration, &V)> {
+        self.entries
+            .iter()
+            .map(|(&key, (until, value))| (key, Duration::from_millis(*until), value))
+    }
+
+    /// Returns the value that was there.
     pub(crate) fn insert(&mut self, until: Duration, key: RequestKey, value: V) -> Option<V> {
-        let until = milliseconds(until);
-        match self.entries.entry(key) {
-            Entry::Occupied(mut entry) => {
-                let until = until.max(entry.get().until);
-                Some(entry.insert(Timed { until, value }).value)
-            }
-            Entry::Vacant(entry) => {
-                entry.insert(Timed { until, value });
-                self.queue.push_back((until, key));
-                None
-            }
+        let earlier = self.entries.insert(key, (milliseconds(until), value));
+        if let Some(&(until, _)) = earlier.as_ref() {
+            self.expiries.remove(&(until, key));
         }
+        self.expiries.insert((milliseconds(until), key));
+        earlier.map(|(_, value)| value)
     }
 
-    /// Removes the oldest entry, if it has expired by `now`.
-    pub(crate) fn pop(&mut self, now: Duration) -> Option<V> {
-        loop {
-            let (queued_until, key) =
-                self.queue.pop_front_if(|(until, _)| *until <= milliseconds(now))?;
-            match self.entries[&key].until {
-                until if until > queued_until => self.queue.push_back((until, key)),
-                _ => return self.entries.remove(&key).map(|entry| entry.value),
-            }
+    /// Never shortens an entry's life.
+    pub(crate) fn extend(&mut self, until: Duration, key: RequestKey) -> Option<&mut V> {
+        let (expiry, value) = self.entries.get_mut(&key)?;
+        if milliseconds(until) > *expiry {
+            self.expiries.remove(&(*expiry, key));
+            *expiry = milliseconds(until);
+            self.expiries.insert((*expiry, key));
         }
+        Some(value)
+    }
+
+    pub(crate) fn remove(&mut self, key: RequestKey) -> Option<V> {
+        let (until, value) = self.entries.remove(&key)?;
+        self.expiries.remove(&(until, key));
+        Some(value)
+    }
+
+    /// The entry that expires first, if it has by `now`.
+    pub(crate) fn expired(&self, now: Duration) -> Option<RequestKey> {
+        self.expiries.first().filter(|(until, _)| *until <= milliseconds(now)).map(|&(_, key)| key)
+    }
+
+    pub(crate) fn pop(&mut self, now: Duration) -> Option<V> {
+        self.remove(self.expired(now)?)
     }
 }

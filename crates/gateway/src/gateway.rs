@@ -94,7 +94,7 @@ impl Gateway {
         }
         self.clients.add(client, key, timeout.map(|timeout| now.saturating_add(timeout)));
         let slot = self.requests.find(key).unwrap_or_else(|| {
-            let log = self.retry_cache.get(now, key, body).cloned();
+            let log = self.retry_cache.get(key, body).cloned();
             let (requests, mut context) = self.split(now);
             requests.insert(|slot| Request::new(&mut context, slot, chat, log))
         });
@@ -107,11 +107,15 @@ impl Gateway {
     /// The client has read its answer, or has gone away. The work stops, but the ID is not cancelled.
     pub fn handle_close(&mut self, now: Duration, client: ClientId) {
         self.admission.release(client);
-        if let Some((key, false)) = self.clients.remove(client) {
+        let Some((key, has_finished)) = self.clients.remove(client) else { return };
+        if !has_finished {
             self.detach(now, client, key);
             self.telemetry.counters.count("closed");
-            self.settle(now);
         }
+        if self.clients.with(key).next().is_none() {
+            self.registry.release(now, key);
+        }
+        self.settle(now);
     }
 
     /// A client asks to cancel a request, which may be running anywhere.
@@ -137,8 +141,14 @@ impl Gateway {
             }
             Update::Failed(error) => {
                 self.admission.release(client);
-                if self.clients.remove(client).is_none_or(|(_, has_finished)| !has_finished) {
+                let removed = self.clients.remove(client);
+                if removed.is_none_or(|(_, has_finished)| !has_finished) {
                     self.telemetry.counters.count(error.code.as_str());
+                }
+                if let Some((key, _)) = removed
+                    && self.clients.with(key).next().is_none()
+                {
+                    self.registry.release(self.clock.seen_at, key);
                 }
             }
         })
@@ -152,7 +162,7 @@ impl Gateway {
         is_behind: bool,
     ) -> Result<(), Error> {
         let open = self.requests.find(chat.key).and_then(|slot| self.requests.get(slot));
-        self.registry.check(now, chat.key, chat.body)?;
+        self.registry.check(chat.key, chat.body)?;
         if open.is_some_and(|request| request.body() != chat.body) {
             return Err(Error::OTHER_BODY);
         }
@@ -162,7 +172,7 @@ impl Gateway {
         if self.is_draining {
             return Err(Error::STOPPING);
         }
-        let answered = self.log(now, chat.key, chat.body).map_or(0, |log| log.tokens.len());
+        let answered = self.log(chat.key, chat.body).map_or(0, |log| log.tokens.len());
         let bytes = bytes_held(chat.prompt.tokens().len(), answered);
         self.admission.admit(client, chat.tenant, bytes, is_behind || self.inbox.is_behind(now))
     }
@@ -172,10 +182,10 @@ impl Gateway {
     }
 
     /// What this gateway has of that answer.
-    fn log(&self, now: Duration, key: RequestKey, body: BodyDigest) -> Option<&Log> {
+    fn log(&self, key: RequestKey, body: BodyDigest) -> Option<&Log> {
         let open = self.requests.find(key).and_then(|slot| self.requests.get(slot));
         let log = open.filter(|request| request.body() == body).map(Request::log);
-        log.or_else(|| self.retry_cache.get(now, key, body))
+        log.or_else(|| self.retry_cache.get(key, body))
     }
 }
 
@@ -208,9 +218,8 @@ impl Gateway {
 
     pub fn handle_reply(&mut self, now: Duration, link: LinkId, reply: Reply) {
         if link.is_to_gateway {
-            let is_current = self.registry.handle_reply(now, link, &reply);
-            if let (true, Reply::Peer(peer::Reply::Recalled { key, body, log })) =
-                (is_current, reply)
+            if let Some(peer::Reply::Recalled { key, body, log }) =
+                self.registry.handle_reply(now, link, reply)
             {
                 self.update_key(now, key, |request, context| {
                     // The reply may be to an earlier request under the same ID.
@@ -229,7 +238,7 @@ impl Gateway {
     /// Another gateway calls.
     pub fn handle_call(&mut self, now: Duration, caller: CallerId, call: Call) {
         if let Call::Peer(peer::Call::Recall { key, body }) = call {
-            let log = self.log(now, key, body).cloned().unwrap_or_default();
+            let log = self.log(key, body).cloned().unwrap_or_default();
             self.actions
                 .push(Action::Reply(caller, Reply::Peer(peer::Reply::Recalled { key, body, log })));
         } else {
@@ -282,7 +291,7 @@ impl Gateway {
             }
             Reply::Gateways(members) => {
                 self.registry.handle_introductions(now, members);
-                self.count_introductions();
+                self.count_introductions(now);
             }
             Reply::Welcome(_) | Reply::Load(_) | Reply::Draining | Reply::Peer(_) => {}
         }
@@ -350,14 +359,14 @@ impl Gateway {
     fn tend_links(&mut self, now: Duration) {
         let silent = self.router.tick(now);
         self.lose_workers(now, silent, false);
-        self.count_introductions();
+        self.count_introductions(now);
         self.registry.tick(now);
         self.settle(now);
     }
 
-    fn count_introductions(&mut self) {
-        if !self.registry.knows_the_gateways() && self.router.has_all_introductions() {
-            self.registry.handle_all_introduced();
+    fn count_introductions(&mut self, now: Duration) {
+        if !self.registry.has_introductions() && self.router.has_all_introductions() {
+            self.registry.handle_all_introduced(now);
         }
     }
 }

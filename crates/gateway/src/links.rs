@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_protocol::{Call, Member, NodeId, Role};
+use baton_protocol::{Call, Member, NodeId};
 
 use crate::{Action, LinkId};
 
@@ -38,7 +38,7 @@ pub(crate) struct Link<T> {
     state: State,
     failed_dials: u32,
     /// When the latest dial began. A refusal says nothing of any later time.
-    dialled_at: Duration,
+    pub(crate) dialled_at: Duration,
     /// A dial was refused, so its process has ended.
     pub(crate) is_dead: bool,
     pub(crate) is_draining: bool,
@@ -62,22 +62,6 @@ impl<T> Link<T> {
         self.failed_dials > 0
     }
 
-    /// Skips the backoff, if the link is down.
-    pub(crate) fn dial_at(&mut self, time: Duration) {
-        if let State::Down { redial_at } = &mut self.state {
-            *redial_at = time;
-        }
-    }
-
-    /// Whether a dial that began at `time` or later was refused. If not, one begins soon: the node
-    /// may have restarted, and not yet have said hello.
-    pub(crate) fn confirm_dead_since(&mut self, time: Duration) -> bool {
-        if self.dialled_at < time {
-            self.dial_at(time);
-        }
-        matches!(self.state, State::Down { .. }) && self.is_dead && self.dialled_at >= time
-    }
-
     /// For an operator.
     pub(crate) fn state(&self) -> &'static str {
         match (self.is_up(), self.is_draining, self.is_dead) {
@@ -86,6 +70,12 @@ impl<T> Link<T> {
             (false, _, true) => "dead",
             (false, _, false) => "unreachable",
         }
+    }
+
+    fn dial(&mut self, now: Duration, dials: &mut u64) -> Action {
+        *dials += 1;
+        (self.id.dial, self.dialled_at, self.state) = (*dials, now, State::Dialling);
+        Action::Dial(self.id, self.member.address.clone())
     }
 }
 
@@ -112,6 +102,13 @@ impl<T: Default> Links<T> {
         link
     }
 
+    /// Skips the backoff, if the link is down.
+    pub(crate) fn dial_now(&mut self, now: Duration, node: NodeId) {
+        if let Some(link @ Link { state: State::Down { .. }, .. }) = self.links.get_mut(&node) {
+            self.actions.push(link.dial(now, &mut self.dials));
+        }
+    }
+
     /// Hangs up on the others, and forgets them.
     pub(crate) fn retain(&mut self, mut is_needed: impl FnMut(&Link<T>) -> bool) {
         let unneeded = self.links.extract_if(.., |_, link| !is_needed(link));
@@ -131,10 +128,7 @@ impl<T: Default> Links<T> {
                 if link.is_draining || is_watched(link) { PING_AFTER } else { IDLE_PING_AFTER };
             match &mut link.state {
                 State::Down { redial_at } if *redial_at <= now => {
-                    self.dials += 1;
-                    (link.id.dial, link.dialled_at, link.state) =
-                        (self.dials, now, State::Dialling);
-                    self.actions.push(Action::Dial(link.id, link.member.address.clone()));
+                    self.actions.push(link.dial(now, &mut self.dials));
                 }
                 State::Dialling if now - link.dialled_at > REFUSAL_WAIT_MAX => link.is_dead = false,
                 // We were paused, so reset the heartbeat's deadline.
@@ -158,8 +152,7 @@ impl<T: Default> Links<T> {
     pub(crate) fn handle_up(&mut self, now: Duration, id: LinkId) -> Option<&mut Link<T>> {
         let link = self.links.get_mut(&id.node);
         let link = link.filter(|link| link.id == id && link.state == State::Dialling)?;
-        let asked_at = (link.member.role != Role::Gateway).then_some(now);
-        link.state = State::Up { heard_at: now, asked_at };
+        link.state = State::Up { heard_at: now, asked_at: Some(now) };
         (link.failed_dials, link.is_dead, link.is_draining) = (0, false, false);
         self.actions.push(Action::Call(id, Call::Hello(self.me.clone())));
         Some(link)

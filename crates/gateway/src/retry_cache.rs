@@ -18,8 +18,8 @@ pub(crate) struct RetryCache {
 }
 
 impl RetryCache {
-    pub(crate) fn get(&self, now: Duration, key: RequestKey, body: BodyDigest) -> Option<&Log> {
-        self.logs.get(now, key).filter(|(its_body, _)| *its_body == body).map(|(_, log)| log)
+    pub(crate) fn get(&self, key: RequestKey, body: BodyDigest) -> Option<&Log> {
+        self.logs.get(key).filter(|(its_body, _)| *its_body == body).map(|(_, log)| log)
     }
 
     pub(crate) fn insert(
@@ -58,10 +58,10 @@ mod tests {
         let (mut cache, key, body) =
             (RetryCache::default(), RequestKey([1; 16]), BodyDigest([1; 16]));
         cache.insert(Duration::ZERO, key, body, Log::default());
-        assert!(cache.get(Duration::ZERO, key, BodyDigest([2; 16])).is_none());
+        assert!(cache.get(key, BodyDigest([2; 16])).is_none());
         for (now, is_kept) in [(Duration::from_secs(60), true), (MEMORY, false)] {
             cache.tick(now);
-            assert_eq!((cache.get(now, key, body).is_some(), cache.tokens > 0), (is_kept, is_kept));
+            assert_eq!((cache.get(key, body).is_some(), cache.tokens > 0), (is_kept, is_kept));
         }
     }
 }

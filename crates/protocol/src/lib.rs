@@ -10,6 +10,7 @@
 //! ```
 
 mod blocks;
+pub mod directory;
 mod ids;
 mod packed;
 pub mod peer;

@@ -11,7 +11,6 @@ use crate::Scenario;
 use crate::agenda::ProcessId;
 use crate::faults::{Fault, Harm};
 use crate::judge::RECOVERY;
-use crate::processes::MEMBERS_DELAY_MAX;
 
 /// For a gateway to read the list, call a prefill node, and be named by it to the others.
 const INTRODUCTION: Duration = Duration::from_millis(120);
@@ -60,45 +59,11 @@ impl Scenario {
         if let Some(cancel) = record.cancel {
             record.connections.retain(|it| {
                 // A cancel is forgotten with the gateway that remembers it.
-                let holder = ProcessId(it.gateway);
                 let between = cancel.sent..it.sent + CANCEL_LIMIT;
-                let is_forgotten = it.sent > cancel.sent && self.was_new(holder, between);
-                !is_forgotten && !self.may_be_strangers(cancel, holder)
+                !(it.sent > cancel.sent && self.was_new(ProcessId(it.gateway), between))
             });
         }
         record
-    }
-
-    /// A cancel can miss `holder` only if the list lacks it, one of the two gateways has started
-    /// meanwhile, and no prefill node has been in touch with both.
-    fn may_be_strangers(&self, cancel: Cancel, holder: ProcessId) -> bool {
-        let (gateway, Cancel { sent, answered, .. }) = (ProcessId(cancel.gateway), cancel);
-        let hidden_from = |node: ProcessId, from: ProcessId| {
-            self.unlisted_since(node, sent).is_some_and(|since| self.was_new(from, since..sent))
-        };
-        if gateway == holder || !(hidden_from(holder, gateway) || hidden_from(holder, holder)) {
-            return false;
-        }
-        let is_lost = |prefill: ProcessId| {
-            let since = self.unlisted_since(prefill, sent).unwrap_or(sent);
-            let mut faults = self.faults_in(since..answered);
-            hidden_from(prefill, holder)
-                || faults.any(|it| it.parts(prefill, gateway) || it.parts(prefill, holder))
-        };
-        // A gateway that has found no prefill node at all knows that it is in the dark.
-        let prefills = || self.setup.with_role(Role::Prefill);
-        let has_nobody = prefills().all(|it| is_lost(it) || hidden_from(it, gateway));
-        (has_nobody && prefills().any(is_lost))
-            || self.was_new(holder, sent.saturating_sub(INTRODUCTION)..sent)
-    }
-
-    /// From when a gateway that started may not have seen `node`, if that can still be so `at`.
-    fn unlisted_since(&self, node: ProcessId, at: Duration) -> Option<Duration> {
-        let unlistings = self.faults.iter().filter(|Fault { during, harm }| {
-            matches!(harm, Harm::Unlist(nodes) if nodes.contains(&node))
-                && (during.start..during.end + MEMBERS_DELAY_MAX).contains(&at)
-        });
-        unlistings.map(|fault| fault.during.start.saturating_sub(MEMBERS_DELAY_MAX)).min()
     }
 
     /// Whether the gateway was down or started in that time.

@@ -24,6 +24,8 @@ mod memory;
 mod network;
 mod processes;
 #[cfg(test)]
+mod registry_tests;
+#[cfg(test)]
 mod regressions;
 pub mod rig;
 mod scenario;

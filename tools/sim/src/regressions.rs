@@ -26,7 +26,7 @@ const PREFILL: ProcessId = ProcessId(2);
 const DECODE: ProcessId = ProcessId(3);
 
 impl Scenario {
-    fn calm(decode_pages: u32) -> Self {
+    pub(crate) fn calm(decode_pages: u32) -> Self {
         let setup = Setup {
             gateways: 2,
             prefill: 1,
@@ -42,14 +42,14 @@ impl Scenario {
         Self { seed: 0, setup, scripts: Vec::new(), faults: Vec::new() }
     }
 
-    fn with(mut self, during_ms: Range<u64>, harm: Harm) -> Self {
+    pub(crate) fn with(mut self, during_ms: Range<u64>, harm: Harm) -> Self {
         let during = Duration::from_millis(during_ms.start)..Duration::from_millis(during_ms.end);
         self.faults.push(Fault { during, harm });
         self
     }
 
     /// One request in each of those milliseconds: four pages in, and about three seconds out.
-    fn asking(mut self, during_ms: Range<u64>, cancel_after_ms: Option<u64>) -> Self {
+    pub(crate) fn asking(mut self, during_ms: Range<u64>, cancel_after_ms: Option<u64>) -> Self {
         let cancel = cancel_after_ms.map(|after| (Duration::from_millis(after), CancelBy::Api));
         for due_ms in during_ms {
             let plan = Plan {
@@ -67,7 +67,7 @@ impl Scenario {
     }
 
     #[track_caller]
-    fn must_pass(&self) {
+    pub(crate) fn must_pass(&self) {
         assert_eq!(self.run(false).problems.first(), None, "{self}");
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_gateway::Chat;
 use baton_model::Reference;
-use baton_protocol::peer::{self, Claimed, Log};
+use baton_protocol::peer::{self, Log};
 use baton_protocol::{Call, Load, Reply, Role};
 use baton_sim::rig::{Lane, Message, Rig, chat};
 use baton_transport::FenceKind;
@@ -49,11 +49,6 @@ fn a_recalled_log_that_leaves_no_room_to_go_on_is_ignored() {
             &mut rig,
             Role::Gateway,
             Reply::Peer(peer::Reply::Recalled { key, body: only.body, log }),
-        );
-        say(
-            &mut rig,
-            Role::Gateway,
-            Reply::Peer(peer::Reply::Claimed { key, claimed: Claimed::Granted(vec![]) }),
         );
         rig.finish(&[client]);
     }

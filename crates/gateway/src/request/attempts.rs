@@ -51,7 +51,6 @@ impl Request {
         context.router.ask(context.now, transfer.route.source, call);
         self.note(context, Milestone::Prefill, transfer.route.source);
         self.details.left_behind = None;
-        self.make_claim(context);
         self.enter(context, State::Filling(transfer, Fill::Asked));
     }
 

@@ -97,7 +97,7 @@ enum Adoption {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Claim {
-    /// A new request is claimed only once decode has room for it, so overload leaves no trace.
+    /// A request that is turned away on arrival troubles no other gateway.
     NotMade,
     Awaited,
     Granted,
@@ -157,9 +157,8 @@ impl Request {
     /// `log` is what this gateway remembers of an earlier run.
     pub(crate) fn new(context: &mut Context, slot: Slot, chat: Chat, log: Option<Log>) -> Self {
         let serial = context.next_serial();
-        let is_retry = log.is_some() || chat.resume_after.is_some();
         let answer = Answer::new(&chat, log.unwrap_or_default());
-        let mut request = Self {
+        Self {
             state: if answer.log.finish.is_some() { State::Finished } else { State::Queued },
             answer,
             heard_at: context.awake,
@@ -176,11 +175,7 @@ impl Request {
                 has_seat: false,
                 has_recalled: false,
             }),
-        };
-        if is_retry {
-            request.make_claim(context);
         }
-        request
     }
 
     pub(crate) fn add_reader(
@@ -213,16 +208,23 @@ impl Request {
         if self.has_readers() && matches!(self.state, State::Queued) {
             self.start_attempt(context);
         }
+        if self.has_readers() && self.claim == Claim::NotMade {
+            self.claim = Claim::Awaited;
+            let Chat { tenant, key, body, .. } = self.details.chat;
+            context.registry.claim(context.now, tenant, key, body);
+        }
     }
 
     /// Nobody is reading. Stops the work, and returns the log if a retry may want it.
     pub(crate) fn close(mut self, context: &mut Context) -> Option<Log> {
         self.end_attempt(context);
         self.leave_seat(context);
-        if self.claim != Claim::NotMade {
-            context.registry.release(context.now, self.key());
-        }
-        (self.claim == Claim::Granted).then_some(self.answer.log)
+        // A request that was turned away leaves no trace, or overload would fill every table.
+        let was_admitted = self.priority == Priority::Running || !self.answer.log.tokens.is_empty();
+        (self.claim == Claim::Granted && was_admitted).then(|| {
+            context.registry.keep(self.key());
+            self.answer.log
+        })
     }
 
     pub(crate) fn key(&self) -> RequestKey {
@@ -251,14 +253,6 @@ impl Request {
         let is_admitted = self.priority == Priority::Running || self.answer.log.finish.is_some();
         if self.claim == Claim::Granted && is_admitted {
             self.answer.deliver(context);
-        }
-    }
-
-    fn make_claim(&mut self, context: &mut Context) {
-        if self.claim == Claim::NotMade {
-            self.claim = Claim::Awaited;
-            let Chat { tenant, key, body, .. } = self.details.chat;
-            context.registry.claim(context.now, tenant, key, body);
         }
     }
 

@@ -79,9 +79,8 @@ impl Request {
         if (is_behind || is_idle) && self.may_recall() {
             let known = self.answer.log.worker.filter(|_| !is_behind).map(WorkerHint::of);
             self.begin_recall(context, Adoption::Dialling(known.unwrap_or(event.worker)));
-            self.make_claim(context);
             if self.claim == Claim::Granted {
-                let holders = context.registry.holders(context.now, self.key());
+                let holders = context.registry.holders(self.key());
                 self.ask_peers(context, &holders);
             }
         }

@@ -128,8 +128,10 @@ fn play(args: &Args, name: &str, script: &Script, lanes: Vec<Plans>, seed: u64) 
     let (fleet, relays) = (&fleet, relays.as_ref());
     let nodes = fleet.nodes()?;
     let http2 = Protocol::Http2 { streams_per_connection: 100 };
+    let mut gateways = fleet.gateways()?;
+    gateways.truncate(gateways.len() - script.idle_gateways);
     let target = Target {
-        gateways: fleet.gateways()?,
+        gateways,
         protocol: if args.http2 { http2 } else { Protocol::Http1 },
         model: baton_model::NAME.into(),
         keys: PEAK.tenants(),

@@ -31,6 +31,8 @@ pub struct Defaults {
 pub struct Script {
     pub duration: Duration,
     pub gateways: u32,
+    /// So many of them, the last, get no clients.
+    pub idle_gateways: usize,
     pub prefill: u32,
     pub decode: u32,
     /// In each pool.
@@ -65,6 +67,8 @@ pub enum Expect {
     StalledStreams,
     /// Bits were flipped on every kind of link, and no request waited long because of it.
     FlippedBits,
+    /// Every cancel in this period gets 200.
+    ConfirmedCancels(Range<Duration>),
     /// Pools stay 95% full, and a freed page is soon reused.
     FullPools,
     /// No request fails, though some may be refused as busy.
@@ -135,6 +139,7 @@ impl ScriptBuilder {
         let script = Script {
             duration: args.duration.unwrap_or(Duration::from_secs(defaults.seconds)),
             gateways: args.gateways.map_or(defaults.gateways, NonZero::get),
+            idle_gateways: 0,
             prefill: args.prefill.map_or(defaults.prefill, NonZero::get),
             decode: args.decode.map_or(defaults.decode, NonZero::get),
             pages: (POOL_BYTES_MAX / args.page_bytes.page_bytes()).min(250_000) as u32,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use baton_gateway::EventId;
 use baton_model::{CONTEXT_TOKENS_MAX, FakeTokenizer};
 use baton_openai::{ApiKeys, ChatCompletions, Dialect, Model};
-use baton_protocol::{Call, CallerId, Reply, Role, peer};
+use baton_protocol::{Call, CallerId, Reply, Role, directory, peer};
 use baton_runtime::{decode_frames, encode_frame};
 use baton_transport::verbs::{Command, Event};
 use baton_transport::{FaultKind, FenceKind, wire::Packet};
@@ -178,14 +178,14 @@ fn tell(rig: &mut Rig, lie: Lie) -> Option<()> {
         Lie::Call(role, call) => Message::Call(role, rig.caller(role)?, call),
         Lie::Reply(role, mut reply) => {
             // No fuzzer would guess these hashes.
-            if let Reply::Peer(
-                peer::Reply::Claimed { key, .. } | peer::Reply::Recalled { key, .. },
-            ) = &mut reply
-            {
-                *key = chat("0", 1).key;
-            }
-            if let Reply::Peer(peer::Reply::Recalled { body, .. }) = &mut reply {
-                *body = chat("0", 1).body;
+            match &mut reply {
+                Reply::Peer(peer::Reply::Recalled { key, body, .. }) => {
+                    (*key, *body) = (chat("0", 1).key, chat("0", 1).body);
+                }
+                Reply::Peer(peer::Reply::Directory(directory::Reply::Claimed(verdicts))) => {
+                    verdicts.iter_mut().for_each(|(_, key, _)| *key = chat("0", 1).key);
+                }
+                _ => {}
             }
             Message::Reply(role, rig.caller(role)?, reply)
         }

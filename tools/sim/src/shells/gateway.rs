@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_gateway::{Action, Gateway, LinkId};
-use baton_protocol::{Call, Member};
+use baton_protocol::{Call, Member, directory, peer};
 use rustc_hash::FxHashMap;
 
 use super::{Callers, Heard, Input};
@@ -14,6 +14,8 @@ use crate::rig::gateway_node;
 
 pub(crate) struct GatewayShell {
     pub(crate) gateway: Gateway,
+    /// How many messages its clients' cancels have cost it.
+    pub(crate) cancel_calls: usize,
     me: ProcessId,
     sockets: FxHashMap<LinkId, Socket>,
     /// Outlasts a hang-up, as the real task does: it still reports the link's end.
@@ -25,6 +27,7 @@ impl GatewayShell {
     pub(crate) fn new(me: ProcessId, member: Member) -> Self {
         Self {
             gateway: gateway_node(member),
+            cancel_calls: 0,
             me,
             sockets: FxHashMap::default(),
             links: FxHashMap::default(),
@@ -80,6 +83,10 @@ impl GatewayShell {
                 Action::Call(link, call) => {
                     if let Call::Prefill(order) = &call {
                         clients.transfer_begins(&order.tokens, network);
+                    }
+                    if let Call::Peer(peer::Call::Directory(directory::Call::Cancel { .. })) = call
+                    {
+                        self.cancel_calls += 1;
                     }
                     network.send(self.sockets[&link], Frame::Call(call));
                 }

@@ -51,6 +51,14 @@ impl Judge<'_> {
                 let count = connections.filter(|it| it.longest_gap.length.as_secs() >= 1).count();
                 self.require_hit(count > 0, format!("{count} streams stopped for over 1 s"));
             }
+            Expect::ConfirmedCancels(during) => {
+                let cancels = tally.records.iter().filter_map(|record| record.cancel);
+                let cancels = Vec::from_iter(cancels.filter(|it| during.contains(&it.sent)));
+                let failed = cancels.iter().filter(|it| it.status != Some(200)).count();
+                let figures = format!("{failed} of {} got no 200", cancels.len());
+                self.require_hit(failed < cancels.len(), figures.clone());
+                self.require_speed("confirmed", failed == 0, figures);
+            }
             Expect::FlippedBits => self.flipped_bits(),
             Expect::FullPools => {
                 self.full_pools();

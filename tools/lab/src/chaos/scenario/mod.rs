@@ -52,6 +52,8 @@ pub enum Scenario {
     GatewayCrash,
     /// Gateways are frozen, and thawed.
     GatewayFreeze,
+    /// One of four gateways has no clients and is frozen, while the others' clients cancel.
+    GatewaySilent,
     /// Writes for a dead decode node reach the one that has taken its address.
     OldIncarnation,
     /// Clients hang up and resume, send duplicates, and stop reading.
@@ -123,6 +125,7 @@ impl Scenario {
             Self::NicFreeze => builder.stop_decode(Victim::Nic, freeze),
             Self::GatewayCrash => builder.stop_gateway(Stop::Kill),
             Self::GatewayFreeze => builder.stop_gateway(freeze),
+            Self::GatewaySilent => builder.silent_gateway(),
             Self::OldIncarnation => builder.old_incarnation(),
             Self::RetryStorm => builder.retry_storm(),
             Self::Overload3x => builder.overload(3.0),
@@ -282,6 +285,16 @@ impl ScriptBuilder {
             Stop::Freeze(_) => Expect::StalledStreams,
         };
         vec![hit, Expect::NoFailure]
+    }
+
+    fn silent_gateway(&mut self) -> Vec<Expect> {
+        self.script.gateways = self.script.gateways.max(4);
+        self.script.idle_gateways = 1;
+        self.send(PEAK, 0.5, self.whole());
+        self.send_doomed(1.0, ms(5)..ms(500));
+        let (victim, quarter) = (Victim::Gateway(self.script.gateways - 1), self.duration() / 4);
+        self.stop(quarter, victim, Stop::Freeze(2 * quarter));
+        vec![Expect::ConfirmedCancels(quarter..3 * quarter), Expect::NoFailure]
     }
 
     /// Orders pile up at a frozen prefill node, and their gateway is frozen before it can take

@@ -1,0 +1,205 @@
+//! The cancels that this gateway's clients are waiting for.
+//!
+//! A cancel is answered 200 once every gateway is *cleared*: it has answered itself, two homes have
+//! vouched for it, or it is dead. Only homes, and the gateways that they name, are asked.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use baton_protocol::directory::{Call, CancelOutcome};
+use baton_protocol::{NodeId, RequestKey, Tenant};
+
+use super::output::{Event, Output};
+use super::tenant_counts::TenantCounts;
+use super::view::{Homes, VOUCHERS, View};
+use crate::{ClientId, Code, Error};
+
+/// The client has its answer within 200 ms: this, and its own round trip through a busy machine.
+const CANCEL_WAIT_MAX: Duration = Duration::from_millis(110);
+
+/// Beyond these, a cancel is still sent on, but its client is not kept waiting for the answers.
+const PENDING_MAX: usize = 16_384;
+const PENDING_PER_TENANT_MAX: usize = 4096;
+
+const UNCONFIRMED: Error = Code::Unavailable
+    .because("A gateway that may be running the request did not answer. Cancel it again.");
+const NOT_READY: Error = Code::Unavailable.because("This gateway does not know the others yet.");
+const TOO_MANY: Error =
+    Code::Busy.because("Too many cancels of unknown request IDs. Try again shortly.");
+
+#[derive(Clone, Default, Hash)]
+pub(super) struct Cancels {
+    /// By serial, and so oldest first.
+    pending: BTreeMap<u64, PendingCancel>,
+    counts: TenantCounts,
+    serials: u64,
+}
+
+#[derive(Clone, Hash)]
+struct PendingCancel {
+    client: ClientId,
+    tenant: Tenant,
+    key: RequestKey,
+    since: Duration,
+    /// When it last gained a home that it needed. Only a death after that clears a gateway, whose
+    /// next life is then sure to find the tombstone.
+    remembered_at: Duration,
+    /// The view when it began, which is all that the homes speak for.
+    gateways: Vec<NodeId>,
+    homes: Homes,
+    /// Those that have been sent it on a link that is still up.
+    asked: BTreeSet<NodeId>,
+    outcomes: BTreeMap<NodeId, CancelOutcome>,
+}
+
+impl Cancels {
+    /// `here` is this gateway's own answer.
+    pub(super) fn begin(
+        &mut self,
+        now: Duration,
+        client: ClientId,
+        (tenant, key): (Tenant, RequestKey),
+        here: CancelOutcome,
+        view: &View,
+        out: &mut Vec<Output>,
+    ) {
+        self.serials += 1;
+        let mut cancel = PendingCancel {
+            client,
+            tenant,
+            key,
+            since: now,
+            remembered_at: now,
+            gateways: view.gateways().to_vec(),
+            homes: view.homes(key.shard()),
+            asked: BTreeSet::new(),
+            outcomes: [(view.me, here)].into(),
+        };
+        let may_wait =
+            self.pending.len() < PENDING_MAX && self.counts.get(tenant) < PENDING_PER_TENANT_MAX;
+        let result = match cancel.advance(self.serials, view, out) {
+            _ if !view.is_complete() => Err(NOT_READY),
+            Some(result) => result,
+            None if !may_wait => Err(UNCONFIRMED),
+            None => {
+                self.counts.add(tenant);
+                self.pending.insert(self.serials, cancel);
+                return;
+            }
+        };
+        out.push(Output::Event(Event::CancelDone { client, result, took: Duration::ZERO }));
+    }
+
+    pub(super) fn answered(
+        &mut self,
+        now: Duration,
+        serial: u64,
+        gateway: NodeId,
+        outcome: CancelOutcome,
+        view: &View,
+        out: &mut Vec<Output>,
+    ) {
+        if let Some(cancel) = self.pending.get_mut(&serial) {
+            let remembering = cancel.homes.iter().filter_map(|&home| cancel.unvouched_by(home));
+            if cancel.homes.contains(&gateway) && remembering.count() < VOUCHERS {
+                cancel.remembered_at = now;
+            }
+            cancel.outcomes.entry(gateway).or_insert(outcome);
+            self.advance(now, serial, view, out);
+        }
+    }
+
+    /// A link has come up or gone down, or the view has changed.
+    pub(super) fn review(&mut self, now: Duration, view: &View, out: &mut Vec<Output>) {
+        self.pending.values_mut().for_each(|it| it.asked.retain(|&node| view.is_up(node)));
+        for serial in Vec::from_iter(self.pending.keys().copied()) {
+            self.advance(now, serial, view, out);
+        }
+    }
+
+    pub(super) fn tick(&mut self, now: Duration, out: &mut Vec<Output>) {
+        while let Some((&serial, oldest)) = self.pending.first_key_value()
+            && now >= oldest.since + CANCEL_WAIT_MAX
+        {
+            self.finish(now, serial, Err(UNCONFIRMED), out);
+        }
+    }
+
+    pub(super) fn wake_at(&self) -> Option<Duration> {
+        self.pending.values().next().map(|oldest| oldest.since + CANCEL_WAIT_MAX)
+    }
+
+    fn advance(&mut self, now: Duration, serial: u64, view: &View, out: &mut Vec<Output>) {
+        let cancel = self.pending.get_mut(&serial).expect("it is pending");
+        if let Some(result) = cancel.advance(serial, view, out) {
+            self.finish(now, serial, result, out);
+        }
+    }
+
+    fn finish(
+        &mut self,
+        now: Duration,
+        serial: u64,
+        result: Result<(), Error>,
+        out: &mut Vec<Output>,
+    ) {
+        let PendingCancel { client, tenant, since, .. } =
+            self.pending.remove(&serial).expect("it is pending");
+        self.counts.remove(tenant);
+        out.push(Output::Event(Event::CancelDone { client, result, took: now - since }));
+    }
+}
+
+impl PendingCancel {
+    /// Asks whoever must be asked, and returns the result once there is one.
+    fn advance(
+        &mut self,
+        serial: u64,
+        view: &View,
+        out: &mut Vec<Output>,
+    ) -> Option<Result<(), Error>> {
+        let is_reachable = |&home: &NodeId| self.outcomes.contains_key(&home) || view.is_up(home);
+        let believes_homes = view.majority_margin() > 0
+            && self.homes.iter().filter(|home| is_reachable(home)).count() >= VOUCHERS;
+        let answers = Vec::from_iter(self.homes.iter().filter_map(|home| self.unvouched_by(*home)));
+        let named = BTreeSet::from_iter(answers.iter().copied().flatten().copied());
+
+        let is_cleared = |node: NodeId| {
+            let was_known = self.gateways.binary_search(&node).is_ok();
+            let vouchers = answers.iter().filter(|unvouched| !unvouched.contains(&node)).count();
+            self.unvouched_by(node).is_some()
+                || view.was_dead_since(node, self.remembered_at)
+                || (was_known && !view.contains(node))
+                || (was_known && believes_homes && vouchers >= VOUCHERS)
+        };
+        let everyone = self.gateways.iter().chain(&named).copied();
+        let uncleared = Vec::from_iter(everyone.filter(|&node| !is_cleared(node)));
+        let direct = uncleared.iter().filter(|node| !believes_homes || named.contains(node));
+
+        let Self { tenant, key, .. } = *self;
+        let homes_up = self.homes.iter().filter(|&&home| view.is_up(home));
+        let mut is_waiting = false;
+        for &node in homes_up.chain(direct).filter(|node| !self.outcomes.contains_key(node)) {
+            is_waiting = true;
+            if !view.is_up(node) {
+                out.push(Output::Probe { gateway: node, since: self.remembered_at });
+            } else if self.asked.insert(node) {
+                let is_home = self.homes.contains(&node);
+                out.push(Output::Call(node, Call::Cancel { serial, tenant, key, is_home }));
+            }
+        }
+        if uncleared.is_empty() {
+            return Some(Ok(()));
+        }
+        // Everyone who could help has answered, so some of them had no room for it.
+        (!is_waiting).then_some(Err(TOO_MANY))
+    }
+
+    /// None unless that gateway has answered, and remembers the cancel.
+    fn unvouched_by(&self, gateway: NodeId) -> Option<&[NodeId]> {
+        match self.outcomes.get(&gateway)? {
+            CancelOutcome::Remembered { unvouched } => Some(unvouched),
+            CancelOutcome::TooMany => None,
+        }
+    }
+}

@@ -1,0 +1,239 @@
+//! This gateway's claims, and their way to their homes.
+//!
+//! A claim goes at once to as few homes as can grant it. It reaches the third with the next batch
+//! for that gateway, as its end reaches all three, and so wakes nobody else.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_protocol::directory::{Call, Claim, ClaimChange, Shards};
+use baton_protocol::{NodeId, RequestKey};
+
+use super::output::{Event, Output};
+use super::view::{Homes, View};
+
+/// Until it is granted, a request can be missed by a cancel that gets 200. It must then end within
+/// 200 ms: this, and its client's round trip.
+const GRANT_WAIT_MAX: Duration = Duration::from_millis(160);
+
+/// Two majorities of three homes meet, so two bodies are never both granted.
+const GRANTORS: usize = 2;
+
+/// A claim that has waited this long is hurried to all its homes.
+const HEDGE_AFTER: Duration = Duration::from_millis(10);
+const BATCH_WAIT_MAX: Duration = Duration::from_millis(200);
+const BATCH_CHANGES_MAX: usize = 1024;
+
+#[derive(Clone, Default, Hash)]
+pub(super) struct Claims {
+    open: BTreeMap<RequestKey, OpenClaim>,
+    /// Those that are not granted yet, by serial, and so oldest first.
+    waiting: BTreeMap<u64, WaitingClaim>,
+    /// For gateways whose links are up, each with the time of its first change.
+    batches: BTreeMap<NodeId, (Duration, Vec<ClaimChange>)>,
+    serials: u64,
+}
+
+#[derive(Clone, Copy, Hash)]
+pub(super) struct OpenClaim {
+    claim: Claim,
+    /// This gateway has admitted a request for the ID, now or before, so it is to be remembered.
+    pub(super) is_kept: bool,
+}
+
+#[derive(Clone, Hash)]
+struct WaitingClaim {
+    key: RequestKey,
+    since: Duration,
+    /// The other gateways that have recorded it.
+    recorded: Homes,
+    holders: Vec<NodeId>,
+}
+
+impl Claims {
+    pub(super) fn next_serial(&mut self) -> u64 {
+        self.serials += 1;
+        self.serials
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.open.len()
+    }
+
+    pub(super) fn contains(&self, key: RequestKey) -> bool {
+        self.open.contains_key(&key)
+    }
+
+    pub(super) fn is_waiting(&self, key: RequestKey) -> bool {
+        self.open.get(&key).is_some_and(|open| self.waiting.contains_key(&open.claim.serial))
+    }
+
+    pub(super) fn is_current(&self, serial: u64, key: RequestKey) -> bool {
+        self.open.get(&key).is_some_and(|open| open.claim.serial == serial)
+    }
+
+    pub(super) fn open(
+        &mut self,
+        now: Duration,
+        claim: Claim,
+        is_kept: bool,
+        holders: Vec<NodeId>,
+        view: &View,
+        out: &mut Vec<Output>,
+    ) {
+        let Claim { serial, key, .. } = claim;
+        self.open.insert(key, OpenClaim { claim, is_kept });
+        self.waiting
+            .insert(serial, WaitingClaim { key, since: now, recorded: Homes::new(), holders });
+        let homes = view.homes(key.shard());
+        let needed = GRANTORS - usize::from(homes.contains(&view.me));
+        for (rank, &home) in homes.iter().filter(|&&home| view.is_up(home)).enumerate() {
+            self.push(now, home, ClaimChange::Open(claim), out);
+            if rank < needed {
+                self.flush(home, out);
+            }
+        }
+        self.grant_if_ready(serial, view, out);
+    }
+
+    pub(super) fn keep(&mut self, key: RequestKey) {
+        if let Some(open) = self.open.get_mut(&key) {
+            open.is_kept = true;
+        }
+    }
+
+    pub(super) fn remove(&mut self, key: RequestKey) -> Option<OpenClaim> {
+        let open = self.open.remove(&key)?;
+        self.waiting.remove(&open.claim.serial);
+        Some(open)
+    }
+
+    pub(super) fn push(
+        &mut self,
+        now: Duration,
+        home: NodeId,
+        change: ClaimChange,
+        out: &mut Vec<Output>,
+    ) {
+        let (_, batch) = self.batches.entry(home).or_insert((now, Vec::new()));
+        batch.push(change);
+        if batch.len() == BATCH_CHANGES_MAX {
+            self.flush(home, out);
+        }
+    }
+
+    /// Sends `home` every open claim in `shards`, after whatever was waiting for it.
+    pub(super) fn resend(
+        &mut self,
+        now: Duration,
+        home: NodeId,
+        shards: Shards,
+        out: &mut Vec<Output>,
+    ) {
+        for shard in shards.iter() {
+            let mut first = RequestKey([0; 16]);
+            first.0[0] = shard;
+            let in_shard = self.open.range(first..).take_while(|(key, _)| key.shard() == shard);
+            for claim in Vec::from_iter(in_shard.map(|(_, open)| open.claim)) {
+                self.push(now, home, ClaimChange::Open(claim), out);
+            }
+        }
+        self.flush(home, out);
+    }
+
+    #[cfg(test)]
+    pub(super) fn flush_all(&mut self, out: &mut Vec<Output>) {
+        let batches = self.batches.extract_if(.., |_, _| true);
+        out.extend(batches.map(|(home, (_, batch))| Output::Call(home, Call::Claims(batch))));
+    }
+
+    pub(super) fn drop_batches(&mut self, view: &View) {
+        self.batches.retain(|&home, _| view.is_up(home));
+    }
+
+    pub(super) fn recorded(
+        &mut self,
+        serial: u64,
+        home: NodeId,
+        holders: Vec<NodeId>,
+        view: &View,
+        out: &mut Vec<Output>,
+    ) {
+        let Some(waiting) = self.waiting.get_mut(&serial) else { return };
+        if !waiting.recorded.contains(&home) {
+            waiting.recorded.push(home);
+        }
+        waiting.holders.extend(holders);
+        self.grant_if_ready(serial, view, out);
+    }
+
+    /// The view has changed, in a way that may let claims through.
+    pub(super) fn review(&mut self, view: &View, out: &mut Vec<Output>) {
+        for serial in Vec::from_iter(self.waiting.keys().copied()) {
+            self.grant_if_ready(serial, view, out);
+        }
+    }
+
+    /// Returns the claims whose time is up, and that cannot be granted.
+    pub(super) fn tick(
+        &mut self,
+        now: Duration,
+        view: &View,
+        out: &mut Vec<Output>,
+    ) -> Vec<RequestKey> {
+        let is_slow = |waiting: &&WaitingClaim| now >= waiting.since + HEDGE_AFTER;
+        let mut slow = Shards::NONE;
+        self.waiting.values().take_while(is_slow).for_each(|it| slow.insert(it.key.shard()));
+        let is_due = |home, since| {
+            now >= since + BATCH_WAIT_MAX || slow.without(view.shards_of(home)) != slow
+        };
+        let due = self.batches.extract_if(.., |&home, (since, _)| is_due(home, *since));
+        out.extend(due.map(|(home, (_, batch))| Output::Call(home, Call::Claims(batch))));
+
+        let is_overdue = |(_, it): &(&u64, &WaitingClaim)| now >= it.since + GRANT_WAIT_MAX;
+        let overdue = self.waiting.iter().take_while(is_overdue);
+        let overdue = overdue
+            .map(|(&serial, it)| (serial, it.key, view.is_quorum(it.key.shard(), &it.recorded)));
+        let mut failed = Vec::new();
+        for (serial, key, is_safe) in Vec::from_iter(overdue) {
+            if is_safe { self.grant(serial, out) } else { failed.push(key) }
+        }
+        failed
+    }
+
+    pub(super) fn wake_at(&self) -> Option<Duration> {
+        self.waiting.values().next().map(|oldest| oldest.since + GRANT_WAIT_MAX)
+    }
+
+    /// We were paused, and the homes' answers may be waiting unread.
+    pub(super) fn restart_waits(&mut self, now: Duration) {
+        self.waiting.values_mut().for_each(|waiting| waiting.since = now);
+    }
+
+    /// A quorum is enough for cancels. To catch a conflict, a claim also waits for a second home if
+    /// one can be had.
+    fn grant_if_ready(&mut self, serial: u64, view: &View, out: &mut Vec<Output>) {
+        let WaitingClaim { key, recorded, .. } = &self.waiting[&serial];
+        let homes = view.homes(key.shard());
+        let has_it = |home: &&NodeId| **home == view.me || recorded.contains(home);
+        let is_checked = homes.iter().filter(has_it).count() >= GRANTORS
+            || homes.iter().all(|home| has_it(&home) || view.is_down(*home));
+        if is_checked && view.is_quorum(key.shard(), recorded) {
+            self.grant(serial, out);
+        }
+    }
+
+    fn grant(&mut self, serial: u64, out: &mut Vec<Output>) {
+        let WaitingClaim { key, mut holders, .. } =
+            self.waiting.remove(&serial).expect("it is waiting");
+        holders.sort_unstable();
+        holders.dedup();
+        out.push(Output::Event(Event::Granted { key, holders }));
+    }
+
+    fn flush(&mut self, home: NodeId, out: &mut Vec<Output>) {
+        if let Some((_, batch)) = self.batches.remove(&home) {
+            out.push(Output::Call(home, Call::Claims(batch)));
+        }
+    }
+}

@@ -1,0 +1,308 @@
+//! The protocol between gateways, with nothing of links or lists. It is what the model check runs.
+
+use std::time::Duration;
+
+use baton_protocol::directory::{Call, CancelOutcome, Claim, ClaimChange, Reply, Shards, Verdict};
+use baton_protocol::{BodyDigest, NodeId, RequestKey, Tenant};
+
+use super::cancels::Cancels;
+use super::claims::{Claims, OpenClaim};
+use super::home::Home;
+use super::output::{Event, Output};
+use super::view::View;
+use crate::{ClientId, Code, Error};
+
+const NO_QUORUM: Error =
+    Code::Unavailable.because("This gateway is cut off from the others. Retry through another.");
+
+const TOMBSTONES_PER_FRAME_MAX: usize = 4096;
+
+#[derive(Clone, Hash)]
+pub(super) struct Directory {
+    view: View,
+    home: Home,
+    claims: Claims,
+    cancels: Cancels,
+}
+
+impl Directory {
+    pub(super) fn new(me: NodeId) -> Self {
+        let mut home = Home::default();
+        home.begin_session(me);
+        home.delegate(me, Shards::ALL, vec![me]);
+        Self { view: View::new(me), home, claims: Claims::default(), cancels: Cancels::default() }
+    }
+
+    /// What this gateway can tell by itself, before it does any work for a request.
+    pub(super) fn check(&self, key: RequestKey, body: BodyDigest) -> Result<(), Error> {
+        holders(self.home.verdict(self.view.me, key, body)).map(drop)
+    }
+
+    pub(super) fn holders(&self, key: RequestKey) -> Vec<NodeId> {
+        self.home.holders(self.view.me, key)
+    }
+
+    pub(super) fn claim(
+        &mut self,
+        now: Duration,
+        (tenant, key): (Tenant, RequestKey),
+        body: BodyDigest,
+        out: &mut Vec<Output>,
+    ) {
+        if self.claims.contains(key) {
+            // It has outlasted an earlier request, for a client that is still reading that answer.
+            let granted = Event::Granted { key, holders: self.holders(key) };
+            return out.extend((!self.claims.is_waiting(key)).then_some(Output::Event(granted)));
+        }
+        let me = self.view.me;
+        let is_kept = self.home.has_held(me, key);
+        let claim = Claim { serial: self.claims.next_serial(), tenant, key, body };
+        match holders(self.home.open(now, me, claim)) {
+            Ok(holders) => self.claims.open(now, claim, is_kept, holders, &self.view, out),
+            Err(error) => {
+                self.home.close(now, me, key, is_kept);
+                out.push(Output::Event(Event::Revoked { key, error }));
+            }
+        }
+    }
+
+    pub(super) fn keep(&mut self, key: RequestKey) {
+        self.claims.keep(key);
+    }
+
+    /// False if there was no claim.
+    pub(super) fn release(
+        &mut self,
+        now: Duration,
+        key: RequestKey,
+        out: &mut Vec<Output>,
+    ) -> bool {
+        let Some(OpenClaim { is_kept, .. }) = self.claims.remove(key) else { return false };
+        self.home.close(now, self.view.me, key, is_kept);
+        for home in self.view.homes(key.shard()).into_iter().filter(|&it| self.view.is_up(it)) {
+            self.claims.push(now, home, ClaimChange::Close { key, is_kept }, out);
+        }
+        true
+    }
+
+    pub(super) fn cancel(
+        &mut self,
+        now: Duration,
+        client: ClientId,
+        (tenant, key): (Tenant, RequestKey),
+        out: &mut Vec<Output>,
+    ) {
+        let me = self.view.me;
+        let is_home = self.view.shards_of(me).contains(key.shard());
+        let here = self.cancel_here(now, me, (tenant, key), is_home, out);
+        self.cancels.begin(now, client, (tenant, key), here, &self.view, out);
+    }
+
+    pub(super) fn set_gateways(
+        &mut self,
+        now: Duration,
+        others: impl IntoIterator<Item = NodeId>,
+        out: &mut Vec<Output>,
+    ) {
+        if self.view.set_gateways(others) {
+            let gateways = self.view.gateways().to_vec();
+            self.home.retain_sessions(|gateway| self.view.contains(gateway));
+            self.home.delegate(self.view.me, Shards::ALL, gateways.clone());
+            gateways.into_iter().for_each(|gateway| self.delegate(now, gateway, out));
+            self.review(now, out);
+        }
+    }
+
+    /// `is_complete`: the view has every gateway that was running when this one started, so cancels
+    /// can be confirmed. `is_announced`: they can know of this one too, so claims can be granted.
+    pub(super) fn establish(
+        &mut self,
+        now: Duration,
+        is_complete: bool,
+        is_announced: bool,
+        out: &mut Vec<Output>,
+    ) {
+        if self.view.establish(is_complete, is_announced) {
+            self.review(now, out);
+        }
+    }
+
+    /// That gateway has answered our hello.
+    pub(super) fn handle_link_up(&mut self, now: Duration, gateway: NodeId, out: &mut Vec<Output>) {
+        self.view.link_up(gateway);
+        self.delegate(now, gateway, out);
+        self.review(now, out);
+    }
+
+    /// `refused_at`: when the dial began, if its machine said that nothing listens there.
+    pub(super) fn handle_link_down(
+        &mut self,
+        now: Duration,
+        gateway: NodeId,
+        refused_at: Option<Duration>,
+        out: &mut Vec<Output>,
+    ) {
+        self.view.link_down(gateway, refused_at);
+        self.review(now, out);
+    }
+
+    /// Calls on that gateway's earlier links must not be passed on after this.
+    pub(super) fn handle_hello(&mut self, gateway: NodeId) {
+        self.home.begin_session(gateway);
+    }
+
+    pub(super) fn handle_call(
+        &mut self,
+        now: Duration,
+        from: NodeId,
+        call: Call,
+        out: &mut Vec<Output>,
+    ) -> Vec<Reply> {
+        match call {
+            _ if !self.home.has_session(from) => Vec::new(),
+            Call::Claims(changes) => {
+                let verdicts = changes.into_iter().filter_map(|change| match change {
+                    ClaimChange::Open(claim) => {
+                        Some((claim.serial, claim.key, self.home.open(now, from, claim)))
+                    }
+                    ClaimChange::Close { key, is_kept } => {
+                        self.home.close(now, from, key, is_kept);
+                        None
+                    }
+                });
+                vec![Reply::Claimed(verdicts.collect())]
+            }
+            Call::Delegate { shards, gateways } => {
+                self.home.delegate(from, shards, gateways);
+                // It needs the cancels that it will no longer ask us about, and those that it is
+                // a home of, since it may have restarted.
+                let wanted = Shards::ALL.without(shards).union(self.view.shards_of(from));
+                let tombstones = self.home.tombstones(now, wanted);
+                let frames = tombstones.chunks(TOMBSTONES_PER_FRAME_MAX).map(<[_]>::to_vec);
+                frames.map(Reply::Tombstones).chain([Reply::Delegated]).collect()
+            }
+            Call::Cancel { serial, tenant, key, is_home } => {
+                let outcome = self.cancel_here(now, from, (tenant, key), is_home, out);
+                vec![Reply::Cancelled { serial, outcome }]
+            }
+        }
+    }
+
+    pub(super) fn handle_reply(
+        &mut self,
+        now: Duration,
+        from: NodeId,
+        reply: Reply,
+        out: &mut Vec<Output>,
+    ) {
+        match reply {
+            Reply::Claimed(verdicts) => {
+                for (serial, key, verdict) in verdicts {
+                    match holders(verdict) {
+                        _ if !self.claims.is_current(serial, key) => {}
+                        Ok(holders) => self.claims.recorded(serial, from, holders, &self.view, out),
+                        // A majority has granted it, so the other body is the one that loses.
+                        Err(error)
+                            if error.code == Code::Conflict && !self.claims.is_waiting(key) => {}
+                        Err(error) => self.revoke(now, key, error, out),
+                    }
+                }
+            }
+            Reply::Tombstones(tombstones) => {
+                let mine = self.view.shards_of(self.view.me);
+                for tombstone in tombstones {
+                    self.home.keep_tombstone(now, tombstone, mine.contains(tombstone.key.shard()));
+                    self.revoke(now, tombstone.key, Error::CANCELLED, out);
+                }
+            }
+            Reply::Delegated => {
+                self.view.confirm_delegation(from);
+                self.claims.review(&self.view, out);
+            }
+            Reply::Cancelled { serial, outcome } => {
+                self.cancels.answered(now, serial, from, outcome, &self.view, out);
+            }
+        }
+    }
+
+    pub(super) fn tick(&mut self, now: Duration, out: &mut Vec<Output>) {
+        for key in self.claims.tick(now, &self.view, out) {
+            self.revoke(now, key, NO_QUORUM, out);
+        }
+        self.cancels.tick(now, out);
+        self.home.forget_expired(now);
+    }
+
+    /// Sends every batch of claims now.
+    #[cfg(test)]
+    pub(super) fn flush(&mut self, out: &mut Vec<Output>) {
+        self.claims.flush_all(out);
+    }
+
+    pub(super) fn wake_at(&self) -> Option<Duration> {
+        self.claims.wake_at().into_iter().chain(self.cancels.wake_at()).min()
+    }
+
+    pub(super) fn forgive_stall(&mut self, now: Duration) {
+        self.claims.restart_waits(now);
+    }
+
+    pub(super) fn view(&self) -> &View {
+        &self.view
+    }
+
+    pub(super) fn open_claims(&self) -> usize {
+        self.claims.len()
+    }
+
+    pub(super) fn known_ids(&self) -> usize {
+        self.home.ids()
+    }
+
+    /// The claims go first, so that a home never vouches for a shard before it has them all.
+    fn delegate(&mut self, now: Duration, home: NodeId, out: &mut Vec<Output>) {
+        if let Some(gained) = self.view.delegate(home) {
+            self.claims.resend(now, home, gained, out);
+            let (shards, gateways) = (self.view.shards_of(home), self.view.gateways().to_vec());
+            out.push(Output::Call(home, Call::Delegate { shards, gateways }));
+        }
+    }
+
+    fn review(&mut self, now: Duration, out: &mut Vec<Output>) {
+        self.claims.drop_batches(&self.view);
+        self.claims.review(&self.view, out);
+        self.cancels.review(now, &self.view, out);
+    }
+
+    fn cancel_here(
+        &mut self,
+        now: Duration,
+        asker: NodeId,
+        (tenant, key): (Tenant, RequestKey),
+        is_home: bool,
+        out: &mut Vec<Output>,
+    ) -> CancelOutcome {
+        let has_room = self.home.has_room_for_cancel(tenant, key);
+        self.revoke(now, key, Error::CANCELLED, out);
+        if !has_room {
+            return CancelOutcome::TooMany;
+        }
+        self.home.remember_cancel(now, tenant, key, is_home);
+        let unvouched = is_home.then(|| self.home.unvouched(asker, key, self.view.gateways()));
+        CancelOutcome::Remembered { unvouched: unvouched.unwrap_or_default() }
+    }
+
+    fn revoke(&mut self, now: Duration, key: RequestKey, error: Error, out: &mut Vec<Output>) {
+        if self.release(now, key, out) {
+            out.push(Output::Event(Event::Revoked { key, error }));
+        }
+    }
+}
+
+fn holders(verdict: Verdict) -> Result<Vec<NodeId>, Error> {
+    match verdict {
+        Verdict::Granted(holders) => Ok(holders),
+        Verdict::Conflict => Err(Error::OTHER_BODY),
+        Verdict::Cancelled => Err(Error::CANCELLED),
+    }
+}

@@ -1,0 +1,276 @@
+//! A gateway as a home: what it remembers for the others, and whom it can vouch for.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use baton_protocol::directory::{Claim, Shards, Tombstone, Verdict};
+use baton_protocol::{BodyDigest, NodeId, RequestKey, Tenant};
+use smallvec::SmallVec;
+
+use super::tenant_counts::TenantCounts;
+use crate::expiring::{Expiring, MEMORY};
+
+/// A minute of 32,000 claims a second. Beyond it there is room only for tenants that have few.
+const IDS_CROWDED: usize = 2_000_000;
+const IDS_MAX: usize = 3_000_000;
+const IDS_PER_TENANT_WHEN_CROWDED_MAX: usize = 100_000;
+const HOLDERS_MAX: usize = 4;
+
+/// Beyond either of these, a cancel of an unknown ID is refused.
+const TOMBSTONES_PER_TENANT_MAX: usize = 100_000;
+const TOMBSTONES_CROWDED: usize = 500_000;
+const TOMBSTONES_MAX: usize = 2_000_000;
+
+/// After a long pause everything expires at once, and a cancel must not wait behind it.
+const EXPIRIES_PER_TICK_MAX: usize = 4096;
+
+#[derive(Clone, Default, Hash)]
+pub(super) struct Home {
+    /// One for each gateway that has said hello, and one for this gateway. A session outlasts its
+    /// link: that is how a home can speak for a gateway that is frozen.
+    sessions: BTreeMap<NodeId, Session>,
+    ids: Expiring<KnownId>,
+    id_counts: TenantCounts,
+    tombstones: Expiring<CancelledId>,
+    tombstone_counts: TenantCounts,
+}
+
+#[derive(Clone, Default, Hash)]
+struct Session {
+    open: BTreeSet<RequestKey>,
+    /// Where this home may vouch for that gateway.
+    shards: Shards,
+    /// The gateways that it knows of.
+    gateways: Vec<NodeId>,
+}
+
+#[derive(Clone, Hash)]
+struct CancelledId {
+    tenant: Tenant,
+    /// It is kept as the ID's home, and not only for this gateway's own clients.
+    is_home: bool,
+}
+
+#[derive(Clone, Hash)]
+struct KnownId {
+    tenant: Tenant,
+    body: BodyDigest,
+    /// The gateways that have claimed it, latest first.
+    holders: SmallVec<[NodeId; 2]>,
+}
+
+impl Home {
+    /// Changes may have been lost with the old link, so nothing from before it counts.
+    pub(super) fn begin_session(&mut self, gateway: NodeId) {
+        self.sessions.insert(gateway, Session::default());
+    }
+
+    pub(super) fn retain_sessions(&mut self, is_known: impl Fn(NodeId) -> bool) {
+        self.sessions.retain(|&gateway, _| is_known(gateway));
+    }
+
+    pub(super) fn has_session(&self, gateway: NodeId) -> bool {
+        self.sessions.contains_key(&gateway)
+    }
+
+    pub(super) fn delegate(&mut self, gateway: NodeId, shards: Shards, gateways: Vec<NodeId>) {
+        let session = self.session(gateway);
+        session.open.retain(|key| shards.contains(key.shard()));
+        (session.shards, session.gateways) = (shards, gateways);
+    }
+
+    pub(super) fn verdict(&self, gateway: NodeId, key: RequestKey, body: BodyDigest) -> Verdict {
+        match self.ids.get(key) {
+            _ if self.tombstones.get(key).is_some() => Verdict::Cancelled,
+            Some(known) if known.body != body => Verdict::Conflict,
+            known => Verdict::Granted(others(known, gateway)),
+        }
+    }
+
+    /// Those other than `gateway`.
+    pub(super) fn holders(&self, gateway: NodeId, key: RequestKey) -> Vec<NodeId> {
+        others(self.ids.get(key), gateway)
+    }
+
+    pub(super) fn has_held(&self, gateway: NodeId, key: RequestKey) -> bool {
+        self.ids.get(key).is_some_and(|known| known.holders.contains(&gateway))
+    }
+
+    /// The claim is open whatever the verdict, because other homes may have granted it.
+    pub(super) fn open(&mut self, now: Duration, gateway: NodeId, claim: Claim) -> Verdict {
+        let Claim { tenant, key, body, .. } = claim;
+        self.session(gateway).open.insert(key);
+        let verdict = self.verdict(gateway, key, body);
+        if matches!(verdict, Verdict::Granted(_)) {
+            if let Some(KnownId { holders, .. }) = self.ids.get_mut(key) {
+                holders.retain(|holder| *holder != gateway);
+                holders.insert(0, gateway);
+                holders.truncate(HOLDERS_MAX);
+            } else if self.has_room_for_id(tenant) {
+                let holders = SmallVec::from_slice(&[gateway]);
+                self.ids.insert(now + MEMORY, key, KnownId { tenant, body, holders });
+                self.id_counts.add(tenant);
+            }
+        }
+        verdict
+    }
+
+    pub(super) fn close(&mut self, now: Duration, gateway: NodeId, key: RequestKey, is_kept: bool) {
+        self.session(gateway).open.remove(&key);
+        if is_kept {
+            self.ids.extend(now + MEMORY, key);
+        } else if let Some(KnownId { holders, .. }) = self.ids.get_mut(key) {
+            holders.retain(|holder| *holder != gateway);
+            if holders.is_empty() {
+                self.forget_id(key);
+            }
+        }
+    }
+
+    /// Whether a cancel can be remembered. That of a known ID always can, up to the last limit.
+    pub(super) fn has_room_for_cancel(&self, tenant: Tenant, key: RequestKey) -> bool {
+        let is_within_quota = self.tombstones.len() < TOMBSTONES_CROWDED
+            && self.tombstone_counts.get(tenant) < TOMBSTONES_PER_TENANT_MAX;
+        let is_known = || {
+            self.ids.get(key).is_some() || self.sessions.values().any(|it| it.open.contains(&key))
+        };
+        self.tombstones.get(key).is_some()
+            || (self.tombstones.len() < TOMBSTONES_MAX && (is_within_quota || is_known()))
+    }
+
+    pub(super) fn remember_cancel(
+        &mut self,
+        now: Duration,
+        tenant: Tenant,
+        key: RequestKey,
+        is_home: bool,
+    ) {
+        self.keep_tombstone(now, Tombstone { tenant, key, lasts: MEMORY }, is_home);
+    }
+
+    pub(super) fn keep_tombstone(&mut self, now: Duration, tombstone: Tombstone, is_home: bool) {
+        let (Tombstone { tenant, key, .. }, until) = (tombstone, now + tombstone.lasts.min(MEMORY));
+        if let Some(cancelled) = self.tombstones.extend(until, key) {
+            cancelled.is_home |= is_home;
+        } else if self.tombstones.len() < TOMBSTONES_MAX {
+            self.tombstones.insert(until, key, CancelledId { tenant, is_home });
+            self.tombstone_counts.add(tenant);
+        }
+    }
+
+    /// Those in `shards` that are kept as a home.
+    pub(super) fn tombstones(&self, now: Duration, shards: Shards) -> Vec<Tombstone> {
+        let wanted = self
+            .tombstones
+            .iter()
+            .filter(|(key, _, it)| it.is_home && shards.contains(key.shard()));
+        let lasts = |until: Duration| until.saturating_sub(now);
+        wanted
+            .map(|(key, until, it)| Tombstone { tenant: it.tenant, key, lasts: lasts(until) })
+            .collect()
+    }
+
+    /// The gateways that may be serving `key`, for all that this home can tell `asker`. They include
+    /// those that only `mine`, the gateways known here, has.
+    pub(super) fn unvouched(&self, asker: NodeId, key: RequestKey, mine: &[NodeId]) -> Vec<NodeId> {
+        let theirs = &self.sessions[&asker].gateways;
+        let vouches_for = |gateway: &NodeId| {
+            let session = self.sessions.get(gateway);
+            session.is_some_and(|it| it.shards.contains(key.shard()) && !it.open.contains(&key))
+        };
+        let strangers = mine.iter().filter(|gateway| theirs.binary_search(gateway).is_err());
+        theirs.iter().filter(|gateway| !vouches_for(gateway)).chain(strangers).copied().collect()
+    }
+
+    pub(super) fn forget_expired(&mut self, now: Duration) {
+        for _ in 0..EXPIRIES_PER_TICK_MAX {
+            let Some(cancelled) = self.tombstones.pop(now) else { break };
+            self.tombstone_counts.remove(cancelled.tenant);
+        }
+        for _ in 0..EXPIRIES_PER_TICK_MAX {
+            let Some(key) = self.ids.expired(now) else { break };
+            let mut holders = self.ids.get(key).into_iter().flat_map(|known| &known.holders);
+            if holders.any(|it| self.sessions.get(it).is_some_and(|it| it.open.contains(&key))) {
+                self.ids.extend(now + MEMORY, key);
+            } else {
+                self.forget_id(key);
+            }
+        }
+    }
+
+    pub(super) fn ids(&self) -> usize {
+        self.ids.len()
+    }
+
+    fn forget_id(&mut self, key: RequestKey) {
+        if let Some(KnownId { tenant, .. }) = self.ids.remove(key) {
+            self.id_counts.remove(tenant);
+        }
+    }
+
+    fn has_room_for_id(&self, tenant: Tenant) -> bool {
+        self.ids.len() < IDS_CROWDED
+            || (self.ids.len() < IDS_MAX
+                && self.id_counts.get(tenant) < IDS_PER_TENANT_WHEN_CROWDED_MAX)
+    }
+
+    fn session(&mut self, gateway: NodeId) -> &mut Session {
+        self.sessions.get_mut(&gateway).expect("calls from outside a session are dropped")
+    }
+}
+
+fn others(known: Option<&KnownId>, gateway: NodeId) -> Vec<NodeId> {
+    known.iter().flat_map(|known| &known.holders).copied().filter(|&it| it != gateway).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOLDER: NodeId = NodeId(1);
+    const KEY: RequestKey = RequestKey([1; 16]);
+
+    fn home_with_a_claim() -> Home {
+        let (mut home, tenant) = (Home::default(), Tenant::named(b"tenant"));
+        home.begin_session(HOLDER);
+        let claim = Claim { serial: 0, tenant, key: KEY, body: BodyDigest::of(b"") };
+        home.open(Duration::ZERO, HOLDER, claim);
+        home
+    }
+
+    #[test]
+    fn an_id_and_its_cancel_are_kept_for_a_minute_after_the_end_and_then_let_go() {
+        let (mut home, end, tenant) = (home_with_a_claim(), 10 * MEMORY, Tenant::named(b"tenant"));
+        home.forget_expired(end);
+        home.close(end, HOLDER, KEY, true);
+        home.remember_cancel(end, tenant, KEY, true);
+        for (after, count) in [(Duration::from_secs(60), 1), (MEMORY, 0)] {
+            home.forget_expired(end + after);
+            assert_eq!(
+                (home.id_counts.get(tenant), home.tombstone_counts.get(tenant)),
+                (count, count)
+            );
+        }
+    }
+
+    #[test]
+    fn a_request_that_was_turned_away_leaves_no_trace() {
+        let mut home = home_with_a_claim();
+        home.close(Duration::ZERO, HOLDER, KEY, false);
+        assert_eq!(home.ids(), 0);
+    }
+
+    #[test]
+    fn one_tenants_flood_of_cancels_uses_up_only_its_own_quota() {
+        let (mut home, flooder) = (home_with_a_claim(), Tenant::named(b"tenant"));
+        let mut keys = (0..).map(|serial: u128| RequestKey(serial.to_le_bytes()));
+        for key in keys.by_ref().take(TOMBSTONES_PER_TENANT_MAX) {
+            assert!(home.has_room_for_cancel(flooder, key));
+            home.remember_cancel(Duration::ZERO, flooder, key, true);
+        }
+        let unknown = keys.next().unwrap();
+        assert!(!home.has_room_for_cancel(flooder, unknown));
+        assert!(home.has_room_for_cancel(flooder, KEY));
+        assert!(home.has_room_for_cancel(Tenant::named(b"other"), unknown));
+    }
+}

@@ -1,0 +1,153 @@
+//! Every order of events among a few real [`Directory`](super::directory::Directory)s, through
+//! restarts, broken links, partitions and changes of membership.
+//!
+//! The tests allow one fault among up to four gateways. For more:
+//!
+//! ```text
+//! BATON_FAULTS=2 BATON_FLEETS="gghc GGhc" cargo test -p baton-gateway past_a_200 -- --nocapture
+//! ```
+
+mod world;
+
+use std::collections::BTreeSet;
+use std::{env, thread};
+
+use baton_protocol::NodeId;
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use super::view::View;
+use world::{ClaimState, KEY, Move, World};
+
+const NO_SURVIVOR: &str = "no stream that was running outlives a 200";
+const NO_LATECOMER: &str = "none starts after a 200, unless a gateway has died since the cancel";
+
+/// A wrong protocol, made by tampering with a directory's inputs.
+#[derive(Clone, Copy, PartialEq)]
+enum Mistake {
+    /// A home that is replaced keeps its tombstones to itself.
+    NoHandover,
+    /// A gateway whose homes change takes it that the old ones know at once.
+    TrustUnconfirmedDelegation,
+    /// A gateway that restarts takes it that nobody vouches for it yet.
+    ForgetEarlierLife,
+}
+
+struct Fleet {
+    founders: BTreeSet<NodeId>,
+    newcomers: BTreeSet<NodeId>,
+    holder: NodeId,
+    canceller: NodeId,
+    faults: u8,
+    claims: u8,
+    mistake: Option<Mistake>,
+}
+
+impl Fleet {
+    /// A letter for each gateway, in their order as homes of the ID: `h` is the holder, `c` the
+    /// canceller, and `g` any other. One in capitals may join later.
+    fn new(letters: &str, faults: u8) -> Self {
+        let mut rest = BTreeSet::from_iter((1..=letters.len() as u64).map(NodeId));
+        let ranked = Vec::from_iter(letters.chars().map(|letter| {
+            let mut view = View::new(*rest.first().unwrap());
+            view.set_gateways(rest.iter().copied());
+            (letter, rest.take(&view.homes(KEY.shard())[0]).unwrap())
+        }));
+        let all = |is_it: fn(&char) -> bool| {
+            BTreeSet::from_iter(ranked.iter().filter(|it| is_it(&it.0)).map(|it| it.1))
+        };
+        let the = |letter| ranked[letters.to_lowercase().find(letter).unwrap()].1;
+        let (founders, newcomers) = (all(char::is_ascii_lowercase), all(char::is_ascii_uppercase));
+        let (holder, canceller) = (the('h'), the('c'));
+        Self { founders, newcomers, holder, canceller, faults, claims: 1, mistake: None }
+    }
+
+    fn is_actor(&self, node: NodeId) -> bool {
+        node == self.holder || node == self.canceller
+    }
+
+    fn check(self) -> impl Checker<Self> {
+        let threads = thread::available_parallelism().map_or(1, usize::from).min(8);
+        self.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join()
+    }
+}
+
+impl Model for Fleet {
+    type State = World;
+    type Action = Move;
+
+    fn init_states(&self) -> Vec<World> {
+        vec![World::new(self)]
+    }
+
+    fn actions(&self, world: &World, moves: &mut Vec<Move>) {
+        if !world.is_decided() {
+            moves.extend(world.moves(self));
+        }
+    }
+
+    fn next_state(&self, world: &World, next: Move) -> Option<World> {
+        let mut world = world.clone();
+        world.play(self, next);
+        Some(world)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(NO_SURVIVOR, |_, world: &World| {
+                !world.is_confirmed() || world.claim != ClaimState::Granted { before_cancel: true }
+            }),
+            Property::always(NO_LATECOMER, |_, world: &World| {
+                let is_granted = matches!(world.claim, ClaimState::Granted { .. });
+                !world.is_confirmed() || !is_granted || world.may_be_forgotten
+            }),
+            Property::sometimes("a 200 ends a stream", |_, world: &World| world.was_revoked),
+        ]
+    }
+}
+
+/// `BATON_FLEETS` and `BATON_FAULTS` replace the arguments.
+fn holds(fleets: &str, faults: u8, claims: u8) {
+    let faults = env::var("BATON_FAULTS").map_or(faults, |it| it.parse().unwrap());
+    for letters in env::var("BATON_FLEETS").unwrap_or(fleets.into()).split_whitespace() {
+        let checker = Fleet { claims, ..Fleet::new(letters, faults) }.check();
+        println!("{letters}, {faults} faults: {} states", checker.unique_state_count());
+        for promise in [NO_SURVIVOR, NO_LATECOMER] {
+            if let Some(path) = checker.discovery(promise) {
+                panic!("{letters}: it is false that {promise}, after {:?}", path.into_actions());
+            }
+        }
+        checker.assert_properties();
+    }
+}
+
+fn is_found_out(mistake: Mistake, letters: &str, promise: &'static str) {
+    let fleet = Fleet { mistake: Some(mistake), ..Fleet::new(letters, 1) };
+    let until = HasDiscoveries::AnyOf([promise].into());
+    let checker = fleet.checker().finish_when(until).spawn_dfs().join();
+    println!("{:?}", checker.assert_any_discovery(promise).into_actions());
+}
+
+#[test]
+fn no_order_of_events_gets_a_stream_past_a_200() {
+    holds("hc hcg gghc Gghc Ghgc Hgc Hggc Cggh", 1, 1);
+}
+
+#[test]
+fn a_late_answer_to_an_earlier_claim_grants_nothing() {
+    holds("gghc", 0, 2);
+}
+
+#[test]
+fn an_old_home_that_keeps_its_tombstones_is_found_out() {
+    is_found_out(Mistake::NoHandover, "Gghc", NO_LATECOMER);
+}
+
+#[test]
+fn trusting_a_change_of_homes_before_it_is_confirmed_is_found_out() {
+    is_found_out(Mistake::TrustUnconfirmedDelegation, "Ghgc", NO_SURVIVOR);
+}
+
+#[test]
+fn forgetting_what_an_earlier_life_delegated_is_found_out() {
+    is_found_out(Mistake::ForgetEarlierLife, "hcg", NO_SURVIVOR);
+}

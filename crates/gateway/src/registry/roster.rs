@@ -1,0 +1,123 @@
+//! The other gateways: those on the list, those that call, and those that workers name.
+//!
+//! The list may be stale or wiped, so a gateway is forgotten only when it is off the list and is also
+//! known to serve nobody.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_protocol::{CallerId, Member, NodeId, Role};
+
+use crate::links::{Link, Links};
+
+/// A gateway that is off the list and has been silent for this long is taken for dead. It is the one
+/// thing here that is assumed and not proved: without it, a machine that vanished would count for ever.
+const SILENCE_MAX: Duration = Duration::from_secs(60);
+
+pub(super) struct Roster {
+    me: NodeId,
+    pub(super) links: Links<Contact>,
+    /// The latest link from each gateway that calls this one.
+    callers: BTreeMap<CallerId, NodeId>,
+    is_listed: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Contact {
+    is_listed: bool,
+    /// When it was last on the list, called, or was named by a worker.
+    seen_at: Duration,
+    greeted_at: Option<Duration>,
+    pub(super) has_said_goodbye: bool,
+}
+
+impl Roster {
+    pub(super) fn new(me: Member) -> Self {
+        Self { me: me.id(), links: Links::new(me), callers: BTreeMap::new(), is_listed: false }
+    }
+
+    pub(super) fn handle_members(&mut self, now: Duration, members: &[Member]) {
+        for Link { node: contact, .. } in self.links.iter_mut().filter(|it| it.node.is_listed) {
+            (contact.is_listed, contact.seen_at) = (false, now);
+        }
+        self.is_listed = members.iter().any(|member| member.id() == self.me);
+        for member in members.iter().filter(|it| it.role == Role::Gateway && it.id() != self.me) {
+            self.links.add(now, member.clone()).node.is_listed = true;
+        }
+    }
+
+    pub(super) fn handle_introductions(&mut self, now: Duration, gateways: Vec<Member>) {
+        for member in gateways {
+            let is_known = |link: &Link<Contact>| link.is_up() || link.node.is_listed;
+            if !self.links.get(member.id()).is_some_and(is_known) {
+                self.meet(now, member);
+            }
+        }
+    }
+
+    /// False if that gateway has dialled again since.
+    pub(super) fn handle_hello(&mut self, now: Duration, caller: CallerId, member: Member) -> bool {
+        let node = member.id();
+        let is_latest = self.callers.range(caller..).all(|(_, &other)| other != node);
+        if is_latest && node != self.me {
+            self.callers.retain(|_, other| *other != node);
+            self.callers.insert(caller, node);
+            self.meet(now, member);
+        }
+        self.callers.contains_key(&caller)
+    }
+
+    /// Who is calling, unless the link has been replaced.
+    pub(super) fn handle_call(&mut self, now: Duration, caller: CallerId) -> Option<NodeId> {
+        let node = *self.callers.get(&caller)?;
+        self.links.get_mut(node)?.node.seen_at = now;
+        Some(node)
+    }
+
+    pub(super) fn handle_hang_up(&mut self, caller: CallerId) {
+        self.callers.remove(&caller);
+    }
+
+    /// When the dial began, if it was refused and the gateway has given no sign of life since.
+    pub(super) fn refused_at(&mut self, now: Duration, node: NodeId) -> Option<Duration> {
+        let link = self.links.get_mut(node).filter(|link| link.is_dead)?;
+        if link.node.greeted_at <= Some(link.dialled_at) {
+            return Some(link.dialled_at);
+        }
+        link.is_dead = false;
+        self.links.dial_now(now, node);
+        None
+    }
+
+    pub(super) fn forget_departed(&mut self, now: Duration) {
+        self.links.retain(|link| {
+            let Contact { is_listed, seen_at, has_said_goodbye, .. } = link.node;
+            let has_ended = link.is_dead || has_said_goodbye || now - seen_at > SILENCE_MAX;
+            is_listed || link.is_up() || !has_ended
+        });
+    }
+
+    pub(super) fn gateways(&self) -> impl Iterator<Item = NodeId> {
+        self.links.iter().map(|link| link.id.node)
+    }
+
+    pub(super) fn callers(&self) -> impl Iterator<Item = CallerId> {
+        self.callers.keys().copied()
+    }
+
+    /// Whether this gateway is on the list. If not, the list is wrong, or is being rebuilt.
+    pub(super) fn is_listed(&self) -> bool {
+        self.is_listed
+    }
+
+    /// It is alive, whatever the list says.
+    fn meet(&mut self, now: Duration, member: Member) {
+        let node = member.id();
+        if node != self.me {
+            let link = self.links.add(now, member);
+            (link.is_dead, link.node.has_said_goodbye) = (false, false);
+            (link.node.seen_at, link.node.greeted_at) = (now, Some(now));
+            self.links.dial_now(now, node);
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! The gateways that this one knows of: which are whose homes, and which may vouch for it.
+//!
+//! Views need not agree. Each gateway answers only for what it has itself delegated.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_protocol::NodeId;
+use baton_protocol::directory::{Shard, Shards};
+use smallvec::SmallVec;
+
+use crate::hash::mix;
+
+const HOMES: usize = 3;
+
+/// A cancel believes this many homes. So a claim must have reached all but one fewer of the homes
+/// that may vouch for its gateway, and then one of those that a cancel believes has the claim.
+pub(super) const VOUCHERS: usize = 2;
+
+pub(super) type Homes = SmallVec<[NodeId; HOMES]>;
+
+#[derive(Clone, Hash)]
+pub(super) struct View {
+    pub(super) me: NodeId,
+    /// In order, and with this one.
+    gateways: Vec<NodeId>,
+    my_shards: Shards,
+    peers: BTreeMap<NodeId, Peer>,
+    /// No gateway is missing that was running when this one started.
+    is_complete: bool,
+    /// The others have the means to know of this one.
+    is_announced: bool,
+}
+
+#[derive(Clone, Hash)]
+struct Peer {
+    link: Link,
+    /// When the latest dial that was refused began. That says nothing of any later time.
+    refused_at: Option<Duration>,
+    /// Those that it is a home of.
+    shards: Shards,
+    /// Every shard in which it may believe that it can vouch for this gateway.
+    may_vouch: Shards,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Link {
+    /// The first dial is under way.
+    Opening,
+    Up {
+        delegated: Shards,
+        unconfirmed: u32,
+    },
+    Down,
+}
+
+impl View {
+    pub(super) fn new(me: NodeId) -> Self {
+        let (gateways, peers) = (vec![me], BTreeMap::new());
+        Self {
+            me,
+            gateways,
+            my_shards: Shards::ALL,
+            peers,
+            is_complete: false,
+            is_announced: false,
+        }
+    }
+
+    /// False if nothing has changed.
+    pub(super) fn set_gateways(&mut self, others: impl IntoIterator<Item = NodeId>) -> bool {
+        let mut gateways = Vec::from_iter(others.into_iter().chain([self.me]));
+        gateways.sort_unstable();
+        gateways.dedup();
+        if gateways == self.gateways {
+            return false;
+        }
+        self.gateways = gateways;
+        self.peers.retain(|node, _| self.gateways.binary_search(node).is_ok());
+        // An earlier process of this name may have delegated anything to those that it knew.
+        let may_vouch = if self.is_complete { Shards::NONE } else { Shards::ALL };
+        for &node in self.gateways.iter().filter(|&&node| node != self.me) {
+            let new =
+                Peer { link: Link::Opening, refused_at: None, shards: Shards::NONE, may_vouch };
+            self.peers.entry(node).or_insert(new).shards = Shards::NONE;
+        }
+        self.my_shards = Shards::NONE;
+        for shard in Shards::ALL.iter() {
+            for home in self.homes(shard) {
+                let peer = self.peers.get_mut(&home);
+                peer.map_or(&mut self.my_shards, |peer| &mut peer.shards).insert(shard);
+            }
+        }
+        true
+    }
+
+    /// Neither can be undone. False if nothing has changed.
+    pub(super) fn establish(&mut self, is_complete: bool, is_announced: bool) -> bool {
+        let before = (self.is_complete, self.is_announced);
+        self.is_complete |= is_complete;
+        self.is_announced |= is_announced;
+        before != (self.is_complete, self.is_announced)
+    }
+
+    pub(super) fn is_complete(&self) -> bool {
+        self.is_complete
+    }
+
+    pub(super) fn gateways(&self) -> &[NodeId] {
+        &self.gateways
+    }
+
+    pub(super) fn contains(&self, node: NodeId) -> bool {
+        self.gateways.binary_search(&node).is_ok()
+    }
+
+    /// Rendezvous hashing, so that a gateway that joins or leaves changes one home at most.
+    pub(super) fn homes(&self, shard: Shard) -> Homes {
+        let mut best = [None; HOMES];
+        for &node in &self.gateways {
+            let candidate = Some((mix(node.0 ^ mix(shard.into())), node));
+            if candidate > best[HOMES - 1] {
+                best[HOMES - 1] = candidate;
+                best.sort_unstable_by_key(|&it| Reverse(it));
+            }
+        }
+        best.into_iter().flatten().map(|(_, node)| node).collect()
+    }
+
+    pub(super) fn shards_of(&self, node: NodeId) -> Shards {
+        self.peers.get(&node).map_or(self.my_shards, |peer| peer.shards)
+    }
+
+    pub(super) fn link_up(&mut self, node: NodeId) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.link = Link::Up { delegated: Shards::NONE, unconfirmed: 0 };
+        }
+    }
+
+    /// With the time at which the dial began, if it was refused: that process is dead, and the
+    /// next one starts with nothing delegated to it.
+    pub(super) fn link_down(&mut self, node: NodeId, refused_at: Option<Duration>) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.link = Link::Down;
+            if refused_at.is_some() {
+                (peer.refused_at, peer.may_vouch) = (refused_at, Shards::NONE);
+            }
+        }
+    }
+
+    /// Notes that `node` is being delegated its shards. Returns those that are new on this link.
+    pub(super) fn delegate(&mut self, node: NodeId) -> Option<Shards> {
+        let peer = self.peers.get_mut(&node)?;
+        let Link::Up { delegated, unconfirmed } = peer.link else { return None };
+        peer.link = Link::Up { delegated: peer.shards, unconfirmed: unconfirmed + 1 };
+        peer.may_vouch = peer.may_vouch.union(peer.shards);
+        Some(peer.shards.without(delegated))
+    }
+
+    /// Only now has it given up what it was delegated before.
+    pub(super) fn confirm_delegation(&mut self, node: NodeId) {
+        if let Some(Peer { link: Link::Up { delegated, unconfirmed }, may_vouch, .. }) =
+            self.peers.get_mut(&node)
+        {
+            *unconfirmed = unconfirmed.saturating_sub(1);
+            if *unconfirmed == 0 {
+                *may_vouch = *delegated;
+            }
+        }
+    }
+
+    pub(super) fn is_up(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(Peer::is_up)
+    }
+
+    pub(super) fn is_down(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_none_or(|peer| peer.link == Link::Down)
+    }
+
+    pub(super) fn was_dead_since(&self, node: NodeId, time: Duration) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.refused_at >= Some(time))
+    }
+
+    /// Whether no cancel can miss a claim in `shard` that these gateways have recorded.
+    pub(super) fn is_quorum(&self, shard: Shard, recorded: &[NodeId]) -> bool {
+        let vouchers = self.peers.iter().filter(|(_, peer)| peer.may_vouch.contains(shard));
+        vouchers.filter(|(node, _)| !recorded.contains(node)).count() < VOUCHERS
+            && self.is_complete
+            && self.is_announced
+            && self.majority_margin() >= 0
+    }
+
+    /// Whether every gateway that was there at the start has been tried, and claims can be granted.
+    pub(super) fn is_ready(&self) -> bool {
+        let up = Vec::from_iter(self.gateways.iter().copied().filter(|&node| self.is_up(node)));
+        let has_tried = |peer: &Peer| peer.link != Link::Opening || peer.may_vouch == Shards::NONE;
+        self.peers.values().all(has_tried) && Shards::ALL.iter().any(|it| self.is_quorum(it, &up))
+    }
+
+    /// The gateways that this one is in touch with, less those that are silent. The other side of a
+    /// long partition will give up on this one, so a minority neither serves nor believes homes.
+    pub(super) fn majority_margin(&self) -> isize {
+        let vote = |peer: &Peer| match peer.is_up() {
+            true => 1,
+            false => -isize::from(peer.may_vouch != Shards::NONE),
+        };
+        1 + self.peers.values().map(vote).sum::<isize>()
+    }
+}
+
+impl Peer {
+    fn is_up(&self) -> bool {
+        matches!(self.link, Link::Up { .. })
+    }
+}

@@ -1,0 +1,114 @@
+//! What gateways say to each other about request IDs: claims, cancels, and who may vouch for whom.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BodyDigest, NodeId, RequestKey, Tenant};
+
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
+pub enum Call {
+    /// To the homes of these IDs. Answered with [`Reply::Claimed`].
+    Claims(Vec<ClaimChange>),
+    /// "You have all my claims in these shards, and may vouch for me in them and in no others."
+    /// `gateways` are all that the caller knows of. Answered with [`Reply::Delegated`].
+    Delegate { shards: Shards, gateways: Vec<NodeId> },
+    /// To an ID's homes, and to any gateway that they do not vouch for.
+    Cancel { serial: u64, tenant: Tenant, key: RequestKey, is_home: bool },
+}
+
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
+pub enum Reply {
+    /// One for each claim that was opened, with its serial.
+    Claimed(Vec<(u64, RequestKey, Verdict)>),
+    /// Cancels that the caller has to remember itself. They come before [`Reply::Delegated`].
+    Tombstones(Vec<Tombstone>),
+    Delegated,
+    Cancelled {
+        serial: u64,
+        outcome: CancelOutcome,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
+pub enum ClaimChange {
+    Open(Claim),
+    /// Unless `is_kept`, the request was turned away, and its ID is not remembered.
+    Close {
+        key: RequestKey,
+        is_kept: bool,
+    },
+}
+
+/// "A client is asking me for this ID."
+#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
+pub struct Claim {
+    /// Tells this claim from earlier ones that the same gateway made for the ID.
+    pub serial: u64,
+    pub tenant: Tenant,
+    pub key: RequestKey,
+    pub body: BodyDigest,
+}
+
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
+pub enum Verdict {
+    /// With the other gateways that have served this request, and may have its log.
+    Granted(Vec<NodeId>),
+    Conflict,
+    Cancelled,
+}
+
+/// The memory of a cancel.
+#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
+pub struct Tombstone {
+    pub tenant: Tenant,
+    pub key: RequestKey,
+    pub lasts: Duration,
+}
+
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
+pub enum CancelOutcome {
+    /// The ID has no stream here, and will get none. A home vouches for the same at every gateway
+    /// that the caller knows of, other than these.
+    Remembered { unvouched: Vec<NodeId> },
+    /// The ID is unknown here, and its tenant has too many tombstones.
+    TooMany,
+}
+
+/// All the IDs of one shard have the same homes.
+pub type Shard = u8;
+
+impl RequestKey {
+    pub fn shard(self) -> Shard {
+        self.0[0]
+    }
+}
+
+/// A set of shards, as a bitmap.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Shards([u64; 4]);
+
+impl Shards {
+    pub const NONE: Self = Self([0; 4]);
+    pub const ALL: Self = Self([u64::MAX; 4]);
+
+    pub fn contains(&self, shard: Shard) -> bool {
+        self.0[usize::from(shard / 64)] >> (shard % 64) & 1 == 1
+    }
+
+    pub fn insert(&mut self, shard: Shard) {
+        self.0[usize::from(shard / 64)] |= 1 << (shard % 64);
+    }
+
+    pub fn union(self, other: Self) -> Self {
+        Self(std::array::from_fn(|word| self.0[word] | other.0[word]))
+    }
+
+    pub fn without(self, other: Self) -> Self {
+        Self(std::array::from_fn(|word| self.0[word] & !other.0[word]))
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = Shard> {
+        (0..=Shard::MAX).filter(move |&shard| self.contains(shard))
+    }
+}

@@ -1,0 +1,141 @@
+//! What a fleet of several gateways must do about cancels, beyond what a seed's judge asks.
+
+use std::ops::Range;
+
+use baton_lab::record::{Fate, Record};
+use baton_protocol::Role;
+
+use crate::Scenario;
+use crate::agenda::ProcessId;
+use crate::clients::Clients;
+use crate::faults::Harm;
+use crate::shells::Shell;
+use crate::world::World;
+
+const FIRST: ProcessId = ProcessId(0);
+const SECOND: ProcessId = ProcessId(1);
+
+impl Scenario {
+    fn of_gateways(count: usize) -> Self {
+        let mut scenario = Self::calm(1000);
+        scenario.setup.gateways = count;
+        scenario
+    }
+
+    /// Every request and its cancel go to the first gateway.
+    fn only_at_first(mut self) -> Self {
+        self.scripts.iter_mut().for_each(|script| script.gateway = Some(FIRST));
+        self
+    }
+
+    /// From the other gateways.
+    fn cut_off(&self, gateway: ProcessId) -> Harm {
+        let to = self.setup.with_role(Role::Gateway).filter(|&other| other != gateway).collect();
+        Harm::Partition { from: [gateway].into(), to, both_ways: true }
+    }
+
+    /// It must pass too.
+    #[track_caller]
+    fn play(&self) -> (World, Vec<Record>) {
+        self.must_pass();
+        let clients = Clients::new(self.setup.gateways, Range::default());
+        let mut world = World::new(self.seed, self.setup, clients);
+        world.clients.keeps_records = true;
+        world.clients.add(self.scripts.clone().into_iter(), &mut world.network);
+        self.faults.iter().for_each(|fault| world.plan(fault.clone()));
+        world.await_clients(self.scripts.last().unwrap().plan.due);
+        let records = std::mem::take(&mut world.clients.tally.records);
+        (world, records)
+    }
+
+    #[track_caller]
+    fn must_confirm_every_cancel(&self) {
+        let (_, records) = self.play();
+        let is_confirmed = |it: &&Record| it.cancel.is_some_and(|it| it.status == Some(200));
+        assert_eq!(records.iter().filter(is_confirmed).count(), self.scripts.len(), "{self}");
+    }
+}
+
+#[test]
+fn a_cancel_costs_at_most_four_calls_however_many_gateways_there_are() {
+    for count in [4, 16, 100] {
+        let scenario = Scenario::of_gateways(count).asking(500..600, Some(300));
+        let (world, _) = scenario.play();
+        let calls = world.shells().map(|(_, shell)| match shell {
+            Shell::Gateway(shell) => shell.cancel_calls,
+            _ => 0,
+        });
+        let calls: usize = calls.sum();
+        println!("{count} gateways: {calls} calls for 100 cancels");
+        assert!((200..=400).contains(&calls));
+    }
+}
+
+#[test]
+fn one_silent_gateway_holds_up_no_cancel_and_no_request() {
+    for count in [3, 4, 10] {
+        let calm = || Scenario::of_gateways(count);
+        for harm in [Harm::Freeze(SECOND), Harm::Lose(SECOND), calm().cut_off(SECOND)] {
+            let faulty = || calm().with(500..4000, harm.clone());
+            let around_it = faulty().asking(480..520, Some(300)).asking(3000..3040, Some(300));
+            around_it.only_at_first().must_confirm_every_cancel();
+            let (_, records) = faulty().asking(480..520, None).only_at_first().play();
+            assert!(records.iter().all(|record| record.fate() == Fate::Complete));
+        }
+    }
+}
+
+#[test]
+fn cancels_are_confirmed_while_a_machine_that_has_vanished_is_forgotten() {
+    let mut scenario = Scenario::of_gateways(4)
+        .with(500..100_000, Harm::Lose(SECOND))
+        .with(20_000..100_000, Harm::Unlist([SECOND].into()));
+    for at_ms in [10_000, 30_000, 79_900, 80_000, 90_000] {
+        scenario = scenario.asking(at_ms..at_ms + 40, Some(100));
+    }
+    scenario.only_at_first().must_confirm_every_cancel();
+}
+
+#[test]
+fn cancels_are_confirmed_through_a_rolling_restart() {
+    let mut scenario = Scenario::of_gateways(6);
+    for index in 1..6 {
+        let (gateway, during) = (ProcessId(index), 500 * index as u64..500 * index as u64 + 450);
+        scenario = scenario
+            .with(during.clone(), Harm::Drain(gateway))
+            .with(during.clone(), Harm::Unlist([gateway].into()))
+            .asking(during.start + 200..during.start + 240, Some(50))
+            .asking(during.end..during.end + 40, Some(20));
+    }
+    scenario.only_at_first().must_confirm_every_cancel();
+}
+
+#[test]
+fn a_request_at_a_gateway_that_is_cut_off_ends_in_time_for_its_cancel() {
+    let scenario = Scenario::of_gateways(4);
+    let harm = scenario.cut_off(SECOND);
+    scenario.with(500..4000, harm).asking(490..600, Some(1)).must_pass();
+}
+
+#[test]
+fn a_draining_gateway_counts_until_it_has_said_goodbye_even_off_the_list() {
+    let scenario = Scenario::of_gateways(2).asking(500..530, Some(1700));
+    let harm = scenario.cut_off(FIRST);
+    scenario
+        .with(1000..6000, Harm::Drain(FIRST))
+        .with(1000..6000, Harm::Unlist([FIRST].into()))
+        .with(1100..6000, harm)
+        .must_pass();
+}
+
+#[test]
+fn a_new_gateway_that_another_cannot_know_of_serves_nobody() {
+    let scenario = Scenario::of_gateways(2);
+    let others = scenario.setup.nodes().filter(|&node| node != FIRST).collect();
+    scenario
+        .with(100..1000, Harm::Kill(SECOND))
+        .with(200..6000, Harm::Unlist([SECOND].into()))
+        .with(900..6000, Harm::Partition { from: [FIRST].into(), to: others, both_ways: true })
+        .asking(5000..5030, Some(100))
+        .must_pass();
+}
