@@ -64,5 +64,7 @@ scenarios! {
     long_answers_outlive_their_gateway: "gateway-failover",
     a_limping_decode_fails_no_request: "decode-limp",
     a_decode_that_corrupts_its_pages_gives_no_wrong_token: "decode-corrupt",
+    a_flipped_bit_in_the_cache_gives_no_wrong_token: "cache-corrupt",
+    unread_replays_fail_no_bystander: "unread-replays",
     a_drained_decode_fails_no_request: "decode-drain",
 }

@@ -57,7 +57,7 @@ pub struct WorkloadArgs {
     pub ceiling: bool,
 
     /// Find the highest rate with 99% good, to within 3%, with a new fleet for each run.
-    /// [default: from an eighth of the ceiling to just over it]
+    /// [default: from 3% of the ceiling to just over it]
     #[arg(long, value_name = "LOW..HIGH", value_parser = rates)]
     #[arg(conflicts_with_all = ["load", "rate", "ceiling", "json", "plot"])]
     search: Option<Option<Range<f64>>>,
@@ -155,7 +155,7 @@ impl WorkloadArgs {
         let ceiling = ceiling(traffic, seed, machines, &self.window()?);
         println!("ceiling={ceiling:.1}/s machines={machines} seed={seed}");
         let Some(rates) = self.search.clone() else { return Ok(ExitCode::SUCCESS) };
-        let rates = rates.unwrap_or(ceiling / 8.0..ceiling * 1.05);
+        let rates = rates.unwrap_or(ceiling / 32.0..ceiling * 1.05);
         let best = highest_rate(rates, SEARCH_PRECISION, |rate| {
             let Tally { score, checker, .. } = run(rate)?;
             ensure!(checker.wrong() + checker.bad_endings == 0, "a wrong answer at {rate:.1}/s");

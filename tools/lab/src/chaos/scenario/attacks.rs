@@ -1,9 +1,9 @@
 //! One tenant, or a stranger, attacks a small fleet while another tenant goes about its business.
 
-use std::ops::Range;
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use baton_model::Profile;
+use rand::Rng;
 
 use super::PEAK;
 use crate::{
@@ -15,7 +15,6 @@ use crate::{
     fleet::Role,
     traffic::{Conduct, Tenant, Traffic},
 };
-use rand::Rng;
 
 const BYSTANDER: Tenant = Tenant(0);
 
@@ -46,9 +45,14 @@ impl ScriptBuilder {
         self.script.has_api_keys = true;
         self.send_altered(PEAK, 0.5, self.whole(), |plan, _| plan.tenant = BYSTANDER);
         let doomed = Traffic::Fixed { input_tokens: DOOMED_TOKENS, output_tokens: 1 };
-        self.send_altered(doomed, 0.5, self.whole(), |plan, random| {
-            (plan.tenant, plan.max_tokens) = (BYSTANDER, 4000);
-            plan.conduct = Conduct::ending_early(random.random_range(ms(5)..ms(200)), random);
+        // An answer must still be going when it is told to end.
+        let (max_tokens, after) = match self.script.profile {
+            Profile::Quillmark => (4000, ms(5)..ms(200)),
+            Profile::Instant => (100_000, ms(1)..ms(5)),
+        };
+        self.send_altered(doomed, 0.5, self.whole(), move |plan, random| {
+            (plan.tenant, plan.max_tokens) = (BYSTANDER, max_tokens);
+            plan.conduct = Conduct::ending_early(random.random_range(after.clone()), random);
         });
     }
 
