@@ -184,6 +184,8 @@ pub struct Subject<'a> {
     pub fleet: &'a Fleet,
     pub relays: Option<&'a Relays>,
     pub layout: PageLayout,
+    /// In each pool.
+    pub pages: u32,
     pub seed: u64,
 }
 
@@ -300,7 +302,9 @@ fn drain(fleet: &Fleet, node: &Node) -> Result<u64> {
 fn corrupt(subject: Subject, node: &Node, lasts: Duration) -> Result<u64> {
     let (began, mut random, mut flips) = (Instant::now(), SmallRng::seed_from_u64(subject.seed), 0);
     while began.elapsed() < lasts {
-        if let Ok(pool) = Pool::open(&subject.fleet.node(&node.name)?, subject.layout) {
+        if let Ok(pool) =
+            Pool::open(&subject.fleet.node(&node.name)?, subject.layout, subject.pages)
+        {
             flips += pool.corrupt_all(&mut random)?;
         }
         sleep(CORRUPTION_PAUSE);
@@ -318,7 +322,7 @@ fn flip_cached_bit(subject: Subject, prompt: &[TokenId], position: usize) -> Res
     };
     let mut flips = 0;
     for node in subject.fleet.nodes()?.iter().filter(|node| workers.contains(&node.role)) {
-        let pool = Pool::open(node, subject.layout)?;
+        let pool = Pool::open(node, subject.layout, subject.pages)?;
         for offset in pool.find(prompt, position)? {
             pool.flip_bit(offset)?;
             flips += 1;

@@ -146,7 +146,7 @@ fn play(args: &Args, name: &str, script: &Script, lanes: Vec<Plans>, seed: u64) 
     let mut meter = Meter::idle(fleet.processes()?);
     let running = load.start(lanes)?;
 
-    let subject = Subject { fleet, relays, layout: script.layout, seed };
+    let subject = Subject { fleet, relays, layout: script.layout, pages: script.pages, seed };
     let stop = &AtomicBool::new(false);
     thread::scope(|scope| {
         let watch = |node| scope.spawn(move || Log::keep(fleet, node, start, stop));
