@@ -11,6 +11,7 @@ mod lanes;
 mod machine;
 mod nodes;
 mod ram;
+mod solo;
 
 pub use client::{Answer, chat};
 pub use fleet::Rig;
@@ -20,3 +21,4 @@ pub use nodes::{
     blocks_of, destination, gateway_node, member, order, page_bytes, reservation, worker_node,
 };
 pub use ram::Ram;
+pub use solo::Solo;

@@ -3,9 +3,11 @@
 //! A sender that has its ticket may get any of its writes to the NIC at any moment, any number of
 //! times or never, which covers delay, reordering, duplicates and loss. A write that has passed its
 //! check may wait for ever for its copy. Commands, events and jobs wait in queues. A request may be
-//! cancelled, and the NIC killed, at any point.
+//! cancelled, and the NIC killed, at any point. [`source`] does the same for the sender.
 
 mod model;
+mod replay;
+mod source;
 mod world;
 
 use baton_model::{PAGE_TOKENS, TokenId};

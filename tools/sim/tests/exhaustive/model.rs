@@ -1,9 +1,4 @@
 //! The tiny world as stateright sees it, and what must hold in it.
-//!
-//! The nodes cannot be cloned or hashed. So a state is the moves that led to it, played again from
-//! the start, and two states are the same if all that went into the nodes and came out of them is.
-
-use std::hash::{Hash, Hasher};
 
 use baton_pool::Counts;
 use stateright::{Model, Property};
@@ -14,27 +9,11 @@ use crate::world::{Move, World};
 pub(crate) const NO_STRAY: &str =
     "no copy lands on a page that has been read or has another generation";
 
-#[derive(Clone, Debug)]
-pub(crate) struct State {
-    moves: Vec<Move>,
-    fingerprint: u64,
-}
+type State = crate::replay::State<Move>;
 
 impl State {
     fn new(tiny: &Tiny, moves: Vec<Move>) -> Self {
         Self { fingerprint: World::after(tiny, &moves).fingerprint(), moves }
-    }
-}
-
-impl Hash for State {
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        self.fingerprint.hash(hasher);
-    }
-}
-
-impl PartialEq for State {
-    fn eq(&self, other: &Self) -> bool {
-        self.fingerprint == other.fingerprint
     }
 }
 

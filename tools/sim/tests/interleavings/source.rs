@@ -3,6 +3,7 @@
 use baton_protocol::Role;
 use baton_sim::rig::{Lane, Rig, chat};
 use baton_transport::FenceKind;
+use baton_worker::Sabotage;
 
 use crate::{refused, with_each_fence};
 
@@ -57,4 +58,44 @@ fn prefill_takes_its_pages_back_by_itself_when_the_receiver_is_gone() {
         assert_eq!(rig.prefill.worker.pool().counts().live, 0);
         rig.finish(&[client]);
     });
+}
+
+#[test]
+fn a_page_stays_pinned_while_a_thread_fills_or_checks_it_for_a_request_that_has_gone() {
+    for role in [Role::Prefill, Role::Decode] {
+        with_each_fence(2, |mut rig| {
+            rig.hold(Lane::Jobs(role));
+            rig.open(chat("cancelled", 2));
+            rig.run_ms(50);
+            rig.cancel(&chat("cancelled", 2));
+            let next = rig.open(chat("next", 2));
+            rig.run_ms(50);
+            let machine = if role == Role::Prefill { &rig.prefill } else { &rig.decode };
+            assert_eq!(machine.worker.pool().counts().live, 2);
+            rig.finish(&[next]);
+        });
+    }
+}
+
+/// Two prompts wait for the socket, and the second is computed after the first was handed over.
+fn reuse_while_waiting_to_leave(sabotage: Sabotage) -> Rig {
+    let mut rig = Rig::sabotaged(FenceKind::Revoke, 4, sabotage);
+    rig.hold(Lane::Socket);
+    for name in ["first", "second"] {
+        rig.open(chat(name, 1));
+        rig.run_ms(50);
+    }
+    rig.heal();
+    rig
+}
+
+#[test]
+fn without_the_pin_a_strangers_page_leaves_and_only_the_seal_stops_it() {
+    let harm = |rig: Rig| {
+        let wrong = rig.answers.values().filter(|answer| !answer.is_right()).count();
+        (rig.decode.worker.seal_failures(), wrong)
+    };
+    assert_eq!(harm(reuse_while_waiting_to_leave(Sabotage::default())), (0, 0));
+    assert_eq!(harm(reuse_while_waiting_to_leave("no-pin".parse().unwrap())), (1, 0));
+    assert_eq!(harm(reuse_while_waiting_to_leave("no-pin,no-seals".parse().unwrap())), (0, 1));
 }

@@ -1,0 +1,366 @@
+//! Every order of events at a worker that sends: cancel, eviction and reuse while a page is being
+//! filled, checked, stepped or sent.
+//!
+//! Jobs run at any time and in any order. The sender may read any page that it has been handed, at
+//! any moment until it says that the transfer has ended, whether that was cancelled or not.
+
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::time::Duration;
+
+use baton_model::{INITIAL_STATE, PAGE_TOKENS, PageLayout, Profile, Reference, next_state};
+use baton_pool::Page;
+use baton_protocol::{
+    Adopt, AttemptId, Call, CallerId, Migrate, Priority, Reserve, Role, Sampling, TokenId,
+};
+use baton_sim::rig::{Machine, Solo, blocks_of, destination, order, reservation, sealed_pages};
+use baton_transport::send::{Command, Event, Outcome, TransferId};
+use baton_worker::Sabotage;
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use crate::replay::State;
+
+const GATEWAY: CallerId = CallerId(1);
+const ANSWER_TOKENS: u32 = 3;
+
+/// Longer than a starved stream waits, so that preemption is reached.
+const STEP: Duration = Duration::from_millis(250);
+
+const NOTHING_WRONG: &str =
+    "every page that a thread uses is pinned and right, and so is every token";
+
+struct Source {
+    role: Role,
+    pages: u32,
+    requests: Vec<Request>,
+    sabotage: Sabotage,
+}
+
+struct Request {
+    prompt_tokens: usize,
+    /// The prompt, and then its answer.
+    tokens: Vec<TokenId>,
+    sealed: Vec<Vec<u8>>,
+}
+
+/// A request is named by its place in the order of arrival.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Move {
+    Ask,
+    Abort(usize),
+    Discard(usize),
+    RunJob(usize),
+    EndTransfer(TransferId, Outcome),
+    // The rest are for a decode worker.
+    Step,
+    /// Its gateway has yet to get that many of its tokens.
+    Migrate {
+        request: usize,
+        behind: usize,
+    },
+    Adopt(usize),
+    Cache(usize),
+}
+
+struct World<'a> {
+    source: &'a Source,
+    solo: Solo,
+    seen: Seen,
+}
+
+/// With the pool and the jobs, this determines what the worker will do next.
+#[derive(Default, Hash)]
+struct Seen {
+    requests: Vec<Progress>,
+    transfers: BTreeMap<TransferId, Transfer>,
+    /// How many steps in a row have given no token, up to the two that a preemption takes.
+    idle_steps: u8,
+    is_wrong: bool,
+}
+
+/// Each of a gateway's calls is made at most once for a request.
+#[derive(Default, Hash)]
+struct Progress {
+    tokens: usize,
+    is_wanted: bool,
+    was_discarded: bool,
+    was_migrated: bool,
+    was_adopted: bool,
+    was_cached: bool,
+}
+
+#[derive(Hash)]
+struct Transfer {
+    request: usize,
+    tokens: usize,
+    pages: Vec<Page>,
+}
+
+impl Source {
+    /// Each prompt is a full page of one token, and then 15 of another. Its answer needs a third page.
+    fn new(role: Role, pages: u32, prompts: &[[u32; 2]]) -> Self {
+        let request = |ids: &[u32; 2]| {
+            let mut tokens = ids.map(|id| [TokenId(id); PAGE_TOKENS]).concat();
+            tokens.pop();
+            let (prompt_tokens, sealed) = (tokens.len(), sealed_pages(&tokens));
+            tokens.extend(Reference::new(&tokens, ANSWER_TOKENS, true).map(|(word, _)| word.id()));
+            Request { prompt_tokens, tokens, sealed }
+        };
+        let requests = prompts.iter().map(request).collect();
+        Self { role, pages, requests, sabotage: Sabotage::default() }
+    }
+
+    fn check(self) -> impl Checker<Self> {
+        self.checker().threads(2).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join()
+    }
+
+    fn holds(self) {
+        let (role, pages, checker) = (self.role, self.pages, self.check());
+        println!("a {role:?} source of {pages} pages: {} states", checker.unique_state_count());
+        if let Some(path) = checker.discovery(NOTHING_WRONG) {
+            panic!("something is wrong after {:?}", path.into_actions());
+        }
+        checker.assert_properties();
+    }
+}
+
+impl<'a> World<'a> {
+    fn after(source: &'a Source, moves: &[Move]) -> Self {
+        // A pass then ends with its last job, and a step gives one token.
+        let profile =
+            if source.role == Role::Prefill { Profile::Instant } else { Profile::Quillmark };
+        let solo = Solo::new(Machine::new(source.role, source.pages, profile, 0, source.sabotage));
+        let mut world = Self { source, solo, seen: Seen::default() };
+        moves.iter().for_each(|&next| world.play(next));
+        world
+    }
+
+    fn fingerprint(&self) -> u64 {
+        let Machine { worker, jobs, .. } = &self.solo.machine;
+        let jobs = Vec::from_iter(jobs.iter().map(|job| Vec::from_iter(job.pages())));
+        let all = (&self.seen, jobs, format!("{:?}", worker.pool()), worker.is_stepping());
+        BuildHasherDefault::<DefaultHasher>::new().hash_one(all)
+    }
+
+    fn moves(&self) -> Vec<Move> {
+        let (Machine { worker, jobs, .. }, requests) = (&self.solo.machine, &self.seen.requests);
+        let is_decode = self.source.role == Role::Decode;
+        let mut moves = vec![
+            (Move::Ask, requests.len() < self.source.requests.len()),
+            (Move::Step, worker.is_stepping()),
+        ];
+        moves.extend((0..jobs.len()).map(|place| (Move::RunJob(place), true)));
+        for (&id, transfer) in &self.seen.transfers {
+            moves.push((Move::EndTransfer(id, Outcome::Broken), true));
+            let is_whole = transfer.pages.len() * PAGE_TOKENS >= transfer.tokens;
+            moves.push((Move::EndTransfer(id, Outcome::Sent), is_whole));
+        }
+        for (request, progress) in requests.iter().enumerate() {
+            let is_finished = progress.tokens == ANSWER_TOKENS as usize;
+            moves.push((Move::Abort(request), progress.is_wanted));
+            moves.push((Move::Cache(request), is_finished && !progress.was_cached));
+            // The others are there to want its pages.
+            if request == 0 {
+                moves.push((Move::Discard(request), !is_decode && !progress.was_discarded));
+                moves.push((Move::Adopt(request), is_decode && !progress.was_adopted));
+                for behind in usize::from(is_finished)..=progress.tokens {
+                    moves.push((
+                        Move::Migrate { request, behind },
+                        is_decode && !progress.was_migrated,
+                    ));
+                }
+            }
+        }
+        moves.into_iter().filter_map(|(next, is_possible)| is_possible.then_some(next)).collect()
+    }
+
+    fn play(&mut self, next: Move) {
+        let (Self { source, solo, seen }, attempt) =
+            (&mut *self, |request| AttemptId(request as u64));
+        let mut sending = None;
+        match next {
+            Move::Ask => {
+                let request = seen.requests.len();
+                let Request { prompt_tokens, tokens, sealed } = &source.requests[request];
+                let refusal = match source.role {
+                    Role::Prefill => solo.call(
+                        GATEWAY,
+                        Call::Prefill(order(request as u64, &tokens[..*prompt_tokens])),
+                    ),
+                    _ => solo.reserve(GATEWAY, source.reserve(request), sealed),
+                };
+                seen.requests
+                    .push(Progress { is_wanted: refusal.is_none(), ..Progress::default() });
+                sending = Some((request, *prompt_tokens));
+            }
+            Move::Abort(request) => {
+                seen.requests[request].is_wanted = false;
+                solo.call(GATEWAY, Call::Abort(attempt(request)));
+            }
+            Move::Discard(request) => {
+                seen.requests[request].was_discarded = true;
+                solo.call(GATEWAY, Call::Discard(blocks_of(&source.requests[request].tokens)));
+            }
+            Move::RunJob(place) => solo.machine.run_job(solo.now, place),
+            Move::EndTransfer(id, outcome) => {
+                seen.transfers.remove(&id);
+                solo.machine.worker.send_event(solo.now, Event::Ended { id, outcome });
+            }
+            Move::Step => {
+                (solo.now, seen.idle_steps) = (solo.now + STEP, 2.min(seen.idle_steps + 1));
+                solo.machine.worker.tick(solo.now);
+            }
+            Move::Migrate { request, behind } => {
+                let (Request { prompt_tokens, tokens, .. }, progress) =
+                    (&source.requests[request], &mut seen.requests[request]);
+                let tokens = &tokens[..prompt_tokens + progress.tokens - behind];
+                (progress.was_migrated, sending) = (true, Some((request, tokens.len())));
+                // Under the same attempt, so that an abort cancels the transfer too.
+                let (from, destination) = (attempt(request), destination(tokens.len()));
+                let (tokens, blocks) = (tokens.len() as u32, blocks_of(tokens));
+                solo.call(
+                    GATEWAY,
+                    Call::Migrate(Migrate { attempt: from, from, tokens, blocks, destination }),
+                );
+            }
+            Move::Adopt(request) => {
+                let (Reserve { attempt, key, body, .. }, progress) =
+                    (source.reserve(request), &mut seen.requests[request]);
+                (progress.was_adopted, progress.is_wanted) = (true, true);
+                solo.call(GATEWAY, Call::Adopt(Adopt { attempt, key, body }));
+            }
+            Move::Cache(request) => {
+                seen.requests[request].was_cached = true;
+                let blocks = blocks_of(&source.requests[request].tokens).split_off(1);
+                solo.call(GATEWAY, Call::Cache { attempt: attempt(request), blocks });
+            }
+        }
+        self.collect(sending);
+    }
+
+    /// `sending` is the request, and its length, that a new transfer would be for.
+    fn collect(&mut self, sending: Option<(usize, usize)>) {
+        let Self { source, solo, seen } = self;
+        solo.settle();
+        for command in solo.sends.drain(..) {
+            match (command, sending) {
+                (Command::Open { id, .. }, Some((request, tokens))) => {
+                    seen.transfers.insert(id, Transfer { request, tokens, pages: Vec::new() });
+                }
+                (Command::Send { id, pages }, _) => {
+                    seen.transfers.get_mut(&id).unwrap().pages.extend(pages)
+                }
+                _ => {}
+            }
+        }
+        for (request, progress) in seen.requests.iter_mut().enumerate() {
+            let Request { prompt_tokens, tokens, .. } = &source.requests[request];
+            let new = solo.tokens(AttemptId(request as u64));
+            seen.is_wrong |= !tokens[prompt_tokens + progress.tokens..].starts_with(&new);
+            progress.tokens += new.len();
+            seen.idle_steps *= u8::from(new.is_empty());
+        }
+        solo.replies.clear();
+        let Machine { worker, unpinned_uses, .. } = &solo.machine;
+        seen.is_wrong |= *unpinned_uses > 0 || worker.seal_failures() > 0;
+        seen.is_wrong |= !seen.transfers.values().all(|it| it.is_right(source, &solo.machine));
+    }
+
+    /// Aborts everything and lets every thread finish. True if every page is back by then.
+    fn wind_down(mut self) -> bool {
+        let helps =
+            |next: &Move| matches!(next, Move::Abort(_) | Move::RunJob(_) | Move::EndTransfer(..));
+        while let Some(next) = self.moves().into_iter().find(helps) {
+            self.play(next);
+        }
+        self.solo.machine.is_idle()
+    }
+}
+
+impl Source {
+    fn reserve(&self, request: usize) -> Reserve {
+        let Request { prompt_tokens, tokens, .. } = &self.requests[request];
+        let blocks = blocks_of(&tokens[..*prompt_tokens]);
+        let sampling = Sampling { ignore_eos: true, ..Sampling::default() };
+        let reserve = reservation(request as u64, Priority::Running, *prompt_tokens, blocks);
+        Reserve { max_tokens: ANSWER_TOKENS, sampling, ..reserve }
+    }
+}
+
+impl Transfer {
+    /// What the sender would find if it read every page now.
+    fn is_right(&self, source: &Source, Machine { worker, ram, .. }: &Machine) -> bool {
+        let tokens = &source.requests[self.request].tokens[..self.tokens];
+        let mut state = INITIAL_STATE;
+        self.pages.iter().zip(tokens.chunks(PAGE_TOKENS)).all(|(&page, tokens)| {
+            let bytes = ram.bytes(page.id);
+            worker.pool().pins(page) > Some(0)
+                && tokens.iter().enumerate().all(|(slot, &token)| {
+                    state = next_state(state, token);
+                    PageLayout::default().state(&bytes, slot) == state
+                })
+        })
+    }
+}
+
+impl Model for Source {
+    type State = State<Move>;
+    type Action = Move;
+
+    fn init_states(&self) -> Vec<Self::State> {
+        vec![State { fingerprint: World::after(self, &[]).fingerprint(), moves: Vec::new() }]
+    }
+
+    fn actions(&self, state: &Self::State, moves: &mut Vec<Move>) {
+        moves.extend(World::after(self, &state.moves).moves());
+    }
+
+    fn next_state(&self, state: &Self::State, next: Move) -> Option<Self::State> {
+        let moves = [&state.moves[..], &[next]].concat();
+        Some(State { fingerprint: World::after(self, &moves).fingerprint(), moves })
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(NOTHING_WRONG, |source, state: &Self::State| {
+                let world = World::after(source, &state.moves);
+                !world.seen.is_wrong && world.wind_down()
+            }),
+            // Without this, a world in which nothing happens would pass.
+            Property::sometimes(
+                "a page is reused while an aborted request's are leaving",
+                |source, state: &Self::State| {
+                    let World { solo, seen, .. } = World::after(source, &state.moves);
+                    let is_orphan = |it: &Transfer| {
+                        !it.pages.is_empty() && !seen.requests[it.request].is_wanted
+                    };
+                    let mut pages = solo.machine.jobs.iter().flat_map(|job| job.pages());
+                    seen.transfers.values().any(is_orphan)
+                        && pages.any(|page| page.generation.0 > 0)
+                },
+            ),
+        ]
+    }
+}
+
+/// The first two share a page, and the third needs the room.
+const PROMPTS: [[u32; 2]; 3] = [[0, 0], [0, 1], [2, 2]];
+
+#[test]
+fn no_order_of_events_takes_a_page_from_a_pass_or_from_the_sender() {
+    Source::new(Role::Prefill, 4, &PROMPTS).holds();
+}
+
+#[test]
+fn no_order_of_events_spoils_a_stream_that_is_parked_migrated_or_adopted() {
+    Source::new(Role::Decode, 4, &PROMPTS[..2]).holds();
+}
+
+#[test]
+fn unpinning_a_page_before_it_has_left_is_found_out() {
+    for role in [Role::Prefill, Role::Decode] {
+        let source =
+            Source { sabotage: "no-pin".parse().unwrap(), ..Source::new(role, 4, &PROMPTS) };
+        println!("{:?}", source.check().assert_any_discovery(NOTHING_WRONG).into_actions());
+    }
+}

@@ -1,0 +1,114 @@
+//! Who is let in, and who gives way.
+
+use std::time::Duration;
+
+use baton_protocol::{Call, Failure, Prefill, Refusal, Reply, Role, Tenant};
+use baton_sim::rig::{Solo, order};
+use baton_transport::send::ConnectionId;
+
+use crate::{GATEWAY, Request, failures, worker};
+
+const HOG: u8 = 1;
+
+/// Sends the hog's requests until one is refused. Returns how many were not.
+fn fill(decode: &mut Solo, prompt_tokens: usize) -> u64 {
+    let request = |number| Request { tenant: HOG, ..Request::new(number, prompt_tokens, 500) };
+    let refused = (0..).find_map(|number| Some((number, request(number).send_to(decode)?)));
+    let (admitted, refusal) = refused.unwrap();
+    assert_eq!(refusal, Refusal::OverShare);
+    decode.run_ms(100);
+    admitted
+}
+
+#[test]
+fn a_request_that_might_outgrow_the_pool_is_refused_at_once() {
+    let mut decode = worker(Role::Decode, 4);
+    let mut reserve = Request::new(1, 20, 46).reservation();
+    reserve.sampling.ignore_eos = false;
+    assert_eq!(decode.call(GATEWAY, Call::Reserve(reserve)), Some(Refusal::TooLarge));
+    assert_eq!(Request::new(2, 20, 45).send_to(&mut decode), None);
+}
+
+#[test]
+fn a_few_of_a_hogs_streams_are_held_back_for_as_long_as_others_need_the_time() {
+    let mut decode = worker(Role::Decode, 4000);
+    let hogs = fill(&mut decode, 1);
+    let bystanders = Vec::from_iter((1000..1020).map(|number| Request::new(number, 20, 20)));
+    bystanders.iter().for_each(|request| assert_eq!(request.send_to(&mut decode), None));
+    decode.replies.clear();
+    decode.run_ms(21 * 50);
+    bystanders.iter().for_each(|it| assert_eq!(decode.tokens(it.attempt()), it.answer()));
+    let held = decode.machine.worker.counters().streams_held_back;
+    assert!((20..25).contains(&held), "{held}");
+    let has_empty_run = |reply: &Reply| matches!(reply, Reply::Step(step) if step.runs.iter().any(|run| run.count == 0));
+    assert!(decode.replies.iter().any(has_empty_run));
+
+    decode.run_ms(200);
+    let Some(Reply::Step(step)) = decode.replies.last() else { panic!("it is stepping") };
+    assert_eq!(step.tokens.len() as u64, hogs);
+}
+
+#[test]
+fn a_hogs_stream_is_preempted_when_another_tenant_needs_its_pages() {
+    let mut decode = worker(Role::Decode, 100);
+    fill(&mut decode, 16 * 24 - 8);
+    let bystander = Request::new(1000, 16 * 10, 10);
+    assert_eq!(bystander.send_to(&mut decode), None);
+    decode.run_ms(300);
+    assert_eq!(decode.tokens(bystander.attempt()), bystander.answer());
+    assert!(matches!(failures(&decode)[..], [(0..4, Failure::Preempted)]));
+}
+
+#[test]
+fn plain_overload_harms_no_stream_that_was_admitted() {
+    let mut decode = worker(Role::Decode, 4000);
+    let request = |number| Request { tenant: (number % 10) as u8, ..Request::new(number, 1, 30) };
+    let refused = (0..600).filter_map(|number| request(number).send_to(&mut decode)).count();
+    decode.run_ms(200);
+    assert!((100..120).contains(&refused), "{refused}");
+    assert_eq!(decode.machine.worker.counters().streams_held_back, 0);
+}
+
+#[test]
+fn a_worker_that_limps_takes_few_streams_but_not_none() {
+    let mut decode = worker(Role::Decode, 4000);
+    Request::new(1000, 1, 100).send_to(&mut decode);
+    decode.run_ms(0);
+    for _ in 0..20 {
+        decode.now += Duration::from_millis(150);
+        decode.run_ms(0);
+    }
+    let admitted =
+        (0..).take_while(|&number| Request::new(number, 1, 9).send_to(&mut decode).is_none());
+    assert!((1..200).contains(&admitted.count()));
+}
+
+/// The bystanders need three fifths of the machine, so the giant cannot have its 4.7 s in time.
+#[test]
+fn a_giant_prompt_makes_no_other_tenant_busy_or_late() {
+    let mut prefill = worker(Role::Prefill, 20_000);
+    let giant = Prefill {
+        tenant: Tenant([HOG; 16]),
+        due_in: Duration::from_millis(6900),
+        ..order(0, &Request::new(0, 250_000, 1).prompt)
+    };
+    assert_eq!(prefill.call(GATEWAY, Call::Prefill(giant)), None);
+    for number in 1..60 {
+        let order = order(number, &Request::new(number, 16_000, 1).prompt);
+        assert_eq!(prefill.call(GATEWAY, Call::Prefill(order)), None);
+        prefill.run_ms(190);
+        end_transfers(&mut prefill);
+        let sent = prefill.replies.iter().filter(|reply| matches!(reply, Reply::Sent { .. }));
+        assert!(sent.count() as u64 + 3 >= number);
+    }
+    assert_eq!(prefill.machine.worker.counters().prompts_deferred, 1);
+}
+
+/// Has the sender send all that it has been given.
+fn end_transfers(Solo { now, machine, sends, .. }: &mut Solo) {
+    sends.drain(..).for_each(|command| machine.sender.command(*now, command));
+    while !machine.fill(*now, ConnectionId(1)).is_empty() {}
+    Vec::from_iter(machine.sender.events())
+        .into_iter()
+        .for_each(|it| machine.worker.send_event(*now, it));
+}

@@ -1,0 +1,79 @@
+//! Streams that outlive their gateways.
+
+use baton_protocol::{Adopt, AttemptId, BodyDigest, Call, Failure, Reply, Reserve, Role, TokenId};
+use baton_sim::rig::Solo;
+
+use crate::{GATEWAY, OTHER_GATEWAY, Request, failures, worker};
+
+const ADOPTER: AttemptId = AttemptId(100);
+
+/// Returns the log, and whether the stream goes on.
+fn adopt(decode: &mut Solo, Reserve { key, body, .. }: Reserve) -> (Vec<TokenId>, bool) {
+    decode.call(OTHER_GATEWAY, Call::Adopt(Adopt { attempt: ADOPTER, key, body }));
+    let Some(Reply::Adopted { log, goes_on, .. }) = decode.replies.last() else {
+        panic!("no answer")
+    };
+    (log.tokens.clone(), *goes_on)
+}
+
+/// A worker of four pages, with a stream that has made five of its 40 tokens.
+fn streaming() -> (Solo, Request) {
+    let (mut decode, request) = (worker(Role::Decode, 4), Request::new(1, 20, 40));
+    request.send_to(&mut decode);
+    decode.run_ms(110);
+    (decode, request)
+}
+
+#[test]
+fn an_orphan_stops_holds_no_page_and_goes_on_for_another_gateway() {
+    let (mut decode, request) = streaming();
+    decode.machine.worker.hang_up(decode.now, GATEWAY);
+    decode.run_ms(30_000);
+    assert!(decode.machine.is_idle());
+    assert_eq!(adopt(&mut decode, request.reservation()), (request.answer()[..5].to_vec(), true));
+    decode.run_ms(1000);
+    assert_eq!(decode.tokens(ADOPTER), request.answer()[5..]);
+}
+
+#[test]
+fn a_stream_is_taken_from_a_gateway_that_has_not_been_missed() {
+    let (mut decode, request) = streaming();
+    assert!(adopt(&mut decode, request.reservation()).1);
+    decode.call(GATEWAY, Call::Abort(request.attempt()));
+    decode.run_ms(1000);
+    assert_eq!(failures(&decode), [(request.number, Failure::Preempted)]);
+    assert_eq!(
+        [decode.tokens(request.attempt()), decode.tokens(ADOPTER)].concat(),
+        request.answer()
+    );
+}
+
+#[test]
+fn the_log_outlives_the_pages() {
+    let (mut decode, request) = streaming();
+    decode.machine.worker.hang_up(decode.now, GATEWAY);
+    assert_eq!(Request::new(2, 60, 1).send_to(&mut decode), None);
+    assert_eq!(adopt(&mut decode, request.reservation()), (request.answer()[..5].to_vec(), false));
+}
+
+#[test]
+fn a_finished_answer_is_kept_for_a_while_and_only_for_the_same_body() {
+    let (mut decode, request) = streaming();
+    decode.run_ms(31_000);
+    let other_body = Reserve { body: BodyDigest([1; 16]), ..request.reservation() };
+    assert_eq!(adopt(&mut decode, other_body), (Vec::new(), false));
+    assert_eq!(adopt(&mut decode, request.reservation()), (request.answer(), false));
+    decode.run_ms(6000);
+    assert_eq!(adopt(&mut decode, request.reservation()), (Vec::new(), false));
+}
+
+#[test]
+fn a_draining_worker_steps_until_its_streams_have_left() {
+    let (mut decode, request) = streaming();
+    decode.machine.worker.drain();
+    decode.run_ms(100);
+    assert!(!decode.machine.worker.is_drained());
+    assert_eq!(decode.tokens(request.attempt()).len(), 10);
+    decode.call(GATEWAY, Call::Abort(request.attempt()));
+    assert!(decode.machine.worker.is_drained());
+}
