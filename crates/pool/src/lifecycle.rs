@@ -46,7 +46,7 @@ use crate::{Generation, Incarnation, Key, Page, PageId, Ticket};
 /// let transfer = pool.open(Key([7; 16]), 4).unwrap();
 /// pool.release(transfer);
 /// ```
-#[derive(Debug)]
+#[derive(Debug, Hash)]
 pub struct Pool {
     incarnation: Incarnation,
     /// Grows as pages are first used, so that a large pool costs nothing until it fills.
@@ -55,12 +55,13 @@ pub struct Pool {
     /// better be the everyday one.
     free: Vec<PageId>,
     cached: Lru,
+    cache_budget: usize,
     quarantine: BTreeMap<Key, Vec<Page>>,
     counts: Counts,
 }
 
 /// A page is live if it has pins, and cached if it has none and is kept.
-#[derive(Debug)]
+#[derive(Debug, Hash)]
 struct Slot {
     generation: Generation,
     pins: u32,
@@ -117,9 +118,16 @@ impl Pool {
             slots: Vec::new(),
             free: Vec::new(),
             cached: Lru::new(),
+            cache_budget: usize::MAX,
             quarantine: BTreeMap::new(),
             counts: Counts { free: pages as usize, ..Counts::default() },
         }
+    }
+
+    /// With more cached pages than this, one is evicted sooner than a page that has never been used
+    /// is taken. So the cache adds no more than that to the memory that is ever touched.
+    pub fn with_cache_budget(self, pages: usize) -> Self {
+        Self { cache_budget: pages, ..self }
     }
 
     /// free → receiving, if enough pages are available. `key` must never have been used before.
@@ -222,13 +230,6 @@ impl Pool {
         }
     }
 
-    /// cached → free, for the page that was released longest ago.
-    pub fn evict(&mut self) {
-        if let Some(id) = self.cached.oldest() {
-            self.discard(Page { id, generation: self.generation(id) });
-        }
-    }
-
     /// How many pins a page has, if it is live or cached.
     pub fn pins(&self, page: Page) -> Option<u32> {
         let slot = self.slots.get(page.id.0 as usize)?;
@@ -269,8 +270,10 @@ impl Pool {
     }
 
     fn take(&mut self) -> Page {
-        if self.counts.free == 0 {
-            self.evict();
+        let is_over_budget = self.free.is_empty() && self.counts.cached > self.cache_budget;
+        if self.counts.free == 0 || is_over_budget {
+            let id = self.cached.oldest().expect("a page is available");
+            self.discard(Page { id, generation: self.generation(id) });
         }
         self.counts.free -= 1;
         let id = self.free.pop().unwrap_or_else(|| {

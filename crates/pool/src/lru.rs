@@ -3,12 +3,12 @@
 use crate::PageId;
 
 /// Least recently used first: a doubly linked ring, indexed by page, through a sentinel at 0.
-#[derive(Debug)]
+#[derive(Debug, Hash)]
 pub(crate) struct Lru {
     links: Vec<Link>,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Hash)]
 struct Link {
     older: u32,
     newer: u32,

@@ -81,14 +81,26 @@ fn a_sequence_is_evicted_from_its_end() {
     let live = kept(&mut pool);
     let pages = live.pages().to_vec();
     pool.release(live);
-    pool.evict();
+    let _ = pool.open(Key([1; 16]), 1);
     let pins: Vec<_> = pages.iter().map(|&page| pool.pins(page)).collect();
     assert_eq!(pins, [Some(0), Some(0), Some(0), None]);
 }
 
+#[test]
+fn a_cache_over_its_budget_is_evicted_before_new_memory_is_touched() {
+    let mut pool = pool().with_cache_budget(1);
+    for _ in 0..10 {
+        let mut live = Live::default();
+        let page = pool.grow(&mut live).unwrap();
+        pool.keep(page);
+        pool.release(live);
+        assert!(page.id.0 < 2);
+    }
+}
+
 proptest! {
     #[test]
-    fn no_page_is_in_two_states_or_goes_missing(steps in prop::collection::vec((0..10, 0..PAGES), 0..200)) {
+    fn no_page_is_in_two_states_or_goes_missing(steps in prop::collection::vec((0..9, 0..PAGES), 0..200)) {
         let mut pool = pool();
         let (mut receiving, mut live) = (Vec::<Transfer>::new(), Vec::<Live>::new());
         let mut quarantined: Vec<Key> = Vec::new();
@@ -131,7 +143,6 @@ proptest! {
                     pool.discard(page);
                     kept.remove(&page);
                 },
-                9 => pool.evict(),
                 _ => {}
             }
 

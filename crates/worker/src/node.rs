@@ -22,6 +22,10 @@ use crate::prefill::Prefill;
 use crate::sabotage::Sabotage;
 use crate::transfer::{Cause, Incoming, Outgoing};
 
+/// A hit at prefill saves a pass, so its cache has the whole pool. One at decode saves only a
+/// transfer, and most of those are of a few system prompts.
+const DECODE_CACHE_PAGES: u32 = 16_384;
+
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// The stage that it does. It refuses work of the other.
@@ -30,8 +34,9 @@ pub struct Settings {
     pub profile: Profile,
     /// How many times as long as the profile says a pass or a step takes.
     pub slowdown: f64,
-    /// The most pages that are kept while no request uses them.
-    pub cache_pages: u32,
+    /// How many pages of memory the idle cache may add to what requests use. It has a default for
+    /// each role.
+    pub cache_pages: Option<u32>,
     /// Where senders reach this worker's NIC.
     pub nic_address: Arc<str>,
     pub sabotage: Sabotage,
@@ -57,6 +62,8 @@ impl<M: Memory> Worker<M> {
         let Settings { layout, profile, slowdown, sabotage, .. } = settings;
         let mut keys = StdRng::from_seed(seed);
         let pool = Pool::new(Incarnation(keys.random()), memory.pages() as u32);
+        let default = if settings.role == Role::Decode { DECODE_CACHE_PAGES } else { u32::MAX };
+        let pool = pool.with_cache_budget(settings.cache_pages.unwrap_or(default) as usize);
         Self {
             cache: Cache::new(pool, memory, layout, !sabotage.no_seals),
             incoming: Incoming::new(settings.nic_address.clone(), keys, sabotage),
@@ -134,9 +141,6 @@ impl<M: Memory> Worker<M> {
         self.prefill.tick(now, &mut self.cache, &mut self.outgoing, &mut self.outbox);
         for caller in self.decode.tick(now, &mut self.cache, &mut self.outbox) {
             self.report_load(now, caller);
-        }
-        while self.cache.pool.counts().cached > self.settings.cache_pages as usize {
-            self.cache.pool.evict();
         }
     }
 

@@ -54,7 +54,7 @@ impl World {
                     layout,
                     profile,
                     slowdown: 1.0,
-                    cache_pages: self.setup.pages(role),
+                    cache_pages: None,
                     nic_address: self.processes[self.setup.nic_of(node).0].member.address.clone(),
                     sabotage,
                 };

@@ -18,6 +18,8 @@ fn a_thousand_seeds_keep_every_promise() {
         sweep.hits;
     let hits = [stale_writes_refused, streams_moved, streams_preempted, nic_restarts];
     assert!(hits.iter().all(|&count| count > 50), "the faults hit too little: {}", sweep.hits);
+    let hits = [sweep.hits.streams_migrated, sweep.hits.streams_adopted, sweep.hits.pages_reused];
+    assert!(hits.iter().all(|&count| count > 50), "too little was shared or moved: {}", sweep.hits);
 }
 
 #[test]
@@ -37,14 +39,21 @@ fn a_seed_replays_exactly() {
     assert!(fingerprints().eq(fingerprints()));
 }
 
+/// Whether one of the first seeds panics with those words.
+fn is_caught(sabotage: &str, words: &str) -> bool {
+    (0..20).any(|seed| {
+        let scenario = Scenario::from_seed(seed).sabotaged(sabotage.parse().unwrap());
+        let run = panic::catch_unwind(|| scenario.run(false));
+        run.is_err_and(|it| it.downcast_ref::<String>().is_some_and(|it| it.contains(words)))
+    })
+}
+
 #[test]
 fn without_the_fence_the_memory_catches_a_stale_write() {
-    let is_caught = |seed| {
-        let sabotage = "no-fence,no-seals".parse().unwrap();
-        let run = panic::catch_unwind(|| Scenario::from_seed(seed).sabotaged(sabotage).run(false));
-        run.is_err_and(|it| {
-            it.downcast_ref::<String>().is_some_and(|it| it.contains("stale write"))
-        })
-    };
-    assert!((0..20).any(is_caught));
+    assert!(is_caught("no-fence,no-seals", "stale write"));
+}
+
+#[test]
+fn without_the_pin_the_memory_catches_the_sender() {
+    assert!(is_caught("no-pin,no-seals", "the sender used a page that had no pin"));
 }

@@ -58,7 +58,8 @@ pub struct Model {
     #[arg(long, value_name = "N", default_value_t = 250_000)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     pub(super) pages: u32,
-    /// The most pages that a worker keeps as idle prefix cache. [default: all that are not in use]
+    /// How many pages of memory the prefix cache may add to what requests use. [default: the whole
+    /// pool for prefill, and 16384 for decode]
     #[arg(long, value_name = "N")]
     pub(super) cache_pages: Option<u32>,
     /// The size of a page of 16 tokens: a multiple of 128, and the same on every node.

@@ -25,13 +25,12 @@ pub fn worker(role: Role, args: WorkerArgs) -> Result<()> {
         node.addresses.nic = Some(nic_listener.local_addr()?);
         let announce = node.announcer();
         let Model { pages, page_bytes: layout, profile, cache_pages, .. } = args.model;
-        let (slowdown, cache_pages) = (args.slowdown, cache_pages.unwrap_or(pages));
         let (driver, keeper) = shell::start(shell::Options {
             settings: Settings {
                 role,
                 layout,
                 profile,
-                slowdown,
+                slowdown: args.slowdown,
                 cache_pages,
                 nic_address,
                 sabotage,

@@ -89,7 +89,7 @@ pub fn worker_node(
         layout: PageLayout::default(),
         profile,
         slowdown: 1.0,
-        cache_pages: u32::MAX,
+        cache_pages: None,
         nic_address: "nic".into(),
         sabotage,
     };

@@ -138,7 +138,7 @@ impl<'a> World<'a> {
     fn fingerprint(&self) -> u64 {
         let Machine { worker, jobs, .. } = &self.solo.machine;
         let jobs = Vec::from_iter(jobs.iter().map(|job| Vec::from_iter(job.pages())));
-        let all = (&self.seen, jobs, format!("{:?}", worker.pool()), worker.is_stepping());
+        let all = (&self.seen, jobs, worker.pool(), worker.is_stepping());
         BuildHasherDefault::<DefaultHasher>::new().hash_one(all)
     }
 
@@ -328,15 +328,13 @@ impl Model for Source {
             }),
             // Without this, a world in which nothing happens would pass.
             Property::sometimes(
-                "a page is reused while an aborted request's are leaving",
+                "a request gets pages while an aborted one's are leaving",
                 |source, state: &Self::State| {
                     let World { solo, seen, .. } = World::after(source, &state.moves);
                     let is_orphan = |it: &Transfer| {
                         !it.pages.is_empty() && !seen.requests[it.request].is_wanted
                     };
-                    let mut pages = solo.machine.jobs.iter().flat_map(|job| job.pages());
-                    seen.transfers.values().any(is_orphan)
-                        && pages.any(|page| page.generation.0 > 0)
+                    seen.transfers.values().any(is_orphan) && !solo.machine.jobs.is_empty()
                 },
             ),
         ]

@@ -94,7 +94,7 @@ impl<'a> World<'a> {
 
     pub(crate) fn fingerprint(&self) -> u64 {
         let writes: Vec<&Write> = self.permits.iter().map(|(write, _)| write).collect();
-        let decode = (format!("{:?}", self.decode.worker.pool()), self.decode.worker.wake_at());
+        let decode = (self.decode.worker.pool(), self.decode.worker.wake_at());
         let jobs = Vec::from_iter(self.decode.jobs.iter().map(|job| Vec::from_iter(job.pages())));
         let all = (&self.seen, writes, jobs, decode, self.seal_failures());
         BuildHasherDefault::<DefaultHasher>::new().hash_one(all)
