@@ -12,15 +12,6 @@ use std::time::Duration;
 
 use baton_protocol::Tenant;
 
-/// Bits: 1 no hogs, 2 no slack, 4 anyone over an equal share is a hog, 8 slack at all times, 16 half
-/// the slack, 32 a quarter.
-static TRIAL: std::sync::LazyLock<u8> =
-    std::sync::LazyLock::new(|| std::env::var("BATON_TRIAL").map_or(0, |it| it.parse().unwrap()));
-
-pub(crate) fn trial_slack(slack: Duration) -> Duration {
-    slack / (1 << (*TRIAL >> 4))
-}
-
 /// How long slack is kept after it was last missed.
 const CONTENTION_MEMORY: Duration = Duration::from_secs(3);
 
@@ -53,13 +44,6 @@ impl Shares {
         let (_, runner_up) = usage.values().fold((0.0, 0.0), top_two);
         let equal = capacity / usage.len().max(1) as f64;
         let level = equal.max((ordinary * capacity).min(HOG_FACTOR * runner_up));
-        let level = if *TRIAL & 1 != 0 {
-            1e18
-        } else if *TRIAL & 4 != 0 {
-            equal
-        } else {
-            level
-        };
         Self { usage, capacity, equal, level }
     }
 
@@ -116,7 +100,7 @@ impl Contention {
     }
 
     pub(crate) fn keeps_slack_from(&self, now: Duration, shares: &Shares, tenant: Tenant) -> bool {
-        *TRIAL & 2 == 0 && (*TRIAL & 8 != 0 || now < self.until) && shares.must_leave_slack(tenant)
+        now < self.until && shares.must_leave_slack(tenant)
     }
 }
 

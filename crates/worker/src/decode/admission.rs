@@ -74,9 +74,7 @@ impl Admission {
         let work = admitted.work().saturating_add(need);
         if admitted.batch.held().any(|stream| stream.answer.tenant == tenant) {
             return Err(Refusal::OverShare);
-        } else if work + crate::fairness::trial_slack(SLACK) <= limit
-            && admitted.len() < STREAMS_MAX
-        {
+        } else if work + SLACK <= limit && admitted.len() < STREAMS_MAX {
             return Ok(());
         }
         let shares = admitted.time_shares(now, Some(tenant));
@@ -170,7 +168,7 @@ impl Admission {
         }
         let first = |batch: &Batch| batch.held().next().map(|it| (it.answer.tenant, it.work()));
         while let Some((tenant, need)) = first(batch)
-            && (work + need + crate::fairness::trial_slack(SLACK) <= limit
+            && (work + need + SLACK <= limit
                 || shares.is_within_level(tenant, need.as_secs_f64())
                 || batch.active().next().is_none())
         {

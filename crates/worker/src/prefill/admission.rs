@@ -48,9 +48,7 @@ impl Admission {
             return Err(Refusal::OverShare);
         }
         match priority {
-            Priority::New
-                if queue.has_time_for(forecast, new, crate::fairness::trial_slack(SLACK), None) => {
-            }
+            Priority::New if queue.has_time_for(forecast, new, SLACK, None) => {}
             Priority::New => self.admit_when_short(now, new, forecast, queue, counters)?,
             Priority::Running if forecast.done_at(queue.timely_work()) > now + RUNNING_WAIT_MAX => {
                 return Err(Refusal::NoRoom);
