@@ -24,8 +24,8 @@ const SLOW_FROM: Duration = Duration::from_millis(47);
 /// For a stream that has lost its machine, slow is better than stopped.
 const RUNNING_STEP_FACTOR: f64 = 1.62;
 
-/// A tenant over its share leaves room for about a dozen streams of the others'.
-const SLACK: Duration = Duration::from_micros(800);
+/// A tenant over its share leaves room for half a dozen streams of the others'.
+const SLACK: Duration = Duration::from_micros(400);
 
 /// The share that is no sign of a hog. It is higher for pages, which a few long streams can fill,
 /// and where giving way means moving to another machine.

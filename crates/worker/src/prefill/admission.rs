@@ -13,7 +13,7 @@ use crate::fairness::{Contention, Shares};
 const RUNNING_WAIT_MAX: Duration = Duration::from_secs(3);
 
 /// What a tenant over its share must leave for the others.
-const SLACK: Duration = Duration::from_millis(200);
+const SLACK: Duration = Duration::from_millis(100);
 
 /// Prompts differ so much in length that one tenant often has a good part of a few seconds' work.
 const ORDINARY_SHARE: f64 = 0.4;
