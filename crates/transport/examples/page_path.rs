@@ -20,6 +20,7 @@ use baton_transport::verbs::{Command, Event, Sender};
 use baton_transport::{Encryption, FenceKind, Memory, NicKeeper, PageSender, SharedMemory};
 use clap::Parser;
 use memmap2::{Advice, MmapMut};
+use socket2::SockRef;
 use tokio::sync::Notify;
 
 #[derive(Parser)]
@@ -87,6 +88,8 @@ fn plain_copy(args: &Args) -> Result<Cost> {
     thread::scope(|scope| {
         for (source, target) in source.chunks(share).zip(target.chunks_mut(share)) {
             let mut writer = TcpStream::connect(listener.local_addr()?)?;
+            // As the page path does. It makes the copy a little cheaper.
+            SockRef::from(&writer).set_tcp_notsent_lowat(256 << 10)?;
             let (mut reader, _) = listener.accept()?;
             scope.spawn(move || (0..args.laps).try_for_each(|_| writer.write_all(source)));
             scope.spawn(move || (0..args.laps).try_for_each(|_| reader.read_exact(target)));

@@ -18,7 +18,7 @@ pub const JOB_BYTES: usize = 4 << 20;
 const INLINE_BYTES_MAX: usize = 256 << 10;
 
 /// More would only wait for memory.
-const THREADS_MAX: usize = 8;
+pub(crate) const THREADS_MAX: usize = 8;
 
 static THREADS: LazyLock<usize> =
     LazyLock::new(|| thread::available_parallelism().map_or(1, usize::from).min(THREADS_MAX));

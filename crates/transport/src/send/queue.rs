@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 
 use super::batch::Batch;
 use super::{Command, Event, Outcome, TransferId};
+use crate::threads::THREADS_MAX;
 use crate::verbs::Epoch;
 use crate::wire::{HEADER_BYTES, Header, Packet, Write};
 use crate::{Memory, PROGRESS_BYTES, is_large};
@@ -21,7 +22,7 @@ use crate::{Memory, PROGRESS_BYTES, is_large};
 pub(super) const BATCH_BYTES: usize = 256 << 10;
 
 /// One TCP connection keeps only one core busy at each end.
-const CONNECTIONS_FOR_LARGE_PAGES: usize = 4;
+const CONNECTIONS_FOR_LARGE_PAGES: usize = THREADS_MAX;
 
 /// A connection is given up if its bytes have not moved for so long, or it has had none to move.
 const STALL_MAX: Duration = Duration::from_millis(600);
