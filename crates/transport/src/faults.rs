@@ -5,6 +5,7 @@ use std::mem;
 use std::time::Duration;
 
 use baton_pool::Key;
+use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use serde::{Deserialize, Serialize};
 
@@ -73,8 +74,8 @@ struct Active {
 
 /// What is still to be done to a packet or a command.
 enum Delayed {
-    Check { connection: u64, write: Write, bytes: Vec<u8> },
-    Copy { permit: Permit, offset: usize, bytes: Vec<u8> },
+    Check { connection: u64, write: Write, bytes: Bytes },
+    Copy { permit: Permit, offset: usize, bytes: Bytes },
     End(Key),
     Close(Key),
 }
@@ -111,17 +112,33 @@ impl<M: Memory> FaultyNic<M> {
 
     /// A packet has come in on the connection that the caller knows by that number.
     pub fn receive(&mut self, now: Duration, connection: u64, packet: Packet<'_>) {
-        let calm = self.is_calm();
-        let delayed = match packet {
-            Packet::Write(write, bytes) if calm => {
-                return self.check(now, connection, write, bytes);
+        match (packet, self.is_calm()) {
+            (Packet::Write(write, bytes), true) => {
+                if let Some(permit) = self.nic.admit(write) {
+                    self.nic.copy(&permit, 0, bytes);
+                    self.nic.finish(now, permit);
+                }
             }
-            Packet::End(key) if calm => return self.nic.sender_finished(key),
-            Packet::Write(write, bytes) => {
-                Delayed::Check { connection, write, bytes: bytes.into() }
+            (Packet::Write(write, bytes), false) => {
+                self.delay_write(now, connection, write, Bytes::copy_from_slice(bytes));
             }
-            Packet::End(key) => Delayed::End(key),
-        };
+            (Packet::End(key), true) => self.nic.sender_finished(key),
+            (Packet::End(key), false) => self.hold_or_scatter(now, Delayed::End(key)),
+        }
+    }
+
+    /// Subjects a write to the faults that are on. They share its bytes, however large.
+    pub(crate) fn delay_write(
+        &mut self,
+        now: Duration,
+        connection: u64,
+        write: Write,
+        bytes: Bytes,
+    ) {
+        self.hold_or_scatter(now, Delayed::Check { connection, write, bytes });
+    }
+
+    fn hold_or_scatter(&mut self, now: Duration, delayed: Delayed) {
         if self.active.contains_key(&FaultKind::HoldWrites) {
             self.held.push_back(delayed);
         } else {
@@ -210,7 +227,7 @@ impl<M: Memory> FaultyNic<M> {
     }
 
     /// The check, and the NIC's own faults after it.
-    fn check(&mut self, now: Duration, connection: u64, write: Write, bytes: &[u8]) {
+    fn check(&mut self, now: Duration, connection: u64, write: Write, mut bytes: Bytes) {
         let Some(permit) = self.nic.admit(write) else {
             if self.active.contains_key(&FaultKind::BreakOnRefusal) {
                 self.connections_to_break.push(connection);
@@ -218,24 +235,23 @@ impl<M: Memory> FaultyNic<M> {
             return;
         };
         if let Some(Active { up_to_ms: None, .. }) = self.active.get(&FaultKind::StallCopies) {
-            self.stalled.push(Delayed::Copy { permit, offset: 0, bytes: bytes.into() });
+            self.stalled.push(Delayed::Copy { permit, offset: 0, bytes });
         } else if let Some(delay) = self.delay(FaultKind::StallCopies) {
-            self.schedule(now + delay, Delayed::Copy { permit, offset: 0, bytes: bytes.into() });
+            self.schedule(now + delay, Delayed::Copy { permit, offset: 0, bytes });
         } else if let Some(delay) = self.delay(FaultKind::TearWrites) {
-            let (first, second) = bytes.split_at(bytes.len() / 2);
-            self.nic.copy(&permit, 0, first);
-            let rest = Delayed::Copy { permit, offset: first.len(), bytes: second.into() };
+            let first = bytes.split_to(bytes.len() / 2);
+            self.nic.copy(&permit, 0, &first);
+            let rest = Delayed::Copy { permit, offset: first.len(), bytes };
             self.schedule(now + delay, rest);
         } else {
-            self.nic.copy(&permit, 0, bytes);
-            self.nic.finish(now, permit);
+            self.apply(now, Delayed::Copy { permit, offset: 0, bytes });
         }
     }
 
     fn apply(&mut self, now: Duration, delayed: Delayed) {
         match delayed {
             Delayed::Check { connection, write, bytes } => {
-                self.check(now, connection, write, &bytes)
+                self.check(now, connection, write, bytes)
             }
             Delayed::Copy { permit, offset, bytes } => {
                 self.nic.copy(&permit, offset, &bytes);

@@ -88,8 +88,9 @@ impl NicLink {
     pub fn poll(&mut self, now: Duration, will_poll_again: bool) -> Vec<(Duration, Event)> {
         let mut earliest = mem::replace(&mut self.polled_at, now);
         let mut events = Vec::new();
-        // Large pages are checked on other threads, which should not wait for the step to end.
-        for completion in self.queues.poll(will_poll_again && !is_large(self.page_bytes)) {
+        // The check of large pages should begin at once, and so should a grant under the drain fence.
+        let can_wait = !is_large(self.page_bytes) && self.fence == FenceKind::Revoke;
+        for completion in self.queues.poll(will_poll_again && can_wait) {
             match completion {
                 Completion::Event(at, event) => {
                     let age = machine_time().saturating_sub(at);

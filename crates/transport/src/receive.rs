@@ -167,6 +167,7 @@ impl Receiver {
                 (piece, *bytes) =
                     bytes.split_at(bytes.len().min(self.memory.page_bytes() - offset));
                 if let Route::Faults(whole) = route {
+                    whole.reserve_exact(self.memory.page_bytes() - offset);
                     whole.extend_from_slice(piece);
                 }
                 let permit = self.admit().map(|(permit, _)| permit);
@@ -217,7 +218,7 @@ impl Receiver {
             (Some(permit), Some(_)) => shell.nic.nic.finish(now, permit),
             (Some(permit), None) => shell.nic.nic.release(now, permit),
             (None, Some(Incoming { write, route: Route::Faults(page), .. })) => {
-                shell.nic.receive(now, self.number, Packet::Write(write, &page));
+                shell.nic.delay_write(now, self.number, write, page.into());
                 self.is_full = shell.nic.is_full();
             }
             (None, _) => {}
