@@ -97,6 +97,14 @@ impl SharedMemory {
         byte_count(unsafe { libc::readv(socket.as_fd().as_raw_fd(), segments.as_ptr(), 2) })
     }
 
+    /// Has the kernel back the page with memory now, if there is such a page. No byte changes.
+    pub(crate) fn populate(&self, page: Page) {
+        let start = page.id.0 as usize * self.page_bytes;
+        if start < self.map.len() {
+            _ = self.map.advise_range(Advice::PopulateWrite, start, self.page_bytes);
+        }
+    }
+
     fn rest_of(&self, page: Page, offset: usize) -> libc::iovec {
         iovec(self.address(page, offset, 0), self.page_bytes - offset)
     }

@@ -195,6 +195,10 @@ impl Receiver {
             let route = if shell.nic.is_calm() { Route::Pool } else { Route::Faults(Vec::new()) };
             write.map(|write| Incoming { write, offset: 0, route })
         });
+        // Faults copy with the table locked, and a page's first use costs ten times its copy.
+        if let Some(Incoming { write, route: Route::Faults(_), .. }) = self.incoming {
+            self.memory.populate(write.page);
+        }
         Ok(())
     }
 
