@@ -17,7 +17,7 @@ use super::view::{Homes, View};
 const GRANT_WAIT_MAX: Duration = Duration::from_millis(160);
 
 /// Two majorities of three homes meet, so two bodies are never both granted.
-const GRANTORS: usize = 1;
+const GRANTORS: usize = 2;
 
 /// A claim that has waited this long is hurried to all its homes.
 const HEDGE_AFTER: Duration = Duration::from_millis(10);
@@ -66,10 +66,6 @@ impl Claims {
 
     pub(super) fn is_waiting(&self, key: RequestKey) -> bool {
         self.open.get(&key).is_some_and(|open| self.waiting.contains_key(&open.claim.serial))
-    }
-
-    pub(super) fn keys_in(&self, shards: Shards) -> Vec<RequestKey> {
-        self.open.keys().copied().filter(|key| shards.contains(key.shard())).collect()
     }
 
     pub(super) fn is_current(&self, serial: u64, key: RequestKey) -> bool {

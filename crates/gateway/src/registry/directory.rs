@@ -9,7 +9,7 @@ use super::cancels::Cancels;
 use super::claims::{Claims, OpenClaim};
 use super::home::Home;
 use super::output::{Event, Output};
-use super::view::{LEASE_SURELY_OVER, View};
+use super::view::View;
 use crate::{ClientId, Code, Error};
 
 const NO_QUORUM: Error =
@@ -142,7 +142,7 @@ impl Directory {
         refused_at: Option<Duration>,
         out: &mut Vec<Output>,
     ) {
-        self.view.link_down(now, gateway, refused_at);
+        self.view.link_down(gateway, refused_at);
         self.review(now, out);
     }
 
@@ -229,9 +229,6 @@ impl Directory {
         for key in self.claims.tick(now, &self.view, out) {
             self.revoke(now, key, NO_QUORUM, out);
         }
-        for key in self.claims.keys_in(self.view.unleased(now)) {
-            self.revoke(now, key, NO_QUORUM, out);
-        }
         self.cancels.tick(now, out);
         self.home.forget_expired(now);
     }
@@ -292,9 +289,7 @@ impl Directory {
         }
         self.home.remember_cancel(now, tenant, key, is_home);
         let unvouched = is_home.then(|| self.home.unvouched(asker, key, self.view.gateways()));
-        let mut unvouched = unvouched.unwrap_or_default();
-        unvouched.retain(|&gateway| self.view.down_for(now, gateway) < LEASE_SURELY_OVER);
-        CancelOutcome::Remembered { unvouched }
+        CancelOutcome::Remembered { unvouched: unvouched.unwrap_or_default() }
     }
 
     fn revoke(&mut self, now: Duration, key: RequestKey, error: Error, out: &mut Vec<Output>) {

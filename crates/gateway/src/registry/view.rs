@@ -12,17 +12,11 @@ use smallvec::SmallVec;
 
 use crate::hash::mix;
 
-const HOMES: usize = 1;
-
-/// A gateway that has lost its link to a home for this long stops streaming that home's IDs.
-pub(super) const LEASE: Duration = Duration::from_millis(300);
-
-/// By now a gateway whose link is down has noticed too, and its lease has run out.
-pub(super) const LEASE_SURELY_OVER: Duration = Duration::from_millis(2500);
+const HOMES: usize = 3;
 
 /// A cancel believes this many homes. So a claim must have reached all but one fewer of the homes
 /// that may vouch for its gateway, and then one of those that a cancel believes has the claim.
-pub(super) const VOUCHERS: usize = 1;
+pub(super) const VOUCHERS: usize = 2;
 
 pub(super) type Homes = SmallVec<[NodeId; HOMES]>;
 
@@ -42,7 +36,6 @@ pub(super) struct View {
 #[derive(Clone, Hash)]
 struct Peer {
     link: Link,
-    down_since: Option<Duration>,
     /// When the latest dial that was refused began. That says nothing of any later time.
     refused_at: Option<Duration>,
     /// Those that it is a home of.
@@ -88,13 +81,8 @@ impl View {
         // An earlier process of this name may have delegated anything to those that it knew.
         let may_vouch = if self.is_complete { Shards::NONE } else { Shards::ALL };
         for &node in self.gateways.iter().filter(|&&node| node != self.me) {
-            let new = Peer {
-                link: Link::Opening,
-                down_since: None,
-                refused_at: None,
-                shards: Shards::NONE,
-                may_vouch,
-            };
+            let new =
+                Peer { link: Link::Opening, refused_at: None, shards: Shards::NONE, may_vouch };
             self.peers.entry(node).or_insert(new).shards = Shards::NONE;
         }
         self.my_shards = Shards::NONE;
@@ -147,16 +135,14 @@ impl View {
     pub(super) fn link_up(&mut self, node: NodeId) {
         if let Some(peer) = self.peers.get_mut(&node) {
             peer.link = Link::Up { delegated: Shards::NONE, unconfirmed: 0 };
-            peer.down_since = None;
         }
     }
 
     /// With the time at which the dial began, if it was refused: that process is dead, and the
     /// next one starts with nothing delegated to it.
-    pub(super) fn link_down(&mut self, now: Duration, node: NodeId, refused_at: Option<Duration>) {
+    pub(super) fn link_down(&mut self, node: NodeId, refused_at: Option<Duration>) {
         if let Some(peer) = self.peers.get_mut(&node) {
             peer.link = Link::Down;
-            peer.down_since.get_or_insert(now);
             if refused_at.is_some() {
                 (peer.refused_at, peer.may_vouch) = (refused_at, Shards::NONE);
             }
@@ -190,18 +176,6 @@ impl View {
 
     pub(super) fn is_down(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_none_or(|peer| peer.link == Link::Down)
-    }
-
-    pub(super) fn down_for(&self, now: Duration, node: NodeId) -> Duration {
-        self.peers.get(&node).and_then(|peer| peer.down_since).map_or(Duration::ZERO, |it| now - it)
-    }
-
-    /// The shards whose homes may be alive, and have not renewed this gateway's lease.
-    pub(super) fn unleased(&self, now: Duration) -> Shards {
-        let lapsed = self.peers.iter().filter(|(node, _)| self.down_for(now, **node) > LEASE);
-        lapsed.fold(Shards::NONE, |all, (_, peer)| {
-            all.union(peer.may_vouch.without(Shards::ALL.without(peer.shards)))
-        })
     }
 
     pub(super) fn was_dead_since(&self, node: NodeId, time: Duration) -> bool {
