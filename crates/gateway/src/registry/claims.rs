@@ -47,6 +47,9 @@ struct WaitingClaim {
     since: Duration,
     /// The other gateways that have recorded it.
     recorded: Homes,
+    /// Vouchers whose links have been down meanwhile. One may have vouched for a cancel, and then
+    /// died with its tombstone, so neither its death nor its next life's answer counts.
+    lost: Homes,
     holders: Vec<NodeId>,
 }
 
@@ -83,8 +86,10 @@ impl Claims {
     ) {
         let Claim { serial, key, .. } = claim;
         self.open.insert(key, OpenClaim { claim, is_kept });
-        self.waiting
-            .insert(serial, WaitingClaim { key, since: now, recorded: Homes::new(), holders });
+        let (recorded, lost) = Default::default();
+        let mut waiting = WaitingClaim { key, since: now, recorded, lost, holders };
+        waiting.note_lost(view);
+        self.waiting.insert(serial, waiting);
         let homes = view.homes(key.shard());
         let needed = GRANTORS - usize::from(homes.contains(&view.me));
         for (rank, &home) in homes.iter().filter(|&&home| view.is_up(home)).enumerate() {
@@ -167,6 +172,10 @@ impl Claims {
         self.grant_if_ready(serial, view, out);
     }
 
+    pub(super) fn note_lost(&mut self, view: &View) {
+        self.waiting.values_mut().for_each(|waiting| waiting.note_lost(view));
+    }
+
     /// The view has changed, in a way that may let claims through.
     pub(super) fn review(&mut self, view: &View, out: &mut Vec<Output>) {
         for serial in Vec::from_iter(self.waiting.keys().copied()) {
@@ -192,8 +201,7 @@ impl Claims {
 
         let is_overdue = |(_, it): &(&u64, &WaitingClaim)| now >= it.since + GRANT_WAIT_MAX;
         let overdue = self.waiting.iter().take_while(is_overdue);
-        let overdue = overdue
-            .map(|(&serial, it)| (serial, it.key, view.is_quorum(it.key.shard(), &it.recorded)));
+        let overdue = overdue.map(|(&serial, it)| (serial, it.key, it.has_quorum(view)));
         let mut failed = Vec::new();
         for (serial, key, is_safe) in Vec::from_iter(overdue) {
             if is_safe { self.grant(serial, out) } else { failed.push(key) }
@@ -213,12 +221,12 @@ impl Claims {
     /// A quorum is enough for cancels. To catch a conflict, a claim also waits for a second home if
     /// one can be had.
     fn grant_if_ready(&mut self, serial: u64, view: &View, out: &mut Vec<Output>) {
-        let WaitingClaim { key, recorded, .. } = &self.waiting[&serial];
+        let waiting @ WaitingClaim { key, recorded, .. } = &self.waiting[&serial];
         let homes = view.homes(key.shard());
         let has_it = |home: &&NodeId| **home == view.me || recorded.contains(home);
         let is_checked = homes.iter().filter(has_it).count() >= GRANTORS
             || homes.iter().all(|home| has_it(&home) || view.is_down(*home));
-        if is_checked && view.is_quorum(key.shard(), recorded) {
+        if is_checked && waiting.has_quorum(view) {
             self.grant(serial, out);
         }
     }
@@ -235,5 +243,21 @@ impl Claims {
         if let Some((_, batch)) = self.batches.remove(&home) {
             out.push(Output::Call(home, Call::Claims(batch)));
         }
+    }
+}
+
+impl WaitingClaim {
+    fn has_quorum(&self, view: &View) -> bool {
+        view.is_quorum(self.lost.len() + self.awaited(view).count())
+    }
+
+    fn note_lost(&mut self, view: &View) {
+        let lost = Homes::from_iter(self.awaited(view).filter(|&node| view.is_down(node)));
+        self.lost.extend(lost);
+    }
+
+    fn awaited(&self, view: &View) -> impl Iterator<Item = NodeId> {
+        let vouchers = view.vouchers(self.key.shard());
+        vouchers.filter(|node| !self.recorded.contains(node) && !self.lost.contains(node))
     }
 }

@@ -142,7 +142,11 @@ impl Directory {
         refused_at: Option<Duration>,
         out: &mut Vec<Output>,
     ) {
-        self.view.link_down(gateway, refused_at);
+        self.view.link_down(gateway);
+        self.claims.note_lost(&self.view);
+        if let Some(dialled_at) = refused_at {
+            self.view.refused(gateway, dialled_at);
+        }
         self.review(now, out);
     }
 

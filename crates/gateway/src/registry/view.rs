@@ -138,14 +138,16 @@ impl View {
         }
     }
 
-    /// With the time at which the dial began, if it was refused: that process is dead, and the
-    /// next one starts with nothing delegated to it.
-    pub(super) fn link_down(&mut self, node: NodeId, refused_at: Option<Duration>) {
+    pub(super) fn link_down(&mut self, node: NodeId) {
         if let Some(peer) = self.peers.get_mut(&node) {
             peer.link = Link::Down;
-            if refused_at.is_some() {
-                (peer.refused_at, peer.may_vouch) = (refused_at, Shards::NONE);
-            }
+        }
+    }
+
+    /// Its process is dead, and the next one starts with nothing delegated to it.
+    pub(super) fn refused(&mut self, node: NodeId, dialled_at: Duration) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            (peer.refused_at, peer.may_vouch) = (Some(dialled_at), Shards::NONE);
         }
     }
 
@@ -182,20 +184,22 @@ impl View {
         self.peers.get(&node).is_some_and(|peer| peer.refused_at >= Some(time))
     }
 
-    /// Whether no cancel can miss a claim in `shard` that these gateways have recorded.
-    pub(super) fn is_quorum(&self, shard: Shard, recorded: &[NodeId]) -> bool {
-        let vouchers = self.peers.iter().filter(|(_, peer)| peer.may_vouch.contains(shard));
-        vouchers.filter(|(node, _)| !recorded.contains(node)).count() < VOUCHERS
-            && self.is_complete
-            && self.is_announced
-            && self.majority_margin() >= 0
+    /// The gateways that may vouch for this one in `shard`.
+    pub(super) fn vouchers(&self, shard: Shard) -> impl Iterator<Item = NodeId> {
+        self.peers.iter().filter(move |(_, it)| it.may_vouch.contains(shard)).map(|(&node, _)| node)
+    }
+
+    /// Whether no cancel can miss a claim, if so many vouchers may not have it.
+    pub(super) fn is_quorum(&self, missing: usize) -> bool {
+        missing < VOUCHERS && self.is_complete && self.is_announced && self.majority_margin() >= 0
     }
 
     /// Whether every gateway that was there at the start has been tried, and claims can be granted.
     pub(super) fn is_ready(&self) -> bool {
-        let up = Vec::from_iter(self.gateways.iter().copied().filter(|&node| self.is_up(node)));
         let has_tried = |peer: &Peer| peer.link != Link::Opening || peer.may_vouch == Shards::NONE;
-        self.peers.values().all(has_tried) && Shards::ALL.iter().any(|it| self.is_quorum(it, &up))
+        let missing = |shard| self.vouchers(shard).filter(|&node| !self.is_up(node)).count();
+        self.peers.values().all(has_tried)
+            && Shards::ALL.iter().any(|shard| self.is_quorum(missing(shard)))
     }
 
     /// The gateways that this one is in touch with, less those that are silent. The other side of a

@@ -18,8 +18,8 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 use super::view::View;
 use world::{ClaimState, KEY, Move, World};
 
-const NO_SURVIVOR: &str = "no stream that was running outlives a 200";
-const NO_LATECOMER: &str = "none starts after a 200, unless a gateway has died since the cancel";
+const NO_SURVIVOR: &str = "no request that came before its cancel is served after a 200";
+const NO_LATECOMER: &str = "nor is a later one, unless a gateway has died since the cancel";
 
 /// A wrong protocol, made by tampering with a directory's inputs.
 #[derive(Clone, Copy, PartialEq)]
@@ -94,10 +94,10 @@ impl Model for Fleet {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(NO_SURVIVOR, |_, world: &World| {
-                !world.is_confirmed() || world.claim != ClaimState::Granted { before_cancel: true }
+                !world.is_confirmed() || world.claim != ClaimState::Granted || !world.is_claim_older
             }),
             Property::always(NO_LATECOMER, |_, world: &World| {
-                let is_granted = matches!(world.claim, ClaimState::Granted { .. });
+                let is_granted = world.claim == ClaimState::Granted;
                 !world.is_confirmed() || !is_granted || world.may_be_forgotten
             }),
             Property::sometimes("a 200 ends a stream", |_, world: &World| world.was_revoked),

@@ -4,10 +4,10 @@
 //! which covers frozen gateways and partitions. The other messages arrive at once.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::fmt;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fmt, mem};
 
 use baton_protocol::directory::{Call, Reply};
 use baton_protocol::{BodyDigest, NodeId, RequestKey, Tenant};
@@ -55,6 +55,8 @@ pub(super) struct World {
     faults_left: u8,
     claims_left: u8,
     pub(super) claim: ClaimState,
+    /// The claim was made before the cancel was sent.
+    pub(super) is_claim_older: bool,
     cancel: CancelState,
     pub(super) was_revoked: bool,
     /// A gateway has died since the cancel was sent. Or the holder was dead then, and so were all
@@ -72,9 +74,7 @@ pub(super) enum ClaimState {
     #[default]
     None,
     Waiting,
-    Granted {
-        before_cancel: bool,
-    },
+    Granted,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Hash)]
@@ -142,6 +142,7 @@ impl World {
         }
         match next {
             Move::Claim => {
+                self.is_claim_older = self.cancel == CancelState::NotSent;
                 (self.claim, self.claims_left) = (ClaimState::Waiting, self.claims_left - 1);
                 self.act(fleet.holder, |it, now, out| it.claim(now, ID, BodyDigest([0; 16]), out));
             }
@@ -266,8 +267,8 @@ impl World {
 
     fn break_link(&mut self, from: NodeId, to: NodeId) {
         let link = self.link(from, to);
-        (link.is_up, link.replies) = (false, VecDeque::new());
-        if self.running.contains_key(&from) {
+        link.replies.clear();
+        if mem::take(&mut link.is_up) && self.running.contains_key(&from) {
             self.act(from, |it, now, out| it.handle_link_down(now, to, None, out));
         }
     }
@@ -293,7 +294,6 @@ impl World {
         node: NodeId,
         input: impl FnOnce(&mut Directory, Duration, &mut Vec<Output>),
     ) {
-        let before_cancel = self.cancel == CancelState::NotSent;
         let (now, mut out) = (self.now, Vec::new());
         let directory = Arc::make_mut(self.running.get_mut(&node).expect("it is running"));
         input(directory, now, &mut out);
@@ -302,7 +302,7 @@ impl World {
             match output {
                 Output::Call(to, call) => self.link(node, to).calls.push_back(call),
                 Output::Event(Event::Granted { .. }) => {
-                    self.claim = ClaimState::Granted { before_cancel };
+                    self.claim = ClaimState::Granted;
                 }
                 Output::Event(Event::Revoked { .. }) => {
                     self.was_revoked |= self.claim != ClaimState::Waiting;
@@ -327,7 +327,7 @@ impl World {
     /// Whether no promise can be broken from here on.
     pub(super) fn is_decided(&self) -> bool {
         let has_no_claim = self.claim == ClaimState::None && self.claims_left == 0;
-        let is_old = self.claim == ClaimState::Granted { before_cancel: true };
+        let is_old = self.claim != ClaimState::None && self.is_claim_older;
         has_no_claim || (self.may_be_forgotten && !is_old)
     }
 }
