@@ -45,7 +45,7 @@ pub enum Call {
 pub enum Reply {
     /// A worker's answer to a hello. It gets no work before this.
     Welcome(WorkerInfo),
-    /// A prefill node answers a hello with its other callers, and tells those of the new one. Every
+    /// A worker answers a hello with its other callers, and tells those of the new one. Every
     /// gateway calls every prefill node, so they meet even if the list of members is wrong.
     Gateways(Vec<Member>),
     /// Rides along with other replies, so that nobody polls the fleet.

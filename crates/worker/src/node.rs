@@ -193,13 +193,12 @@ impl<M: Memory> Worker<M> {
             capabilities: Capabilities { migrates: true, parks: true, caches_answers: true },
         };
         self.outbox.reply(caller, Reply::Welcome(info));
-        // Every gateway calls every prefill node, so they meet here even if the list of members is wrong.
-        if self.settings.role == Role::Prefill {
-            for &other in self.callers.keys() {
-                self.outbox.reply(other, Reply::Gateways(vec![member.clone()]));
-            }
-            self.outbox.reply(caller, Reply::Gateways(self.callers.values().cloned().collect()));
+        // Every gateway calls every prefill node, and a stream needs a decode node. So gateways meet
+        // here even if the list of members is wrong.
+        for &other in self.callers.keys() {
+            self.outbox.reply(other, Reply::Gateways(vec![member.clone()]));
         }
+        self.outbox.reply(caller, Reply::Gateways(self.callers.values().cloned().collect()));
         self.callers.insert(caller, member);
         self.report_load(now, caller);
     }
