@@ -20,7 +20,7 @@ pub enum Call {
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub enum Reply {
     /// One for each claim that was opened, with its serial.
-    Claimed(Vec<(u64, RequestKey, Verdict)>),
+    Claimed(Vec<(u64, RequestKey, ClaimVerdict)>),
     /// Cancels that the caller has to remember itself. They come before [`Reply::Delegated`].
     Tombstones(Vec<Tombstone>),
     Delegated,
@@ -32,7 +32,7 @@ pub enum Reply {
 
 #[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
 pub enum ClaimChange {
-    Open(Claim),
+    Open(ClaimRecord),
     /// Unless `is_kept`, the request was turned away, and its ID is not remembered.
     Close {
         key: RequestKey,
@@ -42,7 +42,7 @@ pub enum ClaimChange {
 
 /// "A client is asking me for this ID."
 #[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
-pub struct Claim {
+pub struct ClaimRecord {
     /// Tells this claim from earlier ones that the same gateway made for the ID.
     pub serial: u64,
     pub tenant: Tenant,
@@ -51,7 +51,7 @@ pub struct Claim {
 }
 
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
-pub enum Verdict {
+pub enum ClaimVerdict {
     /// With the other gateways that have served this request, and may have its log.
     Granted(Vec<NodeId>),
     Conflict,

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_protocol::directory::{Call, Claim, ClaimChange, Shards};
+use baton_protocol::directory::{Call, ClaimChange, ClaimRecord, Shards};
 use baton_protocol::{NodeId, RequestKey};
 
 use super::output::{Event, Output};
@@ -36,7 +36,7 @@ pub(super) struct Claims {
 
 #[derive(Clone, Copy, Hash)]
 pub(super) struct OpenClaim {
-    claim: Claim,
+    claim: ClaimRecord,
     /// This gateway has admitted a request for the ID, now or before, so it is to be remembered.
     pub(super) is_kept: bool,
 }
@@ -78,13 +78,13 @@ impl Claims {
     pub(super) fn open(
         &mut self,
         now: Duration,
-        claim: Claim,
+        claim: ClaimRecord,
         is_kept: bool,
         holders: Vec<NodeId>,
         view: &View,
         out: &mut Vec<Output>,
     ) {
-        let Claim { serial, key, .. } = claim;
+        let ClaimRecord { serial, key, .. } = claim;
         self.open.insert(key, OpenClaim { claim, is_kept });
         let (recorded, lost) = Default::default();
         let mut waiting = WaitingClaim { key, since: now, recorded, lost, holders };

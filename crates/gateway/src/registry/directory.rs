@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use baton_protocol::directory::{Call, CancelOutcome, Claim, ClaimChange, Reply, Shards, Verdict};
+use baton_protocol::directory::{
+    Call, CancelOutcome, ClaimChange, ClaimRecord, ClaimVerdict, Reply, Shards,
+};
 use baton_protocol::{BodyDigest, NodeId, RequestKey, Tenant};
 
 use super::cancels::Cancels;
@@ -56,7 +58,7 @@ impl Directory {
         }
         let me = self.view.me;
         let is_kept = self.home.has_held(me, key);
-        let claim = Claim { serial: self.claims.next_serial(), tenant, key, body };
+        let claim = ClaimRecord { serial: self.claims.next_serial(), tenant, key, body };
         match holders(self.home.open(now, me, claim)) {
             Ok(holders) => self.claims.open(now, claim, is_kept, holders, &self.view, out),
             Err(error) => {
@@ -303,10 +305,10 @@ impl Directory {
     }
 }
 
-fn holders(verdict: Verdict) -> Result<Vec<NodeId>, Error> {
+fn holders(verdict: ClaimVerdict) -> Result<Vec<NodeId>, Error> {
     match verdict {
-        Verdict::Granted(holders) => Ok(holders),
-        Verdict::Conflict => Err(Error::OTHER_BODY),
-        Verdict::Cancelled => Err(Error::CANCELLED),
+        ClaimVerdict::Granted(holders) => Ok(holders),
+        ClaimVerdict::Conflict => Err(Error::OTHER_BODY),
+        ClaimVerdict::Cancelled => Err(Error::CANCELLED),
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use baton_protocol::directory::{Claim, Shards, Tombstone, Verdict};
+use baton_protocol::directory::{ClaimRecord, ClaimVerdict, Shards, Tombstone};
 use baton_protocol::{BodyDigest, NodeId, RequestKey, Tenant};
 use smallvec::SmallVec;
 
@@ -28,7 +28,7 @@ const EXPIRIES_PER_TICK_MAX: usize = 4096;
 pub(super) struct Home {
     /// One for each gateway that has said hello, and one for this gateway. A session outlasts its
     /// link: that is how a home can speak for a gateway that is frozen.
-    sessions: BTreeMap<NodeId, Session>,
+    sessions: BTreeMap<NodeId, HolderSession>,
     ids: Expiring<KnownId>,
     id_counts: TenantCounts,
     tombstones: Expiring<CancelledId>,
@@ -36,7 +36,7 @@ pub(super) struct Home {
 }
 
 #[derive(Clone, Default, Hash)]
-struct Session {
+struct HolderSession {
     open: BTreeSet<RequestKey>,
     /// Where this home may vouch for that gateway.
     shards: Shards,
@@ -62,7 +62,7 @@ struct KnownId {
 impl Home {
     /// Changes may have been lost with the old link, so nothing from before it counts.
     pub(super) fn begin_session(&mut self, gateway: NodeId) {
-        self.sessions.insert(gateway, Session::default());
+        self.sessions.insert(gateway, HolderSession::default());
     }
 
     pub(super) fn retain_sessions(&mut self, is_known: impl Fn(NodeId) -> bool) {
@@ -79,11 +79,16 @@ impl Home {
         (session.shards, session.gateways) = (shards, gateways);
     }
 
-    pub(super) fn verdict(&self, gateway: NodeId, key: RequestKey, body: BodyDigest) -> Verdict {
+    pub(super) fn verdict(
+        &self,
+        gateway: NodeId,
+        key: RequestKey,
+        body: BodyDigest,
+    ) -> ClaimVerdict {
         match self.ids.get(key) {
-            _ if self.tombstones.get(key).is_some() => Verdict::Cancelled,
-            Some(known) if known.body != body => Verdict::Conflict,
-            known => Verdict::Granted(others(known, gateway)),
+            _ if self.tombstones.get(key).is_some() => ClaimVerdict::Cancelled,
+            Some(known) if known.body != body => ClaimVerdict::Conflict,
+            known => ClaimVerdict::Granted(others(known, gateway)),
         }
     }
 
@@ -97,11 +102,16 @@ impl Home {
     }
 
     /// The claim is open whatever the verdict, because other homes may have granted it.
-    pub(super) fn open(&mut self, now: Duration, gateway: NodeId, claim: Claim) -> Verdict {
-        let Claim { tenant, key, body, .. } = claim;
+    pub(super) fn open(
+        &mut self,
+        now: Duration,
+        gateway: NodeId,
+        claim: ClaimRecord,
+    ) -> ClaimVerdict {
+        let ClaimRecord { tenant, key, body, .. } = claim;
         self.session(gateway).open.insert(key);
         let verdict = self.verdict(gateway, key, body);
-        if matches!(verdict, Verdict::Granted(_)) {
+        if matches!(verdict, ClaimVerdict::Granted(_)) {
             if let Some(KnownId { holders, .. }) = self.ids.get_mut(key) {
                 holders.retain(|holder| *holder != gateway);
                 holders.insert(0, gateway);
@@ -214,7 +224,7 @@ impl Home {
                 && self.id_counts.get(tenant) < IDS_PER_TENANT_WHEN_CROWDED_MAX)
     }
 
-    fn session(&mut self, gateway: NodeId) -> &mut Session {
+    fn session(&mut self, gateway: NodeId) -> &mut HolderSession {
         self.sessions.get_mut(&gateway).expect("calls from outside a session are dropped")
     }
 }
@@ -233,7 +243,7 @@ mod tests {
     fn home_with_a_claim() -> Home {
         let (mut home, tenant) = (Home::default(), Tenant::named(b"tenant"));
         home.begin_session(HOLDER);
-        let claim = Claim { serial: 0, tenant, key: KEY, body: BodyDigest::of(b"") };
+        let claim = ClaimRecord { serial: 0, tenant, key: KEY, body: BodyDigest::of(b"") };
         home.open(Duration::ZERO, HOLDER, claim);
         home
     }

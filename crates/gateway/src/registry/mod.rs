@@ -52,7 +52,7 @@ pub(crate) struct Registry {
     roster: Roster,
     directory: Directory,
     has_introductions: bool,
-    stage: Stage,
+    stage: DrainStage,
     ticked_at: Duration,
     outputs: Vec<Output>,
     events: VecDeque<Event>,
@@ -60,7 +60,7 @@ pub(crate) struct Registry {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Stage {
+enum DrainStage {
     Serving,
     Draining,
     /// It has no claim left, and has said goodbye.
@@ -74,7 +74,7 @@ impl Registry {
             directory: Directory::new(me.id()),
             roster: Roster::new(me),
             has_introductions: false,
-            stage: Stage::Serving,
+            stage: DrainStage::Serving,
             ticked_at: Duration::ZERO,
             outputs: Vec::new(),
             events: VecDeque::new(),
@@ -282,8 +282,8 @@ impl Registry {
         self.update_view(now);
         self.directory.tick(now, &mut self.outputs);
         self.settle(now);
-        if self.stage == Stage::Draining && self.directory.open_claims() == 0 {
-            self.enter(Stage::Drained);
+        if self.stage == DrainStage::Draining && self.directory.open_claims() == 0 {
+            self.enter(DrainStage::Drained);
         }
     }
 
@@ -293,7 +293,7 @@ impl Registry {
 
     /// There must be no claim after this.
     pub(crate) fn drain(&mut self) {
-        self.enter(Stage::Draining);
+        self.enter(DrainStage::Draining);
     }
 
     pub(crate) fn has_introductions(&self) -> bool {
@@ -313,7 +313,7 @@ impl Registry {
         links.map(|it| json!({"name": it.member.name, "role": Role::Gateway, "state": it.state()}))
     }
 
-    fn enter(&mut self, stage: Stage) {
+    fn enter(&mut self, stage: DrainStage) {
         self.stage = stage;
         for caller in Vec::from_iter(self.roster.callers()) {
             self.announce_stage(caller);
@@ -322,9 +322,9 @@ impl Registry {
 
     fn announce_stage(&mut self, caller: CallerId) {
         match self.stage {
-            Stage::Serving => {}
-            Stage::Draining => self.reply(caller, Reply::Draining),
-            Stage::Drained => self.reply(caller, Reply::Peer(peer::Reply::Goodbye)),
+            DrainStage::Serving => {}
+            DrainStage::Draining => self.reply(caller, Reply::Draining),
+            DrainStage::Drained => self.reply(caller, Reply::Peer(peer::Reply::Goodbye)),
         }
     }
 }

@@ -14,8 +14,8 @@ use crate::hash::mix;
 
 const HOMES: usize = 3;
 
-/// A cancel believes this many homes. So a claim must have reached all but one fewer of the homes
-/// that may vouch for its gateway, and then one of those that a cancel believes has the claim.
+/// A cancel believes this many homes. A claim is granted only if fewer than this many of the homes
+/// that may vouch for its gateway lack it. So one of those that a cancel believes has the claim.
 pub(super) const VOUCHERS: usize = 2;
 
 pub(super) type Homes = SmallVec<[NodeId; HOMES]>;
@@ -29,13 +29,13 @@ pub(super) struct View {
     peers: BTreeMap<NodeId, Peer>,
     /// No gateway is missing that was running when this one started.
     is_complete: bool,
-    /// The others have the means to know of this one.
+    /// The others can know of this one: it has been on the list, or has greeted them all.
     is_announced: bool,
 }
 
 #[derive(Clone, Hash)]
 struct Peer {
-    link: Link,
+    link: Reachability,
     /// When the latest dial that was refused began. That says nothing of any later time.
     refused_at: Option<Duration>,
     /// Those that it is a home of.
@@ -45,7 +45,7 @@ struct Peer {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Link {
+enum Reachability {
     /// The first dial is under way.
     Opening,
     Up {
@@ -81,8 +81,12 @@ impl View {
         // An earlier process of this name may have delegated anything to those that it knew.
         let may_vouch = if self.is_complete { Shards::NONE } else { Shards::ALL };
         for &node in self.gateways.iter().filter(|&&node| node != self.me) {
-            let new =
-                Peer { link: Link::Opening, refused_at: None, shards: Shards::NONE, may_vouch };
+            let new = Peer {
+                link: Reachability::Opening,
+                refused_at: None,
+                shards: Shards::NONE,
+                may_vouch,
+            };
             self.peers.entry(node).or_insert(new).shards = Shards::NONE;
         }
         self.my_shards = Shards::NONE;
@@ -134,13 +138,13 @@ impl View {
 
     pub(super) fn link_up(&mut self, node: NodeId) {
         if let Some(peer) = self.peers.get_mut(&node) {
-            peer.link = Link::Up { delegated: Shards::NONE, unconfirmed: 0 };
+            peer.link = Reachability::Up { delegated: Shards::NONE, unconfirmed: 0 };
         }
     }
 
     pub(super) fn link_down(&mut self, node: NodeId) {
         if let Some(peer) = self.peers.get_mut(&node) {
-            peer.link = Link::Down;
+            peer.link = Reachability::Down;
         }
     }
 
@@ -154,15 +158,15 @@ impl View {
     /// Notes that `node` is being delegated its shards. Returns those that are new on this link.
     pub(super) fn delegate(&mut self, node: NodeId) -> Option<Shards> {
         let peer = self.peers.get_mut(&node)?;
-        let Link::Up { delegated, unconfirmed } = peer.link else { return None };
-        peer.link = Link::Up { delegated: peer.shards, unconfirmed: unconfirmed + 1 };
+        let Reachability::Up { delegated, unconfirmed } = peer.link else { return None };
+        peer.link = Reachability::Up { delegated: peer.shards, unconfirmed: unconfirmed + 1 };
         peer.may_vouch = peer.may_vouch.union(peer.shards);
         Some(peer.shards.without(delegated))
     }
 
     /// Only now has it given up what it was delegated before.
     pub(super) fn confirm_delegation(&mut self, node: NodeId) {
-        if let Some(Peer { link: Link::Up { delegated, unconfirmed }, may_vouch, .. }) =
+        if let Some(Peer { link: Reachability::Up { delegated, unconfirmed }, may_vouch, .. }) =
             self.peers.get_mut(&node)
         {
             *unconfirmed = unconfirmed.saturating_sub(1);
@@ -177,7 +181,7 @@ impl View {
     }
 
     pub(super) fn is_down(&self, node: NodeId) -> bool {
-        self.peers.get(&node).is_none_or(|peer| peer.link == Link::Down)
+        self.peers.get(&node).is_none_or(|peer| peer.link == Reachability::Down)
     }
 
     pub(super) fn was_dead_since(&self, node: NodeId, time: Duration) -> bool {
@@ -194,9 +198,10 @@ impl View {
         missing < VOUCHERS && self.is_complete && self.is_announced && self.majority_margin() >= 0
     }
 
-    /// Whether every gateway that was there at the start has been tried, and claims can be granted.
+    /// Whether every gateway that was there at the start has been tried, and some claims can be granted.
     pub(super) fn is_ready(&self) -> bool {
-        let has_tried = |peer: &Peer| peer.link != Link::Opening || peer.may_vouch == Shards::NONE;
+        let has_tried =
+            |peer: &Peer| peer.link != Reachability::Opening || peer.may_vouch == Shards::NONE;
         let missing = |shard| self.vouchers(shard).filter(|&node| !self.is_up(node)).count();
         self.peers.values().all(has_tried)
             && Shards::ALL.iter().any(|shard| self.is_quorum(missing(shard)))
@@ -215,6 +220,6 @@ impl View {
 
 impl Peer {
     fn is_up(&self) -> bool {
-        matches!(self.link, Link::Up { .. })
+        matches!(self.link, Reachability::Up { .. })
     }
 }
