@@ -25,6 +25,8 @@ pub(super) struct Directory {
     home: Home,
     claims: Claims,
     cancels: Cancels,
+    /// In the view, but no reason to doubt a cancel from a gateway that does not know them.
+    departing: Vec<NodeId>,
 }
 
 impl Directory {
@@ -32,7 +34,13 @@ impl Directory {
         let mut home = Home::default();
         home.begin_session(me);
         home.delegate(me, Shards::ALL, vec![me]);
-        Self { view: View::new(me), home, claims: Claims::default(), cancels: Cancels::default() }
+        Self {
+            view: View::new(me),
+            home,
+            claims: Claims::default(),
+            cancels: Cancels::default(),
+            departing: Vec::new(),
+        }
     }
 
     /// What this gateway can tell by itself, before it does any work for a request.
@@ -108,11 +116,15 @@ impl Directory {
     ) {
         if self.view.set_gateways(others) {
             let gateways = self.view.gateways().to_vec();
-            self.home.retain_sessions(|gateway| self.view.contains(gateway));
+            self.home.retain_sessions(now, |gateway| self.view.contains(gateway));
             self.home.delegate(self.view.me, Shards::ALL, gateways.clone());
             gateways.into_iter().for_each(|gateway| self.delegate(now, gateway, out));
             self.review(now, out);
         }
+    }
+
+    pub(super) fn set_departing(&mut self, departing: Vec<NodeId>) {
+        self.departing = departing;
     }
 
     /// `is_complete`: the view has every gateway that was running when this one started, so cancels
@@ -294,7 +306,8 @@ impl Directory {
             return CancelOutcome::TooMany;
         }
         self.home.remember_cancel(now, tenant, key, is_home);
-        let unvouched = is_home.then(|| self.home.unvouched(asker, key, self.view.gateways()));
+        let mine = self.view.gateways().iter().copied().filter(|it| !self.departing.contains(it));
+        let unvouched = is_home.then(|| self.home.unvouched(asker, key, mine));
         CancelOutcome::Remembered { unvouched: unvouched.unwrap_or_default() }
     }
 

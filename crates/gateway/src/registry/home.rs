@@ -42,6 +42,7 @@ struct HolderSession {
     shards: Shards,
     /// The gateways that it knows of.
     gateways: Vec<NodeId>,
+    forgotten_at: Option<Duration>,
 }
 
 #[derive(Clone, Hash)]
@@ -65,8 +66,12 @@ impl Home {
         self.sessions.insert(gateway, HolderSession::default());
     }
 
-    pub(super) fn retain_sessions(&mut self, is_known: impl Fn(NodeId) -> bool) {
-        self.sessions.retain(|&gateway, _| is_known(gateway));
+    /// The rest go in a minute. Until then, others may still need this home to vouch for them.
+    pub(super) fn retain_sessions(&mut self, now: Duration, is_known: impl Fn(NodeId) -> bool) {
+        for (&gateway, session) in &mut self.sessions {
+            session.forgotten_at =
+                (!is_known(gateway)).then(|| session.forgotten_at.unwrap_or(now));
+        }
     }
 
     pub(super) fn has_session(&self, gateway: NodeId) -> bool {
@@ -182,17 +187,23 @@ impl Home {
 
     /// The gateways that may be serving `key`, for all that this home can tell `asker`. They include
     /// those that only `mine`, the gateways known here, has.
-    pub(super) fn unvouched(&self, asker: NodeId, key: RequestKey, mine: &[NodeId]) -> Vec<NodeId> {
+    pub(super) fn unvouched(
+        &self,
+        asker: NodeId,
+        key: RequestKey,
+        mine: impl Iterator<Item = NodeId>,
+    ) -> Vec<NodeId> {
         let theirs = &self.sessions[&asker].gateways;
         let vouches_for = |gateway: &NodeId| {
             let session = self.sessions.get(gateway);
             session.is_some_and(|it| it.shards.contains(key.shard()) && !it.open.contains(&key))
         };
-        let strangers = mine.iter().filter(|gateway| theirs.binary_search(gateway).is_err());
-        theirs.iter().filter(|gateway| !vouches_for(gateway)).chain(strangers).copied().collect()
+        let strangers = mine.filter(|gateway| theirs.binary_search(gateway).is_err());
+        theirs.iter().filter(|gateway| !vouches_for(gateway)).copied().chain(strangers).collect()
     }
 
     pub(super) fn forget_expired(&mut self, now: Duration) {
+        self.sessions.retain(|_, session| session.forgotten_at.is_none_or(|at| now < at + MEMORY));
         for _ in 0..EXPIRIES_PER_TICK_MAX {
             let Some(cancelled) = self.tombstones.pop(now) else { break };
             self.tombstone_counts.remove(cancelled.tenant);

@@ -238,6 +238,7 @@ impl Registry {
 
     fn update_view(&mut self, now: Duration) {
         self.directory.set_gateways(now, self.roster.gateways(), &mut self.outputs);
+        self.directory.set_departing(self.roster.departing(now).collect());
         // Off the list, this gateway is sure to be known only to those that it has greeted itself.
         let view = self.directory.view();
         let has_greeted_all =

@@ -14,6 +14,9 @@ use crate::links::{Link, Links};
 /// thing here that is assumed and not proved: without it, a machine that vanished would count for ever.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
 
+/// Gateways reach that limit at slightly different times.
+const SILENCE_SKEW_MAX: Duration = Duration::from_secs(5);
+
 pub(super) struct Roster {
     me: NodeId,
     pub(super) links: Links<Contact>,
@@ -95,6 +98,16 @@ impl Roster {
             let has_ended = link.is_dead || has_said_goodbye || now - seen_at > SILENCE_MAX;
             is_listed || link.is_up() || !has_ended
         });
+    }
+
+    /// Those that another gateway may have forgotten already, with good reason.
+    pub(super) fn departing(&self, now: Duration) -> impl Iterator<Item = NodeId> {
+        let is_departing = move |link: &&Link<Contact>| {
+            let Contact { is_listed, seen_at, has_said_goodbye, .. } = link.node;
+            let is_nearly_over = now - seen_at > SILENCE_MAX - SILENCE_SKEW_MAX;
+            has_said_goodbye || link.is_dead || (is_nearly_over && !is_listed && !link.is_up())
+        };
+        self.links.iter().filter(is_departing).map(|link| link.id.node)
     }
 
     pub(super) fn gateways(&self) -> impl Iterator<Item = NodeId> {
