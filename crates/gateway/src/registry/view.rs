@@ -198,13 +198,17 @@ impl View {
         missing < VOUCHERS && self.is_complete && self.is_announced && self.majority_margin() >= 0
     }
 
-    /// Whether every gateway that was there at the start has been tried, and some claims can be granted.
+    /// Whether every gateway that was there at the start has answered a dial, or failed to.
+    pub(super) fn has_tried_all(&self) -> bool {
+        self.peers
+            .values()
+            .all(|it| it.link != Reachability::Opening || it.may_vouch == Shards::NONE)
+    }
+
+    /// Whether claims can be granted, in some shards at least.
     pub(super) fn is_ready(&self) -> bool {
-        let has_tried =
-            |peer: &Peer| peer.link != Reachability::Opening || peer.may_vouch == Shards::NONE;
         let missing = |shard| self.vouchers(shard).filter(|&node| !self.is_up(node)).count();
-        self.peers.values().all(has_tried)
-            && Shards::ALL.iter().any(|shard| self.is_quorum(missing(shard)))
+        self.has_tried_all() && Shards::ALL.iter().any(|shard| self.is_quorum(missing(shard)))
     }
 
     /// The gateways that this one is in touch with, less those that are silent. The other side of a

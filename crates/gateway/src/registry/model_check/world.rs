@@ -55,7 +55,7 @@ pub(super) struct World {
     faults_left: u8,
     claims_left: u8,
     pub(super) claim: ClaimState,
-    /// The claim was made before the cancel was sent.
+    /// Before the cancel was sent, the claim was granted, or made by a gateway that had started up.
     pub(super) is_claim_older: bool,
     cancel: CancelState,
     pub(super) was_revoked: bool,
@@ -142,7 +142,8 @@ impl World {
         }
         match next {
             Move::Claim => {
-                self.is_claim_older = self.cancel == CancelState::NotSent;
+                let has_started = self.running[&fleet.holder].view().has_tried_all();
+                self.is_claim_older = has_started && self.cancel == CancelState::NotSent;
                 (self.claim, self.claims_left) = (ClaimState::Waiting, self.claims_left - 1);
                 self.act(fleet.holder, |it, now, out| it.claim(now, ID, BodyDigest([0; 16]), out));
             }
@@ -303,6 +304,7 @@ impl World {
                 Output::Call(to, call) => self.link(node, to).calls.push_back(call),
                 Output::Event(Event::Granted { .. }) => {
                     self.claim = ClaimState::Granted;
+                    self.is_claim_older |= self.cancel == CancelState::NotSent;
                 }
                 Output::Event(Event::Revoked { .. }) => {
                     self.was_revoked |= self.claim != ClaimState::Waiting;
