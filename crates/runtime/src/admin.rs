@@ -1,7 +1,15 @@
 //! The admin port: `/metrics`, `/health`, `/status` and `/fault`.
+//!
+//! It asks for no key, and shares the node's thread and files. So it has a fixed number of
+//! connections, one request on each, and a fixed part of the time.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::time::Duration;
+use std::future::poll_fn;
+use std::mem;
+use std::pin::{Pin, pin};
+use std::task::Poll;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use http::header::{CONTENT_TYPE, ORIGIN};
@@ -12,13 +20,24 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::net::TcpListener;
-use tokio::time::timeout;
+use tokio::task::yield_now;
+use tokio::time::{sleep, timeout};
 
 use crate::{Driver, Metrics, Shell, link, net};
 
 const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
+const HEAD_BYTES_MAX: usize = 16 << 10;
 const BODY_BYTES_MAX: usize = 4096;
 const BODY_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Past this, the oldest is closed. A real request has been answered several rounds before then.
+const CONNECTIONS_MAX: usize = 128;
+const ACCEPTS_PER_ROUND: usize = 8;
+
+/// After each spell of work it rests, and so takes at most a fifth of the thread.
+const WORK_BETWEEN_RESTS: Duration = Duration::from_millis(1);
+const REST_PER_WORK: u32 = 4;
+const REST_MAX: Duration = Duration::from_millis(50);
 
 /// What an operator can ask of a node.
 pub trait Admin: Shell {
@@ -36,13 +55,34 @@ pub trait Admin: Shell {
 }
 
 pub async fn serve<S: Admin>(listener: TcpListener, driver: Driver<S>) {
+    let mut hyper = http1::Builder::new();
+    hyper.timer(TokioTimer::new()).keep_alive(false).max_buf_size(HEAD_BYTES_MAX);
+    let service = service_fn(|request| answer(request, driver.clone()));
+    let (mut connections, mut accept) = (VecDeque::new(), pin!(net::accept(&listener)));
+    let mut worked = Duration::ZERO;
     loop {
-        let stream = TokioIo::new(net::accept(&listener).await);
-        let driver = driver.clone();
-        let service = service_fn(move |request| answer(request, driver.clone()));
-        tokio::spawn(
-            http1::Builder::new().timer(TokioTimer::new()).serve_connection(stream, service),
-        );
+        poll_fn(|context| {
+            let (began, mut accepted) = (Instant::now(), 0);
+            while accepted < ACCEPTS_PER_ROUND
+                && let Poll::Ready(stream) = accept.as_mut().poll(context)
+            {
+                accept.set(net::accept(&listener));
+                accepted += 1;
+                connections.truncate(CONNECTIONS_MAX - 1);
+                connections.push_front(hyper.serve_connection(TokioIo::new(stream), service));
+            }
+            connections.retain_mut(|connection| Pin::new(connection).poll(context).is_pending());
+            worked += began.elapsed();
+            let is_round_over = accepted > 0 || worked >= WORK_BETWEEN_RESTS;
+            if is_round_over { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await;
+        if worked >= WORK_BETWEEN_RESTS {
+            sleep((mem::take(&mut worked) * REST_PER_WORK).min(REST_MAX)).await;
+        } else {
+            // Tokio then says which sockets are readable.
+            yield_now().await;
+        }
     }
 }
 
