@@ -44,7 +44,7 @@ pub struct Gateway {
     serials: u64,
     is_draining: bool,
     actions: Vec<Action>,
-    updates: Vec<(ClientId, Update)>,
+    pub(crate) updates: Vec<(ClientId, Update)>,
 }
 
 #[derive(Default)]

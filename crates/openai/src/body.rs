@@ -45,6 +45,6 @@ pub(crate) async fn read(body: &mut impl RequestBody, lease: &mut Lease) -> Resu
 }
 
 /// Closing on a client that is still sending resets the connection, and it never sees the error.
-pub(crate) async fn discard(mut body: impl RequestBody) {
-    _ = timeout(DISCARD_MAX, async { while let Some(Ok(_)) = body.frame().await {} }).await;
+pub(crate) async fn discard(mut body: impl RequestBody) -> Option<()> {
+    timeout(DISCARD_MAX, async { while let Some(Ok(_)) = body.frame().await {} }).await.ok()
 }

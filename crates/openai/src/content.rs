@@ -1,50 +1,52 @@
 //! The body of a response, in pieces of whatever size the connection has room for.
 
-use std::mem;
 use std::task::{Context, Poll, ready};
 
-use bytes::Bytes;
+use bytes::Buf;
 
 use crate::answer::Answer;
 use crate::door::Lease;
+use crate::piece::Piece;
 
 /// The text in one event, roughly. An error cannot overtake an event that has been rendered.
 pub(crate) const EVENT_BYTES: usize = 1750;
 
 pub(crate) struct Content {
-    rendered: Bytes,
+    rendered: Piece,
     rest: Option<Answer>,
     /// For `rendered`, if that is more than an event.
-    _lease: Option<Lease>,
+    _lease: Option<Box<Lease>>,
 }
 
 impl Content {
-    pub(crate) fn whole(bytes: impl Into<Bytes>) -> Self {
-        Self { rendered: bytes.into(), rest: None, _lease: None }
+    pub(crate) fn whole(text: String) -> Self {
+        Self { rendered: text.into_bytes().into(), rest: None, _lease: None }
     }
 
-    pub(crate) fn answer(start: Vec<u8>, rest: Answer, lease: Option<Lease>) -> Self {
-        Self { rendered: start.into(), rest: (!rest.has_ended()).then_some(rest), _lease: lease }
+    pub(crate) fn answer(start: Piece, rest: Answer, lease: Option<Lease>) -> Self {
+        let rest = (!rest.has_ended()).then_some(rest);
+        Self { rendered: start, rest, _lease: lease.map(Box::new) }
     }
 
     pub(crate) fn has_ended(&self) -> bool {
-        self.rendered.is_empty() && self.rest.is_none()
+        self.length() == Some(0)
     }
 
-    /// If it is known.
+    /// What is left, once it has all been rendered.
     pub(crate) fn length(&self) -> Option<usize> {
-        self.rest.is_none().then_some(self.rendered.len())
+        self.rest.is_none().then_some(self.rendered.remaining())
     }
 
-    pub(crate) fn poll_piece(&mut self, context: &Context<'_>, bytes_max: usize) -> Poll<Bytes> {
-        if let Some(answer) = self.rest.as_mut().filter(|_| self.rendered.is_empty()) {
-            self.rendered = ready!(answer.poll_render(context, EVENT_BYTES)).into();
+    /// Ready when there is something to [take](Content::take).
+    pub(crate) fn poll_ready(&mut self, context: &Context<'_>) -> Poll<()> {
+        if let Some(answer) = self.rest.as_mut().filter(|_| !self.rendered.has_remaining()) {
+            self.rendered = ready!(answer.poll_render(context, EVENT_BYTES));
             self.rest.take_if(|answer| answer.has_ended());
         }
-        Poll::Ready(if self.rendered.len() <= bytes_max {
-            mem::take(&mut self.rendered)
-        } else {
-            self.rendered.split_to(bytes_max)
-        })
+        Poll::Ready(())
+    }
+
+    pub(crate) fn take(&mut self, bytes_max: usize) -> Piece {
+        self.rendered.split_to(bytes_max)
     }
 }

@@ -16,6 +16,7 @@ mod http;
 mod keys;
 pub mod otlp;
 mod parse_queue;
+mod piece;
 mod routes;
 mod scheduler;
 

@@ -9,7 +9,6 @@ use baton_gateway::shell::{self, GatewayShell, Subscription};
 use baton_gateway::{Chat, Code, ConnectionId, Error, EventId, Prompt};
 use baton_protocol::{BodyDigest, RequestKey, RequestName, Tenant};
 use baton_runtime::Driver;
-use bytes::Bytes;
 use http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use http::request::Parts;
 use http::{HeaderValue, Method, Version};
@@ -23,6 +22,7 @@ use crate::content::{Content, EVENT_BYTES};
 use crate::dialect::{Ask, ChatCompletions, Dialect, Envelope, Framing, check_model};
 use crate::door::Connection;
 use crate::parse_queue::ParseQueue;
+use crate::piece::Piece;
 use crate::{ApiKeys, Model, Payer, error, headers};
 
 /// A body of up to this size is parsed in its connection's turn, which wakes no thread.
@@ -160,7 +160,8 @@ impl Api {
             let start = poll_fn(|context| answer.poll_render(context, bytes)).await;
             return Ok(typed("application/json", Content::answer(start, answer, lease)));
         }
-        let mut response = typed("text/event-stream", Content::answer(Vec::new(), answer, None));
+        let mut response =
+            typed("text/event-stream", Content::answer(Piece::default(), answer, None));
         response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-cache"));
         Ok(response)
     }
@@ -238,7 +239,7 @@ impl Api {
 
     fn health(&self) -> Result<Response, Error> {
         if self.gateway.inspect(|shell| shell.gateway.is_ready()) {
-            Ok(json(r#"{"status":"ok"}"#))
+            Ok(json(r#"{"status":"ok"}"#.into()))
         } else {
             Err(Code::Unavailable
                 .because("This gateway is starting or stopping, or has no workers."))
@@ -275,7 +276,7 @@ fn refusal(error: &Error) -> Response {
     response
 }
 
-fn json(body: impl Into<Bytes>) -> Response {
+fn json(body: String) -> Response {
     typed("application/json", Content::whole(body))
 }
 

@@ -10,6 +10,7 @@ mod link;
 mod memory;
 mod metrics;
 pub mod net;
+mod prefetch;
 mod secret;
 
 pub use cipher::{
@@ -21,4 +22,5 @@ pub use link::{FRAME_BYTES_MAX, Link, Pump, count_bad_frame, decode_frames, enco
 pub use memory::check_memory;
 pub use metrics::{Histogram, Metrics};
 pub use net::Connection;
+pub use prefetch::{prefetch, prefetch_line};
 pub use secret::Secret;

@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use baton_cluster::{Callee, Callers};
 use baton_protocol::{Call, CallerId, Member, Reply, RequestKey, Tenant};
-use baton_runtime::{Driver, Link, Metrics, Pump, Purpose, Secret, Shell, admin::Admin, net};
+use baton_runtime::{
+    Driver, Link, Metrics, Pump, Purpose, Secret, Shell, admin::Admin, net, prefetch,
+};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -116,6 +118,10 @@ impl Shell for GatewayShell {
         for (client, event) in self.gateway.telemetry.span_events.drain(..) {
             self.request_log.note(client, event);
         }
+        let mailboxes =
+            self.gateway.updates.iter().filter_map(|it| self.mailboxes.get(place_of(it.0)));
+        mailboxes.clone().for_each(|(_, mailbox)| prefetch(&**mailbox));
+        mailboxes.for_each(|(_, mailbox)| mailbox.lock().prefetch_reader());
         // Updates go first, so that a stream ends before its cancel is acknowledged.
         for (client, update) in self.gateway.poll_updates() {
             if matches!(update, Update::Finished(_) | Update::Failed(_)) {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use baton_protocol::TokenId;
-use baton_runtime::Driver;
+use baton_runtime::{Driver, prefetch_line};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
@@ -35,6 +35,10 @@ pub(super) struct Mailbox {
 }
 
 impl Mailbox {
+    pub(super) fn prefetch_reader(&self) {
+        self.reader.iter().for_each(|reader| prefetch_line(reader.data()));
+    }
+
     pub(super) fn post(&mut self, update: Update) {
         let unread = &mut self.unread;
         match update {

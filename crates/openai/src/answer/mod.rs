@@ -7,15 +7,14 @@ use std::task::{Context, Poll, ready};
 use baton_gateway::shell::{Subscription, Unread};
 use baton_gateway::{Cursor, Ending, Error};
 use baton_protocol::TokenId;
+use bytes::Buf;
 use smallvec::SmallVec;
 
 use crate::Model;
 use crate::detokenizer::Detokenizer;
 use crate::dialect::{Dialect, Envelope, Framing};
 use crate::door::Serving;
-
-/// Room for an event with one ordinary token.
-const EVENT_BYTES_USUAL: usize = 320;
+use crate::piece::Piece;
 
 /// Dropping it tells the gateway that the client has gone.
 pub(crate) struct Answer {
@@ -60,18 +59,14 @@ impl Answer {
     }
 
     /// What comes next, with about `text_bytes` of text at most.
-    pub(crate) fn poll_render(
-        &mut self,
-        context: &Context<'_>,
-        text_bytes: usize,
-    ) -> Poll<Vec<u8>> {
+    pub(crate) fn poll_render(&mut self, context: &Context<'_>, text_bytes: usize) -> Poll<Piece> {
         loop {
             ready!(
                 self.subscription.poll(context, |unread| self.renderer.take(unread).then_some(()))
             );
-            let bytes = self.renderer.render(text_bytes);
-            if !bytes.is_empty() {
-                return Poll::Ready(bytes);
+            let piece = Piece::write(|bytes| self.renderer.render(text_bytes, bytes));
+            if piece.has_remaining() {
+                return Poll::Ready(piece);
             }
         }
     }
@@ -106,10 +101,9 @@ impl Renderer {
         !self.tokens.is_empty() || self.end.is_some()
     }
 
-    /// It may be nothing, if the tokens have no text yet.
-    fn render(&mut self, text_bytes: usize) -> Vec<u8> {
+    /// It may write nothing, if the tokens have no text yet.
+    fn render(&mut self, text_bytes: usize, bytes: &mut Vec<u8>) {
         let Self { model, dialect, envelope, detokenizer, .. } = self;
-        let mut bytes = Vec::with_capacity(EVENT_BYTES_USUAL);
         let has_failed = self.end.as_deref().is_some_and(Result::is_err);
         if let Some(cursor) = self.cursor.as_mut().filter(|_| !has_failed) {
             let (tokens, is_last) = (&self.tokens[self.rendered..], self.end.is_some());
@@ -117,19 +111,18 @@ impl Renderer {
                 cursor.advance(&tokens[..taken]);
                 self.rendered += taken;
                 if let Some(text) = text {
-                    dialect.text(model, envelope, cursor.id(), text, &mut bytes);
+                    dialect.text(model, envelope, cursor.id(), text, bytes);
                     envelope.has_begun = true;
                 }
             });
         }
         if let Some(end) = self.end.take_if(|_| self.rendered == self.tokens.len()) {
             match *end {
-                Ok(ending) => dialect.ending(model, envelope, &ending, &mut bytes),
-                Err(error) => dialect.failure(&error, &mut bytes),
+                Ok(ending) => dialect.ending(model, envelope, &ending, bytes),
+                Err(error) => dialect.failure(&error, bytes),
             }
             self.has_ended = true;
         }
-        bytes
     }
 }
 

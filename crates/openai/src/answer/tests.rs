@@ -59,7 +59,7 @@ fn respond(
     let (mut batches, mut bytes) = (tokens[skipped..].chunks(batch), Vec::new());
     while !renderer.has_ended {
         if renderer.take(&mut unread) {
-            bytes.extend(renderer.render(room));
+            renderer.render(room, &mut bytes);
         } else if let Some(batch) = batches.next() {
             unread.tokens.extend_from_slice(batch);
         } else {

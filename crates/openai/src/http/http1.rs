@@ -1,36 +1,52 @@
 //! HTTP/1.1, by hyper.
+//!
+//! One thing bypasses it. While a stream has caught up and hyper has nothing left to write, each
+//! event goes straight to the socket as a chunk. Hyper sees the first events and the last, and still
+//! decides everything about framing and the connection's life.
 
 use std::convert::Infallible;
 use std::future::poll_fn;
+use std::io::{self, Write};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
-use bytes::Bytes;
-use http::Request;
+use bytes::Buf;
+use http::{Request, Version};
 use hyper::body::{Body, Frame, Incoming, SizeHint};
 use hyper::{server::conn::http1::Builder, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
+use parking_lot::Mutex;
 
-use super::socket::Socket;
+use super::socket::{Socket, poll_turn};
 use super::{CLIENT_SILENCE_MAX, Io};
 use crate::body;
-use crate::content::{Content, EVENT_BYTES};
+use crate::content::Content;
 use crate::door::Connection;
+use crate::piece::Piece;
 use crate::routes::Api;
 
 /// For a request's head, and for what hyper holds for a slow reader.
 const BUFFER_BYTES_MAX: usize = 16 << 10;
+const CHUNK_BYTES_MAX: usize = 4 << 10;
 
+/// Where a body leaves its content while it waits for a token.
+type Lent = Arc<Mutex<Option<Box<Content>>>>;
+
+/// `is_plain`: `io` is `socket` itself, with no TLS between.
 pub(super) async fn serve(
     io: impl Io,
     socket: Socket,
+    is_plain: bool,
     api: Arc<Api>,
     connection: Arc<Connection>,
 ) -> Option<()> {
+    let lent = Lent::default();
     let respond = |request: Request<Incoming>| {
         let (head, mut body) = request.into_parts();
         let call = api.route(&head, &connection);
+        // HTTP/1.0 has no chunks.
+        let lent = (is_plain && head.version == Version::HTTP_11).then_some(lent.clone());
         let (api, connection, socket) = (&api, &connection, &socket);
         Box::pin(async move {
             // Hyper stops looking for the end of the connection once it has read any byte ahead.
@@ -43,46 +59,96 @@ pub(super) async fn serve(
                 connection.task.spawn(body::discard(body));
             }
             response
+                .map(|it| it.map(|content| ResponseBody { content: Some(Box::new(content)), lent }))
         })
     };
-    let mut hyper = Builder::new()
-        .timer(TokioTimer::new())
-        .header_read_timeout(CLIENT_SILENCE_MAX)
-        .max_buf_size(BUFFER_BYTES_MAX)
-        .serve_connection(TokioIo::new(io), service_fn(respond));
+    let mut hyper = Box::new(
+        Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(CLIENT_SILENCE_MAX)
+            .max_buf_size(BUFFER_BYTES_MAX)
+            .serve_connection(TokioIo::new(io), service_fn(respond)),
+    );
 
     let mut is_closing = false;
-    poll_fn(|context| {
-        if !is_closing && connection.is_closing() {
-            is_closing = true;
-            Pin::new(&mut hyper).graceful_shutdown();
+    loop {
+        let mut content = poll_fn(|context| {
+            if !is_closing && connection.is_closing() {
+                is_closing = true;
+                Pin::new(&mut *hyper).graceful_shutdown();
+            }
+            if Pin::new(&mut *hyper).poll(context).is_ready() {
+                return Poll::Ready(None);
+            }
+            let content = lent.lock().take_if(|_| !socket.is_blocked());
+            content.map_or(Poll::Pending, |content| Poll::Ready(Some(*content)))
+        })
+        .await?;
+        tokio::select! {
+            biased;
+            written = write_chunks(&socket, &mut content) => written.ok()?,
+            _ = socket.hung_up() => return None,
         }
-        Pin::new(&mut hyper).poll(context)
-    })
-    .await
-    .ok()
+        *lent.lock() = Some(Box::new(content));
+    }
 }
 
-impl Body for Content {
-    type Data = Bytes;
+/// Returns when only the ending is left.
+async fn write_chunks(socket: &Socket, content: &mut Content) -> io::Result<()> {
+    loop {
+        poll_fn(|context| content.poll_ready(context)).await;
+        if content.length().is_some() {
+            return Ok(());
+        }
+        let mut chunk = as_chunk(&content.take(CHUNK_BYTES_MAX));
+        while chunk.has_remaining() {
+            chunk.advance(poll_fn(|context| socket.poll_send(context, chunk.chunk())).await?);
+        }
+        poll_fn(|context| poll_turn(context)).await;
+    }
+}
+
+fn as_chunk(piece: &Piece) -> Piece {
+    Piece::write(|bytes| {
+        _ = write!(bytes, "{:x}\r\n", piece.remaining());
+        bytes.extend_from_slice(piece.chunk());
+        bytes.extend_from_slice(b"\r\n");
+    })
+}
+
+struct ResponseBody {
+    /// None while it is lent.
+    content: Option<Box<Content>>,
+    lent: Option<Lent>,
+}
+
+impl Body for ResponseBody {
+    type Data = Piece;
     type Error = Infallible;
 
     fn poll_frame(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
-        if self.has_ended() {
-            return Poll::Ready(None);
+    ) -> Poll<Option<Result<Frame<Piece>, Infallible>>> {
+        let Self { content, lent } = self.get_mut();
+        let ours = content.get_or_insert_with(|| {
+            lent.as_ref().and_then(|lent| lent.lock().take()).expect("it is back before hyper runs")
+        });
+        if ours.poll_ready(context).is_pending() {
+            if let Some(lent) = lent {
+                *lent.lock() = content.take();
+            }
+            return Poll::Pending;
         }
-        let piece = ready!(self.poll_piece(context, 2 * EVENT_BYTES));
-        Poll::Ready(Some(Ok(Frame::data(piece))))
+        Poll::Ready((!ours.has_ended()).then(|| Ok(Frame::data(ours.take(CHUNK_BYTES_MAX)))))
     }
 
     fn is_end_stream(&self) -> bool {
-        self.has_ended()
+        self.content.as_ref().is_some_and(|content| content.has_ended())
     }
 
     fn size_hint(&self) -> SizeHint {
-        self.length().map_or_else(SizeHint::new, |length| SizeHint::with_exact(length as u64))
+        let length = self.content.as_ref().and_then(|content| content.length());
+        length.map_or_else(SizeHint::new, |length| SizeHint::with_exact(length as u64))
     }
 }

@@ -38,7 +38,8 @@ pub(crate) fn prepare(listener: &TcpListener) -> io::Result<()> {
     SockRef::from(listener).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)
 }
 
-/// Returns when the connection has ended. The futures are boxed, or each would be as large as the largest.
+/// Returns when the connection has ended. Plain HTTP/1.1 is not boxed, so that a token's state is in
+/// the task's own memory, which the scheduler prefetches.
 pub(crate) async fn serve(
     stream: TcpStream,
     tls: Option<Tls>,
@@ -46,26 +47,28 @@ pub(crate) async fn serve(
     connection: Arc<Connection>,
 ) -> Option<()> {
     let socket = Socket::new(stream);
-    let Some(tls) = tls else {
-        let is_http2 = opening(&connection, socket.speaks_http2()).await?.ok()?;
-        return speak(is_http2, socket.clone(), socket, api, connection).await;
-    };
-    let (stream, is_http2) =
-        Box::pin(opening(&connection, tls.accept(socket.clone(), &connection))).await??;
-    speak(is_http2, stream, socket, api, connection).await
+    if let Some(tls) = tls {
+        return Box::pin(serve_encrypted(socket, tls, api, connection)).await;
+    }
+    if opening(&connection, socket.speaks_http2()).await?.ok()? {
+        Box::pin(http2::serve(socket.clone(), socket, api, connection)).await
+    } else {
+        http1::serve(socket.clone(), socket, true, api, connection).await
+    }
 }
 
-async fn speak(
-    is_http2: bool,
-    io: impl Io,
+async fn serve_encrypted(
     socket: Socket,
+    tls: Tls,
     api: Arc<Api>,
     connection: Arc<Connection>,
 ) -> Option<()> {
+    let (stream, is_http2) =
+        opening(&connection, tls.accept(socket.clone(), &connection)).await??;
     if is_http2 {
-        Box::pin(http2::serve(io, api, connection)).await
+        http2::serve(stream, socket, api, connection).await
     } else {
-        Box::pin(http1::serve(io, socket, api, connection)).await
+        http1::serve(stream, socket, false, api, connection).await
     }
 }
 

@@ -3,9 +3,10 @@
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
-use rustix::net::{RecvFlags, Shutdown, recv, shutdown};
+use rustix::net::{RecvFlags, SendFlags, Shutdown, recv, send, shutdown};
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
@@ -13,11 +14,39 @@ use crate::scheduler::is_turn_over;
 
 /// It is shared so that it can be watched while hyper has it. It reads nothing once the turn is over.
 #[derive(Clone)]
-pub(super) struct Socket(Arc<TcpStream>);
+pub(super) struct Socket(Arc<Shared>);
+
+struct Shared {
+    stream: TcpStream,
+    is_blocked: AtomicBool,
+}
 
 impl Socket {
     pub(super) fn new(stream: TcpStream) -> Self {
-        Self(Arc::new(stream))
+        Self(Arc::new(Shared { stream, is_blocked: AtomicBool::new(false) }))
+    }
+
+    /// Whether the last write had to wait. If not, everything that was written has gone.
+    pub(super) fn is_blocked(&self) -> bool {
+        self.0.is_blocked.load(Relaxed)
+    }
+
+    pub(super) fn poll_send(
+        &self,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        let Shared { stream, is_blocked } = &*self.0;
+        let send = || send(stream, bytes, SendFlags::NOSIGNAL).map_err(io::Error::from);
+        // There is nearly always room, and asking tokio would be a cache miss.
+        let mut sent = send();
+        while sent.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock) {
+            is_blocked.store(true, Relaxed);
+            ready!(stream.poll_write_ready(context))?;
+            sent = stream.try_io(Interest::WRITABLE, send);
+        }
+        is_blocked.store(false, Relaxed);
+        Poll::Ready(sent)
     }
 
     /// HTTP/2 opens with a method that HTTP/1.1 reserves for the purpose.
@@ -25,7 +54,7 @@ impl Socket {
         const PREFACE: &[u8; 4] = b"PRI ";
         let peek = || {
             let mut start = [0; PREFACE.len()];
-            let (length, _) = recv(&*self.0, &mut start, RecvFlags::PEEK)?;
+            let (length, _) = recv(&self.0.stream, &mut start, RecvFlags::PEEK)?;
             if length < PREFACE.len() && PREFACE.starts_with(&start[..length]) {
                 // Too few bytes to tell. This clears the socket's readiness until more arrive.
                 return Err(io::ErrorKind::WouldBlock.into());
@@ -33,8 +62,8 @@ impl Socket {
             Ok(start == *PREFACE)
         };
         loop {
-            let has_hung_up = self.0.ready(Interest::READABLE).await?.is_read_closed();
-            match self.0.try_io(Interest::READABLE, peek) {
+            let has_hung_up = self.0.stream.ready(Interest::READABLE).await?.is_read_closed();
+            match self.0.stream.try_io(Interest::READABLE, peek) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock && !has_hung_up => {}
                 result => return result,
             }
@@ -44,7 +73,7 @@ impl Socket {
     /// Waits for the client to close its end, even behind bytes that have not been read.
     pub(super) async fn hung_up(&self) -> io::Error {
         // Tokio wakes this interest on `EPOLLRDHUP`, and the socket is not registered for urgent data.
-        let closed = self.0.ready(Interest::PRIORITY).await;
+        let closed = self.0.stream.ready(Interest::PRIORITY).await;
         closed.err().unwrap_or_else(|| io::ErrorKind::UnexpectedEof.into())
     }
 }
@@ -65,9 +94,9 @@ impl AsyncRead for Socket {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         loop {
-            ready!(self.0.poll_read_ready(context))?;
+            ready!(self.0.stream.poll_read_ready(context))?;
             ready!(poll_turn(context));
-            match self.0.try_read_buf(buffer) {
+            match self.0.stream.try_read_buf(buffer) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 result => return Poll::Ready(result.map(drop)),
             }
@@ -82,13 +111,7 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        loop {
-            ready!(self.0.poll_write_ready(context))?;
-            match self.0.try_write(bytes) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                result => return Poll::Ready(result),
-            }
-        }
+        self.poll_send(context, bytes)
     }
 
     fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -96,6 +119,6 @@ impl AsyncWrite for Socket {
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Poll::Ready(Ok(shutdown(&*self.0, Shutdown::Write)?))
+        Poll::Ready(Ok(shutdown(&self.0.stream, Shutdown::Write)?))
     }
 }

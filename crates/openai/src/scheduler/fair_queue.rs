@@ -80,6 +80,12 @@ impl<T> FairQueue<T> {
         Some((payer, task))
     }
 
+    /// Tasks of this payer that will soon run.
+    pub(super) fn upcoming(&self, payer: Payer) -> impl Iterator<Item = &T> {
+        let account = self.accounts.get(&payer);
+        account.into_iter().flat_map(|it| &it.lists[it.last_list]).map(|(_, task)| task)
+    }
+
     /// If it returns a time, call [`FairQueue::resume_strangers`] after that long.
     pub(super) fn charge(
         &mut self,

@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
+use baton_runtime::prefetch;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
@@ -177,6 +178,10 @@ impl Scheduler {
     /// Runs the next task, and returns the time.
     fn take_turn(self: &Arc<Self>, state: &mut MutexGuard<'_, State>, began: Duration) -> Duration {
         let Some((payer, task)) = state.queue.pop(began) else { return began };
+        let mut upcoming = state.queue.upcoming(payer);
+        upcoming.next().inspect(|next| next.prefetch_future());
+        upcoming.next().inspect(|after_next| prefetch::<Task>(after_next));
+        drop(upcoming);
         let turn = if payer == Payer::Newcomers { NEWCOMERS_TURN } else { TURN };
         TURN_ENDS_AT.set(Some(self.started + began + turn));
         let now = MutexGuard::unlocked(state, || task.run());

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::task::{Context, Wake, Waker};
 use std::time::Duration;
 
+use baton_runtime::prefetch;
 use parking_lot::Mutex;
 
 use super::Scheduler;
@@ -16,7 +17,7 @@ const QUIET_AFTER: Duration = Duration::from_millis(10);
 /// Enough for a TLS handshake and a request's head.
 const NEWCOMERS_TURNS_MAX: u32 = 16;
 
-type BoxFuture = Pin<Box<dyn Future<Output = ()> + Send>>;
+type BoxFuture = Pin<Box<dyn Future<Output = Option<()>> + Send>>;
 
 pub(crate) struct Task {
     scheduler: Arc<Scheduler>,
@@ -46,8 +47,11 @@ impl Task {
         Arc::new(Self { scheduler, status: Mutex::new(status), future: Mutex::new(None) })
     }
 
-    pub(crate) fn start(self: &Arc<Self>, future: impl Future + Send + 'static) {
-        *self.future.lock() = Some(Box::pin(async move { drop(future.await) }));
+    pub(crate) fn start(
+        self: &Arc<Self>,
+        future: impl Future<Output = Option<()>> + Send + 'static,
+    ) {
+        *self.future.lock() = Some(Box::pin(future));
         if self.status.lock().state == State::Ended {
             return self.abort();
         }
@@ -55,7 +59,7 @@ impl Task {
     }
 
     /// Starts another task, with the same payer.
-    pub(crate) fn spawn(&self, future: impl Future + Send + 'static) {
+    pub(crate) fn spawn(&self, future: impl Future<Output = Option<()>> + Send + 'static) {
         Self::new(self.scheduler.clone(), self.payer()).start(future);
     }
 
@@ -76,6 +80,12 @@ impl Task {
         let state = std::mem::replace(&mut self.status.lock().state, State::Ended);
         if !matches!(state, State::Running { .. }) {
             *self.future.lock() = None;
+        }
+    }
+
+    pub(super) fn prefetch_future(&self) {
+        if let Some(Some(future)) = self.future.try_lock().as_deref() {
+            prefetch(&**future);
         }
     }
 

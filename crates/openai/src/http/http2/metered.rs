@@ -2,8 +2,6 @@
 
 use std::io;
 use std::pin::Pin;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, BufReader, ReadBuf};
@@ -16,22 +14,14 @@ const BUFFER_BYTES: usize = 8 << 10;
 /// h2 handles every frame that it has been given, and 15 bytes of SETTINGS make it visit every stream.
 const READ_BYTES_MAX: usize = 512;
 
-/// Feeds h2 a little at a time, so that its turn can end, and notes whether the client is reading.
+/// Feeds h2 a little at a time, so that its turn can end.
 pub(super) struct Metered<T> {
     io: BufReader<T>,
-    is_blocked: Arc<AtomicBool>,
 }
 
 impl<T: Io> Metered<T> {
-    /// The flag says whether the last write had to wait.
-    pub(super) fn new(io: T) -> (Self, Arc<AtomicBool>) {
-        let (io, is_blocked) = (BufReader::with_capacity(BUFFER_BYTES, io), Arc::default());
-        (Self { io, is_blocked: Arc::clone(&is_blocked) }, is_blocked)
-    }
-
-    fn note<R>(&self, written: Poll<R>) -> Poll<R> {
-        self.is_blocked.store(written.is_pending(), Relaxed);
-        written
+    pub(super) fn new(io: T) -> Self {
+        Self { io: BufReader::with_capacity(BUFFER_BYTES, io) }
     }
 }
 
@@ -58,13 +48,11 @@ impl<T: Io> AsyncWrite for Metered<T> {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        let written = Pin::new(&mut self.io).poll_write(context, bytes);
-        self.note(written)
+        Pin::new(&mut self.io).poll_write(context, bytes)
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let flushed = Pin::new(&mut self.io).poll_flush(context);
-        self.note(flushed)
+        Pin::new(&mut self.io).poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {

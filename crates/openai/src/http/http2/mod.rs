@@ -8,7 +8,6 @@ mod stream_set;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
 use h2::server::{self, Builder, SendResponse};
@@ -20,6 +19,7 @@ use tokio::time::{Instant, Sleep, sleep};
 use self::metered::Metered;
 use self::stream::Data;
 use self::stream_set::StreamSet;
+use super::socket::Socket;
 use super::{CLIENT_SILENCE_MAX, Io, opening};
 use crate::Payer;
 use crate::door::{Connection, Lease};
@@ -62,15 +62,19 @@ struct Session<T> {
     spare_streams: Arc<Semaphore>,
     /// h2 queues whatever it is given, so every frame first takes its bytes from this.
     send_queue: Arc<Semaphore>,
-    is_blocked: Arc<AtomicBool>,
+    socket: Socket,
     unsent: Vec<Deposit>,
     unsent_refusals: usize,
     is_closing: bool,
 }
 
-pub(super) async fn serve(io: impl Io, api: Arc<Api>, connection: Arc<Connection>) -> Option<()> {
+pub(super) async fn serve(
+    io: impl Io,
+    socket: Socket,
+    api: Arc<Api>,
+    connection: Arc<Connection>,
+) -> Option<()> {
     connection.grow(CONNECTION_BYTES).then_some(())?;
-    let (io, is_blocked) = Metered::new(io);
     let handshake = Builder::new()
         .max_concurrent_streams(STREAMS_MAX)
         .max_pending_accept_reset_streams(1024)
@@ -78,7 +82,7 @@ pub(super) async fn serve(io: impl Io, api: Arc<Api>, connection: Arc<Connection
         .max_header_list_size(16 << 10)
         .initial_window_size(1 << 20)
         .initial_connection_window_size(16 << 20)
-        .handshake(io);
+        .handshake(Metered::new(io));
     let mut session = Session {
         h2: Box::pin(opening(&connection, handshake)).await?.ok()?,
         api,
@@ -87,7 +91,7 @@ pub(super) async fn serve(io: impl Io, api: Arc<Api>, connection: Arc<Connection
         slots: 0,
         spare_streams: Arc::new(Semaphore::new(SPARE_STREAMS)),
         send_queue: Arc::new(Semaphore::new(SEND_QUEUE_BYTES_MIN)),
-        is_blocked,
+        socket,
         unsent: Vec::new(),
         unsent_refusals: 0,
         is_closing: false,
@@ -121,7 +125,7 @@ impl<T: Io> Session<T> {
                 let Some(Ok((request, reply))) = accepted else { return Poll::Ready(None) };
                 self.accept(request, reply);
             }
-            if !self.is_blocked.load(Relaxed) {
+            if !self.socket.is_blocked() {
                 self.unsent.clear();
                 self.unsent_refusals = 0;
             } else if self.unsent_refusals > UNSENT_REFUSALS_MAX {

@@ -17,9 +17,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use crate::body;
-use crate::content::Content;
 use crate::door::Connection;
 use crate::http::CLIENT_SILENCE_MAX;
+use crate::piece::Piece;
 use crate::routes::{Api, Call};
 
 /// A stream looks at its window again after this much at the latest.
@@ -37,63 +37,56 @@ const FRAME_OVERHEAD_BYTES: usize = 320;
 
 /// A frame's bytes, and its place in the connection's send queue.
 pub(super) struct Data {
-    bytes: Bytes,
+    piece: Piece,
     _place: OwnedSemaphorePermit,
 }
 
-/// `None` if the stream was reset.
-pub(super) async fn respond(
+/// `None` if the stream was reset. All that is not needed for each token is boxed, to keep it small.
+pub(super) fn respond(
     call: Call,
     body: RecvStream,
     mut reply: SendResponse<Data>,
     send_queue: Arc<Semaphore>,
     api: Arc<Api>,
     connection: Arc<Connection>,
-) -> Option<()> {
-    let (is_head, mut body) = (call.is_head, RequestBody(body));
-    // Boxed, so that a stream does not carry the state of its parsing for its whole life.
-    let (stream, content) = Box::pin(async {
+) -> impl Future<Output = Option<()>> {
+    let send_head = Box::pin(async move {
+        let (is_head, mut body) = (call.is_head, RequestBody(body));
         let response = tokio::select! {
             biased;
             response = api.respond(call, &mut body, &connection) => response,
             _ = poll_fn(|context| reply.poll_reset(context)) => return None,
         };
         let (head, content) = response.into_parts();
-        Some((reply.send_response(http::Response::from_parts(head, ()), is_head).ok()?, content))
-    })
-    .await?;
-    if !is_head {
-        send(stream, content, &send_queue).await?;
-    }
-    Box::pin(body::discard(body)).await;
-    Some(())
-}
-
-async fn send(
-    mut stream: SendStream<Data>,
-    mut content: Content,
-    send_queue: &Arc<Semaphore>,
-) -> Option<()> {
-    let mut room = 0;
-    while !content.has_ended() {
-        if room < ROOM_BYTES_MIN {
-            room = Box::pin(wait_for_room(&mut stream)).await?;
+        let stream = reply.send_response(http::Response::from_parts(head, ()), is_head).ok()?;
+        (!is_head).then_some((stream, content, body))
+    });
+    async move {
+        let (mut stream, mut content, body) = send_head.await?;
+        let mut room = 0;
+        while !content.has_ended() {
+            if room < ROOM_BYTES_MIN {
+                room = Box::pin(wait_for_room(&mut stream)).await?;
+            }
+            poll_fn(|context| match content.poll_ready(context) {
+                Poll::Ready(()) => Poll::Ready(Some(())),
+                Poll::Pending => stream.poll_reset(context).map(|_| None),
+            })
+            .await?;
+            let piece = content.take(room.min(FRAME_BYTES_MAX));
+            room -= piece.remaining();
+            let cost = (piece.remaining() + FRAME_OVERHEAD_BYTES) as u32;
+            let place = match send_queue.clone().try_acquire_many_owned(cost).ok() {
+                Some(place) => place,
+                None => Box::pin(wait_for_place(&mut stream, &send_queue, cost)).await?,
+            };
+            stream.send_data(Data { piece, _place: place }, content.has_ended()).ok()?;
         }
-        let bytes = poll_fn(|context| {
-            let piece = content.poll_piece(context, room.min(FRAME_BYTES_MAX));
-            let is_reset = piece.is_pending() && stream.poll_reset(context).is_ready();
-            if is_reset { Poll::Ready(None) } else { piece.map(Some) }
-        })
-        .await?;
-        room -= bytes.len();
-        let cost = (bytes.len() + FRAME_OVERHEAD_BYTES) as u32;
-        let place = match send_queue.clone().try_acquire_many_owned(cost) {
-            Ok(place) => place,
-            Err(_) => Box::pin(wait_for_place(&mut stream, send_queue, cost)).await?,
-        };
-        stream.send_data(Data { bytes, _place: place }, content.has_ended()).ok()?;
+        if !body.is_end_stream() {
+            Box::pin(body::discard(body)).await;
+        }
+        Some(())
     }
-    Some(())
 }
 
 /// How many bytes flow control would let go now, after everything that is queued.
@@ -132,15 +125,15 @@ async fn wait_for_place(
 
 impl Buf for Data {
     fn remaining(&self) -> usize {
-        self.bytes.len()
+        self.piece.remaining()
     }
 
     fn chunk(&self) -> &[u8] {
-        &self.bytes
+        self.piece.chunk()
     }
 
     fn advance(&mut self, count: usize) {
-        self.bytes.advance(count);
+        self.piece.advance(count);
     }
 }
 

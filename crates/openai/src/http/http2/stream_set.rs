@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::AcqRel};
 use std::task::{Context, Poll, Wake, Waker, ready};
 
+use baton_runtime::prefetch;
 use parking_lot::Mutex;
 
 use crate::http::socket::poll_turn;
@@ -18,6 +19,8 @@ const CONNECTION: usize = 0;
 
 /// The connection is polled at least this often, so that a cancel is read during a long batch.
 const POLLS_BETWEEN_WRITES_MAX: usize = 256;
+
+const PREFETCH_AHEAD: usize = 2;
 
 type BoxFuture = Pin<Box<dyn Future<Output = Option<()>> + Send>>;
 
@@ -87,8 +90,12 @@ impl<T> StreamSet<T> {
                     return Poll::Pending;
                 }
                 mem::swap(&mut self.batch, &mut woken.slots);
+                drop(woken);
+                self.batch.iter().for_each(|&index| prefetch(&self.slots[index]));
+                (0..PREFETCH_AHEAD).for_each(|place| self.prefetch(place));
             }
             ready!(poll_turn(context));
+            self.prefetch(PREFETCH_AHEAD);
             let index = self.batch.pop_front().expect("it was just filled");
             let Slot { bell, waker, stream } = &mut self.slots[index];
             bell.is_queued.swap(false, AcqRel);
@@ -105,6 +112,15 @@ impl<T> StreamSet<T> {
         }
         self.polls_since_write = 0;
         Poll::Ready(())
+    }
+
+    fn prefetch(&self, place: usize) {
+        if let Some(Slot { bell, stream: Some((future, _)), .. }) =
+            self.batch.get(place).map(|&index| &self.slots[index])
+        {
+            prefetch(&**bell);
+            prefetch(&**future);
+        }
     }
 
     fn add_slot(&mut self) -> usize {

@@ -1,0 +1,19 @@
+//! A stream is touched once in a decode step, and by then nothing of it is in the processor's cache.
+//! Asking for a batch's memory before using any of it lets the misses overlap.
+
+const LINE_BYTES: usize = 64;
+
+/// What is hot comes first in most things.
+const BYTES_MAX: usize = 16 * LINE_BYTES;
+
+/// Begins to load `value`, and does not wait for it.
+pub fn prefetch<T: ?Sized>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<u8>();
+    let end = start.addr() % LINE_BYTES + size_of_val(value).min(BYTES_MAX);
+    (0..end).step_by(LINE_BYTES).for_each(|offset| prefetch_line(start.wrapping_add(offset)));
+}
+
+/// Any address will do, even one that is not mapped.
+pub fn prefetch_line<T>(address: *const T) {
+    branches::prefetch_read_data::<T, 0>(address);
+}
