@@ -1,8 +1,8 @@
 //! Runs connections in short turns, fairly, on as few threads as will do.
 //!
 //! Tokio watches the sockets and timers, on the thread that also has the links to the workers. While
-//! connections take little time, they run there too, and a token wakes nobody. Past that they move
-//! to helper threads, and one more helper is woken whenever work has been waiting for a millisecond.
+//! everything fits on that thread, connections run there too, and a token wakes nobody. Past that
+//! they move to helper threads, and one more helper is woken whenever work has been waiting for a millisecond.
 //!
 //! Tokio's own scheduler is first come, first served, so a client could buy time with connections.
 
@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 
 use baton_runtime::prefetch;
 use parking_lot::{Mutex, MutexGuard};
-use tokio::runtime::Handle;
+use tokio::runtime::{Handle, RuntimeMetrics};
 use tokio::sync::Notify;
 use tokio::task::{coop, yield_now};
 
@@ -37,9 +37,11 @@ const CHARGE_MAX: Duration = Duration::from_millis(2);
 /// about 3% of this.
 const SLICE: Duration = Duration::from_millis(1);
 
-/// Connections that take more than this part of a thread leave the links' thread.
-const LIGHT_LOAD_MAX: f32 = 0.35;
-const LOAD_WINDOW: Duration = Duration::from_millis(100);
+/// The load is light while links and connections together take this part of one thread. Then only
+/// a burst that has waited this long is worth a helper, whose caches are cold.
+const LIGHT_LOAD_MAX: f32 = 0.8;
+const LIGHT_WAIT_MAX: Duration = Duration::from_millis(10);
+const LOAD_WINDOW: Duration = Duration::from_millis(200);
 
 thread_local! {
     static TURN_ENDS_AT: Cell<Option<Instant>> = const { Cell::new(None) };
@@ -54,6 +56,7 @@ pub(crate) struct Scheduler {
     state: Mutex<State>,
     started: Instant,
     has_helpers: bool,
+    runtime: RuntimeMetrics,
     /// Wakes the task that takes turns on the links' thread.
     home: Notify,
 }
@@ -68,7 +71,9 @@ struct State {
     /// Since the queue was last empty, or a helper was last woken.
     waiting_since: Duration,
     window_began: Duration,
-    busy_in_window: Duration,
+    /// All the time that helpers have worked.
+    helped: Duration,
+    busy_before_window: Duration,
     is_light: bool,
 }
 
@@ -82,13 +87,15 @@ impl Scheduler {
             asleep: Vec::new(),
             waiting_since: Duration::ZERO,
             window_began: Duration::ZERO,
-            busy_in_window: Duration::ZERO,
+            helped: Duration::ZERO,
+            busy_before_window: Duration::ZERO,
             is_light: true,
         };
         let scheduler = Arc::new(Self {
             state: Mutex::new(state),
             started: Instant::now(),
             has_helpers: threads.get() > 1,
+            runtime: Handle::current().metrics(),
             home: Notify::new(),
         });
         for _ in 1..threads.get() {
@@ -122,7 +129,8 @@ impl Scheduler {
 
     /// Wakes a thread if none is awake, or if those that are cannot keep up.
     fn wake_thread(&self, state: &mut State, now: Duration) {
-        if state.queue.is_empty() || (state.awake > 0 && now < state.waiting_since + SLICE) {
+        let patience = if state.is_light { LIGHT_WAIT_MAX } else { SLICE };
+        if state.queue.is_empty() || (state.awake > 0 && now < state.waiting_since + patience) {
             return;
         }
         state.waiting_since = now;
@@ -165,7 +173,9 @@ impl Scheduler {
         loop {
             let mut now = self.now();
             while !state.queue.is_empty() {
-                now = self.take_turn(&mut state, now);
+                let began = now;
+                now = self.take_turn(&mut state, began);
+                state.helped += now - began;
             }
             state.awake -= 1;
             state.asleep.push(me.clone());
@@ -190,12 +200,12 @@ impl Scheduler {
         if let Some(pause) = state.queue.charge(now, payer, cost) {
             tokio::spawn(self.clone().resume_strangers(pause));
         }
-        state.busy_in_window += cost;
         let window = now.saturating_sub(state.window_began);
         if window >= LOAD_WINDOW {
-            let load = state.busy_in_window.div_duration_f32(window);
+            let busy = state.helped + self.runtime.worker_total_busy_duration(0);
+            let load = (busy - state.busy_before_window).div_duration_f32(window);
             state.is_light = load <= LIGHT_LOAD_MAX || !self.has_helpers;
-            (state.window_began, state.busy_in_window) = (now, Duration::ZERO);
+            (state.window_began, state.busy_before_window) = (now, busy);
         }
         self.wake_thread(state, now);
         now
