@@ -14,6 +14,7 @@ use crate::{Cursor, Error, EventId, WorkerHint};
 pub struct ClientId(pub u64);
 
 /// A connection that carries many streams. Those that share a decode node also share their writes.
+/// Number them consecutively, so that they spread evenly.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ConnectionId(pub u64);
 

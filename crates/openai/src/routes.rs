@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use baton_gateway::shell::traces::Parent;
 use baton_gateway::shell::{self, GatewayShell, Subscription};
-use baton_gateway::{Chat, Code, ConnectionId, Error, EventId, Prompt};
+use baton_gateway::{Chat, Code, Error, EventId, Prompt};
 use baton_protocol::{BodyDigest, RequestKey, RequestName, Tenant};
 use baton_runtime::Driver;
 use http::header::{CACHE_CONTROL, CONTENT_TYPE};
@@ -192,7 +192,7 @@ impl Api {
             sampling: ask.sampling,
             resume_after: head.resume_after,
             timeout: time_left(),
-            connection: head.is_multiplexed.then_some(ConnectionId(connection.id)),
+            connection: head.is_multiplexed.then(|| connection.number()),
         };
         let is_behind = connection.task.is_behind();
         let subscription = Subscription::open(&self.gateway, id, head.parent, chat, is_behind);

@@ -6,7 +6,7 @@ const LINE_BYTES: usize = 64;
 /// What is hot comes first in most things.
 const BYTES_MAX: usize = 16 * LINE_BYTES;
 
-/// Begins to load `value`, and does not wait for it.
+/// Begins to load `value` for writing, and does not wait for it.
 pub fn prefetch<T: ?Sized>(value: &T) {
     let start = std::ptr::from_ref(value).cast::<u8>();
     let end = start.addr() % LINE_BYTES + size_of_val(value).min(BYTES_MAX);
@@ -15,5 +15,5 @@ pub fn prefetch<T: ?Sized>(value: &T) {
 
 /// Any address will do, even one that is not mapped.
 pub fn prefetch_line<T>(address: *const T) {
-    branches::prefetch_read_data::<T, 0>(address);
+    branches::prefetch_write_data::<T, 0>(address);
 }

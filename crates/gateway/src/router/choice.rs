@@ -9,7 +9,6 @@ use smallvec::SmallVec;
 
 use super::affinity::Affinity;
 use super::worker::{Penalty, Worker};
-use crate::hash::mix;
 use crate::links::{Link, Links};
 use crate::{ConnectionId, LinkId};
 
@@ -134,17 +133,20 @@ impl<'a> Choice<'a> {
             let fitness = (self.penalty(decode), load.free_tokens < self.demand.tokens as u64);
             (fitness, load.step_time, load.streams)
         };
-        let willing = decodes.map(|(decode, _)| decode).filter(|decode| self.is_willing(decode));
-        let willing: SmallVec<[_; 64]> = willing.map(|decode| (cost(decode), decode)).collect();
-        let &((fitness, step, _), lightest) = willing.iter().min_by_key(|(cost, _)| *cost)?;
+        let decodes: SmallVec<[_; 64]> = decodes.map(|(decode, _)| decode).collect();
+        let is_willing = |decode: &&Link<Worker>| self.is_willing(decode);
+        let lightest = decodes.iter().copied().filter(is_willing).min_by_key(|it| cost(it))?;
+        let (fitness, step, _) = cost(lightest);
         // Where steps take no time, they say nothing of the load.
         let Some(connection) = self.demand.connection.filter(|_| step >= CONNECTION_WORTH) else {
             return Some(lightest);
         };
-        let nearly_as_light = willing.iter().filter(|((its_fitness, its_step, _), _)| {
-            *its_fitness == fitness && *its_step <= step + CONNECTION_WORTH
-        });
-        nearly_as_light.map(|&(_, it)| it).max_by_key(|decode| mix(connection.0 ^ decode.id.node.0))
+        // Connections are dealt round a ring, and overflow to the next node. So each has few nodes.
+        let (before, after) = decodes.split_at((connection.0 % decodes.len() as u64) as usize);
+        after.iter().chain(before).copied().filter(is_willing).find(|decode| {
+            let (its_fitness, its_step, _) = cost(decode);
+            its_fitness == fitness && its_step <= step + CONNECTION_WORTH
+        })
     }
 
     fn candidate(&self, node: NodeId, takes_corrupting: bool) -> Option<Candidate<'a>> {

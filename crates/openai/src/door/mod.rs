@@ -11,11 +11,11 @@
 mod connections;
 mod shares;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::task::Wake;
 
-use baton_gateway::Error;
+use baton_gateway::{ConnectionId, Error};
 use baton_runtime::Metrics;
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
@@ -39,12 +39,14 @@ pub(crate) struct Door {
     /// Enough that memory runs out before files do.
     new_connection_bytes: usize,
     evicted: AtomicU64,
+    numbered: AtomicU64,
     is_closing: AtomicBool,
 }
 
 /// A connection's place, until it is dropped.
 pub(crate) struct Connection {
-    pub(crate) id: u64,
+    id: u64,
+    number: OnceLock<ConnectionId>,
     pub(crate) task: Arc<Task>,
     door: Arc<Door>,
 }
@@ -61,6 +63,8 @@ impl Door {
             connections: Mutex::new(Connections::new(CONNECTION_BYTES_MAX)),
             new_connection_bytes: file_bytes.max(CONNECTION_BYTES_MIN),
             evicted: AtomicU64::new(0),
+            // Gateways must not all start at the same decode node.
+            numbered: AtomicU64::new(rand::random::<u32>().into()),
             is_closing: AtomicBool::new(false),
         })
     }
@@ -69,7 +73,7 @@ impl Door {
     pub(crate) fn enter(self: &Arc<Self>, task: Arc<Task>) -> Arc<Connection> {
         let id = self.connections.lock().add(task.clone(), self.new_connection_bytes);
         self.make_room();
-        Arc::new(Connection { id, task, door: self.clone() })
+        Arc::new(Connection { id, number: OnceLock::new(), task, door: self.clone() })
     }
 
     /// Has every connection finish its responses and close.
@@ -120,6 +124,11 @@ impl Connection {
     pub(crate) fn serve(self: &Arc<Self>) -> Result<Serving, Error> {
         let may = self.door.connections.lock().begin_answer(self.id);
         may.then(|| Serving(self.clone())).ok_or(Error::BUSY)
+    }
+
+    /// Only those that ask get a number, so that the numbers are consecutive.
+    pub(crate) fn number(&self) -> ConnectionId {
+        *self.number.get_or_init(|| ConnectionId(self.door.numbered.fetch_add(1, Relaxed)))
     }
 
     pub(crate) fn budget(&self) -> &Budget {

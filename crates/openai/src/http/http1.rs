@@ -7,7 +7,8 @@
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io::{self, Write};
-use std::pin::Pin;
+use std::mem;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
@@ -29,6 +30,7 @@ use crate::routes::Api;
 /// For a request's head, and for what hyper holds for a slow reader.
 const BUFFER_BYTES_MAX: usize = 16 << 10;
 const CHUNK_BYTES_MAX: usize = 4 << 10;
+const CHUNKS_BETWEEN_LOOKS: u32 = 4;
 
 /// Where a body leaves its content while it waits for a token.
 type Lent = Arc<Mutex<Option<Box<Content>>>>;
@@ -84,26 +86,37 @@ pub(super) async fn serve(
             content.map_or(Poll::Pending, |content| Poll::Ready(Some(*content)))
         })
         .await?;
-        tokio::select! {
-            biased;
-            written = write_chunks(&socket, &mut content) => written.ok()?,
-            _ = socket.hung_up() => return None,
-        }
+        write_chunks(&socket, &mut content).await.ok()?;
         *lent.lock() = Some(Box::new(content));
     }
 }
 
 /// Returns when only the ending is left.
 async fn write_chunks(socket: &Socket, content: &mut Content) -> io::Result<()> {
+    let (mut hung_up, mut chunks, mut has_written) = (pin!(socket.hung_up()), 0_u32, false);
     loop {
-        poll_fn(|context| content.poll_ready(context)).await;
+        poll_fn(|context| {
+            if content.poll_ready(context).is_ready() {
+                return Poll::Ready(Ok(()));
+            }
+            // Looking is a cache miss. A wake-up that brought a token was seldom also a hang-up.
+            let should_look = !mem::take(&mut has_written) || chunks % CHUNKS_BETWEEN_LOOKS == 0;
+            if should_look { hung_up.as_mut().poll(context).map(Err) } else { Poll::Pending }
+        })
+        .await?;
         if content.length().is_some() {
             return Ok(());
         }
         let mut chunk = as_chunk(&content.take(CHUNK_BYTES_MAX));
         while chunk.has_remaining() {
-            chunk.advance(poll_fn(|context| socket.poll_send(context, chunk.chunk())).await?);
+            let send = poll_fn(|context| match socket.poll_send(context, chunk.chunk()) {
+                Poll::Pending => hung_up.as_mut().poll(context).map(Err),
+                sent => sent,
+            });
+            let sent = send.await?;
+            chunk.advance(sent);
         }
+        (chunks, has_written) = (chunks + 1, true);
         poll_fn(|context| poll_turn(context)).await;
     }
 }

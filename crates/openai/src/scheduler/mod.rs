@@ -2,7 +2,7 @@
 //!
 //! Tokio watches the sockets and timers, on the thread that also has the links to the workers. While
 //! everything fits on that thread, connections run there too, and a token wakes nobody. Past that
-//! they move to helper threads, and one more helper is woken whenever work has been waiting for a millisecond.
+//! they move to helper threads, and one more helper is woken whenever work has been waiting for a few milliseconds.
 //!
 //! Tokio's own scheduler is first come, first served, so a client could buy time with connections.
 
@@ -33,14 +33,15 @@ const NEWCOMERS_TURN: Duration = Duration::from_micros(100);
 /// A longer turn was probably preempted, which is not its payer's doing.
 const CHARGE_MAX: Duration = Duration::from_millis(2);
 
-/// How long the links wait for connections, and connections for one more helper. A wake-up costs
-/// about 3% of this.
+/// How long the links wait for connections.
 const SLICE: Duration = Duration::from_millis(1);
 
-/// The load is light while links and connections together take this part of one thread. Then only
-/// a burst that has waited this long is worth a helper, whose caches are cold.
+/// How long connections wait before one more helper is woken. One decode step's writes take less, and
+/// are cheaper on one core.
+const WAIT_MAX: Duration = Duration::from_millis(5);
+
+/// The load is light while links and connections together take this part of one thread.
 const LIGHT_LOAD_MAX: f32 = 0.8;
-const LIGHT_WAIT_MAX: Duration = Duration::from_millis(10);
 const LOAD_WINDOW: Duration = Duration::from_millis(200);
 
 thread_local! {
@@ -129,8 +130,7 @@ impl Scheduler {
 
     /// Wakes a thread if none is awake, or if those that are cannot keep up.
     fn wake_thread(&self, state: &mut State, now: Duration) {
-        let patience = if state.is_light { LIGHT_WAIT_MAX } else { SLICE };
-        if state.queue.is_empty() || (state.awake > 0 && now < state.waiting_since + patience) {
+        if state.queue.is_empty() || (state.awake > 0 && now < state.waiting_since + WAIT_MAX) {
             return;
         }
         state.waiting_since = now;
