@@ -4,6 +4,7 @@
 
 use std::cell::RefCell;
 
+use baton_runtime::prefetch;
 use bytes::Buf;
 
 /// Room for an event with one ordinary token. Only buffers of this size are kept.
@@ -22,7 +23,13 @@ pub(crate) struct Piece {
 
 impl Piece {
     pub(crate) fn write(write: impl FnOnce(&mut Vec<u8>)) -> Self {
-        let kept = BUFFERS.with_borrow_mut(Vec::pop);
+        let kept = BUFFERS.with_borrow_mut(|kept| {
+            let buffer = kept.pop();
+            if let Some(next) = kept.last_mut() {
+                prefetch(next.spare_capacity_mut());
+            }
+            buffer
+        });
         let mut bytes = kept.unwrap_or_else(|| Vec::with_capacity(BUFFER_BYTES));
         write(&mut bytes);
         bytes.into()

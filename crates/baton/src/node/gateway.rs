@@ -38,8 +38,10 @@ pub fn gateway(args: GatewayArgs) -> Result<()> {
             tokio::spawn(otlp::export(collector, name, model, queue));
             tracer
         });
-        let driver = shell::start(node.me.clone(), baton_model::NAME, node.secret.clone(), tracer)?;
-        let model = Model::new(&args.served_model_name, Arc::new(FakeTokenizer));
+        let (me, secret, tokenizer) =
+            (node.me.clone(), node.secret.clone(), Arc::new(FakeTokenizer));
+        let driver = shell::start(me, baton_model::NAME, tokenizer.clone(), secret, tracer)?;
+        let model = Model::new(&args.served_model_name, tokenizer);
         let threads =
             args.threads.unwrap_or(thread::available_parallelism()?.min(THREADS_BY_DEFAULT_MAX));
         let server = Server::start(http, tls, keys, model, driver.clone(), threads)?;

@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_cluster::{Callee, Callers};
-use baton_protocol::{Call, CallerId, Member, Reply, RequestKey, Tenant};
+use baton_protocol::{Call, CallerId, Member, Reply, RequestKey, Tenant, Tokenizer};
 use baton_runtime::{
-    Driver, Link, Metrics, Pump, Purpose, Secret, Shell, admin::Admin, net, prefetch,
+    Driver, Link, Metrics, Pump, Purpose, Secret, Shell, admin::Admin, net, prefetch, prefetch_line,
 };
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -30,6 +30,7 @@ const PLACE_BITS: u32 = 20;
 pub struct GatewayShell {
     pub gateway: Gateway,
     secret: Secret,
+    tokenizer: Arc<dyn Tokenizer>,
     links: FxHashMap<LinkId, Link>,
     callers: Callers,
     mailboxes: Slab<(ClientId, Arc<Mutex<Mailbox>>)>,
@@ -43,6 +44,7 @@ pub struct GatewayShell {
 pub fn start(
     me: Member,
     model: &str,
+    tokenizer: Arc<dyn Tokenizer>,
     secret: Secret,
     tracer: Option<Tracer>,
 ) -> io::Result<Driver<GatewayShell>> {
@@ -51,6 +53,7 @@ pub fn start(
     Driver::start(GatewayShell {
         gateway,
         secret,
+        tokenizer,
         links: FxHashMap::default(),
         callers: Callers::default(),
         mailboxes: Slab::new(),
@@ -98,6 +101,22 @@ impl GatewayShell {
         self.mailboxes.remove(place_of(client));
     }
 
+    /// Each loop's cache misses overlap, and the next loop follows the pointers that it has loaded.
+    fn prefetch_updates(&self) {
+        let updates = self.gateway.updates.iter();
+        let mailboxes =
+            updates.clone().filter_map(|&(client, _)| self.mailboxes.get(place_of(client)));
+        mailboxes.clone().for_each(|(_, mailbox)| prefetch(&**mailbox));
+        mailboxes.for_each(|(_, mailbox)| mailbox.lock().prefetch_reader());
+        for (_, update) in updates {
+            if let Update::Tokens(tokens) = update
+                && let Some(entry) = tokens.first().and_then(|&it| self.tokenizer.entry_of(it))
+            {
+                prefetch_line(entry);
+            }
+        }
+    }
+
     fn next_client(&mut self, place: usize) -> ClientId {
         assert!(place < 1 << PLACE_BITS, "the door lets in fewer clients than that");
         self.clients += 1;
@@ -118,10 +137,7 @@ impl Shell for GatewayShell {
         for (client, event) in self.gateway.telemetry.span_events.drain(..) {
             self.request_log.note(client, event);
         }
-        let mailboxes =
-            self.gateway.updates.iter().filter_map(|it| self.mailboxes.get(place_of(it.0)));
-        mailboxes.clone().for_each(|(_, mailbox)| prefetch(&**mailbox));
-        mailboxes.for_each(|(_, mailbox)| mailbox.lock().prefetch_reader());
+        self.prefetch_updates();
         // Updates go first, so that a stream ends before its cancel is acknowledged.
         for (client, update) in self.gateway.poll_updates() {
             if matches!(update, Update::Finished(_) | Update::Failed(_)) {

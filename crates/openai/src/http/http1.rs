@@ -96,6 +96,7 @@ async fn write_chunks(socket: &Socket, content: &mut Content) -> io::Result<()> 
     let (mut hung_up, mut chunks, mut has_written) = (pin!(socket.hung_up()), 0_u32, false);
     loop {
         poll_fn(|context| {
+            socket.prefetch();
             if content.poll_ready(context).is_ready() {
                 return Poll::Ready(Ok(()));
             }

@@ -26,6 +26,10 @@ impl Socket {
         Self(Arc::new(Shared { stream, is_blocked: AtomicBool::new(false) }))
     }
 
+    pub(super) fn prefetch(&self) {
+        baton_runtime::prefetch(&*self.0);
+    }
+
     /// Whether the last write had to wait. If not, everything that was written has gone.
     pub(super) fn is_blocked(&self) -> bool {
         self.0.is_blocked.load(Relaxed)
