@@ -15,8 +15,10 @@ use crate::{ConnectionId, LinkId};
 /// A prompt leaves the node with its cache only if that is this much further behind than the next.
 const CACHE_WORTH: Duration = Duration::from_millis(250);
 
-/// A connection keeps to its favourite decode node while that one's step is at most this much longer.
+/// A connection keeps to its favourite decode node while that one's step is at most this much longer
+/// than the shortest. It may be a quarter longer, as long as that is far from the objective of 50 ms.
 const CONNECTION_WORTH: Duration = Duration::from_millis(2);
+const EASY_STEP_MAX: Duration = Duration::from_millis(38);
 
 /// If this many prefill nodes cannot take a request, the fleet is busy.
 const CANDIDATES_MAX: usize = 12;
@@ -141,11 +143,12 @@ impl<'a> Choice<'a> {
         let Some(connection) = self.demand.connection.filter(|_| step >= CONNECTION_WORTH) else {
             return Some(lightest);
         };
+        let step_max = (step + step / 4).min(EASY_STEP_MAX).max(step + CONNECTION_WORTH);
         // Connections are dealt round a ring, and overflow to the next node. So each has few nodes.
         let (before, after) = decodes.split_at((connection.0 % decodes.len() as u64) as usize);
         after.iter().chain(before).copied().filter(is_willing).find(|decode| {
             let (its_fitness, its_step, _) = cost(decode);
-            its_fitness == fitness && its_step <= step + CONNECTION_WORTH
+            its_fitness == fitness && its_step <= step_max
         })
     }
 
