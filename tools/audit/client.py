@@ -48,6 +48,7 @@ class Call:
     skipped: int = 0
     expect: str = None  # An error that this call sets out to provoke.
     stall_s: float = 0
+    accept: str = "text/event-stream"  # Anything else asks for event ids in the JSON.
     sent: float = None
     first: float = None
     ended: float = None
@@ -55,6 +56,7 @@ class Call:
     headers: dict = None
     text: str = ""
     marks: list = dataclasses.field(default_factory=list)  # (event id, characters so far, time)
+    name: str = None  # The JSON's `id`.
     finish: str = None
     usage: dict = None
     ending: str = None  # "done", an error's code, "closed" (by us), "broken" or "hung"
@@ -81,7 +83,11 @@ class Call:
             if fields.get("event") != "error" or self.finish:
                 self.oddities.append("an error with no `event: error`, or after a finish_reason")
             return
-        self.usage = data.get("usage") or self.usage
+        self.usage, self.name = data.get("usage") or self.usage, data["id"]
+        if self.accept != "text/event-stream":
+            if "id" in fields:
+                self.oddities.append("an `id:` line that was not asked for")
+            fields = {"id": data["event_id"]} if "event_id" in data else {}
         for choice in data["choices"]:
             if content := choice["delta"].get("content"):
                 if self.finish or "id" not in fields:
@@ -127,7 +133,7 @@ class Call:
             "x-request-timeout-ms": self.timeout_ms,
             "last-event-id": self.resume,
         }
-        return {"content-type": "application/json", "accept": "text/event-stream", **{k: str(v) for k, v in headers.items() if v}}
+        return {"content-type": "application/json", "accept": self.accept, **{k: str(v) for k, v in headers.items() if v}}
 
 
 class Record:

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import mmap
 import os
 import signal
 
@@ -37,11 +38,11 @@ class Remote:
 
 
 class Fleet:
-    def __init__(self, binary, directory, record):
-        self.binary, self.directory, self.record, self.process = binary, directory, record, None
+    def __init__(self, binary, directory, record, flags):
+        self.binary, self.directory, self.record, self.flags, self.process = binary, directory, record, flags, None
 
     async def up(self, flags):
-        flags = flags.split()
+        flags = f"{self.flags} {flags}".split()
         self.size = int(flags[flags.index("--pages") + 1]) if "--pages" in flags else 250_000
         (self.directory / "fleet.json").unlink(missing_ok=True)
         with open(self.directory / "fleet.log", "w") as log:
@@ -53,10 +54,17 @@ class Fleet:
                 assert self.process.returncode is None, (self.directory / "fleet.log").read_text()
                 await asyncio.sleep(0.05)
         self.urls = [node["url"] for node in self.nodes("gateway")]
-        self.admins = [node["admin"] for node in self.nodes("decode")]
+        self.admins = [node["admin"] for node in self.nodes("worker")]
 
     def nodes(self, role=None):
-        return [n for n in json.loads((self.directory / "fleet.json").read_text())["nodes"] if role in (None, n["role"])]
+        roles = {None: ("gateway", "prefill", "decode"), "worker": ("prefill", "decode")}.get(role, [role])
+        return [n for n in json.loads((self.directory / "fleet.json").read_text())["nodes"] if n["role"] in roles]
+
+    def pool(self, node):
+        """The pages that a worker shares with its NIC."""
+        paths = [f"/proc/{node['pid']}/fd/{fd}" for fd in os.listdir(f"/proc/{node['pid']}/fd")]
+        with open(next(path for path in paths if os.path.islink(path) and "memfd:baton-pool" in os.readlink(path)), "r+b") as file:
+            return mmap.mmap(file.fileno(), 0)
 
     def pids(self):
         return [node[key] for node in self.nodes() for key in ("pid", "nic_pid") if node.get(key)]
@@ -108,3 +116,18 @@ class Fleet:
             back = self.nodes(role)[index]
             fault["restarted"] = back.get(key) != pid and all(back.get(k) == node.get(k) for k in ("url", "admin"))
         fault["end"] = now()
+
+    async def limp(self, role, index, seconds):
+        """Stops a process for 80 ms of every 100: never for long enough to be given up."""
+        role, key = ("decode", "nic_pid") if role == "nic" else (role, "pid")
+        node, end = self.nodes(role)[index], now() + seconds
+        # A gateway that is stopped is not running, so P2 does not bind it.
+        self.record.faults.append({"kind": "freeze", "node": node["name"], "url": node.get("url"), "start": now(), "end": end + 0.1})
+        while now() < end and alive(node[key]):
+            os.kill(node[key], signal.SIGSTOP)
+            try:
+                await asyncio.sleep(0.08)
+            finally:
+                if alive(node[key]):
+                    os.kill(node[key], signal.SIGCONT)
+            await asyncio.sleep(0.02)

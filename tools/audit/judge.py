@@ -157,11 +157,22 @@ def cancel(c, twins, record, v):
                 v.timed("P2", max(c["sent"], call.sent), call.ended, PROMPT_S, f"{name(call)} after the {what}")
 
 
+def first_token(call, record, v):
+    """Every request and every retry, whatever the faults. Only a stream or a refusal shows when its wait ended."""
+    heard = call.first or call.ended
+    is_seen = call.body.get("stream") or call.status == 429
+    if is_seen and not down(record, call.sent, heard, call.url) and not any(f.get("silent") for f in faults(record, call.sent, heard, call.url)):
+        is_long = heard - call.sent > SILENCE_S
+        limit_s = max(SILENCE_S, 1 + 25e-6 * len(model.prompt_states(call.body["messages"])) if is_long else 0)
+        v.timed("P5", call.sent, heard, limit_s, f"the status of {name(call)}")
+
+
 def overload(record, v, binding):
-    fresh = [c for c in record.calls if not c.resume and c.status and not down(record, c.sent, c.ended, c.url)]
-    busy = [c for c in fresh if c.status == 429]
-    admitted = [c for c in fresh if c.status == 200 and c.body.get("stream")]
-    for what, calls, limit_s in ("busy", busy, 2), ("first token", admitted, 5):
+    heard = [c for c in record.calls if c.status and not down(record, c.sent, c.ended, c.url)]
+    busy = [c for c in heard if c.status == 429 and not c.resume]
+    busy_retries = [c for c in heard if c.status == 429 and c.resume]
+    admitted = [c for c in heard if c.status == 200 and c.body.get("stream") and not c.resume]
+    for what, calls, limit_s in ("busy", busy, 2), ("busy for a retry", busy_retries, 2), ("first token", admitted, 5):
         if calls:
             waited_s, call = p99([(c.first - c.sent, i) for i, c in enumerate(calls)])
             v.figures[f"{what} p99 ms"] = round(1000 * waited_s)
@@ -178,14 +189,15 @@ def pools(record, v, size):
         v.check(
             "metrics", len(held) == 5 and sum(held.values()) == (size or sum(pages(last or sample).values())), f"{admin}: {held}"
         )
-        full.append((held["receiving"] + held["live"] + held["quarantined"]) / sum(held.values()))
+        if sample["baton_generation_tokens_total"]:
+            full.append((held["receiving"] + held["live"] + held["quarantined"]) / sum(held.values()))
         for k in "baton_stale_writes_refused_total", "baton_seal_failures_total", "baton_tickets_quarantined_total":
             before, after = last.get(k, 0), sample.get(k, 0)
             counters[k][admin] += after - before if after >= before else after
     v.figures |= {k[6:-6].replace("_", " "): int(sum(n.values())) for k, n in counters.items()}
     if full:
         v.figures["pool full % (median, most)"] = [round(100 * x) for x in (sorted(full)[len(full) // 2], max(full))]
-    if full and not any(f["kind"] == "tamper" for f in record.faults):
+    if record.pools and not any(f["kind"] == "tamper" for f in record.faults):
         v.check("metrics", not v.figures["seal failures"], f"{v.figures['seal failures']} seals failed with no tampering")
 
 
@@ -196,7 +208,7 @@ def by_node_before(samples):
         last[admin] = sample
 
 
-def judge(record, v, size=None, overloaded=False):
+def judge(record, v, size=None, overloaded=False, may_run_on=False):
     twins, cancels, answers = collections.defaultdict(list), collections.defaultdict(list), {}
     for call in record.calls:
         twins[call.tenant, call.id].append(call)
@@ -210,6 +222,8 @@ def judge(record, v, size=None, overloaded=False):
                     answers[id(call.body)] = model.answer(call.body)
                 tokens(call, answers[id(call.body)], v)
             ending(call, calls, cancels[key], record, v)
+            if not may_run_on:
+                first_token(call, record, v)
         if len(calls) > 1:
             v.check("retries", any(c.ending != "superseded" for c in calls), f"every duplicate of {key} was superseded")
     for fault in record.faults:

@@ -26,6 +26,7 @@ async def client(record, urls, tenants, rng, words, answer):
         rng.randint(*words), rng.randint(*answer), rng.choice([0, 0, 100]), stream=habit != "whole", ignore_eos=rng.random() < 0.7
     )
     call = Call(rng.choice(urls), body, tenant=rng.choice(tenants))
+    call.accept = "*/*" if body["max_tokens"] % 2 else call.accept
     soon_s = 10 ** rng.uniform(-3, -1) if rng.random() < 0.5 else rng.uniform(0.1, 2)
 
     def via():

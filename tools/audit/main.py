@@ -16,10 +16,12 @@ from functools import partial
 
 import attacks
 import corners
+import hogs
 import insider
 import load
 import proof
 import rules
+import survival
 from client import Record
 from fleet import Fleet, Remote
 from judge import Verdicts, judge
@@ -30,7 +32,7 @@ PROMISES = {
     "P2": "a cancel or a deadline reaches the client in 200 ms",
     "P3": "every page is back within 60 s of healing",
     "P4": "streams are whole and in order, across retries",
-    "P5": "overload: busy in 2 s, first token in 5 s, at p99",
+    "P5": "a first token or an error in 5 s; busy in 2 s at p99",
     "streams": "events, ids, endings and usage are as documented",
     "errors": "every error has its shape, its status and a cause",
     "requests": "bodies, headers and limits are taken as documented",
@@ -39,6 +41,8 @@ PROMISES = {
     "retries": "retries, duplicates, conflicts and the memory of IDs",
     "cancels": "the cancel route, and the memory of cancels",
     "tenants": "IDs, cancels and cached prefixes are private",
+    "fairness": "a tenant under its share is served, whatever another does",
+    "survival": "a dead gateway's stream is resumed, and not made again",
     "attacks": "junk, floods and slow senders harm nobody else",
     "tickets": "forged and replayed writes are refused",
     "integrity": "changed memory gives an error, never a wrong token",
@@ -62,6 +66,7 @@ WIDE, SMALL = "--gateways 3 --prefill 2 --decode 3 --pages 4000", "--gateways 2 
 FULL = dict(nics=load.NIC_FAULTS, rate=60, words=(200, 1500), answer=(5, 60))
 RACE = dict(nics=["delay-writes --up-to 300ms", "hold-writes"], seconds=30, rate=60, words=(200, 800), answer=(5, 60))
 WORKERS = dict(roles=("prefill", "decode", "nic"), nics=load.NIC_FAULTS, rate=40, seconds=100)
+LARGE = dict(roles=("gateway", "prefill", "decode", "nic"), nics=load.NIC_FAULTS, rate=10, seconds=70, words=(1, 600))
 PARTS = {
     "workers-revoke": partial(storm, flags=WIDE, **WORKERS),
     "workers-drain": partial(storm, flags=f"{WIDE} --fence drain", **WORKERS),
@@ -91,6 +96,20 @@ PARTS = {
     "overload-pool": partial(storm, flags=SMALL, seconds=30, rate=150, words=(200, 1500), answer=(5, 100)),
     "sabotage-no-seals": partial(storm, flags=f"{SMALL} --sabotage no-fence,no-seals", **RACE),
     "sabotage-no-fence": partial(storm, flags=f"{SMALL} --sabotage no-fence", **RACE),
+    "bad-links": survival.bad_links,
+    "adoption": survival.adoption,
+    "limping": survival.limping,
+    "flipped-pools": survival.flipped_pools,
+    "large-pages": partial(storm, flags=f"{SMALL} --page-bytes {1 << 18}", **LARGE),
+    "hogs": hogs.hogs,
+    "keyless": hogs.keyless,
+    "crowded-moves": hogs.crowded_moves,
+    "takeovers": hogs.takeovers,
+    "flushed-logs": survival.flushed_logs,
+    "late-reader": survival.late_reader,
+    "restart-3": partial(survival.rolling_restart, gateways=3),
+    "restart-5": partial(survival.rolling_restart, gateways=5),
+    "slow-prefill": survival.slow_prefill,
     "no-room": corners.no_room,
     "replays": partial(corners.endings, profile="quillmark"),
     "unread": partial(corners.endings, profile="instant"),
@@ -121,14 +140,14 @@ async def play(name, record, v, options):
         record.faults = logged_faults(options)
         await load.recovery(record, fleet, v, options.keys[0])
         return None
-    fleet = Fleet(options.sabotaged if name.startswith("sabotage") else options.baton, directory, record)
+    fleet = Fleet(options.sabotaged if name.startswith("sabotage") else options.baton, directory, record, options.flags)
     part = asyncio.create_task(PARTS[name](record, fleet, v, f"{options.seed} {name}"))
     try:
         while not hasattr(fleet, "admins") and not part.done():
             await asyncio.sleep(0.1)
         watchers.append(asyncio.create_task(load.watch_pools(record, fleet)))
         await asyncio.wait_for(part, 240)
-        if name != "keys" and not name.startswith("forger"):
+        if name not in ("keys", "bad-links") and not name.startswith("forger"):
             await load.recovery(record, fleet, v)
     finally:
         left = await fleet.down()
@@ -151,7 +170,7 @@ def run(name, options):
     record.calls = [call for call in record.calls if call.ended]
     record.cancels = [cancel for cancel in record.cancels if "ended" in cancel]
     record.save(options.out / name / "record.json")
-    judge(record, v, size, name.startswith("overload") or options.overloaded)
+    judge(record, v, size, name.startswith("overload") or options.overloaded, may_run_on=name == "large-pages")
     v = proof.can_fail(name, record, v)
     describe(name, v)
     return v
@@ -192,6 +211,7 @@ def main():
     add("--sabotaged", help="one built with `--features sabotage`; default: build it")
     add("--out", type=pathlib.Path, default=ROOT / "target/audit")
     add("--jobs", type=int, default=10, help="parts at once; each needs about a third of a core")
+    add("--flags", default="", help="for every `baton up`, as in --flags='--roles fixed'")
     add("--seed", default="1")
     add = parser.add_argument_group("a fleet that is already running, here or elsewhere").add_argument
     add("--urls", nargs="+", help="its gateways")

@@ -166,7 +166,13 @@ async def bodies(p):
         p.v.check("requests", got.get("x-request-id") == "echo", f"a {what} does not echo the ID")
     status, _, data = await wire.fetch(p.a, "GET", "/v1/models")
     p.v.check("requests", status == 200 and json.loads(data)["data"][0]["id"] == "baton-fake", f"models: {data}")
-    for method, path, due in ("GET", "/health", [200]), ("GET", CHAT, [404, 405]), ("POST", "/nothing", [404]):
+    for method, path, due in (
+        ("GET", "/health", [200]),
+        ("GET", "/v1/models/baton-fake", [200]),
+        ("GET", "/v1/models/other", [404]),
+        ("GET", CHAT, [404, 405]),
+        ("POST", "/nothing", [404]),
+    ):
         p.v.check("requests", (status := (await wire.fetch(p.a, method, path))[0]) in due, f"{method} {path}: {status}")
 
 
@@ -308,6 +314,13 @@ async def cancels(p):
             p.v.check("cancels", await p.record.cancel(url, call.id) == 200, "cancel of an ended or unknown ID")
             for gateway in p.fleet.urls:
                 await p.ends("cancels", f"after a cancel (ended before: {done})", call.again(gateway), "cancelled")
+        call = Call(p.a, prompt(20, 2000))
+        task = await p.begun(call)
+        while not call.name and not call.ended:
+            await asyncio.sleep(0.01)
+        await p.record.cancel(url, call.name, "t1")
+        await p.record.cancel(url, call.id, spelt=call.name)
+        p.v.check("cancels", (await task).ending == "cancelled", f"a cancel by the JSON's id: {call.ending}")
     for bad in "a%20b", "x" * 129, "%ff", "a%2Fb":
         await p.refused("cancels", f"cancel of {bad}", "invalid_request", b"", path=f"/v1/requests/{bad}/cancel")
 
@@ -327,6 +340,10 @@ async def tenants(p, mine="t0", theirs="t1"):
             call = await p.ends("tenants", "the same prompt", Call(url, victim.body, tenant=tenant))
             cached = call.usage["prompt_tokens_details"]["cached_tokens"]
             p.v.check("tenants", bool(cached) == shares, f"{tenant} had {cached} tokens cached of {mine}'s prompt")
+        for salt, shares in ("pepper", False), ("pepper", True), ("paprika", False):
+            call = await p.ends("tenants", "a salt", Call(url, {**victim.body, "cache_salt": salt}, tenant=mine))
+            cached = call.usage["prompt_tokens_details"]["cached_tokens"]
+            p.v.check("tenants", bool(cached) == shares, f"{cached} tokens were cached under the salt {salt}")
 
 
 async def each(p, *groups):

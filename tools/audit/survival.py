@@ -1,0 +1,228 @@
+"""What must outlive a fault: a stream its gateway, an ID its homes, and the truth a flipped bit."""
+
+import asyncio
+import contextlib
+import json
+import os
+import random
+
+import load
+import wire
+from client import Call, now, prompt
+from hogs import flood, rogue
+from insider import running, spare_address
+from rules import Probe, say
+
+
+async def resumed_in_place(p, what, calls, url):
+    """Each resume must be served, and the workers may make only the tokens that had not been sent."""
+    made = await p.gauge("worker", "baton_generation_tokens_total")
+    resumes = [call.again(url, call.marks[-1]) for call in calls]
+    await asyncio.gather(*(p.ends("survival", f"a resume {what}", call) for call in resumes))
+    made = await p.gauge("worker", "baton_generation_tokens_total") - made
+    due = sum(call.body["max_tokens"] - call.skipped for call in resumes)
+    p.v.check("survival", made <= due, f"resumes {what} lacked {due} tokens, and {made:.0f} were made")
+
+
+async def begin(p, count=8, tokens=300, read=250):
+    calls = [Call(p.a, prompt(300, tokens)) for _ in range(count)]
+    tasks = [await p.begun(call, via=["h1", "h2"][n % 2], close_s=20) for n, call in enumerate(calls)]
+    while any(len(call.marks) < read and not call.ended for call in calls):
+        await asyncio.sleep(0.02)
+    return calls, tasks
+
+
+async def adoption(record, fleet, v, seed):
+    await fleet.up("--gateways 3 --decode 2")
+    p = Probe(record, fleet, v)
+    for what, wait_s, first in ("at once", 0, None), ("28 s after a kill", 28, None), ("of streams that had moved", 0, "drain"):
+        calls, tasks = await begin(p, read=100 if first else 250)
+        if first:
+            await fleet.hurt(first, "decode", 0)
+            await asyncio.sleep(1)
+        killed = now()
+        await asyncio.gather(fleet.hurt("kill", "gateway", 0), *tasks)
+        await asyncio.sleep(killed + wait_s - now())
+        await resumed_in_place(p, what, calls, p.b)
+        await asyncio.sleep(2)
+
+    calls, tasks = await begin(p)
+    frozen = asyncio.create_task(fleet.hurt("freeze", "gateway", 0, 8))
+    await asyncio.sleep(0.1)
+    await resumed_in_place(p, "beside a frozen gateway", calls, p.b)
+    await asyncio.gather(frozen, *tasks)
+
+
+async def flushed_logs(record, fleet, v, seed):
+    """A gateway dies, and another tenant's requests end before its clients come back."""
+    await fleet.up("--gateways 2 --decode 1")
+    p, long = Probe(record, fleet, v), prompt(**say("a " * 100_000), max_tokens=1)
+    await p.ends("checker", "a long prompt", Call(p.a, long, tenant="rogue"))
+    calls, tasks = await begin(p)
+    await asyncio.gather(fleet.hurt("kill", "gateway", 0), *tasks)
+    await asyncio.sleep(1)
+    request, end = rogue(long), now() + 20
+    async with flood(p, "another tenant's", 4, lambda: request) as statuses:
+        while statuses[200] < 500 and now() < end:
+            await asyncio.sleep(0.1)
+    await asyncio.sleep(0.5)
+    await resumed_in_place(p, "after another tenant's requests", calls, p.b)
+
+
+async def late_reader(record, fleet, v, seed):
+    """The answer is complete, its client has stopped reading for under 30 s, and then its gateway dies."""
+    await fleet.up("--gateways 2 --decode 1")
+    p, call = Probe(record, fleet, v), Call(fleet.urls[0], prompt(20, 300))
+    link = await wire.Http2.open(p.a, 1000)
+    reply = await wire.send(p.a, "POST", "/v1/chat/completions", call.request_headers(), json.dumps(call.body).encode(), link)
+    await p.chat(call, reply=reply, events=280)
+    await asyncio.sleep(20)
+    await fleet.hurt("kill", "gateway", 0)
+    await asyncio.sleep(20)
+    await resumed_in_place(p, "20 s after a kill, of an answer that was complete 20 s before it", [call], p.b)
+
+
+async def rolling_restart(record, fleet, v, seed, gateways):
+    """Every gateway but the first restarts, one at a time. The first has served or cancelled these IDs, and never dies."""
+    await fleet.up(f"--gateways {gateways} --decode 1")
+    p = Probe(record, fleet, v)
+    for kind in "drain", "kill":
+        ended, cancelled, open_ = ([Call(p.a, prompt(20, tokens)) for _ in range(24)] for tokens in (2, 2, 2000))
+        await asyncio.gather(*map(p.chat, ended), *(record.cancel(p.a, call.id) for call in cancelled))
+        tasks = await asyncio.gather(*map(p.begun, open_))
+        for index in range(1, gateways):
+            await fleet.hurt(kind, "gateway", index)
+            await asyncio.sleep(2)
+        for n, (old, gone, live) in enumerate(zip(ended, cancelled, open_)):
+            url, what = fleet.urls[1 + n % (gateways - 1)], f"after each other gateway's {kind}"
+            await p.ends("retries", f"an ended ID with another body, {what}", old.again(url, body=prompt(5, 1)), "conflict")
+            await p.ends("retries", f"an open ID with another body, {what}", live.again(url, body=prompt(5, 1)), "conflict")
+            await p.ends("cancels", f"a cancelled ID, {what}", gone.again(url), "cancelled")
+            v.check("cancels", await record.cancel(url, live.id) == 200, f"a cancel {what}")
+        await asyncio.gather(*tasks)
+
+
+async def limping(record, fleet, v, seed):
+    """Each node in turn runs for only a part of the time. The only prefill node also gets a long prompt."""
+    await fleet.up("--gateways 2 --decode 3")
+    p = Probe(record, fleet, v)
+
+    async def strike():
+        for role, index in ("decode", 0), ("nic", 1), ("gateway", 1), ("prefill", 0), ("decode", 2):
+            await asyncio.sleep(2)
+            long = [p.chat(Call(p.a, prompt(100_000, 2)))] if role == "prefill" else []
+            await asyncio.gather(fleet.limp(role, index, 10), *long)
+
+    await asyncio.gather(load.traffic(record, fleet, seed, 60, 20, answer=(1, 300)), strike())
+    v.figures["streams migrated"] = int(await p.gauge("gateway", "baton_streams_migrated_total"))
+
+
+async def slow_prefill(record, fleet, v, seed):
+    """With the fake model and default pages, the limit on a first token does not run on."""
+    await fleet.up("--decode 1 --slow prefill-0=8")
+    record.faults.append(fault := {"kind": "slow", "start": now(), "end": now() + 60})
+    await record.chat(Call(fleet.urls[0], prompt(100_000, 2)))
+    fault["end"] = now()
+
+
+async def flipped_pools(record, fleet, v, seed):
+    """Bits flip at random in every pool, while prefixes are shared and streams are parked, adopted and migrated."""
+    await fleet.up("--gateways 2 --prefill 2 --decode 3 --pages 2000")
+    rng, end = random.Random(seed), now() + 50
+    record.faults.append(fault := {"kind": "tamper", "start": now(), "end": end})
+
+    async def flip():
+        while now() < end:
+            with contextlib.suppress(OSError, StopIteration, ValueError), fleet.pool(rng.choice(fleet.nodes("worker"))) as pool:
+                for _ in range(3):
+                    pool[rng.randrange(2000 * 256)] ^= 1 << rng.randrange(8)
+            await asyncio.sleep(0.05)
+
+    async def strike():
+        while now() < end - 5:
+            await asyncio.sleep(3)
+            await fleet.hurt(*rng.choice([("drain", "decode", rng.randrange(3)), ("kill", "gateway", rng.randrange(2))]))
+
+    await asyncio.gather(load.traffic(record, fleet, seed, 50, 30, words=(1, 400)), flip(), strike())
+    await asyncio.sleep(1)
+    fault["end"] = now()
+    for call in record.calls:
+        call.expect = "integrity" if call.ending == "integrity" else None
+
+
+class Wire:
+    """A link between nodes, on which bits can flip in either direction, or nothing get through."""
+
+    def __init__(self, address, rng):
+        self.address, self.rng, self.flips, self.flipped, self.whole = address, rng, 0, 0, asyncio.Event()
+        self.whole.set()
+
+    async def listen(self):
+        return f"127.0.0.1:{(await asyncio.start_server(self.serve, '127.0.0.1', 0)).sockets[0].getsockname()[1]}"
+
+    async def serve(self, reader, writer):
+        async def carry(source, sink):
+            with contextlib.suppress(OSError):
+                while data := bytearray(await source.read(65536)):
+                    await self.whole.wait()
+                    if self.rng.random() < self.flips:
+                        data[self.rng.randrange(len(data))] ^= 1 << self.rng.randrange(8)
+                        self.flipped += 1
+                    sink.write(data)
+            await self.whole.wait()
+            sink.transport.abort()
+
+        with contextlib.suppress(OSError, asyncio.CancelledError):
+            far_reader, far_writer = await wire.connect(self.address)
+            await asyncio.gather(carry(reader, far_writer), carry(far_reader, writer))
+        writer.transport.abort()
+
+
+async def bad_links(record, fleet, v, seed):
+    """Two more gateways and two more decode nodes, whose links all pass through this process."""
+    os.environ["BATON_SECRET"], rng = os.urandom(16).hex(), random.Random(seed)
+    await fleet.up("--prefill 2 --decode 1 --pages 20000")
+    nodes, wires, nics = [*fleet.nodes("prefill")], [[], []], []
+    async with contextlib.AsyncExitStack() as stack:
+        processes = []
+
+        async def start(role, name, flags):
+            address, admin = spare_address(), spare_address()
+            command = f"{role} --name {name} --listen {address} --admin {admin} {flags}".split()
+            processes.append(await stack.enter_async_context(running(fleet.binary, *command)))
+            nodes.append({"name": name, "role": role, "address": address, "admin": admin})
+
+        for n in range(2):
+            nics.append(nic := Wire(spare_address(), rng))
+            await start("decode", f"far-decode-{n}", f"--pages 20000 --nic-listen {nic.address} --nic-advertise {await nic.listen()}")
+        fleet.urls, fleet.admins = [spare_address(), spare_address()], [node["admin"] for node in nodes]
+        for n, url in enumerate(fleet.urls):
+            await start("gateway", f"far-gateway-{n}", f"--http {url} --members {fleet.directory}/far-{n}.json")
+        for n, own in enumerate(wires):
+            own += [Wire(node["address"], rng) for node in nodes]
+            members = [{"name": it["name"], "role": it["role"], "address": await via.listen()} for it, via in zip(nodes, own)]
+            (fleet.directory / f"far-{n}.json").write_text(json.dumps(members))
+        await asyncio.sleep(4)
+        everything = wires[0] + wires[1] + nics
+
+        async def strike():
+            record.faults.append({"kind": "flip", "url": "links", "start": now(), "end": now() + 20})
+            for it in everything:
+                it.flips = 0.005
+            await asyncio.sleep(20)
+            for it in everything:
+                it.flips = 0
+            for cut in wires[0], wires[1][2:3], nics[:1], nics, wires[0][:2]:
+                await asyncio.sleep(3)
+                record.faults.append({"kind": "cut", "url": "links", "start": now(), "end": now() + 7})
+                for it in cut:
+                    it.whole.clear()
+                await asyncio.sleep(7)
+                for it in cut:
+                    it.whole.set()
+
+        await asyncio.gather(load.traffic(record, fleet, seed, 72, 15, words=(1, 600)), strike())
+        v.figures["bits flipped"] = sum(it.flipped for it in everything)
+        v.check("checker", all(it.flipped for it in nics), "no bit was flipped on the way to a NIC")
+        v.check("up", all(process.returncode is None for process in processes), "a node died")
+        await load.recovery(record, fleet, v)
