@@ -44,6 +44,7 @@ class Fleet:
     async def up(self, flags):
         flags = f"{self.flags} {flags}".split()
         self.size = int(flags[flags.index("--pages") + 1]) if "--pages" in flags else 250_000
+        self.record.profiles.append("instant" if "instant" in flags else "quillmark")
         (self.directory / "fleet.json").unlink(missing_ok=True)
         with open(self.directory / "fleet.log", "w") as log:
             self.process = await asyncio.create_subprocess_exec(

@@ -96,6 +96,39 @@ async def hogs(record, fleet, v, seed):
         await p.idle(what)
 
 
+async def crowded_pools(record, fleet, v, seed):
+    """A hog's streams outgrow the pools. They may be paused but not failed, and a modest tenant's prompts must get in."""
+    await fleet.up("--decode 2 --pages 2000")
+    p = Probe(record, fleet, v)
+    own = [await p.begun(Call(p.a, prompt(20, 8000), tenant="rogue"), close_s=45) for _ in range(20)]
+    async with flood(p, "growing streams", 500, lambda: rogue(prompt(2, 8000)), 90, 1):
+        await asyncio.sleep(15)
+        for words in 20, 2000:
+            await bystander(p, 12, f"full pools, with {words} words", words=words)
+        await asyncio.gather(*own)
+
+
+async def crowded_prefill(record, fleet, v, seed):
+    """A modest tenant asks for a fifth of the prefill node, and a hog for several times all of it."""
+    await fleet.up("--decode 2")
+    p = Probe(record, fleet, v)
+    for words, count in (1000, 150), (120_000, 6):
+        async with flood(p, f"prompts of {words} words", count, lambda: rogue(prompt(words, 1)), 0, 0.1):
+            await asyncio.sleep(4)
+            await bystander(p, 12, f"prompts of {words} words", words=7000)
+
+
+async def replays(record, fleet, v, seed):
+    """A few hundred bytes ask for the last tokens of a long answer, again and again."""
+    await fleet.up("--decode 1 --profile instant")
+    p = Probe(record, fleet, v)
+    long = await p.ends("checker", "a long answer", Call(p.a, prompt(2, 260_000), tenant="rogue"))
+    request = b"".join(raw(long.again(p.a, long.marks[-1])))
+    async with flood(p, "replays", 300, lambda: request * 50, 1, 0):
+        await asyncio.sleep(2)
+        await bystander(p, 12, "replays")
+
+
 async def crowded_moves(record, fleet, v, seed):
     """A hog has more streams than the pools hold, so hundreds wait for room. Then a modest tenant's streams lose their node."""
     await fleet.up("--decode 2 --pages 1000")

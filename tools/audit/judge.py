@@ -24,6 +24,7 @@ PROMPT_S = 0.2
 AFTERMATH_S = 3
 # How long a first token may take, and a later one on average.
 SILENCE_S, GAP_S = 5, 0.05
+SHARED_TOKENS_MAX = 112
 
 
 class Verdicts:
@@ -92,6 +93,14 @@ def tokens(call, answer, v):
             cached = usage.get("prompt_tokens_details", {}).get("cached_tokens", -1)
             right = counts == [prompt_tokens, len(words), prompt_tokens + len(words)] and 0 <= cached <= prompt_tokens
             v.check("streams", right, f"{name(call)}: usage {usage}")
+
+
+def model_time(call, answer, v):
+    """No answer comes sooner than its own passes and steps allow. A prefix that calls share may have been cached since."""
+    words, _, prompt_tokens = answer
+    cached = max(SHARED_TOKENS_MAX, call.usage["prompt_tokens_details"]["cached_tokens"])
+    least_ms = 2 + max(1, prompt_tokens - cached) / 160 + 20.06 * len(words)
+    v.check("honesty", 1000 * (call.ended - call.sent) >= least_ms, f"{name(call)} took under {least_ms:.0f} ms")
 
 
 def lost_power(call, cancels, record):
@@ -208,7 +217,7 @@ def by_node_before(samples):
         last[admin] = sample
 
 
-def judge(record, v, size=None, overloaded=False, may_run_on=False):
+def judge(record, v, size=None, overloaded=False, may_run_on=False, is_timed=False):
     twins, cancels, answers = collections.defaultdict(list), collections.defaultdict(list), {}
     for call in record.calls:
         twins[call.tenant, call.id].append(call)
@@ -221,6 +230,8 @@ def judge(record, v, size=None, overloaded=False, may_run_on=False):
                 if id(call.body) not in answers:
                     answers[id(call.body)] = model.answer(call.body)
                 tokens(call, answers[id(call.body)], v)
+                if is_timed and len(calls) == 1 and call.usage:
+                    model_time(call, answers[id(call.body)], v)
             ending(call, calls, cancels[key], record, v)
             if not may_run_on:
                 first_token(call, record, v)

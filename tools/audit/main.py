@@ -46,6 +46,7 @@ PROMISES = {
     "attacks": "junk, floods and slow senders harm nobody else",
     "tickets": "forged and replayed writes are refused",
     "integrity": "changed memory gives an error, never a wrong token",
+    "honesty": "every request pays its own model time",
     "metrics": "pages add up, and no seal fails by itself",
     "up": "`baton up` restarts its nodes, and stops them all",
     "checker": "this audit can fail, and met the races it looks for",
@@ -104,6 +105,9 @@ PARTS = {
     "hogs": hogs.hogs,
     "keyless": hogs.keyless,
     "crowded-moves": hogs.crowded_moves,
+    "crowded-pools": hogs.crowded_pools,
+    "crowded-prefill": hogs.crowded_prefill,
+    "replay-flood": hogs.replays,
     "takeovers": hogs.takeovers,
     "flushed-logs": survival.flushed_logs,
     "late-reader": survival.late_reader,
@@ -170,7 +174,8 @@ def run(name, options):
     record.calls = [call for call in record.calls if call.ended]
     record.cancels = [cancel for cancel in record.cancels if "ended" in cancel]
     record.save(options.out / name / "record.json")
-    judge(record, v, size, name.startswith("overload") or options.overloaded, may_run_on=name == "large-pages")
+    overloaded = name.startswith("overload") or options.overloaded
+    judge(record, v, size, overloaded, may_run_on=name == "large-pages", is_timed="quillmark" in record.profiles)
     v = proof.can_fail(name, record, v)
     describe(name, v)
     return v

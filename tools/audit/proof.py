@@ -40,6 +40,8 @@ def lies():
         ("P2", "a stream that outlives its cancel", cancel(0.01, 0.21)),
         ("P2", "a late deadline", lambda record, call: setattr(call, "timeout_ms", 1000 * (call.ended - call.sent) - 210)),
         ("P5", "a late first token", late_start),
+        ("P5", "a retry that waits too long", lambda record, call: vars(call).update(resume="x", sent=call.first - 5.01)),
+        ("honesty", "an answer that comes too soon", lambda record, call: setattr(call, "sent", call.ended - 0.3)),
         ("errors", "a cancel that nobody sent", lambda record, call: setattr(call, "ending", "cancelled")),
         ("errors", "a hang long before the power was lost", early_hang),
     ]
@@ -60,11 +62,11 @@ def can_fail(name, record, v):
         v.check("checker", v.figures.get("stale writes refused"), "no stale write was refused: the race never happened")
         v.check("checker", v.figures.get("pool full % (median, most)", [0])[-1] >= 95, "no pool was ever 95% full")
     if name == "overload-pool":
-        honest = next(c for c in record.calls if c.ending == "done" and len(c.marks) > 20 and not c.resume and not c.stall_s)
+        honest = next(c for c in record.calls if c.ending == "done" and len(c.marks) > 20 and c.usage and not c.resume and not c.stall_s)
         for promise, lie, tell in lies():
             forged, seen = Record(), Verdicts([])
             forged.calls = [copy.copy(honest)]
             tell(forged, forged.calls[0])
-            judge(forged, seen, overloaded=promise == "P5")
+            judge(forged, seen, overloaded=lie == "a late first token", is_timed=True)
             v.check("checker", any(p == promise for p, _ in seen.broken), f"{lie} went unnoticed")
     return v
