@@ -37,7 +37,7 @@ The socket between decode and its NIC never leaves the machine, and stays plain.
 
 ## Pages
 
-Page connections do the same handshake, and do not use their keys yet. We looked for a flip there that could do harm, and found none:
+Pages were [encrypted later](the-page-path.md). At this point their connections did the same handshake, and did not use its keys. We looked for a flip there that could do harm, and found none:
 
 | A flip in | What happens |
 |---|---|
