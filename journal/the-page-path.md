@@ -94,8 +94,8 @@ That first use is the largest cost in a fresh fleet. It ran at 1 GB/s here, and 
 ## A failure that we could not repeat
 
 `baton chaos bad-network --page-bytes 65536 --prefill 2 --decode 2 --duration 20s --seed 1` failed once under each fence, in two runs
-side by side on the busy machine: 26 and 27 of 819 requests got `unavailable`. No token was wrong and no seal failed. In the same
-session `prefill-freeze` paused streams for 1,060 and 1,090 ms, where 1 s is allowed. Later runs of the same build passed, also
+side by side on the busy machine: 26 and 27 of 819 requests got `unavailable`. No token was wrong and no seal failed. A minute
+later `prefill-freeze` paused streams for 1,060 and 1,090 ms, where 1 s is allowed. Later runs of the same build passed, also
 when short of cores, and also beside processes that touched 24 GB of new memory.
 
 The likeliest cause is ours. While a fault is on, the NIC applies writes on one thread with its table locked, and paid for each

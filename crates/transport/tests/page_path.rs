@@ -273,3 +273,18 @@ async fn a_bind_that_is_larger_than_the_queue_is_confirmed_only_when_all_of_it_i
     };
     with_nic(SMALL, Encryption::On, FenceKind::Revoke, test).await;
 }
+
+/// Otherwise a stream that arrived during a step would seem to have missed the start of the next.
+#[tokio::test]
+async fn a_completion_that_has_waited_tells_when_it_happened() {
+    let test = async |bench: &Bench| {
+        let (ticket, _) = bench.bind(1).await;
+        bench.command(Command::Close(ticket.key));
+        bench.rung.notified().await;
+        let (waited, now) = (Duration::from_millis(20), PATIENCE);
+        sleep(waited).await;
+        let events = bench.nic.borrow_mut().poll(now, false);
+        assert!(matches!(events[..], [(at, Event::Closed { .. })] if at <= now - waited));
+    };
+    with_nic(SMALL, Encryption::On, FenceKind::Revoke, test).await;
+}
