@@ -6,6 +6,7 @@ import contextlib
 import json
 import mmap
 import random
+import socket
 import struct
 
 import wire
@@ -233,3 +234,26 @@ async def health_checks(p):
         await asyncio.gather(bystander(p, 10, "health checks"), *(pester() for _ in range(1000)))
 
     await asyncio.gather(cancel_on_a_pooled_connection(), later())
+
+
+async def newcomers(record, fleet, v, seed):
+    """Thousands of connections say nothing, and then all send h2 settings at once. None ever makes a request."""
+    await fleet.up("--decode 1")
+    p, end = Probe(record, fleet, v), now() + 20
+    host, port = p.a.split("//")[1].split(":")
+
+    def burst():
+        with contextlib.ExitStack() as stack:
+            links = [stack.enter_context(socket.create_connection((host, port))) for _ in range(4000)]
+            for link in links:
+                with contextlib.suppress(OSError):
+                    link.send(PREFACE + frame(4, 0, 0, struct.pack(">HI", 4, 1000) * 50) * 50)
+            return stack.pop_all()
+
+    async def bursts():
+        while now() < end:
+            links = await asyncio.to_thread(burst)
+            await asyncio.sleep(2)
+            await asyncio.to_thread(links.close)
+
+    await asyncio.gather(bystander(p, 20, "newcomers"), bursts())

@@ -104,6 +104,7 @@ PARTS = {
     "large-pages": partial(storm, flags=f"{SMALL} --page-bytes {1 << 18}", **LARGE),
     "hogs": hogs.hogs,
     "keyless": hogs.keyless,
+    "newcomers": hogs.newcomers,
     "crowded-moves": hogs.crowded_moves,
     "crowded-pools": hogs.crowded_pools,
     "crowded-prefill": hogs.crowded_prefill,
@@ -120,10 +121,11 @@ PARTS = {
     "rules": rules.rules,
     "keys": rules.keys,
     "tamper": attacks.tamper,
-    "saturated": corners.saturated,
+    "saturated": partial(corners.saturated, threads=1),
+    "saturated-threads": partial(corners.saturated, threads=8),
 }
 # These take several cores, and so wait for the rest to end.
-GREEDY = {"saturated"}
+GREEDY = {"saturated", "saturated-threads"}
 
 
 def logged_faults(options):

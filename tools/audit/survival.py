@@ -182,12 +182,12 @@ async def bad_links(record, fleet, v, seed):
     """Two more gateways and two more decode nodes, whose links all pass through this process."""
     os.environ["BATON_SECRET"], rng = os.urandom(16).hex(), random.Random(seed)
     await fleet.up("--prefill 2 --decode 1 --pages 20000")
-    nodes, wires, nics = [*fleet.nodes("prefill")], [[], []], []
+    nodes, wires, nics, doors = [*fleet.nodes("prefill")], [[], []], [], []
     async with contextlib.AsyncExitStack() as stack:
         processes = []
 
-        async def start(role, name, flags):
-            address, admin = spare_address(), spare_address()
+        async def start(role, name, flags, address=None):
+            address, admin = address or spare_address(), spare_address()
             command = f"{role} --name {name} --listen {address} --admin {admin} {flags}".split()
             processes.append(await stack.enter_async_context(running(fleet.binary, *command)))
             nodes.append({"name": name, "role": role, "address": address, "admin": admin})
@@ -197,22 +197,25 @@ async def bad_links(record, fleet, v, seed):
             await start("decode", f"far-decode-{n}", f"--pages 20000 --nic-listen {nic.address} --nic-advertise {await nic.listen()}")
         fleet.urls, fleet.admins = [spare_address(), spare_address()], [node["admin"] for node in nodes]
         for n, url in enumerate(fleet.urls):
-            await start("gateway", f"far-gateway-{n}", f"--http {url} --members {fleet.directory}/far-{n}.json")
+            doors.append(door := Wire(spare_address(), rng))
+            flags = f"--http {url} --members {fleet.directory}/far-{n}.json --advertise {(advertised := await door.listen())}"
+            await start("gateway", f"far-gateway-{n}", flags, door.address)
+            nodes[-1]["address"] = advertised
         for n, own in enumerate(wires):
             own += [Wire(node["address"], rng) for node in nodes]
             members = [{"name": it["name"], "role": it["role"], "address": await via.listen()} for it, via in zip(nodes, own)]
             (fleet.directory / f"far-{n}.json").write_text(json.dumps(members))
         await asyncio.sleep(4)
-        everything = wires[0] + wires[1] + nics
+        everything = wires[0] + wires[1] + nics + doors
 
         async def strike():
             record.faults.append({"kind": "flip", "url": "links", "start": now(), "end": now() + 20})
             for it in everything:
-                it.flips = 0.005
+                it.flips = 0.05 if it in nics else 0.005
             await asyncio.sleep(20)
             for it in everything:
                 it.flips = 0
-            for cut in wires[0], wires[1][2:3], nics[:1], nics, wires[0][:2]:
+            for cut in wires[0] + doors, wires[1][2:3], nics[:1], nics, wires[0][:2], doors[:1], wires[0]:
                 await asyncio.sleep(3)
                 record.faults.append({"kind": "cut", "url": "links", "start": now(), "end": now() + 7})
                 for it in cut:
@@ -221,7 +224,7 @@ async def bad_links(record, fleet, v, seed):
                 for it in cut:
                     it.whole.set()
 
-        await asyncio.gather(load.traffic(record, fleet, seed, 72, 15, words=(1, 600)), strike())
+        await asyncio.gather(load.traffic(record, fleet, seed, 92, 15, words=(1, 600)), strike())
         v.figures["bits flipped"] = sum(it.flipped for it in everything)
         v.check("checker", all(it.flipped for it in nics), "no bit was flipped on the way to a NIC")
         v.check("up", all(process.returncode is None for process in processes), "a node died")
