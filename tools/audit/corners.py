@@ -96,9 +96,9 @@ async def replays(p):
     calls = [Call(p.a, prompt(20, length, stream=stream)) for length in lengths for stream in (True, False)]
     await asyncio.gather(*(p.ends("retries", "original", call) for call in calls))
     await asyncio.sleep(2)
-    made = await p.gauge("decode", "baton_generation_tokens_total")
+    made = await p.gauge("worker", "baton_generation_tokens_total")
     await asyncio.gather(*(again(call, [None] + call.marks[:9] + call.marks[-9:]) for call in calls))
-    made = await p.gauge("decode", "baton_generation_tokens_total") - made
+    made = await p.gauge("worker", "baton_generation_tokens_total") - made
     p.v.check("checker", not made, f"{made} tokens were made again, so these were not replays")
     await asyncio.gather(*(again(call, [None] * 3) for call in calls))  # From the start, another gateway makes it again.
 

@@ -113,10 +113,22 @@ async def crowded_prefill(record, fleet, v, seed):
     """A modest tenant asks for a fifth of the prefill node, and a hog for several times all of it."""
     await fleet.up("--decode 2")
     p = Probe(record, fleet, v)
-    for words, count in (1000, 150), (120_000, 6):
-        async with flood(p, f"prompts of {words} words", count, lambda: rogue(prompt(words, 1)), 0, 0.1):
+    for words, shared, count in (1000, 0, 150), (120_000, 0, 6), (4000, 0, 200), (3000, 20_000, 200):
+        what = f"prompts of {shared} old and {words} new words"
+        async with flood(p, what, count, lambda: rogue(prompt(words, 1, shared)), 0, 0.1):
             await asyncio.sleep(4)
-            await bystander(p, 12, f"prompts of {words} words", words=7000)
+            await bystander(p, 12, what, words=7000)
+
+
+async def crowded_fleet(record, fleet, v, seed):
+    """A hog has as many endless streams as it can get, on every machine that will take them, and keeps sending prompts too."""
+    await fleet.up("--decode 2")
+    p = Probe(record, fleet, v)
+    async with flood(p, "endless streams", 1600, lambda: rogue(prompt(2, 200_000)), 90, 1):
+        await asyncio.sleep(15)
+        await bystander(p, 12, "streams everywhere", words=3000)
+        async with flood(p, "prompts", 60, lambda: rogue(prompt(3000, 1)), 0, 0.1):
+            await bystander(p, 12, "streams and prompts", words=3000)
 
 
 async def replays(record, fleet, v, seed):
@@ -169,7 +181,7 @@ async def takeovers(record, fleet, v, seed):
                 first.close()
 
     await asyncio.gather(bystander(p, 15, "takeovers"), *(take_over() for _ in range(60)))
-    v.figures["streams preempted"] = int(await p.gauge("decode", "baton_streams_preempted_total"))
+    v.figures["streams preempted"] = int(await p.gauge("worker", "baton_streams_preempted_total"))
 
 
 async def keyless(record, fleet, v, seed):

@@ -105,7 +105,7 @@ class Probe:
 
     async def idle(self, what):
         for _ in range(50):
-            if not (streams := await self.gauge("decode", "baton_streams")):
+            if not (streams := await self.gauge("worker", "baton_streams")):
                 break
             await asyncio.sleep(0.1)
         self.v.check("readers", not streams, f"{streams} streams are still decoding 5 s after {what}")

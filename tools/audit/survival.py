@@ -9,6 +9,7 @@ import random
 import load
 import wire
 from client import Call, now, prompt
+from fleet import metrics
 from hogs import flood, rogue
 from insider import running, spare_address
 from rules import Probe, say
@@ -123,6 +124,32 @@ async def slow_prefill(record, fleet, v, seed):
     record.faults.append(fault := {"kind": "slow", "start": now(), "end": now() + 60})
     await record.chat(Call(fleet.urls[0], prompt(100_000, 2)))
     fault["end"] = now()
+
+
+async def stages(record, fleet, v, seed):
+    """One request at a time, so that the counters show which machines ran its passes, and which its steps."""
+    await fleet.up("--gateways 2 --decode 3")
+    p = Probe(record, fleet, v)
+
+    async def counters():
+        samples = await asyncio.gather(*(metrics(node["admin"]) for node in fleet.nodes("decode")))
+        return [(it["baton_prompt_tokens_total"], it["baton_generation_tokens_total"]) for it in samples]
+
+    async def trial(what, url, resumes):
+        before, call = await counters(), Call(p.a, prompt(2000, 40))
+        await p.chat(call, events=5)
+        if call.marks:
+            await p.chat(call.again(url, call.marks[-1] if resumes else None))
+        both = [n for n, (old, new) in enumerate(zip(before, await counters())) if new[0] > old[0] and new[1] > old[1]]
+        v.check("honesty", not both, f"decode-{both} ran both passes and steps of one request, {what}")
+
+    frozen = asyncio.create_task(fleet.hurt("freeze", "prefill", 0, 45))
+    await asyncio.sleep(4)
+    for _ in range(4):
+        for url, where in (p.a, "the same gateway"), (p.b, "another gateway"):
+            await trial(f"retried at {where}", url, False)
+            await trial(f"resumed at {where}", url, True)
+    await frozen
 
 
 async def flipped_pools(record, fleet, v, seed):
