@@ -297,6 +297,10 @@ impl Transfer {
 }
 
 impl Live {
+    pub fn with_capacity(pages: usize) -> Self {
+        Self { pages: Vec::with_capacity(pages) }
+    }
+
     pub fn pages(&self) -> &[Page] {
         &self.pages
     }

@@ -87,11 +87,9 @@ impl Sequence {
         tokens.iter().map(|&token| self.summary.advance(token)).collect()
     }
 
-    /// After a step's sleep every read is a cache miss. Asking for all of a batch's reads first
-    /// lets the misses overlap.
-    pub(crate) fn prefetch(&self, cache: &Cache<impl Memory>) {
-        cache.prefetch(self.look_page());
-        cache.prefetch(self.pages()[self.pages().len() - 1]);
+    /// The page that its next step reads, and the one that it writes.
+    pub(crate) fn next_pages(&self) -> [Page; 2] {
+        [self.look_page(), self.pages()[self.pages().len() - 1]]
     }
 
     pub(crate) fn sample(&self, cache: &mut Cache<impl Memory>) -> Result<Sample, BrokenSeal> {
@@ -113,7 +111,7 @@ impl Sequence {
 
     /// A step reads only one page, so all states are checked before an answer counts as a success.
     pub(crate) fn check_all(&self, cache: &mut Cache<impl Memory>) -> Result<(), BrokenSeal> {
-        self.pages().iter().for_each(|&page| cache.prefetch(page));
+        cache.prefetch(self.pages().iter().copied());
         self.pages().iter().try_for_each(|&page| cache.read_states(page, |_| ()))
     }
 

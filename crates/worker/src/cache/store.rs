@@ -70,7 +70,7 @@ impl<M: Memory> Cache<M> {
 
     /// None if any of them has been evicted.
     pub(super) fn pin_all(&mut self, pages: &[Page]) -> Option<Live> {
-        let mut pins = Live::default();
+        let mut pins = Live::with_capacity(pages.len());
         if pages.iter().all(|&page| self.pool.pin(&mut pins, page)) {
             return Some(pins);
         }
@@ -80,13 +80,10 @@ impl<M: Memory> Cache<M> {
 
     /// Pins the pages of as many of those blocks as are here, from the first on.
     pub(super) fn pin_blocks(&mut self, blocks: &[BlockHash]) -> Live {
-        let mut pins = Live::default();
-        for &block in blocks {
-            match self.index.find(block) {
-                Some(page) if self.pool.pin(&mut pins, page) => self.prefetch(page),
-                _ => break,
-            }
-        }
+        let found: Vec<Page> = blocks.iter().map_while(|&block| self.index.find(block)).collect();
+        let mut pins = Live::with_capacity(found.len());
+        found.into_iter().all(|page| self.pool.pin(&mut pins, page));
+        self.prefetch(pins.pages().iter().copied());
         pins
     }
 
@@ -149,9 +146,14 @@ impl<M: Memory> Cache<M> {
         self.copier.append(&mut self.memory, page, checksums, &[state]);
     }
 
-    pub(super) fn prefetch(&self, page: Page) {
-        self.memory.prefetch(page);
-        black_box(self.checksums[page.id.0 as usize].slots);
+    /// Every read of a page is a cache miss. In short loops of their own, the misses overlap.
+    pub(crate) fn prefetch(&self, pages: impl Iterator<Item = Page> + Clone) {
+        self.prefetch_checksums(pages.clone());
+        pages.for_each(|page| self.memory.prefetch(page));
+    }
+
+    pub(crate) fn prefetch_checksums(&self, pages: impl Iterator<Item = Page>) {
+        black_box(pages.fold(0, |slots, page| slots ^ self.checksums[page.id.0 as usize].slots));
     }
 
     /// Jobs that write and seal pages, which the caller has pinned.

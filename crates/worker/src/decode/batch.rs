@@ -20,6 +20,9 @@ const OVERLAP_MAX: Duration = Duration::from_millis(2);
 const BURST_STEPS_MAX: usize = 64;
 const BURST_PAGE_BYTES_MAX: usize = 16 << 20;
 
+/// A frame starts with room for this many, so that it seldom grows.
+const FRAME_RUNS_EXPECTED: usize = 256;
+
 /// How often a gateway hears that a stream is being held back.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
 
@@ -158,15 +161,15 @@ impl Batch {
         self.pace.observe(now, work * burst as u32, next_begins_at - began_at);
 
         let mut stepped = Stepped { next_begins_at, ..Stepped::default() };
-        self.stepping.iter().for_each(|stream| stream.prefetch(cache));
+        self.prefetch(cache);
+        let runs = self.stepping.len().min(FRAME_RUNS_EXPECTED);
+        let new_frame =
+            || Step { runs: Vec::with_capacity(runs), tokens: Vec::with_capacity(runs * burst) };
         let mut place = 0;
         while let Some(stream) = self.stepping.get_mut(place) {
             self.tokens -= stream.sequence.tokens();
-            match stream.run(
-                burst,
-                cache,
-                stepped.frames.entry(stream.answer.owner.caller).or_default(),
-            ) {
+            let frame = stepped.frames.entry(stream.answer.owner.caller).or_insert_with(new_frame);
+            match stream.run(burst, cache, frame) {
                 outcome @ (Outcome::Finished | Outcome::BadMemory) => {
                     stepped.left.push((self.stepping.swap_remove(place), outcome));
                     continue;
@@ -185,6 +188,13 @@ impl Batch {
             }
         }
         Some(stepped)
+    }
+
+    /// After a step's sleep, nothing of the batch is in the processor's cache.
+    fn prefetch(&self, cache: &Cache<impl Memory>) {
+        let pages = Vec::from_iter(self.stepping.iter().map(|it| it.sequence.next_pages()));
+        cache.prefetch_checksums(pages.iter().map(|&[_, written]| written));
+        cache.prefetch(pages.iter().map(|&[read, _]| read));
     }
 
     /// How many steps to run at once.

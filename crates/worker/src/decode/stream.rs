@@ -1,6 +1,5 @@
 //! One request on its decode worker, and its part in a step.
 
-use std::hint::black_box;
 use std::time::Duration;
 
 use baton_protocol::{BodyDigest, ParkedLog, RequestKey, Run, Step, Tenant};
@@ -42,11 +41,6 @@ impl Stream {
     /// Where its next token would go in the whole sequence.
     pub(super) fn position(&self) -> usize {
         self.sequence.tokens() + usize::from(self.answer.log.finish.is_some())
-    }
-
-    pub(super) fn prefetch(&self, cache: &Cache<impl Memory>) {
-        self.sequence.prefetch(cache);
-        black_box(self.answer.log.tokens.last().copied());
     }
 
     /// Adds up to `steps` tokens to `step`, as one run.

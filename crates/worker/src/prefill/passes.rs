@@ -123,7 +123,7 @@ impl Prefill {
             return admitted;
         }
 
-        let mut blank = Live::default();
+        let mut blank = Live::with_capacity(blank_pages);
         (0..blank_pages).for_each(|_| _ = cache.pool.grow(&mut blank));
         outbox.counters.prompt_tokens += order.tokens.len() as u64;
         outbox.counters.cached_tokens += cached_tokens as u64;
