@@ -122,9 +122,10 @@ mod sabotage {
 
         let title = "SABOTAGE: and with no fence, but with seals";
         let stage = Stage::set(title, &["--sabotage=no-fence"])?;
-        ensure!(stage.hear(BOB, stage.race()?)?.text == "integrity", "no seal broke");
-        stage.say("check", "an error, and not a leak: seals are the second line");
-        Ok(())
+        let bob = stage.race()?;
+        stage.wait_until("baton_seal_failures_total", 1)?;
+        stage.say("decode", "finds Bob's seal broken, and has his page sent again");
+        stage.expect_right(bob)
     }
 }
 

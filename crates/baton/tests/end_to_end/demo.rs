@@ -35,6 +35,7 @@ fn under_sabotage_the_demo_gives_bob_the_answer_to_alices_prompt() {
         "SABOTAGE",
         "status 200",
         "the answer to Alice's prompt",
-        "status 500",
+        "seal broken",
+        "RIGHT",
     ]);
 }

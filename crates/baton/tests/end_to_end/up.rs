@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 use baton_lab::fleet::{Fleet, Role, Signal, signal};
 
 use crate::support::{
-    BATON, Chat, both_protocols, complaint, crash, gateway, metric, start, wait_for,
+    BATON, Chat, baton, both_protocols, complaint, crash, gateway, metric, start, wait_for,
     wait_for_delayed_writes, wait_until, wait_until_idle,
 };
 
@@ -167,4 +167,13 @@ fn a_log_that_nobody_reads_stops_nothing() {
     }
     up.kill().unwrap();
     up.wait().unwrap();
+}
+
+#[test]
+fn one_worker_can_be_started_slower_than_the_rest() {
+    let fleet = start("--decode 2 --roles fixed --slow decode-1=2.5");
+    let pace = |name| fleet.node(name).unwrap().metrics().unwrap().get("baton_pace");
+    assert_eq!(["decode-0", "decode-1"].map(pace), [1.0, 2.5]);
+    let said = complaint(&mut baton("up --port 0 --slow gateway-0=2"));
+    assert!(said.contains("--slow gateway-0: the fleet has no worker"), "{said}");
 }
