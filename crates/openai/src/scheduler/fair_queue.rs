@@ -3,8 +3,11 @@
 //! Between payers it is start-time fair queueing: the one that has had the least time goes first.
 //! Within a payer, tasks that have been quiet alternate with those that have not, as FQ-CoDel's new
 //! and old flows do. So a cancel waits for neither another tenant's flood nor its own tenant's.
+//!
+//! Strangers are many clients, and any of them may be about to show a key. So among their tasks it is
+//! start-time fair queueing again, and one that has asked for little goes ahead of a flood.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -14,6 +17,9 @@ use crate::Payer;
 /// Strangers get a quarter of one thread, however many are idle. They pause once they are this far ahead.
 const STRANGERS_PRICE: u32 = 4;
 const STRANGERS_BURST_MAX: Duration = Duration::from_millis(20);
+
+/// A stranger that has been idle is this far ahead of the others, which is enough to read a request's head.
+const STRANGERS_CREDIT: Duration = Duration::from_millis(1);
 
 /// A payer is behind once its tasks have waited this long on average, for that long.
 const DELAY_MAX: Duration = Duration::from_millis(40);
@@ -32,14 +38,31 @@ pub(super) struct FairQueue<T> {
     are_strangers_paused: bool,
 }
 
+/// What decides a task's place among its payer's.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Usage {
+    pub(super) was_quiet: bool,
+    /// At the end of its last turn. It only matters for a stranger.
+    pub(super) virtual_time: Duration,
+}
+
+/// A task whose turn has come, and its virtual time.
+type Next<T> = (Duration, T);
+
 struct Account<T> {
     virtual_time: Duration,
-    /// The quiet tasks and the busy ones, each with when it became ready.
-    lists: [VecDeque<(Duration, T)>; 2],
-    last_list: usize,
+    /// Each with when it became ready.
+    tasks: Tasks<(Duration, T)>,
     /// A moving average.
     delay: Duration,
     late_since: Option<Duration>,
+}
+
+enum Tasks<T> {
+    /// The quiet ones and the busy ones.
+    Alternating { lists: [VecDeque<T>; 2], last_list: usize },
+    /// By virtual time, and then by arrival.
+    Sorted { tasks: BTreeMap<(Duration, u64), T>, clock: Duration, arrivals: u64 },
 }
 
 impl<T> FairQueue<T> {
@@ -58,18 +81,18 @@ impl<T> FairQueue<T> {
         self.backlogged.is_empty()
     }
 
-    pub(super) fn push(&mut self, now: Duration, payer: Payer, was_quiet: bool, task: T) {
+    pub(super) fn push(&mut self, now: Duration, payer: Payer, usage: Usage, task: T) {
         self.sweep();
-        let account = self.accounts.entry(payer).or_insert_with(Account::new);
+        let account = self.accounts.entry(payer).or_insert_with(|| Account::new(payer));
         if account.is_empty() && !(payer == Payer::Strangers && self.are_strangers_paused) {
             // Time that was not used is not saved up.
             account.virtual_time = account.virtual_time.max(self.clock);
             self.backlogged.insert((account.virtual_time, payer));
         }
-        account.lists[usize::from(!was_quiet)].push_back((now, task));
+        account.tasks.push(usage, (now, task));
     }
 
-    pub(super) fn pop(&mut self, now: Duration) -> Option<(Payer, T)> {
+    pub(super) fn pop(&mut self, now: Duration) -> Option<(Payer, Next<T>)> {
         let &(virtual_time, payer) = self.backlogged.first()?;
         self.clock = self.clock.max(virtual_time);
         let account = self.accounts.get_mut(&payer).expect("a backlogged payer has an account");
@@ -82,8 +105,11 @@ impl<T> FairQueue<T> {
 
     /// Tasks of this payer that will soon run.
     pub(super) fn upcoming(&self, payer: Payer) -> impl Iterator<Item = &T> {
-        let account = self.accounts.get(&payer);
-        account.into_iter().flat_map(|it| &it.lists[it.last_list]).map(|(_, task)| task)
+        let list = self.accounts.get(&payer).and_then(|account| match &account.tasks {
+            Tasks::Alternating { lists, last_list } => Some(&lists[*last_list]),
+            Tasks::Sorted { .. } => None,
+        });
+        list.into_iter().flatten().map(|(_, task)| task)
     }
 
     /// If it returns a time, call [`FairQueue::resume_strangers`] after that long.
@@ -135,24 +161,56 @@ impl<T> FairQueue<T> {
 }
 
 impl<T> Account<T> {
-    fn new() -> Self {
-        let (virtual_time, lists, last_list, delay, late_since) = Default::default();
-        Self { virtual_time, lists, last_list, delay, late_since }
+    fn new(payer: Payer) -> Self {
+        let tasks = if payer == Payer::Strangers {
+            Tasks::Sorted { tasks: BTreeMap::new(), clock: STRANGERS_CREDIT, arrivals: 0 }
+        } else {
+            Tasks::Alternating { lists: Default::default(), last_list: 0 }
+        };
+        Self { virtual_time: Duration::ZERO, tasks, delay: Duration::ZERO, late_since: None }
     }
 
     fn is_empty(&self) -> bool {
-        self.lists.iter().all(VecDeque::is_empty)
+        match &self.tasks {
+            Tasks::Alternating { lists, .. } => lists.iter().all(VecDeque::is_empty),
+            Tasks::Sorted { tasks, .. } => tasks.is_empty(),
+        }
     }
 
-    fn pop(&mut self, now: Duration) -> Option<T> {
-        if !self.lists[1 - self.last_list].is_empty() {
-            self.last_list = 1 - self.last_list;
-        }
-        let (since, task) = self.lists[self.last_list].pop_front()?;
+    fn pop(&mut self, now: Duration) -> Option<Next<T>> {
+        let (virtual_time, (since, task)) = self.tasks.pop()?;
         // One long stall counts for little. Turns must keep coming late.
         self.delay = (7 * self.delay + now.saturating_sub(since).min(2 * DELAY_MAX)) / 8;
         self.late_since = (self.delay > DELAY_MAX).then(|| self.late_since.unwrap_or(now));
-        Some(task)
+        Some((virtual_time, task))
+    }
+}
+
+impl<T> Tasks<T> {
+    fn push(&mut self, usage: Usage, task: T) {
+        match self {
+            Self::Alternating { lists, .. } => lists[usize::from(!usage.was_quiet)].push_back(task),
+            Self::Sorted { tasks, clock, arrivals } => {
+                *arrivals += 1;
+                tasks.insert((usage.virtual_time.max(*clock - STRANGERS_CREDIT), *arrivals), task);
+            }
+        }
+    }
+
+    fn pop(&mut self) -> Option<Next<T>> {
+        match self {
+            Self::Alternating { lists, last_list } => {
+                if !lists[1 - *last_list].is_empty() {
+                    *last_list = 1 - *last_list;
+                }
+                Some((Duration::ZERO, lists[*last_list].pop_front()?))
+            }
+            Self::Sorted { tasks, clock, .. } => {
+                let ((virtual_time, _), task) = tasks.pop_first()?;
+                *clock = virtual_time.max(*clock);
+                Some((virtual_time, task))
+            }
+        }
     }
 }
 
@@ -165,18 +223,20 @@ mod tests {
     const HOG: Payer = Payer::Tenant(Tenant([1; 16]));
     const BYSTANDER: Payer = Payer::Tenant(Tenant([2; 16]));
     const TURN: Duration = Duration::from_millis(1);
+    const QUIET: Usage = Usage { was_quiet: true, virtual_time: Duration::ZERO };
 
     /// Runs a thousand tasks of `payer` that are always ready, for a second. Returns their turns.
     fn flood(queue: &mut FairQueue<&'static str>, payer: Payer) -> u32 {
-        (0..1000).for_each(|_| queue.push(Duration::ZERO, payer, false, "flood"));
+        let usage = |virtual_time| Usage { was_quiet: false, virtual_time };
+        (0..1000).for_each(|_| queue.push(Duration::ZERO, payer, usage(Duration::ZERO), "flood"));
         let (mut turns, mut resume_at) = (0, None);
         for now in (0..1000).map(|turn| turn * TURN) {
             if resume_at.take_if(|at| *at <= now).is_some() {
                 queue.resume_strangers();
             }
-            if let Some((payer, task)) = queue.pop(now) {
+            if let Some((payer, (virtual_time, task))) = queue.pop(now) {
                 resume_at = queue.charge(now, payer, TURN).map(|pause| now + pause);
-                queue.push(now, payer, false, task);
+                queue.push(now, payer, usage(virtual_time + TURN), task);
                 turns += 1;
             }
         }
@@ -187,15 +247,31 @@ mod tests {
     fn a_flood_delays_neither_another_tenant_nor_its_own_quiet_connections() {
         let (mut queue, now) = (FairQueue::new(), 1000 * TURN);
         assert_eq!(flood(&mut queue, HOG), 1000);
-        queue.push(now, HOG, true, "quiet");
-        queue.push(now, BYSTANDER, false, "bystander");
+        queue.push(now, HOG, QUIET, "quiet");
+        queue.push(now, BYSTANDER, Usage::default(), "bystander");
         assert!(queue.is_behind(now, HOG) && !queue.is_behind(now, BYSTANDER));
-        assert_eq!(queue.pop(now), Some((BYSTANDER, "bystander")));
-        assert_eq!(queue.pop(now), Some((HOG, "quiet")));
+        assert_eq!(queue.pop(now), Some((BYSTANDER, (Duration::ZERO, "bystander"))));
+        assert_eq!(queue.pop(now), Some((HOG, (Duration::ZERO, "quiet"))));
     }
 
     #[test]
     fn strangers_get_a_quarter_of_a_thread() {
         assert!((245..=260).contains(&flood(&mut FairQueue::new(), Payer::Strangers)));
+    }
+
+    #[test]
+    fn a_stranger_that_has_asked_for_little_goes_ahead_of_a_flood_that_pauses_to_look_quiet() {
+        let (mut queue, now) = (FairQueue::new(), Duration::ZERO);
+        let turn = |queue: &mut FairQueue<_>| {
+            let (payer, (began, task)) = queue.pop(now).unwrap();
+            queue.push(now, payer, Usage { virtual_time: began + TURN / 10, ..QUIET }, task);
+            task
+        };
+        (0..1000).for_each(|_| queue.push(now, Payer::Strangers, QUIET, "flood"));
+        (0..20_500).for_each(|_| _ = turn(&mut queue));
+        queue.push(now, Payer::Strangers, QUIET, "pooled");
+        assert_eq!([(); 3].map(|()| turn(&mut queue)), ["pooled"; 3]);
+        // It has not saved up all the time that it was idle.
+        assert!((0..10).any(|_| turn(&mut queue) == "flood"));
     }
 }

@@ -22,13 +22,13 @@ use tokio::runtime::{Handle, RuntimeMetrics};
 use tokio::sync::Notify;
 use tokio::task::{coop, yield_now};
 
-use self::fair_queue::FairQueue;
+use self::fair_queue::{FairQueue, Usage};
 pub(crate) use self::task::Task;
 use crate::Payer;
 
 /// A task should return once it has run for this long: see [`is_turn_over`].
 const TURN: Duration = Duration::from_micros(500);
-const NEWCOMERS_TURN: Duration = Duration::from_micros(100);
+const KEYLESS_TURN: Duration = Duration::from_micros(100);
 
 /// A longer turn was probably preempted, which is not its payer's doing.
 const CHARGE_MAX: Duration = Duration::from_millis(2);
@@ -119,12 +119,12 @@ impl Scheduler {
         self.started.elapsed()
     }
 
-    fn enqueue(&self, now: Duration, payer: Payer, was_quiet: bool, task: Arc<Task>) {
+    fn enqueue(&self, now: Duration, payer: Payer, usage: Usage, task: Arc<Task>) {
         let state = &mut *self.state.lock();
         if state.queue.is_empty() {
             state.waiting_since = now;
         }
-        state.queue.push(now, payer, was_quiet, task);
+        state.queue.push(now, payer, usage, task);
         self.wake_thread(state, now);
     }
 
@@ -187,14 +187,14 @@ impl Scheduler {
 
     /// Runs the next task, and returns the time.
     fn take_turn(self: &Arc<Self>, state: &mut MutexGuard<'_, State>, began: Duration) -> Duration {
-        let Some((payer, task)) = state.queue.pop(began) else { return began };
+        let Some((payer, (virtual_time, task))) = state.queue.pop(began) else { return began };
         let mut upcoming = state.queue.upcoming(payer);
         upcoming.next().inspect(|next| next.prefetch_future());
         upcoming.next().inspect(|after_next| prefetch::<Task>(after_next));
         drop(upcoming);
-        let turn = if payer == Payer::Newcomers { NEWCOMERS_TURN } else { TURN };
+        let turn = if matches!(payer, Payer::Tenant(_)) { TURN } else { KEYLESS_TURN };
         TURN_ENDS_AT.set(Some(self.started + began + turn));
-        let now = MutexGuard::unlocked(state, || task.run());
+        let now = MutexGuard::unlocked(state, || task.run(began, virtual_time));
 
         let cost = (now - began).min(CHARGE_MAX);
         if let Some(pause) = state.queue.charge(now, payer, cost) {

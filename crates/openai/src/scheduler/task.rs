@@ -8,7 +8,7 @@ use std::time::Duration;
 use baton_runtime::prefetch;
 use parking_lot::Mutex;
 
-use super::Scheduler;
+use super::{CHARGE_MAX, Scheduler, Usage};
 use crate::Payer;
 
 /// A task that has not run for this long is quiet.
@@ -30,6 +30,7 @@ struct Status {
     payer: Payer,
     turns: u32,
     ran_at: Duration,
+    virtual_time: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -43,7 +44,8 @@ enum State {
 impl Task {
     /// It does nothing until it is started.
     pub(crate) fn new(scheduler: Arc<Scheduler>, payer: Payer) -> Arc<Self> {
-        let status = Status { state: State::Asleep, payer, turns: 0, ran_at: Duration::ZERO };
+        let (turns, ran_at, virtual_time) = Default::default();
+        let status = Status { state: State::Asleep, payer, turns, ran_at, virtual_time };
         Arc::new(Self { scheduler, status: Mutex::new(status), future: Mutex::new(None) })
     }
 
@@ -90,7 +92,7 @@ impl Task {
     }
 
     /// Gives it a turn, and returns the time afterwards.
-    pub(super) fn run(self: Arc<Self>) -> Duration {
+    pub(super) fn run(self: Arc<Self>, began: Duration, virtual_time: Duration) -> Duration {
         match &mut self.status.lock().state {
             State::Ended => return self.scheduler.now(),
             state => *state = State::Running { was_woken: false },
@@ -101,6 +103,7 @@ impl Task {
 
         let (mut status, now) = (self.status.lock(), self.scheduler.now());
         (status.ran_at, status.turns) = (now, status.turns.saturating_add(1));
+        status.virtual_time = virtual_time + (now - began).min(CHARGE_MAX);
         if status.payer == Payer::Newcomers && status.turns >= NEWCOMERS_TURNS_MAX {
             status.payer = Payer::Strangers;
         }
@@ -108,7 +111,8 @@ impl Task {
             State::Running { was_woken: false } if !has_ended => status.state = State::Asleep,
             State::Running { was_woken: true } if !has_ended => {
                 status.state = State::Queued;
-                self.scheduler.enqueue(now, status.payer, false, self.clone());
+                let usage = Usage { was_quiet: false, virtual_time: status.virtual_time };
+                self.scheduler.enqueue(now, status.payer, usage, self.clone());
             }
             _ => {
                 status.state = State::Ended;
@@ -132,8 +136,9 @@ impl Wake for Task {
                 status.state = State::Queued;
                 let (now, payer) = (self.scheduler.now(), status.payer);
                 let was_quiet = status.turns == 0 || now >= status.ran_at + QUIET_AFTER;
+                let usage = Usage { was_quiet, virtual_time: status.virtual_time };
                 drop(status);
-                self.scheduler.enqueue(now, payer, was_quiet, self.clone());
+                self.scheduler.enqueue(now, payer, usage, self.clone());
             }
             State::Running { .. } => status.state = State::Running { was_woken: true },
             State::Queued | State::Ended => {}
