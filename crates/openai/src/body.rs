@@ -1,5 +1,6 @@
 //! Reading a request's body, within bounds on size, time and memory.
 
+use std::future::pending;
 use std::time::Duration;
 
 use baton_gateway::{Code, Error};
@@ -42,6 +43,22 @@ pub(crate) async fn read(body: &mut impl RequestBody, lease: &mut Lease) -> Resu
         Ok(bytes)
     };
     timeout(READ_MAX, read_all).await.map_err(too_slow)?
+}
+
+/// For a route that waits and has no use for its body, which h2 would hold meanwhile.
+pub(crate) async fn discard_during<T>(
+    body: &mut impl RequestBody,
+    work: impl Future<Output = T>,
+) -> T {
+    let discard = async {
+        while let Some(Ok(_)) = body.frame().await {}
+        pending().await
+    };
+    tokio::select! {
+        biased;
+        done = work => done,
+        never = discard => never,
+    }
 }
 
 /// Closing on a client that is still sending resets the connection, and it never sees the error.

@@ -128,7 +128,9 @@ impl Api {
     ) -> Response {
         let result = match route {
             Ok(Route::Generate(head)) => self.generate(&id, head, body, connection).await,
-            Ok(Route::Cancel(tenant, target)) => self.cancel(tenant, &target).await,
+            Ok(Route::Cancel(tenant, target)) => {
+                body::discard_during(body, self.cancel(tenant, &target)).await
+            }
             Ok(Route::Models) => {
                 Ok(json(json!({"object": "list", "data": [self.card()]}).to_string()))
             }

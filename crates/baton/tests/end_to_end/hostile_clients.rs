@@ -2,7 +2,8 @@
 
 use std::collections::VecDeque;
 use std::fs;
-use std::net::Shutdown;
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpStream};
 
 use baton_lab::fleet::Fleet;
 use hyper::HeaderMap;
@@ -73,6 +74,42 @@ fn hanging_up_does_not_get_a_tenant_more_than_its_share_of_memory() {
         assert!(growth_mib < 256, "{growth_mib} MiB");
     }
     gateway(&fleet, 0).assert_answers(&Chat::new(100, 8).key("bystander"));
+}
+
+#[test]
+fn bodies_do_not_pile_up_behind_responses_that_have_no_window() {
+    let [data, headers, settings, ping] = [0, 1, 4, 6];
+    let frame = |kind: u8, flags: u8, stream: u32, payload: &[u8]| {
+        let length = (payload.len() as u32).to_be_bytes();
+        [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+    };
+    let exchange = |socket: &mut TcpStream, frames: &[u8]| {
+        socket.write_all(&[frames, &frame(ping, 0, 0, &[0; 8])].concat()).unwrap();
+        let mut header = [0; 9];
+        while header[3] != ping {
+            socket.read_exact(&mut header).unwrap();
+            let length = u16::from_be_bytes([header[1], header[2]]);
+            socket.read_exact(&mut vec![0; length.into()]).unwrap();
+        }
+    };
+    // In HPACK: POST, http, and a path that gets a 404.
+    let head = b"\x83\x86\x01\x01x\x04\x02/x";
+    let post = |id| [frame(headers, 4, id, head), frame(data, 0, id, &[0; 16_000]).repeat(60)];
+    let posts = Vec::from_iter((1..32).step_by(2).map(|id| post(id).concat())).concat();
+
+    let fleet = start("--decode 1 --profile instant");
+    let (address, before_mib) = (gateway(&fleet, 0).address.to_string(), peak_memory_mib(&fleet));
+    let _held: [_; 8] = std::array::from_fn(|_| {
+        let mut socket = connect_and_send(&address, b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n");
+        let window_of_zero = frame(settings, 0, 0, &[0, 4, 0, 0, 0, 0]);
+        exchange(&mut socket, &window_of_zero);
+        exchange(&mut socket, &frame(settings, 1, 0, &[]));
+        exchange(&mut socket, &posts);
+        socket
+    });
+    // They sent 117 MiB.
+    let growth_mib = peak_memory_mib(&fleet) - before_mib;
+    assert!(growth_mib < 32, "{growth_mib} MiB");
 }
 
 #[test]

@@ -2,6 +2,8 @@
 
 use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, BufReader, ReadBuf};
@@ -14,30 +16,87 @@ const BUFFER_BYTES: usize = 8 << 10;
 /// h2 handles every frame that it has been given, and 15 bytes of SETTINGS make it visit every stream.
 const READ_BYTES_MAX: usize = 512;
 
-/// Feeds h2 a little at a time, so that its turn can end.
+/// h2 keeps what it has read until a stream takes it, and nobody is charged for that. So after this
+/// much the streams run first. Each frame counts for the table entry that it takes, too.
+const BACKLOG_BYTES_MAX: usize = 32 << 10;
+const FRAME_ENTRY_BYTES: usize = 256;
+
+const PREFACE_BYTES: usize = 24;
+const FRAME_HEADER_BYTES: usize = 9;
+const FRAME_LENGTH_BYTES: usize = 3;
+
+/// Feeds h2 a little at a time, so that its turn can end and its buffers stay small.
 pub(super) struct Metered<T> {
     io: BufReader<T>,
+    frames: FrameCounter,
+    backlog: Backlog,
+}
+
+/// What h2 has been given since the streams last ran.
+#[derive(Clone, Default)]
+pub(super) struct Backlog(Arc<AtomicUsize>);
+
+struct FrameCounter {
+    /// Until the next frame's length.
+    skipped_bytes: usize,
+    length: usize,
+    length_bytes: usize,
+}
+
+impl Backlog {
+    pub(super) fn clear(&self) {
+        self.0.store(0, Relaxed);
+    }
+}
+
+impl FrameCounter {
+    /// How many frames begin in the connection's next `bytes`.
+    fn count(&mut self, mut bytes: &[u8]) -> usize {
+        let mut frames = 0;
+        while let Some([byte, rest @ ..]) = bytes.get(self.skipped_bytes..) {
+            (bytes, self.skipped_bytes) = (rest, 0);
+            self.length = self.length << 8 | usize::from(*byte);
+            self.length_bytes += 1;
+            if self.length_bytes == FRAME_LENGTH_BYTES {
+                *self = Self::after(FRAME_HEADER_BYTES - FRAME_LENGTH_BYTES + self.length);
+                frames += 1;
+            }
+        }
+        self.skipped_bytes -= bytes.len();
+        frames
+    }
+
+    fn after(skipped_bytes: usize) -> Self {
+        Self { skipped_bytes, length: 0, length_bytes: 0 }
+    }
 }
 
 impl<T: Io> Metered<T> {
-    pub(super) fn new(io: T) -> Self {
-        Self { io: BufReader::with_capacity(BUFFER_BYTES, io) }
+    pub(super) fn new(io: T, backlog: Backlog) -> Self {
+        let io = BufReader::with_capacity(BUFFER_BYTES, io);
+        Self { io, frames: FrameCounter::after(PREFACE_BYTES), backlog }
     }
 }
 
 impl<T: Io> AsyncRead for Metered<T> {
     fn poll_read(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        if !self.io.buffer().is_empty() {
+        let Self { io, frames, backlog } = self.get_mut();
+        if !io.buffer().is_empty() {
             ready!(poll_turn(context));
         }
-        let bytes = ready!(Pin::new(&mut self.io).poll_fill_buf(context))?;
+        let bytes = ready!(Pin::new(&mut *io).poll_fill_buf(context))?;
+        if backlog.0.load(Relaxed) >= BACKLOG_BYTES_MAX {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
         let length = bytes.len().min(buffer.remaining()).min(READ_BYTES_MAX);
         buffer.put_slice(&bytes[..length]);
-        Pin::new(&mut self.io).consume(length);
+        backlog.0.fetch_add(length + FRAME_ENTRY_BYTES * frames.count(&bytes[..length]), Relaxed);
+        Pin::new(io).consume(length);
         Poll::Ready(Ok(()))
     }
 }
@@ -57,5 +116,33 @@ impl<T: Io> AsyncWrite for Metered<T> {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.io).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Cursor;
+    use std::task::Waker;
+
+    use super::*;
+
+    #[test]
+    fn h2_gets_few_bytes_and_few_frames_before_the_streams_run() {
+        for (payload_bytes, frames_max) in [(1, 180), (300, 60), (16_000, 2)] {
+            let mut frame = vec![0; FRAME_HEADER_BYTES + payload_bytes];
+            frame[1..3].copy_from_slice(&(payload_bytes as u16).to_be_bytes());
+            let sent = [vec![0xff; PREFACE_BYTES], frame.repeat(10 * frames_max)].concat();
+            let backlog = Backlog::default();
+            let mut metered = Metered::new(Cursor::new(sent), backlog.clone());
+            let (mut bytes, mut context) = (vec![0; 1 << 20], Context::from_waker(Waker::noop()));
+            for _ in 0..3 {
+                let mut given = ReadBuf::new(&mut bytes);
+                let mut read = || Pin::new(&mut metered).poll_read(&mut context, &mut given);
+                assert!((0..100).any(|_| read().is_pending()));
+                let frames = given.filled().len() / frame.len();
+                assert!((frames_max / 2..=frames_max).contains(&frames), "{frames}");
+                backlog.clear();
+            }
+        }
     }
 }

@@ -16,7 +16,7 @@ use http::Request;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, Sleep, sleep};
 
-use self::metered::Metered;
+use self::metered::{Backlog, Metered};
 use self::stream::Data;
 use self::stream_set::StreamSet;
 use super::socket::Socket;
@@ -54,6 +54,7 @@ enum Deposit {
 
 struct Session<T> {
     h2: server::Connection<Metered<T>, Data>,
+    backlog: Backlog,
     api: Arc<Api>,
     connection: Arc<Connection>,
     /// Dropping them stops their work.
@@ -75,6 +76,7 @@ pub(super) async fn serve(
     connection: Arc<Connection>,
 ) -> Option<()> {
     connection.grow(CONNECTION_BYTES).then_some(())?;
+    let backlog = Backlog::default();
     let handshake = Builder::new()
         .max_concurrent_streams(STREAMS_MAX)
         .max_pending_accept_reset_streams(1024)
@@ -82,9 +84,10 @@ pub(super) async fn serve(
         .max_header_list_size(16 << 10)
         .initial_window_size(1 << 20)
         .initial_connection_window_size(16 << 20)
-        .handshake(Metered::new(io));
+        .handshake(Metered::new(io, backlog.clone()));
     let mut session = Session {
         h2: Box::pin(opening(&connection, handshake)).await?.ok()?,
+        backlog,
         api,
         connection,
         streams: StreamSet::new(),
@@ -120,6 +123,7 @@ impl<T: Io> Session<T> {
                 }
             }
             ready!(is_connections_turn);
+            self.backlog.clear();
             while let Poll::Ready(accepted) = self.h2.poll_accept(&mut Context::from_waker(&waker))
             {
                 let Some(Ok((request, reply))) = accepted else { return Poll::Ready(None) };

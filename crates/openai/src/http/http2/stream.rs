@@ -17,6 +17,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use crate::body;
+use crate::content::Content;
 use crate::door::Connection;
 use crate::http::CLIENT_SILENCE_MAX;
 use crate::piece::Piece;
@@ -63,42 +64,60 @@ pub(super) fn respond(
     });
     async move {
         let (mut stream, mut content, body) = send_head.await?;
-        let mut room = 0;
-        while !content.has_ended() {
-            if room < ROOM_BYTES_MIN {
-                room = Box::pin(wait_for_room(&mut stream)).await?;
-            }
-            poll_fn(|context| match content.poll_ready(context) {
-                Poll::Ready(()) => Poll::Ready(Some(())),
-                Poll::Pending => stream.poll_reset(context).map(|_| None),
-            })
-            .await?;
-            let piece = content.take(room.min(FRAME_BYTES_MAX));
-            room -= piece.remaining();
-            let cost = (piece.remaining() + FRAME_OVERHEAD_BYTES) as u32;
-            let place = match send_queue.clone().try_acquire_many_owned(cost).ok() {
-                Some(place) => place,
-                None => Box::pin(wait_for_place(&mut stream, &send_queue, cost)).await?,
-            };
-            stream.send_data(Data { piece, _place: place }, content.has_ended()).ok()?;
+        if body.is_end_stream() {
+            drop(body);
+            return send(&mut stream, &mut content, &send_queue).await;
         }
-        if !body.is_end_stream() {
-            Box::pin(body::discard(body)).await;
-        }
-        Some(())
+        // The response may wait for a window that never opens, while h2 buffers the rest of the body.
+        let send = send(&mut stream, &mut content, &send_queue);
+        Box::pin(async { tokio::join!(send, body::discard(body)).0 }).await
     }
 }
 
+async fn send(
+    stream: &mut SendStream<Data>,
+    content: &mut Content,
+    send_queue: &Arc<Semaphore>,
+) -> Option<()> {
+    let (mut room, mut window) = (0, 0);
+    while !content.has_ended() {
+        if room < ROOM_BYTES_MIN {
+            room = Box::pin(wait_for_room(stream, &mut window)).await?;
+        }
+        poll_fn(|context| match content.poll_ready(context) {
+            Poll::Ready(()) => Poll::Ready(Some(())),
+            Poll::Pending => stream.poll_reset(context).map(|_| None),
+        })
+        .await?;
+        let piece = content.take(room.min(FRAME_BYTES_MAX));
+        room -= piece.remaining();
+        let cost = (piece.remaining() + FRAME_OVERHEAD_BYTES) as u32;
+        let place = match send_queue.clone().try_acquire_many_owned(cost).ok() {
+            Some(place) => place,
+            None => Box::pin(wait_for_place(stream, send_queue, cost)).await?,
+        };
+        stream.send_data(Data { piece, _place: place }, content.has_ended()).ok()?;
+    }
+    Some(())
+}
+
 /// How many bytes flow control would let go now, after everything that is queued.
-async fn wait_for_room(stream: &mut SendStream<Data>) -> Option<usize> {
+///
+/// Silly window avoidance, as in RFC 1122: it waits for half of `window`, which is the most room that
+/// there has been. If that does not come, the window has shrunk.
+async fn wait_for_room(stream: &mut SendStream<Data>, window: &mut usize) -> Option<usize> {
     stream.reserve_capacity(ROOM_BYTES_MAX);
     let Ok(scrap) = timeout(CLIENT_SILENCE_MAX, capacity_of(stream, 1)).await else {
         stream.send_reset(Reason::CANCEL);
         return None;
     };
     scrap?;
-    timeout(SCRAPS_WAIT_MAX, capacity_of(stream, ROOM_BYTES_MIN)).await.unwrap_or(Some(()))?;
+    match timeout(SCRAPS_WAIT_MAX, capacity_of(stream, ROOM_BYTES_MIN.min(*window / 2))).await {
+        Ok(enough) => enough?,
+        Err(_) => *window = 0,
+    }
     let room = stream.capacity().max(1);
+    *window = room.max(*window);
     // The connection's window is for all its streams.
     stream.reserve_capacity(0);
     Some(room)
@@ -160,5 +179,37 @@ impl Body for RequestBody {
 
     fn is_end_stream(&self) -> bool {
         self.0.is_end_stream()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use h2::{client, server};
+    use tokio::time::Instant;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_reader_with_a_small_window_is_never_kept_waiting() {
+        for window in [1, 100, 511, 1000] {
+            let (near, far) = tokio::io::duplex(1 << 16);
+            tokio::spawn(async {
+                let mut h2 = server::Builder::new().handshake::<_, Data>(far).await.unwrap();
+                let (_, mut reply) = h2.accept().await.unwrap().unwrap();
+                let mut stream = reply.send_response(http::Response::new(()), false).unwrap();
+                let (mut content, queue) = (Content::whole("x".repeat(5000)), Semaphore::new(9999));
+                let send_queue = Arc::new(queue);
+                _ = tokio::join!(send(&mut stream, &mut content, &send_queue), h2.accept());
+            });
+            let mut client = client::Builder::new();
+            let handshake = client.initial_window_size(window).handshake::<_, Bytes>(near);
+            let (mut client, connection) = handshake.await.unwrap();
+            tokio::spawn(connection);
+
+            let (request, began) = (http::Request::get("http://baton/").body(()), Instant::now());
+            let response = client.send_request(request.unwrap(), true).unwrap().0.await.unwrap();
+            let body = http_body_util::BodyExt::collect(RequestBody(response.into_body())).await;
+            assert_eq!((body.unwrap().to_bytes().len(), began.elapsed()), (5000, Duration::ZERO));
+        }
     }
 }
