@@ -1,6 +1,6 @@
 # Retries and cancels across gateways
 
-Decided by argument and arithmetic.
+Decided by argument and arithmetic. The broadcast has since given way to [three homes](one-owner-for-each-id.md).
 
 ## The problem
 
