@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use baton_protocol::peer::{self, Log};
 use baton_protocol::{BodyDigest, Call, CallerId, Member, NodeId, Reply, RequestKey, Step, Tenant};
-use baton_runtime::{Metrics, Secret};
+use baton_runtime::{Metrics, Secret, prefetch, prefetch_line};
 use serde_json::{Value, json};
 
 use crate::admission::Admission;
@@ -312,6 +312,10 @@ impl Gateway {
 
     fn take_step(&mut self, now: Duration, link: LinkId, step: &Step) {
         let (requests, mut context) = self.split(now);
+        // Each loop's cache misses overlap, and the second follows pointers that the first has loaded.
+        let running = step.runs.iter().filter_map(|run| requests.get(Slot::of(run.attempt)));
+        running.clone().for_each(prefetch);
+        running.for_each(|request| prefetch_line(request.log().tokens.as_ptr_range().end));
         let (mut rest, mut changed) = (step.tokens.as_slice(), Vec::new());
         for run in &step.runs {
             let Some(tokens) = rest.split_off(..run.count as usize) else { break };

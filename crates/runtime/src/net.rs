@@ -1,5 +1,6 @@
 //! Listening and dialling.
 
+use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
@@ -9,6 +10,7 @@ use nix::{getsockopt_impl, setsockopt_impl, sockopt_impl};
 use rustix::net::sockopt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use crate::handshake::{self, KeyShare};
@@ -17,6 +19,10 @@ use crate::{Purpose, Secret, Session};
 const BACKLOG_CONNECTIONS: u32 = 4096;
 const ACCEPT_BACK_OFF: Duration = Duration::from_millis(100);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Past this the oldest is dropped, so that callers without the secret cannot use up the node's files.
+const HANDSHAKES_MAX: usize = 512;
+
 const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(60);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -88,13 +94,22 @@ pub async fn serve<F>(
 ) where
     F: Future<Output = io::Error> + Send,
 {
+    let mut handshakes = VecDeque::<oneshot::Sender<()>>::new();
     loop {
         let mut stream = accept(&listener).await;
+        let (place, displaced) = oneshot::channel();
+        handshakes.retain(|place| !place.is_closed());
+        handshakes.truncate(HANDSHAKES_MAX - 1);
+        handshakes.push_front(place);
         let (secret, connection) = (secret.clone(), connection.clone());
         tokio::spawn(async move {
             let peer = stream.peer_addr()?.to_string();
             give_up_after(&stream, INTERNAL_SILENCE_MAX)?;
-            match timeout(HANDSHAKE_TIMEOUT, challenge(&mut stream, &secret, purpose)).await? {
+            let shaken = tokio::select! {
+                shaken = timeout(HANDSHAKE_TIMEOUT, challenge(&mut stream, &secret, purpose)) => shaken?,
+                _ = displaced => return Ok(()),
+            };
+            match shaken {
                 Ok(session) => report(&peer, &connection(Connection { stream, session }).await),
                 Err(error) => report(&peer, &error),
             }

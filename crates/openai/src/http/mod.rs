@@ -12,6 +12,8 @@ use std::task::Poll;
 use std::time::Duration;
 
 use baton_runtime::net;
+use rustix::io::fcntl_dupfd_cloexec;
+use rustix::process::{Resource, getrlimit};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -28,12 +30,18 @@ const CLIENT_SILENCE_MAX: Duration = Duration::from_secs(60);
 /// The kernel would take megabytes for a slow reader, and a cancel would have to queue behind them.
 const UNSENT_BYTES_MAX: u32 = 32 << 10;
 
+const FILES_EXPECTED_MAX: u64 = 1 << 15;
+
 trait Io: AsyncRead + AsyncWrite + Unpin + Send + 'static {}
 
 impl<T: AsyncRead + AsyncWrite + Unpin + Send + 'static> Io for T {}
 
-/// Connections inherit these options, which saves each of them five system calls.
 pub(crate) fn prepare(listener: &TcpListener) -> io::Result<()> {
+    // In a process with threads, the kernel waits for an RCU grace period whenever it doubles the table
+    // of files. So that is done now, and not in an `accept` on the links' thread.
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(FILES_EXPECTED_MAX);
+    _ = fcntl_dupfd_cloexec(listener, files as i32 - 1);
+    // Connections inherit these options, which saves each of them five system calls.
     net::give_up_after(listener, CLIENT_SILENCE_MAX)?;
     SockRef::from(listener).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)
 }
