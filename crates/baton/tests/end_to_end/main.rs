@@ -6,6 +6,7 @@
 mod bad_input;
 mod chat;
 mod demo;
+mod door;
 mod drain;
 mod endings;
 mod fleet_under_load;

@@ -14,8 +14,8 @@ use crate::Payer;
 /// One tenant's answers may hold this many times what is left for others'.
 const SERVING_THRESHOLD: usize = 8;
 
-/// When room is needed, an idle connection with no key counts as this many with one.
-const KEYLESS_WEIGHT: usize = 16;
+/// When room is needed, a stranger's idle connection counts as this many of anyone else's.
+const STRANGERS_WEIGHT: usize = 16;
 
 pub(super) struct Connections<T> {
     bytes_max: usize,
@@ -137,7 +137,7 @@ impl<T> Connections<T> {
     }
 
     fn rank(&mut self, payer: Payer, change: impl FnOnce(&mut Shares)) {
-        let weight = if matches!(payer, Payer::Tenant(_)) { 1 } else { KEYLESS_WEIGHT };
+        let weight = if payer == Payer::Strangers { STRANGERS_WEIGHT } else { 1 };
         self.ranking.remove(&(weight * self.idle.held_by(payer), payer));
         change(&mut self.idle);
         let held = self.idle.held_by(payer);

@@ -43,7 +43,8 @@ impl Lone {
         BufReader::new(process.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
         assert!(!line.is_empty(), "{}", fs::read_to_string(&log).unwrap());
         let ports: Value = serde_json::from_str(&line).unwrap();
-        let role = command.get_args().next().unwrap().to_str().unwrap();
+        let mut arguments = command.get_args().map(|argument| argument.to_str().unwrap());
+        let role = arguments.find(|it| ["gateway", "prefill", "decode"].contains(it)).unwrap();
         let admin = format!("http://{}", ports["admin"].as_str().unwrap());
         let node = json!({"name": role, "role": role, "pid": process.id(), "admin": admin, "address": ports["listen"]});
         Self { node: serde_json::from_value(node).unwrap(), ports, process, log }

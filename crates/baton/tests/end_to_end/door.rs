@@ -1,0 +1,33 @@
+//! Connections that do nothing cannot use up a node's files, or displace those that do something.
+
+use std::process::Command;
+
+use crate::support::{BATON, Chat, ENDLESS, Etcd, Lone, SECRET, connect_and_send, start};
+
+const FILES_MAX: usize = 400;
+
+#[test]
+fn idle_connections_are_closed_to_make_room_and_streams_are_not() {
+    let [etcd] = Etcd::cluster();
+    let _workers = start(&format!("--gateways 0 --decode 1 {}", etcd.flags()));
+    let mut command = Command::new("sh");
+    command.args(["-c", &format!(r#"ulimit -n {FILES_MAX}; exec "$0" "$@""#), BATON]);
+    let flags = format!("gateway --listen 127.0.0.1:0 --http 127.0.0.1:0 {}", etcd.flags());
+    let gateway = Lone::run(command.args(flags.split_whitespace()).env("BATON_SECRET", SECRET));
+    let models = "GET /v1/models HTTP/1.1\r\nHost: baton\r\n\r\n";
+
+    for (port, request) in [("http", ""), ("http", models), ("admin", "")] {
+        let streams = [gateway.ready_api(), gateway.api().over_http2()].map(|api| {
+            let chat = Chat::new(1, ENDLESS);
+            (api.open(&chat), chat)
+        });
+        let connect = |_| connect_and_send(gateway.address(port), request.as_bytes());
+        let _idle = Vec::from_iter((0..FILES_MAX + 50).map(connect));
+        gateway.status().unwrap();
+        for (reply, chat) in streams {
+            assert_eq!(gateway.api().cancel(&chat), 200);
+            chat.assert_cut_short(&reply.answer(), "cancelled");
+        }
+    }
+    assert!(!gateway.log().contains("cannot accept"), "{}", gateway.log());
+}
