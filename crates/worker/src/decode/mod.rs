@@ -10,6 +10,7 @@
 mod admission;
 mod arrivals;
 mod batch;
+mod budget;
 mod parked;
 mod stage;
 mod stream;

@@ -1,43 +1,58 @@
 //! Streams that have left the batch, for whatever reason, and may yet be wanted.
 //!
 //! A stream's last tokens may have died with its gateway, so its log is kept for another to adopt.
-//! Its pages are only cached, so parking costs the pool nothing.
+//! Its pages are only cached, so parking costs the pool nothing. Logs and lists of pages have
+//! separate budgets: a prefill makes up for a lost list, but a lost log has to be generated again.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_protocol::{BodyDigest, RequestKey};
 use rustc_hash::FxHashMap;
 
+use super::budget::Budget;
 use super::stream::Answer;
 use crate::cache::Suspended;
 use crate::outbox::Owner;
 
-/// A client may resume for 30 s.
-const KEPT_FOR: Duration = Duration::from_secs(35);
+/// A client may leave a complete answer unread for 30 s. If its gateway dies then, it has 30 s more
+/// to resume.
+const KEPT_FOR: Duration = Duration::from_secs(65);
 
-/// At peak load they take about 2 MiB.
-const BYTES_MAX: usize = 32 << 20;
+/// At peak load each is a few MiB.
+const LOG_BYTES_MAX: usize = 32 << 20;
+const PAGE_LIST_BYTES_MAX: usize = 16 << 20;
+
+/// A record's entries in the maps and the budgets, roughly.
+const INDEX_BYTES: usize = 320;
 
 pub(super) struct ParkedStream {
     pub(super) answer: Answer,
     pub(super) sequence: Suspended,
 }
 
-#[derive(Default)]
 pub(super) struct Parked {
-    /// Oldest first. A stream that has been taken out leaves a hole, so that serials stay true.
-    records: VecDeque<Record>,
-    first_serial: u64,
+    /// By serial, and so oldest first.
+    records: BTreeMap<u64, Record>,
+    serials: u64,
     by_owner: FxHashMap<Owner, u64>,
     /// Of a request's attempts, the one that got furthest.
     by_key: BTreeMap<RequestKey, (u64, usize)>,
-    bytes: usize,
+    logs: Budget,
+    page_lists: Budget,
 }
 
 struct Record {
     parked_at: Duration,
-    stream: Option<Box<ParkedStream>>,
+    stream: Box<ParkedStream>,
+}
+
+impl Default for Parked {
+    fn default() -> Self {
+        let (records, serials, by_owner, by_key) = Default::default();
+        let (logs, page_lists) = (Budget::new(LOG_BYTES_MAX), Budget::new(PAGE_LIST_BYTES_MAX));
+        Self { records, serials, by_owner, by_key, logs, page_lists }
+    }
 }
 
 impl Parked {
@@ -48,73 +63,84 @@ impl Parked {
     /// `position` is how long its sequence had grown.
     pub(super) fn insert(&mut self, now: Duration, mut stream: ParkedStream, position: usize) {
         stream.answer.log.tokens.shrink_to_fit();
-        let serial = self.first_serial + self.records.len() as u64;
-        self.by_owner.insert(stream.answer.owner, serial);
-        let Answer { key, body, .. } = stream.answer;
-        if self.of_request(key, body).is_none() || position >= self.by_key[&key].1 {
-            self.by_key.insert(key, (serial, position));
+        self.serials += 1;
+        let (serial, Answer { owner, tenant, key, body, .. }) = (self.serials, &stream.answer);
+        self.by_owner.insert(*owner, serial);
+        if self.of_request(*key, *body).is_none() || position >= self.by_key[key].1 {
+            self.by_key.insert(*key, (serial, position));
         }
-        self.bytes += size_of::<Record>() + stream.bytes();
-        self.records.push_back(Record { parked_at: now, stream: Some(Box::new(stream)) });
-        self.expire(now);
+        self.logs.charge(*tenant, serial, stream.log_bytes());
+        self.page_lists.charge(*tenant, serial, stream.sequence.heap_bytes());
+        self.records.insert(serial, Record { parked_at: now, stream: Box::new(stream) });
+        while let Some(victim) = self.logs.victim() {
+            self.take(victim);
+        }
+        while let Some(victim) = self.page_lists.victim() {
+            self.take_pages(victim);
+        }
     }
 
     pub(super) fn of_owner(&self, owner: Owner) -> Option<&ParkedStream> {
-        self.get(*self.by_owner.get(&owner)?)
+        Some(&self.records[self.by_owner.get(&owner)?].stream)
     }
 
     pub(super) fn of_request(&self, key: RequestKey, body: BodyDigest) -> Option<&ParkedStream> {
-        self.get(self.by_key.get(&key)?.0).filter(|stream| stream.answer.body == body)
+        let stream = &*self.records[&self.by_key.get(&key)?.0].stream;
+        (stream.answer.body == body).then_some(stream)
     }
 
     /// Leaves it only its log.
     pub(super) fn take_sequence(&mut self, owner: Owner) -> Option<Suspended> {
-        let place = self.by_owner.get(&owner)? - self.first_serial;
-        let sequence = std::mem::take(&mut self.records[place as usize].stream.as_mut()?.sequence);
-        self.bytes -= sequence.heap_bytes();
-        Some(sequence)
+        Some(self.take_pages(*self.by_owner.get(&owner)?))
     }
 
     pub(super) fn take_request(&mut self, key: RequestKey) -> Option<ParkedStream> {
-        self.take(self.by_key.get(&key)?.0)
+        Some(self.take(self.by_key.get(&key)?.0))
     }
 
     pub(super) fn expire(&mut self, now: Duration) {
-        while self.expires_at().is_some_and(|at| at <= now) || self.bytes > BYTES_MAX {
-            self.take(self.first_serial);
-            self.records.pop_front();
-            self.bytes -= size_of::<Record>();
-            self.first_serial += 1;
+        while let Some((&oldest, record)) = self.records.first_key_value()
+            && record.expires_at() <= now
+        {
+            self.take(oldest);
         }
     }
 
-    /// In whole seconds, so that an idle worker does not wake for each.
     pub(super) fn expires_at(&self) -> Option<Duration> {
-        Some(Duration::from_secs((self.records.front()?.parked_at + KEPT_FOR).as_secs() + 1))
+        self.records.values().next().map(Record::expires_at)
     }
 
-    fn get(&self, serial: u64) -> Option<&ParkedStream> {
-        self.records.get(serial.checked_sub(self.first_serial)? as usize)?.stream.as_deref()
+    fn take_pages(&mut self, serial: u64) -> Suspended {
+        let stream = &mut self.records.get_mut(&serial).expect("it is indexed").stream;
+        self.page_lists.refund(stream.answer.tenant, serial);
+        std::mem::take(&mut stream.sequence)
     }
 
-    fn take(&mut self, serial: u64) -> Option<ParkedStream> {
-        let stream = self.records[(serial - self.first_serial) as usize].stream.take()?;
-        let Answer { owner, key, .. } = &stream.answer;
+    fn take(&mut self, serial: u64) -> ParkedStream {
+        let stream = self.records.remove(&serial).expect("it is indexed").stream;
+        let Answer { owner, tenant, key, .. } = &stream.answer;
         if self.by_owner.get(owner) == Some(&serial) {
             self.by_owner.remove(owner);
         }
         if self.by_key.get(key).is_some_and(|furthest| furthest.0 == serial) {
             self.by_key.remove(key);
         }
-        self.bytes -= stream.bytes();
-        Some(*stream)
+        self.logs.refund(*tenant, serial);
+        self.page_lists.refund(*tenant, serial);
+        *stream
+    }
+}
+
+impl Record {
+    /// In whole seconds, so that an idle worker does not wake for each.
+    fn expires_at(&self) -> Duration {
+        Duration::from_secs((self.parked_at + KEPT_FOR).as_secs() + 1)
     }
 }
 
 impl ParkedStream {
-    fn bytes(&self) -> usize {
+    fn log_bytes(&self) -> usize {
         let log = &self.answer.log;
-        let log_bytes = log.earlier.0.len() + size_of_val(log.tokens.as_slice());
-        size_of::<Self>() + log_bytes + self.sequence.heap_bytes()
+        INDEX_BYTES + size_of::<Self>() + log.earlier.0.len() + size_of_val(log.tokens.as_slice())
     }
 }

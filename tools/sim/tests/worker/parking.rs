@@ -1,7 +1,10 @@
 //! Streams that outlive their gateways.
 
-use baton_protocol::{Adopt, AttemptId, BodyDigest, Call, Failure, Reply, Reserve, Role, TokenId};
-use baton_sim::rig::Solo;
+use baton_protocol::{
+    Adopt, AttemptId, BodyDigest, Call, Failure, Reply, RequestKey, Reserve, Role, SealedLog,
+    TokenId,
+};
+use baton_sim::rig::{Solo, sealed_pages};
 
 use crate::{GATEWAY, OTHER_GATEWAY, Request, failures, worker};
 
@@ -56,15 +59,41 @@ fn the_log_outlives_the_pages() {
     assert_eq!(adopt(&mut decode, request.reservation()), (request.answer()[..5].to_vec(), false));
 }
 
+/// Its client may not read for 30 s, and may resume for 30 s after that if the gateway dies.
 #[test]
-fn a_finished_answer_is_kept_for_a_while_and_only_for_the_same_body() {
+fn a_finished_answer_is_kept_for_a_minute_and_only_for_the_same_body() {
     let (mut decode, request) = streaming();
-    decode.run_ms(31_000);
+    decode.run_ms(61_000);
     let other_body = Reserve { body: BodyDigest([1; 16]), ..request.reservation() };
     assert_eq!(adopt(&mut decode, other_body), (Vec::new(), false));
     assert_eq!(adopt(&mut decode, request.reservation()), (request.answer(), false));
     decode.run_ms(6000);
     assert_eq!(adopt(&mut decode, request.reservation()), (Vec::new(), false));
+}
+
+/// The other tenant's streams leave 20 MiB of page lists, and 40 MiB of logs.
+#[test]
+fn one_tenants_parked_streams_push_out_only_its_own() {
+    let (mut decode, request) = (worker(Role::Decode, 20_000), Request::new(1, 20, 40));
+    request.send_to(&mut decode);
+    decode.run_ms(110);
+    decode.machine.worker.hang_up(decode.now, GATEWAY);
+
+    let long = Request { tenant: 1, ..Request::new(2, 256_000, 1) };
+    let (reserve, pages) = (long.reservation(), sealed_pages(&long.prompt));
+    let numbered = |number: u8| Reserve {
+        attempt: AttemptId(1000 + u64::from(number)),
+        key: RequestKey([number; 16]),
+        earlier: SealedLog(vec![0; 512 << 10]),
+        ..reserve.clone()
+    };
+    for number in 1..=80 {
+        assert_eq!(decode.reserve(GATEWAY, numbered(number), &pages), None);
+        decode.run_ms(50);
+    }
+    assert_eq!(adopt(&mut decode, numbered(1)).0, []);
+    assert_eq!(adopt(&mut decode, numbered(30)).0, long.answer());
+    assert_eq!(adopt(&mut decode, request.reservation()), (request.answer()[..5].to_vec(), true));
 }
 
 #[test]
