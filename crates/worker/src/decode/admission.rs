@@ -1,5 +1,6 @@
 //! Which streams there is room for, in the step's time and in the pool, and who gives way.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_model::pages_for;
@@ -60,6 +61,8 @@ pub(super) struct Admission {
     time: Contention,
     pages: Contention,
     saves_room_until: Duration,
+    /// A stream that would take its tenant above the level may keep out only that tenant's requests.
+    saves_own_room_until: BTreeMap<Tenant, Duration>,
 }
 
 impl Admission {
@@ -108,6 +111,10 @@ impl Admission {
         admitted: Admitted,
     ) -> Result<usize, Refusal> {
         let is_new = priority == Priority::New;
+        self.saves_own_room_until.retain(|_, until| now < *until);
+        if is_new && self.saves_own_room_until.contains_key(&tenant) {
+            return Err(Refusal::OverShare);
+        }
         let need = new_pages + if is_new { admitted.len().min(pool.size() / 50) } else { 0 };
         let is_door_shut = is_new && now < self.saves_room_until;
         if need + pool.size() / 100 <= pool.available() && !is_door_shut {
@@ -115,24 +122,28 @@ impl Admission {
         }
         let (shares, own) = (admitted.page_shares(pool, Some(tenant)), pages_for(tokens) as f64);
         let is_modest = shares.has_one_tenant() || shares.is_within_level(tenant, own);
-        if need <= pool.available() && !is_door_shut {
+        let fits = need <= pool.available() && !is_door_shut;
+        if fits {
             // Even a hog's running stream leaves slack, or it would take back what it has just lost.
-            let keeps_slack = self.pages.keeps_slack_from(now, &shares, tenant);
-            return if keeps_slack && (is_new || !is_modest) {
-                Err(Refusal::OverShare)
-            } else {
-                Ok(need)
-            };
+            if !self.pages.keeps_slack_from(now, &shares, tenant) || (!is_new && is_modest) {
+                return Ok(need);
+            }
+        } else {
+            self.pages.found_full(now, &shares, tenant);
+            let claimable = shares.claimable(tenant, own) as usize;
+            if claimable > 0 && need <= pool.available() + claimable {
+                return Ok(need);
+            }
         }
-        self.pages.found_full(now, &shares, tenant);
-        let claimable = shares.claimable(tenant, own) as usize;
-        if claimable > 0 && need <= pool.available() + claimable {
-            return Ok(need);
-        } else if !is_new && is_modest {
+        if !is_new && is_modest {
             self.save_room(now);
+        } else if !is_new {
+            self.saves_own_room_until.insert(tenant, now + ROOM_SAVED_FOR);
         }
+        // A gateway takes any other refusal to hold for every tenant.
+        let is_over_share = fits || shares.is_outranked(tenant) || (!is_new && !is_modest);
         Err(match is_door_shut {
-            _ if is_new && shares.is_outranked(tenant) => Refusal::OverShare,
+            _ if is_over_share => Refusal::OverShare,
             true => Refusal::Busy,
             false => Refusal::NoRoom,
         })

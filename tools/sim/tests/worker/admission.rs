@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_protocol::{Call, Failure, Prefill, Refusal, Reply, Role, Tenant};
+use baton_protocol::{Call, Failure, Prefill, Priority, Refusal, Reply, Role, Tenant};
 use baton_sim::rig::{Solo, order};
 use baton_transport::send::ConnectionId;
 
@@ -57,6 +57,30 @@ fn a_hogs_stream_is_preempted_when_another_tenant_needs_its_pages() {
     decode.run_ms(300);
     assert_eq!(decode.tokens(bystander.attempt()), bystander.answer());
     assert!(matches!(failures(&decode)[..], [(0..4, Failure::Preempted)]));
+}
+
+/// A gateway would take no room to mean that there is none for anyone.
+#[test]
+fn a_hogs_stream_that_finds_no_pages_is_over_its_share() {
+    let mut decode = worker(Role::Decode, 100);
+    fill(&mut decode, 16 * 24 - 8);
+    let moved = Request { tenant: HOG, priority: Priority::Running, ..Request::new(999, 160, 9) };
+    assert_eq!(moved.send_to(&mut decode), Some(Refusal::OverShare));
+}
+
+#[test]
+fn a_stream_of_over_half_the_pool_has_room_saved_but_only_from_its_own_tenant() {
+    let mut decode = worker(Role::Decode, 100);
+    let short = |number, tenant| Request { tenant, ..Request::new(number, 16 * 5 - 10, 10) };
+    (0..10)
+        .for_each(|number| assert_eq!(short(number, number as u8 % 2).send_to(&mut decode), None));
+    let long = Request { tenant: HOG, priority: Priority::Running, ..Request::new(99, 16 * 56, 9) };
+    assert_eq!(long.send_to(&mut decode), Some(Refusal::OverShare));
+    assert_eq!(short(10, HOG).send_to(&mut decode), Some(Refusal::OverShare));
+    assert_eq!(short(11, 0).send_to(&mut decode), None);
+    decode.run_ms(300);
+    assert_eq!(long.send_to(&mut decode), None);
+    assert_eq!(short(12, HOG).send_to(&mut decode), None);
 }
 
 #[test]
