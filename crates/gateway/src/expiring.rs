@@ -44,8 +44,15 @@ impl<V> Expiring<V> {
 
     /// Each with the time at which it expires.
     pub(crate) fn iter(&self) -> impl Iterator<Item = (RequestKey, Duration, &V)> {
+        self.iter_from(RequestKey([0; 16]))
+    }
+
+    pub(crate) fn iter_from(
+        &self,
+        first: RequestKey,
+    ) -> impl Iterator<Item = (RequestKey, Duration, &V)> {
         self.entries
-            .iter()
+            .range(first..)
             .map(|(&key, (until, value))| (key, Duration::from_millis(*until), value))
     }
 

@@ -38,6 +38,17 @@ pub enum ClaimChange {
         key: RequestKey,
         is_kept: bool,
     },
+    /// For a home that may have missed the request, or forgotten it in a restart.
+    Ended(EndedId),
+}
+
+/// "I have served this ID, and it is to be known for that much longer."
+#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
+pub struct EndedId {
+    pub tenant: Tenant,
+    pub key: RequestKey,
+    pub body: BodyDigest,
+    pub lasts: Duration,
 }
 
 /// "A client is asking me for this ID."
@@ -81,6 +92,12 @@ pub type Shard = u8;
 impl RequestKey {
     pub fn shard(self) -> Shard {
         self.0[0]
+    }
+
+    pub fn first_in(shard: Shard) -> Self {
+        let mut first = Self([0; 16]);
+        first.0[0] = shard;
+        first
     }
 }
 

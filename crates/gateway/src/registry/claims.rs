@@ -136,8 +136,7 @@ impl Claims {
         out: &mut Vec<Output>,
     ) {
         for shard in shards.iter() {
-            let mut first = RequestKey([0; 16]);
-            first.0[0] = shard;
+            let first = RequestKey::first_in(shard);
             let in_shard = self.open.range(first..).take_while(|(key, _)| key.shard() == shard);
             for claim in Vec::from_iter(in_shard.map(|(_, open)| open.claim)) {
                 self.push(now, home, ClaimChange::Open(claim), out);
@@ -239,7 +238,7 @@ impl Claims {
         out.push(Output::Event(Event::Granted { key, holders }));
     }
 
-    fn flush(&mut self, home: NodeId, out: &mut Vec<Output>) {
+    pub(super) fn flush(&mut self, home: NodeId, out: &mut Vec<Output>) {
         if let Some((_, batch)) = self.batches.remove(&home) {
             out.push(Output::Call(home, Call::Claims(batch)));
         }

@@ -9,6 +9,7 @@ use baton_protocol::{BodyDigest, NodeId, RequestKey, Tenant};
 
 use super::cancels::Cancels;
 use super::claims::{Claims, OpenClaim};
+use super::handover::Handover;
 use super::home::Home;
 use super::output::{Event, Output};
 use super::view::View;
@@ -25,6 +26,7 @@ pub(super) struct Directory {
     home: Home,
     claims: Claims,
     cancels: Cancels,
+    handover: Handover,
     /// In the view, but no reason to doubt a cancel from a gateway that does not know them.
     departing: Vec<NodeId>,
 }
@@ -39,6 +41,7 @@ impl Directory {
             home,
             claims: Claims::default(),
             cancels: Cancels::default(),
+            handover: Handover::default(),
             departing: Vec::new(),
         }
     }
@@ -187,6 +190,10 @@ impl Directory {
                         self.home.close(now, from, key, is_kept);
                         None
                     }
+                    ClaimChange::Ended(id) => {
+                        self.home.remember_id(now, from, id);
+                        None
+                    }
                 });
                 vec![Reply::Claimed(verdicts.collect())]
             }
@@ -249,11 +256,13 @@ impl Directory {
         }
         self.cancels.tick(now, out);
         self.home.forget_expired(now);
+        self.handover.tick(now, &self.home, &self.view, &mut self.claims, out);
     }
 
     /// Sends every batch of claims now.
     #[cfg(test)]
-    pub(super) fn flush(&mut self, out: &mut Vec<Output>) {
+    pub(super) fn flush(&mut self, now: Duration, out: &mut Vec<Output>) {
+        self.handover.tick(now, &self.home, &self.view, &mut self.claims, out);
         self.claims.flush_all(out);
     }
 
@@ -281,6 +290,7 @@ impl Directory {
     fn delegate(&mut self, now: Duration, home: NodeId, out: &mut Vec<Output>) {
         if let Some(gained) = self.view.delegate(home) {
             self.claims.resend(now, home, gained, out);
+            self.handover.begin(home, gained);
             let (shards, gateways) = (self.view.shards_of(home), self.view.gateways().to_vec());
             out.push(Output::Call(home, Call::Delegate { shards, gateways }));
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use baton_protocol::directory::{ClaimRecord, ClaimVerdict, Shards, Tombstone};
+use baton_protocol::directory::{ClaimRecord, ClaimVerdict, EndedId, Shards, Tombstone};
 use baton_protocol::{BodyDigest, NodeId, RequestKey, Tenant};
 use smallvec::SmallVec;
 
@@ -121,10 +121,8 @@ impl Home {
                 holders.retain(|holder| *holder != gateway);
                 holders.insert(0, gateway);
                 holders.truncate(HOLDERS_MAX);
-            } else if self.has_room_for_id(tenant) {
-                let holders = SmallVec::from_slice(&[gateway]);
-                self.ids.insert(now + MEMORY, key, KnownId { tenant, body, holders });
-                self.id_counts.add(tenant);
+            } else {
+                self.remember_id(now, gateway, EndedId { tenant, key, body, lasts: MEMORY });
             }
         }
         verdict
@@ -140,6 +138,44 @@ impl Home {
                 self.forget_id(key);
             }
         }
+    }
+
+    /// If the ID is known with another body, that one stays.
+    pub(super) fn remember_id(&mut self, now: Duration, gateway: NodeId, id: EndedId) {
+        let (EndedId { tenant, key, body, .. }, until) = (id, now + id.lasts.min(MEMORY));
+        match self.ids.get_mut(key) {
+            Some(known) if known.body != body => {}
+            Some(KnownId { holders, .. }) => {
+                if !holders.contains(&gateway) && holders.len() < HOLDERS_MAX {
+                    holders.push(gateway);
+                }
+                self.ids.extend(until, key);
+            }
+            None => {
+                if self.has_room_for_id(tenant) {
+                    let holders = SmallVec::from_slice(&[gateway]);
+                    self.ids.insert(until, key, KnownId { tenant, body, holders });
+                    self.id_counts.add(tenant);
+                }
+            }
+        }
+    }
+
+    /// The IDs from `first` to the end of its shard, with a record of each that `gateway` has ended.
+    pub(super) fn ended_ids(
+        &self,
+        now: Duration,
+        gateway: NodeId,
+        first: RequestKey,
+    ) -> impl Iterator<Item = (RequestKey, Option<EndedId>)> {
+        let in_shard =
+            self.ids.iter_from(first).take_while(move |it| it.0.shard() == first.shard());
+        in_shard.map(move |(key, until, KnownId { tenant, body, holders })| {
+            let is_open = || self.sessions[&gateway].open.contains(&key);
+            let id =
+                EndedId { tenant: *tenant, key, body: *body, lasts: until.saturating_sub(now) };
+            (key, (holders.contains(&gateway) && !is_open()).then_some(id))
+        })
     }
 
     /// Whether a cancel can be remembered. That of a known ID always can, up to the last limit.

@@ -22,6 +22,7 @@
 mod cancels;
 mod claims;
 mod directory;
+mod handover;
 mod home;
 #[cfg(test)]
 mod model_check;

@@ -20,6 +20,7 @@ use world::{ClaimState, KEY, Move, World};
 
 const NO_SURVIVOR: &str = "no request that came before its cancel is served after a 200";
 const NO_LATECOMER: &str = "nor is a later one, unless a gateway has died since the cancel";
+const STAYS_KNOWN: &str = "every home learns of an ID that has ended, unless its holder dies";
 
 /// A wrong protocol, made by tampering with a directory's inputs.
 #[derive(Clone, Copy, PartialEq)]
@@ -30,6 +31,8 @@ enum Mistake {
     TrustUnconfirmedDelegation,
     /// A gateway that restarts takes it that nobody vouches for it yet.
     ForgetEarlierLife,
+    /// A home that restarts is not told of the IDs that have ended.
+    OnlyOpenClaimsAreResent,
 }
 
 struct Fleet {
@@ -39,6 +42,8 @@ struct Fleet {
     canceller: NodeId,
     faults: u8,
     claims: u8,
+    /// If not, the request is served to its end.
+    cancels: bool,
     mistake: Option<Mistake>,
 }
 
@@ -58,7 +63,16 @@ impl Fleet {
         let the = |letter| ranked[letters.to_lowercase().find(letter).unwrap()].1;
         let (founders, newcomers) = (all(char::is_ascii_lowercase), all(char::is_ascii_uppercase));
         let (holder, canceller) = (the('h'), the('c'));
-        Self { founders, newcomers, holder, canceller, faults, claims: 1, mistake: None }
+        Self {
+            founders,
+            newcomers,
+            holder,
+            canceller,
+            faults,
+            claims: 1,
+            cancels: true,
+            mistake: None,
+        }
     }
 
     fn is_actor(&self, node: NodeId) -> bool {
@@ -92,6 +106,16 @@ impl Model for Fleet {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
+        if !self.cancels {
+            return vec![
+                Property::always(STAYS_KNOWN, |fleet: &Self, world: &World| {
+                    world.is_known_at_its_homes(fleet.holder) != Some(false)
+                }),
+                Property::sometimes("a home knows an ended ID", |fleet: &Self, world: &World| {
+                    world.is_known_at_its_homes(fleet.holder).is_some()
+                }),
+            ];
+        }
         vec![
             Property::always(NO_SURVIVOR, |_, world: &World| {
                 !world.is_confirmed() || world.claim != ClaimState::Granted || !world.is_claim_older
@@ -121,7 +145,8 @@ fn holds(fleets: &str, faults: u8, claims: u8) {
 }
 
 fn is_found_out(mistake: Mistake, letters: &str, promise: &'static str) {
-    let fleet = Fleet { mistake: Some(mistake), ..Fleet::new(letters, 1) };
+    let cancels = promise != STAYS_KNOWN;
+    let fleet = Fleet { mistake: Some(mistake), cancels, ..Fleet::new(letters, 1) };
     let until = HasDiscoveries::AnyOf([promise].into());
     let checker = fleet.checker().finish_when(until).spawn_dfs().join();
     println!("{:?}", checker.assert_any_discovery(promise).into_actions());
@@ -135,6 +160,20 @@ fn no_order_of_events_gets_a_stream_past_a_200() {
 #[test]
 fn a_late_answer_to_an_earlier_claim_grants_nothing() {
     holds("gghc", 0, 2);
+}
+
+#[test]
+fn an_ended_id_outlives_its_homes() {
+    for letters in ["hc", "hcg", "ggch", "Gghc"] {
+        let checker = Fleet { cancels: false, ..Fleet::new(letters, 1) }.check();
+        println!("{letters}: {} states", checker.unique_state_count());
+        checker.assert_properties();
+    }
+}
+
+#[test]
+fn resending_only_open_claims_is_found_out() {
+    is_found_out(Mistake::OnlyOpenClaimsAreResent, "hcg", STAYS_KNOWN);
 }
 
 #[test]

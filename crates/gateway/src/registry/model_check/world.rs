@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, mem};
 
-use baton_protocol::directory::{Call, Reply};
+use baton_protocol::directory::{Call, ClaimChange, Reply};
 use baton_protocol::{BodyDigest, NodeId, RequestKey, Tenant};
 
 use super::{Fleet, Mistake};
@@ -25,6 +25,8 @@ const STEP: Duration = Duration::from_nanos(1);
 pub(super) enum Move {
     Claim,
     Release,
+    /// The request has been served, so its ID is to be remembered.
+    End,
     Cancel,
     /// The holder's claim has waited as long as it may.
     TimeOut,
@@ -57,6 +59,8 @@ pub(super) struct World {
     pub(super) claim: ClaimState,
     /// Before the cancel was sent, the claim was granted, or made by a gateway that had started up.
     pub(super) is_claim_older: bool,
+    /// And the holder has not died since.
+    has_ended: bool,
     cancel: CancelState,
     pub(super) was_revoked: bool,
     /// A gateway has died since the cancel was sent. Or the holder was dead then, and so were all
@@ -108,10 +112,12 @@ impl World {
     pub(super) fn moves(&self, fleet: &Fleet) -> Vec<Move> {
         let is_running = |node| self.running.contains_key(&node);
         let is_claimed = self.claim != ClaimState::None;
+        let may_cancel = fleet.cancels && self.cancel == CancelState::NotSent;
         let mut moves = vec![
             (Move::Claim, self.claims_left > 0 && !is_claimed && is_running(fleet.holder)),
             (Move::Release, self.claims_left > 0 && is_claimed),
-            (Move::Cancel, self.cancel == CancelState::NotSent && is_running(fleet.canceller)),
+            (Move::End, !fleet.cancels && self.claim == ClaimState::Granted),
+            (Move::Cancel, may_cancel && is_running(fleet.canceller)),
             (Move::TimeOut, self.claim == ClaimState::Waiting),
         ];
         let may_fail = self.faults_left > 0;
@@ -150,6 +156,13 @@ impl World {
             Move::Release => {
                 self.claim = ClaimState::None;
                 self.act(fleet.holder, |it, now, out| _ = it.release(now, KEY, out));
+            }
+            Move::End => {
+                (self.claim, self.has_ended) = (ClaimState::None, true);
+                self.act(fleet.holder, |it, now, out| {
+                    it.keep(KEY);
+                    it.release(now, KEY, out);
+                });
             }
             Move::Cancel => {
                 (self.cancel, self.now) = (CancelState::Sent, self.now + STEP);
@@ -199,6 +212,10 @@ impl World {
             if fleet.mistake == Some(Mistake::NoHandover) {
                 link.replies.retain(|reply| !matches!(reply, Reply::Tombstones(_)));
             }
+            if fleet.mistake == Some(Mistake::OnlyOpenClaimsAreResent) {
+                let is_ended = |it: &ClaimChange| matches!(it, ClaimChange::Ended(_));
+                link.calls.retain(|it| !matches!(it, Call::Claims(it) if it.iter().all(is_ended)));
+            }
             let is_prompt = |call: &Call| !matches!(call, Call::Cancel { .. });
             if from != fleet.holder && !link.replies.is_empty() {
                 self.deliver_reply(from, to);
@@ -239,7 +256,7 @@ impl World {
         self.running.remove(&node);
         self.may_be_forgotten |= self.cancel != CancelState::NotSent;
         if node == fleet.holder {
-            self.claim = ClaimState::None;
+            (self.claim, self.has_ended) = (ClaimState::None, false);
         }
         for (from, to) in Vec::from_iter(self.links.keys().copied()) {
             if from == node || to == node {
@@ -298,7 +315,7 @@ impl World {
         let (now, mut out) = (self.now, Vec::new());
         let directory = Arc::make_mut(self.running.get_mut(&node).expect("it is running"));
         input(directory, now, &mut out);
-        directory.flush(&mut out);
+        directory.flush(now, &mut out);
         for output in out {
             match output {
                 Output::Call(to, call) => self.link(node, to).calls.push_back(call),
@@ -326,9 +343,21 @@ impl World {
         self.cancel == CancelState::Confirmed && !self.is_in_the_dark
     }
 
+    /// Once the ID has ended: whether each home that has all the holder's calls would refuse another
+    /// body. None if there is no such home.
+    pub(super) fn is_known_at_its_homes(&self, holder: NodeId) -> Option<bool> {
+        let view = self.running.get(&holder).filter(|_| self.has_ended)?.view();
+        let is_told =
+            |home: &NodeId| view.is_up(*home) && self.links[&(holder, *home)].calls.is_empty();
+        let homes = view.homes(KEY.shard()).into_iter().filter(is_told);
+        let knows = |home| self.running[&home].check(KEY, BodyDigest([1; 16])).is_err();
+        homes.map(knows).min()
+    }
+
     /// Whether no promise can be broken from here on.
     pub(super) fn is_decided(&self) -> bool {
-        let has_no_claim = self.claim == ClaimState::None && self.claims_left == 0;
+        let has_no_claim =
+            self.claim == ClaimState::None && self.claims_left == 0 && !self.has_ended;
         let is_old = self.claim != ClaimState::None && self.is_claim_older;
         has_no_claim || (self.may_be_forgotten && !is_old)
     }
