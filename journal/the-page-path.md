@@ -60,7 +60,9 @@ One worker's rate, with 1 MiB pages and fresh prompts. The receiver, the gateway
 | unencrypted | 5.74; 5.15; 8.01 | 4.9; 4.3; 6.6 |
 | encrypted | 3.27; 3.09; 5.40 | 4.8; 3.9; 7.2 |
 
-We had to reach 4.5 GB/s, and aimed for 9. No run had all 8 cores, and none reached the aim.
+We had to reach 4.5 GB/s, and aimed for 9. No run had all 8 cores, and none reached the aim. Three more runs, on a machine that was no
+quieter, gave 7.56, 5.62 and 8.29 GB/s unencrypted, 2.72, 3.87 and 3.30 encrypted, and 1.30, 1.09 and 1.17 for round 1. With only
+the sender pinned to those cores, and the rest on 16 others that were as busy, six runs gave 3.89 to 8.02.
 
 ## What we tried
 
