@@ -53,6 +53,11 @@ vouchers without the other's answer, so it waits for it.
 A request that is not yet granted can be missed by a cancel. So it is claimed when it arrives, and ends with `unavailable` if it is not
 granted within 160 ms, which keeps P2. That is the price of the design: see the limits below.
 
+**Ended IDs** were at first not handed over, which we had listed as a limit. An independent check showed that a plain rolling restart
+reaches it: 26 of 48 ended IDs were granted to another body with 3 gateways, and 33 with 5. Now none are (`tools/audit/run restart-3 restart-5`).
+They come from the gateway that served them, and not from the old homes as tombstones do, because the promise lasts as long as that
+gateway lives. There are far more of them than of open claims, so they go 2,048 to a tick, and no delegation waits for them (d254722).
+
 ## What it costs
 
 | Gateways | 4 | 16 | 40 | 100 |
@@ -77,7 +82,7 @@ departure. No request that came before its cancel may be served after a 200. Nor
 | 1 | every order of holder, canceller and a newcomer among 2 to 4 gateways (86), and one fleet of 5 | 14 million |
 | 2 | 9 fleets of 2 to 5. A tenth was stopped after four minutes, having found nothing | 56 million |
 
-The tests run eight of the first kind, and three wrong protocols that it must catch. Each of these was wrong at first:
+The tests run eight of the first kind, and four wrong protocols that it must catch. Each of these was wrong at first:
 
 - **A dead holder was cleared too early.** Its refusal came while only one home had the cancel. It restarted, and the other two
   granted the ID. A refusal now counts only if it follows the second home's answer. The model found this on its first run.
@@ -124,4 +129,4 @@ would have survived and the API allows.
 - With three gateways or more, one that is cut off from the rest refuses new requests. Round 1 served them, and said 503 to every cancel.
 - IDs with two silent homes get `unavailable` until one answers, refuses a dial or is forgotten: half of all IDs if 2 of 4 gateways are
   silent, and 2.6% if 10 of 100 are. A gateway that starts while two that it knows are silent is not ready.
-- IDs that have ended are not handed over when homes change, so two changes within a minute can lose a `conflict`.
+- A new home learns of ended IDs at up to 100,000 a second from each gateway. Two changes of an ID's homes within that time can lose a `conflict`.

@@ -36,3 +36,14 @@ problem was one request in 600,000.
 
 **Not cured:** a *new* long prompt still gets busy when pools are full, and only 3 to 5% of those over 8,192 tokens are good.
 Saving room for them too would refuse a dozen short ones for each. That is a choice for an operator, and there is no setting for it.
+
+## A stream that is over its tenant's share
+
+If a hog's waiting stream shut the door, any tenant could keep all the others out. So when fairness came, room was saved only for a
+stream that leaves its tenant within its share. An independent check (`tools/audit/run no-room`) then saw streams of 56% of a pool pause for
+25.4 s, among three tenants' short requests. Round 1's longest pause there was 2.2 s.
+
+A part of that was a mistake: the stream also waited behind its own tenant's new requests. It now keeps those out, and no others
+(3a612ff). The pause was then 18.6 s, in one run on a busy machine. **The rest is the price of fairness.** The stream fits only if the other
+two tenants are held to 22% of the pool each, and each is promised a third. We thought of taking turns with tenants that have lately been over their
+share, and did not build it: a burst would be enough to get a modest tenant refused.
