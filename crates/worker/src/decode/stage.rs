@@ -276,13 +276,7 @@ impl Decode {
         let Some(since) = self.starved_since else { return };
         self.admission.save_room(now);
         while cache.pool.available() < starved.min(self.batch.len()) {
-            let trial = std::env::var("BATON_TRIAL").unwrap_or_default();
-            let shortest = self.batch.streams().min_by_key(|stream| match &*trial {
-                "longest" => usize::MAX - stream.sequence.tokens(),
-                "newest" => stream.answer.log.tokens.len(),
-                "oldest" => usize::MAX - stream.answer.log.tokens.len(),
-                _ => stream.sequence.tokens(),
-            });
+            let shortest = self.batch.streams().min_by_key(|stream| stream.sequence.tokens());
             let shortest = shortest.filter(|_| now - since > STARVATION_MAX);
             let hogs = self.admitted().hogs_longest(&cache.pool, None);
             let Some(victim) = hogs.or(shortest.map(|stream| stream.answer.owner)) else { return };

@@ -164,26 +164,6 @@ impl Trial<'_> {
             let renamed = surge.map(|plan| Script { request_id: !plan.id.0, ..plan.into() });
             world.clients.add(renamed, &mut world.network);
         }
-        if std::env::var("BATON_TRIAL").is_ok() {
-            // The extra traffic of `baton chaos long-prompts`.
-            for (salt, input_tokens, output_tokens, from, step, count) in
-                [(1, 100, 4096, 0.0, 4.5 / 960.0, 960), (2, 30_000, 100, 30.0, 1.0, 60)]
-            {
-                let plans = Traffic::Fixed { input_tokens, output_tokens }.plans(
-                    seed + salt,
-                    1.0,
-                    Lane::WHOLE,
-                );
-                let due = move |place: usize| Duration::from_secs_f64(from + step * place as f64);
-                let plans = plans
-                    .take(count)
-                    .enumerate()
-                    .map(move |(place, it)| Plan { due: due(place), ..it });
-                let scripts = plans
-                    .map(move |plan| Script { request_id: plan.id.0 ^ salt << 60, ..plan.into() });
-                world.clients.add(scripts, &mut world.network);
-            }
-        }
         if let Some(failure) = self.args.failure {
             failure.faults(&setup, &failing).into_iter().for_each(|fault| world.plan(fault));
         }
