@@ -1,6 +1,7 @@
 # Should decode keep a prefix cache too?
 
 Not with the default page size. It was built (`8ae5560`), measured, and taken out again (`a0bbbb1`).
+Large pages have since changed the answer: see [one worker](one-worker.md).
 
 ## The problem
 

@@ -39,7 +39,7 @@ right names, and a decode worker that held the prefix itself would never see the
 ## How much decode should cache
 
 **Wrong guess:** that the whole pool could be cache, since idle pages cost nothing. They cost memory, which is touched only when first used. `baton chaos
-overload-10x` failed on flat memory, with the eight decode workers at 52, 134, 199 and 264 MiB, and 2,000 of them would have needed every pool in full.
+overload-10x` failed on flat memory, with the eight decode workers at 52, 134, 199 and 264 MiB, and 2,000 of them would have needed every pool in full. With a budget they were at 42, 82, 96 and 103 MiB.
 
 | `baton sim --seed 7 --duration 150s`, with a cache of | 0 pages | **16,384** | the pool |
 |---|---|---|---|

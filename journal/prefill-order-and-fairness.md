@@ -28,6 +28,8 @@ second in the same scenario (another seed).
 
 ## Fairness
 
+This has since [moved into the worker](fairness-in-the-worker.md).
+
 A quota for each tenant needs a number that nobody knows, and wastes an idle fleet. Instead, while a stage is
 refusing work, the gateway marks the requests of its heaviest tenants as *excess*, and workers refuse those a
 little sooner: decode a dozen streams short of its limit, prefill 400 ms short.

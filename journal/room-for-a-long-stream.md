@@ -47,3 +47,29 @@ A part of that was a mistake: the stream also waited behind its own tenant's new
 (3a612ff). The pause was then 18.6 s, in one run on a busy machine. **The rest is the price of fairness.** The stream fits only if the other
 two tenants are held to 22% of the pool each, and each is promised a third. We thought of taking turns with tenants that have lately been over their
 share, and did not build it: a burst would be enough to get a modest tenant refused.
+
+## With shared pages and moves
+
+`baton chaos long-prompts --seed 1` starts 120 answers of 4,096 tokens on each decode node, under peak load 1.5, in pools of 12,000 pages. Those answers
+alone grow to 2.6 times the pool. The machine was busy with other work.
+
+| | Before, one run | Now, two runs |
+|---|---|---|
+| prompts of 30,000 tokens admitted | 0 of 60 | 3, and 1 |
+| other prompts admitted | 33.0% | 33.7%, 33.1% |
+| longest pause | 17.6 s | 17.1 s, 48.7 s |
+
+So neither helps here. Those answers share nothing, and a move needs room somewhere else. The pause is the wait for other streams to end.
+
+A full pool used to preempt whichever stream needed the next page. It now picks one, so we tried four choices on the same traffic in the simulator (`21d930e`,
+removed in `6b7eefd`), with seeds 1 and 2:
+
+| Preempt the stream that is | Good | Longest pause | Preemptions |
+|---|---|---|---|
+| **shortest** | 15.4, 14.4% | 26, 27 s | 8,837, 8,848 |
+| longest | 14.5, 14.0% | 39, 39 s | 3,372, 3,252 |
+| newest here | 14.8, 14.1% | 23, 23 s | 7,922, 7,916 |
+| oldest here | 14.6, 13.9% | 32, 24 s | 3,743, 3,633 |
+
+None cures it. We kept the shortest, which copies the fewest pages for each move, and always lets the longest finish. A cure would have to set pages aside for
+`max_tokens` at admission, and most clients ask for far more than they get.

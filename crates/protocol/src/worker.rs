@@ -26,10 +26,12 @@ pub enum Call {
     Adopt(Adopt),
     /// Stop working on it. There is no reply, because the gateway waits for nobody.
     Abort(AttemptId),
-    /// A stream has finished, and its pages may be cached under these names. They start at the
-    /// first block that was not full when the attempt began. Only the gateway can work them out.
+    /// A stream has finished, and its pages may be cached under these names. Only the gateway can
+    /// work them out.
     Cache {
         attempt: AttemptId,
+        /// The place in the sequence of the first of `blocks`.
+        first_block: u32,
         #[serde(with = "packed")]
         blocks: Vec<BlockHash>,
     },

@@ -90,8 +90,8 @@ impl<M: Memory> Worker<M> {
                 self.decode.adopt(now, caller, adopt, may_go_on, &mut self.cache, &mut self.outbox);
             }
             Call::Abort(attempt) => self.cancel(now, Cause::Aborted, |it| it == owner(attempt)),
-            Call::Cache { attempt, blocks } => {
-                self.decode.publish(owner(attempt), &blocks, &mut self.cache);
+            Call::Cache { attempt, first_block, blocks } => {
+                self.decode.publish(owner(attempt), first_block as usize, &blocks, &mut self.cache);
             }
             Call::Discard(blocks) => blocks.into_iter().for_each(|block| self.cache.discard(block)),
             Call::Peer(_) => {}

@@ -411,9 +411,10 @@ impl Request {
         let began = (self.answer.prompt_tokens + inherited) as usize;
         let filled = began / BLOCK_TOKENS..self.answer.position() / BLOCK_TOKENS;
         if !filled.is_empty() && context.router.capabilities(decode).caches_answers {
+            let first_block = filled.start as u32;
             let blocks =
                 self.details.chat.prompt.blocks_with(&self.answer.log.tokens)[filled].to_vec();
-            context.router.tell(decode, Call::Cache { attempt: id, blocks });
+            context.router.tell(decode, Call::Cache { attempt: id, first_block, blocks });
         }
         context.router.stream_ended(decode);
         self.enter(context, State::Finished);

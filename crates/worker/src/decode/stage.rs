@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_model::{CONTEXT_TOKENS_MAX, PAGE_TOKENS, pages_for};
+use baton_model::{CONTEXT_TOKENS_MAX, pages_for};
 use baton_pool::Live;
 use baton_protocol::{
     Adopt, BlockHash, CallerId, Failure, Migrate, ParkedLog, Priority, Refusal, Reply, Reserve,
@@ -128,14 +128,12 @@ impl Decode {
     pub(crate) fn publish(
         &mut self,
         owner: Owner,
+        first_block: usize,
         blocks: &[BlockHash],
         cache: &mut Cache<impl Memory>,
     ) {
-        let finished = self.parked.of_owner(owner).filter(|it| it.answer.log.finish.is_some());
-        let Some(made) = finished.map(|stream| stream.answer.log.tokens.len()) else { return };
-        let sequence = self.parked.take_sequence(owner).expect("it is there");
-        if let Some(began_with) = (sequence.tokens() + 1).checked_sub(made) {
-            sequence.publish(cache, began_with / PAGE_TOKENS, blocks);
+        if let Some(sequence) = self.parked.take_sequence(owner) {
+            sequence.publish(cache, first_block, blocks);
         }
     }
 

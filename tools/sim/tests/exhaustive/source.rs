@@ -232,7 +232,10 @@ impl<'a> World<'a> {
             Move::Cache(request) => {
                 seen.requests[request].was_cached = true;
                 let blocks = blocks_of(&source.requests[request].tokens).split_off(1);
-                solo.call(GATEWAY, Call::Cache { attempt: attempt(request), blocks });
+                solo.call(
+                    GATEWAY,
+                    Call::Cache { attempt: attempt(request), first_block: 1, blocks },
+                );
             }
         }
         self.collect(sending);
