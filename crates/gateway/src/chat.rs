@@ -7,7 +7,7 @@ use baton_protocol::{
 };
 use smallvec::SmallVec;
 
-use crate::{Cursor, Error, EventId, WorkerHint};
+use crate::{Cursor, Error, EventId, StopMatcher, WorkerHint};
 
 /// One connection's wait for one reply. The caller numbers them, and never reuses a number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -27,6 +27,9 @@ pub struct Chat {
     pub prompt: Prompt,
     pub max_tokens: u32,
     pub sampling: Sampling,
+    pub stop: Option<Box<StopMatcher>>,
+    /// Its [`Ending`] is to have the whole answer, even if it resumes in the middle.
+    pub wants_transcript: bool,
     pub resume_after: Option<EventId>,
     pub timeout: Option<Duration>,
     pub connection: Option<ConnectionId>,
@@ -76,12 +79,14 @@ pub enum Update {
     Failed(Error),
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Ending {
     pub finish: Finish,
     pub prompt_tokens: u32,
     pub completion_tokens: u32,
     pub cached_tokens: u32,
+    /// Empty unless it was asked for.
+    pub transcript: Box<[TokenId]>,
 }
 
 #[cfg(test)]

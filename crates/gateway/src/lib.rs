@@ -27,6 +27,7 @@ mod request;
 mod retry_cache;
 mod router;
 pub mod shell;
+mod stop;
 mod telemetry;
 
 pub use action::{Action, LinkId};
@@ -34,4 +35,5 @@ pub use chat::{Chat, ClientId, ConnectionId, Ending, Prompt, Update};
 pub use error::{Code, Error};
 pub use event_id::{Cursor, EventId, WorkerHint};
 pub use gateway::Gateway;
+pub use stop::{StopMatcher, Tail};
 pub use telemetry::Counters;

@@ -29,6 +29,16 @@ impl Tokenizer for FakeTokenizer {
         prompt.finish()
     }
 
+    fn encode(&self, text: &str) -> Vec<TokenId> {
+        let mut prompt = Prompt::default();
+        prompt.text(text);
+        prompt.tokens.to_vec()
+    }
+
+    fn has_token(&self, _: TokenId) -> bool {
+        true
+    }
+
     fn decode(&self, token: TokenId, bytes: &mut Vec<u8>) {
         bytes.extend(Word::with_id(token).iter().flat_map(|word| word.text()));
     }

@@ -2,7 +2,7 @@
 
 use baton_gateway::{Code, Error};
 use http::StatusCode;
-use serde_json::json;
+use serde_json::{Value, json};
 
 const fn row(code: Code) -> (u16, &'static str) {
     match code {
@@ -32,7 +32,7 @@ pub(crate) const fn advice(code: Code) -> Option<(&'static str, &'static str)> {
     }
 }
 
-pub(crate) fn to_json(Error { code, message, param }: &Error) -> String {
+pub(crate) fn to_json(Error { code, message, param }: &Error) -> Value {
     let (code, kind) = (code.as_str(), row(*code).1);
-    json!({"error": {"message": message, "type": kind, "param": param, "code": code}}).to_string()
+    json!({"error": {"message": message, "type": kind, "param": param, "code": code}})
 }

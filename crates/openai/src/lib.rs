@@ -33,7 +33,7 @@ use tokio::net::TcpListener;
 use tokio::task::yield_now;
 use tokio::time::sleep;
 
-pub use self::dialect::{Ask, ChatCompletions, Dialect};
+pub use self::dialect::{Ask, DIALECTS, Dialect};
 use self::door::Door;
 pub use self::error::status;
 pub use self::http::Tls;

@@ -19,7 +19,7 @@ use tokio::time::{Instant, timeout};
 use crate::answer::{Answer, Renderer};
 use crate::body::{self, RequestBody};
 use crate::content::{Content, EVENT_BYTES};
-use crate::dialect::{Ask, ChatCompletions, Dialect, Envelope, Framing, check_model};
+use crate::dialect::{Ask, DIALECTS, Dialect, Envelope, Framing, check_model};
 use crate::door::Connection;
 use crate::parse_queue::ParseQueue;
 use crate::piece::Piece;
@@ -101,10 +101,11 @@ impl Api {
         let path = head.uri.path();
         let cancel_of =
             path.strip_prefix("/v1/requests/").and_then(|rest| rest.strip_suffix("/cancel"));
+        let dialect = DIALECTS.into_iter().find(|dialect| dialect.route() == path);
+        if let (&Method::POST, Some(dialect)) = (&head.method, dialect) {
+            return Ok(Route::Generate(Generate::of(dialect, head, tenant)));
+        }
         match (&head.method, path, cancel_of, path.strip_prefix("/v1/models/")) {
-            (&Method::POST, "/v1/chat/completions", ..) => {
-                Ok(Route::Generate(Generate::of(&ChatCompletions, head, tenant)))
-            }
             (&Method::POST, _, Some(id), _) => Ok(Route::Cancel(
                 tenant?,
                 headers::checked_id(&Vec::from_iter(percent_decode_str(id)))?,
@@ -192,6 +193,8 @@ impl Api {
             prompt,
             max_tokens: ask.max_tokens,
             sampling: ask.sampling,
+            stop: ask.stop.clone().map(Box::new),
+            wants_transcript: ask.stream && dialect.has_recaps(),
             resume_after: head.resume_after,
             timeout: time_left(),
             connection: head.is_multiplexed.then(|| connection.number()),
@@ -199,8 +202,9 @@ impl Api {
         let is_behind = connection.task.is_behind();
         let subscription = Subscription::open(&self.gateway, id, head.parent, chat, is_behind);
         let framing = if ask.stream { head.stream_framing } else { Framing::Whole };
-        let envelope = Envelope::new(RequestName::of(id), framing, ask.include_usage);
-        let renderer = Renderer::new(self.model.clone(), dialect, envelope);
+        let skipped = head.resume_after.map_or(0, |id| id.tokens);
+        let envelope = Envelope::new(RequestName::of(id), skipped, framing, ask.include_usage);
+        let renderer = Renderer::new(self.model.clone(), dialect, envelope, ask.stop);
         Ok((Answer::new(subscription, renderer, serving), tenant, framing))
     }
 
@@ -220,7 +224,7 @@ impl Api {
                 (std::mem::take(&mut ask.cache_salt), std::mem::take(&mut ask.prompt));
             Ok(Parsed {
                 prompt: Prompt::new(tenant, &salt, tokens),
-                digest: BodyDigest::of(bytes),
+                digest: BodyDigest::of(dialect.route(), bytes),
                 ask,
             })
         };
@@ -270,7 +274,7 @@ impl Generate {
 }
 
 fn refusal(error: &Error) -> Response {
-    let mut response = json(error::to_json(error));
+    let mut response = json(error::to_json(error).to_string());
     *response.status_mut() = error::status(error.code);
     if let Some((name, value)) = error::advice(error.code) {
         response.headers_mut().insert(name, HeaderValue::from_static(value));

@@ -54,8 +54,10 @@ impl Tenant {
 pub struct RequestName(pub [u8; 12]);
 
 impl RequestName {
-    /// In a JSON `id`, the name follows this in lower-case hex.
-    pub const PREFIX: &str = "chatcmpl-";
+    /// In a JSON `id`, the name follows its route's prefix in lower-case hex.
+    pub const CHAT_PREFIX: &str = "chatcmpl-";
+    pub const COMPLETION_PREFIX: &str = "cmpl-";
+    pub const RESPONSE_PREFIX: &str = "resp_";
 
     pub fn of(request_id: &str) -> Self {
         Self::spelled_in(request_id)
@@ -64,7 +66,8 @@ impl RequestName {
 
     fn spelled_in(id: &str) -> Option<Self> {
         let is_digit = |byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f');
-        let hex = id.strip_prefix(Self::PREFIX)?;
+        let prefixes = [Self::CHAT_PREFIX, Self::COMPLETION_PREFIX, Self::RESPONSE_PREFIX];
+        let hex = prefixes.iter().find_map(|prefix| id.strip_prefix(prefix))?;
         if hex.len() != 2 * size_of::<Self>() || !hex.bytes().all(is_digit) {
             return None;
         }
@@ -82,13 +85,14 @@ impl RequestKey {
     }
 }
 
-/// A hash of a request's body, which tells a retry from a clash of IDs.
+/// A hash of a request's route and body, which tells a retry from a clash of IDs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct BodyDigest(pub [u8; 16]);
 
 impl BodyDigest {
-    pub fn of(body: &[u8]) -> Self {
-        Self(truncate(blake3::hash(body)))
+    /// Each route reads other fields, so one body can hold a different prompt for each.
+    pub fn of(route: &str, body: &[u8]) -> Self {
+        Self(digest("body", [route.as_bytes(), b" ", body]))
     }
 }
 

@@ -50,6 +50,12 @@ pub trait Tokenizer: Send + Sync {
     /// has more than [`Tokenizer::context_tokens_max`].
     fn encode_chat(&self, messages: &mut dyn Iterator<Item = Message<'_>>) -> Vec<TokenId>;
 
+    /// The same for bare text, with no template.
+    fn encode(&self, text: &str) -> Vec<TokenId>;
+
+    /// Whether a client may put this id in a prompt.
+    fn has_token(&self, token: TokenId) -> bool;
+
     /// Appends the bytes of an answer's token. They may be none or many, and may end inside a UTF-8
     /// character.
     fn decode(&self, token: TokenId, bytes: &mut Vec<u8>);

@@ -59,8 +59,10 @@ fn what_is_wrong_or_not_built_is_invalid() {
         ("max_completion_tokens", json!(0)),
         ("stream", json!("yes")),
         ("n", json!(2)),
-        ("stop", json!("bada")),
-        ("stop", json!(["bada"])),
+        ("stop", json!("")),
+        ("stop", json!(7)),
+        ("stop", json!("a".repeat(2049))),
+        ("stop", json!(vec!["bada"; 17])),
         ("tools", json!([{"type": "function", "function": {"name": "look"}}])),
         ("response_format", json!({"type": "json_object"})),
     ];

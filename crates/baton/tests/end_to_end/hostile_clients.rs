@@ -49,8 +49,16 @@ fn no_json_takes_more_than_a_small_multiple_of_its_size() {
         (r#"{"messages":[],"stream":"*"}"#, "\x7f"),
     ];
     let before_mib = peak_memory_mib(&fleet);
-    for (template, filler) in cases {
-        let (path, body) = ("/v1/chat/completions", filled(template, filler));
+    let others = [
+        ("/v1/completions", r#"{"prompt":[*0]}"#, "0,"),
+        ("/v1/completions", r#"{"prompt":[*0]}"#, r#""","#),
+        ("/v1/completions", r#"{"prompt":[*0]}"#, &objects),
+        ("/v1/completions", r#"{"prompt":["*",""]}"#, "\x7f"),
+        ("/v1/responses", r#"{"input":[*0]}"#, r#"{"role":"user","content":""},"#),
+    ];
+    let cases = cases.map(|(template, filler)| ("/v1/chat/completions", template, filler));
+    for (path, template, filler) in cases.into_iter().chain(others) {
+        let body = filled(template, filler);
         let reply = gateway(&fleet, 0).request("POST", path, &HeaderMap::new(), body).reply();
         assert!(matches!(reply.status, 400 | 404), "{template}: {}", reply.status);
         let growth_mib = peak_memory_mib(&fleet) - before_mib;

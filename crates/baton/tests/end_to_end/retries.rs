@@ -248,3 +248,43 @@ fn a_cancel_that_a_frozen_gateway_misses_says_so_or_holds() {
     }
     wait_until_idle(&fleet);
 }
+
+#[test]
+fn an_answer_ends_before_its_stop_string_at_every_resume_and_replay() {
+    let fleet = start(THREE_GATEWAYS);
+    for (first, next) in routes(&fleet) {
+        let chat = Chat::new(2, ENDLESS);
+        // It begins in the fourth word and ends in the sixth. The other is a false start.
+        let text = chat.expected();
+        let stop = [text[24..38].to_owned(), format!("{}!", &text[3..12])];
+        let chat = chat.with("stop", &stop[..]);
+        let beginning = first.open(&chat).read_events(1);
+        let rest = next.ask(&resuming(&chat, &beginning));
+        assert_eq!((&*(beginning.text + &rest.text), &*rest.ending), (&text[..24], "stop"));
+
+        let replay = first.ask(&chat);
+        assert_eq!((&*replay.text, &*replay.ending), (&text[..24], "stop"));
+        assert_resumes_anywhere(next, &chat, &replay);
+
+        let whole = first.ask(&chat.without("x-request-id").with("stream", false));
+        assert_eq!((&*whole.text, &whole.usage["completion_tokens"]), (&text[..24], &6.into()));
+    }
+    wait_until_idle(&fleet);
+}
+
+#[test]
+fn the_same_id_and_body_at_another_route_is_a_conflict() {
+    let fleet = start(THREE_GATEWAYS);
+    for (first, next) in routes(&fleet) {
+        let chat = Chat::new(2, 5).with("prompt", "another prompt").with("input", "a third");
+        let answer = first.ask(&chat);
+        for path in ["/v1/completions", "/v1/responses"] {
+            for chat in [chat.clone(), resuming(&chat, &answer)] {
+                let pending = next.request("POST", path, &chat.headers, chat.body.to_string());
+                let mut reply = pending.reply();
+                assert_eq!(reply.status, 409, "{path}");
+                assert_eq!(reply.json()["error"]["code"], "conflict");
+            }
+        }
+    }
+}

@@ -290,7 +290,7 @@ mod tests {
     fn home_with_a_claim() -> Home {
         let (mut home, tenant) = (Home::default(), Tenant::named(b"tenant"));
         home.begin_session(HOLDER);
-        let claim = ClaimRecord { serial: 0, tenant, key: KEY, body: BodyDigest::of(b"") };
+        let claim = ClaimRecord { serial: 0, tenant, key: KEY, body: BodyDigest::of("", b"") };
         home.open(Duration::ZERO, HOLDER, claim);
         home
     }

@@ -10,7 +10,9 @@ use baton_protocol::{Finish, NodeId, TokenId};
 use smallvec::SmallVec;
 
 use super::{Context, bytes_held};
-use crate::{Chat, ClientId, Code, Cursor, Ending, Error, EventId, Update, WorkerHint};
+use crate::{
+    Chat, ClientId, Code, Cursor, Ending, Error, EventId, StopMatcher, Tail, Update, WorkerHint,
+};
 
 /// Beyond this many duplicates, the oldest gives way.
 const READERS_MAX: usize = 8;
@@ -25,6 +27,9 @@ pub(super) struct Answer {
     /// Those that have had their first token, each with how many it has had.
     readers: SmallVec<[(ClientId, u32); 1]>,
     newcomers: Vec<Newcomer>,
+    /// It has seen the log.
+    stop: Option<Box<StopMatcher>>,
+    wants_transcript: bool,
     start: Cursor,
 }
 
@@ -39,12 +44,18 @@ pub(super) struct Newcomer {
 
 impl Answer {
     pub(super) fn new(chat: &Chat, log: Log) -> Self {
+        let mut stop = chat.stop.clone();
+        if let Some(stop) = &mut stop {
+            stop.restart_after(&log.tokens);
+        }
         Self {
             log,
             prompt_tokens: chat.prompt.tokens().len() as u32,
             max_tokens: chat.max_tokens,
             readers: SmallVec::new(),
             newcomers: Vec::new(),
+            stop,
+            wants_transcript: chat.wants_transcript,
             start: Cursor::start(chat.key, chat.body),
         }
     }
@@ -102,12 +113,22 @@ impl Answer {
         tokens + usize::from(finish.is_none()) <= self.max_tokens as usize
     }
 
+    /// A match of `stop` finishes the log there, though its worker goes on.
     pub(super) fn append(
         &mut self,
         context: &mut Context,
-        tokens: &[TokenId],
-        finish: Option<Finish>,
+        mut tokens: &[TokenId],
+        mut finish: Option<Finish>,
     ) {
+        if let Some(stop) = &mut self.stop {
+            if self.log.finish.is_some() {
+                return;
+            }
+            let is_match = |&token: &TokenId| matches!(stop.push(token), (_, Tail::Match(_)));
+            if let Some(last) = tokens.iter().position(is_match) {
+                (tokens, finish) = (&tokens[..=last], Some(Finish::Stop));
+            }
+        }
         let steps_before = self.log.tokens.len() / CHARGE_STEP_TOKENS;
         self.log.tokens.extend_from_slice(tokens);
         self.log.finish = finish;
@@ -173,9 +194,12 @@ impl Answer {
                 prompt_tokens,
                 completion_tokens: tokens.len() as u32,
                 cached_tokens,
+                transcript: if self.wants_transcript { tokens[..].into() } else { Box::default() },
             };
-            let finished =
-                self.readers.drain(..).map(|(client, _)| (client, Update::Finished(ending)));
+            let finished = self
+                .readers
+                .drain(..)
+                .map(|(client, _)| (client, Update::Finished(ending.clone())));
             context.updates.extend(finished);
         }
     }

@@ -100,6 +100,11 @@ impl Request {
             && self.follows(run, 0);
         if is_next {
             self.take(context, run, tokens);
+            if self.answer.log.finish.is_some() {
+                // A match of `stop`. Once the attempt has ended, its run is not taken again.
+                self.end_attempt(context);
+                return false;
+            }
             self.answer.deliver(context);
         }
         is_next

@@ -204,6 +204,10 @@ impl Request {
         if self.has_readers() {
             self.advance_recall(context);
         }
+        // A match of `stop` finishes the log while its worker goes on.
+        if self.answer.log.finish.is_some() && !matches!(self.state, State::Finished) {
+            self.end_attempt(context);
+        }
         self.deliver(context);
         if self.has_readers() && matches!(self.state, State::Queued) {
             self.start_attempt(context);

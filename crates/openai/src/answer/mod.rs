@@ -1,15 +1,18 @@
 //! One client's answer, from the gateway's tokens to the bytes of a response.
 
+mod epilogue;
+
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use baton_gateway::shell::{Subscription, Unread};
-use baton_gateway::{Cursor, Ending, Error};
+use baton_gateway::{Cursor, Ending, Error, StopMatcher};
 use baton_protocol::TokenId;
 use bytes::Buf;
 use smallvec::SmallVec;
 
+use self::epilogue::Epilogue;
 use crate::Model;
 use crate::detokenizer::Detokenizer;
 use crate::dialect::{Dialect, Envelope, Framing};
@@ -35,6 +38,7 @@ pub(crate) struct Renderer {
     rendered: usize,
     /// It comes after `tokens`.
     end: Option<Box<Result<Ending, Error>>>,
+    epilogue: Option<Box<Epilogue>>,
     has_ended: bool,
 }
 
@@ -77,9 +81,22 @@ impl Renderer {
         model: Arc<Model>,
         dialect: &'static dyn Dialect,
         envelope: Envelope,
+        stop: Option<StopMatcher>,
     ) -> Self {
-        let (detokenizer, cursor, tokens, rendered, end, has_ended) = Default::default();
-        Self { model, dialect, envelope, detokenizer, cursor, tokens, rendered, end, has_ended }
+        let detokenizer = Detokenizer::new(stop);
+        let (cursor, tokens, rendered, end, epilogue, has_ended) = Default::default();
+        Self {
+            model,
+            dialect,
+            envelope,
+            detokenizer,
+            cursor,
+            tokens,
+            rendered,
+            end,
+            epilogue,
+            has_ended,
+        }
     }
 
     /// Returns whether there is anything to render.
@@ -90,9 +107,10 @@ impl Renderer {
         if let (Some(cursor), Some(worker)) = (&mut self.cursor, unread.moved_to.take()) {
             cursor.move_to(worker);
         }
-        // A whole answer has had its 200, and JSON has no way to take that back.
-        let may_fail = self.envelope.framing != Framing::Whole;
-        if let Some(failure) = unread.end.take_if(|end| may_fail && end.is_err()) {
+        // A whole answer has had its 200, and JSON has no way to take that back. Nor can an event be cut short.
+        let is_inside_event = || self.epilogue.as_deref().is_some_and(Epilogue::is_inside_event);
+        let may_fail = || self.envelope.framing != Framing::Whole && !is_inside_event();
+        if let Some(failure) = unread.end.take_if(|end| end.is_err() && may_fail()) {
             (self.tokens, self.rendered, self.end) = (SmallVec::new(), 0, Some(failure));
         } else if self.rendered == self.tokens.len() && self.end.is_none() {
             (self.tokens, self.rendered) = (std::mem::take(&mut unread.tokens), 0);
@@ -104,25 +122,41 @@ impl Renderer {
     /// It may write nothing, if the tokens have no text yet.
     fn render(&mut self, text_bytes: usize, bytes: &mut Vec<u8>) {
         let Self { model, dialect, envelope, detokenizer, .. } = self;
-        let has_failed = self.end.as_deref().is_some_and(Result::is_err);
-        if let Some(cursor) = self.cursor.as_mut().filter(|_| !has_failed) {
+        let has_text = self.epilogue.is_none() && !self.end.as_deref().is_some_and(Result::is_err);
+        if let Some(cursor) = self.cursor.as_mut().filter(|_| has_text) {
             let (tokens, is_last) = (&self.tokens[self.rendered..], self.end.is_some());
-            detokenizer.decode(&*model.tokenizer, tokens, is_last, text_bytes, |taken, text| {
-                cursor.advance(&tokens[..taken]);
-                self.rendered += taken;
+            let emit = |passed: &[TokenId], text: Option<&str>| {
+                cursor.advance(passed);
                 if let Some(text) = text {
                     dialect.text(model, envelope, cursor.id(), text, bytes);
                     envelope.has_begun = true;
                 }
-            });
+            };
+            self.rendered +=
+                detokenizer.decode(&*model.tokenizer, tokens, is_last, text_bytes, emit);
         }
-        if let Some(end) = self.end.take_if(|_| self.rendered == self.tokens.len()) {
-            match *end {
-                Ok(ending) => dialect.ending(model, envelope, &ending, bytes),
-                Err(error) => dialect.failure(&error, bytes),
+        if self.end.is_some() && self.rendered == self.tokens.len() {
+            self.render_end(text_bytes, bytes);
+        }
+    }
+
+    #[inline(never)]
+    fn render_end(&mut self, text_bytes: usize, bytes: &mut Vec<u8>) {
+        let Self { model, dialect, envelope, detokenizer, epilogue, .. } = self;
+        self.has_ended = match self.end.as_deref_mut() {
+            Some(Ok(ending)) => {
+                let epilogue = epilogue.get_or_insert_with(|| {
+                    let recaps = dialect.ending(model, envelope, ending, bytes);
+                    Box::new(Epilogue::new(recaps, std::mem::take(&mut ending.transcript)))
+                });
+                epilogue.render(&*model.tokenizer, detokenizer, text_bytes, bytes)
             }
-            self.has_ended = true;
-        }
+            Some(Err(error)) => {
+                dialect.failure(envelope, error, bytes);
+                true
+            }
+            None => false,
+        };
     }
 }
 

@@ -1,12 +1,12 @@
 //! Answers from a tokenizer whose tokens are cut anywhere in text that is hard to write.
 
-use baton_gateway::EventId;
+use baton_gateway::{EventId, Tail};
 use baton_protocol::{BodyDigest, Finish, Message, RequestKey, RequestName, Tokenizer};
 use proptest::prelude::*;
 use serde_json::Value;
 
 use super::*;
-use crate::ChatCompletions;
+use crate::DIALECTS;
 
 const MODEL: &str = "a \"quoted\" model";
 
@@ -22,6 +22,14 @@ impl Tokenizer for Pieces {
         Vec::new()
     }
 
+    fn encode(&self, _: &str) -> Vec<TokenId> {
+        Vec::new()
+    }
+
+    fn has_token(&self, _: TokenId) -> bool {
+        false
+    }
+
     fn decode(&self, token: TokenId, bytes: &mut Vec<u8>) {
         bytes.extend_from_slice(&self.0[token.0 as usize]);
     }
@@ -30,7 +38,9 @@ impl Tokenizer for Pieces {
 fn pieces() -> impl Strategy<Value = Vec<Vec<u8>>> {
     let texts = ["a", "é", "€", "🦀", "\"", "\\", "\n\ndata: [DONE]\n\n", "\0"].map(Vec::from);
     let broken = [vec![0xff], vec![0x80], vec![0xf0, 0x9f], vec![b'x'; 3000]];
-    let text = prop::collection::vec(prop::sample::select([&texts[..], &broken].concat()), 0..20);
+    // Texts of two letters are full of false starts for `stop`.
+    let letters = prop_oneof![Just([&texts[..], &broken].concat()), Just(texts[..2].to_vec())];
+    let text = letters.prop_flat_map(|it| prop::collection::vec(prop::sample::select(it), 0..20));
     (text, prop::collection::vec(0..5_usize, 0..40)).prop_map(|(text, lengths)| {
         let mut rest = text.concat();
         let cut = |length: usize| Vec::from_iter(rest.drain(..length.min(rest.len())));
@@ -40,75 +50,151 @@ fn pieces() -> impl Strategy<Value = Vec<Vec<u8>>> {
     })
 }
 
-/// The body of a response that starts after `skipped` tokens, when they come `batch` at a time.
-fn respond(
-    pieces: &[Vec<u8>],
-    framing: Framing,
-    skipped: usize,
-    batch: usize,
-    room: usize,
-) -> String {
-    let model = Arc::new(Model::new(MODEL, Arc::new(Pieces(pieces.to_vec()))));
-    let envelope = Envelope::new(RequestName::of("id"), framing, true);
-    let mut renderer = Renderer::new(model, &ChatCompletions, envelope);
-    let tokens = Vec::from_iter((0..pieces.len() as u32).map(TokenId));
-    let mut cursor = Cursor::start(RequestKey([0; 16]), BodyDigest::of(b""));
-    cursor.advance(&tokens[..skipped]);
-
-    let mut unread = Unread { start: Some(Box::new(cursor)), ..Unread::default() };
-    let (mut batches, mut bytes) = (tokens[skipped..].chunks(batch), Vec::new());
-    while !renderer.has_ended {
-        if renderer.take(&mut unread) {
-            renderer.render(room, &mut bytes);
-        } else if let Some(batch) = batches.next() {
-            unread.tokens.extend_from_slice(batch);
-        } else {
-            let (prompt_tokens, completion_tokens, cached_tokens) = (1, 1, 0);
-            let ending =
-                Ending { finish: Finish::Stop, prompt_tokens, completion_tokens, cached_tokens };
-            unread.end = Some(Box::new(Ok(ending)));
-        }
-    }
-    String::from_utf8(bytes).unwrap()
+#[derive(Clone, Debug)]
+struct Case {
+    pieces: Vec<Vec<u8>>,
+    stop: Vec<String>,
+    dialect: usize,
 }
 
-/// The id and the text of each event that has text.
-fn events(body: &str, framing: Framing) -> Vec<(EventId, String)> {
-    let parse = |event: &str| {
-        let field = |name| event.split('\n').find_map(|line| line.strip_prefix(name));
-        let data: Value = serde_json::from_str(field("data: ").unwrap()).unwrap();
-        assert_eq!(data["model"], MODEL);
-        let text = data["choices"][0]["delta"]["content"].as_str()?.to_owned();
-        assert_eq!(field("id: ").is_some(), framing == Framing::IdLines);
-        assert_eq!(data["event_id"].is_string(), framing == Framing::IdFields);
-        Some((field("id: ").or(data["event_id"].as_str()).unwrap().parse().unwrap(), text))
-    };
-    body.strip_suffix("\n\ndata: [DONE]\n\n").unwrap().split("\n\n").filter_map(parse).collect()
+fn cases() -> impl Strategy<Value = Case> {
+    (pieces(), prop::collection::vec("[aé]{1,5}|a€", 0..3), 0..DIALECTS.len())
+        .prop_map(|(pieces, stop, dialect)| Case { pieces, stop, dialect })
+}
+
+impl Case {
+    /// The text, by a plain search after each token.
+    fn expected(&self) -> String {
+        let mut text = Vec::new();
+        for piece in &self.pieces {
+            text.extend(piece);
+            let is_match =
+                |&at: &usize| self.stop.iter().any(|it| text[at..].starts_with(it.as_bytes()));
+            if let Some(start) = (0..text.len()).find(is_match).filter(|_| !self.stop.is_empty()) {
+                text.truncate(start);
+                break;
+            }
+        }
+        String::from_utf8_lossy(&text).into_owned()
+    }
+
+    /// A renderer that starts after `skipped` tokens, what it is told first, and the gateway's log.
+    fn begin(&self, framing: Framing, skipped: usize) -> (Renderer, Unread, Vec<TokenId>) {
+        let model = Arc::new(Model::new(MODEL, Arc::new(Pieces(self.pieces.clone()))));
+        let stop =
+            (!self.stop.is_empty()).then(|| StopMatcher::new(model.tokenizer.clone(), &self.stop));
+        let mut log = Vec::from_iter((0..self.pieces.len() as u32).map(TokenId));
+        if let Some(mut stop) = stop.clone() {
+            // As if each token came to another gateway.
+            let last = (0..log.len()).find(|&index| {
+                stop.restart_after(&log[..index]);
+                matches!(stop.push(log[index]).1, Tail::Match(_))
+            });
+            log.truncate(last.map_or(usize::MAX, |last| last + 1));
+        }
+        let mut cursor = Cursor::start(RequestKey([0; 16]), BodyDigest::of("", b""));
+        cursor.advance(&log[..skipped]);
+        let envelope = Envelope::new(RequestName::of("id"), skipped as u32, framing, true);
+        let renderer = Renderer::new(model, DIALECTS[self.dialect], envelope, stop);
+        (renderer, Unread { start: Some(Box::new(cursor)), ..Unread::default() }, log)
+    }
+
+    /// The body of a response, when tokens come `batch` at a time.
+    fn respond(&self, framing: Framing, skipped: usize, batch: usize, room: usize) -> String {
+        let (mut renderer, mut unread, log) = self.begin(framing, skipped);
+        let (mut batches, mut bytes) = (log[skipped..].chunks(batch), Vec::new());
+        while !renderer.has_ended {
+            if renderer.take(&mut unread) {
+                renderer.render(room, &mut bytes);
+            } else if let Some(batch) = batches.next() {
+                unread.tokens.extend_from_slice(batch);
+            } else {
+                unread.end = Some(Box::new(Ok(ending(&log))));
+            }
+        }
+        String::from_utf8(bytes).unwrap()
+    }
+
+    /// The id and the text of each event that has text.
+    fn events(&self, body: &str, framing: Framing) -> Vec<(EventId, String)> {
+        let mut recaps = 0;
+        let parse = |event: &str| {
+            let field = |name| event.split('\n').find_map(|line| line.strip_prefix(name));
+            let data: Value =
+                serde_json::from_str(field("data: ").filter(|&it| it != "[DONE]")?).unwrap();
+            assert_eq!(field("event: "), data["type"].as_str());
+            if field("event: ").is_some_and(|it| it.ends_with("done") || it.ends_with("completed"))
+            {
+                let places = [
+                    "/text",
+                    "/part/text",
+                    "/item/content/0/text",
+                    "/response/output/0/content/0/text",
+                ];
+                assert_eq!(data.pointer(places[recaps]).unwrap(), &self.expected());
+                recaps += 1;
+            }
+            let place = ["/choices/0/delta/content", "/choices/0/text", "/delta"][self.dialect];
+            let text = data.pointer(place)?.as_str().filter(|text| !text.is_empty())?.to_owned();
+            assert_eq!(field("id: ").is_some(), framing == Framing::IdLines);
+            assert_eq!(data["event_id"].is_string(), framing == Framing::IdFields);
+            Some((field("id: ").or(data["event_id"].as_str()).unwrap().parse().unwrap(), text))
+        };
+        let events = body.strip_suffix("\n\n").unwrap().split("\n\n").filter_map(parse).collect();
+        let has_recaps = DIALECTS[self.dialect].has_recaps();
+        assert!(if has_recaps { recaps == 4 } else { body.ends_with("\n\ndata: [DONE]\n\n") });
+        events
+    }
+}
+
+fn ending(log: &[TokenId]) -> Ending {
+    let (prompt_tokens, completion_tokens, cached_tokens, transcript) = (1, 1, 0, log.into());
+    Ending { finish: Finish::Stop, prompt_tokens, completion_tokens, cached_tokens, transcript }
 }
 
 proptest! {
     #[test]
     fn a_resume_after_any_event_gives_exactly_the_rest(
-        pieces in pieces(),
+        case in cases(),
         framing in prop::sample::select(&[Framing::IdLines, Framing::IdFields][..]),
         batch in 1..8_usize,
         room in 1..20_usize,
     ) {
-        let expected = String::from_utf8_lossy(&pieces.concat()).into_owned();
         let mut so_far = String::new();
-        for (id, text) in events(&respond(&pieces, framing, 0, batch, room), framing) {
+        for (id, text) in case.events(&case.respond(framing, 0, batch, room), framing) {
             so_far += &text;
-            let rest = events(&respond(&pieces, framing, id.tokens as usize, 3, 2000), framing);
+            let rest = case.events(&case.respond(framing, id.tokens as usize, 3, 2000), framing);
             let rest = String::from_iter(rest.into_iter().map(|(_, text)| text));
-            prop_assert_eq!(&(so_far.clone() + &rest), &expected);
+            prop_assert_eq!(so_far.clone() + &rest, case.expected());
         }
-        prop_assert_eq!(so_far, expected);
+        prop_assert_eq!(so_far, case.expected());
     }
 
     #[test]
-    fn a_whole_answer_has_the_same_text(pieces in pieces(), room in 1..20_usize) {
-        let body: Value = serde_json::from_str(&respond(&pieces, Framing::Whole, 0, 100, room)).unwrap();
-        let expected = String::from_utf8_lossy(&pieces.concat()).into_owned();
-        prop_assert_eq!(&body["choices"][0]["message"]["content"], &expected);
+    fn a_whole_answer_has_the_same_text(case in cases(), room in 1..20_usize) {
+        let body: Value = serde_json::from_str(&case.respond(Framing::Whole, 0, 100, room)).unwrap();
+        let places = ["/choices/0/message/content", "/choices/0/text", "/output/0/content/0/text"];
+        prop_assert_eq!(&body["model"], MODEL);
+        prop_assert_eq!(body.pointer(places[case.dialect]).unwrap(), &case.expected());
     }
+}
+
+#[test]
+fn a_long_closing_event_is_rendered_in_pieces_and_an_error_waits_for_its_end() {
+    let case = Case { pieces: vec![b"word ".into(); 10_000], stop: Vec::new(), dialect: 2 };
+    let (mut renderer, mut unread, log) = case.begin(Framing::IdLines, 10_000);
+    unread.end = Some(Box::new(Ok(ending(&log))));
+    let mut body = String::new();
+    while !renderer.has_ended {
+        let mut piece = Vec::new();
+        assert!(renderer.take(&mut unread));
+        renderer.render(1000, &mut piece);
+        assert!(piece.len() < 3000);
+        body += str::from_utf8(&piece).unwrap();
+        unread.end = Some(Box::new(Err(Error::TIMEOUT)));
+    }
+    let data = body.lines().filter_map(|line| line.strip_prefix("data: "));
+    let events = Vec::from_iter(data.map(|data| serde_json::from_str::<Value>(data).unwrap()));
+    assert_eq!((events.len(), &events[0]["text"]), (2, &case.expected().into()));
+    assert_eq!([&events[1]["code"], &events[1]["error"]["code"]], ["timeout"; 2]);
 }

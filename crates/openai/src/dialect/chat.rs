@@ -1,24 +1,71 @@
-//! `/v1/chat/completions`. Its JSON is written by hand, because that is done for every token.
+//! `/v1/chat/completions`.
 
 use std::io::Write;
 
 use baton_gateway::{Ending, Error, EventId};
 use baton_protocol::RequestName;
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde_json::value::RawValue;
 
-use super::{Ask, Dialect, Envelope, Framing, chat_body, escape};
+use super::choices::{Object, usage};
+use super::messages::Messages;
+use super::options::{self, forces_a_call, has_items, parsed, refuse};
+use super::{Ask, Dialect, Envelope, Framing, Recap, escape};
 use crate::Model;
 
-pub struct ChatCompletions;
+const DEFAULT_MAX_TOKENS: u64 = 4096;
+
+const WHOLE: Object = Object(RequestName::CHAT_PREFIX, "chat.completion");
+const CHUNK: Object = Object(RequestName::CHAT_PREFIX, "chat.completion.chunk");
+
+pub(super) struct ChatCompletions;
+
+#[derive(Deserialize)]
+#[serde(expecting = "a JSON object")]
+struct Body<'a> {
+    messages: Messages,
+    max_completion_tokens: Option<u64>,
+    max_tokens: Option<u64>,
+
+    logprobs: Option<bool>,
+    functions: Option<Vec<IgnoredAny>>,
+    function_call: Option<String>,
+    #[serde(borrow)]
+    modalities: Option<&'a RawValue>,
+    audio: Option<IgnoredAny>,
+    web_search_options: Option<IgnoredAny>,
+}
 
 impl Dialect for ChatCompletions {
-    fn parse(&self, model: &Model, body: &[u8]) -> Result<Ask, Error> {
-        chat_body::parse(model, body)
+    fn route(&self) -> &'static str {
+        "/v1/chat/completions"
+    }
+
+    fn parse(&self, model: &Model, bytes: &[u8]) -> Result<Ask, Error> {
+        let (options, body) = options::read::<Body>(model, "a chat request", bytes)?;
+        let is_text = |list| parsed::<[String; 1]>(list).is_some_and(|list| list == ["text"]);
+        refuse([
+            ("logprobs", body.logprobs == Some(true)),
+            ("functions", has_items(&body.functions)),
+            ("function_call", forces_a_call(body.function_call.as_deref())),
+            ("modalities", !body.modalities.is_none_or(is_text)),
+            ("audio", body.audio.is_some()),
+            ("web_search_options", body.web_search_options.is_some()),
+        ])?;
+        let messages = body.messages.0.map_err(|why| Error::invalid(Some("messages"), why))?;
+        let max_tokens = match body.max_completion_tokens {
+            Some(max_tokens) => ("max_completion_tokens", max_tokens),
+            None => ("max_tokens", body.max_tokens.unwrap_or(DEFAULT_MAX_TOKENS)),
+        };
+        let prompt = model.tokenizer.encode_chat(&mut messages.iter());
+        options.ask(model, ("messages", prompt), max_tokens)
     }
 
     fn text(
         &self,
         model: &Model,
-        envelope: &Envelope,
+        envelope: &mut Envelope,
         id: EventId,
         text: &str,
         bytes: &mut Vec<u8>,
@@ -27,11 +74,7 @@ impl Dialect for ChatCompletions {
             begin_message(model, envelope, bytes);
             return escape(text, bytes);
         }
-        if envelope.framing == Framing::IdLines {
-            bytes.extend_from_slice(b"id: ");
-            id.write(bytes);
-            bytes.push(b'\n');
-        }
+        envelope.id_line(id, bytes);
         begin_delta(model, envelope, bytes);
         if !envelope.has_begun {
             bytes.extend_from_slice(br#""role":"assistant","#);
@@ -39,74 +82,40 @@ impl Dialect for ChatCompletions {
         bytes.extend_from_slice(br#""content":""#);
         escape(text, bytes);
         bytes.extend_from_slice(br#""},"finish_reason":null}]"#);
-        if envelope.framing == Framing::IdFields {
-            bytes.extend_from_slice(br#","event_id":""#);
-            id.write(bytes);
-            bytes.push(b'"');
-        }
-        bytes.extend_from_slice(b"}\n\n");
+        envelope.id_field(id, bytes);
     }
 
-    fn ending(&self, model: &Model, envelope: &Envelope, ending: &Ending, bytes: &mut Vec<u8>) {
+    fn ending(
+        &self,
+        model: &Model,
+        envelope: &mut Envelope,
+        ending: &Ending,
+        bytes: &mut Vec<u8>,
+    ) -> Vec<Recap> {
         let reason = ending.finish.as_str();
         if envelope.framing == Framing::Whole {
             begin_message(model, envelope, bytes);
             _ = write!(bytes, r#""}},"finish_reason":"{reason}"}}]"#);
-            return usage(ending, bytes);
-        }
-        begin_delta(model, envelope, bytes);
-        let role = if envelope.has_begun { "" } else { r#""role":"assistant""# };
-        _ = write!(bytes, "{role}}},\"finish_reason\":\"{reason}\"}}]}}\n\n");
-        if envelope.include_usage {
-            begin_chunk(model, envelope, bytes);
-            bytes.push(b']');
             usage(ending, bytes);
-            bytes.extend_from_slice(b"\n\n");
+        } else {
+            begin_delta(model, envelope, bytes);
+            let role = if envelope.has_begun { "" } else { r#""role":"assistant""# };
+            _ = write!(bytes, "{role}}},\"finish_reason\":\"{reason}\"}}]}}\n\n");
+            CHUNK.end_stream(model, envelope, ending, bytes);
         }
-        bytes.extend_from_slice(b"data: [DONE]\n\n");
+        Vec::new()
     }
 }
 
 /// Up to the opening quote of a whole answer's text, unless that has been written.
 fn begin_message(model: &Model, envelope: &Envelope, bytes: &mut Vec<u8>) {
     if !envelope.has_begun {
-        begin_object(b"chat.completion", model, envelope, bytes);
+        WHOLE.begin(model, envelope, bytes);
         bytes.extend_from_slice(br#"{"index":0,"message":{"role":"assistant","content":""#);
     }
 }
 
 fn begin_delta(model: &Model, envelope: &Envelope, bytes: &mut Vec<u8>) {
-    begin_chunk(model, envelope, bytes);
+    CHUNK.begin_event(model, envelope, bytes);
     bytes.extend_from_slice(br#"{"index":0,"delta":{"#);
-}
-
-fn begin_chunk(model: &Model, envelope: &Envelope, bytes: &mut Vec<u8>) {
-    bytes.extend_from_slice(b"data: ");
-    begin_object(b"chat.completion.chunk", model, envelope, bytes);
-}
-
-/// Everything up to the first of the choices.
-fn begin_object(object: &[u8], model: &Model, envelope: &Envelope, bytes: &mut Vec<u8>) {
-    bytes.extend_from_slice(br#"{"id":""#);
-    bytes.extend_from_slice(RequestName::PREFIX.as_bytes());
-    bytes.extend_from_slice(&envelope.name);
-    bytes.extend_from_slice(br#"","object":""#);
-    bytes.extend_from_slice(object);
-    bytes.extend_from_slice(br#"","created":"#);
-    bytes.extend_from_slice(itoa::Buffer::new().format(envelope.created).as_bytes());
-    bytes.extend_from_slice(br#","model":"#);
-    bytes.extend_from_slice(model.name_as_json.as_bytes());
-    bytes.extend_from_slice(br#","choices":["#);
-}
-
-/// The last field, and the closing brace.
-fn usage(
-    &Ending { prompt_tokens, completion_tokens, cached_tokens, .. }: &Ending,
-    bytes: &mut Vec<u8>,
-) {
-    let total_tokens = prompt_tokens + completion_tokens;
-    _ = write!(
-        bytes,
-        r#","usage":{{"prompt_tokens":{prompt_tokens},"completion_tokens":{completion_tokens},"total_tokens":{total_tokens},"prompt_tokens_details":{{"cached_tokens":{cached_tokens}}}}}}}"#
-    );
 }

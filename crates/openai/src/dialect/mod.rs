@@ -1,35 +1,56 @@
 //! What differs between the routes that generate text: the JSON that comes in, and the JSON that goes out.
 
 mod chat;
-mod chat_body;
+mod choices;
+mod completions;
+mod messages;
+mod options;
+mod responses;
 
-use std::io::{Cursor, Write};
+use std::io::Write;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use baton_gateway::{Code, Ending, Error, EventId};
+use baton_gateway::{Code, Ending, Error, EventId, StopMatcher};
 use baton_protocol::{RequestName, Sampling, TokenId};
 
-pub use self::chat::ChatCompletions;
+use self::chat::ChatCompletions;
+use self::completions::Completions;
+use self::responses::Responses;
 use crate::{Model, error};
 
+pub const DIALECTS: [&dyn Dialect; 3] = [&ChatCompletions, &Completions, &Responses];
+
 pub trait Dialect: Sync {
+    fn route(&self) -> &'static str;
+
     fn parse(&self, model: &Model, body: &[u8]) -> Result<Ask, Error>;
 
     /// Writes the next of the answer's text. `id` is the place just after it.
     fn text(
         &self,
         model: &Model,
-        envelope: &Envelope,
+        envelope: &mut Envelope,
         id: EventId,
         text: &str,
         bytes: &mut Vec<u8>,
     );
 
-    /// Writes all that follows the text.
-    fn ending(&self, model: &Model, envelope: &Envelope, ending: &Ending, bytes: &mut Vec<u8>);
+    /// Writes what follows the text, and returns the events that come after that.
+    fn ending(
+        &self,
+        model: &Model,
+        envelope: &mut Envelope,
+        ending: &Ending,
+        bytes: &mut Vec<u8>,
+    ) -> Vec<Recap>;
+
+    /// Whether a stream's ending has any [`Recap`].
+    fn has_recaps(&self) -> bool {
+        false
+    }
 
     /// Writes a stream's last event. Without the `event:` line, some load generators count it as a success.
-    fn failure(&self, error: &Error, bytes: &mut Vec<u8>) {
+    fn failure(&self, _: &mut Envelope, error: &Error, bytes: &mut Vec<u8>) {
         _ = write!(bytes, "event: error\ndata: {}\n\n", error::to_json(error));
     }
 }
@@ -41,8 +62,15 @@ pub struct Ask {
     pub cache_salt: String,
     pub max_tokens: u32,
     pub sampling: Sampling,
+    pub stop: Option<StopMatcher>,
     pub stream: bool,
     pub include_usage: bool,
+}
+
+/// An event with the whole text in a JSON string, between these.
+pub struct Recap {
+    pub(crate) before: Vec<u8>,
+    pub(crate) after: Vec<u8>,
 }
 
 /// What surrounds an answer's text. It has no pointers, so that rendering a token misses no cache.
@@ -50,6 +78,10 @@ pub struct Envelope {
     /// In hex.
     name: [u8; 2 * size_of::<RequestName>()],
     created: u32,
+    /// How many tokens the client had before this connection.
+    skipped: u32,
+    /// How many events this connection has had, where the dialect numbers them.
+    events: u32,
     include_usage: bool,
     pub(crate) framing: Framing,
     /// Some text has been written.
@@ -67,22 +99,50 @@ pub(crate) enum Framing {
 }
 
 impl Envelope {
-    pub(crate) fn new(name: RequestName, framing: Framing, include_usage: bool) -> Self {
+    pub(crate) fn new(
+        name: RequestName,
+        skipped: u32,
+        framing: Framing,
+        include_usage: bool,
+    ) -> Self {
         let digit = |index: usize| name.0[index / 2] >> (4 - 4 * (index % 2)) & 15;
         let name = std::array::from_fn(|index| b"0123456789abcdef"[usize::from(digit(index))]);
         let since_epoch = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         Self {
             name,
             created: since_epoch.as_secs() as u32,
+            skipped,
+            events: 0,
             include_usage,
             framing,
             has_begun: false,
         }
     }
+
+    /// Comes before an event with text.
+    #[inline]
+    fn id_line(&self, id: EventId, bytes: &mut Vec<u8>) {
+        if self.framing == Framing::IdLines {
+            bytes.extend_from_slice(b"id: ");
+            id.write(bytes);
+            bytes.push(b'\n');
+        }
+    }
+
+    /// Ends an event with text.
+    #[inline]
+    fn id_field(&self, id: EventId, bytes: &mut Vec<u8>) {
+        if self.framing == Framing::IdFields {
+            bytes.extend_from_slice(br#","event_id":""#);
+            id.write(bytes);
+            bytes.push(b'"');
+        }
+        bytes.extend_from_slice(b"}\n\n");
+    }
 }
 
 /// Writes `text` as it goes between a JSON string's quotes.
-fn escape(text: &str, bytes: &mut Vec<u8>) {
+pub(crate) fn escape(text: &str, bytes: &mut Vec<u8>) {
     if text.bytes().all(|byte| byte >= b' ' && byte != b'"' && byte != b'\\') {
         return bytes.extend_from_slice(text.as_bytes());
     }
@@ -96,29 +156,4 @@ pub(crate) fn check_model(model: &Model, asked_for: Option<&str>) -> Result<(), 
         return Err(Code::ModelNotFound.saying(format!("The only model is `{}`.", model.name)));
     }
     Ok(())
-}
-
-/// `field` is where the body gave `max_tokens`.
-fn check_length(
-    model: &Model,
-    prompt_tokens: usize,
-    field: &'static str,
-    max_tokens: u64,
-) -> Result<u32, Error> {
-    let context = model.tokenizer.context_tokens_max();
-    if !(1..=context.saturating_sub(prompt_tokens) as u64).contains(&max_tokens) {
-        let message = format!(
-            "`{field}` is {max_tokens}. It must be at least 1, and with the prompt's {prompt_tokens} tokens at most {context}."
-        );
-        return Err(Error::invalid(Some(field), message));
-    }
-    Ok(max_tokens as u32)
-}
-
-/// The error may quote megabytes of the body, so only its start is copied.
-fn malformed(expected: &str, error: serde_json::Error) -> Error {
-    let mut start = Cursor::new([0; 300]);
-    _ = write!(start, "{error}");
-    let start = String::from_utf8_lossy(&start.get_ref()[..start.position() as usize]);
-    Error::invalid(None, format!("The body is not {expected}: {start}."))
 }

@@ -39,7 +39,7 @@ impl Script {
     pub(super) fn chat(&self, prompt: Vec<TokenId>, resume_after: Option<EventId>) -> Chat {
         let (tenant, key) = self.names();
         let Plan { id, max_tokens, ignore_eos, conduct, .. } = self.plan;
-        let (body, timeout) = (BodyDigest::of(&id.0.to_le_bytes()), conduct.timeout);
+        let (body, timeout) = (BodyDigest::of("", &id.0.to_le_bytes()), conduct.timeout);
         Chat {
             connection: None,
             tenant,
@@ -48,6 +48,8 @@ impl Script {
             prompt: Prompt::new(tenant, "", prompt),
             max_tokens,
             sampling: Sampling { ignore_eos, ..Sampling::default() },
+            stop: None,
+            wants_transcript: false,
             resume_after,
             timeout,
         }

@@ -12,11 +12,13 @@ pub fn chat(name: &str, pages: usize) -> Chat {
         connection: None,
         tenant,
         key: RequestKey::new(tenant, name),
-        body: BodyDigest::of(format!("{name}{pages}").as_bytes()),
+        body: BodyDigest::of("", format!("{name}{pages}").as_bytes()),
         // The answer just fills the last page.
         prompt: Prompt::new(tenant, "", (0..pages * PAGE_TOKENS - 8).map(word).collect()),
         max_tokens: 8,
         sampling: Sampling { ignore_eos: true, ..Sampling::default() },
+        stop: None,
+        wants_transcript: false,
         resume_after: None,
         timeout: None,
     }

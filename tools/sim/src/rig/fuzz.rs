@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use baton_gateway::EventId;
 use baton_model::{CONTEXT_TOKENS_MAX, FakeTokenizer};
-use baton_openai::{ApiKeys, ChatCompletions, Dialect, Model};
+use baton_openai::{ApiKeys, DIALECTS, Model};
 use baton_protocol::{Call, CallerId, Reply, Role, directory, peer};
 use baton_runtime::{decode_frames, encode_frame};
 use baton_transport::verbs::{Command, Event};
@@ -16,7 +16,7 @@ use super::{Lane, Message, Rig, chat};
 /// A body that is accepted asks for something that fits the model.
 pub fn chat_body(bytes: &[u8]) {
     let model = Model::new(baton_model::NAME, Arc::new(FakeTokenizer));
-    if let Ok(ask) = ChatCompletions.parse(&model, bytes) {
+    for ask in DIALECTS.iter().filter_map(|dialect| dialect.parse(&model, bytes).ok()) {
         assert!(!ask.prompt.is_empty() && ask.max_tokens > 0);
         assert!(ask.prompt.len() + ask.max_tokens as usize <= CONTEXT_TOKENS_MAX);
     }

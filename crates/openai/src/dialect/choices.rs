@@ -1,0 +1,66 @@
+//! The JSON around `choices`, which chat and completions share. It is written by hand, because that is
+//! done for every token.
+
+use std::io::Write;
+
+use baton_gateway::Ending;
+
+use super::Envelope;
+use crate::Model;
+
+/// A kind of JSON object: how its `id` begins, and its `object`.
+#[derive(Clone, Copy)]
+pub(super) struct Object(pub(super) &'static str, pub(super) &'static str);
+
+impl Object {
+    /// Everything up to the first of the choices. Inlined, so that the names are constants.
+    #[inline(always)]
+    pub(super) fn begin(self, model: &Model, envelope: &Envelope, bytes: &mut Vec<u8>) {
+        let Self(prefix, object) = self;
+        bytes.extend_from_slice(br#"{"id":""#);
+        bytes.extend_from_slice(prefix.as_bytes());
+        bytes.extend_from_slice(&envelope.name);
+        bytes.extend_from_slice(br#"","object":""#);
+        bytes.extend_from_slice(object.as_bytes());
+        bytes.extend_from_slice(br#"","created":"#);
+        bytes.extend_from_slice(itoa::Buffer::new().format(envelope.created).as_bytes());
+        bytes.extend_from_slice(br#","model":"#);
+        bytes.extend_from_slice(model.name_as_json.as_bytes());
+        bytes.extend_from_slice(br#","choices":["#);
+    }
+
+    #[inline(always)]
+    pub(super) fn begin_event(self, model: &Model, envelope: &Envelope, bytes: &mut Vec<u8>) {
+        bytes.extend_from_slice(b"data: ");
+        self.begin(model, envelope, bytes);
+    }
+
+    /// All that follows a stream's `finish_reason`.
+    pub(super) fn end_stream(
+        self,
+        model: &Model,
+        envelope: &Envelope,
+        ending: &Ending,
+        bytes: &mut Vec<u8>,
+    ) {
+        if envelope.include_usage {
+            self.begin_event(model, envelope, bytes);
+            bytes.push(b']');
+            usage(ending, bytes);
+            bytes.extend_from_slice(b"\n\n");
+        }
+        bytes.extend_from_slice(b"data: [DONE]\n\n");
+    }
+}
+
+/// The last field, and the closing brace.
+pub(super) fn usage(
+    &Ending { prompt_tokens, completion_tokens, cached_tokens, .. }: &Ending,
+    bytes: &mut Vec<u8>,
+) {
+    let total_tokens = prompt_tokens + completion_tokens;
+    _ = write!(
+        bytes,
+        r#","usage":{{"prompt_tokens":{prompt_tokens},"completion_tokens":{completion_tokens},"total_tokens":{total_tokens},"prompt_tokens_details":{{"cached_tokens":{cached_tokens}}}}}}}"#
+    );
+}

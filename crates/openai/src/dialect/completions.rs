@@ -1,0 +1,115 @@
+//! `/v1/completions`, for one prompt.
+
+use std::io::Write;
+
+use baton_gateway::{Ending, Error, EventId};
+use baton_protocol::{RequestName, TokenId};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde_json::value::RawValue;
+
+use super::choices::{Object, usage};
+use super::options::{self, parsed, refuse};
+use super::{Ask, Dialect, Envelope, Framing, Recap, escape};
+use crate::Model;
+
+const DEFAULT_MAX_TOKENS: u64 = 16;
+
+const COMPLETION: Object = Object(RequestName::COMPLETION_PREFIX, "text_completion");
+
+pub(super) struct Completions;
+
+#[derive(Deserialize)]
+#[serde(expecting = "a JSON object")]
+struct Body<'a> {
+    #[serde(borrow)]
+    prompt: &'a RawValue,
+    max_completion_tokens: Option<u64>,
+    max_tokens: Option<u64>,
+
+    best_of: Option<u64>,
+    echo: Option<bool>,
+    logprobs: Option<IgnoredAny>,
+    suffix: Option<String>,
+}
+
+impl Dialect for Completions {
+    fn route(&self) -> &'static str {
+        "/v1/completions"
+    }
+
+    fn parse(&self, model: &Model, bytes: &[u8]) -> Result<Ask, Error> {
+        let (options, body) = options::read::<Body>(model, "a completion request", bytes)?;
+        refuse([
+            ("best_of", body.best_of.is_some_and(|count| count != 1)),
+            ("echo", body.echo == Some(true)),
+            ("logprobs", body.logprobs.is_some()),
+            ("suffix", body.suffix.is_some_and(|suffix| !suffix.is_empty())),
+        ])?;
+        let why = "`prompt` must be one string, or one list of the model's token ids.";
+        let prompt =
+            encode(model, body.prompt).ok_or_else(|| Error::invalid(Some("prompt"), why))?;
+        let max_tokens = match body.max_completion_tokens {
+            Some(max_tokens) => ("max_completion_tokens", max_tokens),
+            None => ("max_tokens", body.max_tokens.unwrap_or(DEFAULT_MAX_TOKENS)),
+        };
+        options.ask(model, ("prompt", prompt), max_tokens)
+    }
+
+    fn text(
+        &self,
+        model: &Model,
+        envelope: &mut Envelope,
+        id: EventId,
+        text: &str,
+        bytes: &mut Vec<u8>,
+    ) {
+        envelope.id_line(id, bytes);
+        begin_text(model, envelope, bytes);
+        escape(text, bytes);
+        if envelope.framing != Framing::Whole {
+            bytes.extend_from_slice(br#"","finish_reason":null}]"#);
+            envelope.id_field(id, bytes);
+        }
+    }
+
+    fn ending(
+        &self,
+        model: &Model,
+        envelope: &mut Envelope,
+        ending: &Ending,
+        bytes: &mut Vec<u8>,
+    ) -> Vec<Recap> {
+        begin_text(model, envelope, bytes);
+        _ = write!(bytes, r#"","finish_reason":"{}"}}]"#, ending.finish.as_str());
+        if envelope.framing == Framing::Whole {
+            usage(ending, bytes);
+        } else {
+            bytes.extend_from_slice(b"}\n\n");
+            COMPLETION.end_stream(model, envelope, ending, bytes);
+        }
+        Vec::new()
+    }
+}
+
+/// Some clients always send a batch, so a batch of one is taken too.
+fn encode(model: &Model, prompt: &RawValue) -> Option<Vec<TokenId>> {
+    if let Some(text) =
+        parsed::<String>(prompt).or_else(|| parsed(prompt).map(|[text]: [_; 1]| text))
+    {
+        return Some(model.tokenizer.encode(&text));
+    }
+    let ids: Vec<u32> = parsed(prompt).or_else(|| parsed(prompt).map(|[ids]: [_; 1]| ids))?;
+    let tokens = ids.iter().take(model.tokenizer.context_tokens_max()).map(|&id| TokenId(id));
+    tokens.clone().all(|token| model.tokenizer.has_token(token)).then(|| tokens.collect())
+}
+
+/// Up to the text's opening quote, unless this is a whole answer that has had that.
+fn begin_text(model: &Model, envelope: &Envelope, bytes: &mut Vec<u8>) {
+    match envelope.framing {
+        Framing::Whole if envelope.has_begun => return,
+        Framing::Whole => COMPLETION.begin(model, envelope, bytes),
+        Framing::IdLines | Framing::IdFields => COMPLETION.begin_event(model, envelope, bytes),
+    }
+    bytes.extend_from_slice(br#"{"index":0,"logprobs":null,"text":""#);
+}

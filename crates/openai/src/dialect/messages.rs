@@ -1,0 +1,154 @@
+//! A conversation, as the chat route's `messages` and the responses route's `input` give it.
+//!
+//! A tree of JSON values can be over a hundred times the size of its text, and a list of small items
+//! many times. So neither is built: the messages' text is copied to one string, and the rest is skipped.
+
+use std::borrow::Cow;
+use std::fmt;
+
+use serde::Deserialize;
+use serde::de::{self, Deserializer, IgnoredAny, SeqAccess, Visitor};
+
+use super::options::has_items;
+
+/// The conversation, or what is wrong with it.
+pub(super) struct Messages(pub(super) Result<Conversation, &'static str>);
+
+#[derive(Default)]
+pub(super) struct Conversation {
+    text: String,
+    /// Each message's role, and the length of its part of `text`.
+    messages: Vec<(Role, u32)>,
+}
+
+#[derive(Deserialize)]
+#[serde(expecting = "a message with a role and content")]
+struct Message<'a> {
+    role: Role,
+    #[serde(borrow)]
+    content: Option<Content<'a>>,
+    tool_calls: Option<Vec<IgnoredAny>>,
+    function_call: Option<IgnoredAny>,
+}
+
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Role {
+    System,
+    Developer,
+    User,
+    Assistant,
+}
+
+/// A string, or a list of parts joined by spaces.
+struct Content<'a>(Cow<'a, str>);
+
+#[derive(Deserialize)]
+#[serde(expecting = "a part with a type and text")]
+struct Part<'a> {
+    #[serde(borrow)]
+    r#type: Cow<'a, str>,
+    #[serde(borrow)]
+    text: Option<Cow<'a, str>>,
+}
+
+impl Conversation {
+    fn push(&mut self, message: Message) -> Result<(), &'static str> {
+        if has_items(&message.tool_calls) || message.function_call.is_some() {
+            return Err("Tool calls are not supported.");
+        }
+        let content = match message.content {
+            Some(Content(content)) => content,
+            None if message.role == Role::Assistant => Cow::default(),
+            None => return Err("A message needs `content`."),
+        };
+        self.text += &content;
+        self.messages.push((message.role, content.len() as u32));
+        Ok(())
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = baton_protocol::Message<'_>> {
+        let mut rest = self.text.as_str();
+        self.messages.iter().map(move |&(role, length)| {
+            let content;
+            (content, rest) = rest.split_at(length as usize);
+            baton_protocol::Message { role: role.as_str(), content }
+        })
+    }
+}
+
+impl Role {
+    const fn as_str(self) -> &'static str {
+        match self {
+            Self::System => "system",
+            Self::Developer => "developer",
+            Self::User => "user",
+            Self::Assistant => "assistant",
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Messages {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_seq(MessagesVisitor)
+    }
+}
+
+struct MessagesVisitor;
+
+impl<'de> Visitor<'de> for MessagesVisitor {
+    type Value = Messages;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a list of messages")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut messages: A) -> Result<Messages, A::Error> {
+        let mut conversation = Conversation::default();
+        let mut verdict = Err("There must be at least one message.");
+        while let Some(message) = messages.next_element::<Message>()? {
+            verdict = conversation.push(message);
+            if verdict.is_err() {
+                IgnoredAny.visit_seq(messages)?;
+                break;
+            }
+        }
+        Ok(Messages(verdict.map(|()| conversation)))
+    }
+}
+
+impl<'de: 'a, 'a> Deserialize<'de> for Content<'a> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(ContentVisitor)
+    }
+}
+
+/// By hand, because an untagged enum would build a tree and explain no error.
+struct ContentVisitor;
+
+impl<'de> Visitor<'de> for ContentVisitor {
+    type Value = Content<'de>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a string or a list of text parts")
+    }
+
+    fn visit_borrowed_str<E>(self, text: &'de str) -> Result<Self::Value, E> {
+        Ok(Content(text.into()))
+    }
+
+    fn visit_str<E>(self, text: &str) -> Result<Self::Value, E> {
+        Ok(Content(text.to_owned().into()))
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Self::Value, A::Error> {
+        let mut joined = String::new();
+        while let Some(Part { r#type, text }) = parts.next_element()? {
+            let text = text.filter(|_| matches!(&*r#type, "text" | "input_text" | "output_text"));
+            joined += &text.ok_or_else(|| de::Error::custom("only text parts are supported"))?;
+            joined.push(' ');
+        }
+        joined.pop();
+        Ok(Content(joined.into()))
+    }
+}

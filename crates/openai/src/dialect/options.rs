@@ -1,0 +1,190 @@
+//! The fields that every route's body may have.
+//!
+//! A body is read twice, once for these and once for its route's own. Each reading skips the fields that it
+//! does not name. `#[serde(flatten)]` would build a tree of them, at a hundred times their size.
+
+use std::io::{Cursor, Write};
+use std::str::FromStr;
+
+use baton_gateway::{Error, StopMatcher};
+use baton_protocol::{Sampling, TokenId};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde_json::value::RawValue;
+
+use super::{Ask, check_model};
+use crate::Model;
+
+/// OpenAI allows four. The gateway looks for each of them in every token.
+const STOP_STRINGS_MAX: usize = 16;
+const STOP_BYTES_MAX: usize = 2 << 10;
+
+/// Room for those, however they are escaped.
+const STOP_JSON_BYTES_MAX: usize = 8 * STOP_BYTES_MAX;
+
+#[derive(Deserialize)]
+#[serde(expecting = "a JSON object")]
+pub(super) struct Options<'a> {
+    model: Option<String>,
+    stream: Option<bool>,
+    stream_options: Option<StreamOptions>,
+    ignore_eos: Option<bool>,
+    cache_salt: Option<String>,
+    #[serde(borrow)]
+    stop: Option<&'a RawValue>,
+
+    // A value that is out of range, such as vLLM's `top_k` of -1, leaves the choice to the engine.
+    #[serde(borrow)]
+    temperature: Option<&'a RawValue>,
+    #[serde(borrow)]
+    top_p: Option<&'a RawValue>,
+    #[serde(borrow)]
+    top_k: Option<&'a RawValue>,
+    #[serde(borrow)]
+    seed: Option<&'a RawValue>,
+
+    // These would change the answer. They are accepted only when they ask for nothing.
+    // A `Vec<IgnoredAny>` only counts.
+    n: Option<u64>,
+    tools: Option<Vec<IgnoredAny>>,
+    tool_choice: Option<String>,
+    response_format: Option<Format>,
+}
+
+#[derive(Deserialize)]
+struct StreamOptions {
+    include_usage: Option<bool>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Format {
+    r#type: String,
+}
+
+/// A value, and the field that an error about it should name.
+pub(super) type Field<T> = (&'static str, T);
+
+/// Reads a body, as the shared fields and a route's own. `kind` is for errors.
+pub(super) fn read<'a, Body: Deserialize<'a>>(
+    model: &Model,
+    kind: &str,
+    bytes: &'a [u8],
+) -> Result<(Options<'a>, Body), Error> {
+    let body = serde_json::from_slice(bytes).map_err(|error| malformed(kind, error))?;
+    let options: Options = serde_json::from_slice(bytes).map_err(|error| malformed(kind, error))?;
+    check_model(model, options.model.as_deref())?;
+    refuse([
+        ("n", options.n.is_some_and(|n| n != 1)),
+        ("tools", has_items(&options.tools)),
+        ("tool_choice", forces_a_call(options.tool_choice.as_deref())),
+        ("response_format", options.response_format.as_ref().is_some_and(Format::is_structured)),
+    ])?;
+    Ok((options, body))
+}
+
+impl Options<'_> {
+    pub(super) fn ask(
+        self,
+        model: &Model,
+        (field, prompt): Field<Vec<TokenId>>,
+        max_tokens: Field<u64>,
+    ) -> Result<Ask, Error> {
+        if prompt.is_empty() {
+            return Err(Error::invalid(
+                Some(field),
+                "The prompt is empty. Send at least one token.",
+            ));
+        }
+        if prompt.len() >= model.tokenizer.context_tokens_max() {
+            let why = "The prompt is longer than the model's context. Send fewer tokens.";
+            return Err(Error::invalid(Some(field), why));
+        }
+        let stop = self.stop.map(stop_strings).transpose()?.filter(|strings| !strings.is_empty());
+        Ok(Ask {
+            max_tokens: check_length(model, prompt.len(), max_tokens)?,
+            prompt,
+            cache_salt: self.cache_salt.unwrap_or_default(),
+            sampling: Sampling {
+                ignore_eos: self.ignore_eos == Some(true),
+                temperature: number(self.temperature).filter(|it: &f32| it.is_finite()),
+                top_p: number(self.top_p).filter(|it: &f32| it.is_finite()),
+                top_k: number(self.top_k),
+                seed: number(self.seed),
+            },
+            stop: stop.map(|strings| StopMatcher::new(model.tokenizer.clone(), &strings)),
+            stream: self.stream == Some(true),
+            include_usage: self.stream_options.is_some_and(|it| it.include_usage == Some(true)),
+        })
+    }
+}
+
+impl Format {
+    pub(super) fn is_structured(&self) -> bool {
+        self.r#type != "text"
+    }
+}
+
+/// Fails on the first field that asks for what is not built.
+pub(super) fn refuse(fields: impl IntoIterator<Item = Field<bool>>) -> Result<(), Error> {
+    let Some((field, _)) = fields.into_iter().find(|&(_, is_asked_for)| is_asked_for) else {
+        return Ok(());
+    };
+    let why = format!("This value of `{field}` is not supported. Leave it out.");
+    Err(Error::invalid(Some(field), why))
+}
+
+pub(super) fn has_items(list: &Option<Vec<IgnoredAny>>) -> bool {
+    list.as_ref().is_some_and(|list| !list.is_empty())
+}
+
+pub(super) fn forces_a_call(choice: Option<&str>) -> bool {
+    !matches!(choice, None | Some("none" | "auto"))
+}
+
+pub(super) fn parsed<'a, T: Deserialize<'a>>(json: &'a RawValue) -> Option<T> {
+    serde_json::from_str(json.get()).ok()
+}
+
+fn stop_strings(json: &RawValue) -> Result<Vec<String>, Error> {
+    let fits = |strings: &Vec<String>| {
+        strings.len() <= STOP_STRINGS_MAX
+            && !strings.iter().any(String::is_empty)
+            && strings.iter().map(String::len).sum::<usize>() <= STOP_BYTES_MAX
+    };
+    let strings = Some(json)
+        .filter(|json| json.get().len() <= STOP_JSON_BYTES_MAX)
+        .and_then(|json| parsed(json).or_else(|| parsed(json).map(|one| vec![one])));
+    strings.filter(fits).ok_or_else(|| {
+        let why = format!(
+            "`stop` must be a string or up to {STOP_STRINGS_MAX} of them, none empty, with at most {STOP_BYTES_MAX} bytes in all."
+        );
+        Error::invalid(Some("stop"), why)
+    })
+}
+
+fn number<T: FromStr>(json: Option<&RawValue>) -> Option<T> {
+    json?.get().parse().ok()
+}
+
+fn check_length(
+    model: &Model,
+    prompt_tokens: usize,
+    (field, max_tokens): Field<u64>,
+) -> Result<u32, Error> {
+    let context = model.tokenizer.context_tokens_max();
+    if !(1..=context.saturating_sub(prompt_tokens) as u64).contains(&max_tokens) {
+        let message = format!(
+            "`{field}` is {max_tokens}. It must be at least 1, and with the prompt's {prompt_tokens} tokens at most {context}."
+        );
+        return Err(Error::invalid(Some(field), message));
+    }
+    Ok(max_tokens as u32)
+}
+
+/// The error may quote megabytes of the body, so only its start is copied.
+pub(super) fn malformed(expected: &str, error: serde_json::Error) -> Error {
+    let mut start = Cursor::new([0; 300]);
+    _ = write!(start, "{error}");
+    let start = String::from_utf8_lossy(&start.get_ref()[..start.position() as usize]);
+    Error::invalid(None, format!("The body is not {expected}: {start}."))
+}

@@ -1,0 +1,223 @@
+//! `/v1/responses`, for text, with nothing stored.
+//!
+//! A response has one item, a message, which has one part. A stream opens those three in turn, sends
+//! the text's deltas, and closes the text, the part, the item and the response, each with the whole text.
+
+use std::io::Write;
+
+use baton_gateway::{Ending, Error, EventId};
+use baton_protocol::{Finish, Message, RequestName};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde_json::value::RawValue;
+
+use super::messages::Messages;
+use super::options::{self, Format, malformed, parsed, refuse};
+use super::{Ask, Dialect, Envelope, Framing, Recap, escape};
+use crate::{Model, error};
+
+const KIND: &str = "a request for a response";
+const DEFAULT_MAX_TOKENS: u64 = 4096;
+
+const OPENING_EVENTS: u32 = 4;
+
+const PART_START: &str = r#"{"type":"output_text","annotations":[],"logprobs":[],"text":""#;
+const PART_END: &str = r#""}"#;
+
+pub(super) struct Responses;
+
+#[derive(Deserialize)]
+#[serde(expecting = "a JSON object")]
+struct Body<'a> {
+    #[serde(borrow)]
+    input: &'a RawValue,
+    instructions: Option<String>,
+    max_output_tokens: Option<u64>,
+
+    previous_response_id: Option<IgnoredAny>,
+    conversation: Option<IgnoredAny>,
+    /// As an object, it names a stored template.
+    #[serde(borrow)]
+    prompt: Option<&'a RawValue>,
+    background: Option<bool>,
+    text: Option<Text>,
+    top_logprobs: Option<u64>,
+}
+
+#[derive(Deserialize)]
+struct Text {
+    format: Option<Format>,
+}
+
+impl Dialect for Responses {
+    fn route(&self) -> &'static str {
+        "/v1/responses"
+    }
+
+    fn parse(&self, model: &Model, bytes: &[u8]) -> Result<Ask, Error> {
+        let (options, body) = options::read::<Body>(model, KIND, bytes)?;
+        refuse([
+            ("previous_response_id", body.previous_response_id.is_some()),
+            ("conversation", body.conversation.is_some()),
+            ("prompt", body.prompt.is_some_and(|json| json.get().starts_with('{'))),
+            ("background", body.background == Some(true)),
+            ("text", body.text.and_then(|text| text.format).is_some_and(|it| it.is_structured())),
+            ("top_logprobs", body.top_logprobs.is_some_and(|count| count > 0)),
+        ])?;
+        let system = body.instructions.iter().map(|content| Message { role: "system", content });
+        let text = parsed::<String>(body.input);
+        let prompt = if let Some(content) = &text {
+            model.tokenizer.encode_chat(&mut system.chain([Message { role: "user", content }]))
+        } else {
+            let Messages(messages) =
+                serde_json::from_str(body.input.get()).map_err(|error| malformed(KIND, error))?;
+            let messages = messages.map_err(|why| Error::invalid(Some("input"), why))?;
+            model.tokenizer.encode_chat(&mut system.chain(messages.iter()))
+        };
+        let max_tokens = body.max_output_tokens.unwrap_or(DEFAULT_MAX_TOKENS);
+        options.ask(model, ("input", prompt), ("max_output_tokens", max_tokens))
+    }
+
+    fn text(
+        &self,
+        model: &Model,
+        envelope: &mut Envelope,
+        id: EventId,
+        text: &str,
+        bytes: &mut Vec<u8>,
+    ) {
+        open(model, envelope, bytes);
+        if envelope.framing == Framing::Whole {
+            return escape(text, bytes);
+        }
+        envelope.id_line(id, bytes);
+        begin_part_event("response.output_text.delta", envelope, bytes);
+        bytes.extend_from_slice(br#""logprobs":[],"delta":""#);
+        escape(text, bytes);
+        bytes.push(b'"');
+        envelope.id_field(id, bytes);
+    }
+
+    fn ending(
+        &self,
+        model: &Model,
+        envelope: &mut Envelope,
+        ending: &Ending,
+        bytes: &mut Vec<u8>,
+    ) -> Vec<Recap> {
+        open(model, envelope, bytes);
+        let (status, details) = match ending.finish {
+            Finish::Stop => ("completed", "null"),
+            Finish::Length => ("incomplete", r#"{"reason":"max_output_tokens"}"#),
+        };
+        let item_end = format!(r#"{PART_END}],"status":"{status}"}}"#);
+        let response_end = item_end.clone() + &end_response(status, details, &usage(ending));
+        if envelope.framing == Framing::Whole {
+            bytes.extend_from_slice(response_end.as_bytes());
+            return Vec::new();
+        }
+
+        let item_start = begin_item(envelope) + PART_START;
+        let response_start = begin_response(model, envelope) + &item_start;
+        let mut recap = |begin: BeginEvent, kind: &str, start: String, end: &str| {
+            let mut before = Vec::new();
+            begin(kind, envelope, &mut before);
+            before.extend_from_slice(start.as_bytes());
+            Recap { before, after: format!("{end}}}\n\n").into() }
+        };
+        let (text, part) = (r#""logprobs":[],"text":""#.into(), format!(r#""part":{PART_START}"#));
+        let item = format!(r#""output_index":0,"item":{item_start}"#);
+        let response = format!(r#""response":{response_start}"#);
+        vec![
+            recap(begin_part_event, "response.output_text.done", text, "\""),
+            recap(begin_part_event, "response.content_part.done", part, PART_END),
+            recap(begin_event, "response.output_item.done", item, &item_end),
+            recap(begin_event, &format!("response.{status}"), response, &response_end),
+        ]
+    }
+
+    fn has_recaps(&self) -> bool {
+        true
+    }
+
+    /// This route's error event is flat, but OpenAI's clients raise only on `error`. So it has both.
+    fn failure(&self, envelope: &mut Envelope, error: &Error, bytes: &mut Vec<u8>) {
+        begin_event("error", envelope, bytes);
+        let nested = error::to_json(error);
+        for field in ["code", "message", "param"] {
+            _ = write!(bytes, r#""{field}":{},"#, nested["error"][field]);
+        }
+        _ = write!(bytes, "\"error\":{}}}\n\n", nested["error"]);
+    }
+}
+
+type BeginEvent = fn(&str, &mut Envelope, &mut Vec<u8>);
+
+/// What comes before the text, unless the client has had it.
+fn open(model: &Model, envelope: &mut Envelope, bytes: &mut Vec<u8>) {
+    if envelope.has_begun || (envelope.skipped > 0 && envelope.framing != Framing::Whole) {
+        return;
+    }
+    let (response, item) = (begin_response(model, envelope), begin_item(envelope));
+    if envelope.framing == Framing::Whole {
+        _ = write!(bytes, "{response}{item}{PART_START}");
+        return;
+    }
+    for kind in ["response.created", "response.in_progress"] {
+        begin_event(kind, envelope, bytes);
+        let end = end_response("in_progress", "null", "null");
+        _ = write!(bytes, "\"response\":{response}{end}}}\n\n");
+    }
+    begin_event("response.output_item.added", envelope, bytes);
+    _ = write!(bytes, "\"output_index\":0,\"item\":{item}],\"status\":\"in_progress\"}}}}\n\n");
+    begin_part_event("response.content_part.added", envelope, bytes);
+    _ = write!(bytes, "\"part\":{PART_START}{PART_END}}}\n\n");
+}
+
+/// Up to the comma after the fields that every event has.
+fn begin_event(kind: &str, envelope: &mut Envelope, bytes: &mut Vec<u8>) {
+    // Each delta has a token or more, so after a resume the numbers may skip, but they never go back.
+    let first = if envelope.skipped > 0 { OPENING_EVENTS + envelope.skipped } else { 0 };
+    let mut digits = itoa::Buffer::new();
+    let number = digits.format(first + envelope.events);
+    envelope.events += 1;
+    for text in
+        ["event: ", kind, "\ndata: {\"type\":\"", kind, r#"","sequence_number":"#, number, ","]
+    {
+        bytes.extend_from_slice(text.as_bytes());
+    }
+}
+
+fn begin_part_event(kind: &str, envelope: &mut Envelope, bytes: &mut Vec<u8>) {
+    begin_event(kind, envelope, bytes);
+    bytes.extend_from_slice(br#""item_id":"msg_"#);
+    bytes.extend_from_slice(&envelope.name);
+    bytes.extend_from_slice(br#"","output_index":0,"content_index":0,"#);
+}
+
+/// Up to its first item.
+fn begin_response(model: &Model, Envelope { name, created, .. }: &Envelope) -> String {
+    let (prefix, name, model) =
+        (RequestName::RESPONSE_PREFIX, name.escape_ascii(), &model.name_as_json);
+    format!(
+        r#"{{"id":"{prefix}{name}","object":"response","created_at":{created},"model":{model},"error":null,"store":false,"tools":[],"tool_choice":"auto","parallel_tool_calls":false,"output":["#
+    )
+}
+
+/// From after its last item.
+fn end_response(status: &str, details: &str, usage: &str) -> String {
+    format!(r#"],"status":"{status}","incomplete_details":{details},"usage":{usage}}}"#)
+}
+
+/// Up to its first part.
+fn begin_item(envelope: &Envelope) -> String {
+    let name = envelope.name.escape_ascii();
+    format!(r#"{{"id":"msg_{name}","type":"message","role":"assistant","content":["#)
+}
+
+fn usage(&Ending { prompt_tokens, completion_tokens, cached_tokens, .. }: &Ending) -> String {
+    let total_tokens = prompt_tokens + completion_tokens;
+    format!(
+        r#"{{"input_tokens":{prompt_tokens},"input_tokens_details":{{"cached_tokens":{cached_tokens},"cache_write_tokens":0}},"output_tokens":{completion_tokens},"output_tokens_details":{{"reasoning_tokens":0}},"total_tokens":{total_tokens}}}"#
+    )
+}
