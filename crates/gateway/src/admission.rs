@@ -25,6 +25,15 @@ const CROWDED_CLIENTS_MIN: usize = 2000;
 /// cancel must not wait behind them all.
 const MOVES_PER_TICK_MAX: u32 = 128;
 
+/// The fleet is overloaded if it has refused this share of about that many requests.
+const REFUSED_SHARE_IN_OVERLOAD: f32 = 0.15;
+const OUTCOMES_AVERAGED: f32 = 128.0;
+
+/// Long prompts are to be admitted at least this often, as a share of how often any request is.
+const LONG_ADMITTED_MIN: f32 = 0.8;
+const LONG_PROMPT_TOKENS: usize = 8192;
+const LONG_OUTCOMES_AVERAGED: f32 = 16.0;
+
 #[derive(Default)]
 pub(crate) struct Admission {
     /// Tenants are keyed hashes, so no client can make them collide.
@@ -34,6 +43,9 @@ pub(crate) struct Admission {
     /// A moving average of how late ticks are.
     lag: Duration,
     moves_this_tick: u32,
+    /// A moving average of the share of requests for which no worker had room.
+    refused_share: f32,
+    long_refused_share: f32,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -98,6 +110,27 @@ impl Admission {
 
     pub(crate) fn leave_seat(&mut self, tenant: Tenant) {
         self.change(tenant, |usage| usage.waiting -= 1);
+    }
+
+    /// Workers have taken a new request, or none had room.
+    pub(crate) fn count_outcome(&mut self, tokens: usize, is_admitted: bool) {
+        if tokens > LONG_PROMPT_TOKENS {
+            self.long_refused_share +=
+                (f32::from(!is_admitted) - self.long_refused_share) / LONG_OUTCOMES_AVERAGED;
+        }
+        self.refused_share += (f32::from(!is_admitted) - self.refused_share) / OUTCOMES_AVERAGED;
+    }
+
+    pub(crate) fn refused_share(&self) -> f32 {
+        self.refused_share
+    }
+
+    /// Whether a prompt of that length is held to the stricter terms of an overloaded fleet. They favour
+    /// cheap requests, so long prompts are spared while they are being admitted much less often.
+    pub(crate) fn rations(&self, tokens: usize) -> bool {
+        let is_starved = tokens > LONG_PROMPT_TOKENS
+            && 1.0 - self.long_refused_share < LONG_ADMITTED_MIN * (1.0 - self.refused_share);
+        self.refused_share > REFUSED_SHARE_IN_OVERLOAD && !is_starved
     }
 
     pub(crate) fn waiting(&self) -> usize {

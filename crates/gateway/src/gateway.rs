@@ -6,7 +6,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_protocol::peer::{self, Log};
-use baton_protocol::{BodyDigest, Call, CallerId, Member, NodeId, Reply, RequestKey, Step, Tenant};
+use baton_protocol::{
+    BodyDigest, Call, CallerId, Member, NodeId, Reply, RequestKey, Role, Step, Tenant,
+};
 use baton_runtime::{Metrics, Secret, prefetch, prefetch_line};
 use serde_json::{Value, json};
 
@@ -263,7 +265,7 @@ impl Gateway {
             }
             Reply::Granted { attempt, destination } => {
                 self.update(now, Slot::of(attempt), |it, context| {
-                    it.handle_granted(context, attempt, destination)
+                    it.handle_granted(context, link, attempt, destination)
                 });
             }
             Reply::Accepted { attempt, cached_tokens } => {
@@ -271,9 +273,9 @@ impl Gateway {
                     it.handle_accepted(context, attempt, cached_tokens)
                 });
             }
-            Reply::Sent { attempt } => {
-                self.update(now, Slot::of(attempt), |it, context| it.handle_sent(context, attempt))
-            }
+            Reply::Sent { attempt, took } => self.update(now, Slot::of(attempt), |it, context| {
+                it.handle_sent(context, link, attempt, took)
+            }),
             Reply::Progress { attempt } => {
                 self.update(now, Slot::of(attempt), |it, context| {
                     it.handle_progress(context, attempt)
@@ -362,6 +364,7 @@ impl Gateway {
 
     fn tend_links(&mut self, now: Duration) {
         let silent = self.router.tick(now);
+        self.telemetry.counters.role_changes = self.router.role_changes();
         self.lose_workers(now, silent, false);
         self.count_introductions(now);
         self.registry.tick(now);
@@ -425,6 +428,8 @@ impl Gateway {
         metrics.gauge("requests_stuck", "Requests with two faults or more since their last token", stuck);
         metrics.gauge("request_bytes", "Memory charged to clients for prompts and answers", self.admission.bytes());
         metrics.gauge("request_ids_known", "IDs remembered for retries", self.registry.ids());
+        metrics.gauges("workers", "stage", "Workers of this gateway's, by what they are doing", [("prefill", Role::Prefill), ("decode", Role::Decode)].map(|(name, stage)| (name, self.router.count_doing(stage))));
+        metrics.gauge("workers_wanted", "How many more workers the fleet needs, or could spare if negative", self.router.workers_wanted(self.admission.refused_share()));
         metrics.gauges("workers_unhealthy", "reason", "Workers that this gateway is avoiding", ailing);
         self.telemetry.counters.metrics(metrics);
     }

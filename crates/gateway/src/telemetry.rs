@@ -61,6 +61,7 @@ pub struct Counters {
     pub streams_moved: u64,
     pub streams_migrated: u64,
     pub streams_adopted: u64,
+    pub role_changes: u64,
     pub(crate) queue_seconds: Histogram,
     pub(crate) first_token_seconds: Histogram,
     pub(crate) token_gap_seconds: Histogram,
@@ -80,6 +81,7 @@ impl Counters {
         metrics.counter("streams_moved", "Attempts given up after a fault, and started again", self.streams_moved);
         metrics.counter("streams_migrated", "Running streams taken off a draining or slow worker", self.streams_migrated);
         metrics.counter("streams_adopted", "Resumed streams that went on where their worker had parked them", self.streams_adopted);
+        metrics.counter("role_changes", "Times that this gateway has given a worker the other stage", self.role_changes);
         metrics.counter("token_runs_out_of_order", "Runs of tokens refused for not being next in their answer", self.runs_out_of_order);
         metrics.counter("cancels_unconfirmed", "Cancels that some gateway did not acknowledge in time", self.cancels_unconfirmed);
         metrics.histogram("cancel_time_seconds", "Time from a cancel or a deadline until its client was told", &self.cancel_seconds);

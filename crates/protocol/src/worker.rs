@@ -24,6 +24,11 @@ pub enum Call {
     Prefill(Prefill),
     Migrate(Migrate),
     Adopt(Adopt),
+    /// To an attempt's decode worker: send pages that it holds to the worker that is to prefill it.
+    SendPrefix {
+        attempt: AttemptId,
+        destination: Destination,
+    },
     /// Stop working on it. There is no reply, because the gateway waits for nobody.
     Abort(AttemptId),
     /// A stream has finished, and its pages may be cached under these names. Only the gateway can
@@ -55,7 +60,8 @@ pub enum Reply {
     /// The node is about to stop. It takes no new work, and its streams should move.
     Draining,
 
-    /// To a [`Reserve`]: pages are set aside, and the NIC takes writes to them.
+    /// To a [`Reserve`]: pages are set aside, and the NIC takes writes to them. To a [`Prefill`]:
+    /// likewise, for a prefix that it wants to fetch first.
     Granted {
         attempt: AttemptId,
         destination: Destination,
@@ -65,9 +71,10 @@ pub enum Reply {
         attempt: AttemptId,
         cached_tokens: u32,
     },
-    /// The last page has left.
+    /// The last page has left, this long after it was ready.
     Sent {
         attempt: AttemptId,
+        took: Duration,
     },
     /// The attempt's own passes, transfer or checks are taking a while, and have advanced since
     /// the last word of it. Said about every 100 ms, so that slow is not taken for dead.
@@ -112,6 +119,8 @@ pub struct Capabilities {
     pub parks: bool,
     /// It takes [`Call::Cache`].
     pub caches_answers: bool,
+    /// It does either stage, runs passes between its steps, and takes [`Call::SendPrefix`].
+    pub is_elastic: bool,
 }
 
 /// Asks for pages for a sequence, and for its next tokens once they have arrived. It says how long
@@ -143,10 +152,14 @@ pub struct Prefill {
     pub tenant: Tenant,
     /// How soon the pages must be on their way for the request to meet its objective.
     pub due_in: Duration,
+    /// The fleet is overloaded, so this prompt should give way to others that have more in the cache.
+    pub prefers_hits: bool,
     #[serde(with = "packed")]
     pub tokens: Vec<TokenId>,
     #[serde(with = "packed")]
     pub blocks: Vec<BlockHash>,
+    /// The worker at the destination, if the pages that it holds may be fetched from it.
+    pub may_fetch_from: Option<NodeId>,
     pub destination: Destination,
 }
 
@@ -214,7 +227,7 @@ pub enum Priority {
 }
 
 /// Times are at the pace that the worker has measured, and not at the one that it was built for.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Load {
     /// From one token to the next, with every stream that has been admitted.
     pub step_time: Duration,
@@ -227,6 +240,10 @@ pub struct Load {
     pub prompt_token_time: Duration,
     /// Idle cache counts as free.
     pub free_tokens: u64,
+    /// How much of its time or its pool its streams would take, were their tokens just fast enough.
+    pub decode_share: f32,
+    /// How much of its time has lately gone to passes.
+    pub prefill_share: f32,
 }
 
 /// One decode step's tokens for one gateway.

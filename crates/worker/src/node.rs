@@ -7,8 +7,8 @@ use std::time::Duration;
 use baton_model::{PAGE_TOKENS, PageLayout, Profile};
 use baton_pool::{Incarnation, Pool};
 use baton_protocol::{
-    self as protocol, Call, CallerId, Capabilities, Load, Member, Migrate, Refusal, Reply, Reserve,
-    Role, WorkerInfo,
+    self as protocol, Call, CallerId, Capabilities, Destination, Failure, Load, Member, Migrate,
+    Priority, Refusal, Reply, Reserve, Role, WorkerInfo,
 };
 use baton_transport::{Memory, send, verbs};
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -16,20 +16,23 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use crate::cache::{Cache, Done, Purpose};
 use crate::counters::Counters;
 use crate::decode::Decode;
+use crate::lending::{Loan, Turns};
 use crate::outbox::{Action, Outbox, Owner};
 use crate::pace::Pace;
-use crate::prefill::Prefill;
+use crate::prefill::{Fetches, Prefill};
 use crate::sabotage::Sabotage;
 use crate::transfer::{Cause, Incoming, Outgoing};
 
-/// A hit at prefill saves a pass, so its cache has the whole pool. One at decode saves only a
-/// transfer, and most of those are of a few system prompts.
+/// A hit saves a pass, so the cache has the whole pool. But where roles are fixed, one at decode saves
+/// only a transfer, and most of those are of a few system prompts.
 const DECODE_CACHE_PAGES: u32 = 16_384;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// The stage that it does. It refuses work of the other.
+    /// The stage that it was started for.
     pub role: Role,
+    /// It takes work of the other stage too.
+    pub is_elastic: bool,
     pub layout: PageLayout,
     pub profile: Profile,
     /// How many times as long as the profile says a pass or a step takes.
@@ -50,6 +53,8 @@ pub struct Worker<M> {
     pub(crate) outgoing: Outgoing,
     pub(crate) prefill: Prefill,
     pub(crate) decode: Decode,
+    fetches: Fetches,
+    turns: Turns,
     outbox: Outbox,
     callers: BTreeMap<CallerId, Member>,
     is_draining: bool,
@@ -62,7 +67,8 @@ impl<M: Memory> Worker<M> {
         let Settings { layout, profile, slowdown, sabotage, .. } = settings;
         let mut keys = StdRng::from_seed(seed);
         let pool = Pool::new(Incarnation(keys.random()), memory.pages() as u32);
-        let default = if settings.role == Role::Decode { DECODE_CACHE_PAGES } else { u32::MAX };
+        let is_decode_only = settings.role == Role::Decode && !settings.is_elastic;
+        let default = if is_decode_only { DECODE_CACHE_PAGES } else { u32::MAX };
         let pool = pool.with_cache_budget(settings.cache_pages.unwrap_or(default) as usize);
         Self {
             cache: Cache::new(pool, memory, layout, !sabotage.no_seals),
@@ -70,6 +76,8 @@ impl<M: Memory> Worker<M> {
             outgoing: Outgoing::new(sabotage),
             prefill: Prefill::new(Pace::new(profile, slowdown)),
             decode: Decode::new(Pace::new(profile, slowdown)),
+            fetches: Fetches::default(),
+            turns: Turns::default(),
             outbox: Outbox::default(),
             callers: BTreeMap::new(),
             is_draining: false,
@@ -94,8 +102,12 @@ impl<M: Memory> Worker<M> {
                 self.decode.publish(owner(attempt), first_block as usize, &blocks, &mut self.cache);
             }
             Call::Discard(blocks) => blocks.into_iter().for_each(|block| self.cache.discard(block)),
+            Call::SendPrefix { attempt, destination } => {
+                self.send_prefix(now, owner(attempt), destination)
+            }
             Call::Peer(_) => {}
         }
+        self.take_turn(now);
     }
 
     pub fn hang_up(&mut self, now: Duration, caller: CallerId) {
@@ -106,12 +118,14 @@ impl<M: Memory> Worker<M> {
     pub fn nic_event(&mut self, now: Duration, event: verbs::Event) {
         self.incoming.handle_event(now, event, &mut self.cache, &mut self.outbox);
         self.take_arrivals(now);
+        self.take_turn(now);
     }
 
     /// The NIC has been seen to exit, and commands go to a new one from now on.
     pub fn nic_replaced(&mut self, now: Duration) {
         self.incoming.nic_replaced(now, &mut self.cache, &mut self.outbox);
         self.take_arrivals(now);
+        self.take_turn(now);
     }
 
     pub fn send_event(&mut self, now: Duration, event: send::Event) {
@@ -127,10 +141,12 @@ impl<M: Memory> Worker<M> {
             (Purpose::Pass, _) => {
                 self.prefill.filled(now, outbox);
                 self.prefill.tick(now, cache, outgoing, outbox);
+                self.take_turn(now);
             }
             (Purpose::Arrival(key), verdict) => {
                 self.incoming.checked(now, key, verdict, cache, outbox);
                 self.take_arrivals(now);
+                self.take_turn(now);
             }
         }
     }
@@ -139,9 +155,11 @@ impl<M: Memory> Worker<M> {
         self.incoming.tick(now, &mut self.cache.pool, &mut self.outbox);
         self.take_arrivals(now);
         self.prefill.tick(now, &mut self.cache, &mut self.outgoing, &mut self.outbox);
-        for caller in self.decode.tick(now, &mut self.cache, &mut self.outbox) {
-            self.report_load(now, caller);
+        if let Some((free_at, callers)) = self.decode.tick(now, &mut self.cache, &mut self.outbox) {
+            self.turns.step_ended(free_at);
+            callers.into_iter().for_each(|caller| self.report_load(now, caller));
         }
+        self.take_turn(now);
     }
 
     pub fn wake_at(&self) -> Option<Duration> {
@@ -160,7 +178,10 @@ impl<M: Memory> Worker<M> {
     }
 
     pub fn is_drained(&self) -> bool {
-        self.is_draining && self.decode.len() == 0 && self.outgoing.len() == 0
+        self.is_draining
+            && self.decode.len() == 0
+            && self.outgoing.len() == 0
+            && self.fetches.is_empty()
     }
 
     pub fn is_ready(&self) -> bool {
@@ -190,7 +211,12 @@ impl<M: Memory> Worker<M> {
             model: baton_model::NAME.into(),
             layout: format!("{} bytes a page", self.settings.layout).into(),
             pool_tokens: (self.pool().size() * PAGE_TOKENS) as u64,
-            capabilities: Capabilities { migrates: true, parks: true, caches_answers: true },
+            capabilities: Capabilities {
+                migrates: true,
+                parks: true,
+                caches_answers: true,
+                is_elastic: self.settings.is_elastic,
+            },
         };
         self.outbox.reply(caller, Reply::Welcome(info));
         // Every gateway calls every prefill node, and a stream needs a decode node. So gateways meet
@@ -209,12 +235,21 @@ impl<M: Memory> Worker<M> {
             Role::Decode => !self.incoming.is_nic_being_replaced(),
             _ => !self.outgoing.is_full(),
         };
-        let is_willing = stage == self.settings.role && !self.is_draining;
+        let is_willing =
+            (stage == self.settings.role || self.settings.is_elastic) && !self.is_draining;
         if is_able && is_willing { Ok(()) } else { Err(Refusal::Busy) }
     }
 
     fn reserve(&mut self, now: Duration, owner: Owner, reserve: Reserve) {
         let admitted = self.takes(Role::Decode).and_then(|()| {
+            // Prompts that have been admitted here keep the time that they need.
+            let loan = Loan::beside(self.decode.step_time_with(now, reserve.tokens as usize));
+            if baton_protocol::knob!("REFUSE", 1) > 0.0
+                && reserve.priority == Priority::New
+                && !self.prefill.could_manage_with(now, loan)
+            {
+                return Err(Refusal::Busy);
+            }
             self.decode.reserve(now, owner, reserve, &mut self.cache, &mut self.outbox)
         });
         self.report_load(now, owner.caller);
@@ -224,7 +259,62 @@ impl<M: Memory> Worker<M> {
         }
     }
 
-    fn take_order(&mut self, now: Duration, owner: Owner, mut order: protocol::Prefill) {
+    /// A prefix that decode holds is fetched first, unless computing it would be as quick.
+    fn take_order(&mut self, now: Duration, owner: Owner, order: protocol::Prefill) {
+        if !self.settings.is_elastic
+            || baton_protocol::knob!("FETCH", 1) == 0.0
+            || self.takes(Role::Prefill).and(self.takes(Role::Decode)).is_err()
+        {
+            return self.queue_order(now, owner, order);
+        }
+        match self.fetches.begin(now, owner, order, &mut self.cache) {
+            Ok(expected) => {
+                self.incoming.open(now, expected, &mut self.cache.pool, &mut self.outbox)
+            }
+            Err(order) => self.queue_order(now, owner, *order),
+        }
+    }
+
+    fn send_prefix(&mut self, now: Duration, owner: Owner, destination: Destination) {
+        let pins = self.decode.prefix(owner, &destination, &mut self.cache);
+        match pins {
+            Some(pins) => {
+                self.outbox.counters.pages_served += pins.pages().len() as u64;
+                let id = self.outgoing.open(now, owner, destination, &mut self.outbox);
+                self.outgoing.send(now, id, pins, &mut self.cache.pool, &mut self.outbox);
+            }
+            None => {
+                self.outgoing.decline(destination, &mut self.outbox);
+                self.outbox.fail(owner, Failure::TransferBroken);
+            }
+        }
+    }
+
+    /// The machine does one thing at a time. With both streams and prompts, passes and steps alternate.
+    fn take_turn(&mut self, now: Duration) {
+        if self.prefill.pass_span().is_some() || self.decode.is_stepping() {
+            return;
+        }
+        let step_time = self.decode.has_streams().then(|| self.decode.step_time(now));
+        let (pass_time, step_at) = self.turns.next(now, step_time);
+        if let Some(time_max) = pass_time {
+            self.prefill.begin_pass(now, time_max, &mut self.cache, &mut self.outbox);
+        }
+        let counters = &mut self.outbox.counters;
+        if let Some(pass) = self.prefill.pass_span() {
+            counters.passes_lent += u64::from(step_time.is_some());
+            counters.pass_seconds += self.turns.occupy(pass).as_secs_f64();
+        } else if let Some(step) = self.decode.begin_step(step_at) {
+            counters.step_seconds += self.turns.occupy(step).as_secs_f64();
+        }
+    }
+
+    fn loan(&self, now: Duration) -> Option<Loan> {
+        (self.decode.len() > 0).then(|| Loan::beside(self.decode.step_time(now)))
+    }
+
+    fn queue_order(&mut self, now: Duration, owner: Owner, mut order: protocol::Prefill) {
+        self.prefill.set_loan(self.loan(now));
         let admitted = self.takes(Role::Prefill).and_then(|()| {
             let Self { cache, outgoing, outbox, .. } = self;
             self.prefill.handle_order(now, owner, &mut order, cache, outgoing, outbox)
@@ -245,7 +335,7 @@ impl<M: Memory> Worker<M> {
             return self.refuse(owner, Refusal::Gone);
         };
         let id = self.outgoing.open(now, owner, migrate.destination, &mut self.outbox);
-        self.outgoing.send(id, pins, &mut self.cache.pool, &mut self.outbox);
+        self.outgoing.send(now, id, pins, &mut self.cache.pool, &mut self.outbox);
         self.outbox.counters.streams_migrated += 1;
         let (attempt, cached_tokens) = (owner.attempt, migrate.tokens);
         self.outbox.reply(owner.caller, Reply::Accepted { attempt, cached_tokens });
@@ -256,13 +346,27 @@ impl<M: Memory> Worker<M> {
     fn cancel(&mut self, now: Duration, cause: Cause, is_cancelled: impl Fn(Owner) -> bool) {
         self.incoming.cancel(now, cause, &is_cancelled, &mut self.cache.pool, &mut self.outbox);
         self.outgoing.cancel(&is_cancelled, &mut self.outbox);
+        for destination in self.fetches.cancel(&is_cancelled, &mut self.cache) {
+            self.outgoing.decline(destination, &mut self.outbox);
+        }
         self.prefill.cancel(&is_cancelled, &mut self.cache);
         self.decode.cancel(now, &is_cancelled, &mut self.cache);
     }
 
     fn take_arrivals(&mut self, now: Duration) {
         while let Some(arrived) = self.incoming.poll_arrived() {
-            self.decode.handle_arrival(now, arrived, &mut self.cache, &mut self.outbox);
+            let owner = arrived.owner;
+            let Some(fetch) = self.fetches.take(owner) else {
+                self.decode.handle_arrival(now, arrived, &mut self.cache, &mut self.outbox);
+                continue;
+            };
+            match fetch.end(now, arrived.pages, &mut self.cache) {
+                Ok(order) => self.queue_order(now, owner, order),
+                Err((failure, destination)) => {
+                    self.outgoing.decline(destination, &mut self.outbox);
+                    self.outbox.fail(owner, failure);
+                }
+            }
         }
     }
 
@@ -271,6 +375,7 @@ impl<M: Memory> Worker<M> {
     }
 
     fn report_load(&mut self, now: Duration, caller: CallerId) {
+        self.prefill.set_loan(self.loan(now));
         let load = Load {
             step_time: self.decode.step_time(now),
             stream_time: self.decode.stream_time(now),
@@ -278,6 +383,8 @@ impl<M: Memory> Worker<M> {
             queue_time: self.prefill.queue_time(now),
             prompt_token_time: self.prefill.token_time(now),
             free_tokens: (self.pool().available() * PAGE_TOKENS) as u64,
+            decode_share: self.decode.share(now, self.turns.gap(), self.pool()),
+            prefill_share: self.prefill.utilisation(now),
         };
         self.outbox
             .reply(caller, if self.is_draining { Reply::Draining } else { Reply::Load(load) });

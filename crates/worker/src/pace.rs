@@ -77,6 +77,26 @@ impl Pace {
     }
 }
 
+/// The share of recent time that something has taken: an exponential moving average.
+#[derive(Default)]
+pub(crate) struct Utilisation {
+    share: f32,
+    updated_at: Duration,
+}
+
+impl Utilisation {
+    const TIME_CONSTANT: Duration = Duration::from_secs(5);
+
+    pub(crate) fn add(&mut self, now: Duration, time: Duration) {
+        (self.share, self.updated_at) =
+            (self.at(now) + time.div_duration_f32(Self::TIME_CONSTANT), now);
+    }
+
+    pub(crate) fn at(&self, now: Duration) -> f32 {
+        self.share * (-(now - self.updated_at).div_duration_f32(Self::TIME_CONSTANT)).exp()
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

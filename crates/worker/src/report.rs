@@ -35,8 +35,12 @@ impl<M: Memory> Worker<M> {
         metrics.counter("prompt_tokens", "Prompt tokens accepted", counters.prompt_tokens);
         metrics.counter("prefix_cache_hits", "Prompt tokens found in the cache", counters.cached_tokens);
         metrics.counter("prompts_deferred", "Prompts put last, for a tenant with a smaller share", counters.prompts_deferred);
+        metrics.counter("passes_lent", "Passes that ran between two steps", counters.passes_lent);
+        metrics.counter("pass_seconds", "Model time spent on passes", counters.pass_seconds);
+        metrics.counter("step_seconds", "Model time spent on steps", counters.step_seconds);
         metrics.counter("generation_tokens", "Tokens produced", counters.tokens);
         metrics.counter("pages_sent", "Pages handed to the sender", counters.pages_sent);
+        metrics.counter("pages_served", "Those of them that were a cached prefix, for another worker's pass", counters.pages_served);
         metrics.counter("pages_reused", "Pages that a new stream found here, and was not sent", counters.pages_reused);
         metrics.counter("stale_writes_refused", "Late writes that the fence stopped", counters.stale_writes_refused);
         metrics.counter("outdated_writes_refused", "Late writes that were for an earlier incarnation", counters.outdated_writes_refused);

@@ -13,6 +13,10 @@ pub struct Hits {
     pub streams_migrated: u64,
     pub streams_adopted: u64,
     pub pages_reused: u64,
+    pub pages_sent: u64,
+    pub pages_fetched: u64,
+    pub passes_lent: u64,
+    pub role_changes: u64,
     pub nic_restarts: u64,
     pub seal_failures: u64,
     /// The network's counts.
@@ -29,6 +33,10 @@ impl AddAssign for Hits {
         self.streams_migrated += other.streams_migrated;
         self.streams_adopted += other.streams_adopted;
         self.pages_reused += other.pages_reused;
+        self.pages_sent += other.pages_sent;
+        self.pages_fetched += other.pages_fetched;
+        self.passes_lent += other.passes_lent;
+        self.role_changes += other.role_changes;
         self.nic_restarts += other.nic_restarts;
         self.seal_failures += other.seal_failures;
         self.frames_damaged += other.frames_damaged;
@@ -41,7 +49,8 @@ impl fmt::Display for Hits {
         write!(
             formatter,
             "{} tickets quarantined, {} stale writes refused, {} streams moved, {} preempted, \
-             {} migrated, {} adopted, {} pages reused, \
+             {} migrated, {} adopted, {} pages reused, {} sent, {} fetched, {} passes lent, \
+             {} changes of role, \
              {} NICs replaced, {} seal failures, {} frames damaged, {} bits of pages flipped",
             self.tickets_quarantined,
             self.stale_writes_refused,
@@ -50,6 +59,10 @@ impl fmt::Display for Hits {
             self.streams_migrated,
             self.streams_adopted,
             self.pages_reused,
+            self.pages_sent,
+            self.pages_fetched,
+            self.passes_lent,
+            self.role_changes,
             self.nic_restarts,
             self.seal_failures,
             self.frames_damaged,

@@ -31,10 +31,11 @@ pub mod rig;
 mod scenario;
 mod setup;
 mod shells;
+mod stages;
 mod sweep;
 mod world;
 
 pub use hits::Hits;
 pub use judge::Run;
-pub use scenario::{BIT_FLIP_SEEDS_FROM, Scenario};
+pub use scenario::{BIT_FLIP_SEEDS_FROM, ELASTIC_SEEDS_FROM, Scenario};
 pub use sweep::{Sweep, sweep};

@@ -51,6 +51,7 @@ impl World {
             Role::Prefill | Role::Decode => {
                 let settings = baton_worker::Settings {
                     role,
+                    is_elastic: self.setup.is_elastic,
                     layout,
                     profile,
                     slowdown: 1.0,

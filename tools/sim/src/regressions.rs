@@ -35,6 +35,7 @@ impl Scenario {
             decode_pages,
             layout: PageLayout::default(),
             profile: Profile::Quillmark,
+            is_elastic: false,
             fence: FenceKind::Revoke,
             sabotage: Sabotage::default(),
             conditions: Conditions::DATA_CENTRE,

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use baton_lab::traffic::{CancelBy, Conduct, Part, Plan, PlanId, Speaker, Tenant};
 use baton_model::{PAGE_TOKENS, Profile};
-use baton_protocol::Role;
 use baton_transport::{FaultKind, FenceKind};
 use baton_worker::Sabotage;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -66,6 +65,9 @@ const LONG_PAGES: u32 = 2000;
 /// Seeds from here on also flip bits on links. Lower ones keep the worlds that they have always had.
 pub const BIT_FLIP_SEEDS_FROM: u64 = 1_000_000_000;
 
+/// From this seed on, roles are elastic. Bits flip in every other thousand million.
+pub const ELASTIC_SEEDS_FROM: u64 = 2 * BIT_FLIP_SEEDS_FROM;
+
 /// A world, what its clients do, and what goes wrong in it.
 pub struct Scenario {
     pub(crate) seed: u64,
@@ -78,11 +80,14 @@ impl Scenario {
     pub fn from_seed(seed: u64) -> Self {
         let mut dice = Dice(SmallRng::seed_from_u64(seed));
         let mut setup = dice.setup();
+        if seed >= ELASTIC_SEEDS_FROM {
+            setup = dice.elastic(setup);
+        }
         // Now and then long enough for leases, renewals and memories of IDs to run out.
         let span =
             milliseconds(if dice.one_in(40) { 90_000 } else { dice.pick([500, 2000, 5000]) });
         let (scripts, mut faults) = (dice.scripts(&setup, span), dice.faults(&setup, span));
-        if seed >= BIT_FLIP_SEEDS_FROM {
+        if (seed / BIT_FLIP_SEEDS_FROM) % 2 == 1 {
             setup.conditions.is_noisy = true;
             faults.extend(dice.bit_flips(&setup, span));
             faults.sort_by_key(|fault| fault.during.start);
@@ -149,6 +154,7 @@ impl Dice {
             decode_pages,
             layout: "128".parse().expect("the smallest page"),
             profile: if self.one_in(5) { Profile::Instant } else { Profile::Quillmark },
+            is_elastic: false,
             fence: self.pick([FenceKind::Revoke, FenceKind::Drain]),
             sabotage: Sabotage::default(),
             conditions: Conditions {
@@ -164,13 +170,15 @@ impl Dice {
         match self.0.random_range(0..30) {
             // Too many for a full mesh, so that changes of the list move the grid.
             0 => Setup { gateways: 5, prefill: 6, decode: self.pick([60, 130]), ..setup },
-            1 => {
-                let conditions =
-                    Conditions { bytes_per_s: 1 << 30, segment_bytes: 65_536, ..setup.conditions };
-                Setup { prefill_pages: LONG_PAGES, decode_pages: LONG_PAGES, conditions, ..setup }
-            }
+            1 => with_long_prompts(setup),
             _ => setup,
         }
+    }
+
+    /// Only long prompts make prefill short, and only a long prefix is worth fetching.
+    fn elastic(&mut self, setup: Setup) -> Setup {
+        let setup = if self.one_in(2) { with_long_prompts(setup) } else { setup };
+        Setup { is_elastic: true, ..setup }
     }
 
     fn scripts(&mut self, setup: &Setup, span: Duration) -> Vec<Script> {
@@ -267,8 +275,7 @@ impl Dice {
     }
 
     fn harms(&mut self, trouble: Trouble, setup: &Setup) -> Vec<Harm> {
-        let (node, decode) =
-            (self.process(setup.nodes()), self.process(setup.with_role(Role::Decode)));
+        let (node, decode) = (self.process(setup.nodes()), self.process(setup.receivers()));
         let process = if self.one_in(4) { setup.nic_of(decode) } else { node };
         match trouble {
             Trouble::Kill => vec![Harm::Kill(process)],
@@ -302,10 +309,15 @@ impl Dice {
         let everywhere = self.one_in(2);
         let kinds: Vec<_> = NIC_FAULTS.into_iter().filter(|_| self.one_in(3)).collect();
         let up_to_ms = self.pick([None, Some(5), Some(50), Some(800)]);
-        let decodes = setup.with_role(Role::Decode);
+        let decodes = setup.receivers();
         let harms = |decode| kinds.iter().map(move |&kind| Harm::Nic { decode, kind, up_to_ms });
         decodes.filter(|&it| everywhere || it == decode).flat_map(harms).collect()
     }
+}
+
+fn with_long_prompts(setup: Setup) -> Setup {
+    let conditions = Conditions { bytes_per_s: 1 << 30, segment_bytes: 65_536, ..setup.conditions };
+    Setup { prefill_pages: LONG_PAGES, decode_pages: LONG_PAGES, conditions, ..setup }
 }
 
 fn milliseconds(count: u64) -> Duration {
@@ -318,8 +330,9 @@ impl fmt::Display for Scenario {
         writeln!(
             formatter,
             "seed {}: {gateways} gateways, {prefill} prefill, {decode} decode of {decode_pages} pages, \
-             {profile}, {fence}, {} requests\n{:?}",
+             {profile}, {fence}, {} roles, {} requests\n{:?}",
             self.seed,
+            if self.setup.is_elastic { "elastic" } else { "fixed" },
             self.scripts.len(),
             self.setup.conditions
         )?;

@@ -17,6 +17,7 @@ pub(crate) struct Setup {
     pub(crate) decode_pages: u32,
     pub(crate) layout: PageLayout,
     pub(crate) profile: Profile,
+    pub(crate) is_elastic: bool,
     pub(crate) fence: FenceKind,
     pub(crate) sabotage: Sabotage,
     pub(crate) conditions: Conditions,
@@ -40,6 +41,11 @@ impl Setup {
 
     pub(crate) fn workers(&self) -> impl Iterator<Item = ProcessId> + use<> {
         self.nodes().skip(self.gateways)
+    }
+
+    /// The workers to which pages may be written.
+    pub(crate) fn receivers(&self) -> impl Iterator<Item = ProcessId> + use<> {
+        self.workers().skip(if self.is_elastic { 0 } else { self.prefill })
     }
 
     pub(crate) fn nic_of(&self, worker: ProcessId) -> ProcessId {

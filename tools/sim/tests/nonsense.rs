@@ -24,6 +24,8 @@ fn an_absurd_load_does_not_end_a_gateway() {
             queue_time: Duration::MAX,
             prompt_token_time: Duration::MAX,
             free_tokens: u64::MAX,
+            decode_share: f32::NAN,
+            prefill_share: f32::INFINITY,
         };
         say(&mut rig, role, Reply::Load(load));
     }

@@ -2,7 +2,7 @@
 
 use std::{panic, thread};
 
-use baton_sim::{BIT_FLIP_SEEDS_FROM, Hits, Scenario, sweep};
+use baton_sim::{BIT_FLIP_SEEDS_FROM, ELASTIC_SEEDS_FROM, Hits, Scenario, sweep};
 
 #[test]
 fn a_thousand_seeds_keep_every_promise() {
@@ -31,6 +31,20 @@ fn flipped_bits_on_any_link_give_no_wrong_answer_and_no_hang() {
     let Hits { frames_damaged, page_bits_flipped, seal_failures, .. } = sweep.hits;
     let hits = [frames_damaged, page_bits_flipped, seal_failures];
     assert!(hits.iter().all(|&count| count > 50), "the flips hit too little: {}", sweep.hits);
+}
+
+#[test]
+fn promises_hold_while_roles_change_and_prefixes_are_in_flight() {
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    for first in [ELASTIC_SEEDS_FROM, ELASTIC_SEEDS_FROM + BIT_FLIP_SEEDS_FROM] {
+        let sweep = sweep(first..first + 300, threads, || ());
+        assert!(sweep.failures.is_empty(), "{:?}", sweep.failures);
+
+        let Hits { role_changes, passes_lent, pages_fetched, stale_writes_refused, .. } =
+            sweep.hits;
+        let hits = [role_changes, passes_lent, pages_fetched, stale_writes_refused];
+        assert!(hits.iter().all(|&count| count > 50), "too little was elastic: {}", sweep.hits);
+    }
 }
 
 #[test]

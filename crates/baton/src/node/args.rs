@@ -68,8 +68,8 @@ pub struct Model {
     /// How long the model takes: `quillmark` or `instant`.
     #[arg(long, default_value_t)]
     pub(super) profile: Profile,
-    /// With `fixed`, a worker does only the stage that it was started for. So far, `elastic` is
-    /// the same.
+    /// With `fixed`, a worker does only the stage that it was started for. With `elastic`, it
+    /// starts with that one, and does whichever the traffic needs.
     #[arg(long, default_value = "elastic", value_parser = ["elastic", "fixed"])]
     roles: String,
     /// Send pages unencrypted, which takes less CPU. Anyone on the network can then read what
@@ -90,6 +90,10 @@ impl Model {
         flags.extend(self.cache_pages.map(|pages| format!("--cache-pages={pages}")));
         flags.extend(self.insecure_plaintext_pages.then(|| "--insecure-plaintext-pages".into()));
         flags
+    }
+
+    pub(super) fn is_elastic(&self) -> bool {
+        self.roles == "elastic"
     }
 
     pub(super) fn encryption(&self) -> Encryption {

@@ -28,6 +28,7 @@ pub fn worker(role: Role, args: WorkerArgs) -> Result<()> {
         let (driver, keeper) = shell::start(shell::Options {
             settings: Settings {
                 role,
+                is_elastic: args.model.is_elastic(),
                 layout,
                 profile,
                 slowdown: args.slowdown,

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::mem;
+use std::time::Duration;
 
 use baton_protocol::{
     AttemptId, BLOCK_TOKENS, Call, Destination, Failure, Migrate, NodeId, Prefill, Priority,
-    Refusal, Reserve, Run, TokenId,
+    Refusal, Reserve, Role, Run, TokenId,
 };
 
 use super::{Adoption, Context, Fill, Recall, Request, State, Stream, Transfer};
@@ -18,11 +19,20 @@ impl Request {
     pub(crate) fn handle_granted(
         &mut self,
         context: &mut Context,
+        link: LinkId,
         id: AttemptId,
         destination: Destination,
     ) {
         let transfer = match self.state {
             State::Reserving(transfer) if transfer.id == id => transfer,
+            State::Filling(transfer, Fill::Asked)
+                if transfer.id == id && transfer.route.source == link =>
+            {
+                context
+                    .router
+                    .tell(transfer.route.decode, Call::SendPrefix { attempt: id, destination });
+                return self.enter(context, State::Filling(transfer, Fill::Fetching));
+            }
             State::Moving { from, to, .. } if to.id == id => {
                 self.end_stream(context, from);
                 self.note(context, Milestone::Moved("migrated"), from.decode);
@@ -43,8 +53,12 @@ impl Request {
                 priority: self.priority,
                 tenant: chat.tenant,
                 due_in: self.pages_due_in(context),
+                prefers_hits: context.admission.rations(self.answer.position()),
                 tokens: [chat.prompt.tokens(), log].concat(),
                 blocks,
+                // After a fault, the fewer transfers the better.
+                may_fetch_from: Some(transfer.route.decode.node)
+                    .filter(|_| self.details.retries.faults == 0),
                 destination,
             }),
         };
@@ -60,8 +74,9 @@ impl Request {
         id: AttemptId,
         cached_tokens: u32,
     ) {
-        let State::Filling(transfer, Fill::Asked) = self.state else { return };
+        let State::Filling(transfer, Fill::Asked | Fill::Fetching) = self.state else { return };
         if transfer.id == id {
+            self.details.history.add(transfer.route, Role::Prefill);
             if self.answer.log.tokens.is_empty() {
                 self.answer.log.cached_tokens = cached_tokens.min(self.answer.prompt_tokens);
             }
@@ -70,11 +85,17 @@ impl Request {
         }
     }
 
-    pub(crate) fn handle_sent(&mut self, context: &mut Context, id: AttemptId) {
+    pub(crate) fn handle_sent(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        id: AttemptId,
+        took: Duration,
+    ) {
         let State::Filling(transfer, Fill::Asked | Fill::Accepted) = self.state else { return };
-        if transfer.id == id {
+        if transfer.id == id && transfer.route.source == link {
             self.note(context, Milestone::Transfer, transfer.route.decode);
-            self.enter(context, State::Filling(transfer, Fill::Sent));
+            self.enter(context, State::Filling(transfer, Fill::Sent(took)));
         }
     }
 
@@ -148,10 +169,10 @@ impl Request {
         id: AttemptId,
         refusal: Refusal,
     ) {
-        if self.transfer().is_none_or(|transfer| transfer.id != id) {
-            return;
-        }
-        context.router.refused(context.now, link, refusal, &self.demand(self.priority));
+        let Some(transfer) = self.transfer().filter(|transfer| transfer.id == id) else { return };
+        let stage = if link == transfer.route.decode { Role::Decode } else { Role::Prefill };
+        let demand = self.demand(context, self.priority);
+        context.router.refused(context.now, link, stage, refusal, &demand);
         if matches!(self.state, State::Moving { .. }) {
             return self.call_off_move(context);
         }
@@ -159,7 +180,7 @@ impl Request {
         match refusal {
             Refusal::Gone => {}
             Refusal::TooLarge => self.fail(context, &Error::TOO_LONG),
-            Refusal::Busy | Refusal::OverShare | Refusal::NoRoom => self.back_off(context),
+            Refusal::Busy | Refusal::OverShare | Refusal::NoRoom => self.back_off(context, stage),
         }
     }
 
@@ -181,12 +202,8 @@ impl Request {
             Failure::TransferBroken => self.retry_after_fault(context),
             Failure::Preempted => {
                 self.note(context, Milestone::Moved("preempted"), link);
-                context.router.refused(
-                    context.now,
-                    link,
-                    Refusal::NoRoom,
-                    &self.demand(Priority::Running),
-                );
+                let demand = self.demand(context, Priority::Running);
+                context.router.refused(context.now, link, Role::Decode, Refusal::NoRoom, &demand);
                 if let State::Streaming(stream) = self.state {
                     self.details.left_behind = Some(stream);
                 }
@@ -198,8 +215,9 @@ impl Request {
     }
 
     pub(crate) fn depends_on(&self, nodes: &BTreeSet<NodeId>) -> bool {
-        let uses_route =
-            |Route { source, decode }| [source, decode].iter().any(|it| nodes.contains(&it.node));
+        let uses_route = |Route { source, decode, .. }| {
+            [source, decode].iter().any(|it| nodes.contains(&it.node))
+        };
         self.stream().is_some_and(|stream| nodes.contains(&stream.decode.node))
             || self.transfer().is_some_and(|transfer| uses_route(transfer.route))
     }
@@ -222,7 +240,7 @@ impl Request {
     ) -> Option<usize> {
         let from =
             self.stream().filter(|it| it.id == id && matches!(self.state, State::Streaming(_)))?;
-        let demand = self.demand(priority);
+        let demand = self.demand(context, priority);
         let (route, copies) = if context.router.capabilities(from.decode).migrates {
             (context.router.route_from(context.now, &demand, from.decode)?, Some(from.id))
         } else {
@@ -233,7 +251,7 @@ impl Request {
             .take_move()
             .then(|| self.reserve(context, route, copies, priority))?;
         self.enter(context, State::Moving { from, to, held: Vec::new() });
-        Some(demand.tokens)
+        Some(self.answer.position())
     }
 }
 
@@ -247,7 +265,7 @@ impl Request {
         {
             return;
         }
-        let demand = self.demand(self.priority);
+        let demand = self.demand(context, self.priority);
         let copy = self.details.left_behind.and_then(|Stream { id, decode, .. }| {
             Some((context.router.route_from(context.now, &demand, decode)?, Some(id)))
         });
@@ -267,7 +285,8 @@ impl Request {
         if let Some(stream) = self.stream() {
             self.end_stream(context, stream);
         }
-        if let State::Filling(transfer, Fill::Asked | Fill::Accepted) = self.state {
+        if let State::Filling(transfer, Fill::Asked | Fill::Fetching | Fill::Accepted) = self.state
+        {
             context.router.tell(transfer.route.source, Call::Abort(transfer.id));
         }
         if let Some(transfer) = self.transfer() {
@@ -318,6 +337,7 @@ impl Request {
                 .counters
                 .queue_seconds
                 .observe(context.awake - self.details.opened_at);
+            context.admission.count_outcome(self.answer.position(), true);
             self.leave_seat(context);
         }
     }
@@ -327,7 +347,7 @@ impl Request {
         context.telemetry.note(context.now, self.answer.clients(), milestone, name);
     }
 
-    fn demand(&self, priority: Priority) -> Demand {
+    fn demand(&self, context: &Context, priority: Priority) -> Demand<'_> {
         let details = &self.details;
         Demand {
             tenant: details.chat.tenant,
@@ -335,9 +355,11 @@ impl Request {
             tokens: self.answer.position(),
             // The last token is never stored.
             tokens_max: (self.answer.prompt_tokens + details.chat.max_tokens - 1) as usize,
+            due_in: self.pages_due_in(context),
             affinity: details.affinity,
             connection: details.chat.connection,
             avoid: details.retries.avoid,
+            history: &details.history,
         }
     }
 
@@ -364,7 +386,7 @@ impl Request {
             sampling: chat.sampling,
         };
         context.router.ask(context.now, route.decode, Call::Reserve(reserve));
-        context.router.transfer_began(context.now, route, tokens, copies.is_none());
+        context.router.transfer_began(context.now, route, tokens);
         self.note(context, Milestone::Reserve, route.decode);
         Transfer { id, route, copies }
     }
@@ -394,9 +416,14 @@ impl Request {
     fn begin_stream(&mut self, context: &mut Context, transfer: Transfer, fill: Fill) {
         let Transfer { id, route: route @ Route { decode, .. }, .. } = transfer;
         // The first token can overtake all that the source has to say.
-        if fill != Fill::Sent {
-            self.note(context, Milestone::Transfer, decode);
+        match fill {
+            Fill::Sent(took) => {
+                context.router.delivered_in(took.saturating_add(context.awake - self.heard_at))
+            }
+            _ => self.note(context, Milestone::Transfer, decode),
         }
+        self.details.history.add(route, Role::Prefill);
+        self.details.history.add(route, Role::Decode);
         self.note(context, Milestone::Decode, decode);
         context.router.stream_began(decode);
         context.router.transfer_ended(route, true);
@@ -433,8 +460,9 @@ impl Request {
             self.transfer().filter(|_| failure == Failure::BadArrival)
         {
             let blocks = self.details.chat.prompt.blocks_with(&self.answer.log.tokens);
-            context.router.tell(route.source, Call::Discard(blocks));
-            context.router.check_failed(context.now, route.source);
+            let sender = if link == route.source { route.decode } else { route.source };
+            context.router.tell(sender, Call::Discard(blocks));
+            context.router.check_failed(context.now, sender);
         }
         if mem::replace(&mut self.details.retries.has_failed_a_check, true) {
             return self.fail(
@@ -443,6 +471,10 @@ impl Request {
             );
         }
         self.retry_after_fault(context);
-        self.details.retries.avoid.get_or_insert(Route { source: link, decode: link });
+        self.details.retries.avoid.get_or_insert(Route {
+            source: link,
+            decode: link,
+            is_copy: true,
+        });
     }
 }

@@ -32,7 +32,7 @@ pub(crate) use self::table::{Requests, Slot};
 use crate::admission::Admission;
 use crate::log_cipher::LogCipher;
 use crate::registry::Registry;
-use crate::router::{Affinity, Route, Router};
+use crate::router::{Affinity, History, Route, Router};
 use crate::telemetry::Telemetry;
 use crate::{Chat, ClientId, Error, EventId, LinkId, Update};
 
@@ -68,8 +68,11 @@ struct Transfer {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Fill {
     Asked,
+    /// The source is fetching a prefix from decode, and has yet to admit the prompt.
+    Fetching,
     Accepted,
-    Sent,
+    /// With how long the last pages took to leave.
+    Sent(Duration),
 }
 
 /// An attempt that is making tokens.
@@ -123,6 +126,7 @@ struct Details {
     opened_at: Duration,
     affinity: Affinity,
     retries: Retries,
+    history: History,
     /// An ended stream whose pages may still be on its worker.
     left_behind: Option<Stream>,
     has_seat: bool,
@@ -171,6 +175,7 @@ impl Request {
                 serial,
                 opened_at: context.awake,
                 retries: Retries::default(),
+                history: History::default(),
                 left_behind: None,
                 has_seat: false,
                 has_recalled: false,

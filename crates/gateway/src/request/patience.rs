@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use baton_protocol::Priority;
+use baton_protocol::{Priority, Role};
 
 use super::{Context, Fill, Request, State};
 use crate::router::{NoRoute, Route};
@@ -19,9 +19,8 @@ const OBJECTIVE_PER_TOKEN: Duration = Duration::from_micros(25);
 /// short ones are refused, and the fleet would serve a few instead of many.
 const OBJECTIVE_PER_TOKEN_IN_OVERLOAD: Duration = Duration::from_micros(5);
 
-/// What the objective has to keep for the rest of a shared pass, two decode steps and the transfer.
-/// Overload fills prefill right up to its deadlines, so if this is short, most requests are late.
-const AFTER_PREFILL: Duration = Duration::from_millis(350);
+/// For the way from the client and back, which the gateway cannot time.
+const CLIENT_MARGIN: Duration = Duration::from_millis(30);
 
 /// What clients are promised: busy within 2 s, and a first token or an error within 5 s or the objective.
 const BUSY_LIMIT: Duration = Duration::from_secs(2);
@@ -49,6 +48,10 @@ const STREAM_PATIENCE: Duration = Duration::from_secs(2);
 /// An attempt is making progress for this long after it has said so.
 const PROGRESS_LIFETIME: Duration = Duration::from_millis(500);
 
+/// A prompt that would be late on a worker now would be late there later too, and each try costs a
+/// reservation.
+const PROMPT_REFUSALS_MAX: u32 = 3;
+
 /// After this many refusals in a row, a request waits before it asks again.
 const REFUSALS_IN_A_ROW_MAX: u32 = 3;
 const REFUSED_BACKOFF: Duration = Duration::from_millis(20);
@@ -58,6 +61,7 @@ const REFUSED_BACKOFF: Duration = Duration::from_millis(20);
 pub(super) struct Retries {
     pub(super) faults: u32,
     refusals: u32,
+    prompt_refusals: u32,
     troubled_since: Option<Duration>,
     pub(super) not_before: Duration,
     pub(super) avoid: Option<Route>,
@@ -101,11 +105,11 @@ impl Request {
         let doubled = |patience: Duration| patience * (1 << self.details.retries.faults.min(3));
         silence
             > match self.state {
-                State::Reserving(_) | State::Moving { .. } | State::Filling(_, Fill::Asked) => {
-                    doubled(ANSWER_PATIENCE)
-                }
+                State::Reserving(_)
+                | State::Moving { .. }
+                | State::Filling(_, Fill::Asked | Fill::Fetching) => doubled(ANSWER_PATIENCE),
                 State::Filling(_, Fill::Accepted) => QUEUE_PATIENCE,
-                State::Filling(it, Fill::Sent) => {
+                State::Filling(it, Fill::Sent(_)) => {
                     doubled(TRANSFER_PATIENCE.max(4 * context.router.step_time(it.route.decode)))
                 }
                 State::Streaming(it) => {
@@ -117,11 +121,15 @@ impl Request {
 
     /// How soon the pages must leave prefill for the first token to meet its objective.
     pub(super) fn pages_due_in(&self, context: &Context) -> Duration {
-        let is_overloaded = context.admission.waiting() > context.router.waiting_max() / 4;
-        let per_token =
-            if is_overloaded { OBJECTIVE_PER_TOKEN_IN_OVERLOAD } else { OBJECTIVE_PER_TOKEN };
+        let is_overloaded = context.admission.rations(self.answer.position());
+        let per_token = if is_overloaded {
+            Duration::from_secs_f64(baton_protocol::knob!("PER", 8) / 1e6)
+        } else {
+            OBJECTIVE_PER_TOKEN
+        };
         let objective = OBJECTIVE_BASE + per_token * self.answer.position() as u32;
-        (self.details.opened_at + objective - AFTER_PREFILL).saturating_sub(context.awake)
+        let margin = context.router.delivery_time() + CLIENT_MARGIN;
+        (self.details.opened_at + objective - margin).saturating_sub(context.awake)
     }
 
     pub(super) fn wait_or_give_up(&mut self, context: &mut Context, no_route: NoRoute) {
@@ -134,7 +142,7 @@ impl Request {
                 details.has_seat =
                     details.has_seat || context.admission.take_seat(details.chat.tenant, seats);
                 if !details.has_seat || waited > ROOM_WAIT_MAX {
-                    self.fail(context, &Error::BUSY);
+                    self.refuse(context);
                 }
             }
             // An admitted request never fails for want of room.
@@ -150,11 +158,24 @@ impl Request {
         }
     }
 
+    fn refuse(&mut self, context: &mut Context) {
+        context.admission.count_outcome(self.answer.position(), false);
+        self.fail(context, &Error::BUSY);
+    }
+
     /// After a refusal.
-    pub(super) fn back_off(&mut self, context: &mut Context) {
-        if self.priority == Priority::New && context.awake - self.details.opened_at > ROOM_WAIT_MAX
+    pub(super) fn back_off(&mut self, context: &mut Context, stage: Role) {
+        self.details.retries.prompt_refusals += u32::from(stage == Role::Prefill);
+        let tries = if context.admission.rations(self.answer.position()) {
+            baton_protocol::knob!("TRIES", 1) as u32
+        } else {
+            PROMPT_REFUSALS_MAX
+        };
+        let is_hopeless = self.details.retries.prompt_refusals >= tries;
+        if self.priority == Priority::New
+            && (is_hopeless || context.awake - self.details.opened_at > ROOM_WAIT_MAX)
         {
-            return self.fail(context, &Error::BUSY);
+            return self.refuse(context);
         }
         let retries = &mut self.details.retries;
         retries.troubled_since = None;
@@ -201,7 +222,7 @@ impl Request {
         let Retries { faults, progressed_at, .. } = self.details.retries;
         let is_progressing = progressed_at.is_some_and(|at| context.awake - at < PROGRESS_LIFETIME);
         let is_on_its_way = match self.state {
-            State::Filling(_, Fill::Accepted | Fill::Sent) => faults == 0 || is_progressing,
+            State::Filling(_, Fill::Accepted | Fill::Sent(_)) => faults == 0 || is_progressing,
             State::Streaming(_) | State::Moving { .. } | State::Finished => true,
             _ => false,
         };

@@ -96,6 +96,7 @@ impl Request {
                     let adopt = Adopt { attempt: id, key: chat.key, body: chat.body };
                     context.router.ask(context.now, decode, Call::Adopt(adopt));
                     context.router.stream_began(decode);
+                    self.details.history.stepped(decode.node);
                     Adoption::Asked(Stream { id, decode, inherited: 0 })
                 }
                 Reach::Dialling => Adoption::Dialling(worker),

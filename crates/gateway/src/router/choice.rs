@@ -3,24 +3,30 @@
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use baton_cluster::topology::Neighbourhood;
-use baton_protocol::{NodeId, Priority, Tenant, WorkerInfo};
+use baton_protocol::{NodeId, Priority, Role, Tenant, WorkerInfo};
 use smallvec::SmallVec;
 
 use super::affinity::Affinity;
+use super::teams::Teams;
 use super::worker::{Penalty, Worker};
+use crate::hash::mix;
 use crate::links::{Link, Links};
 use crate::{ConnectionId, LinkId};
 
-/// A prompt leaves the node with its cache only if that is this much further behind than the next.
+/// A prompt leaves the worker with its cache only if another would be done this much sooner.
 const CACHE_WORTH: Duration = Duration::from_millis(250);
 
-/// A connection keeps to its favourite decode node while that one's step is at most this much longer
-/// than the shortest. It may be a quarter longer, as long as that is far from the objective of 50 ms.
-const CONNECTION_WORTH: Duration = Duration::from_millis(2);
-const EASY_STEP_MAX: Duration = Duration::from_millis(38);
+/// Lending slows other streams' tokens, so a prompt goes to a decoding worker only to gain this much.
+pub(super) const LENDING_COST: Duration = Duration::from_millis(100);
 
-/// If this many prefill nodes cannot take a request, the fleet is busy.
+/// A stream keeps to its favourite decoding worker while that one's step is at most this much longer.
+const FAVOURITE_WORTH: Duration = Duration::from_millis(2);
+
+/// A prompt of this length favours the decoding worker that had its prefix. A shorter one favours
+/// that of its connection's other streams, so that their tokens leave in one write.
+const CACHE_FAVOURED_FROM_TOKENS: usize = 4096;
+
+/// If this many prefilling workers cannot take a request, the fleet is busy.
 const CANDIDATES_MAX: usize = 12;
 
 /// Who sends an attempt's pages, and who decodes from them.
@@ -28,146 +34,284 @@ const CANDIDATES_MAX: usize = 12;
 pub(crate) struct Route {
     pub(crate) source: LinkId,
     pub(crate) decode: LinkId,
+    /// The source has the pages already, and runs no pass.
+    pub(crate) is_copy: bool,
 }
 
-pub(crate) struct Demand {
+pub(crate) struct Demand<'a> {
     pub(crate) tenant: Tenant,
     pub(crate) priority: Priority,
     /// The sequence's length now, and the most that it may come to.
     pub(crate) tokens: usize,
     pub(crate) tokens_max: usize,
+    /// How soon its pages should exist.
+    pub(crate) due_in: Duration,
     pub(crate) affinity: Affinity,
     pub(crate) connection: Option<ConnectionId>,
     /// The route of its last fault, which may not know yet that it is broken.
     pub(crate) avoid: Option<Route>,
+    pub(crate) history: &'a History,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A request's passes and its steps never run on the same machine.
+#[derive(Default)]
+pub(crate) struct History {
+    passed_on: SmallVec<[NodeId; 2]>,
+    stepped_on: SmallVec<[NodeId; 2]>,
+}
+
+impl History {
+    /// That stage of the route has begun.
+    pub(crate) fn add(&mut self, route: Route, stage: Role) {
+        match stage {
+            Role::Decode => self.stepped(route.decode.node),
+            _ if route.is_copy || self.passed_on.contains(&route.source.node) => {}
+            _ => self.passed_on.push(route.source.node),
+        }
+    }
+
+    pub(crate) fn stepped(&mut self, node: NodeId) {
+        if !self.stepped_on.contains(&node) {
+            self.stepped_on.push(node);
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum NoRoute {
-    Busy,
     NoWorkers,
     /// No pool could hold it, even if empty.
     TooLarge,
+    Busy,
 }
 
 /// One demand's view of the workers.
+#[derive(Clone, Copy)]
 pub(super) struct Choice<'a> {
     pub(super) now: Duration,
-    pub(super) demand: &'a Demand,
+    pub(super) demand: &'a Demand<'a>,
     pub(super) is_over_share: bool,
+    pub(super) is_prefill_short: bool,
     pub(super) links: &'a Links<Worker>,
-    pub(super) neighbourhood: &'a Neighbourhood,
+    pub(super) teams: &'a Teams,
+    /// Corrupting workers are considered, and any elastic worker may decode.
+    pub(super) is_last_resort: bool,
 }
 
 type Candidate<'a> = (&'a Link<Worker>, &'a WorkerInfo);
 
+/// The lowest is the best: penalties, the time until the pages exist, and transfers under way.
+type Cost = (u8, Duration, u32);
+
 impl<'a> Choice<'a> {
-    /// A corrupting worker is used only if there is no route without one.
-    pub(super) fn route(&self) -> Result<Route, NoRoute> {
-        self.route_among(false).or_else(|no_route| match no_route {
+    pub(super) fn route(self) -> Result<Route, NoRoute> {
+        self.route_once().or_else(|no_route| match no_route {
             NoRoute::Busy => Err(no_route),
-            NoRoute::NoWorkers | NoRoute::TooLarge => self.route_among(true),
+            _ => Self { is_last_resort: true, ..self }.route_once(),
         })
     }
 
-    /// The best healthy decode node, other than `source`, that can take pages from it.
-    pub(super) fn route_from(&self, source: LinkId) -> Option<Route> {
-        let layout = &self.links.get(source.node)?.node.info.as_ref()?.layout;
-        let others = self.neighbourhood.decodes().filter(|&node| node != source.node);
-        let decodes = others.filter_map(|node| self.candidate(node, false));
-        let decode = self.choose_decode(decodes.filter(|&it| self.can_decode(it, layout)))?;
-        (self.penalty(decode) < Penalty::Ailing).then_some(Route { source, decode: decode.id })
+    /// The best healthy worker, other than `source`, to decode from its pages.
+    pub(super) fn route_from(self, source: LinkId) -> Option<Route> {
+        let link = self.links.get(source.node)?;
+        let decode = self.choose_decode((link, link.node.info.as_ref()?), None).ok()?;
+        (self.penalty(decode) < Penalty::Ailing).then_some(Route {
+            source,
+            decode: decode.id,
+            is_copy: true,
+        })
     }
 
-    /// Rendezvous hashing with two choices: the better of the first two prefill nodes in the
-    /// affinity's order that have no penalty, and the least loaded decode node in its column.
-    fn route_among(&self, takes_corrupting: bool) -> Result<Route, NoRoute> {
-        let Neighbourhood { prefills, columns } = self.neighbourhood;
-        let candidate = move |&node: &NodeId| self.candidate(node, takes_corrupting);
+    /// Rendezvous hashing, with more choices the longer the queues: the first two prefilling workers
+    /// in the affinity's order, then the next few, and then the decoding ones that lend.
+    fn route_once(self) -> Result<Route, NoRoute> {
+        let Teams { prefilling, decoding } = self.teams;
         // In a partition most columns may be out of reach, and then their prefill nodes are no use.
-        let is_staffed = |column: &Vec<NodeId>| column.iter().any(|node| candidate(node).is_some());
-        let staffed: SmallVec<[bool; 32]> = columns.iter().map(is_staffed).collect();
-        let ranked = prefills.iter().filter(|&&(_, column)| staffed[column]);
-        let ranked = ranked.map(|&(node, column)| (self.demand.affinity.rank(node), node, column));
-        let mut ranked: BinaryHeap<_> = ranked.collect();
-        let prefills = std::iter::from_fn(|| ranked.pop())
-            .filter_map(|(_, node, column)| Some((candidate(&node)?, &columns[column])));
+        let is_staffed =
+            |column: &Vec<NodeId>| column.iter().any(|&it| self.candidate(it).is_some());
+        let staffed: SmallVec<[bool; 32]> = decoding.iter().map(is_staffed).collect();
+        let ranked = prefilling
+            .iter()
+            .filter(|(_, column)| self.is_last_resort || column.is_none_or(|it| staffed[it]));
+        let mut ranked: BinaryHeap<_> =
+            ranked.map(|&(node, column)| (self.demand.affinity.rank(node), node, column)).collect();
+        let sources = std::iter::from_fn(|| ranked.pop())
+            .filter_map(|(_, node, column)| Some((self.source(node)?, column)));
 
-        let (mut best, mut no_route, mut unpenalised) = (None, NoRoute::NoWorkers, 0);
-        let mut detour = Duration::ZERO;
-        for ((prefill, info), column) in prefills.take(CANDIDATES_MAX) {
-            let paired =
-                column.iter().filter_map(candidate).filter(|(_, it)| it.layout == info.layout);
-            let decodes = paired.clone().filter(|&it| self.can_decode(it, &info.layout));
-            if info.pool_tokens < self.demand.tokens as u64 || decodes.clone().next().is_none() {
-                if no_route == NoRoute::NoWorkers && paired.clone().next().is_some() {
-                    no_route = NoRoute::TooLarge;
+        let (mut best, mut no_route) = (None::<(Cost, Route)>, NoRoute::NoWorkers);
+        let (mut detour, mut unpenalised) = (Duration::ZERO, 0);
+        for (source, column) in sources.take(CANDIDATES_MAX) {
+            match self.price(source, column, detour) {
+                Ok(offer @ ((penalty, ..), _)) => {
+                    best = best.filter(|(lowest, _)| *lowest <= offer.0).or(Some(offer));
+                    unpenalised += u8::from(penalty == 0);
+                    detour = self.cache_worth();
                 }
-                continue;
+                Err(why) => no_route = no_route.max(why),
             }
-            no_route = NoRoute::Busy;
-            if !self.is_willing(prefill) {
-                continue;
-            }
-            let Some(decode) = self.choose_decode(decodes) else { continue };
-            let penalty = self.penalty(prefill) as u8 + self.penalty(decode) as u8;
-            let time = prefill.node.load.prefill_time(self.now, self.demand.tokens) + detour;
-            let cost = (penalty, time, prefill.node.transfers);
-            if best.is_none_or(|(lowest, _)| cost < lowest) {
-                best = Some((cost, Route { source: prefill.id, decode: decode.id }));
-            }
-            detour =
-                if self.demand.affinity.leads_to_cache() { CACHE_WORTH } else { Duration::ZERO };
-            unpenalised += u8::from(penalty == 0);
-            if unpenalised == 2 {
+            if unpenalised >= 2
+                && best.is_some_and(|((_, time, _), _)| time <= detour + LENDING_COST / 4)
+            {
                 break;
+            }
+        }
+
+        let surcharge = detour + LENDING_COST;
+        if best.is_none_or(|((penalty, time, _), _)| penalty > 0 || time > surcharge) {
+            let lenders = decoding.iter().flatten().filter_map(|&node| self.source(node));
+            let lenders = lenders.filter(|(_, info)| {
+                info.capabilities.is_elastic && baton_protocol::knob!("LEND", 1) > 0.0
+            });
+            let lender = lenders.min_by_key(|&(it, _)| {
+                (!self.is_willing_to_prefill(it), self.penalty(it), self.prefill_time(it))
+            });
+            match lender.map(|lender| self.price(lender, None, surcharge)) {
+                Some(Ok(((_, time, _), _)))
+                    if self.demand.priority == Priority::New
+                        && time > surcharge + self.demand.due_in
+                        && best.is_some() => {}
+                Some(Ok(offer)) => {
+                    best = best.filter(|(lowest, _)| *lowest <= offer.0).or(Some(offer))
+                }
+                Some(Err(why)) => no_route = no_route.max(why),
+                None => {}
             }
         }
         best.map(|(_, route)| route).ok_or(no_route)
     }
 
-    fn choose_decode(
-        &self,
-        decodes: impl Iterator<Item = Candidate<'a>>,
-    ) -> Option<&'a Link<Worker>> {
-        let cost = |decode: &Link<Worker>| {
-            let load = decode.node.load.reported;
-            let fitness = (self.penalty(decode), load.free_tokens < self.demand.tokens as u64);
-            (fitness, load.step_time, load.streams)
-        };
-        let decodes: SmallVec<[_; 64]> = decodes.map(|(decode, _)| decode).collect();
-        let is_willing = |decode: &&Link<Worker>| self.is_willing(decode);
-        let lightest = decodes.iter().copied().filter(is_willing).min_by_key(|it| cost(it))?;
-        let (fitness, step, _) = cost(lightest);
-        // Where steps take no time, they say nothing of the load.
-        let Some(connection) = self.demand.connection.filter(|_| step >= CONNECTION_WORTH) else {
-            return Some(lightest);
-        };
-        let step_max = (step + step / 4).min(EASY_STEP_MAX).max(step + CONNECTION_WORTH);
-        // Connections are dealt round a ring, and overflow to the next node. So each has few nodes.
-        let (before, after) = decodes.split_at((connection.0 % decodes.len() as u64) as usize);
-        after.iter().chain(before).copied().filter(is_willing).find(|decode| {
-            let (its_fitness, its_step, _) = cost(decode);
-            its_fitness == fitness && its_step <= step_max
-        })
+    fn price(
+        self,
+        source: Candidate<'a>,
+        column: Option<usize>,
+        surcharge: Duration,
+    ) -> Result<(Cost, Route), NoRoute> {
+        let (decode, (source, info)) = (self.choose_decode(source, column)?, source);
+        // If the stream must be prefilled again, it cannot be where it has taken steps.
+        let tokens =
+            if info.capabilities.is_elastic { self.demand.tokens_max } else { self.demand.tokens };
+        if info.pool_tokens < tokens as u64 {
+            return Err(NoRoute::TooLarge);
+        } else if !self.is_willing_to_prefill(source) {
+            return Err(NoRoute::Busy);
+        }
+        let penalty = self.penalty(source) as u8 + self.penalty(decode) as u8;
+        let cost = (penalty, self.prefill_time(source) + surcharge, source.node.transfers);
+        Ok((cost, Route { source: source.id, decode: decode.id, is_copy: false }))
     }
 
-    fn candidate(&self, node: NodeId, takes_corrupting: bool) -> Option<Candidate<'a>> {
+    /// The demand's favourite among the least loaded.
+    fn choose_decode(
+        self,
+        (source, info): Candidate<'a>,
+        column: Option<usize>,
+    ) -> Result<&'a Link<Worker>, NoRoute> {
+        let Teams { prefilling, decoding } = self.teams;
+        let team =
+            column.map_or(&decoding[..], |column| &decoding[column..=column]).iter().flatten();
+        let spares = prefilling.iter().map(|(node, _)| node).take_while(|_| self.is_last_resort);
+        let spares = spares
+            .filter_map(|&node| self.candidate(node))
+            .filter(|(_, it)| it.capabilities.is_elastic);
+
+        let (mut willing, mut no_route) = (SmallVec::<[_; 64]>::new(), NoRoute::NoWorkers);
+        for (decode, its_info) in team.filter_map(|&node| self.candidate(node)).chain(spares) {
+            let (node, load) = (decode.id.node, &decode.node.load);
+            if node == source.id.node
+                || its_info.layout != info.layout
+                || self.demand.history.passed_on.contains(&node)
+            {
+                continue;
+            }
+            let is_large_enough = its_info.pool_tokens >= self.demand.tokens_max as u64;
+            no_route =
+                no_route.max(if is_large_enough { NoRoute::Busy } else { NoRoute::TooLarge });
+            if is_large_enough
+                && load.streams.is_willing(
+                    self.now,
+                    self.demand.priority,
+                    self.demand.tokens,
+                    self.is_over_share,
+                )
+            {
+                let fitness =
+                    (self.penalty(decode), load.reported.free_tokens < self.demand.tokens as u64);
+                willing.push((
+                    (
+                        fitness,
+                        load.reported.step_time
+                            + Duration::from_secs_f32(
+                                load.reported.prefill_share
+                                    * baton_protocol::knob!("LENT", 0.048) as f32,
+                            ),
+                        load.reported.streams,
+                    ),
+                    decode,
+                ));
+            }
+        }
+        let &((fitness, step, _), lightest) =
+            willing.iter().min_by_key(|(cost, _)| *cost).ok_or(no_route)?;
+        let has_cache = self.demand.affinity.leads_to_cache()
+            && self.demand.tokens
+                >= if self.is_prefill_short {
+                    baton_protocol::knob!("FROM", 0) as usize
+                } else {
+                    CACHE_FAVOURED_FROM_TOKENS
+                };
+        let rank = |decode: &Link<Worker>| match self.demand.connection {
+            _ if has_cache => Some(self.demand.affinity.rank(decode.id.node)),
+            connection => connection.map(|it| mix(it.0 ^ decode.id.node.0)),
+        };
+        // Where steps take no time, they say nothing of the load.
+        if step < FAVOURITE_WORTH || rank(lightest).is_none() {
+            return Ok(lightest);
+        }
+        let nearly_as_light = willing.iter().filter(|((its_fitness, its_step, _), _)| {
+            *its_fitness == fitness
+                && *its_step
+                    <= step
+                        + if has_cache {
+                            Duration::from_secs_f64(baton_protocol::knob!("FAV", 0.002))
+                        } else {
+                            FAVOURITE_WORTH
+                        }
+        });
+        Ok(nearly_as_light.map(|&(_, it)| it).max_by_key(|it| rank(it)).unwrap_or(lightest))
+    }
+
+    fn candidate(self, node: NodeId) -> Option<Candidate<'a>> {
         let link = self.links.get(node).filter(|link| link.takes_work())?;
-        let is_fit = takes_corrupting || !link.node.is_corrupting(self.now);
+        let is_fit = self.is_last_resort || !link.node.is_corrupting(self.now);
         Some((link, link.node.info.as_ref().filter(|_| is_fit)?))
     }
 
-    fn can_decode(&self, (_, info): Candidate<'_>, layout: &str) -> bool {
-        *info.layout == *layout && info.pool_tokens >= self.demand.tokens_max as u64
+    fn source(self, node: NodeId) -> Option<Candidate<'a>> {
+        self.candidate(node).filter(|_| !self.demand.history.stepped_on.contains(&node))
     }
 
-    fn is_willing(&self, link: &Link<Worker>) -> bool {
-        let Demand { priority, tokens, .. } = *self.demand;
-        link.node.load.is_willing(self.now, priority, tokens, self.is_over_share)
+    fn is_willing_to_prefill(self, link: &Link<Worker>) -> bool {
+        link.node.load.prompts.is_willing(
+            self.now,
+            self.demand.priority,
+            self.demand.tokens,
+            self.is_over_share,
+        )
     }
 
-    fn penalty(&self, link: &Link<Worker>) -> Penalty {
+    fn prefill_time(self, link: &Link<Worker>) -> Duration {
+        link.node.load.prefill_time(self.now, self.demand.tokens)
+    }
+
+    fn cache_worth(self) -> Duration {
+        if self.demand.affinity.leads_to_cache() {
+            Duration::from_secs_f64(baton_protocol::knob!("WORTH", CACHE_WORTH.as_secs_f64()))
+        } else {
+            Duration::ZERO
+        }
+    }
+
+    fn penalty(self, link: &Link<Worker>) -> Penalty {
         let avoid = self.demand.avoid;
         let has_failed_here = avoid.is_some_and(|it| [it.source, it.decode].contains(&link.id));
         link.node.penalty(self.now, avoid.is_some(), has_failed_here)
@@ -177,5 +321,17 @@ impl<'a> Choice<'a> {
 impl Link<Worker> {
     pub(super) fn takes_work(&self) -> bool {
         self.is_up() && !self.is_draining && self.node.is_neighbour && self.node.info.is_some()
+    }
+
+    pub(super) fn is_elastic(&self) -> bool {
+        self.node.info.as_ref().is_some_and(|info| info.capabilities.is_elastic)
+    }
+
+    pub(super) fn stage(&self) -> Role {
+        match (self.member.role, self.node.has_changed_role) {
+            (Role::Prefill, true) => Role::Decode,
+            (Role::Decode, true) => Role::Prefill,
+            (role, _) => role,
+        }
     }
 }

@@ -5,9 +5,12 @@
 mod affinity;
 mod choice;
 mod health;
+mod roles;
+mod teams;
 mod worker;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,10 +22,12 @@ use serde_json::{Value, json};
 
 pub(crate) use self::affinity::Affinity;
 use self::affinity::Popularity;
-use self::choice::Choice;
-pub(crate) use self::choice::{Demand, NoRoute, Route};
+use self::choice::{Choice, LENDING_COST};
+pub(crate) use self::choice::{Demand, History, NoRoute, Route};
 pub(crate) use self::health::Ailment;
 use self::health::Typical;
+use self::roles::{Census, Roles};
+use self::teams::Teams;
 use self::worker::{Worker, WorkerLoad};
 use crate::links::{Link, Links};
 use crate::{Action, LinkId, WorkerHint};
@@ -39,11 +44,23 @@ const GUEST_LINK_LIFETIME: Duration = Duration::from_secs(5);
 const TOKENS_COPIED_PER_STEP: usize = 128 << 10;
 const TOKENS_PREFILLED_PER_STEP: usize = 8 << 10;
 
+/// From the end of a prompt's last pass to its first token. The estimate is a decaying maximum.
+const DELIVERY_TIME_AT_FIRST: Duration = Duration::from_millis(200);
+const DELIVERY_TIME_MAX: Duration = Duration::from_millis(400);
+const DELIVERY_TIME_HALF_LIFE: Duration = Duration::from_secs(5);
+
+/// What an autoscaler is told to aim for. The rest is for bursts and failures.
+const TARGET_UTILISATION: f32 = 0.8;
+
 pub(crate) struct Router {
     me: NodeId,
     model: Arc<str>,
     listed: BTreeMap<NodeId, Member>,
     neighbourhood: Neighbourhood,
+    roles: Roles,
+    teams: Teams,
+    role_changes: u64,
+    delivery_time: Duration,
     links: Links<Worker>,
     popularity: Popularity,
     over_share_until: BTreeMap<Tenant, Duration>,
@@ -75,6 +92,10 @@ impl Router {
             model,
             listed: BTreeMap::new(),
             neighbourhood: Neighbourhood::default(),
+            roles: Roles::default(),
+            teams: Teams::default(),
+            role_changes: 0,
+            delivery_time: DELIVERY_TIME_AT_FIRST,
             links: Links::new(me),
             popularity: Popularity::default(),
             over_share_until: BTreeMap::new(),
@@ -141,10 +162,12 @@ impl Router {
     }
 
     pub(crate) fn is_ready(&self) -> bool {
-        let is_staffed = |role| self.with_role(role).any(Link::takes_work);
+        let working = || self.links.iter().filter(|link| link.takes_work());
+        let can_be = |role| working().any(|link| link.member.role == role || link.is_elastic());
         (self.has_met_everyone || self.has_tried_everyone())
-            && is_staffed(Role::Prefill)
-            && is_staffed(Role::Decode)
+            && can_be(Role::Prefill)
+            && can_be(Role::Decode)
+            && working().nth(1).is_some()
     }
 
     /// Whether every prefill node that can be reached has named the gateways that call it. One is not
@@ -187,12 +210,47 @@ impl Router {
             link.node.is_listed = self.listed.contains_key(&link.id.node);
             link.node.is_neighbour = neighbours.contains(&link.id.node);
         }
+        self.assign_roles(now, Duration::ZERO);
+    }
+
+    fn assign_roles(&mut self, now: Duration, elapsed: Duration) {
+        let fit = |node| {
+            self.links
+                .get(node)
+                .filter(|it| it.takes_work() && it.node.health.ailment(now).is_none())
+        };
+        let listed_decodes = self.listed.values().filter(|it| it.role == Role::Decode).count();
+        let columns = self.neighbourhood.columns.len();
+        let is_full_mesh = columns == 1 && self.neighbourhood.decodes().count() >= listed_decodes;
+        let is_elastic = |node| fit(node).is_some_and(Link::is_elastic);
+        let (order, started_as_decode) =
+            Teams::order(&self.neighbourhood, is_full_mesh, is_elastic);
+
+        let prefilling = self.teams.prefilling.iter().filter_map(|&(node, _)| fit(node));
+        let queue_time = median(prefilling.map(|link| link.node.load.prefill_time(now, 0)));
+        let loads = order.iter().filter_map(|&node| fit(node)).map(|link| link.node.load.reported);
+        let census = Census {
+            // Prefill has other workers in a grid, so all of these may decode.
+            workers: order.len() + usize::from(!is_full_mesh),
+            started_as_decode,
+            decode_load: loads.map(|load| load.decode_share).sum(),
+            are_prompts_queueing: queue_time > LENDING_COST,
+        };
+        let decoding = self.roles.review(now, elapsed, &census).max(columns.min(started_as_decode));
+        let changed = &order[decoding.min(started_as_decode)..decoding.max(started_as_decode)];
+        self.teams = Teams::new(&self.neighbourhood, changed);
+        for link in self.links.iter_mut() {
+            let has_changed = changed.contains(&link.id.node);
+            self.role_changes += u64::from(
+                mem::replace(&mut link.node.has_changed_role, has_changed) != has_changed,
+            );
+        }
     }
 
     fn review(&mut self, now: Duration) {
-        let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
+        let elapsed = now - mem::replace(&mut self.reviewed_at, now);
         let working = || self.links.iter().filter(|link| link.takes_work());
-        let decodes = working().filter(|link| link.member.role == Role::Decode);
+        let decodes = working().filter(|link| link.stage() == Role::Decode);
         let typical = Typical {
             stalls: f32::from_bits(median(working().map(|it| it.node.health.stalls().to_bits()))),
             step_time: median(decodes.map(|link| link.node.load.reported.step_time)),
@@ -200,6 +258,10 @@ impl Router {
         for Link { node: worker, .. } in self.links.iter_mut() {
             worker.health.review(elapsed, worker.load.reported.step_time, typical);
         }
+        self.assign_roles(now, elapsed);
+        self.delivery_time = self
+            .delivery_time
+            .mul_f32(0.5f32.powf(elapsed.div_duration_f32(DELIVERY_TIME_HALF_LIFE)));
         self.over_share_until.retain(|_, until| now < *until);
         self.has_met_everyone = self.has_met_everyone || self.has_tried_everyone();
 
@@ -253,18 +315,19 @@ impl Router {
         self.capabilities(source).migrates.then(|| self.choice(now, demand).route_from(source))?
     }
 
-    /// `Some` if streams should begin to leave that worker now: it is draining or slow, and the last
-    /// few have arrived.
+    /// `Some` if streams should begin to leave that worker now: it is draining, slow or wanted for
+    /// prompts, and the last few have arrived.
     pub(crate) fn evacuation(&self, now: Duration, link: LinkId) -> Option<Evacuation> {
-        let Link { is_draining, node: worker, .. } = self.links.get(link.node)?;
+        let known @ Link { is_draining, node: worker, .. } = self.links.get(link.node)?;
         let priority = match worker.health.ailment(now) {
             _ if *is_draining => Priority::Running,
             Some(Ailment::Slow) => Priority::New,
+            _ if known.stage() == Role::Prefill => Priority::New,
             _ => return None,
         };
         let migrates = self.capabilities(link).migrates;
         let tokens = if migrates { TOKENS_COPIED_PER_STEP } else { TOKENS_PREFILLED_PER_STEP };
-        (worker.transfers == 0 && (migrates || *is_draining))
+        (worker.departures == 0 && (migrates || *is_draining))
             .then_some(Evacuation { priority, tokens })
     }
 
@@ -276,6 +339,15 @@ impl Router {
 
     pub(crate) fn step_time(&self, link: LinkId) -> Duration {
         self.links.get(link.node).map_or(Duration::ZERO, |it| it.node.load.reported.step_time)
+    }
+
+    /// How long to allow from the end of a prompt's last pass to its first token.
+    pub(crate) fn delivery_time(&self) -> Duration {
+        self.delivery_time
+    }
+
+    pub(crate) fn delivered_in(&mut self, time: Duration) {
+        self.delivery_time = self.delivery_time.max(time.min(DELIVERY_TIME_MAX));
     }
 
     /// How many new requests may wait for room.
@@ -291,15 +363,11 @@ impl Router {
         self.links.tell(link, call);
     }
 
-    pub(crate) fn transfer_began(
-        &mut self,
-        now: Duration,
-        route: Route,
-        tokens: usize,
-        is_prefilled: bool,
-    ) {
+    pub(crate) fn transfer_began(&mut self, now: Duration, route: Route, tokens: usize) {
         self.with(route.decode, |decode| decode.load.add_stream(tokens));
-        if is_prefilled {
+        if route.is_copy {
+            self.with(route.source, |source| source.departures += 1);
+        } else {
             self.with(route.source, |prefill| prefill.load.add_prompt(now, tokens));
         }
         self.with_both(route, |it| {
@@ -308,6 +376,7 @@ impl Router {
     }
 
     pub(crate) fn transfer_ended(&mut self, route: Route, has_succeeded: bool) {
+        self.with(route.source, |source| source.departures -= u32::from(route.is_copy));
         self.with_both(route, |worker| {
             (worker.attempts, worker.transfers) = (worker.attempts - 1, worker.transfers - 1);
             worker.health.is_suspect &= !has_succeeded;
@@ -338,23 +407,30 @@ impl Router {
         &mut self,
         now: Duration,
         link: LinkId,
+        stage: Role,
         refusal: Refusal,
         demand: &Demand,
     ) {
-        self.with(link, |worker| worker.load.refused(now, refusal, demand.priority, demand.tokens));
+        self.with(link, |Worker { load, .. }| {
+            let refusals =
+                if stage == Role::Prefill { &mut load.prompts } else { &mut load.streams };
+            refusals.refused(now, refusal, demand.priority, demand.tokens);
+        });
         if refusal == Refusal::OverShare {
             self.over_share_until.insert(demand.tenant, now + OVER_SHARE_MEMORY);
         }
     }
 
-    fn choice<'a>(&'a self, now: Duration, demand: &'a Demand) -> Choice<'a> {
+    fn choice<'a>(&'a self, now: Duration, demand: &'a Demand<'a>) -> Choice<'a> {
         let is_over_share = self.over_share_until.contains_key(&demand.tenant);
         Choice {
             now,
             demand,
             is_over_share,
+            is_prefill_short: self.roles.is_prefill_short(now),
             links: &self.links,
-            neighbourhood: &self.neighbourhood,
+            teams: &self.teams,
+            is_last_resort: false,
         }
     }
 
@@ -376,6 +452,33 @@ impl Router {
         self.links.get(link.node).map(|link| link.member.name.clone()).unwrap_or_default()
     }
 
+    pub(crate) fn role_changes(&self) -> u64 {
+        self.role_changes
+    }
+
+    pub(crate) fn count_doing(&self, stage: Role) -> usize {
+        self.links.iter().filter(|link| link.takes_work() && link.stage() == stage).count()
+    }
+
+    /// How many more workers the fleet needs, or with a minus how many it could spare, to serve its
+    /// traffic and what it has been refusing.
+    pub(crate) fn workers_wanted(&self, refused_share: f32) -> i64 {
+        // A gateway hears from every prefill node, but in a grid from only some decode nodes.
+        let needed_of = |role| {
+            let loads =
+                self.with_role(role).filter(|it| it.takes_work()).map(|it| it.node.load.reported);
+            let (heard, busy) = loads.fold((0.0, 0.0), |(heard, busy), load| {
+                (heard + 1.0, busy + load.decode_share + load.prefill_share)
+            });
+            let listed = self.listed.values().filter(|member| member.role == role).count() as f32;
+            (listed, busy * listed / f32::max(heard, 1.0))
+        };
+        let [(prefills, their_load), (decodes, load)] =
+            [Role::Prefill, Role::Decode].map(needed_of);
+        let needed = (their_load + load) / (1.0 - refused_share.min(0.9)) / TARGET_UTILISATION;
+        (needed.ceil().max(2.0) - prefills - decodes) as i64
+    }
+
     pub(crate) fn count_with(&self, now: Duration, ailment: Ailment) -> usize {
         self.links.iter().filter(|link| link.node.health.ailment(now) == Some(ailment)).count()
     }
@@ -384,7 +487,7 @@ impl Router {
         self.links.iter().map(move |link| {
             let Link { member: Member { name, role, .. }, node: worker, .. } = link;
             let health = worker.health.ailment(now).map_or("healthy", Ailment::as_str);
-            json!({"name": name, "role": role, "state": link.state(), "health": health, "attempts": worker.attempts})
+            json!({"name": name, "role": role, "stage": link.stage(), "state": link.state(), "health": health, "attempts": worker.attempts})
         })
     }
 }

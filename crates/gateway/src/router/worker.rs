@@ -21,6 +21,10 @@ pub(super) struct Worker {
     /// Attempts of ours that depend on it, and those among them that have no token yet.
     pub(super) attempts: u32,
     pub(super) transfers: u32,
+    /// Streams that are being copied from it.
+    pub(super) departures: u32,
+    /// It does the stage that it was not started for.
+    pub(super) has_changed_role: bool,
     pub(super) is_listed: bool,
     /// One that is not is kept only for the streams that it has of ours.
     pub(super) is_neighbour: bool,
@@ -34,6 +38,13 @@ pub(super) struct Worker {
 pub(super) struct WorkerLoad {
     pub(super) reported: Load,
     reported_at: Duration,
+    pub(super) prompts: Refusals,
+    pub(super) streams: Refusals,
+}
+
+/// Of one stage.
+#[derive(Default)]
+pub(super) struct Refusals {
     refusal: Option<LastRefusal>,
     over_share_until: Duration,
 }
@@ -83,6 +94,9 @@ impl WorkerLoad {
         for time in [step_time, stream_time, queue_time, prompt_token_time] {
             *time = REPORTED_TIME_MAX.min(*time);
         }
+        for share in [&mut load.decode_share, &mut load.prefill_share] {
+            *share = if share.is_nan() { 0.0 } else { share.clamp(0.0, 2.0) };
+        }
         (self.reported, self.reported_at) = (load, now);
     }
 
@@ -103,7 +117,9 @@ impl WorkerLoad {
         load.streams = load.streams.saturating_add(1);
         load.free_tokens = load.free_tokens.saturating_sub(tokens as u64);
     }
+}
 
+impl Refusals {
     pub(super) fn refused(
         &mut self,
         now: Duration,

@@ -208,7 +208,7 @@ impl Admitted<'_> {
     }
 
     /// The most work that a step may have, at the pace that has been measured.
-    fn work_max(self, now: Duration, priority: Priority) -> Duration {
+    pub(super) fn work_max(self, now: Duration, priority: Priority) -> Duration {
         let empty = WORK.step(0, 0);
         let pace = self.batch.pace().ratio(now).max(0.001);
         let is_slow = empty.mul_f64(pace) > SLOW_FROM;

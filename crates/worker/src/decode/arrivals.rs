@@ -27,6 +27,10 @@ impl Arrivals {
         self.streams.contains_key(&owner)
     }
 
+    pub(super) fn get(&self, owner: Owner) -> Option<&Stream> {
+        self.streams.get(&owner).map(|(stream, _)| stream)
+    }
+
     pub(super) fn owners(&self) -> impl Iterator<Item = Owner> {
         self.streams.keys().copied()
     }

@@ -4,6 +4,7 @@
 //! any other time.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use baton_protocol::{CallerId, Step, Tenant};
@@ -130,11 +131,8 @@ impl Batch {
         self.current.map(|step| step.began_at + self.pace.model_time(step.work))
     }
 
-    /// Does nothing if a step is under way, or there is no stream.
-    pub(super) fn begin_step(&mut self, at: Duration) {
-        if self.current.is_some() {
-            return;
-        }
+    /// Returns the step's time, unless there is no stream.
+    pub(super) fn begin_step(&mut self, at: Duration) -> Option<Range<Duration>> {
         // `at` may be in the past, and no stream may gain a step that began before it came.
         let began_at = match self.joining.first() {
             Some(&(joined_at, _)) if self.stepping.is_empty() => at.max(joined_at),
@@ -145,6 +143,7 @@ impl Batch {
         let late: usize = self.joining.iter().map(|(_, stream)| stream.sequence.tokens()).sum();
         let work = WORK.step(self.stepping.len(), self.tokens - late);
         self.current = (!self.stepping.is_empty()).then_some(CurrentStep { began_at, work });
+        Some(began_at..self.step_ends_at()?)
     }
 
     /// None if no step is due to end.

@@ -1,11 +1,13 @@
 //! What gateways ask of the decode stage, and how a stream goes from one of its parts to the next.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use baton_model::{CONTEXT_TOKENS_MAX, pages_for};
-use baton_pool::Live;
+use baton_model::{CONTEXT_TOKENS_MAX, PAGE_TOKENS, pages_for};
+use baton_pool::{Live, Pool};
 use baton_protocol::{
-    Adopt, BlockHash, CallerId, Failure, Migrate, ParkedLog, Priority, Refusal, Reply, Reserve,
+    Adopt, BlockHash, CallerId, Destination, Failure, Migrate, ParkedLog, Priority, Refusal, Reply,
+    Reserve,
 };
 use baton_transport::Memory;
 
@@ -15,8 +17,9 @@ use super::batch::Batch;
 use super::parked::{Parked, ParkedStream};
 use super::stream::{Answer, Outcome, Stream, stream_work};
 use crate::cache::{Cache, Sequence, Suspended};
+use crate::lending::GAP_MAX;
 use crate::outbox::{Outbox, Owner};
-use crate::pace::Pace;
+use crate::pace::{Pace, WORK};
 use crate::transfer::{Arrived, Expected};
 
 /// Other streams end all the time, so a short wait for a page is cheaper than a move.
@@ -95,7 +98,6 @@ impl Decode {
             return outbox.fail(owner, failure);
         }
         self.batch.join(now, stream);
-        self.batch.begin_step(now);
     }
 
     pub(crate) fn cancel(
@@ -171,19 +173,18 @@ impl Decode {
             answer.owner = Owner { caller, attempt };
             outbox.counters.streams_adopted += 1;
             self.batch.join(now, Stream { answer, sequence });
-            self.batch.begin_step(now);
         }
     }
 
-    /// Returns the gateways that have been sent a step.
+    /// If a step has ended, returns since when the machine is free, and the gateways that were sent it.
     pub(crate) fn tick(
         &mut self,
         now: Duration,
         cache: &mut Cache<impl Memory>,
         outbox: &mut Outbox,
-    ) -> Vec<CallerId> {
+    ) -> Option<(Duration, Vec<CallerId>)> {
         self.parked.expire(now);
-        let Some(stepped) = self.batch.end_step(now, cache) else { return Vec::new() };
+        let stepped = self.batch.end_step(now, cache)?;
         let callers = stepped.frames.keys().copied().collect();
         for (caller, step) in stepped.frames {
             outbox.counters.tokens += step.tokens.len() as u64;
@@ -199,8 +200,45 @@ impl Decode {
         }
         self.feed_starved(now, stepped.starved, cache, outbox);
         self.admission.balance(now, &mut self.batch, &self.arriving, &mut outbox.counters);
-        self.batch.begin_step(stepped.next_begins_at);
-        callers
+        Some((stepped.next_begins_at, callers))
+    }
+
+    /// Returns the step's time, unless there is no stream.
+    pub(crate) fn begin_step(&mut self, at: Duration) -> Option<Range<Duration>> {
+        self.batch.begin_step(at)
+    }
+
+    /// Pins the pages that a stream which is still arriving had here already, for `destination`.
+    pub(crate) fn prefix(
+        &self,
+        owner: Owner,
+        destination: &Destination,
+        cache: &mut Cache<impl Memory>,
+    ) -> Option<Live> {
+        let pages =
+            self.arriving.get(owner)?.sequence.pages().get(destination.held_pages as usize..)?;
+        (!pages.is_empty() && pages.len() == destination.ticket.pages.len())
+            .then(|| cache.share(pages))
+    }
+
+    /// The time of a step with every stream that has been admitted, and one more of that length.
+    pub(crate) fn step_time_with(&self, now: Duration, tokens: usize) -> Duration {
+        self.step_time(now) + self.pace().expected_time(now, stream_work(tokens))
+    }
+
+    /// See [`baton_protocol::Load::decode_share`]. By Little's law, streams pile up in proportion to
+    /// the time between their tokens.
+    pub(crate) fn share(&self, now: Duration, gap: Duration, pool: &Pool) -> f32 {
+        let (admitted, empty) = (self.admitted(), WORK.step(0, 0));
+        let time = (admitted.work() - empty)
+            .div_duration_f32(admitted.work_max(now, Priority::New) - empty);
+        let pages = 1.0 - pool.available() as f32 / pool.size() as f32;
+        let pages = if self.len() == 0 { 0.0 } else { pages };
+        time.max(pages) * GAP_MAX.div_duration_f32(gap.max(self.step_time(now)).max(empty)).max(1.0)
+    }
+
+    pub(crate) fn has_streams(&self) -> bool {
+        self.batch.active().next().is_some()
     }
 
     pub(crate) fn wake_at(&self) -> Option<Duration> {

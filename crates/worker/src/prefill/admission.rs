@@ -30,6 +30,7 @@ const TENANTS_MAX: usize = 4096;
 pub(super) struct Admission {
     recent_seconds: BTreeMap<Tenant, f64>,
     decayed_at: Duration,
+    mean_uncached: f32,
     contention: Contention,
 }
 
@@ -38,7 +39,7 @@ impl Admission {
     pub(super) fn admit(
         &mut self,
         now: Duration,
-        (new, priority): (&Waiting, Priority),
+        (new, priority, uncached, prefers_hits): (&Waiting, Priority, f32, bool),
         forecast: Forecast,
         queue: &mut Queue,
         counters: &mut Counters,
@@ -47,7 +48,23 @@ impl Admission {
         if queue.has_deferred(new.tenant) {
             return Err(Refusal::OverShare);
         }
+        self.mean_uncached += (uncached - self.mean_uncached) / 64.0;
+        let surplus = (uncached - self.mean_uncached).max(0.0);
+        let miss_slack =
+            Duration::from_secs_f32(surplus * baton_protocol::knob!("MISS", 0.7) as f32);
         match priority {
+            Priority::New if forecast.is_lending => {
+                if !queue.has_time_for(forecast, new, Duration::ZERO, None) {
+                    return Err(Refusal::NoRoom);
+                }
+            }
+            Priority::New
+                if !queue.has_time_for(forecast, new, miss_slack, None)
+                    && queue.has_time_for(forecast, new, Duration::ZERO, None)
+                    && prefers_hits =>
+            {
+                return Err(Refusal::NoRoom);
+            }
             Priority::New if queue.has_time_for(forecast, new, SLACK, None) => {}
             Priority::New => self.admit_when_short(now, new, forecast, queue, counters)?,
             Priority::Running if forecast.done_at(queue.timely_work()) > now + RUNNING_WAIT_MAX => {

@@ -1,7 +1,9 @@
 //! The first stage: prompts become pages, which leave under a decode worker's ticket.
 
 mod admission;
+mod fetch;
 mod passes;
 mod queue;
 
+pub(crate) use fetch::Fetches;
 pub(crate) use passes::Prefill;

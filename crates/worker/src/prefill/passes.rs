@@ -3,19 +3,21 @@
 
 use std::collections::BTreeMap;
 use std::mem;
+use std::ops::Range;
 use std::time::Duration;
 
 use baton_model::{CONTEXT_TOKENS_MAX, PAGE_TOKENS, PASS_TOKENS_MAX, pages_for};
 use baton_pool::Live;
-use baton_protocol::{self as protocol, BlockHash, Refusal, Reply, TokenId};
+use baton_protocol::{self as protocol, BlockHash, Priority, Refusal, Reply, TokenId};
 use baton_transport::Memory;
 use baton_transport::send::TransferId;
 
 use super::admission::Admission;
 use super::queue::{Forecast, Queue, Waiting};
 use crate::cache::{Cache, Sequence};
+use crate::lending::Loan;
 use crate::outbox::{Action, Outbox, Owner};
-use crate::pace::{Pace, WORK};
+use crate::pace::{Pace, Utilisation, WORK};
 use crate::transfer::Outgoing;
 
 /// Deep in a long prompt a full pass would take 250 ms, and a short prompt might wait for two.
@@ -30,6 +32,9 @@ pub(crate) struct Prefill {
     pass: Option<Pass>,
     admission: Admission,
     pace: Pace,
+    /// What it may have of each round of steps, if the machine has streams.
+    loan: Option<Loan>,
+    utilisation: Utilisation,
 }
 
 /// From its arrival until its last page has been handed to the sender.
@@ -63,6 +68,8 @@ impl Prefill {
             pass: None,
             admission: Admission::default(),
             pace,
+            loan: None,
+            utilisation: Utilisation::default(),
         }
     }
 
@@ -76,11 +83,30 @@ impl Prefill {
     }
 
     pub(crate) fn token_time(&self, now: Duration) -> Duration {
-        self.pace.expected_time(now, WORK.chunk(1, 0))
+        WORK.chunk(1, 0).mul_f64(self.forecast(now).pace)
     }
 
     pub(crate) fn pace(&self) -> &Pace {
         &self.pace
+    }
+
+    /// The model's time for the pass that is under way.
+    pub(crate) fn pass_span(&self) -> Option<Range<Duration>> {
+        self.pass.as_ref().map(|it| it.began_at..it.began_at + self.pace.model_time(it.work))
+    }
+
+    pub(crate) fn utilisation(&self, now: Duration) -> f32 {
+        self.utilisation.at(now)
+    }
+
+    pub(crate) fn set_loan(&mut self, loan: Option<Loan>) {
+        self.loan = loan;
+    }
+
+    /// Whether its prompts would still be on time with only that.
+    pub(crate) fn could_manage_with(&self, now: Duration, loan: Loan) -> bool {
+        self.queue.first().is_none()
+            || (loan.has_room() && self.queue.is_on_time(self.forecast_with(now, Some(loan))))
     }
 
     /// Queues the prompt, and takes its tokens and blocks. A refusal is the caller's to report.
@@ -112,10 +138,16 @@ impl Prefill {
             work: work_left(cached_tokens, order.tokens.len()),
             is_deferred: false,
         };
-        let admitted = if blank_pages > cache.pool.available() {
+        let uncached = 1.0 - cached_tokens as f32 / order.tokens.len() as f32;
+        let is_full_of_streams =
+            order.priority == Priority::New && self.loan.is_some_and(|it| !it.has_room());
+        let admitted = if is_full_of_streams {
+            Err(Refusal::Busy)
+        } else if blank_pages > cache.pool.available() {
             Err(Refusal::NoRoom)
         } else {
-            let (new, forecast) = ((&waiting, order.priority), self.forecast(now));
+            let (new, forecast) =
+                ((&waiting, order.priority, uncached, order.prefers_hits), self.forecast(now));
             self.admission.admit(now, new, forecast, &mut self.queue, &mut outbox.counters)
         };
         if admitted.is_err() {
@@ -141,7 +173,6 @@ impl Prefill {
         self.queue.push(waiting);
         let (attempt, cached_tokens) = (owner.attempt, cached_tokens as u32);
         outbox.reply(owner.caller, Reply::Accepted { attempt, cached_tokens });
-        self.begin_pass(now, cache, outbox);
         Ok(())
     }
 
@@ -187,26 +218,37 @@ impl Prefill {
         let has_ended = self.wake_at().is_some_and(|ends_at| ends_at <= now);
         let Some(pass) = self.pass.take_if(|_| has_ended) else { return };
         self.pace.observe(now, pass.work, now - pass.began_at);
+        self.utilisation.add(now, now - pass.began_at);
         for (owner, first) in pass.chunks {
             let prompt = self.prompts.get_mut(&owner).expect("a prompt takes its chunk with it");
             let pages = prompt.sequence.pages();
             cache.publish(&pages[first..], &prompt.blocks[first..]);
             if prompt.next_to_send < pages.len() {
                 let pins = cache.share(&pages[prompt.next_to_send..]);
-                outgoing.send(prompt.transfer, pins, &mut cache.pool, outbox);
+                outgoing.send(now, prompt.transfer, pins, &mut cache.pool, outbox);
                 prompt.next_to_send = pages.len();
             }
             if pages.len() == prompt.blocks.len() {
                 self.prompts.remove(&owner).expect("it is there").sequence.release(cache);
             }
         }
-        self.begin_pass(now, cache, outbox);
     }
 
-    fn begin_pass(&mut self, now: Duration, cache: &mut Cache<impl Memory>, outbox: &mut Outbox) {
-        if self.pass.is_some() {
+    /// Begins a pass that takes `time_max` at most, if any prompt is waiting.
+    pub(crate) fn begin_pass(
+        &mut self,
+        now: Duration,
+        time_max: Duration,
+        cache: &mut Cache<impl Memory>,
+        outbox: &mut Outbox,
+    ) {
+        if self.queue.first().is_none() {
             return;
         }
+        let work_within = |time: Duration| {
+            time.min(Duration::from_secs(1)).div_f64(self.pace.ratio(now).max(0.001))
+        };
+        let mut work_max = work_within(time_max).min(PASS_WORK_MAX);
         let work = WORK.pass_overhead();
         let mut pass = Pass { began_at: now, work, jobs_left: 0, chunks: Vec::new() };
         let mut pages_left =
@@ -216,7 +258,8 @@ impl Prefill {
             prompt.catch_up(cache);
             let (first, earlier) = (prompt.sequence.pages().len(), prompt.sequence.tokens());
             let page_work = WORK.chunk(PAGE_TOKENS, earlier);
-            let affordable = PASS_WORK_MAX.saturating_sub(pass.work).div_duration_f64(page_work);
+            let affordable = work_max.saturating_sub(pass.work).div_duration_f64(page_work);
+            let affordable = affordable.max(f64::from(pass.chunks.is_empty()));
             let pages = prompt.blank.pages().len().min(pages_left).min(affordable as usize);
             if pages == 0 {
                 break;
@@ -236,15 +279,33 @@ impl Prefill {
             if end < prompt.tokens.len() {
                 self.queue.push(Waiting { work: work_left(end, prompt.tokens.len()), ..waiting });
                 break;
+            } else if waiting.due_at > now + self.pace.expected_time(now, pass.work) {
+                // Its pages exist only when the pass ends, so later prompts must not make it late.
+                work_max = work_max.min(work_within(waiting.due_at - now));
             }
         }
         self.pass = (pass.jobs_left > 0).then_some(pass);
     }
 
     fn forecast(&self, now: Duration) -> Forecast {
+        self.forecast_with(now, self.loan)
+    }
+
+    fn forecast_with(&self, now: Duration, loan: Option<Loan>) -> Forecast {
         let ends_at = |pass: &Pass| pass.began_at + self.pace.expected_time(now, pass.work);
         let starts_at = self.pass.as_ref().map_or(now, ends_at).max(now);
-        Forecast { starts_at, pace: self.pace.ratio(now) }
+        let pace = self.pace.ratio(now);
+        match loan {
+            None => Forecast { starts_at, pace, is_lending: false },
+            Some(loan) => {
+                let stretch = loan.stretch(self.pace.expected_time(now, WORK.pass_overhead()));
+                Forecast {
+                    starts_at: starts_at + loan.round(),
+                    pace: pace * stretch * baton_protocol::knob!("CONS", 1),
+                    is_lending: true,
+                }
+            }
+        }
     }
 }
 

@@ -33,6 +33,8 @@ pub(super) struct Queue {
 pub(super) struct Forecast {
     pub(super) starts_at: Duration,
     pub(super) pace: f64,
+    /// It has only the time between its steps.
+    pub(super) is_lending: bool,
 }
 
 impl Forecast {
@@ -81,6 +83,15 @@ impl Queue {
         true
     }
 
+    /// Whether every prompt would be done by its deadline.
+    pub(super) fn is_on_time(&self, forecast: Forecast) -> bool {
+        let mut work = Duration::ZERO;
+        self.timely.values().all(|waiting| {
+            work += waiting.work;
+            forecast.done_at(work) <= waiting.due_at
+        })
+    }
+
     /// Whether `new` can be done in time, and leave `slack` before every deadline that it affects,
     /// were the prompts of the tenant `without` deferred.
     pub(super) fn has_time_for(
@@ -93,7 +104,9 @@ impl Queue {
         let is_in_time = |work, due_at| forecast.done_at(work) + slack <= due_at;
         let mut queued = self.timely.values().filter(|it| Some(it.tenant) != without).peekable();
         // The longest prompts are late even on an idle machine, and must still run somewhere.
-        let Some(first) = queued.peek() else { return true };
+        let Some(first) = queued.peek() else {
+            return !forecast.is_lending || is_in_time(new.work, new.due_at);
+        };
         // Short of overload there is time for everything before the first deadline.
         if is_in_time(self.timely_work + new.work, first.due_at.min(new.due_at)) {
             return true;

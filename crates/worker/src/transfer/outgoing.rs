@@ -28,6 +28,8 @@ struct Departure {
     /// None once it has been cancelled.
     owner: Option<Owner>,
     pins: Live,
+    /// When it was last given pages.
+    fed_at: Duration,
     told_at: Duration,
 }
 
@@ -52,7 +54,8 @@ impl Outgoing {
         outbox: &mut Outbox,
     ) -> TransferId {
         let id = self.connect(destination, outbox);
-        let departure = Departure { owner: Some(owner), pins: Live::default(), told_at: now };
+        let departure =
+            Departure { owner: Some(owner), pins: Live::default(), fed_at: now, told_at: now };
         self.departures.insert(id, departure);
         id
     }
@@ -68,6 +71,7 @@ impl Outgoing {
     /// Sends sealed pages to the ticket's next positions.
     pub(crate) fn send(
         &mut self,
+        now: Duration,
         id: TransferId,
         pins: Live,
         pool: &mut Pool,
@@ -77,7 +81,10 @@ impl Outgoing {
         outbox.counters.pages_sent += pages.len() as u64;
         outbox.actions.push_back(Action::Send(Command::Send { id, pages }));
         match self.departures.get_mut(&id) {
-            Some(departure) if !self.sabotage.no_pin => departure.pins.append(pins),
+            Some(departure) if !self.sabotage.no_pin => {
+                departure.fed_at = now;
+                departure.pins.append(pins);
+            }
             // The sender ignores a transfer that has ended.
             _ => pool.release(pins),
         }
@@ -111,7 +118,10 @@ impl Outgoing {
                 pool.release(departure.pins);
                 let owner = departure.owner?;
                 if outcome == Outcome::Sent {
-                    outbox.reply(owner.caller, Reply::Sent { attempt: owner.attempt });
+                    outbox.reply(
+                        owner.caller,
+                        Reply::Sent { attempt: owner.attempt, took: now - departure.fed_at },
+                    );
                     return None;
                 }
                 outbox.fail(owner, Failure::TransferBroken);

@@ -30,7 +30,7 @@ use survey::Survey;
 #[command(next_help_heading = "Fleet (any of these simulates one fleet under realistic traffic)")]
 // Clap leaves the group of a struct empty if another is flattened into it.
 #[group(id = "fleet", multiple = true, conflicts_with = "seeds", args = [
-    "gateways", "prefill", "decode", "pages", "page_bytes", "fence", "failure", "json", "plot", "mix",
+    "gateways", "prefill", "decode", "pages", "page_bytes", "fence", "roles", "failure", "json", "plot", "mix",
     "trace", "phase", "load", "rate", "ceiling", "search", "duration", "warmup", "drain", "ideal_cache",
 ])]
 pub(crate) struct Args {
@@ -52,6 +52,9 @@ pub(crate) struct Args {
     /// How a NIC closes a ticket: `revoke` or `drain`.
     #[arg(long, default_value_t)]
     fence: FenceKind,
+    /// Whether workers keep to the stage that they start with. [default: elastic]
+    #[arg(long, value_parser = ["elastic", "fixed"])]
+    roles: Option<String>,
     /// One fault, which begins when scoring does.
     #[arg(long)]
     failure: Option<Failure>,
@@ -201,6 +204,7 @@ impl Trial<'_> {
             decode_pages: if is_squeezed { (20_000.0 * self.load()) as u32 } else { pages },
             layout: args.page_bytes,
             profile: Profile::Quillmark,
+            is_elastic: args.roles.as_deref() != Some("fixed"),
             fence: args.fence,
             sabotage: Sabotage::default(),
             conditions: Conditions::DATA_CENTRE,

@@ -3,6 +3,7 @@
 use baton_protocol::Role;
 
 use crate::agenda::ProcessId;
+use crate::shells::Shell;
 use crate::world::World;
 
 /// What the decode nodes did while the load lasted.
@@ -46,9 +47,22 @@ impl Survey {
             ("step frames", format!("{:.1} tokens each", self.tokens_per_frame)),
             ("decode streams", format!("fewest {fewest:.0}, median {median:.0}, most {most:.0}")),
             ("fullest pool", format!("{:.1}%", self.fullest_percent)),
+            ("time by stage", time_by_stage(world)),
             ("nodes", world.hits().to_string()),
         ]
     }
+}
+
+/// Of the first few workers, over the whole run.
+fn time_by_stage(world: &World) -> String {
+    let percent = |seconds: f64| 100.0 * seconds / world.now().as_secs_f64();
+    let workers = world.shells().filter_map(|(_, shell)| match shell {
+        Shell::Worker(shell) => Some(shell.worker.counters()),
+        _ => None,
+    });
+    let shares = workers
+        .map(|it| format!("{:.0}+{:.0}", percent(it.pass_seconds), percent(it.step_seconds)));
+    format!("% in passes + steps: {}", Vec::from_iter(shares.take(16)).join(" "))
 }
 
 fn links(world: &World) -> String {

@@ -58,6 +58,8 @@ pub fn blocks_of(tokens: &[TokenId]) -> Vec<BlockHash> {
 /// Has a prompt computed, and sent to [`destination`].
 pub fn order(attempt: u64, tokens: &[TokenId]) -> Prefill {
     Prefill {
+        may_fetch_from: None,
+        prefers_hits: false,
         attempt: AttemptId(attempt),
         priority: Priority::New,
         tenant: Tenant([0; 16]),
@@ -86,6 +88,7 @@ pub fn worker_node(
 ) -> Worker<Ram> {
     let settings = Settings {
         role,
+        is_elastic: false,
         layout: PageLayout::default(),
         profile,
         slowdown: 1.0,

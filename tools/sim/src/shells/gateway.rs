@@ -11,6 +11,7 @@ use crate::agenda::ProcessId;
 use crate::clients::Clients;
 use crate::network::{Frame, Network, Socket};
 use crate::rig::gateway_node;
+use crate::stages::Stages;
 
 pub(crate) struct GatewayShell {
     pub(crate) gateway: Gateway,
@@ -21,6 +22,7 @@ pub(crate) struct GatewayShell {
     /// Outlasts a hang-up, as the real task does: it still reports the link's end.
     links: FxHashMap<Socket, LinkId>,
     callers: Callers,
+    stages: Stages,
 }
 
 impl GatewayShell {
@@ -32,6 +34,7 @@ impl GatewayShell {
             sockets: FxHashMap::default(),
             links: FxHashMap::default(),
             callers: Callers::default(),
+            stages: Stages::default(),
         }
     }
 
@@ -42,12 +45,18 @@ impl GatewayShell {
             Input::Drain => gateway.drain(),
             Input::Stop => gateway.stop(now),
             Input::Members(members) => gateway.handle_members(now, &members),
-            Input::Open(client, chat) => gateway.handle_request(now, client, chat, false),
+            Input::Open(client, chat) => {
+                self.stages.opened(chat.key);
+                gateway.handle_request(now, client, chat, false);
+            }
             Input::Close(client) => gateway.handle_close(now, client),
             Input::Cancel(client, tenant, key) => gateway.handle_cancel(now, client, tenant, key),
             Input::Frame(socket, frame) => match (self.links.get(&socket), frame) {
                 (Some(&link), Frame::Connected) => gateway.handle_link_up(now, link),
-                (Some(&link), Frame::Reply(reply)) => gateway.handle_reply(now, link, reply),
+                (Some(&link), Frame::Reply(reply)) => {
+                    self.stages.heard(link.node, &reply);
+                    gateway.handle_reply(now, link, reply);
+                }
                 (Some(&link), Frame::Ended { refused }) => {
                     self.links.remove(&socket);
                     gateway.handle_link_down(now, link, refused);
@@ -81,6 +90,7 @@ impl GatewayShell {
                     self.sockets.remove(&link).into_iter().for_each(|socket| network.reset(socket));
                 }
                 Action::Call(link, call) => {
+                    self.stages.sent(&call);
                     if let Call::Prefill(order) = &call {
                         clients.transfer_begins(&order.tokens, network);
                     }

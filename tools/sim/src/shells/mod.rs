@@ -100,9 +100,11 @@ impl Shell {
 
     pub(crate) fn hits(&self) -> Hits {
         match self {
-            Self::Gateway(shell) => {
-                Hits { streams_moved: shell.gateway.counters().streams_moved, ..Hits::default() }
-            }
+            Self::Gateway(shell) => Hits {
+                streams_moved: shell.gateway.counters().streams_moved,
+                role_changes: shell.gateway.counters().role_changes,
+                ..Hits::default()
+            },
             Self::Worker(shell) => {
                 let counters = shell.worker.counters();
                 Hits {
@@ -112,6 +114,9 @@ impl Shell {
                     streams_migrated: counters.streams_migrated,
                     streams_adopted: counters.streams_adopted,
                     pages_reused: counters.pages_reused,
+                    pages_sent: counters.pages_sent,
+                    pages_fetched: counters.pages_served,
+                    passes_lent: counters.passes_lent,
                     nic_restarts: counters.nic_restarts,
                     seal_failures: shell.worker.seal_failures(),
                     ..Hits::default()

@@ -1,0 +1,93 @@
+//! How a machine that is decoding lends the time between its steps to passes.
+//!
+//! ```text
+//! │ step │ pass │ step │ pass │ step │      a round is at most GAP_MAX, so every token is on time
+//! ```
+
+use std::ops::Range;
+use std::time::Duration;
+
+/// The objective is 50 ms between tokens on average, and an answer may have only one gap.
+pub(crate) const GAP_MAX: Duration = Duration::from_micros(48_500);
+
+/// A prompt that has been admitted gets this much of a round, however full the batch has become.
+const PASS_TIME_MIN: Duration = Duration::from_millis(4);
+
+/// What passes may have of each round.
+#[derive(Clone, Copy)]
+pub(crate) struct Loan {
+    step_time: Duration,
+}
+
+impl Loan {
+    pub(crate) fn beside(step_time: Duration) -> Self {
+        Self { step_time }
+    }
+
+    /// A pass fits between two steps, and no token is late for it.
+    pub(crate) fn has_room(self) -> bool {
+        self.step_time + PASS_TIME_MIN <= GAP_MAX
+    }
+
+    pub(crate) fn round(self) -> Duration {
+        self.step_time + self.pass_time()
+    }
+
+    /// How many times as long a prompt takes as on a machine that has no streams.
+    pub(crate) fn stretch(self, pass_overhead: Duration) -> f64 {
+        self.round().div_duration_f64(
+            self.pass_time().saturating_sub(pass_overhead).max(PASS_TIME_MIN / 10),
+        )
+    }
+
+    fn pass_time(self) -> Duration {
+        GAP_MAX.saturating_sub(self.step_time).max(PASS_TIME_MIN)
+    }
+}
+
+/// Whose turn it is.
+#[derive(Default)]
+pub(crate) struct Turns {
+    busy_until: Duration,
+    step_ended_at: Duration,
+    /// Nothing has run since that step.
+    is_after_step: bool,
+    /// A moving average of the time between steps.
+    gap: Duration,
+}
+
+impl Turns {
+    pub(crate) fn step_ended(&mut self, at: Duration) {
+        self.gap = (7 * self.gap + at.saturating_sub(self.step_ended_at).min(GAP_MAX)) / 8;
+        (self.step_ended_at, self.is_after_step) = (at, true);
+    }
+
+    /// Every pass and step is entered here. Returns its length.
+    pub(crate) fn occupy(&mut self, span: Range<Duration>) -> Duration {
+        assert!(span.start >= self.busy_until, "a machine does one thing at a time");
+        self.busy_until = span.end;
+        span.end - span.start
+    }
+
+    pub(crate) fn gap(&self) -> Duration {
+        self.gap
+    }
+
+    /// The machine is free. Returns how long a pass may take if one may run, and from when a step
+    /// counts if none does. `step_time` is the next step's, if there are streams.
+    pub(crate) fn next(
+        &mut self,
+        now: Duration,
+        step_time: Option<Duration>,
+    ) -> (Option<Duration>, Duration) {
+        let is_after_step = std::mem::take(&mut self.is_after_step);
+        match step_time {
+            None => (Some(Duration::MAX), now),
+            Some(step_time) if is_after_step => {
+                let late_by = now - self.step_ended_at;
+                (Some(Loan::beside(step_time + late_by).pass_time()), self.step_ended_at)
+            }
+            Some(_) => (None, now),
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! Prefixes that are fetched, and not computed again.
+//!
+//! A request's decode worker often holds its conversation's earlier turns, answers included, and says
+//! so in its ticket. Those pages come here under a ticket of this worker's, like any others, and are
+//! checked and cached. Only then is the prompt admitted, which finds them in the cache.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_model::{PAGE_TOKENS, pages_for};
+use baton_pool::Live;
+use baton_protocol::{Destination, Failure, Prefill};
+use baton_transport::Memory;
+
+use crate::cache::{Cache, Sequence};
+use crate::outbox::Owner;
+use crate::pace::WORK;
+use crate::transfer::Expected;
+
+/// What a fetch is taken to cost: its round trips, and each byte.
+const FETCH_TIME: Duration = Duration::from_millis(2);
+const BYTES_PER_SECOND: f64 = 1e9;
+
+#[derive(Default)]
+pub(crate) struct Fetches(BTreeMap<Owner, Fetch>);
+
+pub(crate) struct Fetch {
+    order: Prefill,
+    /// The part that was here already.
+    cached: Sequence,
+    since: Duration,
+}
+
+impl Fetches {
+    /// Returns what to open a ticket for, or the order if nothing is worth fetching.
+    pub(crate) fn begin(
+        &mut self,
+        now: Duration,
+        owner: Owner,
+        order: Prefill,
+        cache: &mut Cache<impl Memory>,
+    ) -> Result<Expected, Box<Prefill>> {
+        let theirs = order.destination.held_pages as usize;
+        let is_worth_it = |ours: usize, page_bytes: usize| {
+            let pages = theirs.saturating_sub(ours);
+            let copy_time = Duration::from_secs_f64((pages * page_bytes) as f64 / BYTES_PER_SECOND);
+            WORK.chunk(pages * PAGE_TOKENS, ours * PAGE_TOKENS) > FETCH_TIME + copy_time
+        };
+        let is_sound = order.destination.is_for(order.tokens.len(), &order.blocks)
+            && !self.0.contains_key(&owner);
+        let Some(source) =
+            order.may_fetch_from.filter(|_| is_sound && is_worth_it(0, cache.page_bytes()))
+        else {
+            return Err(order.into());
+        };
+        let mut cached = Sequence::default();
+        cached.reuse(cache, &order.blocks);
+        let ours = cached.pages().len();
+        if !is_worth_it(ours, cache.page_bytes())
+            || pages_for(order.tokens.len()) - ours > cache.pool.available()
+        {
+            cached.release(cache);
+            return Err(order.into());
+        }
+        let blocks = order.blocks[..theirs].to_vec();
+        self.0.insert(owner, Fetch { order, cached, since: now });
+        Ok(Expected { owner, source, tokens: theirs * PAGE_TOKENS, blocks, held_pages: ours })
+    }
+
+    pub(crate) fn take(&mut self, owner: Owner) -> Option<Fetch> {
+        self.0.remove(&owner)
+    }
+
+    /// Returns the tickets that will now never be written under.
+    pub(crate) fn cancel(
+        &mut self,
+        is_cancelled: impl Fn(Owner) -> bool,
+        cache: &mut Cache<impl Memory>,
+    ) -> Vec<Destination> {
+        let cancelled = self.0.extract_if(.., |&owner, _| is_cancelled(owner));
+        let destinations = cancelled.map(|(_, fetch)| {
+            fetch.cached.release(cache);
+            fetch.order.destination
+        });
+        destinations.collect()
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+impl Fetch {
+    /// Leaves the pages in the cache, and returns the order to queue at once.
+    pub(crate) fn end(
+        self,
+        now: Duration,
+        pages: Result<Live, Failure>,
+        cache: &mut Cache<impl Memory>,
+    ) -> Result<Prefill, (Failure, Destination)> {
+        let Self { order, cached, since } = self;
+        cached.release(cache);
+        match pages {
+            Ok(pins) => {
+                cache.pool.release(pins);
+                Ok(Prefill { due_in: order.due_in.saturating_sub(now - since), ..order })
+            }
+            Err(failure) => Err((failure, order.destination)),
+        }
+    }
+}
