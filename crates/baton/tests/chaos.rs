@@ -1,4 +1,5 @@
-//! The scenarios of `baton chaos` that suit a laptop, cut short and on a small fleet, under both fences. These judge
+//! The scenarios of `baton chaos` that suit a laptop, cut short and on a small fleet, under both fences
+//! and both kinds of roles. These judge
 //! correctness only. Speed is for the full-length runs in `docs/chaos.md`.
 
 use std::process::{Command, Stdio};
@@ -6,15 +7,25 @@ use std::process::{Command, Stdio};
 const SMALL: [&str; 3] = ["--duration=4s", "--prefill=1", "--decode=2"];
 
 fn passes(scenario: &str, size: &[&str]) {
-    let runs = ["revoke", "drain"].map(|fence| {
-        Command::new(env!("CARGO_BIN_EXE_baton"))
-            .args(["chaos", scenario, "--fence", fence, "--untimed", "--seed=1"])
-            .args(size)
-            .stdout(Stdio::piped())
-            .stderr(Stdio::piped())
-            .spawn()
-            .unwrap()
-    });
+    let runs =
+        [("revoke", "fixed"), ("drain", "fixed"), ("revoke", "elastic")].map(|(fence, roles)| {
+            Command::new(env!("CARGO_BIN_EXE_baton"))
+                .args([
+                    "chaos",
+                    scenario,
+                    "--fence",
+                    fence,
+                    "--roles",
+                    roles,
+                    "--untimed",
+                    "--seed=1",
+                ])
+                .args(size)
+                .stdout(Stdio::piped())
+                .stderr(Stdio::piped())
+                .spawn()
+                .unwrap()
+        });
     for output in runs.map(|run| run.wait_with_output().unwrap()) {
         let text = String::from_utf8_lossy;
         assert!(output.status.success(), "{}{}", text(&output.stdout), text(&output.stderr));

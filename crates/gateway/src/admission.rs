@@ -74,7 +74,7 @@ impl Admission {
             is_behind || (self.lag > LAG_MAX && total.clients >= CROWDED_CLIENTS_MIN);
         if !has_room(own.clients + 1, total.clients + 1, CLIENTS_SHARED)
             || !has_room(own.bytes + bytes, total.bytes + bytes, BYTES_SHARED)
-            || (is_saturated && own.clients * tenants >= total.clients)
+            || (is_saturated && self.has_its_share(tenant))
         {
             return Err(Error::BUSY);
         }
@@ -125,12 +125,12 @@ impl Admission {
         self.refused_share
     }
 
-    /// Whether a prompt of that length is held to the stricter terms of an overloaded fleet. They favour
-    /// cheap requests, so long prompts are spared while they are being admitted much less often.
-    pub(crate) fn rations(&self, tokens: usize) -> bool {
+    /// Whether a request is held to the stricter terms of an overloaded fleet. A tenant under its share
+    /// never is. They favour cheap requests, so long prompts are spared while they are admitted less often.
+    pub(crate) fn rations(&self, tenant: Tenant, tokens: usize) -> bool {
         let is_starved = tokens > LONG_PROMPT_TOKENS
             && 1.0 - self.long_refused_share < LONG_ADMITTED_MIN * (1.0 - self.refused_share);
-        self.refused_share > REFUSED_SHARE_IN_OVERLOAD && !is_starved
+        self.refused_share > REFUSED_SHARE_IN_OVERLOAD && !is_starved && self.has_its_share(tenant)
     }
 
     pub(crate) fn waiting(&self) -> usize {
@@ -151,6 +151,11 @@ impl Admission {
     pub(crate) fn tick(&mut self, late_by: Duration) {
         self.lag = (7 * self.lag + late_by.min(LAG_SAMPLE_MAX)) / 8;
         self.moves_this_tick = 0;
+    }
+
+    fn has_its_share(&self, tenant: Tenant) -> bool {
+        let own = self.usage(tenant).clients;
+        own * (self.tenants.len() + usize::from(own == 0)) >= self.total.clients
     }
 
     fn usage(&self, tenant: Tenant) -> Usage {

@@ -26,13 +26,3 @@ pub use worker::{
     Adopt, Call, Capabilities, Destination, Failure, Load, Migrate, ParkedLog, Prefill, Priority,
     Refusal, Reply, Reserve, Run, SealedLog, Step, WorkerInfo,
 };
-
-#[macro_export]
-macro_rules! knob {
-    ($n:literal, $d:expr) => {{
-        static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
-            std::env::var($n).map_or($d as f64, |v| v.parse().unwrap())
-        });
-        *V
-    }};
-}

@@ -272,8 +272,10 @@ pub enum Refusal {
     Busy,
     /// What room is left is for tenants that have less of this worker than this one has.
     OverShare,
-    /// No pages or no time for a request this long. A shorter one may fit.
+    /// No pages for a request this long. A shorter one may fit.
     NoRoom,
+    /// The prompt would miss its deadline, or make another do so. A shorter one may not.
+    NoTime,
     /// It would not fit in an empty pool.
     TooLarge,
     /// The pages to [`Migrate`] are no longer here.

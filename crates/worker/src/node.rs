@@ -8,7 +8,7 @@ use baton_model::{PAGE_TOKENS, PageLayout, Profile};
 use baton_pool::{Incarnation, Pool};
 use baton_protocol::{
     self as protocol, Call, CallerId, Capabilities, Destination, Failure, Load, Member, Migrate,
-    Priority, Refusal, Reply, Reserve, Role, WorkerInfo,
+    Refusal, Reply, Reserve, Role, WorkerInfo,
 };
 use baton_transport::{Memory, send, verbs};
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -242,14 +242,6 @@ impl<M: Memory> Worker<M> {
 
     fn reserve(&mut self, now: Duration, owner: Owner, reserve: Reserve) {
         let admitted = self.takes(Role::Decode).and_then(|()| {
-            // Prompts that have been admitted here keep the time that they need.
-            let loan = Loan::beside(self.decode.step_time_with(now, reserve.tokens as usize));
-            if baton_protocol::knob!("REFUSE", 1) > 0.0
-                && reserve.priority == Priority::New
-                && !self.prefill.could_manage_with(now, loan)
-            {
-                return Err(Refusal::Busy);
-            }
             self.decode.reserve(now, owner, reserve, &mut self.cache, &mut self.outbox)
         });
         self.report_load(now, owner.caller);
@@ -262,7 +254,6 @@ impl<M: Memory> Worker<M> {
     /// A prefix that decode holds is fetched first, unless computing it would be as quick.
     fn take_order(&mut self, now: Duration, owner: Owner, order: protocol::Prefill) {
         if !self.settings.is_elastic
-            || baton_protocol::knob!("FETCH", 1) == 0.0
             || self.takes(Role::Prefill).and(self.takes(Role::Decode)).is_err()
         {
             return self.queue_order(now, owner, order);

@@ -148,15 +148,15 @@ impl World {
         self.processes.iter().filter_map(|it| Some((&it.member, &it.running.as_ref()?.shell)))
     }
 
-    pub(crate) fn decodes(&self) -> impl Iterator<Item = &WorkerShell> {
-        self.shells().filter_map(|(member, shell)| match shell {
-            Shell::Worker(shell) if member.role == Role::Decode => Some(&**shell),
+    pub(crate) fn workers(&self) -> impl Iterator<Item = &WorkerShell> {
+        self.shells().filter_map(|(_, shell)| match shell {
+            Shell::Worker(shell) => Some(&**shell),
             _ => None,
         })
     }
 
     pub(crate) fn pages_quarantined(&self) -> u64 {
-        self.decodes().map(|shell| shell.worker.pool().counts().quarantined as u64).sum()
+        self.workers().map(|shell| shell.worker.pool().counts().quarantined as u64).sum()
     }
 
     /// Of the pages that are in quarantine now.

@@ -59,7 +59,7 @@ pub struct Model {
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     pub(super) pages: u32,
     /// How many pages of memory the prefix cache may add to what requests use. [default: the whole
-    /// pool for prefill, and 16384 for decode]
+    /// pool, but 16384 for decode with fixed roles]
     #[arg(long, value_name = "N")]
     pub(super) cache_pages: Option<u32>,
     /// The size of a page of 16 tokens: a multiple of 128, and the same on every node.

@@ -234,12 +234,27 @@ fn a_stream_outlives_its_decode_node() {
 
 #[test]
 fn an_idle_gateway_notices_that_its_only_prefill_is_frozen() {
-    let fleet = start("--prefill 1");
+    let fleet = start("--prefill 1 --roles fixed");
     let (prefill, [gateway, _]) = (fleet.node("prefill-0").unwrap().pid, both_protocols(&fleet));
     signal(prefill, Signal::STOP).unwrap();
     wait_until("the gateway to notice", || gateway.get("/health").status == 503);
     signal(prefill, Signal::CONT).unwrap();
     wait_until("the gateway to recover", || gateway.get("/health").status == 200);
+}
+
+#[test]
+fn with_elastic_roles_the_other_workers_stand_in_for_a_stage_that_is_lost() {
+    for lost in ["prefill-0", "decode-0"] {
+        let others =
+            if lost == "prefill-0" { "--prefill 1 --decode 2" } else { "--prefill 2 --decode 1" };
+        let fleet = start(&format!("{others} --no-restart {lost}"));
+        let (gateway, chat) = (gateway(&fleet, 0), Chat::new(4, 50));
+        let reply = gateway.open(&chat);
+        signal(fleet.node(lost).unwrap().pid, Signal::KILL).unwrap();
+        gateway.assert_answers(&Chat::new(4, 8));
+        chat.assert_answered(&reply.answer());
+        assert_eq!(gateway.get("/health").status, 200);
+    }
 }
 
 #[test]

@@ -53,7 +53,7 @@ impl Request {
                 priority: self.priority,
                 tenant: chat.tenant,
                 due_in: self.pages_due_in(context),
-                prefers_hits: context.admission.rations(self.answer.position()),
+                prefers_hits: self.is_rationed(context),
                 tokens: [chat.prompt.tokens(), log].concat(),
                 blocks,
                 // After a fault, the fewer transfers the better.
@@ -180,7 +180,8 @@ impl Request {
         match refusal {
             Refusal::Gone => {}
             Refusal::TooLarge => self.fail(context, &Error::TOO_LONG),
-            Refusal::Busy | Refusal::OverShare | Refusal::NoRoom => self.back_off(context, stage),
+            Refusal::Busy | Refusal::NoRoom => self.back_off(context, false),
+            Refusal::OverShare | Refusal::NoTime => self.back_off(context, stage == Role::Prefill),
         }
     }
 
@@ -356,6 +357,7 @@ impl Request {
             // The last token is never stored.
             tokens_max: (self.answer.prompt_tokens + details.chat.max_tokens - 1) as usize,
             due_in: self.pages_due_in(context),
+            is_rationed: self.is_rationed(context),
             affinity: details.affinity,
             connection: details.chat.connection,
             avoid: details.retries.avoid,

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use baton_protocol::{Priority, Role};
+use baton_protocol::Priority;
 
 use super::{Context, Fill, Request, State};
 use crate::router::{NoRoute, Route};
@@ -15,9 +15,9 @@ use crate::{Code, Error};
 const OBJECTIVE_BASE: Duration = Duration::from_secs(1);
 const OBJECTIVE_PER_TOKEN: Duration = Duration::from_micros(25);
 
-/// A prompt needs only a part of that allowance. In overload the rest would let long prompts in where
+/// A prompt needs only a third of that allowance. In overload the rest would let long prompts in where
 /// short ones are refused, and the fleet would serve a few instead of many.
-const OBJECTIVE_PER_TOKEN_IN_OVERLOAD: Duration = Duration::from_micros(5);
+const OBJECTIVE_PER_TOKEN_IN_OVERLOAD: Duration = Duration::from_micros(8);
 
 /// For the way from the client and back, which the gateway cannot time.
 const CLIENT_MARGIN: Duration = Duration::from_millis(30);
@@ -49,7 +49,7 @@ const STREAM_PATIENCE: Duration = Duration::from_secs(2);
 const PROGRESS_LIFETIME: Duration = Duration::from_millis(500);
 
 /// A prompt that would be late on a worker now would be late there later too, and each try costs a
-/// reservation.
+/// reservation. In overload it has one.
 const PROMPT_REFUSALS_MAX: u32 = 3;
 
 /// After this many refusals in a row, a request waits before it asks again.
@@ -119,16 +119,21 @@ impl Request {
             }
     }
 
+    /// A new request is held to stricter terms while the fleet is overloaded.
+    pub(super) fn is_rationed(&self, context: &Context) -> bool {
+        self.priority == Priority::New
+            && context.admission.rations(self.details.chat.tenant, self.answer.position())
+    }
+
     /// How soon the pages must leave prefill for the first token to meet its objective.
     pub(super) fn pages_due_in(&self, context: &Context) -> Duration {
-        let is_overloaded = context.admission.rations(self.answer.position());
-        let per_token = if is_overloaded {
-            Duration::from_secs_f64(baton_protocol::knob!("PER", 8) / 1e6)
+        let per_token = if self.is_rationed(context) {
+            OBJECTIVE_PER_TOKEN_IN_OVERLOAD
         } else {
             OBJECTIVE_PER_TOKEN
         };
         let objective = OBJECTIVE_BASE + per_token * self.answer.position() as u32;
-        let margin = context.router.delivery_time() + CLIENT_MARGIN;
+        let margin = context.router.delivery_time() * 4 / 3 + CLIENT_MARGIN;
         (self.details.opened_at + objective - margin).saturating_sub(context.awake)
     }
 
@@ -164,13 +169,9 @@ impl Request {
     }
 
     /// After a refusal.
-    pub(super) fn back_off(&mut self, context: &mut Context, stage: Role) {
-        self.details.retries.prompt_refusals += u32::from(stage == Role::Prefill);
-        let tries = if context.admission.rations(self.answer.position()) {
-            baton_protocol::knob!("TRIES", 1) as u32
-        } else {
-            PROMPT_REFUSALS_MAX
-        };
+    pub(super) fn back_off(&mut self, context: &mut Context, would_be_late: bool) {
+        self.details.retries.prompt_refusals += u32::from(would_be_late);
+        let tries = if self.is_rationed(context) { 1 } else { PROMPT_REFUSALS_MAX };
         let is_hopeless = self.details.retries.prompt_refusals >= tries;
         if self.priority == Priority::New
             && (is_hopeless || context.awake - self.details.opened_at > ROOM_WAIT_MAX)

@@ -19,12 +19,13 @@ const CACHE_WORTH: Duration = Duration::from_millis(250);
 /// Lending slows other streams' tokens, so a prompt goes to a decoding worker only to gain this much.
 pub(super) const LENDING_COST: Duration = Duration::from_millis(100);
 
-/// A stream keeps to its favourite decoding worker while that one's step is at most this much longer.
-const FAVOURITE_WORTH: Duration = Duration::from_millis(2);
-
-/// A prompt of this length favours the decoding worker that had its prefix. A shorter one favours
-/// that of its connection's other streams, so that their tokens leave in one write.
+/// A stream favours the decoding worker that had its prefix, if its prompt is long or prefill is short.
+/// Otherwise it favours that of its connection's other streams, so that their tokens leave in one write.
 const CACHE_FAVOURED_FROM_TOKENS: usize = 4096;
+
+/// It keeps to its favourite while that one's tokens are at most this much slower.
+const DECODE_CACHE_WORTH: Duration = Duration::from_millis(5);
+const CONNECTION_WORTH: Duration = Duration::from_millis(2);
 
 /// If this many prefilling workers cannot take a request, the fleet is busy.
 const CANDIDATES_MAX: usize = 12;
@@ -46,6 +47,8 @@ pub(crate) struct Demand<'a> {
     pub(crate) tokens_max: usize,
     /// How soon its pages should exist.
     pub(crate) due_in: Duration,
+    /// The fleet is overloaded, and time that is lent to it would be taken from streams.
+    pub(crate) is_rationed: bool,
     pub(crate) affinity: Affinity,
     pub(crate) connection: Option<ConnectionId>,
     /// The route of its last fault, which may not know yet that it is broken.
@@ -157,27 +160,34 @@ impl<'a> Choice<'a> {
         }
 
         let surcharge = detour + LENDING_COST;
-        if best.is_none_or(|((penalty, time, _), _)| penalty > 0 || time > surcharge) {
-            let lenders = decoding.iter().flatten().filter_map(|&node| self.source(node));
-            let lenders = lenders.filter(|(_, info)| {
-                info.capabilities.is_elastic && baton_protocol::knob!("LEND", 1) > 0.0
-            });
-            let lender = lenders.min_by_key(|&(it, _)| {
-                (!self.is_willing_to_prefill(it), self.penalty(it), self.prefill_time(it))
-            });
-            match lender.map(|lender| self.price(lender, None, surcharge)) {
-                Some(Ok(((_, time, _), _)))
-                    if self.demand.priority == Priority::New
-                        && time > surcharge + self.demand.due_in
-                        && best.is_some() => {}
-                Some(Ok(offer)) => {
-                    best = best.filter(|(lowest, _)| *lowest <= offer.0).or(Some(offer))
-                }
-                Some(Err(why)) => no_route = no_route.max(why),
-                None => {}
+        let is_lender_wanted = match best {
+            Some(((penalty, time, _), _)) => {
+                penalty > 0 || (time > surcharge && !self.demand.is_rationed)
             }
+            None => no_route != NoRoute::Busy || !self.demand.is_rationed,
+        };
+        match is_lender_wanted
+            .then(|| self.lender())
+            .flatten()
+            .map(|it| self.price(it, None, surcharge))
+        {
+            Some(Ok(offer @ ((_, time, _), _))) => {
+                let is_late =
+                    self.demand.priority == Priority::New && time > surcharge + self.demand.due_in;
+                best = best.filter(|(lowest, _)| is_late || *lowest <= offer.0).or(Some(offer));
+            }
+            Some(Err(why)) => no_route = no_route.max(why),
+            None => {}
         }
         best.map(|(_, route)| route).ok_or(no_route)
+    }
+
+    /// The decoding worker that would be done with the prompt soonest.
+    fn lender(self) -> Option<Candidate<'a>> {
+        let decoding = self.teams.decoding.iter().flatten().filter_map(|&node| self.source(node));
+        decoding.filter(|(link, _)| link.is_elastic()).min_by_key(|&(link, _)| {
+            (!self.is_willing_to_prefill(link), self.penalty(link), self.prefill_time(link))
+        })
     }
 
     fn price(
@@ -236,46 +246,24 @@ impl<'a> Choice<'a> {
             {
                 let fitness =
                     (self.penalty(decode), load.reported.free_tokens < self.demand.tokens as u64);
-                willing.push((
-                    (
-                        fitness,
-                        load.reported.step_time
-                            + Duration::from_secs_f32(
-                                load.reported.prefill_share
-                                    * baton_protocol::knob!("LENT", 0.048) as f32,
-                            ),
-                        load.reported.streams,
-                    ),
-                    decode,
-                ));
+                willing.push(((fitness, load.token_gap(), load.reported.streams), decode));
             }
         }
         let &((fitness, step, _), lightest) =
             willing.iter().min_by_key(|(cost, _)| *cost).ok_or(no_route)?;
         let has_cache = self.demand.affinity.leads_to_cache()
-            && self.demand.tokens
-                >= if self.is_prefill_short {
-                    baton_protocol::knob!("FROM", 0) as usize
-                } else {
-                    CACHE_FAVOURED_FROM_TOKENS
-                };
+            && (self.is_prefill_short || self.demand.tokens >= CACHE_FAVOURED_FROM_TOKENS);
         let rank = |decode: &Link<Worker>| match self.demand.connection {
             _ if has_cache => Some(self.demand.affinity.rank(decode.id.node)),
             connection => connection.map(|it| mix(it.0 ^ decode.id.node.0)),
         };
         // Where steps take no time, they say nothing of the load.
-        if step < FAVOURITE_WORTH || rank(lightest).is_none() {
+        if step < CONNECTION_WORTH || rank(lightest).is_none() {
             return Ok(lightest);
         }
+        let worth = if has_cache { DECODE_CACHE_WORTH } else { CONNECTION_WORTH };
         let nearly_as_light = willing.iter().filter(|((its_fitness, its_step, _), _)| {
-            *its_fitness == fitness
-                && *its_step
-                    <= step
-                        + if has_cache {
-                            Duration::from_secs_f64(baton_protocol::knob!("FAV", 0.002))
-                        } else {
-                            FAVOURITE_WORTH
-                        }
+            *its_fitness == fitness && *its_step <= step + worth
         });
         Ok(nearly_as_light.map(|&(_, it)| it).max_by_key(|it| rank(it)).unwrap_or(lightest))
     }
@@ -304,11 +292,7 @@ impl<'a> Choice<'a> {
     }
 
     fn cache_worth(self) -> Duration {
-        if self.demand.affinity.leads_to_cache() {
-            Duration::from_secs_f64(baton_protocol::knob!("WORTH", CACHE_WORTH.as_secs_f64()))
-        } else {
-            Duration::ZERO
-        }
+        if self.demand.affinity.leads_to_cache() { CACHE_WORTH } else { Duration::ZERO }
     }
 
     fn penalty(self, link: &Link<Worker>) -> Penalty {

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 /// The decoding workers' load, as a share of what they can take, above which one more joins them. One
 /// leaves only if the rest would stay under the second.
-const FULL: f32 = 0.96;
-const FULL_AFTER_RELEASE: f32 = 0.88;
+const FULL: f32 = 0.97;
+const FULL_AFTER_RELEASE: f32 = 0.92;
 
 /// For a release, the load counts at its recent peak, so that a lull in a burst moves no stream.
 const PEAK_HALF_LIFE: Duration = Duration::from_secs(10);
@@ -49,19 +49,13 @@ impl Roles {
 
     /// Returns how many should decode.
     pub(super) fn review(&mut self, now: Duration, elapsed: Duration, census: &Census) -> usize {
-        if baton_protocol::knob!("ROLES", 1) == 0.0 {
-            return census.started_as_decode;
-        }
-        let decay = 0.5f32.powf(elapsed.div_duration_f32(Duration::from_secs_f64(
-            baton_protocol::knob!("HALF", PEAK_HALF_LIFE.as_secs_f64()),
-        )));
+        let decay = 0.5f32.powf(elapsed.div_duration_f32(PEAK_HALF_LIFE));
         self.peak_load = census.decode_load.max(self.peak_load * decay);
         if census.are_prompts_queueing {
             self.queued_at = Some(now);
         }
         let before = census.started_as_decode.saturating_add_signed(self.shift);
-        let can_spare_one = self.peak_load
-            <= baton_protocol::knob!("REL", FULL_AFTER_RELEASE) as f32 * (before as f32 - 1.0);
+        let can_spare_one = self.peak_load <= FULL_AFTER_RELEASE * (before as f32 - 1.0);
         let is_calm = now - self.queued_at.unwrap_or_default().max(self.changed_at) >= CALM;
         let is_wanted = if census.are_prompts_queueing {
             now - self.changed_at >= RELEASE_INTERVAL
@@ -73,8 +67,7 @@ impl Roles {
         } else {
             before + usize::from(is_calm && self.shift < 0)
         };
-        let needed =
-            (census.decode_load / baton_protocol::knob!("FULL", FULL) as f32).ceil() as usize;
+        let needed = (census.decode_load / FULL).ceil() as usize;
         if wanted.max(needed) != before {
             let decoding = wanted.max(needed).min(census.workers.saturating_sub(1));
             self.shift = decoding as isize - census.started_as_decode as isize;

@@ -9,6 +9,9 @@ use super::health::{Ailment, Health};
 /// How long a refusal is taken to hold for others like it.
 const REFUSAL_LIFETIME: Duration = Duration::from_millis(15);
 
+/// A worker that lends all it can has just this long between its tokens.
+const LENDERS_ROUND: Duration = Duration::from_millis(48);
+
 /// A report of more than this is nonsense, and must not overflow a sum.
 const REPORTED_TIME_MAX: Duration = Duration::from_secs(3600);
 
@@ -100,6 +103,12 @@ impl WorkerLoad {
         (self.reported, self.reported_at) = (load, now);
     }
 
+    /// The time between its tokens. It counts what it lends, so streams leave that worker to lend more,
+    /// and a few long passes cost less than many short ones.
+    pub(super) fn token_gap(&self) -> Duration {
+        self.reported.step_time + LENDERS_ROUND.mul_f32(self.reported.prefill_share)
+    }
+
     /// How long until it would have computed `tokens` more.
     pub(super) fn prefill_time(&self, now: Duration, tokens: usize) -> Duration {
         let Load { queue_time, prompt_token_time, .. } = self.reported;
@@ -131,7 +140,7 @@ impl Refusals {
         match refusal {
             Refusal::OverShare => self.over_share_until = until,
             Refusal::Busy => self.refusal = Some(LastRefusal { until, priority, from_tokens: 0 }),
-            Refusal::NoRoom => {
+            Refusal::NoRoom | Refusal::NoTime => {
                 self.refusal = Some(LastRefusal { until, priority, from_tokens: tokens })
             }
             Refusal::TooLarge | Refusal::Gone => {}

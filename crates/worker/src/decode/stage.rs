@@ -221,11 +221,6 @@ impl Decode {
             .then(|| cache.share(pages))
     }
 
-    /// The time of a step with every stream that has been admitted, and one more of that length.
-    pub(crate) fn step_time_with(&self, now: Duration, tokens: usize) -> Duration {
-        self.step_time(now) + self.pace().expected_time(now, stream_work(tokens))
-    }
-
     /// See [`baton_protocol::Load::decode_share`]. By Little's law, streams pile up in proportion to
     /// the time between their tokens.
     pub(crate) fn share(&self, now: Duration, gap: Duration, pool: &Pool) -> f32 {

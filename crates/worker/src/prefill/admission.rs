@@ -26,11 +26,24 @@ const FORGOTTEN_BELOW_SECONDS: f64 = 50e-6;
 /// With no keys configured, anyone can make up tenants.
 const TENANTS_MAX: usize = 4096;
 
+/// In overload a prompt that misses the cache more than most must leave slack, up to this much. So the
+/// conversations that are being served go on, and the cache does not thrash.
+const MISS_SLACK: Duration = Duration::from_millis(700);
+const PROMPTS_AVERAGED: f32 = 64.0;
+
+pub(super) struct Applicant<'a> {
+    pub(super) waiting: &'a Waiting,
+    pub(super) priority: Priority,
+    /// How much of it is not in the cache.
+    pub(super) miss_share: f32,
+    pub(super) prefers_hits: bool,
+}
+
 #[derive(Default)]
 pub(super) struct Admission {
     recent_seconds: BTreeMap<Tenant, f64>,
     decayed_at: Duration,
-    mean_uncached: f32,
+    mean_miss_share: f32,
     contention: Contention,
 }
 
@@ -39,7 +52,7 @@ impl Admission {
     pub(super) fn admit(
         &mut self,
         now: Duration,
-        (new, priority, uncached, prefers_hits): (&Waiting, Priority, f32, bool),
+        Applicant { waiting: new, priority, miss_share, prefers_hits }: Applicant,
         forecast: Forecast,
         queue: &mut Queue,
         counters: &mut Counters,
@@ -48,27 +61,28 @@ impl Admission {
         if queue.has_deferred(new.tenant) {
             return Err(Refusal::OverShare);
         }
-        self.mean_uncached += (uncached - self.mean_uncached) / 64.0;
-        let surplus = (uncached - self.mean_uncached).max(0.0);
-        let miss_slack =
-            Duration::from_secs_f32(surplus * baton_protocol::knob!("MISS", 0.7) as f32);
+        self.mean_miss_share += (miss_share - self.mean_miss_share) / PROMPTS_AVERAGED;
+        let excess_misses =
+            if prefers_hits { (miss_share - self.mean_miss_share).max(0.0) } else { 0.0 };
+        // A lender has too little time to share out, so its prompts either fit or do not.
+        let is_strict = forecast.is_lending || excess_misses > 0.0;
         match priority {
-            Priority::New if forecast.is_lending => {
-                if !queue.has_time_for(forecast, new, Duration::ZERO, None) {
-                    return Err(Refusal::NoRoom);
-                }
-            }
             Priority::New
-                if !queue.has_time_for(forecast, new, miss_slack, None)
-                    && queue.has_time_for(forecast, new, Duration::ZERO, None)
-                    && prefers_hits =>
+                if is_strict
+                    && !queue.has_time_for(
+                        forecast,
+                        new,
+                        MISS_SLACK.mul_f32(excess_misses),
+                        None,
+                    ) =>
             {
-                return Err(Refusal::NoRoom);
+                return Err(Refusal::NoTime);
             }
+            Priority::New if forecast.is_lending => {}
             Priority::New if queue.has_time_for(forecast, new, SLACK, None) => {}
             Priority::New => self.admit_when_short(now, new, forecast, queue, counters)?,
             Priority::Running if forecast.done_at(queue.timely_work()) > now + RUNNING_WAIT_MAX => {
-                return Err(Refusal::NoRoom);
+                return Err(Refusal::NoTime);
             }
             Priority::Running => {}
         }
@@ -105,7 +119,7 @@ impl Admission {
             }
             return Ok(());
         }
-        Err(if shares.is_outranked(new.tenant) { Refusal::OverShare } else { Refusal::NoRoom })
+        Err(if shares.is_outranked(new.tenant) { Refusal::OverShare } else { Refusal::NoTime })
     }
 
     fn decay(&mut self, now: Duration) {

@@ -12,7 +12,7 @@ use baton_protocol::{self as protocol, BlockHash, Priority, Refusal, Reply, Toke
 use baton_transport::Memory;
 use baton_transport::send::TransferId;
 
-use super::admission::Admission;
+use super::admission::{Admission, Applicant};
 use super::queue::{Forecast, Queue, Waiting};
 use crate::cache::{Cache, Sequence};
 use crate::lending::Loan;
@@ -22,6 +22,9 @@ use crate::transfer::Outgoing;
 
 /// Deep in a long prompt a full pass would take 250 ms, and a short prompt might wait for two.
 const PASS_WORK_MAX: Duration = Duration::from_millis(80);
+
+/// Streams that join a lender shrink its passes. Once a prompt is this late for it, they wait instead.
+const OVERDUE_MAX: Duration = Duration::from_secs(1);
 
 /// Large pages leave while the next ones are being filled.
 const PASS_BYTES_MAX: usize = 128 << 20;
@@ -103,12 +106,6 @@ impl Prefill {
         self.loan = loan;
     }
 
-    /// Whether its prompts would still be on time with only that.
-    pub(crate) fn could_manage_with(&self, now: Duration, loan: Loan) -> bool {
-        self.queue.first().is_none()
-            || (loan.has_room() && self.queue.is_on_time(self.forecast_with(now, Some(loan))))
-    }
-
     /// Queues the prompt, and takes its tokens and blocks. A refusal is the caller's to report.
     pub(crate) fn handle_order(
         &mut self,
@@ -138,7 +135,7 @@ impl Prefill {
             work: work_left(cached_tokens, order.tokens.len()),
             is_deferred: false,
         };
-        let uncached = 1.0 - cached_tokens as f32 / order.tokens.len() as f32;
+        let miss_share = 1.0 - cached_tokens as f32 / order.tokens.len() as f32;
         let is_full_of_streams =
             order.priority == Priority::New && self.loan.is_some_and(|it| !it.has_room());
         let admitted = if is_full_of_streams {
@@ -146,8 +143,15 @@ impl Prefill {
         } else if blank_pages > cache.pool.available() {
             Err(Refusal::NoRoom)
         } else {
-            let (new, forecast) =
-                ((&waiting, order.priority, uncached, order.prefers_hits), self.forecast(now));
+            let (new, forecast) = (
+                Applicant {
+                    waiting: &waiting,
+                    priority: order.priority,
+                    miss_share,
+                    prefers_hits: order.prefers_hits,
+                },
+                self.forecast(now),
+            );
             self.admission.admit(now, new, forecast, &mut self.queue, &mut outbox.counters)
         };
         if admitted.is_err() {
@@ -242,9 +246,9 @@ impl Prefill {
         cache: &mut Cache<impl Memory>,
         outbox: &mut Outbox,
     ) {
-        if self.queue.first().is_none() {
-            return;
-        }
+        let Some(first) = self.queue.first() else { return };
+        let is_starved = !first.is_deferred && now > first.due_at.saturating_add(OVERDUE_MAX);
+        let time_max = if is_starved { Duration::MAX } else { time_max };
         let work_within = |time: Duration| {
             time.min(Duration::from_secs(1)).div_f64(self.pace.ratio(now).max(0.001))
         };
@@ -288,20 +292,16 @@ impl Prefill {
     }
 
     fn forecast(&self, now: Duration) -> Forecast {
-        self.forecast_with(now, self.loan)
-    }
-
-    fn forecast_with(&self, now: Duration, loan: Option<Loan>) -> Forecast {
         let ends_at = |pass: &Pass| pass.began_at + self.pace.expected_time(now, pass.work);
         let starts_at = self.pass.as_ref().map_or(now, ends_at).max(now);
         let pace = self.pace.ratio(now);
-        match loan {
+        match self.loan {
             None => Forecast { starts_at, pace, is_lending: false },
             Some(loan) => {
                 let stretch = loan.stretch(self.pace.expected_time(now, WORK.pass_overhead()));
                 Forecast {
                     starts_at: starts_at + loan.round(),
-                    pace: pace * stretch * baton_protocol::knob!("CONS", 1),
+                    pace: pace * stretch,
                     is_lending: true,
                 }
             }

@@ -83,15 +83,6 @@ impl Queue {
         true
     }
 
-    /// Whether every prompt would be done by its deadline.
-    pub(super) fn is_on_time(&self, forecast: Forecast) -> bool {
-        let mut work = Duration::ZERO;
-        self.timely.values().all(|waiting| {
-            work += waiting.work;
-            forecast.done_at(work) <= waiting.due_at
-        })
-    }
-
     /// Whether `new` can be done in time, and leave `slack` before every deadline that it affects,
     /// were the prompts of the tenant `without` deferred.
     pub(super) fn has_time_for(

@@ -20,6 +20,10 @@ pub struct Args {
     #[arg(long, default_value = "revoke")]
     pub(super) fence: Fence,
 
+    /// Whether workers keep to the stage that they start with. [default: as for `baton up`]
+    #[arg(long, value_parser = ["elastic", "fixed"])]
+    pub(super) roles: Option<String>,
+
     /// How long to send for, in whole seconds. Faults and answers shrink with it.
     /// [default: 60s, or what the scenario needs]
     #[arg(long, value_parser = seconds)]

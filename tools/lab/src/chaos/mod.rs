@@ -116,6 +116,7 @@ fn play(args: &Args, name: &str, script: &Script, lanes: Vec<Plans>, seed: u64) 
     let mut arguments = script.up_arguments();
     arguments.extend(["--faults".into(), format!("--fence={}", name_of(args.fence))]);
     let keys = script.has_api_keys.then(api_keys).transpose()?;
+    arguments.extend(args.roles.iter().map(|roles| format!("--roles={roles}")));
     arguments.extend(keys.iter().map(|file| format!("--api-keys={}", file.path().display())));
     let program = args.baton.clone().map_or_else(env::current_exe, Ok)?;
     let arguments = arguments.iter().chain(&args.up_arg);

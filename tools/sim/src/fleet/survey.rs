@@ -3,7 +3,6 @@
 use baton_protocol::Role;
 
 use crate::agenda::ProcessId;
-use crate::shells::Shell;
 use crate::world::World;
 
 /// What the decode nodes did while the load lasted.
@@ -18,14 +17,15 @@ pub(super) struct Survey {
 
 impl Survey {
     pub(super) fn sample(&mut self, world: &World) {
-        let mut streams: Vec<usize> = world.decodes().map(|shell| shell.streams).collect();
+        let mut streams: Vec<usize> =
+            world.workers().filter(|it| it.worker.is_stepping()).map(|it| it.streams).collect();
         streams.sort_unstable();
         let Some(last) = streams.len().checked_sub(1) else { return };
         self.samples += 1.0;
         for (total, rank) in self.streams.iter_mut().zip([0, last / 2, last]) {
             *total += streams[rank] as f64;
         }
-        for pool in world.decodes().map(|shell| shell.worker.pool()) {
+        for pool in world.workers().map(|shell| shell.worker.pool()) {
             let used = pool.size() - pool.available();
             self.fullest_percent =
                 self.fullest_percent.max(100.0 * used as f64 / pool.size() as f64);
@@ -34,8 +34,8 @@ impl Survey {
 
     /// Call it when the load ends, before the batches thin out.
     pub(super) fn count_frames(&mut self, world: &World) {
-        let frames: u64 = world.decodes().map(|shell| shell.step_frames).sum();
-        let tokens: u64 = world.decodes().map(|shell| shell.worker.counters().tokens).sum();
+        let frames: u64 = world.workers().map(|shell| shell.step_frames).sum();
+        let tokens: u64 = world.workers().map(|shell| shell.worker.counters().tokens).sum();
         self.tokens_per_frame = tokens as f64 / frames.max(1) as f64;
     }
 
@@ -56,10 +56,7 @@ impl Survey {
 /// Of the first few workers, over the whole run.
 fn time_by_stage(world: &World) -> String {
     let percent = |seconds: f64| 100.0 * seconds / world.now().as_secs_f64();
-    let workers = world.shells().filter_map(|(_, shell)| match shell {
-        Shell::Worker(shell) => Some(shell.worker.counters()),
-        _ => None,
-    });
+    let workers = world.workers().map(|shell| shell.worker.counters());
     let shares = workers
         .map(|it| format!("{:.0}+{:.0}", percent(it.pass_seconds), percent(it.step_seconds)));
     format!("% in passes + steps: {}", Vec::from_iter(shares.take(16)).join(" "))
