@@ -25,6 +25,9 @@ const CROWDED_CLIENTS_MIN: usize = 2000;
 /// cancel must not wait behind them all.
 const MOVES_PER_TICK_MAX: u32 = 128;
 
+/// Two of the longest prompts, or about 3 MB on the links.
+const TOKENS_OFFERED_MAX: usize = 400_000;
+
 /// The fleet is overloaded if it has refused this share of about that many requests.
 const REFUSED_SHARE_IN_OVERLOAD: f32 = 0.15;
 const OUTCOMES_AVERAGED: f32 = 128.0;
@@ -43,6 +46,7 @@ pub(crate) struct Admission {
     /// A moving average of how late ticks are.
     lag: Duration,
     moves_this_tick: u32,
+    moves_by_tenant: FxHashMap<Tenant, u32>,
     /// A moving average of the share of requests for which no worker had room.
     refused_share: f32,
     long_refused_share: f32,
@@ -53,6 +57,7 @@ struct Usage {
     clients: usize,
     bytes: usize,
     waiting: usize,
+    tokens_offered: usize,
 }
 
 impl Admission {
@@ -141,16 +146,40 @@ impl Admission {
         self.total.bytes
     }
 
-    /// Whether one more request may look for new workers now.
-    pub(crate) fn take_move(&mut self) -> bool {
-        self.moves_this_tick += 1;
-        self.moves_this_tick <= MOVES_PER_TICK_MAX
+    /// Whether one more request may look for new workers now. A tenant whose requests have used up the
+    /// tick's moves, and may be finding no room, keeps no other's waiting.
+    pub(crate) fn take_move(&mut self, tenant: Tenant) -> bool {
+        let share =
+            MOVES_PER_TICK_MAX / self.tenants.len().clamp(1, MOVES_PER_TICK_MAX as usize) as u32;
+        let own = self.moves_by_tenant.entry(tenant).or_default();
+        let may_move = self.moves_this_tick < MOVES_PER_TICK_MAX
+            || (*own < share && self.moves_this_tick < 2 * MOVES_PER_TICK_MAX);
+        *own += u32::from(may_move);
+        self.moves_this_tick += u32::from(may_move);
+        may_move
+    }
+
+    /// Whether the tenant may send workers another prompt before they have answered its last ones. Even
+    /// one that is all cached, or is refused, costs bytes on a link and time on a worker's thread.
+    pub(crate) fn may_offer(&self, tenant: Tenant) -> bool {
+        self.usage(tenant).tokens_offered < TOKENS_OFFERED_MAX
+    }
+
+    pub(crate) fn offer(&mut self, tenant: Tenant, tokens: usize) {
+        self.change(tenant, |usage| usage.tokens_offered += tokens);
+    }
+
+    pub(crate) fn end_offer(&mut self, tenant: Tenant, tokens: usize) {
+        if tokens > 0 {
+            self.change(tenant, |usage| usage.tokens_offered -= tokens);
+        }
     }
 
     /// One long stall counts for little. Ticks must keep coming late.
     pub(crate) fn tick(&mut self, late_by: Duration) {
         self.lag = (7 * self.lag + late_by.min(LAG_SAMPLE_MAX)) / 8;
         self.moves_this_tick = 0;
+        self.moves_by_tenant.clear();
     }
 
     fn has_its_share(&self, tenant: Tenant) -> bool {
@@ -197,6 +226,15 @@ mod tests {
         (0..100).for_each(|client| door.admit(ClientId(client), HOG, 1, false).unwrap());
         assert!(door.admit(ClientId(100), HOG, 1, true).is_err());
         assert!(door.admit(ClientId(101), BYSTANDER, 1, true).is_ok());
+    }
+
+    #[test]
+    fn a_tenant_whose_streams_find_no_room_does_not_use_up_anothers_moves() {
+        let mut door = Admission::default();
+        door.admit(ClientId(0), HOG, 1, false).unwrap();
+        door.admit(ClientId(1), BYSTANDER, 1, false).unwrap();
+        assert_eq!((0..1000).filter(|_| door.take_move(HOG)).count(), MOVES_PER_TICK_MAX as usize);
+        assert!(door.take_move(BYSTANDER));
     }
 
     #[test]

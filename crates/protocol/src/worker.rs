@@ -121,6 +121,8 @@ pub struct Capabilities {
     pub caches_answers: bool,
     /// It does either stage, runs passes between its steps, and takes [`Call::SendPrefix`].
     pub is_elastic: bool,
+    /// Its passes or transfers may need longer than the limit on a first token.
+    pub may_overrun: bool,
 }
 
 /// Asks for pages for a sequence, and for its next tokens once they have arrived. It says how long
@@ -286,8 +288,10 @@ pub enum Refusal {
 pub enum Failure {
     /// The pages did not all arrive.
     TransferBroken,
-    /// The worker needs the stream's room, or another gateway has adopted it. Nothing is wrong.
+    /// The worker needs the stream's room. Nothing is wrong.
     Preempted,
+    /// Another gateway has taken the stream over, and its place in the batch with it.
+    Adopted,
     /// A page failed its check as it arrived. Either end may be at fault.
     BadArrival,
     /// A page that had passed its check has changed in this worker's own pool.

@@ -21,7 +21,7 @@ const PATTERN: &str = "Noise_NNpsk2_25519_AESGCM_SHA256";
 const MAGIC: &[u8; 5] = b"baton";
 
 /// Covers every message between nodes. Change it whenever one of them changes.
-const WIRE_VERSION: u16 = 8;
+const WIRE_VERSION: u16 = 6;
 
 /// The same in every release, so that any two can tell each other their versions.
 pub(crate) type Greeting = [u8; MAGIC.len() + size_of::<u16>()];

@@ -216,6 +216,7 @@ impl<M: Memory> Worker<M> {
                 parks: true,
                 caches_answers: true,
                 is_elastic: self.settings.is_elastic,
+                may_overrun: self.settings.layout.page_bytes() > PageLayout::default().page_bytes(),
             },
         };
         self.outbox.reply(caller, Reply::Welcome(info));

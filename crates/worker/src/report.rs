@@ -47,7 +47,7 @@ impl<M: Memory> Worker<M> {
         metrics.counter("seal_failures", "Pages that failed their check", self.seal_failures());
         metrics.counter("tickets_quarantined", "Transfers abandoned while writes could land", counters.tickets_quarantined);
         metrics.counter("transfers_broken", "Transfers that broke under a request that still wanted them", counters.transfers_broken);
-        metrics.counter("streams_preempted", "Streams stopped for want of pages, or for another gateway", counters.streams_preempted);
+        metrics.counter("streams_preempted", "Streams stopped for want of pages", counters.streams_preempted);
         metrics.counter("streams_migrated", "Streams whose pages were sent to another worker", counters.streams_migrated);
         metrics.counter("streams_adopted", "Parked streams that went on for another gateway", counters.streams_adopted);
         metrics.counter("streams_held_back", "Streams paused, for a tenant with a smaller share", counters.streams_held_back);

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use baton_gateway::{Action, ClientId, Gateway};
-use baton_protocol::{AttemptId, Call, Capabilities, Reply, Role, Run, Step, WorkerInfo};
+use baton_gateway::{Action, Chat, ClientId, Gateway};
+use baton_protocol::{
+    AttemptId, Call, Capabilities, Failure, Priority, Reply, Role, Run, Step, Tenant, WorkerInfo,
+};
 use baton_sim::rig::{chat, gateway_node, member};
 
 /// A gateway whose links to these nodes are all up.
@@ -100,6 +102,43 @@ fn a_crowded_gateway_refuses_new_requests_for_as_long_as_it_lags() {
     assert!(!is_refused_after(&[100]));
     assert!(is_refused_after(&[40; 3]));
     assert!(!is_refused_after(&[0; 5]));
+}
+
+#[test]
+fn a_tenants_longest_prompts_go_to_the_workers_a_few_at_a_time() {
+    let mut gateway = gateway_among(&[("prefill", Role::Prefill), ("decode", Role::Decode)]);
+    for number in 0..20 {
+        gateway.handle_request(
+            Duration::ZERO,
+            ClientId(number),
+            chat(&number.to_string(), 15_000),
+            false,
+        );
+    }
+    let is_reservation = |action: &Action| matches!(action, Action::Call(_, Call::Reserve(_)));
+    assert_eq!(gateway.poll_actions().filter(is_reservation).count(), 2);
+
+    let bystanders = Chat { tenant: Tenant::named(b"bystander"), ..chat("short", 1) };
+    gateway.handle_request(Duration::ZERO, ClientId(20), bystanders, false);
+    assert_eq!(gateway.poll_actions().filter(is_reservation).count(), 1);
+}
+
+#[test]
+fn a_stream_that_another_gateway_adopts_keeps_nobody_out_and_asks_again_as_new() {
+    let mut gateway = gateway_among(&[("prefill", Role::Prefill), ("decode", Role::Decode)]);
+    let reservation = |gateway: &mut Gateway| {
+        gateway.poll_actions().find_map(|action| match action {
+            Action::Call(link, Call::Reserve(reserve)) => Some((link, reserve)),
+            _ => None,
+        })
+    };
+    assert!(!is_refused(&mut gateway, Duration::ZERO, 0));
+    let (decode, first) = reservation(&mut gateway).unwrap();
+    let adopted = Reply::Failed { attempt: first.attempt, failure: Failure::Adopted };
+    gateway.handle_reply(Duration::ZERO, decode, adopted);
+    assert_eq!(reservation(&mut gateway).unwrap().1.priority, Priority::New);
+    assert!(!is_refused(&mut gateway, Duration::ZERO, 1));
+    assert!(reservation(&mut gateway).is_some());
 }
 
 /// A gateway with one request open, which has just been sent 100 steps of 256 tokens.

@@ -10,9 +10,12 @@ use baton_protocol::{
 };
 
 use super::{Adoption, Context, Fill, Recall, Request, State, Stream, Transfer};
-use crate::router::{Demand, Route};
+use crate::router::{Demand, NoRoute, Route};
 use crate::telemetry::Milestone;
 use crate::{Code, Error, LinkId};
+
+/// A worker whose steps take no time still needs a moment for the next.
+const STEP_TIME_MIN: Duration = Duration::from_millis(10);
 
 /// What the workers say.
 impl Request {
@@ -50,7 +53,7 @@ impl Request {
             }
             None => Call::Prefill(Prefill {
                 attempt,
-                priority: self.priority,
+                priority: self.asks_as(),
                 tenant: chat.tenant,
                 due_in: self.pages_due_in(context),
                 prefers_hits: self.is_rationed(context),
@@ -171,7 +174,7 @@ impl Request {
     ) {
         let Some(transfer) = self.transfer().filter(|transfer| transfer.id == id) else { return };
         let stage = if link == transfer.route.decode { Role::Decode } else { Role::Prefill };
-        let demand = self.demand(context, self.priority);
+        let demand = self.demand(context, self.asks_as());
         context.router.refused(context.now, link, stage, refusal, &demand);
         if matches!(self.state, State::Moving { .. }) {
             return self.call_off_move(context);
@@ -201,12 +204,18 @@ impl Request {
         }
         match failure {
             Failure::TransferBroken => self.retry_after_fault(context),
+            // Its readers here need a second stream, which must find room as a new request would.
+            Failure::Adopted => {
+                self.note(context, Milestone::Moved("adopted"), link);
+                self.end_attempt(context);
+                self.details.retries.asks_as_new = true;
+            }
             Failure::Preempted => {
                 self.note(context, Milestone::Moved("preempted"), link);
-                let demand = self.demand(context, Priority::Running);
-                context.router.refused(context.now, link, Role::Decode, Refusal::NoRoom, &demand);
                 if let State::Streaming(stream) = self.state {
                     self.details.left_behind = Some(stream);
+                    let steps = 2 * context.router.step_time(link).max(STEP_TIME_MIN);
+                    self.details.retries.stays_away = Some((link, context.awake + steps));
                 }
                 self.end_attempt(context);
                 self.admit(context);
@@ -249,7 +258,7 @@ impl Request {
         };
         let to = context
             .admission
-            .take_move()
+            .take_move(self.details.chat.tenant)
             .then(|| self.reserve(context, route, copies, priority))?;
         self.enter(context, State::Moving { from, to, held: Vec::new() });
         Some(self.answer.position())
@@ -260,21 +269,33 @@ impl Request {
 impl Request {
     /// Starts an attempt, or leaves the request to wait for the next tick, or gives it up.
     pub(super) fn start_attempt(&mut self, context: &mut Context) {
+        let (tenant, tokens) = (self.details.chat.tenant, self.answer.position());
         let is_move = self.priority == Priority::Running;
         if context.awake < self.details.retries.not_before
-            || (is_move && !context.admission.take_move())
+            || (is_move && !context.admission.take_move(tenant))
         {
             return;
+        } else if !context.admission.may_offer(tenant) {
+            return self.wait_or_give_up(context, NoRoute::Busy);
         }
-        let demand = self.demand(context, self.priority);
+        let demand = self.demand(context, self.asks_as());
         let copy = self.details.left_behind.and_then(|Stream { id, decode, .. }| {
             Some((context.router.route_from(context.now, &demand, decode)?, Some(id)))
         });
         let prefill = || context.router.route(context.now, &demand).map(|route| (route, None));
         match copy.map_or_else(prefill, Ok) {
+            Ok((route, _))
+                if self
+                    .details
+                    .retries
+                    .stays_away
+                    .is_some_and(|(link, until)| link == route.decode && context.awake < until) => {
+            }
             Ok((route, copies)) => {
-                let transfer = self.reserve(context, route, copies, self.priority);
+                let transfer = self.reserve(context, route, copies, self.asks_as());
                 self.enter(context, State::Reserving(transfer));
+                context.admission.offer(tenant, tokens);
+                self.details.tokens_offered = tokens;
             }
             Err(no_route) => self.wait_or_give_up(context, no_route),
         }
@@ -346,6 +367,10 @@ impl Request {
     pub(super) fn note(&self, context: &mut Context, milestone: Milestone, link: LinkId) {
         let name = || context.router.name(link);
         context.telemetry.note(context.now, self.answer.clients(), milestone, name);
+    }
+
+    fn asks_as(&self) -> Priority {
+        if self.details.retries.asks_as_new { Priority::New } else { self.priority }
     }
 
     fn demand(&self, context: &Context, priority: Priority) -> Demand<'_> {
@@ -437,6 +462,7 @@ impl Request {
         self.admit(context);
         self.details.retries.succeeded();
         self.answer.move_to(context, decode.node);
+        self.end_offer(context);
         self.state = State::Streaming(Stream { id, decode, inherited });
     }
 

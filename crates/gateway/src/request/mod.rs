@@ -130,6 +130,8 @@ struct Details {
     /// An ended stream whose pages may still be on its worker.
     left_behind: Option<Stream>,
     has_seat: bool,
+    /// The length of an attempt that workers have been sent, and have not yet taken or refused.
+    tokens_offered: usize,
     has_recalled: bool,
 }
 
@@ -178,6 +180,7 @@ impl Request {
                 history: History::default(),
                 left_behind: None,
                 has_seat: false,
+                tokens_offered: 0,
                 has_recalled: false,
             }),
         }
@@ -271,7 +274,15 @@ impl Request {
         }
     }
 
-    fn enter(&mut self, context: &Context, state: State) {
+    fn end_offer(&mut self, context: &mut Context) {
+        let tokens = std::mem::take(&mut self.details.tokens_offered);
+        context.admission.end_offer(self.details.chat.tenant, tokens);
+    }
+
+    fn enter(&mut self, context: &mut Context, state: State) {
+        if !matches!(state, State::Filling(_, Fill::Asked | Fill::Fetching)) {
+            self.end_offer(context);
+        }
         (self.state, self.heard_at) = (state, context.awake);
     }
 }

@@ -9,7 +9,7 @@ use baton_protocol::Priority;
 use super::{Context, Fill, Request, State};
 use crate::router::{NoRoute, Route};
 use crate::telemetry::Milestone;
-use crate::{Code, Error};
+use crate::{Code, Error, LinkId};
 
 /// A first token is due within a second, and 25 ms more for every thousand tokens of the prompt.
 const OBJECTIVE_BASE: Duration = Duration::from_secs(1);
@@ -65,6 +65,10 @@ pub(super) struct Retries {
     troubled_since: Option<Duration>,
     pub(super) not_before: Duration,
     pub(super) avoid: Option<Route>,
+    /// The worker that preempted it, and until when others must have the first use of its pages.
+    pub(super) stays_away: Option<(LinkId, Duration)>,
+    /// It is never refused, but has no claim to the room that is kept for moves.
+    pub(super) asks_as_new: bool,
     pub(super) progressed_at: Option<Duration>,
     /// At any time in its life.
     pub(super) has_failed_a_check: bool,
@@ -227,6 +231,10 @@ impl Request {
             State::Streaming(_) | State::Moving { .. } | State::Finished => true,
             _ => false,
         };
+        let may_overrun = self
+            .transfer()
+            .is_some_and(|it| context.router.capabilities(it.route.source).may_overrun);
+        let may_run_on = may_overrun && is_progressing && faults == 0;
         let objective = OBJECTIVE_BASE + OBJECTIVE_PER_TOKEN * self.answer.prompt_tokens;
         let (now, limit) = (context.awake + LIMIT_MARGIN, FIRST_TOKEN_LIMIT.max(objective));
         self.answer.fail(context, |newcomer| {
@@ -234,7 +242,6 @@ impl Request {
             if !std::mem::replace(&mut newcomer.is_past_refusal, true) && !is_on_its_way {
                 return Some(Error::BUSY);
             }
-            let may_run_on = is_progressing && faults == 0;
             (now - newcomer.since > limit && !may_run_on).then_some(Error::NO_FIRST_TOKEN)
         });
     }

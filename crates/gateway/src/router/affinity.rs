@@ -72,7 +72,7 @@ impl Popularity {
             self.counters.iter_mut().for_each(|counter| counter.count /= 2);
         }
         // The last page is different in the next turn.
-        let steps = blocks[..blocks.len() - 1].iter().skip(STRIDE_PAGES - 1).step_by(STRIDE_PAGES);
+        let steps = blocks.split_last()?.1.iter().skip(STRIDE_PAGES - 1).step_by(STRIDE_PAGES);
         let mut prefixes = steps.map(|block| block.short());
         let first_unpopular = prefixes.find(|&prefix| self.count(prefix) < POPULAR_COUNT)?;
         prefixes.take(LOOKAHEAD_STEPS).for_each(|prefix| _ = self.count(prefix));

@@ -9,7 +9,6 @@ use smallvec::SmallVec;
 use super::affinity::Affinity;
 use super::teams::Teams;
 use super::worker::{Penalty, Worker};
-use crate::hash::mix;
 use crate::links::{Link, Links};
 use crate::{ConnectionId, LinkId};
 
@@ -26,6 +25,9 @@ const CACHE_FAVOURED_FROM_TOKENS: usize = 4096;
 /// It keeps to its favourite while that one's tokens are at most this much slower.
 const DECODE_CACHE_WORTH: Duration = Duration::from_millis(5);
 const CONNECTION_WORTH: Duration = Duration::from_millis(2);
+
+/// A connection's favourite may be a quarter slower, as long as that is far from the objective.
+const EASY_GAP_MAX: Duration = Duration::from_millis(38);
 
 /// If this many prefilling workers cannot take a request, the fleet is busy.
 const CANDIDATES_MAX: usize = 12;
@@ -213,59 +215,67 @@ impl<'a> Choice<'a> {
     /// The demand's favourite among the least loaded.
     fn choose_decode(
         self,
-        (source, info): Candidate<'a>,
+        source: Candidate<'a>,
         column: Option<usize>,
     ) -> Result<&'a Link<Worker>, NoRoute> {
+        let Demand { priority, tokens, affinity, connection, .. } = *self.demand;
+        let decodes = self.decodes(source, column)?;
+        let is_willing = |decode: &&Link<Worker>| {
+            decode.node.load.streams.is_willing(self.now, priority, tokens, self.is_over_share)
+        };
+        let cost = |decode: &Link<Worker>| {
+            let load = &decode.node.load;
+            let fitness = (self.penalty(decode), load.reported.free_tokens < tokens as u64);
+            (fitness, load.token_gap(), load.reported.streams)
+        };
+        let willing = decodes.iter().copied().filter(is_willing);
+        let lightest = willing.clone().min_by_key(|it| cost(it)).ok_or(NoRoute::Busy)?;
+        let (fitness, gap, _) = cost(lightest);
+        let is_within = |gap_max| move |decode: &&Link<Worker>| matches!(cost(decode), (its, gap, _) if its == fitness && gap <= gap_max);
+        let favours_cache = self.is_prefill_short || tokens >= CACHE_FAVOURED_FROM_TOKENS;
+        let favourite = match connection {
+            // Where steps take no time, they say nothing of the load.
+            _ if gap < CONNECTION_WORTH => None,
+            _ if favours_cache && affinity.leads_to_cache() => willing
+                .filter(is_within(gap + DECODE_CACHE_WORTH))
+                .max_by_key(|it| affinity.rank(it.id.node)),
+            // Connections are dealt round a ring, and overflow to the next node. So each has few nodes.
+            Some(connection) => {
+                let gap_max = (gap + gap / 4).min(EASY_GAP_MAX).max(gap + CONNECTION_WORTH);
+                let (before, after) =
+                    decodes.split_at((connection.0 % decodes.len() as u64) as usize);
+                after.iter().chain(before).copied().filter(is_willing).find(is_within(gap_max))
+            }
+            None => None,
+        };
+        Ok(favourite.unwrap_or(lightest))
+    }
+
+    /// The workers that could decode from that source's pages. There is at least one.
+    fn decodes(
+        self,
+        (source, info): Candidate<'a>,
+        column: Option<usize>,
+    ) -> Result<SmallVec<[&'a Link<Worker>; 64]>, NoRoute> {
         let Teams { prefilling, decoding } = self.teams;
         let team =
             column.map_or(&decoding[..], |column| &decoding[column..=column]).iter().flatten();
-        let spares = prefilling.iter().map(|(node, _)| node).take_while(|_| self.is_last_resort);
-        let spares = spares
-            .filter_map(|&node| self.candidate(node))
-            .filter(|(_, it)| it.capabilities.is_elastic);
-
-        let (mut willing, mut no_route) = (SmallVec::<[_; 64]>::new(), NoRoute::NoWorkers);
-        for (decode, its_info) in team.filter_map(|&node| self.candidate(node)).chain(spares) {
-            let (node, load) = (decode.id.node, &decode.node.load);
-            if node == source.id.node
-                || its_info.layout != info.layout
-                || self.demand.history.passed_on.contains(&node)
-            {
-                continue;
-            }
-            let is_large_enough = its_info.pool_tokens >= self.demand.tokens_max as u64;
-            no_route =
-                no_route.max(if is_large_enough { NoRoute::Busy } else { NoRoute::TooLarge });
-            if is_large_enough
-                && load.streams.is_willing(
-                    self.now,
-                    self.demand.priority,
-                    self.demand.tokens,
-                    self.is_over_share,
-                )
-            {
-                let fitness =
-                    (self.penalty(decode), load.reported.free_tokens < self.demand.tokens as u64);
-                willing.push(((fitness, load.token_gap(), load.reported.streams), decode));
-            }
+        let spares = prefilling.iter().take_while(|_| self.is_last_resort);
+        let spares =
+            spares.filter_map(|&(node, _)| self.candidate(node)).filter(|(it, _)| it.is_elastic());
+        let able =
+            team.filter_map(|&node| self.candidate(node)).chain(spares).filter(|(it, its_info)| {
+                it.id != source.id
+                    && its_info.layout == info.layout
+                    && !self.demand.history.passed_on.contains(&it.id.node)
+            });
+        let (mut decodes, mut no_route) = (SmallVec::new(), NoRoute::NoWorkers);
+        for (decode, its_info) in able {
+            no_route = NoRoute::TooLarge;
+            decodes
+                .extend((its_info.pool_tokens >= self.demand.tokens_max as u64).then_some(decode));
         }
-        let &((fitness, step, _), lightest) =
-            willing.iter().min_by_key(|(cost, _)| *cost).ok_or(no_route)?;
-        let has_cache = self.demand.affinity.leads_to_cache()
-            && (self.is_prefill_short || self.demand.tokens >= CACHE_FAVOURED_FROM_TOKENS);
-        let rank = |decode: &Link<Worker>| match self.demand.connection {
-            _ if has_cache => Some(self.demand.affinity.rank(decode.id.node)),
-            connection => connection.map(|it| mix(it.0 ^ decode.id.node.0)),
-        };
-        // Where steps take no time, they say nothing of the load.
-        if step < CONNECTION_WORTH || rank(lightest).is_none() {
-            return Ok(lightest);
-        }
-        let worth = if has_cache { DECODE_CACHE_WORTH } else { CONNECTION_WORTH };
-        let nearly_as_light = willing.iter().filter(|((its_fitness, its_step, _), _)| {
-            *its_fitness == fitness && *its_step <= step + worth
-        });
-        Ok(nearly_as_light.map(|&(_, it)| it).max_by_key(|it| rank(it)).unwrap_or(lightest))
+        if decodes.is_empty() { Err(no_route) } else { Ok(decodes) }
     }
 
     fn candidate(self, node: NodeId) -> Option<Candidate<'a>> {

@@ -151,7 +151,7 @@ impl Decode {
     ) {
         // Its gateway is frozen or cut off, and has not been missed yet.
         for stream in self.batch.remove(|it| (it.answer.key, it.answer.body) == (key, body)) {
-            outbox.fail(stream.answer.owner, Failure::Preempted);
+            outbox.fail(stream.answer.owner, Failure::Adopted);
             self.park(now, stream, cache);
         }
         let found = self.parked.of_request(key, body);

@@ -44,7 +44,7 @@ fn a_stream_is_taken_from_a_gateway_that_has_not_been_missed() {
     assert!(adopt(&mut decode, request.reservation()).1);
     decode.call(GATEWAY, Call::Abort(request.attempt()));
     decode.run_ms(1000);
-    assert_eq!(failures(&decode), [(request.number, Failure::Preempted)]);
+    assert_eq!(failures(&decode), [(request.number, Failure::Adopted)]);
     assert_eq!(
         [decode.tokens(request.attempt()), decode.tokens(ADOPTER)].concat(),
         request.answer()
