@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 /// A token of a prompt or of an answer, as the model numbers them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TokenId(pub u32);
 
 /// Why an answer ended.

@@ -135,7 +135,7 @@ pub struct Reserve {
     /// By these another gateway can [`Adopt`] the stream.
     pub key: RequestKey,
     pub body: BodyDigest,
-    /// The answer's tokens from earlier attempts, to be kept with those of this one.
+    /// What a gateway that adopts it will need of earlier attempts, their tokens above all.
     pub earlier: SealedLog,
     /// The worker that will write the pages.
     pub source: NodeId,
@@ -197,7 +197,7 @@ pub struct ParkedLog {
     pub finish: Option<Finish>,
 }
 
-/// Tokens that a gateway has encrypted for other gateways. A worker only keeps them.
+/// Encrypted by a gateway for other gateways. A worker only keeps it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SealedLog(pub Vec<u8>);
 

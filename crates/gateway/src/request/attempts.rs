@@ -10,12 +10,10 @@ use baton_protocol::{
 };
 
 use super::{Adoption, Context, Fill, Recall, Request, State, Stream, Transfer};
+use crate::log_cipher::Earlier;
 use crate::router::{Demand, NoRoute, Route};
 use crate::telemetry::Milestone;
 use crate::{Code, Error, LinkId};
-
-/// A worker whose steps take no time still needs a moment for the next.
-const STEP_TIME_MIN: Duration = Duration::from_millis(10);
 
 /// What the workers say.
 impl Request {
@@ -214,8 +212,6 @@ impl Request {
                 self.note(context, Milestone::Moved("preempted"), link);
                 if let State::Streaming(stream) = self.state {
                     self.details.left_behind = Some(stream);
-                    let steps = 2 * context.router.step_time(link).max(STEP_TIME_MIN);
-                    self.details.retries.stays_away = Some((link, context.awake + steps));
                 }
                 self.end_attempt(context);
                 self.admit(context);
@@ -284,13 +280,6 @@ impl Request {
         });
         let prefill = || context.router.route(context.now, &demand).map(|route| (route, None));
         match copy.map_or_else(prefill, Ok) {
-            Ok((route, _))
-                if self
-                    .details
-                    .retries
-                    .stays_away
-                    .is_some_and(|(link, until)| link == route.decode && context.awake < until) => {
-            }
             Ok((route, copies)) => {
                 let transfer = self.reserve(context, route, copies, self.asks_as());
                 self.enter(context, State::Reserving(transfer));
@@ -399,13 +388,15 @@ impl Request {
     ) -> Transfer {
         let (chat, log) = (&self.details.chat, &self.answer.log.tokens);
         let (id, tokens) = (self.slot.attempt(context.next_serial()), self.answer.position());
+        let source = (!route.is_copy).then_some(route.source.node);
+        let passed_on = self.details.history.passed_on.iter().copied().chain(source).collect();
         let reserve = Reserve {
             attempt: id,
             priority,
             tenant: chat.tenant,
             key: chat.key,
             body: chat.body,
-            earlier: context.cipher.seal(chat.key, log),
+            earlier: context.cipher.seal(chat.key, &Earlier { tokens: log.clone(), passed_on }),
             source: route.source.node,
             tokens: tokens as u32,
             blocks: chat.prompt.blocks_with(log),

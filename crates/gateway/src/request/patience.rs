@@ -9,7 +9,7 @@ use baton_protocol::Priority;
 use super::{Context, Fill, Request, State};
 use crate::router::{NoRoute, Route};
 use crate::telemetry::Milestone;
-use crate::{Code, Error, LinkId};
+use crate::{Code, Error};
 
 /// A first token is due within a second, and 25 ms more for every thousand tokens of the prompt.
 const OBJECTIVE_BASE: Duration = Duration::from_secs(1);
@@ -65,8 +65,6 @@ pub(super) struct Retries {
     troubled_since: Option<Duration>,
     pub(super) not_before: Duration,
     pub(super) avoid: Option<Route>,
-    /// The worker that preempted it, and until when others must have the first use of its pages.
-    pub(super) stays_away: Option<(LinkId, Duration)>,
     /// It is never refused, but has no claim to the room that is kept for moves.
     pub(super) asks_as_new: bool,
     pub(super) progressed_at: Option<Duration>,

@@ -57,10 +57,12 @@ impl Request {
         let Some(earlier) = context.cipher.open(self.key(), log.earlier) else {
             return self.give_up_adoption(context);
         };
-        let inherited = earlier.len() as u32;
-        let is_ours = self.answer.catch_up(context, &[earlier, log.tokens].concat(), log.finish);
+        let inherited = earlier.tokens.len() as u32;
+        let is_ours =
+            self.answer.catch_up(context, &[earlier.tokens, log.tokens].concat(), log.finish);
         if is_ours {
             self.answer.move_to(context, stream.decode.node);
+            self.details.history.passed_on.extend(earlier.passed_on);
         }
         if is_ours && goes_on && log.finish.is_none() {
             context.telemetry.counters.streams_adopted += 1;

@@ -61,7 +61,7 @@ pub(crate) struct Demand<'a> {
 /// A request's passes and its steps never run on the same machine.
 #[derive(Default)]
 pub(crate) struct History {
-    passed_on: SmallVec<[NodeId; 2]>,
+    pub(crate) passed_on: SmallVec<[NodeId; 2]>,
     stepped_on: SmallVec<[NodeId; 2]>,
 }
 

@@ -32,6 +32,8 @@ pub(crate) struct Decode {
     admission: Admission,
     /// Since when some stream has been waiting for a page, at every step.
     starved_since: Option<Duration>,
+    /// How many were at the last one.
+    starved: usize,
 }
 
 impl Decode {
@@ -42,6 +44,7 @@ impl Decode {
             parked: Parked::default(),
             admission: Admission::default(),
             starved_since: None,
+            starved: 0,
         }
     }
 
@@ -286,12 +289,14 @@ impl Decode {
     ) -> Result<(), Refusal> {
         let admitted = Admitted { batch: &self.batch, arriving: &self.arriving };
         let need = self.admission.find_pages(now, applicant, new_pages, &cache.pool, admitted)?;
-        while cache.pool.available() < need
+        // Pages that were freed for starved streams are theirs, or the victim would take them back.
+        let owed = self.starved.min(self.batch.len());
+        while cache.pool.available() < need + owed
             && let Some(victim) = self.admitted().hogs_longest(&cache.pool, Some(applicant.tenant))
         {
             self.preempt(now, victim, cache, outbox);
         }
-        if cache.pool.available() < new_pages { Err(Refusal::NoRoom) } else { Ok(()) }
+        if cache.pool.available() < new_pages + owed { Err(Refusal::NoRoom) } else { Ok(()) }
     }
 
     /// Finds a page for each stream that could not take its step. A hog gives way at once. Otherwise
@@ -303,6 +308,7 @@ impl Decode {
         cache: &mut Cache<impl Memory>,
         outbox: &mut Outbox,
     ) {
+        self.starved = starved;
         self.starved_since = self.starved_since.or(Some(now)).filter(|_| starved > 0);
         let Some(since) = self.starved_since else { return };
         self.admission.save_room(now);
