@@ -28,6 +28,10 @@ const MOVES_PER_TICK_MAX: u32 = 128;
 /// Two of the longest prompts, or about 3 MB on the links.
 const TOKENS_OFFERED_MAX: usize = 400_000;
 
+/// Long logs share a link with cancels, so only so much of them goes to other gateways in one tick.
+const LONG_LOG_TOKENS: usize = 8192;
+const LONG_LOG_TOKENS_PER_TICK_MAX: usize = 1 << 18;
+
 /// The fleet is overloaded if it has refused this share of about that many requests.
 const REFUSED_SHARE_IN_OVERLOAD: f32 = 0.15;
 const OUTCOMES_AVERAGED: f32 = 128.0;
@@ -47,6 +51,7 @@ pub(crate) struct Admission {
     lag: Duration,
     moves_this_tick: u32,
     moves_by_tenant: FxHashMap<Tenant, u32>,
+    long_log_tokens_this_tick: usize,
     /// A moving average of the share of requests for which no worker had room.
     refused_share: f32,
     long_refused_share: f32,
@@ -175,10 +180,18 @@ impl Admission {
         }
     }
 
+    /// Whether another gateway may have a log of that length now. If not, it asks the worker.
+    pub(crate) fn may_send_log(&mut self, tokens: usize) -> bool {
+        let is_long = tokens > LONG_LOG_TOKENS;
+        let has_room = self.long_log_tokens_this_tick < LONG_LOG_TOKENS_PER_TICK_MAX;
+        self.long_log_tokens_this_tick += if is_long && has_room { tokens } else { 0 };
+        !is_long || has_room
+    }
+
     /// One long stall counts for little. Ticks must keep coming late.
     pub(crate) fn tick(&mut self, late_by: Duration) {
         self.lag = (7 * self.lag + late_by.min(LAG_SAMPLE_MAX)) / 8;
-        self.moves_this_tick = 0;
+        (self.moves_this_tick, self.long_log_tokens_this_tick) = (0, 0);
         self.moves_by_tenant.clear();
     }
 

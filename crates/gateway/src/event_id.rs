@@ -7,6 +7,7 @@
 use std::{fmt, str::FromStr};
 
 use baton_protocol::{BodyDigest, NodeId, RequestKey, TokenId};
+use smallvec::{SmallVec, smallvec};
 
 use crate::hash::mix;
 
@@ -80,6 +81,31 @@ impl Cursor {
     }
 }
 
+/// Places along one answer, so that a resume far into it costs no more than one near its start.
+pub(crate) struct Checkpoints(SmallVec<[Cursor; 1]>);
+
+impl Checkpoints {
+    const SPACING_TOKENS: usize = 4096;
+
+    pub(crate) fn new(key: RequestKey, body: BodyDigest) -> Self {
+        Self(smallvec![Cursor::start(key, body)])
+    }
+
+    /// The place after `tokens`, which are the answer's first.
+    pub(crate) fn cursor_after(&mut self, tokens: &[TokenId]) -> Cursor {
+        let spans = tokens.chunks_exact(Self::SPACING_TOKENS);
+        let (whole, rest) = (spans.len(), spans.remainder());
+        for span in spans.skip(self.0.len() - 1) {
+            let mut next = self.0[self.0.len() - 1];
+            next.advance(span);
+            self.0.push(next);
+        }
+        let mut cursor = self.0[whole];
+        cursor.advance(rest);
+        cursor
+    }
+}
+
 impl EventId {
     /// As `Display`, which is too slow to run for every token.
     pub fn write(self, bytes: &mut Vec<u8>) {
@@ -113,5 +139,22 @@ impl FromStr for EventId {
             check: tag as u32,
         };
         (id.to_string() == text).then_some(id).ok_or(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn checkpoints_lead_to_the_same_place_as_reading_from_the_start() {
+        let (key, body) = (RequestKey([1; 16]), BodyDigest([2; 16]));
+        let tokens: Vec<_> = (0..20_000).map(TokenId).collect();
+        let mut checkpoints = Checkpoints::new(key, body);
+        for length in [0, 4096, 13_000, 4095, 20_000, 8192] {
+            let mut cursor = Cursor::start(key, body);
+            cursor.advance(&tokens[..length]);
+            assert_eq!(checkpoints.cursor_after(&tokens[..length]).id(), cursor.id());
+        }
     }
 }

@@ -20,7 +20,7 @@ use crate::log_cipher::LogCipher;
 use crate::registry::{self, Registry};
 use crate::request::{Context, Request, Requests, Slot, bytes_held};
 use crate::retry_cache::RetryCache;
-use crate::router::{Ailment, Router};
+use crate::router::{Ailment, History, Router};
 use crate::telemetry::Telemetry;
 use crate::{Action, Chat, ClientId, Code, Counters, Cursor, Error, LinkId, Update};
 
@@ -96,9 +96,9 @@ impl Gateway {
         }
         self.clients.add(client, key, timeout.map(|timeout| now.saturating_add(timeout)));
         let slot = self.requests.find(key).unwrap_or_else(|| {
-            let log = self.retry_cache.get(key, body).cloned();
+            let earlier = self.retry_cache.take(key, body);
             let (requests, mut context) = self.split(now);
-            requests.insert(|slot| Request::new(&mut context, slot, chat, log))
+            requests.insert(|slot| Request::new(&mut context, slot, chat, earlier))
         });
         self.update(now, slot, |request, context| {
             request.add_reader(context, client, resume_after)
@@ -174,7 +174,7 @@ impl Gateway {
         if self.is_draining {
             return Err(Error::STOPPING);
         }
-        let answered = self.log(chat.key, chat.body).map_or(0, |log| log.tokens.len());
+        let answered = self.find(chat.key, chat.body).map_or(0, |(log, _)| log.tokens.len());
         let bytes = bytes_held(chat.prompt.tokens().len(), answered);
         self.admission.admit(client, chat.tenant, bytes, is_behind || self.inbox.is_behind(now))
     }
@@ -184,10 +184,10 @@ impl Gateway {
     }
 
     /// What this gateway has of that answer.
-    fn log(&self, key: RequestKey, body: BodyDigest) -> Option<&Log> {
+    fn find(&self, key: RequestKey, body: BodyDigest) -> Option<(&Log, &History)> {
         let open = self.requests.find(key).and_then(|slot| self.requests.get(slot));
-        let log = open.filter(|request| request.body() == body).map(Request::log);
-        log.or_else(|| self.retry_cache.get(key, body))
+        let open = open.filter(|it| it.body() == body).map(|it| (it.log(), it.history()));
+        open.or_else(|| self.retry_cache.get(key, body).map(|it| (&it.log, &it.history)))
     }
 }
 
@@ -220,13 +220,13 @@ impl Gateway {
 
     pub fn handle_reply(&mut self, now: Duration, link: LinkId, reply: Reply) {
         if link.is_to_gateway {
-            if let Some(peer::Reply::Recalled { key, body, log }) =
+            if let Some(peer::Reply::Recalled { key, body, log, passed_on }) =
                 self.registry.handle_reply(now, link, reply)
             {
                 self.update_key(now, key, |request, context| {
                     // The reply may be to an earlier request under the same ID.
                     if request.body() == body {
-                        request.handle_recalled(context, link.node, &log);
+                        request.handle_recalled(context, link.node, &log, &passed_on);
                     }
                 });
             }
@@ -240,9 +240,12 @@ impl Gateway {
     /// Another gateway calls.
     pub fn handle_call(&mut self, now: Duration, caller: CallerId, call: Call) {
         if let Call::Peer(peer::Call::Recall { key, body }) = call {
-            let log = self.log(key, body).cloned().unwrap_or_default();
-            self.actions
-                .push(Action::Reply(caller, Reply::Peer(peer::Reply::Recalled { key, body, log })));
+            let tokens = self.find(key, body).map_or(0, |(log, _)| log.tokens.len());
+            let found = self.admission.may_send_log(tokens).then(|| self.find(key, body)).flatten();
+            let (log, passed_on) =
+                found.map(|(log, it)| (log.clone(), it.passed_on.to_vec())).unwrap_or_default();
+            let recalled = peer::Reply::Recalled { key, body, log, passed_on };
+            self.actions.push(Action::Reply(caller, Reply::Peer(recalled)));
         } else {
             self.registry.handle_call(now, caller, call);
         }
@@ -476,8 +479,8 @@ impl Gateway {
         request.advance(&mut context);
         let Some(ended) = requests.file(slot) else { return };
         let (key, body) = (ended.key(), ended.body());
-        if let Some(log) = ended.close(&mut context) {
-            self.retry_cache.insert(now, key, body, log);
+        if let Some(remains) = ended.close(&mut context) {
+            self.retry_cache.insert(now, key, body, remains);
         }
     }
 

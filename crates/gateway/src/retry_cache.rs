@@ -5,21 +5,45 @@ use std::time::Duration;
 use baton_protocol::peer::Log;
 use baton_protocol::{BodyDigest, RequestKey};
 
+use crate::event_id::Checkpoints;
 use crate::expiring::{Expiring, MEMORY};
+use crate::router::History;
 
 /// A log that is dropped early is still on its worker for a while.
 const TOKENS_MAX: usize = 16 << 20;
-const ENTRY_OVERHEAD_TOKENS: usize = 32;
+const ENTRY_OVERHEAD_TOKENS: usize = 48;
+
+/// What is left of a request that nobody is reading.
+pub(crate) struct Remains {
+    pub(crate) log: Log,
+    pub(crate) checkpoints: Checkpoints,
+    pub(crate) history: History,
+}
+
+impl Remains {
+    pub(crate) fn new(key: RequestKey, body: BodyDigest) -> Self {
+        let checkpoints = Checkpoints::new(key, body);
+        Self { log: Log::default(), checkpoints, history: History::default() }
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct RetryCache {
-    logs: Expiring<(BodyDigest, Log)>,
+    logs: Expiring<(BodyDigest, Remains)>,
     tokens: usize,
 }
 
 impl RetryCache {
-    pub(crate) fn get(&self, key: RequestKey, body: BodyDigest) -> Option<&Log> {
-        self.logs.get(key).filter(|(its_body, _)| *its_body == body).map(|(_, log)| log)
+    pub(crate) fn get(&self, key: RequestKey, body: BodyDigest) -> Option<&Remains> {
+        self.logs.get(key).filter(|(its_body, _)| *its_body == body).map(|(_, it)| it)
+    }
+
+    /// A log is moved and never copied, so that retrying a long answer is as cheap as a short one.
+    pub(crate) fn take(&mut self, key: RequestKey, body: BodyDigest) -> Option<Remains> {
+        self.get(key, body)?;
+        let entry = self.logs.remove(key)?;
+        self.tokens -= weight(&entry);
+        Some(entry.1)
     }
 
     pub(crate) fn insert(
@@ -27,10 +51,10 @@ impl RetryCache {
         now: Duration,
         key: RequestKey,
         body: BodyDigest,
-        mut log: Log,
+        mut remains: Remains,
     ) {
-        log.tokens.shrink_to_fit();
-        let entry = (body, log);
+        remains.log.tokens.shrink_to_fit();
+        let entry = (body, remains);
         self.tokens += weight(&entry);
         self.tokens -= self.logs.insert(now + MEMORY, key, entry).as_ref().map_or(0, weight);
         while self.tokens > TOKENS_MAX {
@@ -45,8 +69,8 @@ impl RetryCache {
     }
 }
 
-fn weight((_, log): &(BodyDigest, Log)) -> usize {
-    log.tokens.len() + ENTRY_OVERHEAD_TOKENS
+fn weight((_, remains): &(BodyDigest, Remains)) -> usize {
+    remains.log.tokens.len() + ENTRY_OVERHEAD_TOKENS
 }
 
 #[cfg(test)]
@@ -57,7 +81,7 @@ mod tests {
     fn a_log_is_kept_for_a_minute_and_never_given_to_another_body() {
         let (mut cache, key, body) =
             (RetryCache::default(), RequestKey([1; 16]), BodyDigest([1; 16]));
-        cache.insert(Duration::ZERO, key, body, Log::default());
+        cache.insert(Duration::ZERO, key, body, Remains::new(key, body));
         assert!(cache.get(key, BodyDigest([2; 16])).is_none());
         for (now, is_kept) in [(Duration::from_secs(60), true), (MEMORY, false)] {
             cache.tick(now);

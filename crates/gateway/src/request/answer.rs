@@ -10,9 +10,8 @@ use baton_protocol::{Finish, NodeId, TokenId};
 use smallvec::SmallVec;
 
 use super::{Context, bytes_held};
-use crate::{
-    Chat, ClientId, Code, Cursor, Ending, Error, EventId, StopMatcher, Tail, Update, WorkerHint,
-};
+use crate::event_id::Checkpoints;
+use crate::{Chat, ClientId, Code, Ending, Error, EventId, StopMatcher, Tail, Update, WorkerHint};
 
 /// Beyond this many duplicates, the oldest gives way.
 const READERS_MAX: usize = 8;
@@ -30,7 +29,7 @@ pub(super) struct Answer {
     /// It has seen the log.
     stop: Option<Box<StopMatcher>>,
     wants_transcript: bool,
-    start: Cursor,
+    pub(super) checkpoints: Checkpoints,
 }
 
 /// A reader that has been sent nothing yet.
@@ -43,7 +42,7 @@ pub(super) struct Newcomer {
 }
 
 impl Answer {
-    pub(super) fn new(chat: &Chat, log: Log) -> Self {
+    pub(super) fn new(chat: &Chat, log: Log, checkpoints: Checkpoints) -> Self {
         let mut stop = chat.stop.clone();
         if let Some(stop) = &mut stop {
             stop.restart_after(&log.tokens);
@@ -56,7 +55,7 @@ impl Answer {
             newcomers: Vec::new(),
             stop,
             wants_transcript: chat.wants_transcript,
-            start: Cursor::start(chat.key, chat.body),
+            checkpoints,
         }
     }
 
@@ -208,8 +207,8 @@ impl Answer {
         let Log { tokens, finish, worker, .. } = &self.log;
         let can_start = |it: &mut Newcomer| it.skipped() < tokens.len() || finish.is_some();
         for newcomer in self.newcomers.extract_if(.., can_start) {
-            let mut cursor = self.start;
-            cursor.advance(&tokens[..newcomer.skipped().min(tokens.len())]);
+            let skipped = &tokens[..newcomer.skipped().min(tokens.len())];
+            let mut cursor = self.checkpoints.cursor_after(skipped);
             cursor.move_to(worker.map(WorkerHint::of).unwrap_or_default());
             if newcomer.after.is_some_and(|id| !cursor.is_at(id)) {
                 context.updates.push((newcomer.client, Update::Failed(Error::FOREIGN_EVENT)));

@@ -32,6 +32,7 @@ pub(crate) use self::table::{Requests, Slot};
 use crate::admission::Admission;
 use crate::log_cipher::LogCipher;
 use crate::registry::Registry;
+use crate::retry_cache::Remains;
 use crate::router::{Affinity, History, Route, Router};
 use crate::telemetry::Telemetry;
 use crate::{Chat, ClientId, Error, EventId, LinkId, Update};
@@ -133,6 +134,8 @@ struct Details {
     /// The length of an attempt that workers have been sent, and have not yet taken or refused.
     tokens_offered: usize,
     has_recalled: bool,
+    /// It has taken its log out of the retry cache, and must give it back.
+    is_retry: bool,
 }
 
 /// The parts of the gateway that a request uses. None of them knows what a request is.
@@ -160,10 +163,18 @@ impl Context<'_> {
 }
 
 impl Request {
-    /// `log` is what this gateway remembers of an earlier run.
-    pub(crate) fn new(context: &mut Context, slot: Slot, chat: Chat, log: Option<Log>) -> Self {
+    /// `earlier` is what this gateway remembers of an earlier run.
+    pub(crate) fn new(
+        context: &mut Context,
+        slot: Slot,
+        chat: Chat,
+        earlier: Option<Remains>,
+    ) -> Self {
         let serial = context.next_serial();
-        let answer = Answer::new(&chat, log.unwrap_or_default());
+        let is_retry = earlier.is_some();
+        let Remains { log, checkpoints, history } =
+            earlier.unwrap_or_else(|| Remains::new(chat.key, chat.body));
+        let answer = Answer::new(&chat, log, checkpoints);
         Self {
             state: if answer.log.finish.is_some() { State::Finished } else { State::Queued },
             answer,
@@ -177,11 +188,12 @@ impl Request {
                 serial,
                 opened_at: context.awake,
                 retries: Retries::default(),
-                history: History::default(),
+                history,
                 left_behind: None,
                 has_seat: false,
                 tokens_offered: 0,
                 has_recalled: false,
+                is_retry,
             }),
         }
     }
@@ -227,15 +239,21 @@ impl Request {
         }
     }
 
-    /// Nobody is reading. Stops the work, and returns the log if a retry may want it.
-    pub(crate) fn close(mut self, context: &mut Context) -> Option<Log> {
+    /// Nobody is reading. Stops the work, and returns what a retry may want.
+    pub(crate) fn close(mut self, context: &mut Context) -> Option<Remains> {
         self.end_attempt(context);
         self.leave_seat(context);
         // A request that was turned away leaves no trace, or overload would fill every table.
         let was_admitted = self.priority == Priority::Running || !self.answer.log.tokens.is_empty();
-        (self.claim == Claim::Granted && was_admitted).then(|| {
+        let is_kept = self.claim == Claim::Granted && was_admitted;
+        if is_kept {
             context.registry.keep(self.key());
-            self.answer.log
+        }
+        let Answer { log, checkpoints, .. } = self.answer;
+        (is_kept || self.details.is_retry).then_some(Remains {
+            log,
+            checkpoints,
+            history: self.details.history,
         })
     }
 
@@ -249,6 +267,10 @@ impl Request {
 
     pub(crate) fn log(&self) -> &Log {
         &self.answer.log
+    }
+
+    pub(crate) fn history(&self) -> &History {
+        &self.details.history
     }
 
     pub(crate) fn has_readers(&self) -> bool {

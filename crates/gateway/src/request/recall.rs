@@ -33,12 +33,20 @@ impl Request {
         self.ask_peers(context, holders);
     }
 
-    pub(crate) fn handle_recalled(&mut self, context: &mut Context, from: NodeId, log: &Log) {
+    pub(crate) fn handle_recalled(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        log: &Log,
+        passed_on: &[NodeId],
+    ) {
         let State::Recalling(recall) = &mut self.state else { return };
         recall.peers.retain(|peer| *peer != from);
         if self.answer.catch_up(context, &log.tokens, log.finish) {
             self.answer.log.cached_tokens = log.cached_tokens.min(self.answer.prompt_tokens);
+            passed_on.iter().for_each(|&node| self.details.history.passed(node));
             if let Some(worker) = log.worker {
+                self.details.history.stepped(worker);
                 self.answer.move_to(context, worker);
             }
         }
@@ -62,7 +70,7 @@ impl Request {
             self.answer.catch_up(context, &[earlier.tokens, log.tokens].concat(), log.finish);
         if is_ours {
             self.answer.move_to(context, stream.decode.node);
-            self.details.history.passed_on.extend(earlier.passed_on);
+            earlier.passed_on.iter().for_each(|&node| self.details.history.passed(node));
         }
         if is_ours && goes_on && log.finish.is_none() {
             context.telemetry.counters.streams_adopted += 1;

@@ -70,8 +70,14 @@ impl History {
     pub(crate) fn add(&mut self, route: Route, stage: Role) {
         match stage {
             Role::Decode => self.stepped(route.decode.node),
-            _ if route.is_copy || self.passed_on.contains(&route.source.node) => {}
-            _ => self.passed_on.push(route.source.node),
+            _ if route.is_copy => {}
+            _ => self.passed(route.source.node),
+        }
+    }
+
+    pub(crate) fn passed(&mut self, node: NodeId) {
+        if !self.passed_on.contains(&node) {
+            self.passed_on.push(node);
         }
     }
 
