@@ -50,8 +50,8 @@ two gateways:
 Small fleets need no special case. With two gateways at most one can lack a claim, so nothing has to wait. And a cancel cannot get two
 vouchers without the other's answer, so it waits for it.
 
-A request that is not yet granted can be missed by a cancel. So it is claimed when it arrives, and ends with `unavailable` if it is not
-granted within 160 ms, which keeps P2. That is the price of the design: see the limits below.
+A request that is not yet granted can be missed by a cancel. So it is claimed when it arrives, and is refused if it is not
+granted within 160 ms, which keeps P2: as `unavailable` if the gateway is cut off, and as `busy` if its peers are only slow. That is the price of the design: see the limits below.
 
 **Ended IDs** were at first not handed over, which we had listed as a limit. An independent check showed that a plain rolling restart
 reaches it: 26 of 48 ended IDs were granted to another body with 3 gateways, and 33 with 5. Now none are (`tools/audit/run restart-3 restart-5`).

@@ -18,6 +18,10 @@ use crate::{ClientId, Code, Error};
 const NO_QUORUM: Error =
     Code::Unavailable.because("This gateway is cut off from the others. Retry through another.");
 
+/// No other gateway would do better, since the ID has the same homes everywhere.
+const SLOW_HOMES: Error =
+    Code::Busy.because("The gateways that keep this request's ID are slow. Try again shortly.");
+
 const TOMBSTONES_PER_FRAME_MAX: usize = 4096;
 
 #[derive(Clone, Hash)]
@@ -252,7 +256,7 @@ impl Directory {
 
     pub(super) fn tick(&mut self, now: Duration, out: &mut Vec<Output>) {
         for key in self.claims.tick(now, &self.view, out) {
-            self.revoke(now, key, NO_QUORUM, out);
+            self.revoke(now, key, if self.view.is_ready() { SLOW_HOMES } else { NO_QUORUM }, out);
         }
         self.cancels.tick(now, out);
         self.home.forget_expired(now);
