@@ -218,6 +218,8 @@ impl ScriptBuilder {
 
     fn bad_network(&mut self) -> Vec<Expect> {
         self.send(PEAK, 1.0, self.whole());
+        // A short run of peak traffic alone may have no cancel that finds a write under way.
+        self.send_doomed(0.2, ms(20)..ms(80));
         self.misbehave(NicFaultKind::DelayWrites, self.whole(), Some(ms(50)));
         for kind in [NicFaultKind::ReorderWrites, NicFaultKind::TearWrites] {
             self.misbehave(kind, self.whole(), Some(ms(10)));
