@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use baton_model::{CONTEXT_TOKENS_MAX, PAGE_TOKENS, pages_for};
+use baton_model::{CONTEXT_TOKENS_MAX, pages_for};
 use baton_pool::{Live, Pool};
 use baton_protocol::{
     Adopt, BlockHash, CallerId, Destination, Failure, Migrate, ParkedLog, Priority, Refusal, Reply,
