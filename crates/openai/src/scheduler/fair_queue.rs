@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use super::CHARGE_MAX;
 use crate::Payer;
 
 /// Strangers get a quarter of one thread, however many are idle. They pause once they are this far ahead.
@@ -20,6 +21,10 @@ const STRANGERS_BURST_MAX: Duration = Duration::from_millis(20);
 
 /// A stranger that has been idle is this far ahead of the others, which is enough to read a request's head.
 const STRANGERS_CREDIT: Duration = Duration::from_millis(1);
+
+/// Their clock gains this much in a round, which is less than any turn takes. Otherwise a flood of new
+/// connections, which all start at the front, would keep the others waiting for as long as it lasted.
+const STRANGERS_ROUND_MIN: Duration = Duration::from_micros(5);
 
 /// A payer is behind once its tasks have waited this long on average, for that long.
 const DELAY_MAX: Duration = Duration::from_millis(40);
@@ -163,7 +168,7 @@ impl<T> FairQueue<T> {
 impl<T> Account<T> {
     fn new(payer: Payer) -> Self {
         let tasks = if payer == Payer::Strangers {
-            Tasks::Sorted { tasks: BTreeMap::new(), clock: STRANGERS_CREDIT, arrivals: 0 }
+            Tasks::Sorted { tasks: BTreeMap::new(), clock: Duration::ZERO, arrivals: 0 }
         } else {
             Tasks::Alternating { lists: Default::default(), last_list: 0 }
         };
@@ -191,6 +196,10 @@ impl<T> Tasks<T> {
         match self {
             Self::Alternating { lists, .. } => lists[usize::from(!usage.was_quiet)].push_back(task),
             Self::Sorted { tasks, clock, arrivals } => {
+                // Turns that nobody had to wait for are not held against a task.
+                if tasks.is_empty() {
+                    *clock += STRANGERS_CREDIT + CHARGE_MAX;
+                }
                 *arrivals += 1;
                 tasks.insert((usage.virtual_time.max(*clock - STRANGERS_CREDIT), *arrivals), task);
             }
@@ -207,7 +216,7 @@ impl<T> Tasks<T> {
             }
             Self::Sorted { tasks, clock, .. } => {
                 let ((virtual_time, _), task) = tasks.pop_first()?;
-                *clock = virtual_time.max(*clock);
+                *clock = virtual_time.max(*clock + STRANGERS_ROUND_MIN / (tasks.len() as u32 + 1));
                 Some((virtual_time, task))
             }
         }
@@ -273,5 +282,27 @@ mod tests {
         assert_eq!([(); 3].map(|()| turn(&mut queue)), ["pooled"; 3]);
         // It has not saved up all the time that it was idle.
         assert!((0..10).any(|_| turn(&mut queue) == "flood"));
+    }
+
+    #[test]
+    fn a_stranger_that_has_had_turns_is_not_starved_by_new_ones() {
+        let (mut queue, now) = (FairQueue::new(), Duration::ZERO);
+        // How many new ones go ahead of it, and its usage after a turn.
+        let mut turn = |usage, crowd| {
+            (0..crowd).for_each(|_| queue.push(now, Payer::Strangers, QUIET, "new"));
+            queue.push(now, Payer::Strangers, usage, "probe");
+            let found = (0..100_000).find_map(|ahead| match queue.pop(now).unwrap() {
+                (_, (began, "probe")) => Some((ahead, began + TURN / 20)),
+                _ => {
+                    queue.push(now, Payer::Strangers, QUIET, "new");
+                    None
+                }
+            });
+            found.map(|(ahead, virtual_time)| (ahead, Usage { virtual_time, ..QUIET })).unwrap()
+        };
+        let usage = (0..100).fold(QUIET, |usage, _| turn(usage, 0).1);
+        let (ahead, usage) = turn(usage, 100);
+        assert_eq!(ahead, 100);
+        assert!(turn(usage, 0).0 < 1200);
     }
 }
