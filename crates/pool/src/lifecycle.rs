@@ -250,11 +250,6 @@ impl Pool {
         self.counts.free + self.counts.cached
     }
 
-    /// How many pages have ever been used. They are the first so many.
-    pub fn high_water_mark(&self) -> usize {
-        self.slots.len()
-    }
-
     pub fn counts(&self) -> Counts {
         self.counts
     }

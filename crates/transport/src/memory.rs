@@ -10,7 +10,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::{io, ptr};
 
-use baton_pool::{Page, PageId};
+use baton_pool::Page;
 use memmap2::{Advice, MmapRaw};
 use rustix::fs::{self, MemfdFlags, SealFlags};
 
@@ -98,8 +98,8 @@ impl SharedMemory {
     }
 
     /// Has the kernel back the page with memory now, if there is such a page. No byte changes.
-    pub(crate) fn populate(&self, page: PageId) {
-        let start = page.0 as usize * self.page_bytes;
+    pub(crate) fn populate(&self, page: Page) {
+        let start = page.id.0 as usize * self.page_bytes;
         if start < self.map.len() {
             _ = self.map.advise_range(Advice::PopulateWrite, start, self.page_bytes);
         }

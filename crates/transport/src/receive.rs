@@ -197,7 +197,7 @@ impl Receiver {
         });
         // Faults copy with the table locked, and a page's first use costs ten times its copy.
         if let Some(Incoming { write, route: Route::Faults(_), .. }) = self.incoming {
-            self.memory.populate(write.page.id);
+            self.memory.populate(write.page);
         }
         Ok(())
     }

@@ -5,22 +5,17 @@ use std::future::pending;
 use std::sync::{Arc, LazyLock};
 use std::{mem, thread};
 
-use baton_pool::PageId;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Notify;
 
-use crate::{Memory, SharedMemory, is_large};
+use crate::{SharedMemory, is_large};
 
 /// A job runs on one thread, in order of arrival. Cut larger work into jobs of about this size.
 pub const JOB_BYTES: usize = 4 << 20;
 
 /// A job this small is done in the time that it takes to wake a thread and be woken in turn.
 const INLINE_BYTES_MAX: usize = 256 << 10;
-
-/// A page's first use costs more than its transfer. This much is made ready before it is needed,
-/// and not the whole pool, which may be far larger than the load.
-const POPULATE_AHEAD_BYTES: usize = 128 << 20;
 
 /// More would only wait for memory.
 pub(crate) const THREADS_MAX: usize = 8;
@@ -39,12 +34,11 @@ static JOBS: LazyLock<Runtime> = LazyLock::new(|| {
 pub struct PageThreads<T> {
     memory: SharedMemory,
     finished: Arc<Mailbox<T>>,
-    populated_pages: usize,
 }
 
 impl<T: Send + 'static> PageThreads<T> {
     pub fn new(memory: SharedMemory) -> Self {
-        Self { memory, finished: Arc::default(), populated_pages: 0 }
+        Self { memory, finished: Arc::default() }
     }
 
     /// A small job is run at once, and its result returned. Any other's comes from
@@ -57,21 +51,9 @@ impl<T: Send + 'static> PageThreads<T> {
         if bytes <= INLINE_BYTES_MAX {
             return Some(job(&mut self.memory));
         }
-        let Self { mut memory, finished, .. } = self.clone();
+        let Self { mut memory, finished } = self.clone();
         JOBS.spawn_blocking(move || finished.post([job(&mut memory)]));
         None
-    }
-
-    /// Has large pages backed with memory in the background, for a stretch after the first `used`.
-    /// No byte changes, so they need no pin.
-    pub fn populate_after(&mut self, used: usize) {
-        let ahead = POPULATE_AHEAD_BYTES / self.memory.page_bytes();
-        let pages = self.populated_pages.max(used)..self.memory.pages().min(used + ahead);
-        if is_large(self.memory.page_bytes()) && !pages.is_empty() {
-            self.populated_pages = pages.end;
-            let memory = self.memory.clone();
-            JOBS.spawn_blocking(move || pages.for_each(|id| memory.populate(PageId(id as u32))));
-        }
     }
 
     pub async fn finished(&self) -> Vec<T> {
@@ -81,7 +63,7 @@ impl<T: Send + 'static> PageThreads<T> {
 
 impl<T> Clone for PageThreads<T> {
     fn clone(&self) -> Self {
-        Self { memory: self.memory.clone(), finished: self.finished.clone(), ..*self }
+        Self { memory: self.memory.clone(), finished: self.finished.clone() }
     }
 }
 

@@ -147,7 +147,6 @@ impl Shell for WorkerShell {
             self.carry_out_all(now);
             let events = self.poll_nic(now);
             if events.is_empty() {
-                self.threads.populate_after(self.worker.pool().high_water_mark());
                 return self.worker.wake_at();
             }
             events.into_iter().for_each(|(_, event)| self.worker.nic_event(now, event));
