@@ -42,8 +42,8 @@ always over an equal share, and they are ordinary users. It pauses their streams
 A prompt deep in its context also made every pass long: 8,192 tokens after 240,000 take 250 ms, and a short prompt can wait for two passes. A pass is
 now cut at 80 ms of work.
 
-On real processes, `baton chaos giant-prompt`, `endless-streams` and `huge-streams` passed with `--seed 1`, with the whole slack. No request was refused,
-and 100%, 99.87% and 100% were good.
+On real processes, `baton chaos giant-prompt`, `endless-streams` and `huge-streams` pass with `--seed 1 --http2`. No request was refused,
+and all were good.
 
 ## Not covered
 

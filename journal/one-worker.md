@@ -55,3 +55,12 @@ With 256-byte pages, the workers and NICs together take as much CPU as before, a
 4.39, and 5.48 against 5.73, under other loads on the machine). That now includes encryption, a log of every stream, and naming and evicting pages on decode, which
 together use up what the NIC saves. A profile is flat, and mostly cache misses and wake-ups. Prefetching in separate loops, and half as many lines, changed nothing on decode
 that we could measure (2.36 µs both ways).
+
+## Still open: a pause with 64 KiB pages
+
+With `--page-bytes 65536 --http2 --seed 1`, `baton chaos cancel-race`, `pool-full` and `pause` passed. `prefill-crash` kept every promise, and failed its
+limit on a pause: 263 ms beyond the model's time, where 200 are allowed. The machine's 32 cores had a load average of over 20.
+
+We suspected the first use of the pool's memory. A prompt of 24,000 tokens had its first token after 283 and 311 ms on a fresh fleet, and after 232 to 256 ms in five of
+six later requests. So we had threads touch 128 MiB ahead of the pool (`0e78f43`, removed in `24d7cab`). At a load average of 67 that gave 265, 287 and 284 ms, against 341, 279 and 278
+without it, and the scenario failed again, by more (537 ms). That shows nothing either way. It needs a quiet machine.
