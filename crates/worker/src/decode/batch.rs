@@ -99,12 +99,20 @@ impl Batch {
         self.joining.push((now, stream));
     }
 
-    pub(super) fn remove(&mut self, is_removed: impl Fn(&Stream) -> bool) -> Vec<Stream> {
+    /// Only a step's end releases held streams, so one goes on here if no other is left to step.
+    pub(super) fn remove(
+        &mut self,
+        now: Duration,
+        is_removed: impl Fn(&Stream) -> bool,
+    ) -> Vec<Stream> {
         let mut removed: Vec<Stream> = self.stepping.extract_if(.., |it| is_removed(it)).collect();
         removed.extend(self.joining.extract_if(.., |(_, it)| is_removed(it)).map(|(_, it)| it));
         self.tokens -= removed.iter().map(|stream| stream.sequence.tokens()).sum::<usize>();
         while let Some(place) = self.held.iter().position(&is_removed) {
             removed.extend(self.held.remove(place));
+        }
+        if self.active().next().is_none() {
+            self.release(now);
         }
         removed
     }

@@ -153,7 +153,7 @@ impl Decode {
         outbox: &mut Outbox,
     ) {
         // Its gateway is frozen or cut off, and has not been missed yet.
-        for stream in self.batch.remove(|it| (it.answer.key, it.answer.body) == (key, body)) {
+        for stream in self.batch.remove(now, |it| (it.answer.key, it.answer.body) == (key, body)) {
             outbox.fail(stream.answer.owner, Failure::Adopted);
             self.park(now, stream, cache);
         }
@@ -338,7 +338,7 @@ impl Decode {
         is_stopped: impl Fn(Owner) -> bool,
         cache: &mut Cache<impl Memory>,
     ) {
-        for stream in self.batch.remove(|stream| is_stopped(stream.answer.owner)) {
+        for stream in self.batch.remove(now, |stream| is_stopped(stream.answer.owner)) {
             self.park(now, stream, cache);
         }
     }

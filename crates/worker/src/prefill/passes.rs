@@ -26,6 +26,9 @@ const PASS_WORK_MAX: Duration = Duration::from_millis(80);
 /// Streams that join a lender shrink its passes. Once a prompt is this late for it, they wait instead.
 const OVERDUE_MAX: Duration = Duration::from_secs(1);
 
+/// A first token must come within 5 s, of which some went on finding room and some is for the transfer.
+const POSTPONED_WAIT_MAX: Duration = Duration::from_millis(3500);
+
 /// Large pages leave while the next ones are being filled.
 const PASS_BYTES_MAX: usize = 128 << 20;
 
@@ -133,6 +136,8 @@ impl Prefill {
             owner,
             tenant: order.tenant,
             work: work_left(cached_tokens, order.tokens.len()),
+            last_due_at: now + POSTPONED_WAIT_MAX,
+            is_postponed: false,
             is_deferred: false,
         };
         let miss_share = 1.0 - cached_tokens as f32 / order.tokens.len() as f32;

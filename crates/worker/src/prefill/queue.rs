@@ -17,7 +17,11 @@ pub(super) struct Waiting {
     pub(super) tenant: Tenant,
     /// What no pass has taken yet.
     pub(super) work: Duration,
-    /// Its tenant is a hog. It has lost its deadline, and runs when nothing else is waiting.
+    /// The latest that it can be done, if its client is not to be failed.
+    pub(super) last_due_at: Duration,
+    /// Its tenant is a hog, so `due_at` has been put off until then.
+    pub(super) is_postponed: bool,
+    /// Even that was not enough. It has lost its deadline, and runs when nothing else is waiting.
     pub(super) is_deferred: bool,
 }
 
@@ -26,6 +30,8 @@ pub(super) struct Queue {
     timely: BTreeMap<(Duration, Owner), Waiting>,
     timely_work: Duration,
     deferred: BTreeMap<(Duration, Owner), Waiting>,
+    /// Those of either kind whose deadline is not the one that they came with.
+    postponed: BTreeMap<Owner, Waiting>,
 }
 
 /// When the machine could start on the queue, and how fast it would go.
@@ -46,6 +52,9 @@ impl Forecast {
 impl Queue {
     pub(super) fn push(&mut self, waiting: Waiting) {
         let place = (waiting.due_at, waiting.owner);
+        if waiting.is_postponed {
+            self.postponed.insert(waiting.owner, waiting);
+        }
         if waiting.is_deferred {
             self.deferred.insert(place, waiting);
         } else {
@@ -59,6 +68,7 @@ impl Queue {
     }
 
     pub(super) fn remove(&mut self, due_at: Duration, owner: Owner) {
+        let due_at = self.postponed.remove(&owner).map_or(due_at, |waiting| waiting.due_at);
         match self.timely.remove(&(due_at, owner)) {
             Some(waiting) => self.timely_work -= waiting.work,
             None => _ = self.deferred.remove(&(due_at, owner)),
@@ -71,15 +81,24 @@ impl Queue {
     }
 
     pub(super) fn has_deferred(&self, tenant: Tenant) -> bool {
-        self.deferred.values().any(|waiting| waiting.tenant == tenant)
+        self.deferred
+            .values()
+            .chain(self.postponed.values())
+            .any(|waiting| waiting.tenant == tenant)
     }
 
-    /// Defers the tenant's largest prompt. False if it has none.
+    /// Puts off the tenant's largest prompt. False if it has none. In steady overload a prompt with
+    /// no deadline would never run, so none loses its deadline while another can be given a later one.
     pub(super) fn defer(&mut self, tenant: Tenant) -> bool {
         let own = self.timely.values().filter(|waiting| waiting.tenant == tenant);
-        let Some(&largest) = own.max_by_key(|waiting| waiting.work) else { return false };
+        let can_wait = |waiting: &Waiting| waiting.due_at < waiting.last_due_at;
+        let Some(&largest) = own.max_by_key(|it| (can_wait(it), it.work)) else { return false };
         self.remove(largest.due_at, largest.owner);
-        self.push(Waiting { is_deferred: true, ..largest });
+        self.push(if can_wait(&largest) {
+            Waiting { due_at: largest.last_due_at, is_postponed: true, ..largest }
+        } else {
+            Waiting { is_deferred: true, ..largest }
+        });
         true
     }
 

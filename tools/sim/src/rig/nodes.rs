@@ -86,7 +86,12 @@ pub fn worker_node(
     seed: u8,
     sabotage: Sabotage,
 ) -> Worker<Ram> {
-    let settings = Settings {
+    let settings = Settings { sabotage, ..worker_settings(role, profile) };
+    Worker::new(settings, ram.clone(), [seed; 32])
+}
+
+pub fn worker_settings(role: Role, profile: Profile) -> Settings {
+    Settings {
         role,
         is_elastic: false,
         layout: PageLayout::default(),
@@ -94,7 +99,6 @@ pub fn worker_node(
         slowdown: 1.0,
         cache_pages: None,
         nic_address: "nic".into(),
-        sabotage,
-    };
-    Worker::new(settings, ram.clone(), [seed; 32])
+        sabotage: Sabotage::default(),
+    }
 }

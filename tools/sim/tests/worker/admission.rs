@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use baton_protocol::{Call, Failure, Prefill, Priority, Refusal, Reply, Role, Tenant};
-use baton_sim::rig::{Solo, order};
+use baton_model::Profile;
+use baton_protocol::{AttemptId, Call, Failure, Prefill, Priority, Refusal, Reply, Role, Tenant};
+use baton_sim::rig::{Solo, order, worker_settings};
 use baton_transport::send::ConnectionId;
+use baton_worker::{Settings, Worker};
 
 use crate::{GATEWAY, Request, failures, worker};
 
@@ -126,6 +128,50 @@ fn a_giant_prompt_makes_no_other_tenant_busy_or_late() {
         assert!(sent.count() as u64 + 3 >= number);
     }
     assert_eq!(prefill.machine.worker.counters().prompts_deferred, 1);
+}
+
+#[test]
+fn a_prompt_that_gives_way_is_done_within_its_limit_in_steady_overload() {
+    let mut prefill = worker(Role::Prefill, 100_000);
+    let prompt = |number, tenant, tokens| Prefill {
+        tenant: Tenant([tenant; 16]),
+        due_in: Duration::from_millis(1400),
+        ..order(number, &Request::new(number, tokens, 1).prompt)
+    };
+    assert_eq!(prefill.call(GATEWAY, Call::Prefill(prompt(0, HOG, 100_000))), None);
+    for number in 1..=80 {
+        prefill.call(GATEWAY, Call::Prefill(prompt(number, 2 + number as u8 % 3, 16_000)));
+        prefill.run_ms(50);
+        end_transfers(&mut prefill);
+    }
+    assert!(prefill.machine.worker.counters().prompts_deferred > 0);
+    assert!(
+        prefill.replies.iter().any(|it| matches!(it, Reply::Sent { attempt: AttemptId(0), .. }))
+    );
+}
+
+#[test]
+fn held_streams_go_on_if_all_the_others_leave_during_a_lent_pass() {
+    let mut decode = worker(Role::Decode, 8000);
+    let settings =
+        Settings { is_elastic: true, ..worker_settings(Role::Decode, Profile::Quillmark) };
+    decode.machine.worker = Worker::new(settings, decode.machine.ram.clone(), [0; 32]);
+    fill(&mut decode, 1);
+    (1000..1020).for_each(|number| _ = Request::new(number, 20, 20).send_to(&mut decode));
+    decode.run_ms(200);
+    let lent =
+        Prefill { priority: Priority::Running, ..order(2000, &Request::new(2000, 4000, 1).prompt) };
+    assert_eq!(decode.call(GATEWAY, Call::Prefill(lent)), None);
+    while decode.machine.worker.is_stepping() {
+        decode.run_ms(1);
+    }
+    let Some(Reply::Step(step)) = decode.replies.last().cloned() else { panic!("it has stepped") };
+    for run in step.runs.iter().filter(|run| run.count > 0) {
+        decode.call(GATEWAY, Call::Abort(run.attempt));
+    }
+    decode.replies.clear();
+    decode.run_ms(200);
+    assert!(decode.replies.iter().any(|reply| matches!(reply, Reply::Step(_))));
 }
 
 /// Has the sender send all that it has been given.
