@@ -1,17 +1,22 @@
 //! Reading a request's body, within bounds on size, time and memory.
 
 use std::future::pending;
+use std::io;
+use std::ops::Deref;
 use std::time::Duration;
 
 use baton_gateway::{Code, Error};
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::Body;
+use memmap2::MmapMut;
 use tokio::time::timeout;
 
 use crate::door::Lease;
 
 const BODY_BYTES_MAX: usize = 8 << 20;
+
+const HEAP_BYTES_MAX: usize = 256 << 10;
 
 const PAUSE_MAX: Duration = Duration::from_secs(10);
 const READ_MAX: Duration = Duration::from_secs(60);
@@ -25,11 +30,50 @@ pub(crate) trait RequestBody:
 
 impl<B: Body<Data = Bytes, Error: Send> + Unpin + Send + 'static> RequestBody for B {}
 
-pub(crate) async fn read(body: &mut impl RequestBody, lease: &mut Lease) -> Result<Vec<u8>, Error> {
+/// A large body gets pages of its own, which go back to the kernel with its lease. The allocator would
+/// keep them, in a heap for each thread.
+pub(crate) enum Buffer {
+    Heap(Vec<u8>),
+    Mapped { pages: MmapMut, length: usize },
+}
+
+impl Buffer {
+    fn append(&mut self, chunk: &[u8]) -> io::Result<()> {
+        match self {
+            Self::Heap(bytes) if bytes.len() + chunk.len() <= HEAP_BYTES_MAX => {
+                bytes.extend_from_slice(chunk)
+            }
+            Self::Heap(bytes) => {
+                let start = std::mem::take(bytes);
+                *self = Self::Mapped { pages: MmapMut::map_anon(BODY_BYTES_MAX)?, length: 0 };
+                self.append(&start)?;
+                self.append(chunk)?;
+            }
+            Self::Mapped { pages, length } => {
+                pages[*length..][..chunk.len()].copy_from_slice(chunk);
+                *length += chunk.len();
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Deref for Buffer {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        match self {
+            Self::Heap(bytes) => bytes,
+            Self::Mapped { pages, length } => &pages[..*length],
+        }
+    }
+}
+
+pub(crate) async fn read(body: &mut impl RequestBody, lease: &mut Lease) -> Result<Buffer, Error> {
     let too_slow = |_| Error::invalid(None, "The body came too slowly.");
 
     let read_all = async {
-        let mut bytes = Vec::new();
+        let mut bytes = Buffer::Heap(Vec::new());
         while let Some(frame) = timeout(PAUSE_MAX, body.frame()).await.map_err(too_slow)? {
             let frame = frame.map_err(|_| Error::invalid(None, "The body was cut short."))?;
             let Ok(chunk) = frame.into_data() else { continue };
@@ -38,7 +82,7 @@ pub(crate) async fn read(body: &mut impl RequestBody, lease: &mut Lease) -> Resu
                 return Err(Code::TooLarge.because("The body is over 8 MiB."));
             }
             lease.grow(chunk.len())?;
-            bytes.extend_from_slice(&chunk);
+            bytes.append(&chunk).map_err(|_| Error::BUSY)?;
         }
         Ok(bytes)
     };

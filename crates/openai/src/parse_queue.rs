@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
+use crate::body::Buffer;
 use crate::door::Lease;
 
 const THREADS_MAX: usize = 2;
@@ -32,7 +33,7 @@ impl ParseQueue {
     /// `lease` is held for as long as `body` is, even if the caller stops waiting.
     pub(crate) fn submit<T: Send + 'static>(
         self: &Arc<Self>,
-        body: Vec<u8>,
+        body: Buffer,
         lease: Lease,
         parse: impl FnOnce(&[u8]) -> Result<T, Error> + Send + 'static,
     ) -> oneshot::Receiver<Result<T, Error>> {
@@ -91,7 +92,7 @@ mod tests {
         let submit = |name: &'static str| {
             let lease = budget.lease(Payer::Tenant(Tenant::named(name.as_bytes())), 1).unwrap();
             let (begin, may_finish) = (begin.clone(), may_finish.clone());
-            queue.submit(Vec::new(), lease, move |_| {
+            queue.submit(Buffer::Heap(Vec::new()), lease, move |_| {
                 _ = begin.send(name);
                 Ok(may_finish.recv())
             })
