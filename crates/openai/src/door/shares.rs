@@ -80,7 +80,7 @@ impl Lease {
         let mut shares = self.budget.0.lock();
         let free = shares.free_after(bytes, REQUEST_BYTES_MAX);
         let threshold = match self.payer {
-            Payer::Newcomers | Payer::Strangers => free.min(KEYLESS_BYTES_MAX),
+            Payer::Newcomers | Payer::Strangers | Payer::Writers => free.min(KEYLESS_BYTES_MAX),
             Payer::Tenant(_) if self.bytes + bytes <= SMALL_LEASE_BYTES_MAX => free,
             Payer::Tenant(_) => free / 2,
         };

@@ -10,7 +10,7 @@ use rustix::net::{RecvFlags, SendFlags, Shutdown, recv, send, shutdown};
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
-use crate::scheduler::is_turn_over;
+use crate::scheduler::{is_turn_over, may_read};
 
 /// It is shared so that it can be watched while hyper has it. It reads nothing once the turn is over.
 #[derive(Clone)]
@@ -99,6 +99,10 @@ impl AsyncRead for Socket {
     ) -> Poll<io::Result<()>> {
         loop {
             ready!(self.0.stream.poll_read_ready(context))?;
+            if !may_read() {
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
             ready!(poll_turn(context));
             match self.0.stream.try_read_buf(buffer) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}

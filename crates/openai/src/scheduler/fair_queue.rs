@@ -124,9 +124,12 @@ impl<T> FairQueue<T> {
         payer: Payer,
         cost: Duration,
     ) -> Option<Duration> {
+        // These two are everyone's, and so each weighs as much as all the others together.
+        let is_everyones = matches!(payer, Payer::Newcomers | Payer::Writers);
+        let weight = if is_everyones { self.backlogged.len().max(1) as u32 } else { 1 };
         let account = self.accounts.get_mut(&payer)?;
         let was_backlogged = self.backlogged.remove(&(account.virtual_time, payer));
-        account.virtual_time += cost;
+        account.virtual_time += cost / weight;
         if payer == Payer::Strangers {
             self.strangers_paid_until = self.strangers_paid_until.max(now) + STRANGERS_PRICE * cost;
             let ahead = self.strangers_paid_until - now;
@@ -261,6 +264,21 @@ mod tests {
         assert!(queue.is_behind(now, HOG) && !queue.is_behind(now, BYSTANDER));
         assert_eq!(queue.pop(now), Some((BYSTANDER, (Duration::ZERO, "bystander"))));
         assert_eq!(queue.pop(now), Some((HOG, (Duration::ZERO, "quiet"))));
+    }
+
+    #[test]
+    fn new_connections_get_half_the_time_however_many_tenants_want_it() {
+        let (mut queue, now) = (FairQueue::new(), Duration::ZERO);
+        let tenants = (0..50).map(|tenant| Payer::Tenant(Tenant([tenant; 16])));
+        tenants.chain([Payer::Newcomers]).for_each(|payer| queue.push(now, payer, QUIET, ()));
+        let take_turn = |_| {
+            let (payer, _) = queue.pop(now).unwrap();
+            queue.charge(now, payer, TURN);
+            queue.push(now, payer, QUIET, ());
+            payer
+        };
+        let turns = (0..2000).map(take_turn).filter(|&payer| payer == Payer::Newcomers).count();
+        assert!((950..=1050).contains(&turns), "{turns}");
     }
 
     #[test]

@@ -28,7 +28,7 @@ use crate::Payer;
 
 /// A task should return once it has run for this long: see [`is_turn_over`].
 const TURN: Duration = Duration::from_micros(500);
-const KEYLESS_TURN: Duration = Duration::from_micros(100);
+const SHORT_TURN: Duration = Duration::from_micros(100);
 
 /// A longer turn was probably preempted, which is not its payer's doing.
 const CHARGE_MAX: Duration = Duration::from_millis(2);
@@ -46,11 +46,17 @@ const LOAD_WINDOW: Duration = Duration::from_millis(200);
 
 thread_local! {
     static TURN_ENDS_AT: Cell<Option<Instant>> = const { Cell::new(None) };
+    static MAY_READ: Cell<bool> = const { Cell::new(true) };
 }
 
 /// Whether the running task should wake itself and return.
 pub(crate) fn is_turn_over() -> bool {
     TURN_ENDS_AT.get().is_some_and(|end| Instant::now() >= end)
+}
+
+/// If not, the running task should wake itself, and read in its next turn.
+pub(crate) fn may_read() -> bool {
+    MAY_READ.get()
 }
 
 pub(crate) struct Scheduler {
@@ -112,7 +118,8 @@ impl Scheduler {
 
     /// Whether this payer's connections have been waiting too long for their turns.
     pub(crate) fn is_behind(&self, payer: Payer) -> bool {
-        self.state.lock().queue.is_behind(self.now(), payer)
+        let (state, now) = (self.state.lock(), self.now());
+        state.queue.is_behind(now, payer) || state.queue.is_behind(now, Payer::Writers)
     }
 
     fn now(&self) -> Duration {
@@ -192,7 +199,8 @@ impl Scheduler {
         upcoming.next().inspect(|next| next.prefetch_future());
         upcoming.next().inspect(|after_next| prefetch::<Task>(after_next));
         drop(upcoming);
-        let turn = if matches!(payer, Payer::Tenant(_)) { TURN } else { KEYLESS_TURN };
+        let turn = if matches!(payer, Payer::Tenant(_)) { TURN } else { SHORT_TURN };
+        MAY_READ.set(payer != Payer::Writers);
         TURN_ENDS_AT.set(Some(self.started + began + turn));
         let now = MutexGuard::unlocked(state, || task.run(began, virtual_time));
 

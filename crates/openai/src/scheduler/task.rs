@@ -8,7 +8,7 @@ use std::time::Duration;
 use baton_runtime::prefetch;
 use parking_lot::Mutex;
 
-use super::{CHARGE_MAX, Scheduler, Usage};
+use super::{CHARGE_MAX, Scheduler, Usage, may_read};
 use crate::Payer;
 
 /// A task that has not run for this long is quiet.
@@ -111,7 +111,8 @@ impl Task {
             State::Running { was_woken: false } if !has_ended => status.state = State::Asleep,
             State::Running { was_woken: true } if !has_ended => {
                 status.state = State::Queued;
-                let usage = Usage { was_quiet: false, virtual_time: status.virtual_time };
+                // A turn in which it could only write does not make it busy.
+                let usage = Usage { was_quiet: !may_read(), virtual_time: status.virtual_time };
                 self.scheduler.enqueue(now, status.payer, usage, self.clone());
             }
             _ => {
@@ -138,6 +139,8 @@ impl Wake for Task {
                 let was_quiet = status.turns == 0 || now >= status.ran_at + QUIET_AFTER;
                 let usage = Usage { was_quiet, virtual_time: status.virtual_time };
                 drop(status);
+                let is_writer = was_quiet && matches!(payer, Payer::Tenant(_));
+                let payer = if is_writer { Payer::Writers } else { payer };
                 self.scheduler.enqueue(now, payer, usage, self.clone());
             }
             State::Running { .. } => status.state = State::Running { was_woken: true },
