@@ -7,6 +7,10 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use tokio::net::unix::pipe;
+use tokio::sync::Notify;
+
+/// A thread that posts faster than the events are run has to run them itself.
+const POSTED_EVENTS_MAX: usize = 64;
 
 /// A state machine together with its sockets. Times count from the start of the process.
 pub trait Shell: Sized + Send + 'static {
@@ -22,11 +26,15 @@ pub struct Driver<S>(Arc<Shared<S>>);
 
 struct Shared<S> {
     state: Mutex<State<S>>,
+    posted: Mutex<Vec<Event<S>>>,
+    has_posted: Notify,
     started: Instant,
     /// Tokio's own timers round up to a millisecond, which is 3% of a decode step. This is a
     /// timerfd, which becomes readable just as a pipe does.
     timer: pipe::Receiver,
 }
+
+type Event<S> = Box<dyn FnOnce(&mut S, Duration) + Send>;
 
 struct State<S> {
     shell: S,
@@ -39,17 +47,34 @@ impl<S: Shell> Driver<S> {
         let timer = time::timerfd_create(TimerfdClockId::Monotonic, flags)?;
         let driver = Self(Arc::new(Shared {
             state: Mutex::new(State { shell, armed_for: None }),
+            posted: Mutex::default(),
+            has_posted: Notify::new(),
             started: Instant::now(),
             timer: pipe::Receiver::from_owned_fd_unchecked(timer)?,
         }));
         driver.with(|_, _| ());
         tokio::spawn(driver.clone().keep_time());
+        tokio::spawn(driver.clone().keep_running_posted());
         Ok(driver)
     }
 
     /// Runs `event` on the shell, and then carries out its consequences.
     pub fn with<T>(&self, event: impl FnOnce(&mut S, Duration) -> T) -> T {
         self.run(&mut self.0.state.lock(), event)
+    }
+
+    /// Has `event` run soon on the shell's own thread, after all that were posted before it. Other
+    /// threads use this, because a lock that is handed to a sleeping thread stalls everyone.
+    pub fn post(&self, event: impl FnOnce(&mut S, Duration) + Send + 'static) {
+        let mut posted = self.0.posted.lock();
+        posted.push(Box::new(event));
+        let count = posted.len();
+        drop(posted);
+        match count {
+            1 => self.0.has_posted.notify_one(),
+            POSTED_EVENTS_MAX.. => self.run_posted(),
+            _ => {}
+        }
     }
 
     /// As [`Driver::with`], for what needs no time and leaves the state machine alone.
@@ -74,6 +99,21 @@ impl<S: Shell> Driver<S> {
             self.arm(wake_at.saturating_sub(self.0.started.elapsed()));
         }
         result
+    }
+
+    fn run_posted(&self) {
+        self.with(|shell, now| {
+            let posted = std::mem::take(&mut *self.0.posted.lock());
+            posted.into_iter().for_each(|event| event(shell, now));
+        });
+    }
+
+    async fn keep_running_posted(self) {
+        loop {
+            self.0.has_posted.notified().await;
+            self.run_posted();
+            tokio::task::yield_now().await;
+        }
     }
 
     fn arm(&self, after: Duration) {

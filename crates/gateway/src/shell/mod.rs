@@ -71,7 +71,7 @@ pub async fn cancel(
     key: RequestKey,
 ) -> Result<(), Error> {
     let (sender, done) = oneshot::channel();
-    driver.with(|shell, now| {
+    driver.post(move |shell, now| {
         let client = shell.next_client(0);
         shell.cancels.insert(client, sender);
         shell.gateway.handle_cancel(now, client, tenant, key);
@@ -81,7 +81,8 @@ pub async fn cancel(
 
 /// Notes a request that failed before the state machine could hear of it.
 pub fn turn_away(driver: &Driver<GatewayShell>, request_id: &str, error: &Error) {
-    driver.inspect(|shell| shell.gateway.telemetry.counters.count(error.code.as_str()));
+    let outcome = error.code.as_str();
+    driver.post(move |shell, _| shell.gateway.telemetry.counters.count(outcome));
     log_failure(request_id, None, error);
 }
 

@@ -36,11 +36,11 @@ impl RequestLog {
         &mut self,
         now: Duration,
         client: ClientId,
-        id: &str,
+        id: Box<str>,
         parent: Option<Parent>,
     ) {
         let trace = self.tracer.as_ref().and_then(|tracer| tracer.begin(now, parent));
-        self.open.insert(client, OpenRequest { id: id.into(), began: now, trace });
+        self.open.insert(client, OpenRequest { id, began: now, trace });
     }
 
     pub(super) fn note(&mut self, client: ClientId, event: SpanEvent) {

@@ -29,6 +29,7 @@ pub struct Unread {
 #[derive(Default)]
 pub(super) struct Mailbox {
     unread: Unread,
+    client: Option<ClientId>,
     /// Kept between waits, to save cloning it for every token.
     reader: Option<Waker>,
     is_waiting: bool,
@@ -60,7 +61,6 @@ impl Mailbox {
 /// A client's end of its answer. Dropping it tells the gateway that the client has gone.
 pub struct Subscription {
     driver: Driver<GatewayShell>,
-    client: ClientId,
     mailbox: Arc<Mutex<Mailbox>>,
 }
 
@@ -74,13 +74,14 @@ impl Subscription {
         is_behind: bool,
     ) -> Self {
         let mailbox = Arc::<Mutex<Mailbox>>::default();
-        let client = driver.with(|shell, now| {
+        let (ours, request_id) = (mailbox.clone(), Box::from(request_id));
+        driver.post(move |shell, now| {
             let client = shell.subscribe(mailbox.clone());
+            mailbox.lock().client = Some(client);
             shell.request_log.begin(now, client, request_id, parent);
             shell.gateway.handle_request(now, client, chat, is_behind);
-            client
         });
-        Self { driver: driver.clone(), client, mailbox }
+        Self { driver: driver.clone(), mailbox: ours }
     }
 
     /// Ready once `take` finds what it is waiting for.
@@ -99,10 +100,12 @@ impl Subscription {
 
 impl Drop for Subscription {
     fn drop(&mut self) {
-        self.driver.with(|shell, now| {
-            shell.unsubscribe(self.client);
-            shell.request_log.end(now, self.client, None);
-            shell.gateway.handle_close(now, self.client);
+        let mailbox = self.mailbox.clone();
+        self.driver.post(move |shell, now| {
+            let client = mailbox.lock().client.expect("its opening was posted first");
+            shell.unsubscribe(client);
+            shell.request_log.end(now, client, None);
+            shell.gateway.handle_close(now, client);
         });
     }
 }
