@@ -200,10 +200,12 @@ impl Admitted<'_> {
         self.batch.work_with(self.arriving.len(), self.arriving.tokens())
     }
 
-    /// The longest stream of the tenant that is hogging the pool, if one is.
+    /// The longest stream of the tenant that is hogging the pool, if one is. It gives way to an
+    /// applicant only once it has made a token here, or it could be moved for ever and make none.
     pub(super) fn hogs_longest(self, pool: &Pool, beside: Option<Tenant>) -> Option<Owner> {
         let hog = self.page_shares(pool, beside).hog()?;
         let own = self.batch.streams().filter(|stream| stream.answer.tenant == hog);
+        let own = own.filter(|stream| beside.is_none() || !stream.answer.log.tokens.is_empty());
         Some(own.max_by_key(|stream| stream.sequence.tokens())?.answer.owner)
     }
 

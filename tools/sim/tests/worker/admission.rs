@@ -61,6 +61,19 @@ fn a_hogs_stream_is_preempted_when_another_tenant_needs_its_pages() {
     assert!(matches!(failures(&decode)[..], [(0..4, Failure::Preempted)]));
 }
 
+#[test]
+fn a_hogs_stream_makes_a_token_before_it_is_preempted_for_another() {
+    let mut decode = worker(Role::Decode, 100);
+    let hogs = Request { tenant: HOG, ..Request::new(1, 16 * 95 - 8, 50) };
+    assert_eq!(hogs.send_to(&mut decode), None);
+    decode.run_ms(1);
+    let bystander = Request::new(2, 16 * 10, 10);
+    assert_eq!(bystander.send_to(&mut decode), Some(Refusal::NoRoom));
+    decode.run_ms(25);
+    assert_eq!(bystander.send_to(&mut decode), None);
+    assert_eq!(decode.tokens(hogs.attempt()).len(), 1);
+}
+
 /// A gateway would take no room to mean that there is none for anyone.
 #[test]
 fn a_hogs_stream_that_finds_no_pages_is_over_its_share() {
