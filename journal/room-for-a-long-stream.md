@@ -44,7 +44,7 @@ stream that leaves its tenant within its share. An independent check (`tools/aud
 25.4 s, among three tenants' short requests. Round 1's longest pause there was 2.2 s.
 
 A part of that was a mistake: the stream also waited behind its own tenant's new requests. It now keeps those out, and no others
-(3a612ff). The pause was then 18.6 s, in one run on a busy machine. **The rest is the price of fairness.** The stream fits only if the other
+(3a612ff). The pause was then 18.6 s, and 24.2 s with elastic roles, in one run each on a busy machine: hardly better. **The rest is the price of fairness.** The stream fits only if the other
 two tenants are held to 22% of the pool each, and each is promised a third. We thought of taking turns with tenants that have lately been over their
 share, and did not build it: a burst would be enough to get a modest tenant refused.
 
