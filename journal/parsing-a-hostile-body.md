@@ -36,3 +36,8 @@ is one path. It costs each request a hop to another thread and back, which we ha
 A semaphore for each tenant in front of a global one is shorter than a queue. We did not build it: each parse would wait for
 a turn of the gateway's loop, which would cap a fleet that has one tenant. `parse_queue.rs` is a self-clocked fair queue that
 its threads drain by themselves. A parse is never preempted, so an ordinary request may wait for one large body.
+
+## Since then
+
+Turns are now timed and charged, so [bodies of up to 64 KiB are parsed in place again](the-gateways-threads.md#wrong-guess), and only larger
+ones go to the queue. Messages' text is copied to one string and then tokenised, because a real tokenizer needs the whole conversation.

@@ -63,3 +63,44 @@ request wakes one eleven times before its first token. Merging `Accepted` into `
 overtake its bind.
 
 One gateway thread takes about 11,000 requests a second on the `instant` profile. Beyond that, run more gateways.
+
+## Round 2: mailboxes, and no handover
+
+Everything above is round 1's. With [connections on many threads](the-gateways-threads.md), the gateway's thread can no longer
+write for them. A token now goes to its client's mailbox, whose place is in the `ClientId`, and wakes its stream. An HTTP/2
+connection and its streams are one task, so a step's tokens still leave in one write.
+
+All figures are the gateway's µs a token from `baton bench --duration 45 --warmup 25 --drain 0 --seed 1`, with `--http2` or without, one run
+each. The machine was busy with other work (a load average of 20 to 110 on 32 cores), so each row's builds ran at the same time, and
+only figures in one row can be compared. Three copies of one build in one row gave 6.17, 6.18 and 6.31.
+
+| The change | | Without it | With it | Round 1 |
+|---|---|---|---|---|
+| plain code: hyper and h2 do everything (12c154d) | HTTP/2 | | 7.9 | 5.3 |
+| | HTTP/1.1 | | 21.1 | 14.6 |
+| prefetches, reused buffers, and chunks past hyper (ae6838f) | HTTP/2 | 11.1 | 8.6 | 6.5 |
+| | HTTP/1.1 | 23.3 | 20.0 | 17.4 |
+| a connection keeps its decode node within 4 ms, and not 2 | HTTP/2 | 5.9 | 5.5 | 5.5 |
+| … within 8 ms. 16b3bc7 allows a quarter of a step, up to 38 ms | HTTP/2 | 5.9 | 5.1 | 5.5 |
+| huge pages for the heap (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`), not adopted | HTTP/2 | 6.1 | 5.9 | 5.3 |
+
+**The first profile was cache misses again**, at about 0.4 µs each: the mailbox, the waker, the stream's future, the allocator's bins
+and the tokenizer's table, one after another. Each is now asked for a stage ahead.
+
+**The handover is gone, and half of it came back.** Leaving HTTP/1.1 to hyper cost 1.45 times round 1. Now hyper stays for the
+connection's whole life and decides all framing, which is where round 1 let a hidden request through. Only while it has nothing to
+write do chunks go straight to the socket. We did not measure that apart from the prefetches. The price is hyper's buffers: 45 KiB a stream, against 14.
+
+**Where it ended.** The whole fleet's CPU a token over round 1's, in three pairs of runs just after 991d195:
+
+| | | | | Wanted |
+|---|---|---|---|---|
+| HTTP/2 | 1.16 | 1.00 | 0.97 | 0.85 |
+| HTTP/1.1 | 0.98 | 0.94 | 1.11 | 1.0 |
+
+So on that machine the gateway costs what it did, and the target for HTTP/2 was missed. A third of it is the kernel, and no function of ours is over 6%.
+
+**Wrong guesses.**
+- That dealing connections round the decode nodes evenly would cut the writes. Alone it changed nothing: a node's step varies by more than 2 ms, so
+  each connection still had streams on five nodes of eight.
+- That the fake tokenizer's 2 MiB table could be replaced by inverting the hash halfway, with one of 64 KiB. It took as long, and was dropped.

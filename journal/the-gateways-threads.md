@@ -1,0 +1,52 @@
+# The gateway's threads
+
+## The problem
+
+Round 1's gateway had one thread, and shed load at 195,000 tokens a second. But a wake-up costs about 28 µs, and
+[four threads around one lock](the-token-path.md) had cost 18% more than one. And tokio is first come, first served, so a client
+with more connections gets more of the time, whatever it uses it for.
+
+## Options
+
+**A runtime on each thread, and connections placed when they are accepted.** Not built. A proxy opens its connections before it
+loads them, so packing them is wrong later and spreading them is wrong now. It also does nothing for fairness.
+
+**One queue of connections, and threads that come and go**, which we built. Tokio keeps the sockets and timers on the links'
+thread. A connection is one task, which any thread may run for a turn of half a millisecond, so nothing is placed and nothing
+migrates. The queue is fair between payers, and that is also [the door's](the-http-door.md) bound on time.
+
+Figures are from single runs on a machine that was busy with other work, with a load average of 20 to 110 on 32 cores.
+
+## When to leave the links' thread
+
+At first connections left it when they took 35% of it. On a busy machine load 1.0 crossed that, and 60% of the gateway's
+samples were on helpers, where every mailbox is another core's. Over HTTP/1.1, helpers cost 21.2 µs a token and one thread 19.5,
+side by side. The rule is now 80% for links and connections together, which is when one thread stops being enough.
+
+## The lock was the limit
+
+`baton bench --http2 --prefill 25 --decode 100 --threads 8 --duration 50 --warmup 30 --drain 0 --seed 1` (55 s for the first row):
+
+| A client's thread … | Good | Tokens a second | The links' thread: running, waiting for a core | Load average |
+|---|---|---|---|---|
+| takes the state machine's lock to open and close (daa50d2) | 65.3% | 386,000 | 52%, 17% | 14 to 20 |
+| **posts that to the links' thread** (2b1a5ce) | 97.7% | 512,000 | 55%, 19% | 74 to 79 |
+| the same, with huge pages for the heap | 93.0% | 555,000 | 64%, 24% | 56 to 79 |
+
+In the first row tokens waited over 250 ms in the inbox while their thread slept for a third of the time. We take it that it
+slept on the lock, since posting cured it. A thread that finds 64 events posted runs them itself, so a flood is still
+paid for by its sender. Every refusal that remained was the state machine's own, for ticks that came 15 ms late. Whether a
+quiet machine gives 99.9% has not been measured here.
+
+## Fair shares starved the paying work
+
+`baton chaos overload-10x --seed 294580361` broke P2 by up to 16 s, on a machine short of CPU. Each tenant had an equal share of the
+threads, and so did all new connections together. But a cancel often comes on a new connection, and the largest tenant has a fifth of
+the streams. Now new connections weigh as much as everyone else, and so does a shared account on which a connection may only write (daa50d2).
+With that and the posting, the same seed held P2 at 140 ms. The machine was less busy by then (a load average of 43, against 80 to 110), so this does not prove the cause.
+
+## Wrong guess
+
+That [nothing can be parsed in place](parsing-a-hostile-body.md). That was true while a turn had no end. Now bodies of up to 64 KiB
+are, and 600 connections that send the worst such body left a bystander's slowest cancel at 10 ms. A tokenizer
+much slower than the fake one will need a lower limit.
