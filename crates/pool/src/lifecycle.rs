@@ -61,7 +61,7 @@ pub struct Pool {
 }
 
 /// A page is live if it has pins, and cached if it has none and is kept.
-#[derive(Debug, Hash)]
+#[derive(Debug, Hash, Default)]
 struct Slot {
     generation: Generation,
     pins: u32,
@@ -128,6 +128,16 @@ impl Pool {
     /// is taken. So the cache adds no more than that to the memory that is ever touched.
     pub fn with_cache_budget(self, pages: usize) -> Self {
         Self { cache_budget: pages, ..self }
+    }
+
+    /// Takes now the memory that its tables would take as the cache fills. Returns for how many pages.
+    pub fn allocate_tables(&mut self) -> usize {
+        assert!(self.slots.is_empty(), "the pool has been used");
+        let pages = self.size().min(self.cache_budget);
+        self.slots.resize_with(pages, Slot::default);
+        self.free.extend((0..pages as u32).rev().map(PageId));
+        self.cached.allocate(pages);
+        pages
     }
 
     /// free → receiving, if enough pages are available. `key` must never have been used before.
@@ -277,7 +287,7 @@ impl Pool {
         }
         self.counts.free -= 1;
         let id = self.free.pop().unwrap_or_else(|| {
-            self.slots.push(Slot { generation: Generation(0), pins: 0, is_kept: false });
+            self.slots.push(Slot::default());
             PageId(self.slots.len() as u32 - 1)
         });
         Page { id, generation: self.generation(id) }

@@ -19,15 +19,17 @@ impl Lru {
         Self { links: vec![Link::default()] }
     }
 
+    pub(crate) fn allocate(&mut self, pages: usize) {
+        self.links.resize(self.links.len().max(pages + 1), Link::default());
+    }
+
     pub(crate) fn oldest(&self) -> Option<PageId> {
         self.links[0].newer.checked_sub(1).map(PageId)
     }
 
     pub(crate) fn push(&mut self, page: PageId) {
         let (place, newest) = (page.0 + 1, self.links[0].older);
-        if self.links.len() <= place as usize {
-            self.links.resize(place as usize + 1, Link::default());
-        }
+        self.allocate(place as usize);
         self.links[place as usize] = Link { older: newest, newer: 0 };
         self.links[newest as usize].newer = place;
         self.links[0].older = place;

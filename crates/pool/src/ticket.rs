@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 pub struct PageId(pub u32);
 
 /// How many times a page has been freed. At a billion a second it would wrap in 584 years.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Generation(pub u64);
 
 /// A page during one ownership. The same id under another generation is somebody else's page.

@@ -51,7 +51,7 @@ impl Index {
 
     /// Removals leave tombstones, and a table that is over half full clears those by doubling,
     /// perhaps hours after the cache has filled. So it is kept twice as large as it need be.
-    fn grow(&mut self, pages: usize) {
+    pub(super) fn grow(&mut self, pages: usize) {
         let pages = pages.next_multiple_of(16);
         self.names.resize(pages, None);
         let hash = |&id: &PageId| entry(&self.names, id).1.short();

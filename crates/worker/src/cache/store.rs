@@ -59,6 +59,12 @@ impl<M: Memory> Cache<M> {
         }
     }
 
+    pub(crate) fn allocate_tables(&mut self) {
+        let pages = self.pool.allocate_tables();
+        self.checksums.resize(pages, Checksums::default());
+        self.index.grow(pages);
+    }
+
     pub(crate) fn page_bytes(&self) -> usize {
         self.layout.page_bytes()
     }
