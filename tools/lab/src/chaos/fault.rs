@@ -214,7 +214,7 @@ impl Fault {
             FaultKind::Limp { victim, frozen, period, lasts } => {
                 count("freezes", limp(node(victim)?.pid, frozen, period, lasts)?)
             }
-            FaultKind::Drain(victim) => count("live pages", drain(fleet, &node(victim)?)?),
+            FaultKind::Drain(victim) => count("streams", drain(fleet, node(victim)?)?),
             FaultKind::Corrupt { victim, lasts } => {
                 count("flips", corrupt(subject, &node(victim)?, lasts)?)
             }
@@ -290,12 +290,18 @@ fn limp(pid: u32, frozen: Duration, period: Duration, lasts: Duration) -> Result
     Ok(freezes.into())
 }
 
-/// Returns when the node has been replaced, and says how many live pages it had.
-fn drain(fleet: &Fleet, node: &Node) -> Result<u64> {
-    let pages = node.metrics()?.get(PAGES_LIVE) as u64;
+/// Returns when the node has been replaced, and says how many streams it had.
+fn drain(fleet: &Fleet, node: Node) -> Result<u64> {
+    let streams_of = |node: &Node| node.metrics().map_or(0, |it| it.get("baton_streams") as u64);
+    // With elastic roles it may be prefilling, and have no stream to move.
+    let node = match streams_of(&node) {
+        0 => fleet.nodes()?.into_iter().max_by_key(streams_of).unwrap_or(node),
+        _ => node,
+    };
+    let streams = streams_of(&node);
     signal(node.pid, Signal::TERM)?;
     wait_until(|| fleet.node(&node.name).is_ok_and(|it| it.pid != node.pid));
-    Ok(pages)
+    Ok(streams)
 }
 
 /// Says how many bits it flipped. The fault is the machine's, so it outlives a restart.

@@ -40,6 +40,7 @@ pub struct Script {
     pub layout: PageLayout,
     pub profile: Profile,
     pub has_api_keys: bool,
+    pub is_elastic: bool,
     /// The node that is not restarted when it dies.
     pub never_back: Option<String>,
     pub clients_reconnect: bool,
@@ -146,6 +147,7 @@ impl ScriptBuilder {
             layout: args.page_bytes,
             profile: Profile::Quillmark,
             has_api_keys: false,
+            is_elastic: args.roles.as_deref() != Some("fixed"),
             never_back: None,
             clients_reconnect: false,
             clients_skip_broken: false,
