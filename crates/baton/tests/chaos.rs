@@ -1,6 +1,6 @@
 //! The scenarios of `baton chaos` that suit a laptop, cut short and on a small fleet, under both fences
-//! and both kinds of roles. These judge
-//! correctness only. Speed is for the full-length runs in `docs/chaos.md`.
+//! and both kinds of roles. These judge correctness only. Speed is for the full-length runs in
+//! `docs/chaos.md`.
 
 use std::process::{Command, Stdio};
 
@@ -60,6 +60,7 @@ scenarios! {
     a_burst_of_held_writes_harms_nobody: "pause",
     reordered_duplicated_and_torn_writes_harm_nobody: "bad-network",
     a_prefill_that_dies_mid_transfer_fails_no_request: "prefill-crash",
+    a_fleet_that_loses_its_prefill_nodes_fails_no_request: "prefill-loss",
     a_frozen_prefill_fails_no_request: "prefill-freeze",
     streams_outlive_their_decode: "decode-crash",
     a_thawed_decode_adds_nothing_to_its_old_streams: "decode-freeze",

@@ -162,7 +162,7 @@ fn play(args: &Args, name: &str, script: &Script, lanes: Vec<Plans>, seed: u64) 
         // No error may return before `stop` is set, or the scope would wait for ever.
         let tally = running.join();
         let injected: Result<_> = injectors.into_iter().map(join).collect();
-        let leftovers = Leftovers::await_none(fleet, script.never_back.as_deref());
+        let leftovers = Leftovers::await_none(fleet, &script.never_back);
         stop.store(true, Ordering::Relaxed);
         let logs = watchers.into_iter().map(join).collect();
         let flips = relays.iter().flat_map(|it| LinkKind::ALL.map(|link| (link, it.flips(link))));

@@ -41,8 +41,8 @@ pub struct Script {
     pub profile: Profile,
     pub has_api_keys: bool,
     pub is_elastic: bool,
-    /// The node that is not restarted when it dies.
-    pub never_back: Option<String>,
+    /// The nodes that are not restarted when they die.
+    pub never_back: Vec<String>,
     pub clients_reconnect: bool,
     pub clients_skip_broken: bool,
     pub faults: Vec<Fault>,
@@ -84,6 +84,11 @@ pub enum Expect {
     Effects,
     /// So many are good of the requests that were due during the fault.
     GoodPercent(f64),
+    /// 99% are good again so long after that moment.
+    Recovery {
+        after: Duration,
+        within: Duration,
+    },
     /// At most so many requests are not good once the fault has come.
     MissesAtMost(u64),
     /// No stream ever pauses for longer. Without a limit, the longest pause is only reported.
@@ -148,7 +153,7 @@ impl ScriptBuilder {
             profile: Profile::Quillmark,
             has_api_keys: false,
             is_elastic: args.roles.as_deref() != Some("fixed"),
-            never_back: None,
+            never_back: Vec::new(),
             clients_reconnect: false,
             clients_skip_broken: false,
             faults: Vec::new(),

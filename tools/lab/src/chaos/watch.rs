@@ -131,11 +131,11 @@ impl Leftovers {
     }
 
     /// Every node but `dead` must answer.
-    pub fn await_none(fleet: &Fleet, dead: Option<&str>) -> Result<Self> {
+    pub fn await_none(fleet: &Fleet, dead: &[String]) -> Result<Self> {
         let began = Instant::now();
         let count = || {
             let mut total = Metrics::default();
-            for node in fleet.nodes()?.iter().filter(|node| Some(node.name.as_str()) != dead) {
+            for node in fleet.nodes()?.iter().filter(|node| !dead.contains(&node.name)) {
                 total.merge(&node.metrics()?);
             }
             anyhow::Ok(Self {

@@ -79,6 +79,7 @@ impl Judge<'_> {
             Expect::AnsweredInTime => self.answered_in_time(),
             Expect::Effects => self.effects(),
             Expect::GoodPercent(wanted) => self.good_percent(*wanted),
+            Expect::Recovery { after, within } => self.recovery(*after, *within),
             Expect::MissesAtMost(allowed) => self.misses_at_most(*allowed),
             Expect::PausesWithin(limit) => self.pauses_within(*limit),
             Expect::AllResumed => self.all_resumed(),

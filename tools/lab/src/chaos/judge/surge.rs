@@ -71,9 +71,9 @@ impl Judge<'_> {
         self.require_speed("flat memory", held, figures);
     }
 
-    fn recovery(&mut self, end: Duration, stretch: Duration) {
+    pub(super) fn recovery(&mut self, end: Duration, stretch: Duration) {
         let percent = self.good(end + stretch..self.script.duration).percent().unwrap_or(0.0);
-        let figures = format!("{percent:.2}% good from {stretch:?} after the surge; 99% wanted");
+        let figures = format!("{percent:.2}% good from {stretch:?} afterwards; 99% wanted");
         self.require_speed("recovery", percent >= 99.0, figures);
     }
 }

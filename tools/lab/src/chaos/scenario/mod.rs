@@ -38,6 +38,8 @@ pub enum Scenario {
     BitFlips,
     /// A prefill node is killed halfway through a transfer, and never comes back.
     PrefillCrash,
+    /// Every prefill node is killed for good. With fixed roles, one is spared.
+    PrefillLoss,
     /// Prefill nodes are frozen halfway through a transfer, and thawed.
     PrefillFreeze,
     /// Decode nodes are killed with writes outstanding, and restarted.
@@ -118,6 +120,7 @@ impl Scenario {
             Self::BadNetwork => builder.bad_network(),
             Self::BitFlips => builder.bit_flips(),
             Self::PrefillCrash => builder.stop_prefill(Stop::Kill),
+            Self::PrefillLoss => builder.prefill_loss(),
             Self::PrefillFreeze => builder.stop_prefill(freeze),
             Self::DecodeCrash => builder.stop_decode(Victim::Decode, Stop::Kill),
             Self::DecodeFreeze => builder.stop_decode(Victim::Decode, freeze),
@@ -258,7 +261,7 @@ impl ScriptBuilder {
         self.send(PEAK, 0.25, self.whole());
         let mut moments = self.moments();
         if how == Stop::Kill {
-            self.script.never_back = Some(Victim::Prefill(0).node_name());
+            self.script.never_back.push(Victim::Prefill(0).node_name());
             moments.truncate(1);
         }
         for (at, round) in moments.into_iter().zip(0..) {
@@ -267,6 +270,17 @@ impl ScriptBuilder {
             self.stop_mid_transfer(at, Victim::Prefill(round % self.script.prefill), how);
         }
         vec![Expect::MovedStreams, Expect::SpareCapacity]
+    }
+
+    fn prefill_loss(&mut self) -> Vec<Expect> {
+        self.needs_two(Role::Decode);
+        self.send(PEAK, 0.5, self.whole());
+        let (at, spared) = (self.duration() / 3, u32::from(!self.script.is_elastic));
+        for victim in (spared..self.script.prefill).map(Victim::Prefill) {
+            self.script.never_back.push(victim.node_name());
+            self.stop(at, victim, Stop::Kill);
+        }
+        vec![Expect::Recovery { after: at, within: ms(5000).min(at) }, Expect::NoFailure]
     }
 
     fn stop_decode(&mut self, victim: fn(u32) -> Victim, how: Stop) -> Vec<Expect> {
