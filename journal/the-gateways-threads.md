@@ -23,20 +23,24 @@ At first connections left it when they took 35% of it. On a busy machine load 1.
 samples were on helpers, where every mailbox is another core's. Over HTTP/1.1, helpers cost 21.2 µs a token and one thread 19.5,
 side by side. The rule is now 80% for links and connections together, which is when one thread stops being enough.
 
-## The lock was the limit
+## The links' thread is the limit
 
-`baton bench --http2 --prefill 25 --decode 100 --threads 8 --duration 50 --warmup 30 --drain 0 --seed 1` (55 s for the first row):
+`baton bench --http2 --prefill 25 --decode 100 --threads 8 --duration 50 --warmup 30 --drain 0 --seed 1` (55 s for the first and last rows):
 
 | A client's thread … | Good | Tokens a second | The links' thread: running, waiting for a core | Load average |
 |---|---|---|---|---|
 | takes the state machine's lock to open and close (daa50d2) | 65.3% | 386,000 | 52%, 17% | 14 to 20 |
 | **posts that to the links' thread** (2b1a5ce) | 97.7% | 512,000 | 55%, 19% | 74 to 79 |
 | the same, with huge pages for the heap | 93.0% | 555,000 | 64%, 24% | 56 to 79 |
+| posts, as in the second row, a few minutes later | 45.0% | 380,000 | 66%, 19% | 23 to 30 |
 
-In the first row tokens waited over 250 ms in the inbox while their thread slept for a third of the time. We take it that it
-slept on the lock, since posting cured it. A thread that finds 64 events posted runs them itself, so a flood is still
-paid for by its sender. Every refusal that remained was the state machine's own, for ticks that came 15 ms late. Whether a
-quiet machine gives 99.9% has not been measured here.
+**The target of 99.9% was not reached here, and the runs do not repeat.** In the first row tokens waited over 250 ms in the inbox while
+their thread slept for a third of the time. We took it that it slept on the lock, and the second row seemed to prove that. The last row shows
+that it does not: the same build's links' thread took 1.7 µs a token, and not 1.1, and was saturated. We kept the posting, since
+that thread now sleeps less when it is behind. A thread that finds 64 events posted runs them itself, so a flood is still paid for by its sender.
+
+Nearly every miss was a refusal by the state machine, for late ticks or a full inbox. A fifth to a third of that thread goes to the
+mailboxes and their wakers, whose cache lines another core wrote last. One mailbox for each connection is the next thing to try.
 
 ## Fair shares starved the paying work
 
