@@ -140,7 +140,8 @@ class Record:
     """Everything that one part of the audit did and saw."""
 
     def __init__(self):
-        self.calls, self.cancels, self.faults, self.stalls, self.pools, self.profiles = [], [], [], [], [], []
+        self.calls, self.cancels, self.faults, self.stalls, self.pools = [], [], [], [], []
+        self.profiles, self.starved = [], []
 
     async def watch_own_stalls(self):
         while True:

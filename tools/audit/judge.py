@@ -28,8 +28,8 @@ SHARED_TOKENS_MAX = 112
 
 
 class Verdicts:
-    def __init__(self, stalls):
-        self.stalls, self.figures = stalls, {}
+    def __init__(self, stalls, starved=()):
+        self.stalls, self.starved, self.figures = stalls, starved, {}
         self.checks, self.broken, self.stalled = collections.Counter(), [], []
 
     def check(self, promise, holds, detail):
@@ -47,6 +47,8 @@ class Verdicts:
             return self.check(promise, True, detail)
         stalled_s = self.stalled_s(start, end)
         detail = f"{detail}: {1000 * (end - start):.0f} ms, while the checker stalled for {1000 * stalled_s:.0f} ms"
+        if starved_s := sum(b - a for a, b in self.starved if start < b and a < end):
+            detail += f", and gateways' threads waited {1000 * starved_s:.0f} ms for a core"
         self.checks[promise] += 1
         (self.stalled if end - start - stalled_s <= limit_s else self.broken).append((promise, detail))
 

@@ -1,6 +1,8 @@
 """Load from clients with every bad habit, and the faults that go with it."""
 
 import asyncio
+import contextlib
+import glob
 import itertools
 import random
 
@@ -106,6 +108,20 @@ async def watch_pools(record, fleet):
             await asyncio.sleep(0.25)
 
     await asyncio.gather(*map(watch, fleet.admins))
+
+
+async def watch_starvation(record, fleet):
+    """When a thread of a gateway's was ready, and waited for a core. It is shown beside a miss, and excuses nothing."""
+    waited = {}
+    while True:
+        for node in fleet.nodes("gateway"):
+            for path in glob.glob(f"/proc/{node['pid']}/task/*/schedstat"):
+                with contextlib.suppress(OSError, IndexError), open(path) as stat:
+                    total_s = int(stat.read().split()[1]) / 1e9
+                    more_s, waited[path] = total_s - waited.get(path, total_s), total_s
+                    if more_s > 0.02:
+                        record.starved.append((now() - more_s, now()))
+        await asyncio.sleep(0.1)
 
 
 async def recovery(record, fleet, v, tenant="t0"):

@@ -154,6 +154,7 @@ async def play(name, record, v, options):
         while not hasattr(fleet, "admins") and not part.done():
             await asyncio.sleep(0.1)
         watchers.append(asyncio.create_task(load.watch_pools(record, fleet)))
+        watchers.append(asyncio.create_task(load.watch_starvation(record, fleet)))
         await asyncio.wait_for(part, 240)
         if name not in ("keys", "bad-links") and not name.startswith("forger"):
             await load.recovery(record, fleet, v)
@@ -170,7 +171,7 @@ def run(name, options):
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     (options.out / name).mkdir(parents=True, exist_ok=True)
     record, size = Record(), None
-    v = Verdicts(record.stalls)
+    v = Verdicts(record.stalls, record.starved)
     try:
         size = asyncio.run(play(name, record, v, options))
     except Exception:
