@@ -196,13 +196,14 @@ async def keyless(record, fleet, v, seed):
 async def unread_bodies(p):
     """With a window of 0 the refusal cannot be sent, and the bodies come all the same."""
     pid = p.fleet.nodes("gateway")[0]["pid"]
+    before = resident_mib(pid)
     headers = b"\x83\x86\x01\x01x\x04" + bytes([len(CHAT)]) + CHAT.encode()
     for what, connections, body in (
-        ("full frames", 60, lambda n: frame(0, 0, n, bytes(16_000)) * 60),
-        ("frames of 300 bytes", 30, lambda n: frame(0, 0, n, bytes(300)) * 3000),
         ("frames of 1 byte", 3, lambda n: frame(0, 0, n, b"x") * 60_000),
+        ("frames of 300 bytes", 30, lambda n: frame(0, 0, n, bytes(300)) * 3000),
+        ("full frames", 60, lambda n: frame(0, 0, n, bytes(16_000)) * 60),
     ):
-        before, links = resident_mib(pid), [await wire.connect(p.a) for _ in range(connections)]
+        links = [await wire.connect(p.a) for _ in range(connections)]
         for _, writer in links:
             writer.write(PREFACE + frame(4, 0, 0, struct.pack(">HI", 4, 0)))
         await asyncio.sleep(0.5)

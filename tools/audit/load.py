@@ -114,7 +114,7 @@ async def watch_starvation(record, fleet):
     """When a thread of a gateway's was ready, and waited for a core. It is shown beside a miss, and excuses nothing."""
     waited = {}
     while True:
-        for node in fleet.nodes("gateway"):
+        for node in fleet.nodes("gateway") if (fleet.directory / "fleet.json").exists() else []:
             for path in glob.glob(f"/proc/{node['pid']}/task/*/schedstat"):
                 with contextlib.suppress(OSError, IndexError), open(path) as stat:
                     total_s = int(stat.read().split()[1]) / 1e9
