@@ -73,7 +73,7 @@ value in between was not tried, and is the first thing to try.
 ## The bound that undid it
 
 A queue needs a bound, and ours was age: what had waited 250 ms went ahead regardless. So just when a gateway was furthest
-behind, it stopped taking turns. No run with the model's time got there. [The audit](../docs/audit.md) did, with no model time and
+behind, it stopped taking turns. No run with the model's time got there. [The audit](the-first-audit.md) did, with no model time and
 1,500 long answers at one gateway, which is too few to count as crowded.
 
 | `tools/audit/run saturated` | Late cancels | First token, p99 |

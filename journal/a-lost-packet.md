@@ -2,7 +2,7 @@
 
 ## The problem
 
-In [the audit on separate machines](../docs/audit.md), 3 of 2,311 cancels took 213 to 265 ms on a fleet that was nearly
+In [the audit on separate machines](the-first-audit.md), 3 of 2,311 cancels took 213 to 265 ms on a fleet that was nearly
 idle. The gateway's log had the reply finished about 200 ms before the client saw it. A second run, with TCP's counters
 watched, had no late cancel and no retransmission, so it proved nothing.
 

@@ -60,7 +60,7 @@ to where it was. That is work and not a leak, but the check could not tell them 
 |---|---|
 | Leave out a gateway's samples for 90 s after such a kill (9f0a6ba) | An independent check found it less strict, as a takeover could leak unseen. Withdrawn in 09ea641. |
 | Close idle connections sooner | Not tried. It would suit the test, and trouble any load balancer that keeps them for a minute. |
-| **Repeat each such kill in the other third** (c491821) | The check is untouched, and compares like with like. [Five seeds passed](../docs/audit.md#the-soak) on quiet machines, with no late cancel. |
+| **Repeat each such kill in the other third** (c491821) | The check is untouched, and compares like with like. [Five seeds passed](the-first-audit.md#the-soak) on quiet machines, with no late cancel. |
 
 ## Overload
 

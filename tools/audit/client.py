@@ -49,7 +49,9 @@ class Call:
     expect: str = None  # An error that this call sets out to provoke.
     stall_s: float = 0
     accept: str = "text/event-stream"  # Anything else asks for event ids in the JSON.
+    made: float = dataclasses.field(default_factory=now)
     sent: float = None
+    was_sent_early: bool = False  # Its caller sent it, at some time between `made` and `sent`.
     first: float = None
     ended: float = None
     status: int = None
@@ -154,7 +156,7 @@ class Record:
         """With `reply`, the caller has sent the request in some way of its own."""
         self.calls.append(call)
         body, own = json.dumps(call.body).encode(), not reply
-        call.sent = now()
+        call.sent, call.was_sent_early = now(), not own
         try:
             async with asyncio.timeout(close_s or patience_s):
                 reply = reply or await wire.send(call.url, "POST", CHAT, call.request_headers(), body, via, receive_bytes)
