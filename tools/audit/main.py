@@ -16,6 +16,7 @@ from functools import partial
 
 import attacks
 import corners
+import dialects
 import hogs
 import insider
 import load
@@ -121,6 +122,8 @@ PARTS = {
     "replays": partial(corners.endings, profile="quillmark"),
     "unread": partial(corners.endings, profile="instant"),
     "rules": rules.rules,
+    "dialects-quillmark": partial(dialects.dialects, profile="quillmark"),
+    "dialects-instant": partial(dialects.dialects, profile="instant"),
     "keys": rules.keys,
     "tamper": attacks.tamper,
     "saturated": partial(corners.saturated, threads=1),

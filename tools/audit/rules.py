@@ -42,8 +42,7 @@ ACCEPTED = [
 REFUSED = [
     {"n": 2},
     {"n": 0},
-    {"stop": "x"},
-    {"stop": ["x"]},
+    *({"stop": bad} for bad in ("", [""], 7, [7], ["x"] * 17, "x" * 2049)),
     {"tools": [{"type": "function", "function": {"name": "f"}}]},
     {"functions": [{"name": "f"}]},
     {"response_format": {"type": "json_object"}},
