@@ -55,7 +55,7 @@ def can_fail(name, record, v):
         if name == "sabotage-no-seals":
             v.check("checker", wrong, "no wrong answer was seen with neither fence nor seals")
         else:
-            v.check("checker", seen.figures["endings"].get("integrity"), "no `integrity` was seen without the fence")
+            v.check("checker", any("seals failed" in detail for _, detail in seen.broken), "no seal failed without the fence")
             v.check("integrity", not wrong, f"seals alone let {wrong} wrong answers through")
         v.broken += [miss for miss in seen.broken if miss[0] == "checker"]
     if name.startswith("full"):
