@@ -10,21 +10,24 @@ The machine was shared, with a load average of 30 to 90 on 32 cores, and each fi
 | | Part | What broke | Why | Fixed in |
 |---|---|---|---|---|
 | 1 | `keyless` | 60 connections with no key held 911 MiB of a gateway. | With a window of 0 the refusal could not be sent, and h2 buffered the bodies meanwhile. | b97b5e0: 8 MiB |
-| 2 | `crowded-moves` | A modest tenant's streams lost their node, and got no token for 24 s. | A hog's oldest waiting streams used up every tick's moves. | @2@ |
-| 3 | `takeovers` | 56 of a modest tenant's 60 requests got `busy` from a nearly idle fleet. | Another resumed its own open streams elsewhere. Each adoption counted as a refusal, for every tenant. | @3@ |
-| 4 | `hogs` | A repeated prompt of 250,000 tokens broke 7 links, and 6 of a modest tenant's 48 requests got `busy`. | It was cached, so it was charged one page, but each attempt sent all of it. | @4@ |
+| 2 | `crowded-moves` | A modest tenant's streams lost their node, and got no token for 24 s. | A hog's oldest waiting streams used up every tick's moves. | cb0cd47 |
+| 3 | `takeovers` | 56 of a modest tenant's 60 requests got `busy` from a nearly idle fleet. | Another resumed its own open streams elsewhere. Each adoption counted as a refusal, for every tenant. | cb0cd47 |
+| 4 | `hogs` | A repeated prompt of 250,000 tokens broke 7 links, and 6 of a modest tenant's 48 requests got `busy`. | It was cached, so it was charged one page, but each attempt sent all of it. | cb0cd47 |
 | 5 | `flushed-logs` | After 500 requests of another tenant's, all 8 resumes were generated again, and got 503. | Parked logs and their lists of pages had one queue for all tenants. | 4ca1ba9 |
 | 6 | `restart-3`, `restart-5` | After a rolling restart of the other gateways, 26 and 33 of 48 known IDs took another body. | A restarted home was told only of open IDs. | d254722 |
 | 7 | `keyless` | Cancels took up to 275 ms on a connection that had carried only `/health`. | It waited in one queue with a keyless flood. | 74803d5 |
 | 8 | `unread` | Behind an h2 window of 100 bytes, an error came up to 1.1 s late. | Each window waited 50 ms to grow to 512 bytes. | b97b5e0 |
-| 9 | `slow-prefill` | A request with no first token got its 503 after 5.3 s. | The limit ran on with progress, as is allowed only for real engines and large pages. | @9@ |
+| 9 | `slow-prefill` | A request with no first token got its 503 after 5.3 s. | The limit ran on with progress, as is allowed only for real engines and large pages. | cb0cd47 |
 | 10 | `late-reader` | A resume 20 s after its gateway died was generated again. | The log was kept from the answer's end, which was 20 s earlier. | 4ca1ba9 |
-| 11 | `replay-flood` | Another tenant's cancels took 3.0 to 4.4 s. With an answer of 4,096 tokens, 10 ms. | Each replay of 260,000 tokens copied and hashed them under the gateway's lock. | @14@ |
-@MORE@
+| 11 | `replay-flood` | Another tenant's cancels took 3.0 to 4.4 s. With an answer of 4,096 tokens, 10 ms. | Each replay of 260,000 tokens copied and hashed them under the gateway's lock. | 6a68411 |
+| 12 | `overload-prefill` | With elastic roles, 21 of 907 admitted prompts got 503 after 4.8 s, with no fault. | Probably that an equal tenant passed for a hog, and a deferred prompt had no deadline. 23 were deferred. | @19@ |
+| 13 | `saturated` | A gateway of one thread answered cancels late in all four runs, at up to 1.3 s. | Probably that new connections wait in one queue. It also waited for a core, so this is not proven. | @18@ |
+
 ## Wrong guesses
 
 - That two of the model's words share an id, so that the gateway would spell a token wrongly. None of the 262,144 do.
 - That a hog's streams, outgrowing the pools, would keep a modest tenant's new requests out (`crowded-pools`). All 96 were served.
+- That elastic roles would let a hog keep a modest tenant out, or put both stages of a retried request on one machine. `crowded-fleet` and `stages` showed neither.
 - That DATA frames of one byte would cost a gateway the most. Full frames did.
 
 ## Changes to the checks
@@ -35,3 +38,9 @@ The machine was shared, with a load average of 30 to 90 on 32 cores, and each fi
 | `bad-links` flips a bit in 5% of what goes to a NIC, and not in 0.5%. It also cuts the links between gateways. | Yes. It was new, and failed its own check that a bit was flipped on the way to a NIC. | Stricter. |
 | The model's time for a request that a part sends by hand counts from when the request was made. | Yes. It was new, and timed a pipelined request from when the answer before it had been read, so one seemed 1 ms too quick. | For other requests it is the same. For pipelined ones it is weaker. |
 | `keyless` measures a gateway's growth from before its first attack, and makes the smallest first. | Yes. It was new, and what one attack freed hid what the next took. | Stricter. |
+| `rules` no longer expects a 400 for `stop`, but for six bad ones. | Yes: `stop` is now built. | `dialects-*` check what it does. |
+| `sabotage-no-fence` must see a seal fail, and no longer an `integrity` error. | Yes. One failed check is now healed: a run with 180 failed seals had no such error. | It still must see no wrong answer. `tamper` checks the error. |
+| `tamper` also spoils the whole pool again and again under one request, which must end with `integrity`. | Yes. For the same reason it saw that error only by luck, and at 33a263e with elastic roles it saw none. | Stricter: every earlier trial and check stays. |
+
+In that pass the fleet of `forger-revoke` never became ready, and no request was sent. The cause was not found. The part picks free ports before its
+nodes bind them, and two dozen fleets were starting. It was run once more, unchanged, and passed.

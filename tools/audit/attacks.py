@@ -432,6 +432,13 @@ async def tamper(record, fleet, v, seed):
             await fleet.nic_fault("delay-fences --up-to 1s", 12)
         await asyncio.gather(*(trial(*change, moment) for change in changes.items() for _ in range(4)))
         await trial(*whole, moment)
+    # One failed check is healed. Memory that keeps changing must end the request.
+    call = Call(p.a, prompt(38, 300), expect="integrity")
+    task = asyncio.create_task(p.chat(call))
+    while not task.done():
+        put(0, rng.randbytes(len(pool)))
+        await asyncio.sleep(0.2)
+    v.check("integrity", call.ending == "integrity", f"the whole pool, again and again: {call.ending}")
     fault["end"] = now()
     v.check("integrity", await p.gauge("decode", "baton_seal_failures_total"), "no seal failed")
     v.check("integrity", any(call.ending == "integrity" for call in record.calls), "no request ended with `integrity`")

@@ -132,7 +132,7 @@ async def crowded_fleet(record, fleet, v, seed):
 
 
 async def replays(record, fleet, v, seed):
-    """A few hundred bytes ask for the last tokens of a long answer, again and again."""
+    """A few hundred bytes ask for the last tokens of a long answer, again and again, and then for all of it."""
     await fleet.up("--decode 1 --profile instant")
     p = Probe(record, fleet, v)
     long = await p.ends("checker", "a long answer", Call(p.a, prompt(2, 260_000), tenant="rogue"))
@@ -140,6 +140,10 @@ async def replays(record, fleet, v, seed):
     async with flood(p, "replays", 300, lambda: request * 50, 1, 0):
         await asyncio.sleep(2)
         await bystander(p, 12, "replays")
+    request = b"".join(raw(long.again(p.a)))
+    async with flood(p, "replays from the start", 200, lambda: request, 0, 0):
+        await asyncio.sleep(2)
+        await bystander(p, 12, "replays from the start")
 
 
 async def crowded_moves(record, fleet, v, seed):
