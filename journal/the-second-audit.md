@@ -20,8 +20,8 @@ The machine was shared, with a load average of 30 to 90 on 32 cores, and each fi
 | 9 | `slow-prefill` | A request with no first token got its 503 after 5.3 s. | The limit ran on with progress, as is allowed only for real engines and large pages. | cb0cd47 |
 | 10 | `late-reader` | A resume 20 s after its gateway died was generated again. | The log was kept from the answer's end, which was 20 s earlier. | 4ca1ba9 |
 | 11 | `replay-flood` | Another tenant's cancels took 3.0 to 4.4 s. With an answer of 4,096 tokens, 10 ms. | Each replay of 260,000 tokens copied and hashed them under the gateway's lock. | 6a68411 |
-| 12 | `overload-prefill` | With elastic roles, 21 of 907 admitted prompts got 503 after 4.8 s, with no fault. | Probably that an equal tenant passed for a hog, and a deferred prompt had no deadline. 23 were deferred. | @19@ |
-| 13 | `saturated` | A gateway of one thread answered cancels late in all four runs, at up to 1.3 s. | Probably that new connections wait in one queue. It also waited for a core, so this is not proven. | @18@ |
+| 12 | `overload-prefill` | With elastic roles, 21 of 907 admitted prompts got 503 after 4.8 s, with no fault. | Probably that an equal tenant passed for a hog, and a deferred prompt had no deadline. 23 were deferred. | a7678fc |
+| 13 | `saturated` | A gateway of one thread answered cancels late in all five runs, at up to 1.3 s. | Probably that new connections wait in one queue. It also waited for a core, so this is not proven. | open: up to 769 ms after daa50d2 and 2b1a5ce |
 
 ## Wrong guesses
 
