@@ -42,7 +42,7 @@ use self::routes::Api;
 use self::scheduler::{Scheduler, Task};
 
 /// The links share this thread, and must not wait for a flood of connections.
-const ACCEPTS_PER_TURN: usize = 32;
+const ACCEPTS_PER_TURN: usize = 128;
 
 /// The model, as clients know it.
 pub struct Model {

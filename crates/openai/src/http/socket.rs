@@ -104,9 +104,20 @@ impl AsyncRead for Socket {
                 return Poll::Pending;
             }
             ready!(poll_turn(context));
-            match self.0.stream.try_read_buf(buffer) {
+            // A short read has emptied the socket. Saying so now saves a turn that would find nothing.
+            let (room, mut bytes) = (buffer.remaining(), 0);
+            let read = || {
+                bytes = self.0.stream.try_read_buf(buffer)?;
+                if (1..room).contains(&bytes) {
+                    Err(io::ErrorKind::WouldBlock.into())
+                } else {
+                    Ok(())
+                }
+            };
+            match self.0.stream.try_io(Interest::READABLE, read) {
+                _ if bytes > 0 => return Poll::Ready(Ok(())),
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                result => return Poll::Ready(result.map(drop)),
+                result => return Poll::Ready(result),
             }
         }
     }

@@ -202,7 +202,7 @@ impl Scheduler {
         let turn = if matches!(payer, Payer::Tenant(_)) { TURN } else { SHORT_TURN };
         MAY_READ.set(payer != Payer::Writers);
         TURN_ENDS_AT.set(Some(self.started + began + turn));
-        let now = MutexGuard::unlocked(state, || task.run(began, virtual_time));
+        let now = MutexGuard::unlocked(state, || task.run(payer, began, virtual_time));
 
         let cost = (now - began).min(CHARGE_MAX);
         if let Some(pause) = state.queue.charge(now, payer, cost) {

@@ -17,6 +17,10 @@ const QUIET_AFTER: Duration = Duration::from_millis(10);
 /// Enough for a TLS handshake and a request's head.
 const NEWCOMERS_TURNS_MAX: u32 = 16;
 
+/// A connection that has just shown its key takes this many turns as a writer. That is enough to hand
+/// in a body that came with its head, and to write a refusal, so `busy` skips its tenant's backlog.
+const OPENING_TURNS: u32 = 4;
+
 type BoxFuture = Pin<Box<dyn Future<Output = Option<()>> + Send>>;
 
 pub(crate) struct Task {
@@ -28,6 +32,7 @@ pub(crate) struct Task {
 struct Status {
     state: State,
     payer: Payer,
+    /// Since it began, or showed a key.
     turns: u32,
     ran_at: Duration,
     virtual_time: Duration,
@@ -39,6 +44,17 @@ enum State {
     Queued,
     Running { was_woken: bool },
     Ended,
+}
+
+impl Status {
+    fn next_payer(&self, was_quiet: bool) -> Payer {
+        let is_writer = was_quiet || self.turns < OPENING_TURNS;
+        if is_writer && matches!(self.payer, Payer::Tenant(_)) {
+            Payer::Writers
+        } else {
+            self.payer
+        }
+    }
 }
 
 impl Task {
@@ -91,8 +107,13 @@ impl Task {
         }
     }
 
-    /// Gives it a turn, and returns the time afterwards.
-    pub(super) fn run(self: Arc<Self>, began: Duration, virtual_time: Duration) -> Duration {
+    /// Gives it a turn at `payer`'s cost, and returns the time afterwards.
+    pub(super) fn run(
+        self: Arc<Self>,
+        payer: Payer,
+        began: Duration,
+        virtual_time: Duration,
+    ) -> Duration {
         match &mut self.status.lock().state {
             State::Ended => return self.scheduler.now(),
             state => *state = State::Running { was_woken: false },
@@ -104,6 +125,9 @@ impl Task {
         let (mut status, now) = (self.status.lock(), self.scheduler.now());
         (status.ran_at, status.turns) = (now, status.turns.saturating_add(1));
         status.virtual_time = virtual_time + (now - began).min(CHARGE_MAX);
+        if let (Payer::Newcomers | Payer::Strangers, Payer::Tenant(_)) = (payer, status.payer) {
+            status.turns = 0;
+        }
         if status.payer == Payer::Newcomers && status.turns >= NEWCOMERS_TURNS_MAX {
             status.payer = Payer::Strangers;
         }
@@ -113,7 +137,8 @@ impl Task {
                 status.state = State::Queued;
                 // A turn in which it could only write does not make it busy.
                 let usage = Usage { was_quiet: !may_read(), virtual_time: status.virtual_time };
-                self.scheduler.enqueue(now, status.payer, usage, self.clone());
+                let payer = status.next_payer(false);
+                self.scheduler.enqueue(now, payer, usage, self.clone());
             }
             _ => {
                 status.state = State::Ended;
@@ -135,16 +160,49 @@ impl Wake for Task {
         match status.state {
             State::Asleep => {
                 status.state = State::Queued;
-                let (now, payer) = (self.scheduler.now(), status.payer);
+                let now = self.scheduler.now();
                 let was_quiet = status.turns == 0 || now >= status.ran_at + QUIET_AFTER;
                 let usage = Usage { was_quiet, virtual_time: status.virtual_time };
+                let payer = status.next_payer(was_quiet);
                 drop(status);
-                let is_writer = was_quiet && matches!(payer, Payer::Tenant(_));
-                let payer = if is_writer { Payer::Writers } else { payer };
                 self.scheduler.enqueue(now, payer, usage, self.clone());
             }
             State::Running { .. } => status.state = State::Running { was_woken: true },
             State::Queued | State::Ended => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+    use std::num::NonZero;
+    use std::task::Poll;
+
+    use baton_protocol::Tenant;
+    use tokio::sync::mpsc;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_new_connections_reply_does_not_wait_for_its_tenants_turn() {
+        let scheduler = Scheduler::start(NonZero::<usize>::MIN).unwrap();
+        for is_woken_while_running in [true, false] {
+            let task = Task::new(scheduler.clone(), Payer::Newcomers);
+            let (this, (report, mut turns)) = (task.clone(), mpsc::channel(2));
+            task.start(poll_fn(move |context| {
+                if is_woken_while_running && this.payer() == Payer::Newcomers {
+                    context.waker().wake_by_ref();
+                }
+                this.set_payer(Payer::Tenant(Tenant([1; 16])));
+                _ = report.try_send(may_read());
+                Poll::Pending
+            }));
+            assert_eq!(turns.recv().await, Some(true));
+            task.wake_by_ref();
+            // Only a writer's turn may not read.
+            assert_eq!(turns.recv().await, Some(false));
+            task.abort();
         }
     }
 }
