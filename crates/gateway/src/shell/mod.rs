@@ -1,5 +1,6 @@
 //! The gateway on real sockets. Its links run on one thread, and clients call in from any.
 
+mod delivery;
 mod request_log;
 mod subscription;
 pub mod traces;
@@ -10,14 +11,13 @@ use std::time::Duration;
 
 use baton_cluster::{Callee, Callers};
 use baton_protocol::{Call, CallerId, Member, Reply, RequestKey, Tenant, Tokenizer};
-use baton_runtime::{
-    Driver, Link, Metrics, Pump, Purpose, Secret, Shell, admin::Admin, net, prefetch, prefetch_line,
-};
+use baton_runtime::{Driver, Link, Metrics, Pump, Purpose, Secret, Shell, admin::Admin, net};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use tokio::sync::oneshot;
 
+use self::delivery::{Delivery, Parcel};
 use self::request_log::{RequestLog, log_failure};
 use self::subscription::Mailbox;
 pub use self::subscription::{Subscription, Unread};
@@ -27,13 +27,19 @@ use crate::{Action, ClientId, Error, Gateway, LinkId, Update};
 /// A [`ClientId`] is a serial number, and below that the place of its mailbox.
 const PLACE_BITS: u32 = 20;
 
+/// Work that has waited this long shows that the main thread has no time to spare.
+const BEHIND_AFTER: Duration = Duration::from_millis(2);
+const BEHIND_FOR: Duration = Duration::from_millis(200);
+
 pub struct GatewayShell {
     pub gateway: Gateway,
     secret: Secret,
-    tokenizer: Arc<dyn Tokenizer>,
     links: FxHashMap<LinkId, Link>,
     callers: Callers,
-    mailboxes: Slab<(ClientId, Arc<Mutex<Mailbox>>)>,
+    places: Slab<()>,
+    delivery: Arc<Delivery>,
+    parcels: Vec<Parcel>,
+    behind_until: Duration,
     cancels: FxHashMap<ClientId, oneshot::Sender<Result<(), Error>>>,
     clients: u64,
     request_log: RequestLog,
@@ -53,10 +59,12 @@ pub fn start(
     Driver::start(GatewayShell {
         gateway,
         secret,
-        tokenizer,
         links: FxHashMap::default(),
         callers: Callers::default(),
-        mailboxes: Slab::new(),
+        places: Slab::new(),
+        delivery: Delivery::start(tokenizer)?,
+        parcels: Vec::new(),
+        behind_until: Duration::ZERO,
         cancels: FxHashMap::default(),
         clients: 0,
         request_log: RequestLog::new(tracer),
@@ -93,29 +101,15 @@ impl GatewayShell {
     }
 
     fn subscribe(&mut self, mailbox: Arc<Mutex<Mailbox>>) -> ClientId {
-        let client = self.next_client(self.mailboxes.vacant_key());
-        self.mailboxes.insert((client, mailbox));
+        let place = self.places.insert(());
+        let client = self.next_client(place);
+        self.parcels.push(Parcel::Open(client, mailbox));
         client
     }
 
     fn unsubscribe(&mut self, client: ClientId) {
-        self.mailboxes.remove(place_of(client));
-    }
-
-    /// Each loop's cache misses overlap, and the next loop follows the pointers that it has loaded.
-    fn prefetch_updates(&self) {
-        let updates = self.gateway.updates.iter();
-        let mailboxes =
-            updates.clone().filter_map(|&(client, _)| self.mailboxes.get(place_of(client)));
-        mailboxes.clone().for_each(|(_, mailbox)| prefetch(&**mailbox));
-        mailboxes.for_each(|(_, mailbox)| mailbox.lock().prefetch_reader());
-        for (_, update) in updates {
-            if let Update::Tokens(tokens) = update
-                && let Some(entry) = tokens.first().and_then(|&it| self.tokenizer.entry_of(it))
-            {
-                prefetch_line(entry);
-            }
-        }
+        self.places.remove(place_of(client));
+        self.parcels.push(Parcel::Close(client));
     }
 
     fn next_client(&mut self, place: usize) -> ClientId {
@@ -138,17 +132,12 @@ impl Shell for GatewayShell {
         for (client, event) in self.gateway.telemetry.span_events.drain(..) {
             self.request_log.note(client, event);
         }
-        self.prefetch_updates();
         // Updates go first, so that a stream ends before its cancel is acknowledged.
         for (client, update) in self.gateway.poll_updates() {
             if matches!(update, Update::Finished(_) | Update::Failed(_)) {
                 self.request_log.end(now, client, Some(&update));
             }
-            if let Some((_, mailbox)) =
-                self.mailboxes.get(place_of(client)).filter(|it| it.0 == client)
-            {
-                mailbox.lock().post(update);
-            }
+            self.parcels.push(Parcel::Update(client, update));
         }
         for action in self.gateway.poll_actions() {
             match action {
@@ -161,11 +150,17 @@ impl Shell for GatewayShell {
                 Action::Call(id, call) => self.links[&id].send(&call),
                 Action::Reply(caller, reply) => self.callers.reply(caller, &reply),
                 Action::CancelDone(client, result) => {
-                    self.cancels.remove(&client).map(|sender| sender.send(result));
+                    let sender = self.cancels.remove(&client);
+                    self.parcels.extend(sender.map(|sender| Parcel::CancelDone(sender, result)));
                 }
             }
         }
-        Some(self.gateway.wake_at())
+        let wake_at = self.gateway.wake_at();
+        if now > wake_at + BEHIND_AFTER {
+            self.behind_until = now + BEHIND_FOR;
+        }
+        self.delivery.send(&mut self.parcels, now < self.behind_until);
+        Some(wake_at)
     }
 }
 

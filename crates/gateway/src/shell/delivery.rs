@@ -1,0 +1,141 @@
+//! Puts updates into their clients' mailboxes, in order.
+//!
+//! Another core has written each mailbox last, so this is a quarter of a busy gateway's main thread.
+//! While that thread keeps up it delivers for itself, and wakes nobody. Once it is behind, it hands
+//! its batches to a second thread, until that one finds nothing waiting.
+
+use std::sync::Arc;
+use std::time::Duration;
+use std::{io, mem, thread};
+
+use baton_protocol::Tokenizer;
+use baton_runtime::{prefetch, prefetch_line};
+use parking_lot::{Condvar, Mutex};
+use tokio::sync::oneshot;
+
+use super::place_of;
+use super::subscription::Mailbox;
+use crate::{ClientId, Error, Update};
+
+/// The second thread lets a batch gather for this long, so that nobody need wake it.
+const GATHER: Duration = Duration::from_micros(500);
+
+/// With so many waiting, the main thread delivers them itself.
+const WAITING_MAX: usize = 1 << 15;
+
+pub(super) enum Parcel {
+    Open(ClientId, Arc<Mutex<Mailbox>>),
+    Update(ClientId, Update),
+    /// It keeps its place, so that a stream ends before its cancel is acknowledged.
+    CancelDone(oneshot::Sender<Result<(), Error>>, Result<(), Error>),
+    Close(ClientId),
+}
+
+pub(super) struct Delivery {
+    /// Locked first, by whoever takes what is waiting.
+    mailboxes: Mutex<Mailboxes>,
+    /// None while the second thread is asleep.
+    waiting: Mutex<Option<Vec<Parcel>>>,
+    has_work: Condvar,
+}
+
+struct Mailboxes {
+    by_place: Vec<Option<(ClientId, Arc<Mutex<Mailbox>>)>>,
+    tokenizer: Arc<dyn Tokenizer>,
+}
+
+impl Delivery {
+    pub(super) fn start(tokenizer: Arc<dyn Tokenizer>) -> io::Result<Arc<Self>> {
+        let mailboxes = Mutex::new(Mailboxes { by_place: Vec::new(), tokenizer });
+        let delivery =
+            Arc::new(Self { mailboxes, waiting: Mutex::default(), has_work: Condvar::new() });
+        let theirs = delivery.clone();
+        thread::Builder::new().name("delivery".into()).spawn(move || theirs.run())?;
+        Ok(delivery)
+    }
+
+    /// Empties `parcels`. Only one thread calls it at a time.
+    pub(super) fn send(&self, parcels: &mut Vec<Parcel>, is_behind: bool) {
+        if parcels.is_empty() {
+            return;
+        }
+        let mut guard = self.waiting.lock();
+        if guard.is_none() && !is_behind {
+            drop(guard);
+            return self.mailboxes.lock().deliver(parcels);
+        }
+        let waiting = guard.get_or_insert_default();
+        waiting.append(parcels);
+        let is_full = waiting.len() > WAITING_MAX;
+        drop(guard);
+        self.has_work.notify_one();
+        if is_full {
+            self.deliver_waiting(parcels);
+        }
+    }
+
+    fn run(&self) {
+        let mut batch = Vec::new();
+        loop {
+            let mut waiting = self.waiting.lock();
+            waiting.take_if(|waiting| waiting.is_empty());
+            self.has_work.wait_while(&mut waiting, |waiting| waiting.is_none());
+            drop(waiting);
+            self.deliver_waiting(&mut batch);
+            thread::sleep(GATHER);
+        }
+    }
+
+    fn deliver_waiting(&self, spare: &mut Vec<Parcel>) {
+        let mut mailboxes = self.mailboxes.lock();
+        if let Some(waiting) = &mut *self.waiting.lock() {
+            mem::swap(waiting, spare);
+        }
+        mailboxes.deliver(spare);
+    }
+}
+
+impl Mailboxes {
+    fn deliver(&mut self, parcels: &mut Vec<Parcel>) {
+        let mut parcels = parcels.drain(..);
+        while parcels.len() > 0 {
+            let count = parcels.len().min(256);
+            self.prefetch(&parcels.as_slice()[..count]);
+            parcels.by_ref().take(count).for_each(|parcel| self.deliver_one(parcel));
+        }
+    }
+
+    fn deliver_one(&mut self, parcel: Parcel) {
+        match parcel {
+            Parcel::Open(client, mailbox) => {
+                let place = place_of(client);
+                self.by_place.resize_with(self.by_place.len().max(place + 1), || None);
+                self.by_place[place] = Some((client, mailbox));
+            }
+            Parcel::Update(client, update) => {
+                if let Some(mailbox) = self.find(client) {
+                    mailbox.lock().post(update);
+                }
+            }
+            Parcel::CancelDone(sender, result) => _ = sender.send(result),
+            Parcel::Close(client) => self.by_place[place_of(client)] = None,
+        }
+    }
+
+    fn find(&self, client: ClientId) -> Option<&Mutex<Mailbox>> {
+        let (owner, mailbox) = self.by_place.get(place_of(client))?.as_ref()?;
+        (*owner == client).then_some(mailbox)
+    }
+
+    /// Each loop's cache misses overlap, and the next loop follows the pointers that it has loaded.
+    fn prefetch(&self, parcels: &[Parcel]) {
+        let tokens = parcels.iter().filter_map(|parcel| match parcel {
+            Parcel::Update(client, Update::Tokens(tokens)) => Some((*client, *tokens.first()?)),
+            _ => None,
+        });
+        let mailboxes = tokens.clone().filter_map(|(client, _)| self.find(client));
+        mailboxes.clone().for_each(prefetch);
+        mailboxes.for_each(|mailbox| mailbox.lock().prefetch_reader());
+        tokens.filter_map(|(_, token)| self.tokenizer.entry_of(token)).for_each(prefetch_line);
+    }
+}

@@ -1,0 +1,37 @@
+# Streams that outlive their gateway
+
+## The problem
+
+A gateway held the only copy of each answer's tokens. When it died, a resume at another gateway generated the whole answer again before it could send the next
+token. At peak that took up to 47 s, and 115 s in `baton chaos gateway-failover`, whose answers are longer.
+
+## The options
+
+| | Cost while nothing fails | A resume needs |
+|---|---|---|
+| Generate again | none | as long as the answer has taken |
+| Copy each log to a second gateway | a message for every step to every gateway that has a copy | one prefill of the prompt and the log |
+| Put the tokens in the event id | ids grow with the answer | the same, and trust in the client |
+| **The worker keeps the stream** | 4 bytes a token on the worker | one round trip |
+
+We built only the last. A second copy adds a third or so to the gateway's cheapest path, by our estimate, to pay for a rare event. It also ends in
+a wave of prefill just when the fleet has lost a machine. The worker already has the tokens and the pages.
+
+When a gateway's link drops, the worker takes its streams out of the batch and *parks* them: the log, and weak references to the pages, which are
+ordinary cache. Each event id holds 32 bits of the worker's id, so any gateway knows whom to ask with no look-up. If the pages are
+still there the stream goes on. If not, the log is prefilled. If the worker has died too, the answer is generated again as before, and the id's digest
+shows whether it came out the same.
+
+RESULTS
+
+## What made it harder
+
+**A moved stream's worker never saw its first tokens**, and must not: decode gets a sequence only as pages, which is what makes a late write visible.
+So the gateway gives the worker that part of the log encrypted under a key for gateways, and the worker hands it back unread. It also names the workers
+that ran the request's passes, since those may never run its steps.
+
+**Taking a stream over is not a refusal.** The worker first told the old gateway that the stream was preempted. That gateway then kept all tenants
+away from the worker for a moment, and moved the request with the priority of a running one. A tenant with 60 short streams, resumed at a second
+gateway in a loop, had 56 of a bystander's 60 requests refused. An adoption now has its own message, and the old connection asks again as a new request.
+
+[What a worker keeps, and for whom](what-a-worker-keeps-for-a-resume.md), was found wanting twice more.
