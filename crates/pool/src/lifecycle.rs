@@ -51,6 +51,8 @@ pub struct Pool {
     incarnation: Incarnation,
     /// Grows as pages are first used, so that a large pool costs nothing until it fills.
     slots: Vec<Slot>,
+    /// Pages from this one on have never been touched.
+    pages_used: usize,
     /// A stack: the page freed last goes out first. Instant reuse is the dangerous case, so it had
     /// better be the everyday one.
     free: Vec<PageId>,
@@ -116,6 +118,7 @@ impl Pool {
         Self {
             incarnation,
             slots: Vec::new(),
+            pages_used: 0,
             free: Vec::new(),
             cached: Lru::new(),
             cache_budget: usize::MAX,
@@ -130,14 +133,10 @@ impl Pool {
         Self { cache_budget: pages, ..self }
     }
 
-    /// Takes now the memory that its tables would take as the cache fills. Returns for how many pages.
-    pub fn allocate_tables(&mut self) -> usize {
-        assert!(self.slots.is_empty(), "the pool has been used");
-        let pages = self.size().min(self.cache_budget);
-        self.slots.resize_with(pages, Slot::default);
-        self.free.extend((0..pages as u32).rev().map(PageId));
-        self.cached.allocate(pages);
-        pages
+    /// Takes now the memory that its tables would take as it fills.
+    pub fn allocate_tables(&mut self) {
+        self.slots.resize_with(self.size(), Slot::default);
+        self.cached.allocate(self.size());
     }
 
     /// free → receiving, if enough pages are available. `key` must never have been used before.
@@ -287,8 +286,9 @@ impl Pool {
         }
         self.counts.free -= 1;
         let id = self.free.pop().unwrap_or_else(|| {
-            self.slots.push(Slot::default());
-            PageId(self.slots.len() as u32 - 1)
+            self.pages_used += 1;
+            self.slots.resize_with(self.slots.len().max(self.pages_used), Slot::default);
+            PageId(self.pages_used as u32 - 1)
         });
         Page { id, generation: self.generation(id) }
     }

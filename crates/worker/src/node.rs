@@ -85,7 +85,7 @@ impl<M: Memory> Worker<M> {
         }
     }
 
-    /// Takes at once the memory that describes a full cache. Then a surge adds none, and no step
+    /// Takes at once the memory that describes a full pool. Then a surge adds none, and no step
     /// waits for a table to double. A simulator of thousands of workers does without.
     pub fn allocate_tables(&mut self) {
         self.cache.allocate_tables();

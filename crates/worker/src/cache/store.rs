@@ -60,9 +60,9 @@ impl<M: Memory> Cache<M> {
     }
 
     pub(crate) fn allocate_tables(&mut self) {
-        let pages = self.pool.allocate_tables();
-        self.checksums.resize(pages, Checksums::default());
-        self.index.grow(pages);
+        self.pool.allocate_tables();
+        self.checksums.resize(self.pool.size(), Checksums::default());
+        self.index.grow(self.pool.size());
     }
 
     pub(crate) fn page_bytes(&self) -> usize {
