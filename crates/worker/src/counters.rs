@@ -30,7 +30,8 @@ pub struct Counters {
     pub quarantine_page_seconds: f64,
     pub(crate) reclaim_seconds: Histogram,
     pub(crate) reuse_seconds: Histogram,
-    last_reclaimed_at: Option<Duration>,
+    last_freed_at: Option<Duration>,
+    free_pages: Option<usize>,
 }
 
 impl Counters {
@@ -38,13 +39,16 @@ impl Counters {
         let held = now - quarantined_at;
         self.reclaim_seconds.observe(held);
         self.quarantine_page_seconds += held.as_secs_f64() * pages as f64;
-        self.last_reclaimed_at = Some(now);
     }
 
-    /// The pool hands out the page that was freed last, so this is that page's time of rest.
-    pub(crate) fn pages_taken(&mut self, now: Duration) {
-        if let Some(reclaimed_at) = self.last_reclaimed_at.take() {
-            self.reuse_seconds.observe(now - reclaimed_at);
+    /// After every event. The pool hands out the page that was freed last, so the time from a rise
+    /// to the next fall is that page's rest. An eviction is neither, as its page has no rest.
+    pub(crate) fn count_free_pages(&mut self, now: Duration, pages: usize) {
+        let before = self.free_pages.replace(pages).unwrap_or(pages);
+        if pages > before {
+            self.last_freed_at = Some(now);
+        } else if let Some(freed_at) = self.last_freed_at.take_if(|_| pages < before) {
+            self.reuse_seconds.observe(now - freed_at);
         }
     }
 }

@@ -113,25 +113,26 @@ impl<M: Memory> Worker<M> {
             }
             Call::Peer(_) => {}
         }
-        self.take_turn(now);
+        self.settle(now);
     }
 
     pub fn hang_up(&mut self, now: Duration, caller: CallerId) {
         self.callers.remove(&caller);
         self.cancel(now, Cause::GatewayLost, |owner| owner.caller == caller);
+        self.time_reuse(now);
     }
 
     pub fn nic_event(&mut self, now: Duration, event: verbs::Event) {
         self.incoming.handle_event(now, event, &mut self.cache, &mut self.outbox);
         self.take_arrivals(now);
-        self.take_turn(now);
+        self.settle(now);
     }
 
     /// The NIC has been seen to exit, and commands go to a new one from now on.
     pub fn nic_replaced(&mut self, now: Duration) {
         self.incoming.nic_replaced(now, &mut self.cache, &mut self.outbox);
         self.take_arrivals(now);
-        self.take_turn(now);
+        self.settle(now);
     }
 
     pub fn send_event(&mut self, now: Duration, event: send::Event) {
@@ -139,6 +140,7 @@ impl<M: Memory> Worker<M> {
         if let Some(broken) = broken {
             self.prefill.cancel(|owner| owner == broken, &mut self.cache);
         }
+        self.time_reuse(now);
     }
 
     pub fn job_done(&mut self, now: Duration, done: Done) {
@@ -147,12 +149,12 @@ impl<M: Memory> Worker<M> {
             (Purpose::Pass, _) => {
                 self.prefill.filled(now, outbox);
                 self.prefill.tick(now, cache, outgoing, outbox);
-                self.take_turn(now);
+                self.settle(now);
             }
             (Purpose::Arrival(key), verdict) => {
                 self.incoming.checked(now, key, verdict, cache, outbox);
                 self.take_arrivals(now);
-                self.take_turn(now);
+                self.settle(now);
             }
         }
     }
@@ -165,7 +167,7 @@ impl<M: Memory> Worker<M> {
             self.turns.step_ended(free_at);
             callers.into_iter().for_each(|caller| self.report_load(now, caller));
         }
-        self.take_turn(now);
+        self.settle(now);
     }
 
     pub fn wake_at(&self) -> Option<Duration> {
@@ -286,6 +288,15 @@ impl<M: Memory> Worker<M> {
                 self.outbox.fail(owner, Failure::TransferBroken);
             }
         }
+    }
+
+    fn settle(&mut self, now: Duration) {
+        self.take_turn(now);
+        self.time_reuse(now);
+    }
+
+    fn time_reuse(&mut self, now: Duration) {
+        self.outbox.counters.count_free_pages(now, self.cache.pool.counts().free);
     }
 
     /// The machine does one thing at a time. With both streams and prompts, passes and steps alternate.

@@ -54,7 +54,7 @@ impl<M: Memory> Worker<M> {
         metrics.counter("nic_restarts", "NIC processes replaced", counters.nic_restarts);
         metrics.counter("quarantine_page_seconds", "Time in quarantine, summed over pages", counters.quarantine_page_seconds);
         metrics.histogram("reclaim_seconds", "Time from quarantine to free", &counters.reclaim_seconds);
-        metrics.histogram("page_reuse_seconds", "Time from the end of a quarantine to that page's next ticket", &counters.reuse_seconds);
+        metrics.histogram("page_reuse_seconds", "Time from a free to that page's next owner", &counters.reuse_seconds);
     }
 
     pub(crate) fn status(&self, now: Duration) -> Value {

@@ -112,7 +112,6 @@ impl Incoming {
     ) {
         let (key, pages) = (Key(self.keys.random()), expected.blocks.len() - expected.held_pages);
         let transfer = pool.open(key, pages).expect("it was admitted");
-        outbox.counters.pages_taken(now);
         // A NIC with no ticket has had nothing to say, so its silence counts from now.
         if !self.nic_has_tickets() {
             self.watchdog.heard(now);

@@ -204,10 +204,6 @@ impl ScriptBuilder {
         self.small_pools();
         self.send(PEAK, 1.5, self.whole());
         self.send_doomed(2.0, ms(20)..ms(80));
-        if self.script.is_elastic {
-            // Prefill nodes come to decode too, so the same cancels would be spread over more pools.
-            self.send_doomed(1.0, ms(20)..ms(80));
-        }
         self.misbehave(NicFaultKind::DelayWrites, self.whole(), Some(ms(50)));
         vec![Expect::FullPools, Expect::LateWrites, Expect::NoFailure]
     }
