@@ -118,6 +118,8 @@ pub struct Injected {
     /// Until it healed.
     pub during: Range<Duration>,
     pub counts: Counts,
+    /// The node that a drain stopped, which need not be its victim.
+    pub drained: Option<String>,
 }
 
 impl fmt::Display for Injected {
@@ -140,7 +142,7 @@ impl Injected {
             }
             FaultKind::FlipBits { link, .. } => format!("flip bits {}", link.name()),
             FaultKind::Limp { victim, .. } => format!("{} limps", victim.node_name()),
-            FaultKind::Drain(victim) => format!("drain {}", victim.node_name()),
+            FaultKind::Drain(_) => format!("drain {}", self.drained.as_deref().unwrap_or_default()),
             FaultKind::Corrupt { victim, .. } => format!("corrupt {}", victim.node_name()),
             FaultKind::FlipCachedBit { .. } => "flip a cached bit".into(),
             FaultKind::Attack { attack, .. } => name_of(attack),
@@ -195,7 +197,7 @@ impl Fault {
         let Subject { fleet, relays, .. } = subject;
         sleep_until(start + self.at);
         let node = |victim: Victim| fleet.node(&victim.node_name());
-        let (now, mut counts) = (Instant::now(), Counts::new());
+        let (now, mut counts, mut drained) = (Instant::now(), Counts::new(), None);
         let mut count = |name: &str, count| {
             counts.insert(name.into(), count);
             now
@@ -214,7 +216,11 @@ impl Fault {
             FaultKind::Limp { victim, frozen, period, lasts } => {
                 count("freezes", limp(node(victim)?.pid, frozen, period, lasts)?)
             }
-            FaultKind::Drain(victim) => count("streams", drain(fleet, node(victim)?)?),
+            FaultKind::Drain(victim) => {
+                let (name, streams) = drain(fleet, node(victim)?)?;
+                drained = Some(name);
+                count("streams", streams)
+            }
             FaultKind::Corrupt { victim, lasts } => {
                 count("flips", corrupt(subject, &node(victim)?, lasts)?)
             }
@@ -227,7 +233,8 @@ impl Fault {
                 began
             }
         };
-        Ok(Injected { kind: self.kind.clone(), during: began - start..start.elapsed(), counts })
+        let during = began - start..start.elapsed();
+        Ok(Injected { kind: self.kind.clone(), during, counts, drained })
     }
 }
 
@@ -290,8 +297,8 @@ fn limp(pid: u32, frozen: Duration, period: Duration, lasts: Duration) -> Result
     Ok(freezes.into())
 }
 
-/// Returns when the node has been replaced, and says how many streams it had.
-fn drain(fleet: &Fleet, node: Node) -> Result<u64> {
+/// Returns when a node has been replaced, and says which, and how many streams it had.
+fn drain(fleet: &Fleet, node: Node) -> Result<(String, u64)> {
     let streams_of = |node: &Node| node.metrics().map_or(0, |it| it.get("baton_streams") as u64);
     // With elastic roles it may be prefilling, and have no stream to move.
     let node = match streams_of(&node) {
@@ -301,7 +308,7 @@ fn drain(fleet: &Fleet, node: Node) -> Result<u64> {
     let streams = streams_of(&node);
     signal(node.pid, Signal::TERM)?;
     wait_until(|| fleet.node(&node.name).is_ok_and(|it| it.pid != node.pid));
-    Ok(streams)
+    Ok((node.name, streams))
 }
 
 /// Says how many bits it flipped. The fault is the machine's, so it outlives a restart.

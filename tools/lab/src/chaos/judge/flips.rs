@@ -12,6 +12,8 @@ use crate::{
 /// A stream may lose one attempt after another, but one that is silent for this long has hung.
 const SILENCE_MAX: Duration = Duration::from_secs(15);
 
+const UNAVAILABLE_PERCENT_MAX: usize = 1;
+
 impl Judge<'_> {
     /// When bits were being flipped on that kind of link.
     pub(super) fn flipped(&self, kind: LinkKind) -> Option<Range<Duration>> {
@@ -43,6 +45,15 @@ impl Judge<'_> {
         let figures = format!("{} requests, of which failed {failed:?}", records.len());
         self.require("clean failures", is_explicit, figures);
 
+        let is_unavailable = |it: &Outcome| *it == Outcome::Error(ErrorCode::Unavailable);
+        let count = records.iter().filter_map(Record::failure).filter(is_unavailable).count();
+        let allowed = records.len() * UNAVAILABLE_PERCENT_MAX / 100;
+        self.require(
+            "unavailable",
+            count <= allowed,
+            format!("{count} requests; {allowed} allowed"),
+        );
+
         let silences = records
             .iter()
             .flat_map(|it| &it.connections)
@@ -59,10 +70,11 @@ impl Judge<'_> {
         let flips: u64 = on_pages.map(|(_, flips)| flips.from_dialler).sum();
         let failures = self.totals.get(SEAL_FAILURES);
         let connections = self.history.tally.records.iter().flat_map(|it| &it.connections);
-        let early = connections
+        let early_errors = connections
             .filter(|it| it.outcome == Outcome::Error(ErrorCode::Integrity) && it.ended < since)
             .count();
+        let early = self.seal_failures_before(since).max(early_errors as f64);
         let figures = format!("{failures} failures for {flips} flips, {early} before the first");
-        self.require("seals", failures <= 2.0 * flips as f64 && early == 0, figures);
+        self.require("seals", failures <= 2.0 * flips as f64 && early == 0.0, figures);
     }
 }

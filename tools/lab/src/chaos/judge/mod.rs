@@ -137,9 +137,7 @@ impl<'a> Judge<'a> {
         });
         if let Some(tampering) = tampering {
             self.require_hit(failures > 0.0, format!("{tampering}; {failures} seals failed"));
-            let samples = self.history.worker_logs().flat_map(|log| &log.samples);
-            let earlier = samples.filter(|it| it.at < tampering.during.start);
-            let early = earlier.map(|it| it.seal_failures).fold(0.0, f64::max);
+            let early = self.seal_failures_before(tampering.during.start);
             return self.require(
                 "seals",
                 early == 0.0,
@@ -148,6 +146,12 @@ impl<'a> Judge<'a> {
         }
         let sound = failures == 0.0 && self.checker.integrity_errors == 0;
         self.require("seals", sound, format!("{failures} failures"));
+    }
+
+    /// The most at any worker. Unlike an `integrity` error, this shows a failure that was healed.
+    fn seal_failures_before(&self, time: Duration) -> f64 {
+        let samples = self.history.worker_logs().flat_map(|log| &log.samples);
+        samples.filter(|it| it.at < time).map(|it| it.seal_failures).fold(0.0, f64::max)
     }
 
     fn nothing_held(&mut self) {
@@ -166,9 +170,8 @@ impl<'a> Judge<'a> {
         let kills = |log: &Log| {
             let killed = self.history.injected.iter().filter(|injected| match injected.kind {
                 FaultKind::Stop { victim: Victim::Nic(_), .. } => false,
-                FaultKind::Stop { victim, how: Stop::Kill, .. } | FaultKind::Drain(victim) => {
-                    victim.node_name() == log.name
-                }
+                FaultKind::Stop { victim, how: Stop::Kill, .. } => victim.node_name() == log.name,
+                FaultKind::Drain(_) => injected.drained.as_ref() == Some(&log.name),
                 _ => false,
             });
             killed.count()
