@@ -261,15 +261,18 @@ fn both_fences_weather_a_nic_that_also_repeats_tears_and_stalls() {
 /// The same storm with the defences down, to prove that it would find the bug.
 #[cfg(feature = "sabotage")]
 mod sabotage {
-    use super::Storm;
+    use super::{SEAL_FAILURES, Storm, metric};
 
     #[test]
     fn without_fence_or_seals_clients_get_wrong_tokens() {
         assert_eq!(Storm::blow("--sabotage no-fence,no-seals", &[]).failures(), ["wrong"]);
     }
 
+    /// A request heals after one failed check, and gets `integrity` after a second.
     #[test]
-    fn without_the_fence_the_seals_turn_every_leak_into_an_error() {
-        assert_eq!(Storm::blow("--sabotage no-fence", &[]).failures(), ["integrity"]);
+    fn without_the_fence_the_seals_catch_every_leak() {
+        let storm = Storm::blow("--sabotage no-fence", &[]);
+        assert!(metric(&storm.fleet, SEAL_FAILURES) > 0, "no page was spoilt");
+        assert!(matches!(storm.failures()[..], [] | ["integrity"]), "{:?}", storm.endings);
     }
 }

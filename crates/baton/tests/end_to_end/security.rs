@@ -1,7 +1,7 @@
 //! Who gets in, and what gets out.
 
 use std::fs;
-use std::io::{ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::mpsc;
 use std::thread::sleep;
@@ -27,12 +27,12 @@ use crate::support::{
 const GREETING_BYTES: usize = 5 + 2 + 32 + 16;
 
 #[tokio::main(flavor = "current_thread")]
-async fn write_with_secret(address: &str, packets: &[u8]) {
-    let mut connection = net::dial(address, &Secret::new(SECRET), Purpose::Writes).await.unwrap();
+async fn write_with_secret(secret: &str, address: &str, packets: &[u8]) -> io::Result<()> {
+    let mut connection = net::dial(address, &Secret::new(secret), Purpose::Writes).await?;
     let page_bytes = sealed_bytes(PageLayout::default());
     Terms { page_bytes, encryption: Encryption::On }.agree(&mut connection).await.unwrap();
     let records = encrypt_records(&mut connection.session.sending, packets);
-    connection.stream.write_all(&records).await.unwrap();
+    connection.stream.write_all(&records).await
 }
 
 /// Follows the handshake with a guessed proof, sends `bytes` regardless, and is hung up on.
@@ -90,12 +90,15 @@ fn without_the_secret_nobody_reserves_a_page_or_writes_one_even_with_its_ticket(
     let (_link, destination) = reserve(&decode);
     assert!(destination.nic.starts_with("localhost:"));
     barge_in(&destination.nic, &bad_page(&destination));
+    let write = |secret| write_with_secret(secret, &destination.nic, &bad_page(&destination));
+    let refusal = write("a guess").unwrap_err().to_string();
+    assert!(refusal.contains("another cluster secret"), "{refusal}");
     sleep(Duration::from_millis(200));
     assert_eq!(metric(r#"baton_pages{state="receiving"}"#), 1.0);
     assert_eq!(metric("baton_seal_failures_total"), 0.0);
 
-    // The secret was all that those bytes lacked.
-    write_with_secret(&destination.nic, &bad_page(&destination));
+    // The secret was all that the second try lacked.
+    write(SECRET).unwrap();
     wait_until("the page to land", || metric("baton_seal_failures_total") == 1.0);
 }
 
