@@ -57,21 +57,27 @@ impl Scenario {
     pub(crate) fn bound_by_cancel(&self, record: &Record) -> Record {
         let mut record = record.clone();
         if let Some(cancel) = record.cancel {
-            record.connections.retain(|it| {
-                // A cancel is forgotten with the gateway that remembers it.
-                let between = cancel.sent..it.sent + CANCEL_LIMIT;
-                !(it.sent > cancel.sent && self.was_new(ProcessId(it.gateway), between))
-            });
+            record.connections.retain(|it| !self.may_miss(cancel, it.sent));
         }
         record
     }
 
-    /// Whether the gateway was down or started in that time.
-    fn was_new(&self, gateway: ProcessId, time: Range<Duration>) -> bool {
-        time.start.is_zero()
-            || self.faults.iter().any(|it| {
-                it.restarts(gateway) && it.during.start <= time.end && time.start <= it.during.end
+    /// Whether a connection sent then may find the cancel forgotten, with every gateway that
+    /// remembered it. Those are the one that took it and, unless it was alone, at least one other.
+    pub(crate) fn may_miss(&self, cancel: Cancel, sent: Duration) -> bool {
+        let restarts = |gateway| self.faults.iter().filter(move |it| it.restarts(gateway));
+        let has_died = |gateway| {
+            restarts(gateway).any(|it| {
+                // A draining gateway may exit at any time.
+                let is_drain = matches!(it.harm, Harm::Drain(_));
+                let dead_by = if is_drain { it.during.end } else { it.during.start };
+                cancel.sent <= dead_by && it.during.start <= sent + CANCEL_LIMIT
             })
+        };
+        let was_down = |gateway| restarts(gateway).any(|it| it.during.contains(&cancel.sent));
+        let taker = ProcessId(cancel.gateway);
+        let others = || self.setup.with_role(Role::Gateway).filter(|&it| it != taker);
+        sent > cancel.sent && has_died(taker) && (others().any(has_died) || others().all(was_down))
     }
 }
 

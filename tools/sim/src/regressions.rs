@@ -180,6 +180,23 @@ fn only_a_fault_that_keeps_a_gateway_from_hearing_excuses_a_failed_cancel() {
 }
 
 #[test]
+fn one_death_does_not_excuse_a_forgotten_cancel() {
+    let sent = Duration::from_millis(1000);
+    let cancel = Cancel { gateway: GATEWAY.0, sent, answered: sent, status: Some(200) };
+    let excuses = |deaths: &[(ProcessId, u64)], duplicate_ms| {
+        let kill = |it: Scenario, &(gateway, at)| it.with(at..at + 100, Harm::Kill(gateway));
+        let scenario = deaths.iter().fold(Scenario::calm(1000), kill);
+        scenario.may_miss(cancel, Duration::from_millis(duplicate_ms))
+    };
+    assert!(!excuses(&[(GATEWAY, 2000)], 5000));
+    assert!(!excuses(&[(OTHER_GATEWAY, 2000)], 5000));
+    assert!(!excuses(&[(OTHER_GATEWAY, 500), (GATEWAY, 2000)], 5000));
+    assert!(!excuses(&[(GATEWAY, 2000), (OTHER_GATEWAY, 6000)], 5000));
+    assert!(!excuses(&[(GATEWAY, 1050), (OTHER_GATEWAY, 1050)], 990));
+    assert!(excuses(&[(GATEWAY, 2000), (OTHER_GATEWAY, 2000)], 5000));
+}
+
+#[test]
 fn only_load_that_could_fill_a_machine_excuses_busy() {
     let is_excused = |decode_pages| {
         let scenario = Scenario::calm(decode_pages).asking(500..502, None);
