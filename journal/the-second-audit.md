@@ -36,7 +36,7 @@ The machine was shared, with a load average of 30 to 90 on 32 cores, and each fi
 |---|---|---|
 | `saturated` gives its gateways one thread. | Yes. It demands that one thread be 90% busy, and a gateway now has eight: the busiest had 35%. | Its load and limits are the same. `saturated-threads` repeats it on eight, without that one demand. |
 | `bad-links` flips a bit in 5% of what goes to a NIC, and not in 0.5%. It also cuts the links between gateways. | Yes. It was new, and failed its own check that a bit was flipped on the way to a NIC. | Stricter. |
-| The model's time for a request that a part sends by hand counts from when the request was made. | Yes. It was new, and timed a pipelined request from when the answer before it had been read, so one seemed 1 ms too quick. | For other requests it is the same. For pipelined ones it is weaker. |
+| The model's time for a request that a part sends by hand counts from when the request was made. | Yes. It was new, and timed a pipelined request from when the answer before it had been read, so one seemed 1 ms too quick. | For other requests it is the same. For pipelined ones it was weaker, so it now counts from the write of the request's last bytes. |
 | `keyless` measures a gateway's growth from before its first attack, and makes the smallest first. | Yes. It was new, and what one attack freed hid what the next took. | Stricter. |
 | `rules` no longer expects a 400 for `stop`, but for six bad ones. | Yes: `stop` is now built. | `dialects-*` check what it does. |
 | `sabotage-no-fence` must see a seal fail, and no longer an `integrity` error. | Yes. One failed check is now healed: a run with 180 failed seals had no such error. | It still must see no wrong answer. `tamper` checks the error. |

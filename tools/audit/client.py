@@ -49,9 +49,8 @@ class Call:
     expect: str = None  # An error that this call sets out to provoke.
     stall_s: float = 0
     accept: str = "text/event-stream"  # Anything else asks for event ids in the JSON.
-    made: float = dataclasses.field(default_factory=now)
     sent: float = None
-    was_sent_early: bool = False  # Its caller sent it, at some time between `made` and `sent`.
+    written: float = None  # When a caller that sends it by hand wrote its last bytes.
     first: float = None
     ended: float = None
     status: int = None
@@ -153,10 +152,10 @@ class Record:
                 self.stalls.append((due, now()))
 
     async def chat(self, call, via="h1", close_s=None, patience_s=100, receive_bytes=None, reply=None, **reading):
-        """With `reply`, the caller has sent the request in some way of its own."""
+        """With `reply`, the caller sends the request in some way of its own, and sets `written`."""
         self.calls.append(call)
         body, own = json.dumps(call.body).encode(), not reply
-        call.sent, call.was_sent_early = now(), not own
+        call.sent = now()
         try:
             async with asyncio.timeout(close_s or patience_s):
                 reply = reply or await wire.send(call.url, "POST", CHAT, call.request_headers(), body, via, receive_bytes)

@@ -102,7 +102,7 @@ def model_time(call, answer, v):
     words, _, prompt_tokens = answer
     cached = max(SHARED_TOKENS_MAX, call.usage["prompt_tokens_details"]["cached_tokens"])
     least_ms = 2 + max(1, prompt_tokens - cached) / 160 + 20.06 * len(words)
-    began = call.made if call.was_sent_early else call.sent
+    began = call.written or call.sent
     v.check("honesty", 1000 * (call.ended - began) >= least_ms, f"{name(call)} took under {least_ms:.0f} ms")
 
 

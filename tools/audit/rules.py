@@ -179,40 +179,44 @@ async def http(p):
     async def on(link, what, call):
         await p.ends("http", what, call, reply=wire.Http1(*link), patience_s=10)
 
+    def write(link, *calls, data=None):
+        """Those calls whole, or else `data`, which is part of them."""
+        data = data or b"".join(b"".join(raw(call)) for call in calls)
+        for call in calls:
+            call.written = now()
+        link[1].write(data)
+
     def calls(*streamed):
         return [Call(p.a, prompt(stream=stream)) for stream in streamed]
 
     link = await wire.connect(p.a)
     for call in calls(True, False, True, True):
-        link[1].write(b"".join(raw(call)))
+        write(link, call)
         await on(link, "keep-alive", call)
     batch = calls(True, False, True, True, False)
-    link[1].write(b"".join(b"".join(raw(call)) for call in batch))
+    write(link, *batch)
     for call in batch:
         await on(link, "pipelined", call)
     first, second = calls(True, True)
-    link[1].write(b"".join(raw(first)))
-    asyncio.get_running_loop().call_later(0.08, link[1].write, b"".join(raw(second)))
+    write(link, first)
+    asyncio.get_running_loop().call_later(0.08, write, link, second)
     for call in first, second:
         await on(link, "pipelined in mid-stream", call)
     cut, after = Call(p.a, prompt(20, 500), timeout_ms=300), Call(p.a, prompt())
-    link[1].write(b"".join(raw(cut)))
+    write(link, cut)
     await p.ends("http", "a deadline on a kept connection", cut, "timeout", reply=wire.Http1(*link))
-    link[1].write(b"".join(raw(after)))
+    write(link, after)
     await on(link, "keep-alive after an error event", after)
     for call in calls(True, False):
         head, body = raw(call, transfer_encoding="chunked")
-        link[1].write(
-            head
-            + b"".join(b"%x;x=y\r\n%s\r\n" % (len(body[i : i + 7]), body[i : i + 7]) for i in range(0, len(body), 7))
-            + b"0\r\nt: 1\r\n\r\n"
-        )
+        chunks = (b"%x;x=y\r\n%s\r\n" % (len(body[i : i + 7]), body[i : i + 7]) for i in range(0, len(body), 7))
+        write(link, call, data=head + b"".join(chunks) + b"0\r\nt: 1\r\n\r\n")
         await on(link, "a chunked body", call)
     for call in calls(True, False):
         head, body = raw(call, expect="100-continue")
         link[1].write(head)
         p.v.check("http", (await asyncio.wait_for(wire.Http1(*link).start(), 5)).status == 100, "no 100 Continue")
-        link[1].write(body)
+        write(link, call, data=body)
         await on(link, "Expect: 100-continue", call)
     for version, headers in (
         ("1.0", {}),
@@ -222,12 +226,12 @@ async def http(p):
     ):
         for call in calls(True, False):
             link = await wire.connect(p.a)
-            link[1].write(b"".join(raw(call, version, **headers)))
+            write(link, call, data=b"".join(raw(call, version, **headers)))
             await on(link, f"HTTP/{version} {headers}", call)
             p.v.check("http", version == "1.1" or "transfer-encoding" not in (call.headers or {}), "HTTP/1.0 was sent chunks")
     link, (call,) = await wire.connect(p.a), calls(True)
     for byte in b"".join(raw(call)):
-        link[1].write(bytes([byte]))
+        write(link, call, data=bytes([byte]))
         await asyncio.sleep(0.001)
     await on(link, "a byte at a time", call)
     for window in 1, 100:
@@ -244,7 +248,7 @@ async def http(p):
             await p.chat(Call(p.a, prompt(20, 4000, stream=stream)), via, close_s=0.3)
             await p.idle(f"a close ({via}, stream {stream})")
     link, call = await wire.connect(p.a), Call(p.a, prompt(20, 4000))
-    link[1].write(b"".join(raw(call) + raw(Call(p.a, prompt(20, 4000)))))
+    write(link, call, Call(p.a, prompt(20, 4000)))
     await p.chat(call, reply=wire.Http1(*link), events=3)
     link[1].close()
     await p.idle("a close with a request pipelined behind")

@@ -75,6 +75,7 @@ async def late_reader(record, fleet, v, seed):
     await fleet.up("--gateways 2 --decode 1")
     p, call = Probe(record, fleet, v), Call(fleet.urls[0], prompt(20, 300))
     link = await wire.Http2.open(p.a, 1000)
+    call.written = now()
     reply = await wire.send(p.a, "POST", "/v1/chat/completions", call.request_headers(), json.dumps(call.body).encode(), link)
     await p.chat(call, reply=reply, events=280)
     await asyncio.sleep(20)
