@@ -40,10 +40,11 @@ pub fn gateway(args: GatewayArgs) -> Result<()> {
         });
         let (me, secret, tokenizer) =
             (node.me.clone(), node.secret.clone(), Arc::new(FakeTokenizer));
-        let driver = shell::start(me, baton_model::NAME, tokenizer.clone(), secret, tracer)?;
-        let model = Model::new(&args.served_model_name, tokenizer);
         let threads =
             args.threads.unwrap_or(thread::available_parallelism()?.min(THREADS_BY_DEFAULT_MAX));
+        let driver =
+            shell::start(me, baton_model::NAME, tokenizer.clone(), secret, tracer, threads)?;
+        let model = Model::new(&args.served_model_name, tokenizer);
         let server = Server::start(http, tls, keys, model, driver.clone(), threads)?;
         node.announce();
         let (close, closing) = oneshot::channel();

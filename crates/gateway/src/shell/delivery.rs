@@ -20,8 +20,8 @@ use crate::{ClientId, Error, Update};
 /// The second thread lets a batch gather for this long, so that nobody need wake it.
 const GATHER: Duration = Duration::from_micros(500);
 
-/// With so many waiting, the main thread delivers them itself.
-const WAITING_MAX: usize = 1 << 15;
+/// With so many waiting, the main thread delivers them itself. A cancel waits behind no more.
+const WAITING_MAX: usize = 4096;
 
 pub(super) enum Parcel {
     Open(ClientId, Arc<Mutex<Mailbox>>),
@@ -37,6 +37,7 @@ pub(super) struct Delivery {
     /// None while the second thread is asleep.
     waiting: Mutex<Option<Vec<Parcel>>>,
     has_work: Condvar,
+    has_thread: bool,
 }
 
 struct Mailboxes {
@@ -45,12 +46,18 @@ struct Mailboxes {
 }
 
 impl Delivery {
-    pub(super) fn start(tokenizer: Arc<dyn Tokenizer>) -> io::Result<Arc<Self>> {
+    pub(super) fn start(tokenizer: Arc<dyn Tokenizer>, has_thread: bool) -> io::Result<Arc<Self>> {
         let mailboxes = Mutex::new(Mailboxes { by_place: Vec::new(), tokenizer });
-        let delivery =
-            Arc::new(Self { mailboxes, waiting: Mutex::default(), has_work: Condvar::new() });
-        let theirs = delivery.clone();
-        thread::Builder::new().name("delivery".into()).spawn(move || theirs.run())?;
+        let delivery = Arc::new(Self {
+            mailboxes,
+            waiting: Mutex::default(),
+            has_work: Condvar::new(),
+            has_thread,
+        });
+        if has_thread {
+            let theirs = delivery.clone();
+            thread::Builder::new().name("delivery".into()).spawn(move || theirs.run())?;
+        }
         Ok(delivery)
     }
 
@@ -60,7 +67,7 @@ impl Delivery {
             return;
         }
         let mut guard = self.waiting.lock();
-        if guard.is_none() && !is_behind {
+        if guard.is_none() && !(is_behind && self.has_thread) {
             drop(guard);
             return self.mailboxes.lock().deliver(parcels);
         }

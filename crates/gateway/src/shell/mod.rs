@@ -6,6 +6,7 @@ mod subscription;
 pub mod traces;
 
 use std::io;
+use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -53,6 +54,7 @@ pub fn start(
     tokenizer: Arc<dyn Tokenizer>,
     secret: Secret,
     tracer: Option<Tracer>,
+    threads: NonZero<usize>,
 ) -> io::Result<Driver<GatewayShell>> {
     let mut gateway = Gateway::new(me, model, &secret);
     (gateway.telemetry.keeps_moves, gateway.telemetry.keeps_stages) = (true, tracer.is_some());
@@ -62,7 +64,7 @@ pub fn start(
         links: FxHashMap::default(),
         callers: Callers::default(),
         places: Slab::new(),
-        delivery: Delivery::start(tokenizer)?,
+        delivery: Delivery::start(tokenizer, threads.get() > 1)?,
         parcels: Vec::new(),
         behind_until: Duration::ZERO,
         cancels: FxHashMap::default(),
