@@ -479,6 +479,10 @@ impl Router {
         (needed.ceil().max(2.0) - prefills - decodes) as i64
     }
 
+    pub(crate) fn worker_at(&self, hint: WorkerHint) -> Option<NodeId> {
+        self.listed.range(hint.nodes()).next().map(|(&node, _)| node)
+    }
+
     pub(crate) fn count_with(&self, now: Duration, ailment: Ailment) -> usize {
         self.links.iter().filter(|link| link.node.health.ailment(now) == Some(ailment)).count()
     }
