@@ -97,6 +97,14 @@ impl<T> FairQueue<T> {
         account.tasks.push(usage, (now, task));
     }
 
+    /// The writers' account is first come, first served, and one tenant's answers can fill it. So a
+    /// writer waits in its own tenant's if that will be sooner.
+    pub(super) fn quicker_for_writer(&self, tenant: Payer) -> Payer {
+        let waiting = |payer| self.accounts.get(&payer).map_or(0, Account::len);
+        let own_wait = (waiting(tenant) + 1) * self.backlogged.len();
+        if own_wait < waiting(Payer::Writers) { tenant } else { Payer::Writers }
+    }
+
     pub(super) fn pop(&mut self, now: Duration) -> Option<(Payer, Next<T>)> {
         let &(virtual_time, payer) = self.backlogged.first()?;
         self.clock = self.clock.max(virtual_time);
@@ -178,11 +186,15 @@ impl<T> Account<T> {
         Self { virtual_time: Duration::ZERO, tasks, delay: Duration::ZERO, late_since: None }
     }
 
-    fn is_empty(&self) -> bool {
+    fn len(&self) -> usize {
         match &self.tasks {
-            Tasks::Alternating { lists, .. } => lists.iter().all(VecDeque::is_empty),
-            Tasks::Sorted { tasks, .. } => tasks.is_empty(),
+            Tasks::Alternating { lists, .. } => lists.iter().map(VecDeque::len).sum(),
+            Tasks::Sorted { tasks, .. } => tasks.len(),
         }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.len() == 0
     }
 
     fn pop(&mut self, now: Duration) -> Option<Next<T>> {
@@ -322,5 +334,20 @@ mod tests {
         let (ahead, usage) = turn(usage, 100);
         assert_eq!(ahead, 100);
         assert!(turn(usage, 0).0 < 1200);
+    }
+
+    #[test]
+    fn one_tenants_writers_do_not_keep_anothers_waiting() {
+        let [hog, bystander] = [1, 2].map(|it| Payer::Tenant(baton_protocol::Tenant([it; 16])));
+        let mut queue = FairQueue::new();
+        for tenant in [hog; 1000].into_iter().chain([bystander]) {
+            queue.push(Duration::ZERO, queue.quicker_for_writer(tenant), Usage::default(), tenant);
+        }
+        let take_turn = |_| {
+            let (payer, (_, tenant)) = queue.pop(Duration::ZERO).unwrap();
+            queue.charge(Duration::ZERO, payer, Duration::from_micros(100));
+            tenant
+        };
+        assert!((0..5).map(take_turn).any(|tenant| tenant == bystander));
     }
 }

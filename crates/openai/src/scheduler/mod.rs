@@ -126,11 +126,12 @@ impl Scheduler {
         self.started.elapsed()
     }
 
-    fn enqueue(&self, now: Duration, payer: Payer, usage: Usage, task: Arc<Task>) {
+    fn enqueue(&self, now: Duration, payer: Payer, is_writer: bool, usage: Usage, task: Arc<Task>) {
         let state = &mut *self.state.lock();
         if state.queue.is_empty() {
             state.waiting_since = now;
         }
+        let payer = if is_writer { state.queue.quicker_for_writer(payer) } else { payer };
         state.queue.push(now, payer, usage, task);
         self.wake_thread(state, now);
     }

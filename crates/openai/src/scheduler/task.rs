@@ -47,13 +47,8 @@ enum State {
 }
 
 impl Status {
-    fn next_payer(&self, was_quiet: bool) -> Payer {
-        let is_writer = was_quiet || self.turns < OPENING_TURNS;
-        if is_writer && matches!(self.payer, Payer::Tenant(_)) {
-            Payer::Writers
-        } else {
-            self.payer
-        }
+    fn is_writer(&self, was_quiet: bool) -> bool {
+        (was_quiet || self.turns < OPENING_TURNS) && matches!(self.payer, Payer::Tenant(_))
     }
 }
 
@@ -137,8 +132,13 @@ impl Task {
                 status.state = State::Queued;
                 // A turn in which it could only write does not make it busy.
                 let usage = Usage { was_quiet: !may_read(), virtual_time: status.virtual_time };
-                let payer = status.next_payer(false);
-                self.scheduler.enqueue(now, payer, usage, self.clone());
+                self.scheduler.enqueue(
+                    now,
+                    status.payer,
+                    status.is_writer(false),
+                    usage,
+                    self.clone(),
+                );
             }
             _ => {
                 status.state = State::Ended;
@@ -163,9 +163,9 @@ impl Wake for Task {
                 let now = self.scheduler.now();
                 let was_quiet = status.turns == 0 || now >= status.ran_at + QUIET_AFTER;
                 let usage = Usage { was_quiet, virtual_time: status.virtual_time };
-                let payer = status.next_payer(was_quiet);
+                let (payer, is_writer) = (status.payer, status.is_writer(was_quiet));
                 drop(status);
-                self.scheduler.enqueue(now, payer, usage, self.clone());
+                self.scheduler.enqueue(now, payer, is_writer, usage, self.clone());
             }
             State::Running { .. } => status.state = State::Running { was_woken: true },
             State::Queued | State::Ended => {}
