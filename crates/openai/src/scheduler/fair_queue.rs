@@ -30,6 +30,9 @@ const STRANGERS_ROUND_MIN: Duration = Duration::from_micros(5);
 const DELAY_MAX: Duration = Duration::from_millis(40);
 const LATE_FOR_MAX: Duration = Duration::from_millis(250);
 
+/// Nothing tells a cancel from a flood until its head is read, so that queue must be kept short.
+const NEWCOMERS_WEIGHT: u32 = 4;
+
 const ACCOUNTS_KEPT_MIN: usize = 256;
 
 pub(super) struct FairQueue<T> {
@@ -97,12 +100,15 @@ impl<T> FairQueue<T> {
         account.tasks.push(usage, (now, task));
     }
 
+    pub(super) fn waiting(&self, payer: Payer) -> usize {
+        self.accounts.get(&payer).map_or(0, Account::len)
+    }
+
     /// The writers' account is first come, first served, and one tenant's answers can fill it. So a
     /// writer waits in its own tenant's if that will be sooner.
     pub(super) fn quicker_for_writer(&self, tenant: Payer) -> Payer {
-        let waiting = |payer| self.accounts.get(&payer).map_or(0, Account::len);
-        let own_wait = (waiting(tenant) + 1) * self.backlogged.len();
-        if own_wait < waiting(Payer::Writers) { tenant } else { Payer::Writers }
+        let own_wait = (self.waiting(tenant) + 1) * self.backlogged.len();
+        if own_wait < self.waiting(Payer::Writers) { tenant } else { Payer::Writers }
     }
 
     pub(super) fn pop(&mut self, now: Duration) -> Option<(Payer, Next<T>)> {
@@ -132,9 +138,13 @@ impl<T> FairQueue<T> {
         payer: Payer,
         cost: Duration,
     ) -> Option<Duration> {
-        // These two are everyone's, and so each weighs as much as all the others together.
-        let is_everyones = matches!(payer, Payer::Newcomers | Payer::Writers);
-        let weight = if is_everyones { self.backlogged.len().max(1) as u32 } else { 1 };
+        // These two are everyone's, and so each weighs at least as much as all the others together.
+        let everyone = self.backlogged.len().max(1) as u32;
+        let weight = match payer {
+            Payer::Newcomers => NEWCOMERS_WEIGHT * everyone,
+            Payer::Writers => everyone,
+            _ => 1,
+        };
         let account = self.accounts.get_mut(&payer)?;
         let was_backlogged = self.backlogged.remove(&(account.virtual_time, payer));
         account.virtual_time += cost / weight;

@@ -36,6 +36,10 @@ const CHARGE_MAX: Duration = Duration::from_millis(2);
 /// How long the links wait for connections.
 const SLICE: Duration = Duration::from_millis(1);
 
+/// With more new connections waiting than a slice can read, the links wait longer.
+const NEWCOMERS_IN_A_SLICE: usize = 16;
+const LONG_SLICE: Duration = Duration::from_millis(5);
+
 /// How long connections wait before one more helper is woken. One decode step's writes take less, and
 /// are cheaper on one core.
 const WAIT_MAX: Duration = Duration::from_millis(5);
@@ -163,7 +167,8 @@ impl Scheduler {
     /// Returns whether there is more to do on this thread.
     fn run_slice(self: &Arc<Self>) -> bool {
         let (mut state, mut now) = (self.state.lock(), self.now());
-        let until = now + SLICE;
+        let has_newcomers = state.queue.waiting(Payer::Newcomers) > NEWCOMERS_IN_A_SLICE;
+        let until = now + if has_newcomers { LONG_SLICE } else { SLICE };
         while state.is_light && !state.queue.is_empty() {
             if now >= until {
                 return true;
