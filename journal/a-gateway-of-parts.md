@@ -43,7 +43,7 @@ each tick. Only requests that are waiting for something else are looked at every
 
 - We removed the gateway's memory of a refusal after a preemption, because a hog could use it to keep everyone off a worker. That exposed a livelock
   in tiny pools which the pause had been hiding: streams preempted each other for ever, each taking the pages that had been freed for another. It showed in
-  about one simulator seed in 20,000. The pages now go to the stream that they were freed for.
+  about one simulator seed in 20,000. The pages now go to the stream that they were freed for, and a stream makes a token before it gives way to another.
 - Three budgets were first shared by all tenants: moves in a tick, prompts on their way to workers, and the memory of refusals. An independent check
   starved a bystander through each of them. The lesson was the door's own: [whatever is bounded needs a payer](the-http-door.md).
 - A retry copied its whole log under the gateway's lock, and hashed it to check `Last-Event-ID`. With one answer of 260,000 tokens, 300 connections

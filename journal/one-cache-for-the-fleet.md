@@ -31,6 +31,7 @@ In the simulator, at `1394ebf`, one run each:
 ## What it costs
 
 - **Memory.** An elastic worker lets its cache fill its pool. We had kept decode's small because [a large one cost CPU](one-worker.md#how-much-decode-should-cache), and expected
-  that again. On `peak` it was 7.19 µs a token against 7.20. But resident memory went from 106 to 222 KiB for each open stream, all of it in pools. `--cache-pages` bounds it.
+  that again. On `peak` it was 7.19 µs a token against 7.20. But resident memory went from 106 to 222 KiB for each open stream, in pools and their tables. `--cache-pages` bounds it.
+  Tables that grew as the cache filled also failed `overload-3x`'s test of flat memory, so a worker now allocates them at its start: 21 MB for a default pool.
 - **Writes.** A stream can go to the worker that has its prefix, or to the one that its HTTP/2 connection's other streams are on, which lets their tokens share a write. It cannot have both.
   The cache wins for long prompts, and while prefill is short. At the limit of `peak` that costs a fifth more CPU than the first version, 6.1 µs a token against 5.0. At load 1.0 it costs nothing.

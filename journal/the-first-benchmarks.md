@@ -1,11 +1,13 @@
-# Benchmarks
+# The first benchmarks
+
+These are of the version with fixed roles and a gateway of one thread, up to `a686986`. [docs/benchmarks.md](../docs/benchmarks.md) has the present ones.
 
 Apart from [the first runs](#the-baseline), everything here was measured on a virtual machine of 32 cores
 (AMD EPYC) that ran nothing else, over loopback. Each figure is given for all three runs, each with a fresh
 seed, and runs of Baton alternated with those it is compared with. Independent fleets ran side by side,
 pinned to different cores from each other and, except under `baton chaos`, from the load generators. Unless
 it says otherwise a fleet is 1 gateway, 2 prefill and 8 decode machines. Every token of Baton's was checked,
-and none was wrong. [workload.md](workload.md) describes the traffic.
+and none was wrong. [workload.md](../docs/workload.md) describes the traffic.
 
 | | must reach | aim | measured | commit | verdict |
 |---|---|---|---|---|---|
@@ -167,7 +169,7 @@ two caches, and how much is routing.
 
 ## Page transfer
 
-See [large-pages.md](large-pages.md#what-it-costs).
+See [large-pages.md](../docs/large-pages.md#what-it-costs).
 
 ## A decode machine killed
 
@@ -180,7 +182,7 @@ At `3db1c8a`, over HTTP/1.1, it was 548, 373 and 356 ms. Again none failed or wa
 
 ## Overload
 
-The current results are in [chaos.md](chaos.md#results). These are earlier runs, with the failures among them.
+The current results are in [chaos.md](../docs/chaos.md#results). These are earlier runs, with the failures among them.
 Fleet and clients shared five cores for the first, and six for the second. No request failed, and no busy reply
 took over 800 ms.
 
@@ -196,7 +198,7 @@ At `3db1c8a` it was 8 of 1,096, 11 of 1,153 and 8 of 1,067, the slowest 271, 299
 route answered within 137 ms. In the first of those, memory grew from 336 to 350 MiB late in the surge.
 
 In those runs one client thread sent and read the whole surge, and
-[its own queue was timed as the fleet's](../journal/overload.md). The servers' code is the same at `35c5b71`,
+[its own queue was timed as the fleet's](overload.md). The servers' code is the same at `35c5b71`,
 where the slowest streams took 31, 47 and 44 ms to end. Nothing explains the one failure of flat memory, which did
 not recur.
 

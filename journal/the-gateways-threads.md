@@ -42,6 +42,26 @@ that thread now sleeps less when it is behind. A thread that finds 64 events pos
 Nearly every miss was a refusal by the state machine, for late ticks or a full inbox. A fifth to a third of that thread goes to the
 mailboxes and their wakers, whose cache lines another core wrote last. One mailbox for each connection is the next thing to try.
 
+## A second thread for the mailboxes
+
+On a quiet machine the same test was 95% and 77% good. Of the main thread's samples, a quarter were mailboxes and their wakers, a sixth writes to
+workers, and a tenth requests' logs. One mailbox for each connection would have changed every path of the HTTP side. Instead, a main thread that is 2 ms behind hands its
+batches of updates to a second thread, in order, and one that keeps up delivers them itself. [Three runs](../docs/benchmarks.md#one-gateway-and-the-cost-of-a-token) were then 100% good.
+
+We spent two more runs looking for jitter that was not there. With `--drain 0`, requests that are due in the last 100 ms have no first token, and count as 1.3% of misses. That is also in every figure above.
+
+The main thread is still always busy, a third of it in the kernel for the links. Links on threads of their own are the next step, and twice this rate was not tried.
+
+## Shared queues are first come, first served
+
+An independent check buried a gateway of one thread under 1,500 clients of one tenant, each asking for a whole answer of up to 30,000 tokens on a new connection. Others' cancels
+took up to 800 ms. We first blamed the new thread above, and taking it away changed nothing. Timing the queues showed waits of up to 2 s. The writers' account
+belongs to everyone, so one tenant could fill it, and a new connection's first turns are taken there. A writer now waits in its tenant's own account if that will be sooner.
+
+That left 0, 4 and 3 late in three runs, from the queue of new connections, which cannot be told apart until they are read. They now weigh four times as much as everyone else, and
+the links wait 5 ms for them, and not 1, while many are queued. Three runs then had none late outside the checker's own stalls. The price is paid by refusals, whose p99 rose from about 1.1 s to 1.5.
+A large enough burst of new connections still delays a cancel that comes on one. [docs/audit.md](../docs/audit.md) has the latest independent check.
+
 ## Fair shares starved the paying work
 
 `baton chaos overload-10x --seed 294580361` broke P2 by up to 16 s, on a machine short of CPU. Each tenant had an equal share of the
