@@ -66,7 +66,7 @@ A large enough burst of new connections still delays a cancel that comes on one.
 
 `baton chaos overload-10x --seed 294580361` broke P2 by up to 16 s, on a machine short of CPU. Each tenant had an equal share of the
 threads, and so did all new connections together. But a cancel often comes on a new connection, and the largest tenant has a fifth of
-the streams. Now new connections weigh as much as everyone else, and so does a shared account on which a connection may only write (daa50d2).
+the streams. So new connections came to weigh as much as everyone else, and so did a shared account on which a connection may only write (daa50d2).
 With that and the posting, the same seed held P2 at 140 ms. The machine was less busy by then (a load average of 43, against 80 to 110), so this does not prove the cause.
 
 ## Wrong guess

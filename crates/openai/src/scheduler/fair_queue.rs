@@ -289,7 +289,7 @@ mod tests {
     }
 
     #[test]
-    fn new_connections_get_half_the_time_however_many_tenants_want_it() {
+    fn new_connections_get_four_fifths_of_the_time_however_many_tenants_want_it() {
         let (mut queue, now) = (FairQueue::new(), Duration::ZERO);
         let tenants = (0..50).map(|tenant| Payer::Tenant(Tenant([tenant; 16])));
         tenants.chain([Payer::Newcomers]).for_each(|payer| queue.push(now, payer, QUIET, ()));
@@ -300,7 +300,7 @@ mod tests {
             payer
         };
         let turns = (0..2000).map(take_turn).filter(|&payer| payer == Payer::Newcomers).count();
-        assert!((950..=1050).contains(&turns), "{turns}");
+        assert!((1550..=1650).contains(&turns), "{turns}");
     }
 
     #[test]
