@@ -8,7 +8,6 @@ use std::{io, mem};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::UnixStream;
 use tokio::sync::Notify;
 
 use crate::cipher::{RecordReader, encrypt_records};
@@ -74,25 +73,7 @@ impl Pump {
         deliver: impl FnMut(Vec<M>),
     ) -> io::Error {
         let ((reader, writer), records) = (stream.split(), RecordReader::new(session.receiving));
-        self.race(read(reader, Some(records), deliver), self.write(writer, Some(session.sending)))
-            .await
-    }
-
-    /// As [`Pump::run`], but unencrypted, for a socket that never leaves the machine.
-    pub async fn run_local<M: DeserializeOwned>(
-        self,
-        mut socket: UnixStream,
-        deliver: impl FnMut(Vec<M>),
-    ) -> io::Error {
-        let (reader, writer) = socket.split();
-        self.race(read(reader, None, deliver), self.write(writer, None)).await
-    }
-
-    async fn race(
-        &self,
-        read: impl Future<Output = io::Result<()>>,
-        write: impl Future<Output = io::Result<()>>,
-    ) -> io::Error {
+        let (read, write) = (read(reader, records, deliver), self.write(writer, session.sending));
         let error = tokio::select! {
             biased;
             () = self.0.closed.notified() => io::ErrorKind::ConnectionAborted.into(),
@@ -108,15 +89,14 @@ impl Pump {
     async fn write(
         &self,
         mut writer: impl AsyncWrite + Unpin,
-        mut cipher: Option<Cipher>,
+        mut cipher: Cipher,
     ) -> io::Result<()> {
         let mut bytes = Vec::new();
         loop {
             self.0.filled.notified().await;
             mem::swap(&mut bytes, &mut self.0.bytes.lock());
             for piece in bytes.chunks(WRITE_BYTES_MAX) {
-                let records = cipher.as_mut().map(|cipher| encrypt_records(cipher, piece));
-                writer.write_all(records.as_deref().unwrap_or(piece)).await?;
+                writer.write_all(&encrypt_records(&mut cipher, piece)).await?;
             }
             bytes.clear();
             bytes.shrink_to(IDLE_BUFFER_BYTES_MAX);
@@ -126,7 +106,7 @@ impl Pump {
 
 async fn read<M: DeserializeOwned>(
     mut reader: impl AsyncRead + Unpin,
-    mut records: Option<RecordReader>,
+    mut records: RecordReader,
     mut deliver: impl FnMut(Vec<M>),
 ) -> io::Result<()> {
     let (mut buffer, mut plain_bytes) = (Vec::new(), 0);
@@ -135,10 +115,7 @@ async fn read<M: DeserializeOwned>(
         if reader.read_buf(&mut buffer).await? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
-        plain_bytes = match &mut records {
-            Some(records) => records.decrypt(&mut buffer, plain_bytes)?,
-            None => buffer.len(),
-        };
+        plain_bytes = records.decrypt(&mut buffer, plain_bytes)?;
         let (messages, used) = decode_frames(&buffer[..plain_bytes])?;
         buffer.drain(..used);
         plain_bytes -= used;
