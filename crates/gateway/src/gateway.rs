@@ -46,7 +46,7 @@ pub struct Gateway {
     serials: u64,
     is_draining: bool,
     actions: Vec<Action>,
-    pub(crate) updates: Vec<(ClientId, Update)>,
+    updates: Vec<(ClientId, Update)>,
 }
 
 #[derive(Default)]

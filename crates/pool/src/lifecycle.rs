@@ -49,7 +49,7 @@ use crate::{Generation, Incarnation, Key, Page, PageId, Ticket};
 #[derive(Debug, Hash)]
 pub struct Pool {
     incarnation: Incarnation,
-    /// Grows as pages are first used, so that a large pool costs nothing until it fills.
+    /// Grows as pages are first used, unless [`Pool::allocate_tables`] has been called.
     slots: Vec<Slot>,
     /// Pages from this one on have never been touched.
     pages_used: usize,

@@ -77,7 +77,7 @@ impl Request {
     ) {
         let State::Filling(transfer, Fill::Asked | Fill::Fetching) = self.state else { return };
         if transfer.id == id {
-            self.details.history.add(transfer.route, Role::Prefill);
+            self.details.history.filled_by(transfer.route);
             if self.answer.log.tokens.is_empty() {
                 self.answer.log.cached_tokens = cached_tokens.min(self.answer.prompt_tokens);
             }
@@ -440,8 +440,8 @@ impl Request {
             }
             _ => self.note(context, Milestone::Transfer, decode),
         }
-        self.details.history.add(route, Role::Prefill);
-        self.details.history.add(route, Role::Decode);
+        self.details.history.filled_by(route);
+        self.details.history.stepped(decode.node);
         self.note(context, Milestone::Decode, decode);
         context.router.stream_began(decode);
         context.router.transfer_ended(route, true);

@@ -88,8 +88,8 @@ impl Request {
         let is_idle = matches!(self.state, State::Queued) && self.answer.clients().count() == 1;
         if (is_behind || is_idle) && self.may_recall() {
             let known = self.answer.log.worker.filter(|_| !is_behind).map(WorkerHint::of);
-            if let Some(node) = context.router.worker_at(event.worker) {
-                self.details.history.stepped(node);
+            if let Some(worker) = context.router.worker_at(event.worker) {
+                self.details.history.stepped(worker.id());
             }
             self.begin_recall(context, Adoption::Dialling(known.unwrap_or(event.worker)));
             if self.claim == Claim::Granted {

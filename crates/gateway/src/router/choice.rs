@@ -66,12 +66,10 @@ pub(crate) struct History {
 }
 
 impl History {
-    /// That stage of the route has begun.
-    pub(crate) fn add(&mut self, route: Route, stage: Role) {
-        match stage {
-            Role::Decode => self.stepped(route.decode.node),
-            _ if route.is_copy => {}
-            _ => self.passed(route.source.node),
+    /// The route's source has begun its work. A copy is no pass.
+    pub(crate) fn filled_by(&mut self, route: Route) {
+        if !route.is_copy {
+            self.passed(route.source.node);
         }
     }
 

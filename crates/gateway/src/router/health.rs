@@ -98,14 +98,13 @@ impl Health {
     }
 
     pub(super) fn review(&mut self, elapsed: Duration, step_time: Duration, typical: Typical) {
-        let decay = |half_life: Duration| 0.5f32.powf(elapsed.div_duration_f32(half_life));
         let limit = if self.is_stalling { STALLS_WHEN_RECOVERED } else { STALLS_WHEN_SLOW };
         self.is_stalling = self.stalls > limit + 3.0 * typical.stalls;
         self.has_slow_steps =
             step_time > SLOW_STEP_MIN.max(typical.step_time.saturating_mul(3) / 2);
-        self.stalls *= decay(STALLS_HALF_LIFE);
-        self.link_faults *= decay(FAULTS_HALF_LIFE);
-        self.page_faults *= decay(FAULTS_HALF_LIFE);
+        self.stalls *= decay(elapsed, STALLS_HALF_LIFE);
+        self.link_faults *= decay(elapsed, FAULTS_HALF_LIFE);
+        self.page_faults *= decay(elapsed, FAULTS_HALF_LIFE);
         if self.link_faults + self.page_faults < 0.5 {
             self.ejection = None;
         }
@@ -126,6 +125,11 @@ impl Health {
     fn ejected_for(&self, now: Duration) -> Option<Ailment> {
         self.ejection.filter(|ejection| now < ejection.until).map(|ejection| ejection.ailment)
     }
+}
+
+/// The share of a decaying sum that is left after `elapsed`.
+pub(super) fn decay(elapsed: Duration, half_life: Duration) -> f32 {
+    0.5f32.powf(elapsed.div_duration_f32(half_life))
 }
 
 #[cfg(test)]

@@ -5,6 +5,7 @@
 mod affinity;
 mod choice;
 mod health;
+mod report;
 mod roles;
 mod teams;
 mod worker;
@@ -18,14 +19,13 @@ use baton_cluster::topology::Neighbourhood;
 use baton_protocol::{
     BlockHash, Call, Capabilities, Member, NodeId, Priority, Refusal, Reply, Role, Tenant,
 };
-use serde_json::{Value, json};
 
 pub(crate) use self::affinity::Affinity;
 use self::affinity::Popularity;
 use self::choice::{Choice, LENDING_COST};
 pub(crate) use self::choice::{Demand, History, NoRoute, Route};
 pub(crate) use self::health::Ailment;
-use self::health::Typical;
+use self::health::{Typical, decay};
 use self::roles::{Census, Roles};
 use self::teams::Teams;
 use self::worker::{Worker, WorkerLoad};
@@ -48,9 +48,6 @@ const TOKENS_PREFILLED_PER_STEP: usize = 8 << 10;
 const DELIVERY_TIME_AT_FIRST: Duration = Duration::from_millis(200);
 const DELIVERY_TIME_MAX: Duration = Duration::from_millis(400);
 const DELIVERY_TIME_HALF_LIFE: Duration = Duration::from_secs(5);
-
-/// What an autoscaler is told to aim for. The rest is for bursts and failures.
-const TARGET_UTILISATION: f32 = 0.8;
 
 pub(crate) struct Router {
     me: NodeId,
@@ -178,15 +175,21 @@ impl Router {
             && prefills().any(|link| link.node.has_introduced)
     }
 
+    /// The listed worker that an event id names.
+    pub(crate) fn worker_at(&self, hint: WorkerHint) -> Option<&Member> {
+        self.listed.range(hint.nodes()).map(|(_, it)| it).find(|it| it.role != Role::Gateway)
+    }
+
     /// Dials the worker if need be, even if it is another gateway's neighbour.
     pub(crate) fn reach(&mut self, now: Duration, hint: WorkerHint) -> Reach {
-        let listed = self.listed.range(hint.nodes()).find(|(_, it)| it.role != Role::Gateway);
+        let listed = self.worker_at(hint).cloned();
+        let is_listed = listed.is_some();
         let link = match listed {
-            Some((_, member)) => Some(self.links.add(now, member.clone())),
+            Some(member) => Some(self.links.add(now, member)),
             None => self.links.iter_mut().find(|link| hint.nodes().contains(&link.id.node)),
         };
         let Some(link) = link else { return Reach::Unreachable };
-        link.node.is_listed |= listed.is_some();
+        link.node.is_listed |= is_listed;
         link.node.kept_until = now + GUEST_LINK_LIFETIME;
         match &link.node.info {
             _ if link.has_failed() => Reach::Unreachable,
@@ -259,9 +262,7 @@ impl Router {
             worker.health.review(elapsed, worker.load.reported.step_time, typical);
         }
         self.assign_roles(now, elapsed);
-        self.delivery_time = self
-            .delivery_time
-            .mul_f32(0.5f32.powf(elapsed.div_duration_f32(DELIVERY_TIME_HALF_LIFE)));
+        self.delivery_time = self.delivery_time.mul_f32(decay(elapsed, DELIVERY_TIME_HALF_LIFE));
         self.over_share_until.retain(|_, until| now < *until);
         self.has_met_everyone = self.has_met_everyone || self.has_tried_everyone();
 
@@ -443,56 +444,6 @@ impl Router {
     fn with_both(&mut self, route: Route, change: impl Fn(&mut Worker)) {
         self.with(route.source, &change);
         self.with(route.decode, &change);
-    }
-}
-
-/// For an operator.
-impl Router {
-    pub(crate) fn name(&self, link: LinkId) -> Arc<str> {
-        self.links.get(link.node).map(|link| link.member.name.clone()).unwrap_or_default()
-    }
-
-    pub(crate) fn role_changes(&self) -> u64 {
-        self.role_changes
-    }
-
-    pub(crate) fn count_doing(&self, stage: Role) -> usize {
-        self.links.iter().filter(|link| link.takes_work() && link.stage() == stage).count()
-    }
-
-    /// How many more workers the fleet needs, or with a minus how many it could spare, to serve its
-    /// traffic and what it has been refusing.
-    pub(crate) fn workers_wanted(&self, refused_share: f32) -> i64 {
-        // A gateway hears from every prefill node, but in a grid from only some decode nodes.
-        let needed_of = |role| {
-            let loads =
-                self.with_role(role).filter(|it| it.takes_work()).map(|it| it.node.load.reported);
-            let (heard, busy) = loads.fold((0.0, 0.0), |(heard, busy), load| {
-                (heard + 1.0, busy + load.decode_share + load.prefill_share)
-            });
-            let listed = self.listed.values().filter(|member| member.role == role).count() as f32;
-            (listed, busy * listed / f32::max(heard, 1.0))
-        };
-        let [(prefills, their_load), (decodes, load)] =
-            [Role::Prefill, Role::Decode].map(needed_of);
-        let needed = (their_load + load) / (1.0 - refused_share.min(0.9)) / TARGET_UTILISATION;
-        (needed.ceil().max(2.0) - prefills - decodes) as i64
-    }
-
-    pub(crate) fn worker_at(&self, hint: WorkerHint) -> Option<NodeId> {
-        self.listed.range(hint.nodes()).next().map(|(&node, _)| node)
-    }
-
-    pub(crate) fn count_with(&self, now: Duration, ailment: Ailment) -> usize {
-        self.links.iter().filter(|link| link.node.health.ailment(now) == Some(ailment)).count()
-    }
-
-    pub(crate) fn status(&self, now: Duration) -> impl Iterator<Item = Value> {
-        self.links.iter().map(move |link| {
-            let Link { member: Member { name, role, .. }, node: worker, .. } = link;
-            let health = worker.health.ailment(now).map_or("healthy", Ailment::as_str);
-            json!({"name": name, "role": role, "stage": link.stage(), "state": link.state(), "health": health, "attempts": worker.attempts})
-        })
     }
 }
 

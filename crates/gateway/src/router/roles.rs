@@ -9,6 +9,8 @@
 
 use std::time::Duration;
 
+use super::health::decay;
+
 /// The decoding workers' load, as a share of what they can take, above which one more joins them. One
 /// leaves only if the rest would stay under the second.
 const FULL: f32 = 0.97;
@@ -49,8 +51,7 @@ impl Roles {
 
     /// Returns how many should decode.
     pub(super) fn review(&mut self, now: Duration, elapsed: Duration, census: &Census) -> usize {
-        let decay = 0.5f32.powf(elapsed.div_duration_f32(PEAK_HALF_LIFE));
-        self.peak_load = census.decode_load.max(self.peak_load * decay);
+        self.peak_load = census.decode_load.max(self.peak_load * decay(elapsed, PEAK_HALF_LIFE));
         if census.are_prompts_queueing {
             self.queued_at = Some(now);
         }
