@@ -35,6 +35,16 @@ fn is_refused(gateway: &mut Gateway, now: Duration, number: u64) -> bool {
     gateway.poll_updates().any(|(client, _)| client == ClientId(number))
 }
 
+/// A gateway before two workers, which have answered none of its requests.
+fn gateway_asked(requests: u64, pages: usize) -> Gateway {
+    let mut gateway = gateway_among(&[("prefill", Role::Prefill), ("decode", Role::Decode)]);
+    for number in 0..requests {
+        let chat = chat(&number.to_string(), pages);
+        gateway.handle_request(Duration::ZERO, ClientId(number), chat, false);
+    }
+    gateway
+}
+
 #[test]
 fn a_cancel_that_goes_unheard_is_answered_with_time_to_spare() {
     let mut gateway = gateway_among(&[("silent", Role::Gateway), ("prefill", Role::Prefill)]);
@@ -81,15 +91,7 @@ fn requests_that_lose_their_worker_together_move_a_few_at_a_time() {
 
 #[test]
 fn a_crowded_gateway_refuses_new_requests_for_as_long_as_it_lags() {
-    let mut gateway = gateway_among(&[("prefill", Role::Prefill), ("decode", Role::Decode)]);
-    for number in 0..2000 {
-        gateway.handle_request(
-            Duration::ZERO,
-            ClientId(number),
-            chat(&number.to_string(), 1),
-            false,
-        );
-    }
+    let mut gateway = gateway_asked(2000, 1);
     let mut clients = 2000..;
     let mut is_refused_after = |lags_ms: &[u64]| {
         let mut now = Duration::ZERO;
@@ -106,15 +108,7 @@ fn a_crowded_gateway_refuses_new_requests_for_as_long_as_it_lags() {
 
 #[test]
 fn a_tenants_longest_prompts_go_to_the_workers_a_few_at_a_time() {
-    let mut gateway = gateway_among(&[("prefill", Role::Prefill), ("decode", Role::Decode)]);
-    for number in 0..20 {
-        gateway.handle_request(
-            Duration::ZERO,
-            ClientId(number),
-            chat(&number.to_string(), 15_000),
-            false,
-        );
-    }
+    let mut gateway = gateway_asked(20, 15_000);
     let is_reservation = |action: &Action| matches!(action, Action::Call(_, Call::Reserve(_)));
     assert_eq!(gateway.poll_actions().filter(is_reservation).count(), 2);
 
