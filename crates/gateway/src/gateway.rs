@@ -298,6 +298,7 @@ impl Gateway {
                 self.registry.handle_introductions(now, members);
                 self.count_introductions(now);
             }
+            Reply::GatewayGone => self.registry.handle_gateway_gone(),
             Reply::Welcome(_) | Reply::Load(_) | Reply::Draining | Reply::Peer(_) => {}
         }
     }

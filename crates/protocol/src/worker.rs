@@ -55,6 +55,9 @@ pub enum Reply {
     /// A worker answers a hello with its other callers, and tells those of the new one. Every
     /// gateway calls every prefill node, so they meet even if the list of members is wrong.
     Gateways(Vec<Member>),
+    /// Another gateway has hung up, now or just before this one's hello. If it has died, it may have
+    /// confirmed a cancel that nobody remembers.
+    GatewayGone,
     /// Rides along with other replies, so that nobody polls the fleet.
     Load(Load),
     /// The node is about to stop. It takes no new work, and its streams should move.

@@ -14,6 +14,7 @@ mod cache;
 mod counters;
 mod decode;
 mod fairness;
+mod gateways;
 mod lending;
 mod node;
 mod outbox;

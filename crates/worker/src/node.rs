@@ -1,6 +1,5 @@
 //! A worker's inputs and outputs. It routes each call and event to the part that it concerns.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +15,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use crate::cache::{Cache, Done, Purpose};
 use crate::counters::Counters;
 use crate::decode::Decode;
+use crate::gateways::Gateways;
 use crate::lending::{Loan, Turns};
 use crate::outbox::{Action, Outbox, Owner};
 use crate::pace::Pace;
@@ -56,7 +56,7 @@ pub struct Worker<M> {
     fetches: Fetches,
     turns: Turns,
     outbox: Outbox,
-    callers: BTreeMap<CallerId, Member>,
+    gateways: Gateways,
     is_draining: bool,
 }
 
@@ -79,7 +79,7 @@ impl<M: Memory> Worker<M> {
             fetches: Fetches::default(),
             turns: Turns::default(),
             outbox: Outbox::default(),
-            callers: BTreeMap::new(),
+            gateways: Gateways::default(),
             is_draining: false,
             settings,
         }
@@ -117,7 +117,7 @@ impl<M: Memory> Worker<M> {
     }
 
     pub fn hang_up(&mut self, now: Duration, caller: CallerId) {
-        self.callers.remove(&caller);
+        self.gateways.hang_up(now, caller, &mut self.outbox);
         self.cancel(now, Cause::GatewayLost, |owner| owner.caller == caller);
         self.time_reuse(now);
     }
@@ -182,7 +182,7 @@ impl<M: Memory> Worker<M> {
     /// Takes no more work. Its prompts are finished, and its streams run on until gateways move them.
     pub fn drain(&mut self) {
         self.is_draining = true;
-        self.callers.keys().for_each(|&caller| self.outbox.reply(caller, Reply::Draining));
+        self.gateways.tell_all(&Reply::Draining, &mut self.outbox);
     }
 
     pub fn is_drained(&self) -> bool {
@@ -228,13 +228,7 @@ impl<M: Memory> Worker<M> {
             },
         };
         self.outbox.reply(caller, Reply::Welcome(info));
-        // Every gateway calls every prefill node, and a stream needs a decode node. So gateways meet
-        // here even if the list of members is wrong.
-        for &other in self.callers.keys() {
-            self.outbox.reply(other, Reply::Gateways(vec![member.clone()]));
-        }
-        self.outbox.reply(caller, Reply::Gateways(self.callers.values().cloned().collect()));
-        self.callers.insert(caller, member);
+        self.gateways.introduce(now, caller, member, &mut self.outbox);
         self.report_load(now, caller);
     }
 

@@ -9,6 +9,7 @@ use baton_protocol::Role;
 
 use crate::Scenario;
 use crate::agenda::ProcessId;
+use crate::clients::HeardCancel;
 use crate::faults::{Fault, Harm};
 use crate::judge::RECOVERY;
 
@@ -54,17 +55,22 @@ impl Scenario {
     }
 
     /// The record with only those connections that its cancel must end.
-    pub(crate) fn bound_by_cancel(&self, record: &Record) -> Record {
+    pub(crate) fn bound_by_cancel(&self, record: &Record, heard: &[HeardCancel]) -> Record {
         let mut record = record.clone();
         if let Some(cancel) = record.cancel {
-            record.connections.retain(|it| !self.may_miss(cancel, it.sent));
+            let (_, key) = self.script(&record).names();
+            let in_time = cancel.sent..=cancel.answered;
+            let heard = heard.iter().filter(|it| it.key == key && in_time.contains(&it.at));
+            let told = Vec::from_iter(heard.map(|it| it.gateway));
+            record.connections.retain(|it| !self.may_miss(cancel, &told, it.sent));
         }
         record
     }
 
     /// Whether a connection sent then may find the cancel forgotten, with every gateway that
-    /// remembered it. Those are the one that took it and, unless it was alone, at least one other.
-    pub(crate) fn may_miss(&self, cancel: Cancel, sent: Duration) -> bool {
+    /// remembered it. Those are the one that took it and all that were `told` before its answer.
+    /// Unless it was alone, it is never the only one.
+    pub(crate) fn may_miss(&self, cancel: Cancel, told: &[ProcessId], sent: Duration) -> bool {
         let restarts = |gateway| self.faults.iter().filter(move |it| it.restarts(gateway));
         let has_died = |gateway| {
             restarts(gateway).any(|it| {
@@ -77,7 +83,10 @@ impl Scenario {
         let was_down = |gateway| restarts(gateway).any(|it| it.during.contains(&cancel.sent));
         let taker = ProcessId(cancel.gateway);
         let others = || self.setup.with_role(Role::Gateway).filter(|&it| it != taker);
-        sent > cancel.sent && has_died(taker) && (others().any(has_died) || others().all(was_down))
+        sent > cancel.sent
+            && has_died(taker)
+            && told.iter().copied().all(has_died)
+            && (others().any(has_died) || others().all(was_down))
     }
 }
 

@@ -13,7 +13,7 @@ use baton_model::pages_for;
 use baton_protocol::Role;
 use baton_transport::FenceKind;
 
-use crate::clients::{Clients, Script};
+use crate::clients::{Clients, HeardCancel, Script};
 use crate::faults::{Fault, Harm};
 use crate::world::{WAIT_STEP, World};
 use crate::{Hits, Scenario};
@@ -72,11 +72,17 @@ impl Scenario {
         if hits.seal_failures > 2 * hits.page_bits_flipped {
             problems.push("a seal failed, so a fence did".into());
         }
-        let checker = self.check(&records, reclaim, &mut problems);
+        let checker = self.check(&records, &world.clients.cancels_heard, reclaim, &mut problems);
         Run { checker, hits, requests: records.len(), fingerprint: world.fingerprint, problems }
     }
 
-    fn check(&self, records: &[Record], reclaim: Reclaim, problems: &mut Vec<String>) -> Checker {
+    fn check(
+        &self,
+        records: &[Record],
+        heard: &[HeardCancel],
+        reclaim: Reclaim,
+        problems: &mut Vec<String>,
+    ) -> Checker {
         let outages = self.faults.iter().filter_map(|fault| fault.outage(&self.setup));
         let mut checker = Checker::excusing(outages.collect());
         // `cancels` gets the connections that a partly excused cancel must still end, and `calm`
@@ -86,7 +92,7 @@ impl Scenario {
         for record in records {
             let rivals: Vec<_> = records.iter().filter(|it| self.clash(record, it)).collect();
             self.find_causes(record, &rivals, records, problems);
-            let bound = self.bound_by_cancel(record);
+            let bound = self.bound_by_cancel(record, heard);
             let mut whole = without_clashes(record, !rivals.is_empty());
             if bound.connections.len() < whole.connections.len() {
                 whole.cancel.iter_mut().for_each(|cancel| cancel.status = None);

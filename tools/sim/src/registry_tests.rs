@@ -129,6 +129,28 @@ fn a_draining_gateway_counts_until_it_has_said_goodbye_even_off_the_list() {
 }
 
 #[test]
+fn a_cancel_that_dies_with_its_gateway_still_ends_a_request_at_one_that_it_never_knew() {
+    for (seed, dead_for_ms) in (0..20).zip([1, 3000].into_iter().cycle()) {
+        let mut scenario = Scenario { seed, ..Scenario::of_gateways(2) }
+            .with(100..1000, Harm::Kill(SECOND))
+            .with(100..1010, Harm::Unlist([FIRST, SECOND].into()))
+            .with(1004..1004 + dead_for_ms, Harm::Kill(FIRST))
+            .with(1004..1004 + dead_for_ms, Harm::Unlist([FIRST].into()));
+        for _ in 0..8 {
+            scenario = scenario.asking(1001..1002, Some(1));
+        }
+        scenario.must_pass();
+    }
+}
+
+#[test]
+fn a_gateway_that_restarts_in_a_calm_fleet_serves_from_its_first_moment() {
+    let scenario = Scenario::of_gateways(4).with(900..1000, Harm::Kill(FIRST));
+    let (_, records) = scenario.asking(1001..1040, None).only_at_first().play();
+    assert!(records.iter().all(|record| record.fate() == Fate::Complete));
+}
+
+#[test]
 fn a_new_gateway_that_another_cannot_know_of_serves_nobody() {
     let scenario = Scenario::of_gateways(2);
     let others = scenario.setup.nodes().filter(|&node| node != FIRST).collect();

@@ -186,7 +186,7 @@ fn one_death_does_not_excuse_a_forgotten_cancel() {
     let excuses = |deaths: &[(ProcessId, u64)], duplicate_ms| {
         let kill = |it: Scenario, &(gateway, at)| it.with(at..at + 100, Harm::Kill(gateway));
         let scenario = deaths.iter().fold(Scenario::calm(1000), kill);
-        scenario.may_miss(cancel, Duration::from_millis(duplicate_ms))
+        scenario.may_miss(cancel, &[OTHER_GATEWAY], Duration::from_millis(duplicate_ms))
     };
     assert!(!excuses(&[(GATEWAY, 2000)], 5000));
     assert!(!excuses(&[(OTHER_GATEWAY, 2000)], 5000));
@@ -194,6 +194,19 @@ fn one_death_does_not_excuse_a_forgotten_cancel() {
     assert!(!excuses(&[(GATEWAY, 2000), (OTHER_GATEWAY, 6000)], 5000));
     assert!(!excuses(&[(GATEWAY, 1050), (OTHER_GATEWAY, 1050)], 990));
     assert!(excuses(&[(GATEWAY, 2000), (OTHER_GATEWAY, 2000)], 5000));
+}
+
+#[test]
+fn nor_do_two_while_a_gateway_that_was_told_of_it_lives() {
+    let (sent, third) = (Duration::from_millis(1000), ProcessId(2));
+    let cancel = Cancel { gateway: GATEWAY.0, sent, answered: sent, status: Some(200) };
+    let mut scenario = Scenario::calm(1000)
+        .with(2000..2100, Harm::Kill(GATEWAY))
+        .with(2000..2100, Harm::Kill(OTHER_GATEWAY));
+    scenario.setup.gateways = 3;
+    assert!(scenario.may_miss(cancel, &[OTHER_GATEWAY], 5 * sent));
+    assert!(!scenario.may_miss(cancel, &[third], 5 * sent));
+    assert!(!scenario.may_miss(cancel, &[OTHER_GATEWAY, third], 5 * sent));
 }
 
 #[test]

@@ -11,6 +11,7 @@ use baton_protocol::{NodeId, RequestKey};
 
 use super::output::{Event, Output};
 use super::view::{Homes, View};
+use crate::{Code, Error};
 
 /// Until it is granted, a request can be missed by a cancel that gets 200. It must then end within
 /// 200 ms: this, and its client's round trip.
@@ -23,6 +24,15 @@ const GRANTORS: usize = 2;
 const HEDGE_AFTER: Duration = Duration::from_millis(10);
 const BATCH_WAIT_MAX: Duration = Duration::from_millis(200);
 const BATCH_CHANGES_MAX: usize = 1024;
+
+const NO_QUORUM: Error =
+    Code::Unavailable.because("This gateway is cut off from the others. Retry through another.");
+const NOT_KNOWN: Error =
+    Code::Unavailable.because("The other gateways did not know this one yet. Try again shortly.");
+
+/// No other gateway would do better, since the ID has the same homes everywhere.
+const SLOW_HOMES: Error =
+    Code::Busy.because("The gateways that keep this request's ID are slow. Try again shortly.");
 
 #[derive(Clone, Default, Hash)]
 pub(super) struct Claims {
@@ -50,6 +60,9 @@ struct WaitingClaim {
     /// Vouchers whose links have been down meanwhile. One may have vouched for a cancel, and then
     /// died with its tombstone, so neither its death nor its next life's answer counts.
     lost: Homes,
+    /// It came before the others knew this gateway, so any of them may confirm a cancel without
+    /// asking here. No quorum will do: it needs the word of them all.
+    is_early: bool,
     holders: Vec<NodeId>,
 }
 
@@ -87,7 +100,8 @@ impl Claims {
         let ClaimRecord { serial, key, .. } = claim;
         self.open.insert(key, OpenClaim { claim, is_kept });
         let (recorded, lost) = Default::default();
-        let mut waiting = WaitingClaim { key, since: now, recorded, lost, holders };
+        let is_early = !view.is_known();
+        let mut waiting = WaitingClaim { key, since: now, recorded, lost, is_early, holders };
         waiting.note_lost(view);
         self.waiting.insert(serial, waiting);
         let homes = view.homes(key.shard());
@@ -188,7 +202,7 @@ impl Claims {
         now: Duration,
         view: &View,
         out: &mut Vec<Output>,
-    ) -> Vec<RequestKey> {
+    ) -> Vec<(RequestKey, Error)> {
         let is_slow = |waiting: &&WaitingClaim| now >= waiting.since + HEDGE_AFTER;
         let mut slow = Shards::NONE;
         self.waiting.values().take_while(is_slow).for_each(|it| slow.insert(it.key.shard()));
@@ -200,10 +214,14 @@ impl Claims {
 
         let is_overdue = |(_, it): &(&u64, &WaitingClaim)| now >= it.since + GRANT_WAIT_MAX;
         let overdue = self.waiting.iter().take_while(is_overdue);
-        let overdue = overdue.map(|(&serial, it)| (serial, it.key, it.has_quorum(view)));
         let mut failed = Vec::new();
-        for (serial, key, is_safe) in Vec::from_iter(overdue) {
-            if is_safe { self.grant(serial, out) } else { failed.push(key) }
+        for serial in Vec::from_iter(overdue.map(|(&serial, _)| serial)) {
+            match &self.waiting[&serial] {
+                waiting if waiting.has_quorum(view) => self.grant(serial, out),
+                waiting if waiting.is_early => failed.push((waiting.key, NOT_KNOWN)),
+                waiting if view.is_ready() => failed.push((waiting.key, SLOW_HOMES)),
+                waiting => failed.push((waiting.key, NO_QUORUM)),
+            }
         }
         failed
     }
@@ -212,9 +230,10 @@ impl Claims {
         self.waiting.values().next().map(|oldest| oldest.since + GRANT_WAIT_MAX)
     }
 
-    /// We were paused, and the homes' answers may be waiting unread.
+    /// We were paused, and the homes' answers may be waiting unread. An early claim gets no more
+    /// time, since workers soon forget a gateway that has gone.
     pub(super) fn restart_waits(&mut self, now: Duration) {
-        self.waiting.values_mut().for_each(|waiting| waiting.since = now);
+        self.waiting.values_mut().filter(|it| !it.is_early).for_each(|it| it.since = now);
     }
 
     /// A quorum is enough for cancels. To catch a conflict, a claim also waits for a second home if
@@ -248,6 +267,7 @@ impl Claims {
 impl WaitingClaim {
     fn has_quorum(&self, view: &View) -> bool {
         view.is_quorum(self.lost.len() + self.awaited(view).count())
+            && (!self.is_early || view.has_all_tombstones())
     }
 
     fn note_lost(&mut self, view: &View) {

@@ -15,13 +15,6 @@ use super::output::{Event, Output};
 use super::view::View;
 use crate::{ClientId, Code, Error};
 
-const NO_QUORUM: Error =
-    Code::Unavailable.because("This gateway is cut off from the others. Retry through another.");
-
-/// No other gateway would do better, since the ID has the same homes everywhere.
-const SLOW_HOMES: Error =
-    Code::Busy.because("The gateways that keep this request's ID are slow. Try again shortly.");
-
 const TOMBSTONES_PER_FRAME_MAX: usize = 4096;
 
 #[derive(Clone, Hash)]
@@ -171,6 +164,11 @@ impl Directory {
         self.review(now, out);
     }
 
+    /// Perhaps one that this gateway has never heard of.
+    pub(super) fn handle_gateway_gone(&mut self) {
+        self.view.lose_a_gateway();
+    }
+
     /// Calls on that gateway's earlier links must not be passed on after this.
     pub(super) fn handle_hello(&mut self, gateway: NodeId) {
         self.home.begin_session(gateway);
@@ -255,8 +253,8 @@ impl Directory {
     }
 
     pub(super) fn tick(&mut self, now: Duration, out: &mut Vec<Output>) {
-        for key in self.claims.tick(now, &self.view, out) {
-            self.revoke(now, key, if self.view.is_ready() { SLOW_HOMES } else { NO_QUORUM }, out);
+        for (key, error) in self.claims.tick(now, &self.view, out) {
+            self.revoke(now, key, error, out);
         }
         self.cancels.tick(now, out);
         self.home.forget_expired(now);

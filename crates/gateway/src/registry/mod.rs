@@ -157,7 +157,12 @@ impl Registry {
         self.update_view(now);
     }
 
-    /// Every worker that can has done so. The list alone may be wiped, or half rebuilt.
+    /// A worker says that another gateway has just hung up on it.
+    pub(crate) fn handle_gateway_gone(&mut self) {
+        self.directory.handle_gateway_gone();
+    }
+
+    /// Every worker that can has named its callers. The list alone may be wiped, or half rebuilt.
     pub(crate) fn handle_all_introduced(&mut self, now: Duration) {
         self.has_introductions = true;
         self.update_view(now);

@@ -31,6 +31,8 @@ pub(super) struct View {
     is_complete: bool,
     /// The others can know of this one: it has been on the list, or has greeted them all.
     is_announced: bool,
+    /// Since about when this one started, a gateway may have died with the cancels that it knew.
+    has_lost_a_gateway: bool,
 }
 
 #[derive(Clone, Hash)]
@@ -42,6 +44,8 @@ struct Peer {
     shards: Shards,
     /// Every shard in which it may believe that it can vouch for this gateway.
     may_vouch: Shards,
+    /// It has confirmed a delegation, and so has told of the cancels from before it knew this one.
+    has_handed_over: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -65,6 +69,7 @@ impl View {
             peers,
             is_complete: false,
             is_announced: false,
+            has_lost_a_gateway: false,
         }
     }
 
@@ -86,6 +91,7 @@ impl View {
                 refused_at: None,
                 shards: Shards::NONE,
                 may_vouch,
+                has_handed_over: false,
             };
             self.peers.entry(node).or_insert(new).shards = Shards::NONE;
         }
@@ -144,8 +150,12 @@ impl View {
 
     pub(super) fn link_down(&mut self, node: NodeId) {
         if let Some(peer) = self.peers.get_mut(&node) {
-            peer.link = Reachability::Down;
+            (peer.link, self.has_lost_a_gateway) = (Reachability::Down, true);
         }
+    }
+
+    pub(super) fn lose_a_gateway(&mut self) {
+        self.has_lost_a_gateway = true;
     }
 
     /// Its process is dead, and the next one starts with nothing delegated to it.
@@ -166,12 +176,12 @@ impl View {
 
     /// Only now has it given up what it was delegated before.
     pub(super) fn confirm_delegation(&mut self, node: NodeId) {
-        if let Some(Peer { link: Reachability::Up { delegated, unconfirmed }, may_vouch, .. }) =
-            self.peers.get_mut(&node)
+        if let Some(peer) = self.peers.get_mut(&node)
+            && let Reachability::Up { delegated, unconfirmed } = &mut peer.link
         {
-            *unconfirmed = unconfirmed.saturating_sub(1);
+            (*unconfirmed, peer.has_handed_over) = (unconfirmed.saturating_sub(1), true);
             if *unconfirmed == 0 {
-                *may_vouch = *delegated;
+                peer.may_vouch = *delegated;
             }
         }
     }
@@ -198,17 +208,21 @@ impl View {
         missing < VOUCHERS && self.is_complete && self.is_announced && self.majority_margin() >= 0
     }
 
-    /// Whether every gateway that was there at the start has answered a dial, or failed to.
-    pub(super) fn has_tried_all(&self) -> bool {
-        self.peers
-            .values()
-            .all(|it| it.link != Reachability::Opening || it.may_vouch == Shards::NONE)
+    /// Whether every gateway that was there at the start has answered a hello, or failed to.
+    pub(super) fn is_known(&self) -> bool {
+        let is_tried = |it: &Peer| it.link != Reachability::Opening || it.may_vouch == Shards::NONE;
+        self.is_complete && self.is_announced && self.peers.values().all(is_tried)
+    }
+
+    /// Whether this gateway has heard of every cancel that was confirmed before it was known.
+    pub(super) fn has_all_tombstones(&self) -> bool {
+        !self.has_lost_a_gateway && self.peers.values().all(|peer| peer.has_handed_over)
     }
 
     /// Whether claims can be granted, in some shards at least.
     pub(super) fn is_ready(&self) -> bool {
         let missing = |shard| self.vouchers(shard).filter(|&node| !self.is_up(node)).count();
-        self.has_tried_all() && Shards::ALL.iter().any(|shard| self.is_quorum(missing(shard)))
+        self.is_known() && Shards::ALL.iter().any(|shard| self.is_quorum(missing(shard)))
     }
 
     /// The gateways that this one is in touch with, less those that are silent. The other side of a

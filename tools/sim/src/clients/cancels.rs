@@ -7,6 +7,7 @@ use baton_gateway::ClientId;
 use baton_lab::record::{Cancel, Outcome};
 use baton_lab::traffic::CancelBy;
 use baton_model::{TokenId, mix};
+use baton_protocol::RequestKey;
 
 use super::{Act, Clients, RequestNumber};
 use crate::agenda::ProcessId;
@@ -17,6 +18,13 @@ use crate::shells::Input;
 pub(super) struct PendingCancel {
     pub(super) request: RequestNumber,
     pub(super) cancel: Cancel,
+}
+
+/// A gateway was told of a cancel by another, and so remembers it.
+pub(crate) struct HeardCancel {
+    pub(crate) key: RequestKey,
+    pub(crate) gateway: ProcessId,
+    pub(crate) at: Duration,
 }
 
 /// A cancel that waits for prefill to be given its request's ticket.
@@ -62,6 +70,10 @@ impl Clients {
         if let Some(Aim { request, delay }) = self.aiming.remove(&PromptHash::of(tokens)) {
             network.agenda.after(delay, Act::Cancel(request));
         }
+    }
+
+    pub(crate) fn cancel_heard(&mut self, key: RequestKey, gateway: ProcessId, at: Duration) {
+        self.cancels_heard.extend(self.keeps_records.then_some(HeardCancel { key, gateway, at }));
     }
 
     /// With no status if the connection broke.

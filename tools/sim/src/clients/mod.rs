@@ -25,6 +25,7 @@ use rustc_hash::FxHashMap;
 
 use crate::agenda::ProcessId;
 use crate::network::Network;
+pub(crate) use cancels::HeardCancel;
 use cancels::{Aim, PendingCancel, PromptHash};
 use desk::{Desk, Stream};
 pub(crate) use script::Script;
@@ -47,6 +48,8 @@ pub(crate) struct Clients {
     pub(crate) tally: Tally,
     /// Keep the records in the tally, instead of checking and scoring each as it ends.
     pub(crate) keeps_records: bool,
+    /// Only if records are kept.
+    pub(crate) cancels_heard: Vec<HeardCancel>,
     /// Scripts are drawn as they fall due, as a fleet has millions.
     sources: Vec<Peekable<Box<dyn Iterator<Item = Script>>>>,
     sources_left: usize,

@@ -30,7 +30,7 @@ impl From<Plan> for Script {
 }
 
 impl Script {
-    pub(super) fn names(&self) -> (Tenant, RequestKey) {
+    pub(crate) fn names(&self) -> (Tenant, RequestKey) {
         let tenant = Tenant::named(&self.plan.tenant.0.to_le_bytes());
         (tenant, RequestKey::new(tenant, &self.request_id.to_string()))
     }

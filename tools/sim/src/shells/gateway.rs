@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_gateway::{Action, Gateway, LinkId};
-use baton_protocol::{Call, Member, directory, peer};
+use baton_protocol::{Call, Member, RequestKey, directory, peer};
 use rustc_hash::FxHashMap;
 
 use super::{Callers, Heard, Input};
@@ -17,6 +17,8 @@ pub(crate) struct GatewayShell {
     pub(crate) gateway: Gateway,
     /// How many messages its clients' cancels have cost it.
     pub(crate) cancel_calls: usize,
+    /// The cancels that other gateways have told it of in this round.
+    cancels_heard: Vec<RequestKey>,
     me: ProcessId,
     sockets: FxHashMap<LinkId, Socket>,
     /// Outlasts a hang-up, as the real task does: it still reports the link's end.
@@ -30,6 +32,7 @@ impl GatewayShell {
         Self {
             gateway: gateway_node(member),
             cancel_calls: 0,
+            cancels_heard: Vec::new(),
             me,
             sockets: FxHashMap::default(),
             links: FxHashMap::default(),
@@ -62,7 +65,10 @@ impl GatewayShell {
                     gateway.handle_link_down(now, link, refused);
                 }
                 (_, frame) => match self.callers.hear(socket, frame) {
-                    Some(Heard::Call(caller, call)) => gateway.handle_call(now, caller, call),
+                    Some(Heard::Call(caller, call)) => {
+                        self.cancels_heard.extend(cancelled_by(&call));
+                        gateway.handle_call(now, caller, call);
+                    }
                     Some(Heard::HangUp(caller)) => gateway.handle_hang_up(caller),
                     None => {}
                 },
@@ -78,6 +84,9 @@ impl GatewayShell {
     ) -> Option<Duration> {
         // A stream ends before its cancel is acknowledged.
         clients.follow_up(self.me, network);
+        self.cancels_heard
+            .drain(..)
+            .for_each(|key| clients.cancel_heard(key, self.me, network.now()));
         self.callers.settle(network);
         for action in self.gateway.poll_actions() {
             match action {
@@ -94,10 +103,7 @@ impl GatewayShell {
                     if let Call::Prefill(order) = &call {
                         clients.transfer_begins(&order.tokens, network);
                     }
-                    if let Call::Peer(peer::Call::Directory(directory::Call::Cancel { .. })) = call
-                    {
-                        self.cancel_calls += 1;
-                    }
+                    self.cancel_calls += usize::from(cancelled_by(&call).is_some());
                     network.send(self.sockets[&link], Frame::Call(call));
                 }
                 Action::Reply(caller, reply) => self.callers.reply(caller, reply, network),
@@ -109,5 +115,12 @@ impl GatewayShell {
             }
         }
         Some(self.gateway.wake_at())
+    }
+}
+
+fn cancelled_by(call: &Call) -> Option<RequestKey> {
+    match call {
+        Call::Peer(peer::Call::Directory(directory::Call::Cancel { key, .. })) => Some(*key),
+        _ => None,
     }
 }

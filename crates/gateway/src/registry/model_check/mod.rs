@@ -33,6 +33,8 @@ enum Mistake {
     ForgetEarlierLife,
     /// A home that restarts is not told of the IDs that have ended.
     OnlyOpenClaimsAreResent,
+    /// A new gateway learns of a death only if its own dial fails.
+    NoWordOfDeaths,
 }
 
 struct Fleet {
@@ -122,7 +124,10 @@ impl Model for Fleet {
             }),
             Property::always(NO_LATECOMER, |_, world: &World| {
                 let is_granted = world.claim == ClaimState::Granted;
-                !world.is_confirmed() || !is_granted || world.may_be_forgotten
+                !world.is_confirmed()
+                    || !is_granted
+                    || world.may_be_forgotten
+                    || world.is_in_the_dark
             }),
             Property::sometimes("a 200 ends a stream", |_, world: &World| world.was_revoked),
         ]
@@ -144,9 +149,9 @@ fn holds(fleets: &str, faults: u8, claims: u8) {
     }
 }
 
-fn is_found_out(mistake: Mistake, letters: &str, promise: &'static str) {
+fn is_found_out(mistake: Mistake, letters: &str, faults: u8, promise: &'static str) {
     let cancels = promise != STAYS_KNOWN;
-    let fleet = Fleet { mistake: Some(mistake), cancels, ..Fleet::new(letters, 1) };
+    let fleet = Fleet { mistake: Some(mistake), cancels, ..Fleet::new(letters, faults) };
     let until = HasDiscoveries::AnyOf([promise].into());
     let checker = fleet.checker().finish_when(until).spawn_dfs().join();
     println!("{:?}", checker.assert_any_discovery(promise).into_actions());
@@ -155,6 +160,12 @@ fn is_found_out(mistake: Mistake, letters: &str, promise: &'static str) {
 #[test]
 fn no_order_of_events_gets_a_stream_past_a_200() {
     holds("hc hcg gghc Gghc Ghgc Hgc Hggc Cggh", 1, 1);
+}
+
+#[test]
+fn nor_does_a_death_before_the_holder_is_known() {
+    holds("Hc hc", 2, 1);
+    is_found_out(Mistake::NoWordOfDeaths, "Hc", 2, NO_SURVIVOR);
 }
 
 #[test]
@@ -173,20 +184,20 @@ fn an_ended_id_outlives_its_homes() {
 
 #[test]
 fn resending_only_open_claims_is_found_out() {
-    is_found_out(Mistake::OnlyOpenClaimsAreResent, "hcg", STAYS_KNOWN);
+    is_found_out(Mistake::OnlyOpenClaimsAreResent, "hcg", 1, STAYS_KNOWN);
 }
 
 #[test]
 fn an_old_home_that_keeps_its_tombstones_is_found_out() {
-    is_found_out(Mistake::NoHandover, "Gghc", NO_LATECOMER);
+    is_found_out(Mistake::NoHandover, "Gghc", 1, NO_LATECOMER);
 }
 
 #[test]
 fn trusting_a_change_of_homes_before_it_is_confirmed_is_found_out() {
-    is_found_out(Mistake::TrustUnconfirmedDelegation, "Ghgc", NO_SURVIVOR);
+    is_found_out(Mistake::TrustUnconfirmedDelegation, "Ghgc", 1, NO_SURVIVOR);
 }
 
 #[test]
 fn forgetting_what_an_earlier_life_delegated_is_found_out() {
-    is_found_out(Mistake::ForgetEarlierLife, "hcg", NO_SURVIVOR);
+    is_found_out(Mistake::ForgetEarlierLife, "hcg", 1, NO_SURVIVOR);
 }

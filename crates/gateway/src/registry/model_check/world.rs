@@ -1,7 +1,8 @@
 //! A few gateways and one ID. One gateway claims it, another cancels it, and the rest are homes.
 //!
 //! Whatever the holder sends or is sent, and every cancel, may wait for ever in its link's queue,
-//! which covers frozen gateways and partitions. The other messages arrive at once.
+//! which covers frozen gateways and partitions. The other messages arrive at once, and so does the
+//! workers' word that a gateway has died.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::{BuildHasher, RandomState};
@@ -57,7 +58,7 @@ pub(super) struct World {
     faults_left: u8,
     claims_left: u8,
     pub(super) claim: ClaimState,
-    /// Before the cancel was sent, the claim was granted, or made by a gateway that had started up.
+    /// The claim was made before the cancel was sent.
     pub(super) is_claim_older: bool,
     /// And the holder has not died since.
     has_ended: bool,
@@ -66,9 +67,9 @@ pub(super) struct World {
     /// A gateway has died since the cancel was sent. Or the holder was dead then, and so were all
     /// the homes but one.
     pub(super) may_be_forgotten: bool,
-    /// The canceller has not heard of the holder, and nobody else has answered it. See the journal
-    /// for why no protocol could do better.
-    is_in_the_dark: bool,
+    /// The canceller has not heard of the holder, and nobody else has answered it. If the holder then
+    /// cannot hear from it, no protocol could stop a later request.
+    pub(super) is_in_the_dark: bool,
     /// It moves with each step of the cancel, so that it can tell old refusals from new ones.
     now: Duration,
 }
@@ -148,8 +149,7 @@ impl World {
         }
         match next {
             Move::Claim => {
-                let has_started = self.running[&fleet.holder].view().has_tried_all();
-                self.is_claim_older = has_started && self.cancel == CancelState::NotSent;
+                self.is_claim_older = self.cancel == CancelState::NotSent;
                 (self.claim, self.claims_left) = (ClaimState::Waiting, self.claims_left - 1);
                 self.act(fleet.holder, |it, now, out| it.claim(now, ID, BodyDigest([0; 16]), out));
             }
@@ -257,6 +257,10 @@ impl World {
         self.may_be_forgotten |= self.cancel != CancelState::NotSent;
         if node == fleet.holder {
             (self.claim, self.has_ended) = (ClaimState::None, false);
+        } else if self.running.contains_key(&fleet.holder)
+            && fleet.mistake != Some(Mistake::NoWordOfDeaths)
+        {
+            self.act(fleet.holder, |it, _, _| it.handle_gateway_gone());
         }
         for (from, to) in Vec::from_iter(self.links.keys().copied()) {
             if from == node || to == node {
@@ -319,10 +323,7 @@ impl World {
         for output in out {
             match output {
                 Output::Call(to, call) => self.link(node, to).calls.push_back(call),
-                Output::Event(Event::Granted { .. }) => {
-                    self.claim = ClaimState::Granted;
-                    self.is_claim_older |= self.cancel == CancelState::NotSent;
-                }
+                Output::Event(Event::Granted { .. }) => self.claim = ClaimState::Granted,
                 Output::Event(Event::Revoked { .. }) => {
                     self.was_revoked |= self.claim != ClaimState::Waiting;
                     self.claim = ClaimState::None;
@@ -340,7 +341,7 @@ impl World {
     }
 
     pub(super) fn is_confirmed(&self) -> bool {
-        self.cancel == CancelState::Confirmed && !self.is_in_the_dark
+        self.cancel == CancelState::Confirmed
     }
 
     /// Once the ID has ended: whether each home that has all the holder's calls would refuse another
