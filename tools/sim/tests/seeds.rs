@@ -25,7 +25,7 @@ fn a_thousand_seeds_keep_every_promise() {
 #[test]
 fn flipped_bits_on_any_link_give_no_wrong_answer_and_no_hang() {
     let threads = thread::available_parallelism().map_or(1, usize::from);
-    let sweep = sweep(BIT_FLIP_SEEDS_FROM..BIT_FLIP_SEEDS_FROM + 200, threads, || ());
+    let sweep = sweep(BIT_FLIP_SEEDS_FROM..BIT_FLIP_SEEDS_FROM + 400, threads, || ());
     assert!(sweep.failures.is_empty(), "{:?}", sweep.failures);
 
     let Hits { frames_damaged, page_bits_flipped, seal_failures, .. } = sweep.hits;
