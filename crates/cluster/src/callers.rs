@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use baton_protocol::{Call, CallerId, Member, Reply};
-use baton_runtime::{Driver, Link, Purpose, Secret, Shell, net};
+use baton_protocol::{Call, CallerId, Member, MessageCounts, Reply};
+use baton_runtime::{Driver, Link, Metrics, Purpose, Secret, Shell, net};
 use rustc_hash::FxHashMap;
 use tokio::net::TcpListener;
 
@@ -21,18 +21,26 @@ pub trait Callee: Shell {
 pub struct Callers {
     links: FxHashMap<CallerId, (Link, Option<Member>)>,
     accepted: u64,
+    /// A gateway adds those of the links that it has dialled.
+    pub sent: MessageCounts,
+    pub received: MessageCounts,
 }
 
 impl Callers {
     /// A reply to a caller that has hung up is dropped.
-    pub fn reply(&self, caller: CallerId, reply: &Reply) {
+    pub fn reply(&mut self, caller: CallerId, reply: &Reply) {
         if let Some((link, _)) = self.links.get(&caller) {
+            self.sent.add_reply(reply);
             link.send(reply);
         }
     }
 
-    pub fn count(&self) -> usize {
-        self.links.len()
+    /// `dialled`: how many links this node has opened itself.
+    pub fn metrics(&self, dialled: usize, metrics: &mut Metrics) {
+        metrics.gauge("links", "Connections to other nodes", self.links.len() + dialled);
+        let [sent, received] = [self.sent, self.received].map(MessageCounts::by_kind);
+        metrics.counters("messages_sent", "kind", "Messages to other nodes", sent);
+        metrics.counters("messages_received", "kind", "Messages from other nodes", received);
     }
 
     fn accept(&mut self, link: Link) -> CallerId {
@@ -56,6 +64,7 @@ pub async fn answer_calls<S: Callee>(listener: TcpListener, secret: Secret, driv
         let deliver = |calls: Vec<Call>| {
             driver.with(|shell, now| {
                 for call in calls {
+                    shell.callers().received.add_call(&call);
                     if let Call::Hello(member) = &call {
                         shell.callers().identify(caller, member);
                     }

@@ -10,6 +10,7 @@
 //! ```
 
 mod blocks;
+mod counts;
 pub mod directory;
 mod ids;
 mod packed;
@@ -18,6 +19,7 @@ mod tokens;
 mod worker;
 
 pub use blocks::{BLOCK_TOKENS, BlockHash};
+pub use counts::MessageCounts;
 pub use ids::{
     AttemptId, BodyDigest, CallerId, Member, NodeId, RequestKey, RequestName, Role, Tenant,
 };

@@ -172,8 +172,7 @@ impl Callee for WorkerShell {
 impl Admin for WorkerShell {
     fn metrics(&self, now: Duration, metrics: &mut Metrics) {
         self.worker.metrics(now, metrics);
-        let links = self.callers.count() + self.sender.connections();
-        metrics.gauge("links", "Connections to other nodes", links);
+        self.callers.metrics(self.sender.connections(), metrics);
     }
 
     fn status(&self, now: Duration) -> serde_json::Value {

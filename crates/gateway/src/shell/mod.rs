@@ -149,7 +149,10 @@ impl Shell for GatewayShell {
                     tokio::spawn(run_link(id, address, pump, self.secret.clone(), driver.clone()));
                 }
                 Action::HangUp(id) => drop(self.links.remove(&id)),
-                Action::Call(id, call) => self.links[&id].send(&call),
+                Action::Call(id, call) => {
+                    self.callers.sent.add_call(&call);
+                    self.links[&id].send(&call);
+                }
                 Action::Reply(caller, reply) => self.callers.reply(caller, &reply),
                 Action::CancelDone(client, result) => {
                     let sender = self.cancels.remove(&client);
@@ -178,9 +181,10 @@ async fn run_link(
             driver.with(|shell, now| shell.gateway.handle_link_up(now, id));
             let deliver = |replies: Vec<Reply>| {
                 driver.with(|shell, now| {
-                    replies
-                        .into_iter()
-                        .for_each(|reply| shell.gateway.handle_reply(now, id, reply));
+                    for reply in replies {
+                        shell.callers.received.add_reply(&reply);
+                        shell.gateway.handle_reply(now, id, reply);
+                    }
                 });
             };
             let error = pump.run(connection, deliver).await;
@@ -216,11 +220,7 @@ impl Admin for GatewayShell {
         self.gateway.metrics(now, metrics);
         self.request_log.metrics(metrics);
         (self.other_metrics)(metrics);
-        metrics.gauge(
-            "links",
-            "Connections to other nodes",
-            self.links.len() + self.callers.count(),
-        );
+        self.callers.metrics(self.links.len(), metrics);
     }
 
     fn status(&self, now: Duration) -> serde_json::Value {

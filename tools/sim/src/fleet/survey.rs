@@ -1,11 +1,15 @@
 //! What a fleet's report has beyond `baton bench`'s, from looking inside the nodes.
 
+use std::collections::BTreeMap;
+
 use baton_protocol::Role;
 
 use crate::agenda::ProcessId;
 use crate::world::World;
 
-/// What the decode nodes did while the load lasted.
+const ROLES: [Role; 3] = [Role::Gateway, Role::Prefill, Role::Decode];
+
+/// What the nodes did while the load lasted.
 #[derive(Default)]
 pub(super) struct Survey {
     samples: f64,
@@ -13,10 +17,14 @@ pub(super) struct Survey {
     streams: [f64; 3],
     fullest_percent: f64,
     tokens_per_frame: f64,
+    /// At each sample, for each role: what its mean node had sent.
+    messages: Vec<[BTreeMap<&'static str, f64>; 3]>,
 }
 
 impl Survey {
+    /// Once a second.
     pub(super) fn sample(&mut self, world: &World) {
+        self.messages.push(ROLES.map(|role| messages_sent(world, role)));
         let mut streams: Vec<usize> =
             world.workers().filter(|it| it.worker.is_stepping()).map(|it| it.streams).collect();
         streams.sort_unstable();
@@ -44,6 +52,9 @@ impl Survey {
         let [fewest, median, most] = self.streams.map(|total| total / self.samples);
         vec![
             ("links, at most", links(world)),
+            ("gateway sends", self.message_rates(Role::Gateway)),
+            ("prefill sends", self.message_rates(Role::Prefill)),
+            ("decode sends", self.message_rates(Role::Decode)),
             ("step frames", format!("{:.1} tokens each", self.tokens_per_frame)),
             ("decode streams", format!("fewest {fewest:.0}, median {median:.0}, most {most:.0}")),
             ("fullest pool", format!("{:.1}%", self.fullest_percent)),
@@ -51,6 +62,25 @@ impl Survey {
             ("nodes", world.hits().to_string()),
         ]
     }
+
+    fn message_rates(&self, role: Role) -> String {
+        let [first, .., last] = &self.messages[..] else { return "too short to tell".into() };
+        let seconds = (self.messages.len() - 1) as f64;
+        let counts = first[role as usize].iter().zip(last[role as usize].values());
+        let rates = counts.map(|((kind, first), last)| (kind, (last - first) / seconds));
+        let rates = rates.filter(|&(_, rate)| rate >= 0.5);
+        let rates = Vec::from_iter(rates.map(|(kind, rate)| format!("{rate:.0} {kind}")));
+        format!("{} messages a second", rates.join(", "))
+    }
+}
+
+fn messages_sent(world: &World, role: Role) -> BTreeMap<&'static str, f64> {
+    let (nodes, mut means) = (world.setup.with_role(role), BTreeMap::new());
+    let count = nodes.len() as f64;
+    for (kind, sent) in nodes.flat_map(|node| world.network.messages_sent(node).by_kind()) {
+        *means.entry(kind).or_default() += sent as f64 / count;
+    }
+    means
 }
 
 /// Of the first few workers, over the whole run.
@@ -64,8 +94,7 @@ fn time_by_stage(world: &World) -> String {
 
 fn links(world: &World) -> String {
     let setup = &world.setup;
-    let [gateway, prefill, decode] = [Role::Gateway, Role::Prefill, Role::Decode]
-        .map(|role| links_max(world, setup.with_role(role)));
+    let [gateway, prefill, decode] = ROLES.map(|role| links_max(world, setup.with_role(role)));
     let nic = links_max(world, setup.with_role(Role::Decode).map(|it| setup.nic_of(it)));
     format!("gateway {gateway}, prefill {prefill}, decode {decode}, NIC {nic}")
 }

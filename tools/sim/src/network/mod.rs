@@ -7,6 +7,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_protocol::MessageCounts;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rustc_hash::FxHashMap;
 
@@ -82,6 +83,7 @@ struct Host {
     life: u32,
     sockets: BTreeSet<Socket>,
     sockets_max: usize,
+    sent: MessageCounts,
     /// When the last of the pages that it has sent will have left.
     sending_until: Duration,
 }
@@ -110,6 +112,7 @@ impl Network {
             life: 0,
             sockets: BTreeSet::new(),
             sockets_max: 0,
+            sent: MessageCounts::default(),
             sending_until: Duration::ZERO,
         });
     }
@@ -147,6 +150,10 @@ impl Network {
 
     pub(crate) fn machine(&self, process: ProcessId) -> ProcessId {
         self.hosts[process.0].machine
+    }
+
+    pub(crate) fn messages_sent(&self, process: ProcessId) -> MessageCounts {
+        self.hosts[process.0].sent
     }
 
     /// The most connections that the process has had at once.

@@ -117,6 +117,12 @@ impl Network {
 
     pub(crate) fn send(&mut self, socket: Socket, frame: Frame) {
         if self.ends[socket.0].is_open {
+            let sender = self.owner(socket);
+            match &frame {
+                Frame::Call(call) => self.hosts[sender.0].sent.add_call(call),
+                Frame::Reply(reply) => self.hosts[sender.0].sent.add_reply(reply),
+                _ => {}
+            }
             self.carry(socket.peer(), frame);
         }
     }
