@@ -93,8 +93,23 @@ The tests run eight of the first kind, and four wrong protocols that it must cat
 - **Gateways forget a departed one at different times.** In between, a home named a gateway that the canceller no longer knew, and
   8 of 200 cancels got 503 (46b8c0e).
 
-The model leaves out the roster, time and quotas. It treats two cases as "a gateway has died": a request that reaches a gateway during
-its first dials, and a holder that was dead at the cancel, when only one home was alive.
+The model leaves out the roster, time and quotas. It treats one more case as "a gateway has died": a holder that was dead at the cancel,
+when only one home was alive. And it lets a request that follows its cancel through if the canceller had never heard of the holder.
+
+## A gateway that nobody knows yet
+
+The model once let off a request that reached a gateway during its first dials, too. Then one seed in 240,000 did just that
+(3000144441). The request came 4 ms after its gateway's start, and waited. The only other gateway, which knew of no other, confirmed the
+cancel and exited 24 ms later. The first found itself alone, and served the request.
+
+| Option | |
+|---|---|
+| Refuse every request until the others know this gateway | The simplest, and not built. A gateway that restarts in a healthy fleet would refuse its first clients, and so would a new fleet, which the simulator rightly counts as a failure with no cause. |
+| Have such an *early* claim wait for every other gateway's tombstones | Not enough. The one that confirmed may be off the list and gone before the new one hears of it, or have restarted. The model finds the second in ten moves. |
+| **That, and refuse it if any gateway has gone** | Workers are the witnesses. They tell their callers when another hangs up, and tell a new caller if one did in the last second. |
+
+The model now excuses nothing for a request that came before its cancel. It takes the workers' word to be prompt: a gateway would have to
+die, restart and answer a hello and a delegation before a worker's one message arrived.
 
 ## What is assumed
 
