@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use baton_gateway::Error;
-use parking_lot::Mutex;
+use baton_runtime::Mutex;
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 

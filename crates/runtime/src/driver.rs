@@ -4,10 +4,11 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use tokio::net::unix::pipe;
 use tokio::sync::Notify;
+
+use crate::Mutex;
 
 /// A thread that posts faster than the events are run has to run them itself.
 const POSTED_EVENTS_MAX: usize = 64;

@@ -5,13 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{io, mem};
 
-use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 
 use crate::cipher::{RecordReader, encrypt_records};
-use crate::{Cipher, Connection, Metrics};
+use crate::{Cipher, Connection, Metrics, Mutex};
 
 /// Room for the longest prompt and its ticket.
 pub const FRAME_BYTES_MAX: usize = 4 << 20;

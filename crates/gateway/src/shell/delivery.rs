@@ -4,13 +4,12 @@
 //! While that thread keeps up it delivers for itself, and wakes nobody. Once it is behind, it hands
 //! its batches to a second thread, until that one finds nothing waiting.
 
-use std::sync::Arc;
+use std::sync::{Arc, Condvar};
 use std::time::Duration;
 use std::{io, mem, thread};
 
 use baton_protocol::Tokenizer;
-use baton_runtime::{prefetch, prefetch_line};
-use parking_lot::{Condvar, Mutex};
+use baton_runtime::{Mutex, prefetch, prefetch_line};
 use tokio::sync::oneshot;
 
 use super::place_of;
@@ -71,11 +70,14 @@ impl Delivery {
             drop(guard);
             return self.mailboxes.lock().deliver(parcels);
         }
+        let was_asleep = guard.is_none();
         let waiting = guard.get_or_insert_default();
         waiting.append(parcels);
         let is_full = waiting.len() > WAITING_MAX;
         drop(guard);
-        self.has_work.notify_one();
+        if was_asleep {
+            self.has_work.notify_one();
+        }
         if is_full {
             self.deliver_waiting(parcels);
         }
@@ -86,8 +88,7 @@ impl Delivery {
         loop {
             let mut waiting = self.waiting.lock();
             waiting.take_if(|waiting| waiting.is_empty());
-            self.has_work.wait_while(&mut waiting, |waiting| waiting.is_none());
-            drop(waiting);
+            drop(self.has_work.wait_while(waiting, |waiting| waiting.is_none()));
             self.deliver_waiting(&mut batch);
             thread::sleep(GATHER);
         }

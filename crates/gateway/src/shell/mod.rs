@@ -12,8 +12,9 @@ use std::time::Duration;
 
 use baton_cluster::{Callee, Callers};
 use baton_protocol::{Call, CallerId, Member, Reply, RequestKey, Tenant, Tokenizer};
-use baton_runtime::{Driver, Link, Metrics, Pump, Purpose, Secret, Shell, admin::Admin, net};
-use parking_lot::Mutex;
+use baton_runtime::{
+    Driver, Link, Metrics, Mutex, Pump, Purpose, Secret, Shell, admin::Admin, net,
+};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use tokio::sync::oneshot;

@@ -7,8 +7,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use baton_protocol::TokenId;
-use baton_runtime::{Driver, prefetch_line};
-use parking_lot::Mutex;
+use baton_runtime::{Driver, Mutex, prefetch_line};
 use smallvec::SmallVec;
 
 use super::GatewayShell;

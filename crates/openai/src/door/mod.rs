@@ -16,8 +16,7 @@ use std::sync::{Arc, OnceLock};
 use std::task::Wake;
 
 use baton_gateway::{ConnectionId, Error};
-use baton_runtime::Metrics;
-use parking_lot::Mutex;
+use baton_runtime::{Metrics, Mutex};
 use rustix::process::{Resource, getrlimit};
 
 use self::connections::Connections;

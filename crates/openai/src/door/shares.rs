@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use baton_gateway::Error;
-use parking_lot::Mutex;
+use baton_runtime::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::Payer;

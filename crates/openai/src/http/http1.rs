@@ -12,12 +12,12 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
+use baton_runtime::Mutex;
 use bytes::Buf;
 use http::{Request, Version};
 use hyper::body::{Body, Frame, Incoming, SizeHint};
 use hyper::{server::conn::http1::Builder, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use parking_lot::Mutex;
 
 use super::socket::{Socket, poll_turn};
 use super::{CLIENT_SILENCE_MAX, Io};

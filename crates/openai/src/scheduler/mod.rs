@@ -12,12 +12,11 @@ mod task;
 use std::cell::Cell;
 use std::io;
 use std::num::NonZero;
-use std::sync::Arc;
+use std::sync::{Arc, MutexGuard};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
-use baton_runtime::prefetch;
-use parking_lot::{Mutex, MutexGuard};
+use baton_runtime::{Mutex, prefetch};
 use tokio::runtime::{Handle, RuntimeMetrics};
 use tokio::sync::Notify;
 use tokio::task::{coop, yield_now};
@@ -173,7 +172,7 @@ impl Scheduler {
             if now >= until {
                 return true;
             }
-            now = self.take_turn(&mut state, now);
+            (state, now) = self.take_turn(state, now);
         }
         (state.is_home_awake, state.awake) = (false, state.awake - 1);
         self.wake_thread(&mut state, now);
@@ -187,20 +186,28 @@ impl Scheduler {
             let mut now = self.now();
             while !state.queue.is_empty() {
                 let began = now;
-                now = self.take_turn(&mut state, began);
+                (state, now) = self.take_turn(state, began);
                 state.helped += now - began;
             }
             state.awake -= 1;
             state.asleep.push(me.clone());
             while state.asleep.iter().any(|helper| helper.id() == me.id()) {
-                MutexGuard::unlocked(&mut state, thread::park);
+                drop(state);
+                thread::park();
+                state = self.state.lock();
             }
         }
     }
 
     /// Runs the next task, and returns the time.
-    fn take_turn(self: &Arc<Self>, state: &mut MutexGuard<'_, State>, began: Duration) -> Duration {
-        let Some((payer, (virtual_time, task))) = state.queue.pop(began) else { return began };
+    fn take_turn<'a>(
+        self: &'a Arc<Self>,
+        mut state: MutexGuard<'a, State>,
+        began: Duration,
+    ) -> (MutexGuard<'a, State>, Duration) {
+        let Some((payer, (virtual_time, task))) = state.queue.pop(began) else {
+            return (state, began);
+        };
         let mut upcoming = state.queue.upcoming(payer);
         upcoming.next().inspect(|next| next.prefetch_future());
         upcoming.next().inspect(|after_next| prefetch::<Task>(after_next));
@@ -208,8 +215,10 @@ impl Scheduler {
         let turn = if matches!(payer, Payer::Tenant(_)) { TURN } else { SHORT_TURN };
         MAY_READ.set(payer != Payer::Writers);
         TURN_ENDS_AT.set(Some(self.started + began + turn));
-        let now = MutexGuard::unlocked(state, || task.run(payer, began, virtual_time));
+        drop(state);
+        let now = task.run(payer, began, virtual_time);
 
+        let mut state = self.state.lock();
         let cost = (now - began).min(CHARGE_MAX);
         if let Some(pause) = state.queue.charge(now, payer, cost) {
             tokio::spawn(self.clone().resume_strangers(pause));
@@ -221,8 +230,8 @@ impl Scheduler {
             state.is_light = load <= LIGHT_LOAD_MAX || !self.has_helpers;
             (state.window_began, state.busy_before_window) = (now, busy);
         }
-        self.wake_thread(state, now);
-        now
+        self.wake_thread(&mut state, now);
+        (state, now)
     }
 
     async fn resume_strangers(self: Arc<Self>, pause: Duration) {

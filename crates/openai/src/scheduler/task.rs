@@ -5,8 +5,7 @@ use std::sync::Arc;
 use std::task::{Context, Wake, Waker};
 use std::time::Duration;
 
-use baton_runtime::prefetch;
-use parking_lot::Mutex;
+use baton_runtime::{Mutex, prefetch};
 
 use super::{CHARGE_MAX, Scheduler, Usage, may_read};
 use crate::Payer;

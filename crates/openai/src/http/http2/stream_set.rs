@@ -10,8 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::AcqRel};
 use std::task::{Context, Poll, Wake, Waker, ready};
 
-use baton_runtime::prefetch;
-use parking_lot::Mutex;
+use baton_runtime::{Mutex, prefetch};
 
 use crate::http::socket::poll_turn;
 
