@@ -5,11 +5,11 @@ use std::{
     io::{BufRead, BufReader},
     path::Path,
     process::{Command, Stdio},
-    thread::sleep,
+    thread::{self, sleep},
     time::{Duration, Instant},
 };
 
-use baton_lab::fleet::Fleet;
+use baton_lab::fleet::{Fleet, Role, Signal, signal};
 use serde_json::Value;
 
 const BATON: &str = env!("CARGO_BIN_EXE_baton");
@@ -73,6 +73,27 @@ fn extra_traffic_comes_only_when_asked_for_and_pools_are_watched_throughout() {
     assert_eq!(sent.map(|count| count > 100), [false, true, false], "{sent:?}");
     assert!(report["timeline"][1]["slowest_cancel_ms"].as_u64() > Some(0), "{report}");
     assert_eq!(report["pools"].as_array().unwrap().len(), 3);
+}
+
+#[test]
+fn clients_of_a_gateway_that_goes_silent_resume_at_a_spare() {
+    let fleet = Fleet::start(BATON.as_ref(), ["--gateways=2", "--decode=2"]).unwrap();
+    let [first, spare] = fleet.nodes_of(Role::Gateway).unwrap().try_into().unwrap();
+    let [url, spare_url] = [&first, &spare].map(|node| node.url.clone().unwrap());
+    let run = format!(
+        "--url={url} --spare-url={spare_url} --reconnect --cut-off=0..30 --http2 --mix=fixed \
+         --output-tokens=100 --rate=20 --duration=4 --warmup=0 --mark=0=frozen"
+    );
+    let report = thread::scope(|scope| {
+        let report = scope.spawn(|| bench(fleet.state_dir(), &run));
+        while first.metrics().unwrap().get("baton_requests_open") < 10.0 && !report.is_finished() {
+            sleep(Duration::from_millis(10));
+        }
+        signal(first.pid, Signal::STOP).unwrap();
+        report.join().unwrap()
+    });
+    assert_eq!(report["complete"], report["requests"], "{report}");
+    assert!(report["episodes"][0]["longest_pause_ms"].as_u64() > Some(300), "{report}");
 }
 
 #[test]

@@ -90,7 +90,9 @@ impl Load {
     async fn drive(self, plans: Plans, progress: Arc<Mutex<Progress>>) -> Tally {
         let (start, end) = (self.start.into(), self.window.end);
         let client = Client::new(self.target.clone(), start, Score::new(self.window.clone()));
-        let driver = Rc::new(Driver { load: self, client, progress, tally: RefCell::default() });
+        let checker = Checker::excusing(self.target.failover.outages.clone());
+        let tally = RefCell::new(Tally { checker, ..Tally::default() });
+        let driver = Rc::new(Driver { load: self, client, progress, tally });
         let mut calls = JoinSet::new();
         sleep_until(start).await;
         if let Some(concurrency) = driver.load.concurrency {

@@ -31,6 +31,8 @@ pub struct Plot<'a> {
     pub marks: Vec<Mark>,
     /// Pages in quarantine, over the whole fleet. Empty if nobody looked.
     pub quarantine: Vec<(Duration, f64)>,
+    /// How many workers had streams, and how many workers' time went on passes. Likewise.
+    pub stages: Vec<(Duration, [f64; 2])>,
 }
 
 /// A fault. One that took no time has an empty range.
@@ -65,12 +67,17 @@ impl FromStr for Mark {
 
     fn from_str(text: &str) -> Result<Self> {
         let (when, label) = text.split_once('=').context("must be like 30=kill or 30..40=cut")?;
-        let (start, end) = when.split_once("..").unwrap_or((when, when));
-        let time = |text: &str| anyhow::Ok(Duration::try_from_secs_f64(text.parse()?)?);
-        let during = time(start)?..time(end)?;
-        ensure!(during.start <= during.end, "must not end before it starts");
-        Ok(Self { during, label: label.to_owned() })
+        Ok(Self { during: period(when)?, label: label.to_owned() })
     }
+}
+
+/// `30`, or `30..40.5`.
+pub(crate) fn period(text: &str) -> Result<Range<Duration>> {
+    let (start, end) = text.split_once("..").unwrap_or((text, text));
+    let time = |text: &str| anyhow::Ok(Duration::try_from_secs_f64(text.parse()?)?);
+    let period = time(start)?..time(end)?;
+    ensure!(period.start <= period.end, "must not end before it starts");
+    Ok(period)
 }
 
 impl Plot<'_> {
@@ -101,6 +108,14 @@ impl Plot<'_> {
             Panel { heading: "Tokens a second", lines: tokens },
             Panel { heading: "Waits, in milliseconds", lines: waits },
         ];
+        if !self.stages.is_empty() {
+            let line = |name, colour, stage: usize| {
+                let points = self.stages.iter().map(|&(at, stages)| (at, Some(stages[stage])));
+                Line { name, colour, points: points.collect() }
+            };
+            let lines = vec![line("decoding", BLUE, 0), line("busy with prefill", VIOLET, 1)];
+            panels.push(Panel { heading: "Workers", lines });
+        }
         if !self.quarantine.is_empty() {
             let points = self.quarantine.iter().filter(|(at, _)| *at <= self.end());
             let points = points.map(|&(at, pages)| (at, Some(pages))).collect();
@@ -237,7 +252,8 @@ mod tests {
         let marks = ["10..20=<cut>", "11=kill", "50=kill", "70=too late"];
         let marks = marks.map(|mark| mark.parse().unwrap()).into();
         let score = &Score::new(Duration::ZERO..Duration::from_secs(60));
-        let plot = Plot { title: String::new(), score, marks, quarantine: Vec::new() };
+        let (title, quarantine, stages) = Default::default();
+        let plot = Plot { title, score, marks, quarantine, stages };
         assert_eq!(Vec::from_iter(plot.placed_marks().iter().map(|it| it.row)), [0, 1, 0]);
         assert!(plot.to_string().contains("&lt;cut&gt;"));
     }

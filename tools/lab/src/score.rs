@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     histogram::Histogram,
-    record::{Arrival, Fate, Record},
+    record::{Arrival, Fate, Gap, Outcome, Record},
     traffic::Tenant,
 };
 
@@ -71,11 +71,12 @@ pub struct Second {
     pub busy: u64,
     pub failed: u64,
     pub first_token: Histogram<1>,
+    pub busy_after: Histogram<1>,
     pub tokens: u64,
     pub longest_gap: Duration,
-    /// Of streams that were told to end, and of calls of the cancel route.
+    /// Of streams that were told to end, and of calls of the cancel route, unless the connection broke.
     pub slowest_cancel: Duration,
-    /// Calls of the cancel route that got no 200.
+    /// Calls of the cancel route that got 503.
     pub cancels_refused: u64,
 }
 
@@ -112,6 +113,7 @@ impl Second {
         self.busy += other.busy;
         self.failed += other.failed;
         self.first_token.merge(&other.first_token);
+        self.busy_after.merge(&other.busy_after);
         self.tokens += other.tokens;
         self.longest_gap = self.longest_gap.max(other.longest_gap);
         self.slowest_cancel = self.slowest_cancel.max(other.slowest_cancel);
@@ -190,6 +192,11 @@ impl Score {
         for connection in &record.connections {
             let from = connection.sent.max(self.window.start);
             self.open_time += connection.ended.min(self.window.end).saturating_sub(from);
+            if connection.resumed_at > 0 && record.conduct.leaves_alone() {
+                let Gap { began, length, .. } = connection.longest_gap;
+                let second = self.second(began + length);
+                second.longest_gap = second.longest_gap.max(length);
+            }
         }
         self.add_cancels(record);
 
@@ -203,6 +210,8 @@ impl Score {
         second.failed += u64::from(matches!(fate, Fate::Failed(_)));
         if let Some(first) = record.first_token() {
             second.first_token.add(first - record.due);
+        } else if fate == Fate::Busy {
+            second.busy_after.add(record.ended() - record.due);
         }
         if self.window.contains(&record.due) {
             self.add_to_window(record, fate, good);
@@ -236,14 +245,16 @@ impl Score {
     }
 
     fn add_cancels(&mut self, record: &Record) {
-        let call = record.cancel.map(|cancel| (cancel.sent, cancel.answered));
+        let call = record.cancel.filter(|cancel| cancel.status.is_some());
+        let call = call.map(|cancel| (cancel.sent, cancel.answered));
         let streams = record.connections.iter().filter(|_| record.conduct.read_stall.is_none());
+        let streams = streams.filter(|it| it.outcome != Outcome::Broken);
         let streams = streams.filter_map(|it| Some((record.stop_of(it, record.cancel)?, it.ended)));
         for (told, done) in streams.chain(call) {
             let second = self.second(told);
             second.slowest_cancel = second.slowest_cancel.max(done - told);
         }
-        if let Some(cancel) = record.cancel.filter(|cancel| cancel.status != Some(200)) {
+        if let Some(cancel) = record.cancel.filter(|cancel| cancel.status == Some(503)) {
             self.second(cancel.sent).cancels_refused += 1;
         }
     }

@@ -1,4 +1,4 @@
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use baton_lab::capacity::ceiling;
 use baton_lab::traffic::{
@@ -117,7 +117,7 @@ fn phases_follow_each_other_share_no_text_and_may_end_early() {
     let line = r#"{"timestamp":0,"input_length":100,"output_length":9,"hash_ids":[1]}"#;
     std::fs::write(&file, format!("{line}\n").repeat(400)).unwrap();
     let phase = |count| Phase { path: file.path().into(), count, lasts: seconds(10) };
-    let mut trace = Trace::of_phases(&[phase(100), phase(300)], 1).unwrap();
+    let mut trace = Trace::of_phases(&[phase(100), phase(300)], 1, 1).unwrap();
     trace.ends_some_early = true;
     let plans = plans(&Traffic::Trace(Arc::new(trace)), 40.0, Lane::WHOLE, 200);
 
@@ -126,6 +126,11 @@ fn phases_follow_each_other_share_no_text_and_may_end_early() {
     assert_ne!(plans[99].prompt, plans[100].prompt);
     let early = plans.iter().filter(|plan| !plan.conduct.leaves_alone()).count();
     assert_near(early as f64 / plans.len() as f64, 0.02, 0.2);
+
+    let copies = Trace::of_phases(&[phase(100), phase(300)], 3, 1).unwrap();
+    let first_phase = self::plans(&Traffic::Trace(Arc::new(copies)), 120.0, Lane::WHOLE, 2);
+    let texts: HashSet<_> = first_phase.iter().map(|plan| plan.tokens()).collect();
+    assert_eq!(texts.len(), 3);
 }
 
 #[test]

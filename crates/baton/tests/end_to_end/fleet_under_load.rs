@@ -63,6 +63,7 @@ fn under_load(fleet: &Fleet, clients: Clients, operate: impl FnOnce()) {
         reconnect: retry,
         skip_broken: false,
         retry_unavailable: retry,
+        failover: Default::default(),
     };
     let (start, window) = (Instant::now(), Duration::ZERO..Duration::from_secs(600));
     let load = Load {

@@ -4,6 +4,7 @@
 //! in shards, each of which saves its results for `baton bench merge`.
 
 mod args;
+mod episodes;
 mod pools;
 mod report;
 mod results;
@@ -24,6 +25,7 @@ use crate::{
     clock::sleep_until,
     fleet::Fleet,
     load::{Load, Running, Tally},
+    plot::Mark,
     score::Share,
     traffic::{Lane, Traffic, ideal_cache_hits},
     usage::{Meter, Process},
@@ -54,7 +56,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             measure(&args, &traffic, seed, None)?
         }
     };
-    let code = print(&results, args.json)?;
+    let code = print(&results, &args.mark, args.json)?;
     if let Some(path) = &args.out {
         results.save(path)?;
     }
@@ -68,11 +70,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
 pub fn report(seed: u64, tally: Tally, ideal_cache: Share, json: bool) -> Result<ExitCode> {
     let (usage, pools) = Default::default();
     let (shards, shard_count) = (vec![0], 1);
-    print(&Results { seed, shards, shard_count, tally, usage, ideal_cache, pools }, json)
+    print(&Results { seed, shards, shard_count, tally, usage, ideal_cache, pools }, &[], json)
 }
 
-fn print(results: &Results, json: bool) -> Result<ExitCode> {
-    let report = Report::new(results);
+fn print(results: &Results, marks: &[Mark], json: bool) -> Result<ExitCode> {
+    let report = Report::new(results, marks);
     if json {
         println!("{}", serde_json::to_string(&report)?);
     } else {

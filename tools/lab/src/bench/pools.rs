@@ -21,6 +21,9 @@ pub struct Pools {
     pub tickets_quarantined: u64,
     pub stale_writes_refused: u64,
     pub seal_failures: u64,
+    /// How many had streams.
+    pub decoding: u64,
+    pub pass_seconds: f64,
 }
 
 impl Pools {
@@ -35,6 +38,8 @@ impl Pools {
             tickets_quarantined: gained(metrics::TICKETS_QUARANTINED),
             stale_writes_refused: gained(metrics::STALE_WRITES_REFUSED),
             seal_failures: gained(metrics::SEAL_FAILURES),
+            decoding: gauge(metrics::STREAMS).min(1),
+            pass_seconds: now.get(metrics::PASS_SECONDS) - before.get(metrics::PASS_SECONDS),
         }
     }
 
@@ -46,6 +51,8 @@ impl Pools {
         self.tickets_quarantined += other.tickets_quarantined;
         self.stale_writes_refused += other.stale_writes_refused;
         self.seal_failures += other.seal_failures;
+        self.decoding += other.decoding;
+        self.pass_seconds += other.pass_seconds;
     }
 }
 
@@ -54,7 +61,8 @@ pub fn watch(fleet: &Fleet, load: &Load) -> Vec<Pools> {
     let mut latest = BTreeMap::new();
     let mut read = || {
         let mut total = Pools::default();
-        for node in fleet.nodes_of(Role::Decode).unwrap_or_default() {
+        let nodes = fleet.nodes().unwrap_or_default();
+        for node in nodes.iter().filter(|node| node.role != Role::Gateway) {
             let Ok(now) = node.metrics() else { continue };
             let before = latest.insert(node.pid, now.clone()).unwrap_or_default();
             total.merge(Pools::between(&before, &now));

@@ -4,10 +4,16 @@ use std::{collections::BTreeMap, fmt};
 
 use serde::Serialize;
 
-use super::{CLIENT_ROLE, pools::Pools, results::Results};
+use super::{
+    CLIENT_ROLE,
+    episodes::{Episode, episodes},
+    pools::Pools,
+    results::Results,
+};
 use crate::{
     check::{Promise, Status, Verdict},
     histogram::Percentiles,
+    plot::Mark,
     record::Record,
     score::{Score, Second, Share},
     usage::Cost,
@@ -42,6 +48,7 @@ pub struct Report<'a> {
     gaps: Percentiles,
     short_gaps_percent: Option<f64>,
     cancel: Percentiles,
+    cancels_refused: Share,
     lateness: Percentiles,
     cached_percent: Option<f64>,
     ideal_cached_percent: Option<f64>,
@@ -51,6 +58,7 @@ pub struct Report<'a> {
     promises: [Verdict; 5],
     violations: &'a [(Promise, Record)],
     connection_errors: &'a BTreeMap<String, u64>,
+    episodes: Vec<Episode<'a>>,
     timeline: Vec<Moment>,
     pools: &'a [Pools],
 }
@@ -96,7 +104,7 @@ impl From<&Second> for Moment {
 }
 
 impl<'a> Report<'a> {
-    pub fn new(results: &'a Results) -> Self {
+    pub fn new(results: &'a Results, marks: &'a [Mark]) -> Self {
         let (score, checker) = (&results.tally.score, &results.tally.checker);
         let seconds = (score.window.end - score.window.start).as_secs_f64();
         let (tokens, open_streams) =
@@ -134,6 +142,10 @@ impl<'a> Report<'a> {
             short_gaps_percent: Share { part: score.short_gaps, whole: score.gaps.count() }
                 .percent(),
             cancel: checker.cancel.latencies.percentiles(),
+            cancels_refused: Share {
+                part: score.timeline.iter().map(|second| second.cancels_refused).sum(),
+                whole: checker.cancel_route.latencies.count(),
+            },
             lateness: score.lateness.percentiles(),
             cached_percent: score.cached.percent(),
             ideal_cached_percent: results.ideal_cache.percent(),
@@ -142,6 +154,7 @@ impl<'a> Report<'a> {
             promises: checker.verdicts(),
             violations: &checker.examples,
             connection_errors: &results.tally.errors,
+            episodes: episodes(results, marks),
             timeline: score.timeline.iter().map(Moment::from).collect(),
             pools: &results.pools,
         }
@@ -228,7 +241,7 @@ impl fmt::Display for Report<'_> {
                 writeln!(formatter, "  for example   {record:?}")?;
             }
         }
-        Ok(())
+        self.episodes.iter().try_for_each(|episode| writeln!(formatter, "\n{episode}"))
     }
 }
 
@@ -259,6 +272,7 @@ impl Report<'_> {
         row("first token", self.first_token.to_string())?;
         row("gaps", format!("{}; {:.1}% under 5 ms", self.gaps, Figure(self.short_gaps_percent)))?;
         row("cancel", self.cancel.to_string())?;
+        row("  got 503", self.cancels_refused.to_string())?;
         row("cached", format!("{:.1}% of prompt tokens", Figure(self.cached_percent)))?;
         if let Some(ideal) = self.ideal_cached_percent {
             row("", format!("{ideal:.1}% with one unlimited cache"))?;

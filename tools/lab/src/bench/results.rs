@@ -67,10 +67,15 @@ impl Results {
     pub fn plot(&self, marks: Vec<Mark>) -> Plot<'_> {
         let (seed, wrong) = (self.seed, self.tally.checker.wrong());
         let pools = (1..).map(Duration::from_secs).zip(&self.pools);
+        let pools = pools.filter(|(_, pools)| pools.count > 0);
         Plot {
             title: format!("baton bench, seed {seed}: {wrong} wrong answers"),
             score: &self.tally.score,
             marks,
+            stages: pools
+                .clone()
+                .map(|(at, it)| (at, [it.decoding as f64, it.pass_seconds]))
+                .collect(),
             quarantine: pools.map(|(at, pools)| (at, pools.pages_quarantined as f64)).collect(),
         }
     }

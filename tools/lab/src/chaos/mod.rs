@@ -140,6 +140,7 @@ fn play(args: &Args, name: &str, script: &Script, lanes: Vec<Plans>, seed: u64) 
         reconnect: script.clients_reconnect,
         skip_broken: script.clients_skip_broken,
         retry_unavailable: false,
+        failover: Default::default(),
     };
     let start = Instant::now() + HEAD_START;
     let window = Duration::ZERO..script.duration;
@@ -219,7 +220,13 @@ impl History {
 
     fn plot(&self, title: String) -> Plot<'_> {
         let marks = self.injected.iter().map(Injected::mark).collect();
-        Plot { title, score: &self.tally.score, marks, quarantine: watch::quarantine(&self.logs) }
+        Plot {
+            title,
+            score: &self.tally.score,
+            marks,
+            quarantine: watch::quarantine(&self.logs),
+            stages: Vec::new(),
+        }
     }
 
     /// Every look at every decode node.

@@ -3,7 +3,7 @@
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use bytes::Bytes;
-use http::{HeaderMap, HeaderValue, StatusCode, header};
+use http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use serde_json::Value;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -63,7 +63,7 @@ impl Call<'_> {
     /// Reads the answer, resuming after a planned hang-up or a broken connection.
     pub async fn follow(&self, mut body: Bytes, mut hang_up_at: Option<u32>) {
         let client = self.client;
-        let mut gateway = client.any_gateway();
+        let mut gateway = client.gateways.next();
         let mut id = self.recorder.borrow_mut().open(client.now(), gateway);
         let mut last_event = None;
         let mut reconnects = if client.target.reconnect { RECONNECTS_MAX } else { 0 };
@@ -73,7 +73,11 @@ impl Call<'_> {
             let body = if once { std::mem::take(&mut body) } else { body.clone() };
             let reader = self.reader(id, hang_up_at);
             let headers = self.chat_headers(last_event.clone());
-            let outcome = self.stream(gateway, headers, body, &reader).await;
+            let outcome = tokio::select! {
+                biased;
+                outcome = self.stream(gateway, headers, body, &reader) => outcome,
+                Err(error) = client.gateways.get(gateway).until_down::<()>() => client.broken(error),
+            };
             self.recorder.borrow_mut().end(id, client.now(), outcome);
             let is_worth_retrying = outcome == Outcome::Broken
                 || (outcome == Outcome::Error(ErrorCode::Unavailable)
@@ -90,9 +94,9 @@ impl Call<'_> {
             }
             let newest = reader.borrow().last_event_id().and_then(|id| id.try_into().ok());
             last_event = newest.or(last_event);
-            let broken = std::mem::replace(&mut gateway, client.any_gateway());
+            let broken = std::mem::replace(&mut gateway, client.gateways.next());
             if client.target.skip_broken && gateway == broken {
-                gateway = client.any_gateway();
+                gateway = client.gateways.next();
             }
             id = self.recorder.borrow_mut().resume(client.now(), gateway, id);
         }
@@ -143,13 +147,13 @@ impl Call<'_> {
         body: Bytes,
         reader: &Rc<RefCell<Reader>>,
     ) -> Outcome {
-        let connections = &self.client.connections[gateway];
+        let connections = &self.client.gateways.get(gateway).connections;
         // Boxed so that an open stream does not go on paying for the memory that connecting took.
-        let (status, mut body) =
-            match Box::pin(connections.post("/v1/chat/completions", headers, body)).await {
-                Ok(response) => response,
-                Err(error) => return self.client.broken(error),
-            };
+        let response = connections.send(Method::POST, "/v1/chat/completions", headers, body);
+        let (status, mut body) = match Box::pin(response).await {
+            Ok(response) => response,
+            Err(error) => return self.client.broken(error),
+        };
         let outcome = match status {
             StatusCode::OK => self.read(&mut body, reader).await,
             _ => refusal(status, &body.whole().await),
@@ -175,19 +179,23 @@ impl Call<'_> {
     }
 
     async fn cancel(&self) {
-        let (gateway, sent) = (self.client.any_gateway(), self.client.now());
-        let (connections, path) =
-            (&self.client.connections[gateway], format!("/v1/requests/{}/cancel", self.request_id));
+        let (gateway, sent) = (self.client.gateways.next(), self.client.now());
+        let called = self.client.gateways.get(gateway);
+        let path = format!("/v1/requests/{}/cancel", self.request_id);
         let mut cancel = Cancel { gateway, sent, answered: sent + NEVER, status: None };
         self.recorder.borrow_mut().cancel(cancel);
-        let result = connections.post(&path, self.headers(), Bytes::new()).await;
+        let result = tokio::select! {
+            biased;
+            result = called.connections.send(Method::POST, &path, self.headers(), Bytes::new()) => result,
+            down = called.until_down() => down,
+        };
         cancel.answered = self.client.now();
         cancel.status = result.as_ref().ok().map(|(status, _)| status.as_u16());
         self.recorder.borrow_mut().cancel(cancel);
         match result {
             Ok((_, mut body)) => {
                 body.whole().await;
-                connections.give_back(body);
+                called.connections.give_back(body);
             }
             Err(error) => _ = self.client.broken(error),
         }

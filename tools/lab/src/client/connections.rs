@@ -80,8 +80,9 @@ impl Connections {
         Self { endpoint, protocol, idle, shared, cursor }
     }
 
-    pub async fn post(
+    pub async fn send(
         &self,
+        method: Method,
         path: &str,
         mut headers: HeaderMap,
         body: Bytes,
@@ -91,13 +92,13 @@ impl Connections {
             Protocol::Http1 => {
                 headers.insert(header::HOST, HeaderValue::from_str(host)?);
                 let mut request = Request::new(Full::new(body));
-                (*request.method_mut(), *request.headers_mut()) = (Method::POST, headers);
+                (*request.method_mut(), *request.headers_mut()) = (method, headers);
                 *request.uri_mut() = path.try_into()?;
                 self.send_alone(request).await
             }
             Protocol::Http2 { streams_per_connection } => {
                 headers.insert(header::CONTENT_LENGTH, body.len().into());
-                let headers = http2::header_block("POST", host, &path, &headers)?;
+                let headers = http2::header_block(method.as_str(), host, &path, &headers)?;
                 let shared = self.with_room(streams_per_connection);
                 let connect = async || self.connect().await.map(http2::Connection::start);
                 let connection = shared.get_or_try_init(connect).await?;
@@ -112,6 +113,11 @@ impl Connections {
         if let Body::Http1(_, sender) = body {
             self.idle.borrow_mut().push(sender);
         }
+    }
+
+    /// Later requests open new connections.
+    pub fn forget_all(&self) {
+        _ = (self.idle.take(), self.shared.take(), self.cursor.take());
     }
 
     async fn send_alone(&self, mut request: Request<Full<Bytes>>) -> Result<(StatusCode, Body)> {

@@ -1,21 +1,18 @@
 //! Acts out plans over HTTP. A client belongs to one thread and shares nothing with the others.
 
+mod balancer;
 mod call;
 mod connections;
 mod events;
 pub(crate) mod http2;
 mod reader;
 
-use std::{
-    cell::{Cell, RefCell},
-    collections::BTreeMap,
-    rc::Rc,
-    time::Duration,
-};
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use baton_model::Reference;
 use tokio::time::Instant;
 
+pub use balancer::Failover;
 pub use connections::{Endpoint, Protocol};
 
 use crate::{
@@ -23,8 +20,8 @@ use crate::{
     score::Score,
     traffic::Plan,
 };
+use balancer::Balancer;
 use call::Call;
-use connections::Connections;
 
 const ERROR_KINDS_MAX: usize = 16;
 
@@ -44,13 +41,12 @@ pub struct Target {
     pub skip_broken: bool,
     /// And also when a gateway says that it is unavailable, as one that is draining does.
     pub retry_unavailable: bool,
+    pub failover: Failover,
 }
 
 pub struct Client {
     target: Target,
-    /// One for each gateway.
-    connections: Vec<Connections>,
-    next_gateway: Cell<usize>,
+    gateways: Balancer,
     /// Starts every request ID, so that a second run with one seed is not taken for retries.
     name: u64,
     start: Instant,
@@ -61,11 +57,9 @@ pub struct Client {
 
 impl Client {
     pub fn new(target: Target, start: Instant, score: Score) -> Self {
-        let connections = |gateway: &Endpoint| Connections::new(gateway.clone(), target.protocol);
-        let name = rand::random();
+        let (Target { gateways, failover, protocol, .. }, name) = (&target, rand::random());
         Self {
-            connections: target.gateways.iter().map(connections).collect(),
-            next_gateway: Cell::new(name as u16 as usize),
+            gateways: Balancer::new(gateways, &failover.spares, *protocol, name as u16 as usize),
             target,
             name,
             start,
@@ -76,10 +70,6 @@ impl Client {
 
     pub fn now(&self) -> Duration {
         self.start.elapsed()
-    }
-
-    fn any_gateway(&self) -> usize {
-        self.next_gateway.replace(self.next_gateway.get() + 1) % self.connections.len()
     }
 
     /// Sends the request now, and follows it to its end or until `give_up`.

@@ -11,6 +11,8 @@ pub const TICKETS_QUARANTINED: &str = "baton_tickets_quarantined_total";
 pub const STALE_WRITES_REFUSED: &str = "baton_stale_writes_refused_total";
 pub const NIC_RESTARTS: &str = "baton_nic_restarts_total";
 pub const SEAL_FAILURES: &str = "baton_seal_failures_total";
+pub const PASS_SECONDS: &str = "baton_pass_seconds_total";
+pub const STREAMS: &str = "baton_streams";
 pub const STREAMS_MOVED: &str = "baton_streams_moved_total";
 
 /// Prometheus samples, by name and labels as written: `baton_pages{state="free"}`.

@@ -37,7 +37,7 @@ pub struct Phase {
     pub lasts: Duration,
 }
 
-#[derive(Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 struct Line {
     /// In milliseconds.
     timestamp: f64,
@@ -118,8 +118,8 @@ impl Trace {
         trace.with_context(|| format!("--trace {}", path.display()))
     }
 
-    /// One phase after another. No two share any text.
-    pub fn of_phases(phases: &[Phase], seed: u64) -> anyhow::Result<Self> {
+    /// One phase after another, so many times at once. No two phases or copies share any text.
+    pub fn of_phases(phases: &[Phase], copies: u64, seed: u64) -> anyhow::Result<Self> {
         let (mut all, mut span_ms, mut random) = (Vec::new(), 0.0, SmallRng::seed_from_u64(seed));
         for (Phase { path, count, lasts }, number) in phases.iter().zip(0..) {
             let flag = || format!("--phase {}", path.display());
@@ -127,15 +127,18 @@ impl Trace {
                 parse_lines(&fs::read_to_string(path).with_context(flag)?).with_context(flag)?;
             ensure!(lines.len() >= *count, "{}: has only {} requests", flag(), lines.len());
             let during = span_ms..span_ms + lasts.as_secs_f64() * 1000.0;
-            let mut times =
-                Vec::from_iter((0..*count).map(|_| random.random_range(during.clone())));
-            times.sort_by(f64::total_cmp);
-            all.extend(lines.into_iter().zip(times).map(|(mut line, timestamp)| {
-                line.hash_ids.iter_mut().for_each(|id| *id = derive(*id, [number]));
-                Line { timestamp, ..line }
-            }));
+            for text in number * copies..(number + 1) * copies {
+                let mut times =
+                    Vec::from_iter((0..*count).map(|_| random.random_range(during.clone())));
+                times.sort_by(f64::total_cmp);
+                all.extend(lines.iter().cloned().zip(times).map(|(mut line, timestamp)| {
+                    line.hash_ids.iter_mut().for_each(|id| *id = derive(*id, [text]));
+                    Line { timestamp, ..line }
+                }));
+            }
             span_ms = during.end;
         }
+        all.sort_by(|a, b| a.timestamp.total_cmp(&b.timestamp));
         Ok(Self::new(all, span_ms))
     }
 

@@ -125,7 +125,7 @@ pub(crate) fn run(args: &Args, seed: u64, logs: bool) -> Result<ExitCode> {
         let fleet = format!("{prefill} prefill and {decode} decode at load {}", trial.load());
         let title = format!("baton sim, {fleet}, seed {seed}: {wrong} wrong answers");
         let marks = Vec::from_iter(args.failure.map(|failure| failure.mark(trial.failing())));
-        Plot { title, score: &tally.score, marks, quarantine }.save(path)?;
+        Plot { title, score: &tally.score, marks, quarantine, stages: Vec::new() }.save(path)?;
     }
     let ideal =
         workload.ideal_cache.then(|| ideal_cache_hits(vec![trial.plans(seed, 1.0)], window));

@@ -1,10 +1,14 @@
 //! How requests are sent.
 
-use std::{fs, num::NonZero, path::PathBuf};
+use std::{fs, num::NonZero, ops::Range, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::client::{Endpoint, Protocol, Target};
+use crate::{
+    check::Outage,
+    client::{Endpoint, Failover, Protocol, Target},
+    plot::period,
+};
 
 #[derive(clap::Args, Debug)]
 #[command(next_help_heading = "Clients")]
@@ -28,6 +32,14 @@ pub struct ClientArgs {
     /// Also resume at another gateway after `unavailable`, which a draining one answers.
     #[arg(long, requires = "reconnect")]
     retry_unavailable: bool,
+
+    /// Check the gateways' health, hang up on one that fails, and use these while none is left.
+    #[arg(long, value_name = "URL", value_delimiter = ',', requires = "reconnect")]
+    spare_url: Vec<Endpoint>,
+
+    /// When all but the spares are to be cut off. P2 and P5 do not bind calls to them meanwhile.
+    #[arg(long, value_name = "FROM..TO", value_parser = period, requires = "spare_url")]
+    cut_off: Option<Range<Duration>>,
 
     /// The tenants' keys: one `TENANT KEY` a line.
     #[arg(long, value_name = "FILE")]
@@ -60,6 +72,8 @@ impl ClientArgs {
     pub fn target(&self, gateways: Vec<Endpoint>, keys: Vec<String>) -> Target {
         let streams_per_connection = self.streams_per_connection.get();
         let http2 = Protocol::Http2 { streams_per_connection };
+        let outage = |gateway| Some(Outage { gateway, during: self.cut_off.clone()? });
+        let outages = (0..gateways.len()).filter_map(outage).collect();
         Target {
             gateways,
             protocol: if self.http2 { http2 } else { Protocol::Http1 },
@@ -69,6 +83,7 @@ impl ClientArgs {
             reconnect: self.reconnect,
             skip_broken: false,
             retry_unavailable: self.retry_unavailable,
+            failover: Failover { spares: self.spare_url.clone(), outages },
         }
     }
 }

@@ -33,8 +33,8 @@ pub struct Args {
     #[arg(long, value_name = "FILE", global = true)]
     pub(super) plot: Option<PathBuf>,
 
-    /// Mark a fault on the plot, as in "30=kill decode-0" or "30..40=partition". May be repeated.
-    #[arg(long, value_name = "SECONDS=LABEL", global = true, requires = "plot")]
+    /// Report what a fault cost, and mark it on the plot, as in "30=kill decode-0" or "30..40=partition". May be repeated.
+    #[arg(long, value_name = "SECONDS=LABEL", global = true)]
     pub(super) mark: Vec<Mark>,
 
     /// Stop when the thread that started this process exits.

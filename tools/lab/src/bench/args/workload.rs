@@ -32,6 +32,10 @@ pub struct WorkloadArgs {
     #[arg(conflicts_with = "mix", group = "recorded")]
     phase: Vec<Phase>,
 
+    /// Send the phases so many times at once, each copy with its own text and times.
+    #[arg(long, value_name = "N", default_value = "1", requires = "phase")]
+    copies: NonZero<u64>,
+
     /// End 2% of a trace's requests early, as in `peak`.
     #[arg(long, requires = "recorded")]
     end_early: bool,
@@ -102,7 +106,7 @@ impl WorkloadArgs {
         let mut trace = match &self.trace {
             Some(path) => Trace::read(path)?,
             None if self.phase.is_empty() => return Ok(self.traffic_named(self.mix)),
-            None => Trace::of_phases(&self.phase, seed)?,
+            None => Trace::of_phases(&self.phase, self.copies.get(), seed)?,
         };
         trace.ends_some_early = self.end_early;
         Ok(Traffic::Trace(Arc::new(trace)))

@@ -79,6 +79,7 @@ impl Attacker {
             reconnect: false,
             skip_broken: false,
             retry_unavailable: false,
+            failover: Default::default(),
         };
         Client::new(target, Instant::now(), Score::default())
     }

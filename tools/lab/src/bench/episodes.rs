@@ -1,0 +1,75 @@
+//! What each marked fault cost, from its start until the next one's.
+
+use std::{fmt, time::Duration};
+
+use serde::Serialize;
+
+use super::results::Results;
+use crate::{
+    plot::Mark,
+    score::{Second, Share},
+};
+
+#[derive(Serialize)]
+pub struct Episode<'a> {
+    label: &'a str,
+    seconds: [u64; 2],
+    good_percent: f64,
+    busy: u64,
+    failed: u64,
+    longest_pause_ms: u128,
+    slowest_cancel_ms: u128,
+    cancels_refused: u64,
+    /// The p99 of the worst second.
+    first_token_ms: u128,
+    busy_ms: u128,
+    /// From the fault's end to the first reading with no page in quarantine.
+    quarantine_empty_s: Option<u64>,
+}
+
+pub fn episodes<'a>(results: &Results, marks: &'a [Mark]) -> Vec<Episode<'a>> {
+    let score = &results.tally.score;
+    let episode = |Mark { during, label }: &'a Mark| {
+        let later = marks.iter().map(|it| it.during.start).filter(|&it| it > during.start);
+        let period = during.start..later.min().unwrap_or(score.window.end);
+        let seconds = || score.seconds(&period);
+        let sum = |count: fn(&Second) -> u64| seconds().map(count).sum();
+        let worst = |time: fn(&Second) -> Duration| seconds().map(time).max().unwrap_or_default();
+        let readings = results.pools.iter().skip(during.end.as_secs() as usize).zip(1..);
+        let mut readings = readings.filter(|(pools, _)| pools.count > 0);
+        Episode {
+            label,
+            seconds: [period.start.as_secs(), period.end.as_secs()],
+            good_percent: seconds().map(|it| it.good).sum::<Share>().percent().unwrap_or(0.0),
+            busy: sum(|it| it.busy),
+            failed: sum(|it| it.failed),
+            longest_pause_ms: worst(|it| it.longest_gap).as_millis(),
+            slowest_cancel_ms: worst(|it| it.slowest_cancel).as_millis(),
+            cancels_refused: sum(|it| it.cancels_refused),
+            first_token_ms: worst(|it| it.first_token.percentile(99.0)).as_millis(),
+            busy_ms: worst(|it| it.busy_after.percentile(99.0)).as_millis(),
+            quarantine_empty_s: readings.find(|(it, _)| it.pages_quarantined == 0).map(|it| it.1),
+        }
+    };
+    marks.iter().map(episode).collect()
+}
+
+impl fmt::Display for Episode<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { label, seconds: [from, to], good_percent, busy, failed, .. } = self;
+        writeln!(formatter, "{label}, from {from} s to {to} s")?;
+        writeln!(formatter, "  {good_percent:.2}% good, {busy} busy, {failed} failed")?;
+        writeln!(
+            formatter,
+            "  longest pause {} ms, slowest cancel {} ms, {} cancels got 503",
+            self.longest_pause_ms, self.slowest_cancel_ms, self.cancels_refused
+        )?;
+        write!(
+            formatter,
+            "  worst second's p99: first token {} ms, busy {} ms",
+            self.first_token_ms, self.busy_ms
+        )?;
+        let empty = self.quarantine_empty_s;
+        empty.map_or(Ok(()), |after| write!(formatter, "; quarantine empty within {after} s"))
+    }
+}
