@@ -1,6 +1,7 @@
 //! What a fleet of several gateways must do about cancels, beyond what a seed's judge asks.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use baton_lab::record::{Fate, Record};
 use baton_protocol::Role;
@@ -141,6 +142,17 @@ fn a_cancel_that_dies_with_its_gateway_still_ends_a_request_at_one_that_it_never
         }
         scenario.must_pass();
     }
+}
+
+#[test]
+fn homes_that_restart_together_learn_of_a_cancel_from_the_gateway_that_took_it() {
+    let mut scenario = Scenario::of_gateways(4).asking(500..540, Some(50));
+    for gateway in (1..4).map(ProcessId) {
+        scenario = scenario.with(1000..1100, Harm::Kill(gateway));
+    }
+    let duplicate_after = Some(Duration::from_secs(1));
+    scenario.scripts.iter_mut().for_each(|it| it.plan.conduct.duplicate_after = duplicate_after);
+    scenario.must_pass();
 }
 
 #[test]

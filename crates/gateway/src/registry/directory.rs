@@ -201,10 +201,10 @@ impl Directory {
             }
             Call::Delegate { shards, gateways } => {
                 self.home.delegate(from, shards, gateways);
-                // It needs the cancels that it will no longer ask us about, and those that it is
-                // a home of, since it may have restarted.
-                let wanted = Shards::ALL.without(shards).union(self.view.shards_of(from));
-                let tombstones = self.home.tombstones(now, wanted);
+                // It needs the cancels that it is a home of, since it may have restarted, and those
+                // that it will no longer ask us about.
+                let (its_own, unasked) = (self.view.shards_of(from), Shards::ALL.without(shards));
+                let tombstones = self.home.tombstones(now, its_own, unasked);
                 let frames = tombstones.chunks(TOMBSTONES_PER_FRAME_MAX).map(<[_]>::to_vec);
                 frames.map(Reply::Tombstones).chain([Reply::Delegated]).collect()
             }

@@ -209,12 +209,11 @@ impl Home {
         }
     }
 
-    /// Those in `shards` that are kept as a home.
-    pub(super) fn tombstones(&self, now: Duration, shards: Shards) -> Vec<Tombstone> {
-        let wanted = self
-            .tombstones
-            .iter()
-            .filter(|(key, _, it)| it.is_home && shards.contains(key.shard()));
+    /// All those in `all`, and those in `as_home` that are kept as a home.
+    pub(super) fn tombstones(&self, now: Duration, all: Shards, as_home: Shards) -> Vec<Tombstone> {
+        let wanted = self.tombstones.iter().filter(|(key, _, it)| {
+            all.contains(key.shard()) || (it.is_home && as_home.contains(key.shard()))
+        });
         let lasts = |until: Duration| until.saturating_sub(now);
         wanted
             .map(|(key, until, it)| Tombstone { tenant: it.tenant, key, lasts: lasts(until) })
