@@ -1,5 +1,6 @@
 //! The one thing that may go wrong in a fleet's run.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use crate::faults::{Fault, Harm};
 use crate::setup::Setup;
 
 pub(super) const FAILURE_LENGTH: Duration = Duration::from_secs(10);
+const LEASE: Duration = Duration::from_secs(3);
 const FOR_EVER: Duration = Duration::from_hours(24 * 365);
 
 #[derive(clap::ValueEnum, Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +31,10 @@ pub(super) enum Failure {
     PoolFull,
     /// One decode machine in a hundred, and at least one, goes silent for good.
     MachineLoss,
+    /// One worker in 25 goes silent for good, as with a large machine, and leaves the list 3 s later.
+    HostLoss,
+    /// So does one gateway. Its clients resume at the others.
+    GatewayLoss,
     /// Three times the load for 10 s.
     Surge,
 }
@@ -44,11 +50,18 @@ impl Failure {
             every(Role::Decode, 1, &|decode| Harm::Nic { decode, kind, up_to_ms }, failing.clone())
         };
         let for_good = failing.start..FOR_EVER;
+        let lose = |nodes: BTreeSet<ProcessId>| {
+            let lost = nodes.iter().map(|&it| (for_good.clone(), Harm::Lose(it)));
+            let unlisted = (for_good.start + LEASE..FOR_EVER, Harm::Unlist(nodes.clone()));
+            lost.chain([unlisted]).map(|(during, harm)| Fault { during, harm }).collect()
+        };
         match self {
             Self::CancelRace => on_every_nic(FaultKind::DelayWrites, Some(50)),
             Self::Pause => on_every_nic(FaultKind::HoldWrites, None),
             Self::PrefillCrash => every(Role::Prefill, 100, &Harm::Kill, for_good),
             Self::MachineLoss => every(Role::Decode, 100, &Harm::Lose, for_good),
+            Self::HostLoss => lose(setup.workers().step_by(25).collect()),
+            Self::GatewayLoss => lose(setup.with_role(Role::Gateway).take(1).collect()),
             Self::PoolFull | Self::Surge => Vec::new(),
         }
     }
@@ -60,6 +73,8 @@ impl Failure {
             Self::PrefillCrash => (failing.start..failing.start, "prefill killed"),
             Self::PoolFull => (Duration::ZERO..FOR_EVER, "pools too small"),
             Self::MachineLoss => (failing.start..failing.start, "decode lost"),
+            Self::HostLoss => (failing.start..failing.start, "host lost"),
+            Self::GatewayLoss => (failing.start..failing.start, "gateway lost"),
             Self::Surge => (failing, "three times the load"),
         };
         Mark { during, label: label.into() }
