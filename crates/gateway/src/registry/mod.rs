@@ -153,8 +153,9 @@ impl Registry {
 
     /// A worker names gateways that call it.
     pub(crate) fn handle_introductions(&mut self, now: Duration, gateways: Vec<Member>) {
-        self.roster.handle_introductions(now, gateways);
-        self.update_view(now);
+        if self.roster.handle_introductions(now, gateways) {
+            self.update_view(now);
+        }
     }
 
     /// A worker says that another gateway has just hung up on it.

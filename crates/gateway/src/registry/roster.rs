@@ -49,13 +49,17 @@ impl Roster {
         }
     }
 
-    pub(super) fn handle_introductions(&mut self, now: Duration, gateways: Vec<Member>) {
+    /// False if they were all known, as they nearly always are.
+    pub(super) fn handle_introductions(&mut self, now: Duration, gateways: Vec<Member>) -> bool {
+        let mut has_met_any = false;
         for member in gateways {
             let is_known = |link: &Link<Contact>| link.is_up() || link.node.is_listed;
             if !self.links.get(member.id()).is_some_and(is_known) {
+                has_met_any |= member.id() != self.me;
                 self.meet(now, member);
             }
         }
+        has_met_any
     }
 
     /// False if that gateway has dialled again since.

@@ -4,6 +4,8 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::NodeId;
@@ -25,14 +27,30 @@ pub(super) struct View {
     pub(super) me: NodeId,
     /// In order, and with this one.
     gateways: Vec<NodeId>,
+    homes: HomesByShard,
     my_shards: Shards,
     peers: BTreeMap<NodeId, Peer>,
+    summary: Summary,
     /// No gateway is missing that was running when this one started.
     is_complete: bool,
     /// The others can know of this one: it has been on the list, or has greeted them all.
     is_announced: bool,
     /// Since about when this one started, a gateway may have died with the cancels that it knew.
     has_lost_a_gateway: bool,
+}
+
+#[derive(Clone)]
+struct HomesByShard(Arc<[Homes]>);
+
+/// What a claim needs to know of all the peers. It is worked out when one of them changes.
+#[derive(Clone, Default, Hash)]
+struct Summary {
+    /// Those that may still vouch in a shard that they are not a home of. Mostly there are none.
+    former_homes: Vec<NodeId>,
+    /// The peers that are in touch, less those that are silent.
+    votes: isize,
+    /// A gateway that was there at the start has neither answered a hello nor failed to.
+    has_untried: bool,
 }
 
 #[derive(Clone, Hash)]
@@ -64,6 +82,8 @@ impl View {
         let (gateways, peers) = (vec![me], BTreeMap::new());
         Self {
             me,
+            homes: HomesByShard::among(&gateways),
+            summary: Summary::default(),
             gateways,
             my_shards: Shards::ALL,
             peers,
@@ -81,7 +101,7 @@ impl View {
         if gateways == self.gateways {
             return false;
         }
-        self.gateways = gateways;
+        (self.homes, self.gateways) = (HomesByShard::among(&gateways), gateways);
         self.peers.retain(|node, _| self.gateways.binary_search(node).is_ok());
         // An earlier process of this name may have delegated anything to those that it knew.
         let may_vouch = if self.is_complete { Shards::NONE } else { Shards::ALL };
@@ -102,6 +122,7 @@ impl View {
                 peer.map_or(&mut self.my_shards, |peer| &mut peer.shards).insert(shard);
             }
         }
+        self.summarise();
         true
     }
 
@@ -125,17 +146,8 @@ impl View {
         self.gateways.binary_search(&node).is_ok()
     }
 
-    /// Rendezvous hashing, so that a gateway that joins or leaves changes one home at most.
     pub(super) fn homes(&self, shard: Shard) -> Homes {
-        let mut best = [None; HOMES];
-        for &node in &self.gateways {
-            let candidate = Some((mix(node.0 ^ mix(shard.into())), node));
-            if candidate > best[HOMES - 1] {
-                best[HOMES - 1] = candidate;
-                best.sort_unstable_by_key(|&it| Reverse(it));
-            }
-        }
-        best.into_iter().flatten().map(|(_, node)| node).collect()
+        self.homes.0[usize::from(shard)].clone()
     }
 
     pub(super) fn shards_of(&self, node: NodeId) -> Shards {
@@ -146,12 +158,14 @@ impl View {
         if let Some(peer) = self.peers.get_mut(&node) {
             peer.link = Reachability::Up { delegated: Shards::NONE, unconfirmed: 0 };
         }
+        self.summarise();
     }
 
     pub(super) fn link_down(&mut self, node: NodeId) {
         if let Some(peer) = self.peers.get_mut(&node) {
             (peer.link, self.has_lost_a_gateway) = (Reachability::Down, true);
         }
+        self.summarise();
     }
 
     pub(super) fn lose_a_gateway(&mut self) {
@@ -163,6 +177,7 @@ impl View {
         if let Some(peer) = self.peers.get_mut(&node) {
             (peer.refused_at, peer.may_vouch) = (Some(dialled_at), Shards::NONE);
         }
+        self.summarise();
     }
 
     /// Notes that `node` is being delegated its shards. Returns those that are new on this link.
@@ -170,6 +185,7 @@ impl View {
         let peer = self.peers.get_mut(&node)?;
         let Reachability::Up { delegated, unconfirmed } = peer.link else { return None };
         peer.link = Reachability::Up { delegated: peer.shards, unconfirmed: unconfirmed + 1 };
+        // It is up and these are its own shards, so the summary stands.
         peer.may_vouch = peer.may_vouch.union(peer.shards);
         Some(peer.shards.without(delegated))
     }
@@ -184,6 +200,7 @@ impl View {
                 peer.may_vouch = *delegated;
             }
         }
+        self.summarise();
     }
 
     pub(super) fn is_up(&self, node: NodeId) -> bool {
@@ -200,7 +217,12 @@ impl View {
 
     /// The gateways that may vouch for this one in `shard`.
     pub(super) fn vouchers(&self, shard: Shard) -> impl Iterator<Item = NodeId> {
-        self.peers.iter().filter(move |(_, it)| it.may_vouch.contains(shard)).map(|(&node, _)| node)
+        let homes = &self.homes.0[usize::from(shard)];
+        let former = self.summary.former_homes.iter().filter(|node| !homes.contains(node));
+        let may_vouch = move |node: &NodeId| {
+            self.peers.get(node).is_some_and(|it| it.may_vouch.contains(shard))
+        };
+        homes.iter().chain(former).copied().filter(may_vouch)
     }
 
     /// Whether no cancel can miss a claim, if so many vouchers may not have it.
@@ -210,8 +232,7 @@ impl View {
 
     /// Whether every gateway that was there at the start has answered a hello, or failed to.
     pub(super) fn is_known(&self) -> bool {
-        let is_tried = |it: &Peer| it.link != Reachability::Opening || it.may_vouch == Shards::NONE;
-        self.is_complete && self.is_announced && self.peers.values().all(is_tried)
+        self.is_complete && self.is_announced && !self.summary.has_untried
     }
 
     /// Whether this gateway has heard of every cancel that was confirmed before it was known.
@@ -228,12 +249,43 @@ impl View {
     /// The gateways that this one is in touch with, less those that are silent. The other side of a
     /// long partition will give up on this one, so a minority neither serves nor believes homes.
     pub(super) fn majority_margin(&self) -> isize {
-        let vote = |peer: &Peer| match peer.is_up() {
-            true => 1,
-            false => -isize::from(peer.may_vouch != Shards::NONE),
-        };
-        1 + self.peers.values().map(vote).sum::<isize>()
+        1 + self.summary.votes
     }
+
+    fn summarise(&mut self) {
+        let mut summary = Summary::default();
+        for (&node, peer) in &self.peers {
+            let is_voucher = peer.may_vouch != Shards::NONE;
+            let is_former_home = peer.may_vouch.without(peer.shards) != Shards::NONE;
+            summary.former_homes.extend(is_former_home.then_some(node));
+            summary.votes += if peer.is_up() { 1 } else { -isize::from(is_voucher) };
+            summary.has_untried |= is_voucher && peer.link == Reachability::Opening;
+        }
+        self.summary = summary;
+    }
+}
+
+impl HomesByShard {
+    /// Rendezvous hashing, so that a gateway that joins or leaves changes one home at most.
+    fn among(gateways: &[NodeId]) -> Self {
+        let homes = |shard: Shard| {
+            let mut best = [None; HOMES];
+            for &node in gateways {
+                let candidate = Some((mix(node.0 ^ mix(shard.into())), node));
+                if candidate > best[HOMES - 1] {
+                    best[HOMES - 1] = candidate;
+                    best.sort_unstable_by_key(|&it| Reverse(it));
+                }
+            }
+            best.into_iter().flatten().map(|(_, node)| node).collect()
+        };
+        Self((0..=Shard::MAX).map(homes).collect())
+    }
+}
+
+/// It follows from the gateways, so the model check need not read it to tell two views apart.
+impl Hash for HomesByShard {
+    fn hash<H: Hasher>(&self, _: &mut H) {}
 }
 
 impl Peer {
