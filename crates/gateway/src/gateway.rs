@@ -354,9 +354,9 @@ impl Gateway {
     /// A partition takes hundreds of links at once. They cost one look at each request, and no
     /// request is moved from one of them to another.
     fn lose_workers(&mut self, now: Duration, links: Vec<LinkId>, was_refused: bool) {
-        let was_up = |&link: &LinkId| self.router.handle_link_down(now, link, was_refused);
+        let had_work = |&link: &LinkId| self.router.handle_link_down(now, link, was_refused);
         let lost: BTreeSet<NodeId> =
-            links.into_iter().filter(was_up).map(|link| link.node).collect();
+            links.into_iter().filter(had_work).map(|link| link.node).collect();
         if !lost.is_empty() {
             for slot in self.requests.select(|request| request.depends_on(&lost)) {
                 self.update(now, slot, |request, context| {

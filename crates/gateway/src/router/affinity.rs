@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use baton_protocol::{BlockHash, NodeId};
 
-use crate::hash::mix;
+use crate::hash::{mix, scale};
 
 /// Prefixes are looked at in steps of this many pages.
 const STRIDE_PAGES: usize = 4;
@@ -39,6 +39,11 @@ impl Affinity {
             Self::Prefix(prefix) => mix(prefix ^ node.0),
             Self::Random(seed) => mix(mix(seed) ^ node.0),
         }
+    }
+
+    /// One of `count` places, by a hash that moves little when the count changes a little.
+    pub(super) fn place(self, count: usize) -> usize {
+        scale(self.rank(NodeId(0)), count)
     }
 
     pub(super) fn leads_to_cache(self) -> bool {

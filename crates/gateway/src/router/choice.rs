@@ -134,18 +134,19 @@ impl<'a> Choice<'a> {
     /// Rendezvous hashing, with more choices the longer the queues: the first two prefilling workers
     /// in the affinity's order, then the next few, and then the decoding ones that lend.
     fn route_once(self) -> Result<Route, NoRoute> {
-        let Teams { prefilling, decoding } = self.teams;
+        let affinity = self.demand.affinity;
+        let ranked = self.teams.groups_for(affinity).flat_map(|group| {
+            let ranks = group.iter().map(|&(node, column)| (affinity.rank(node), node, column));
+            let mut ranks = BinaryHeap::from_iter(ranks);
+            std::iter::from_fn(move || ranks.pop())
+        });
         // In a partition most columns may be out of reach, and then their prefill nodes are no use.
-        let is_staffed =
-            |column: &Vec<NodeId>| column.iter().any(|&it| self.candidate(it).is_some());
-        let staffed: SmallVec<[bool; 32]> = decoding.iter().map(is_staffed).collect();
-        let ranked = prefilling
-            .iter()
-            .filter(|(_, column)| self.is_last_resort || column.is_none_or(|it| staffed[it]));
-        let mut ranked: BinaryHeap<_> =
-            ranked.map(|&(node, column)| (self.demand.affinity.rank(node), node, column)).collect();
-        let sources = std::iter::from_fn(|| ranked.pop())
-            .filter_map(|(_, node, column)| Some((self.source(node)?, column)));
+        let is_staffed = |column: usize| {
+            self.teams.decoding[column].iter().any(|&node| self.candidate(node).is_some())
+        };
+        let sources = ranked
+            .filter_map(|(_, node, column)| Some((self.source(node)?, column)))
+            .filter(|(_, column)| self.is_last_resort || column.is_none_or(is_staffed));
 
         let (mut best, mut no_route) = (None::<(Cost, Route)>, NoRoute::NoWorkers);
         let (mut detour, mut unpenalised) = (Duration::ZERO, 0);
@@ -261,10 +262,12 @@ impl<'a> Choice<'a> {
         (source, info): Candidate<'a>,
         column: Option<usize>,
     ) -> Result<SmallVec<[&'a Link<Worker>; 64]>, NoRoute> {
-        let Teams { prefilling, decoding } = self.teams;
+        let decoding = &self.teams.decoding;
         let team =
             column.map_or(&decoding[..], |column| &decoding[column..=column]).iter().flatten();
-        let spares = prefilling.iter().take_while(|_| self.is_last_resort);
+        let spares =
+            self.is_last_resort.then(|| self.teams.groups_for(self.demand.affinity).next());
+        let spares = spares.flatten().unwrap_or_default().iter();
         let spares =
             spares.filter_map(|&(node, _)| self.candidate(node)).filter(|(it, _)| it.is_elastic());
         let able =

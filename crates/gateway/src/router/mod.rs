@@ -54,6 +54,10 @@ pub(crate) struct Router {
     model: Arc<str>,
     listed: BTreeMap<NodeId, Member>,
     neighbourhood: Neighbourhood,
+    /// Of those in the neighbourhood.
+    decode_count: usize,
+    /// This gateway uses every worker.
+    is_full_mesh: bool,
     roles: Roles,
     teams: Teams,
     role_changes: u64,
@@ -89,6 +93,8 @@ impl Router {
             model,
             listed: BTreeMap::new(),
             neighbourhood: Neighbourhood::default(),
+            decode_count: 0,
+            is_full_mesh: true,
             roles: Roles::default(),
             teams: Teams::default(),
             role_changes: 0,
@@ -113,7 +119,7 @@ impl Router {
         }
     }
 
-    /// True if the link was up, and so may have had work.
+    /// True if the link was up, and had work.
     pub(crate) fn handle_link_down(
         &mut self,
         now: Duration,
@@ -124,7 +130,7 @@ impl Router {
         if !link.is_draining {
             link.node.health.fault(now, Ailment::Flapping);
         }
-        true
+        link.node.attempts > 0
     }
 
     /// Takes what a reply says of the worker itself. False if it came over an earlier link.
@@ -204,6 +210,10 @@ impl Router {
         let linked = self.links.iter().map(|link| (link.id.node, link.member.role));
         let listed = self.listed.iter().map(|(&node, member)| (node, member.role));
         self.neighbourhood = Neighbourhood::of(self.me, listed.chain(linked));
+        let listed_decodes = self.listed.values().filter(|it| it.role == Role::Decode).count();
+        self.decode_count = self.neighbourhood.decodes().count();
+        self.is_full_mesh =
+            self.neighbourhood.columns.len() == 1 && self.decode_count >= listed_decodes;
 
         let neighbours: BTreeSet<NodeId> = self.neighbourhood.workers().collect();
         for member in neighbours.iter().filter_map(|node| self.listed.get(node)) {
@@ -222,9 +232,7 @@ impl Router {
                 .get(node)
                 .filter(|it| it.takes_work() && it.node.health.ailment(now).is_none())
         };
-        let listed_decodes = self.listed.values().filter(|it| it.role == Role::Decode).count();
-        let columns = self.neighbourhood.columns.len();
-        let is_full_mesh = columns == 1 && self.neighbourhood.decodes().count() >= listed_decodes;
+        let (columns, is_full_mesh) = (self.neighbourhood.columns.len(), self.is_full_mesh);
         let is_elastic = |node| fit(node).is_some_and(Link::is_elastic);
         let (order, started_as_decode) =
             Teams::order(&self.neighbourhood, is_full_mesh, is_elastic);
@@ -353,7 +361,7 @@ impl Router {
 
     /// How many new requests may wait for room.
     pub(crate) fn waiting_max(&self) -> usize {
-        64.max(8 * self.neighbourhood.columns.iter().map(Vec::len).sum::<usize>())
+        64.max(8 * self.decode_count)
     }
 
     pub(crate) fn ask(&mut self, now: Duration, link: LinkId, call: Call) {

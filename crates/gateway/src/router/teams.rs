@@ -3,10 +3,23 @@
 use baton_cluster::topology::Neighbourhood;
 use baton_protocol::NodeId;
 
+use super::affinity::Affinity;
+use crate::hash::scale;
+
+/// A request ranks the prefilling workers of one group, so that its cost does not grow with the fleet.
+const PREFILLS_PER_GROUP_MAX: usize = 96;
+
+/// If too few of those can be reached, it goes on to the next group.
+const GROUPS_TRIED_MAX: usize = 4;
+
+/// With the column that it sends to. One that was started as decode may send to any.
+type Prefiller = (NodeId, Option<usize>);
+
 #[derive(Default)]
 pub(super) struct Teams {
-    /// Each with the column that it sends to. One that was started as decode may send to any.
-    pub(super) prefilling: Vec<(NodeId, Option<usize>)>,
+    /// In the order of their groups.
+    pub(super) prefilling: Vec<Prefiller>,
+    groups: usize,
     /// By column.
     pub(super) decoding: Vec<Vec<NodeId>>,
 }
@@ -42,6 +55,8 @@ impl Teams {
         let released = neighbourhood.decodes().filter(|node| changed.contains(node));
         let mut teams = Self {
             prefilling: released.map(|node| (node, None)).collect(),
+            // A power of two, so that it seldom changes, and then each group only splits.
+            groups: prefills.len().div_ceil(PREFILLS_PER_GROUP_MAX).next_power_of_two(),
             decoding: columns.iter().map(stay).collect(),
         };
         for &(node, column) in prefills {
@@ -51,6 +66,55 @@ impl Teams {
                 teams.prefilling.push((node, Some(column)));
             }
         }
+        teams.prefilling.sort_by_key(|&(node, _)| group_of(node, teams.groups));
         teams
+    }
+
+    /// The groups that a prompt may use, its own first. That one is drawn in proportion to its size,
+    /// so every worker gets an equal share.
+    pub(super) fn groups_for(&self, affinity: Affinity) -> impl Iterator<Item = &[Prefiller]> {
+        let Self { prefilling, groups, .. } = self;
+        let drawn = prefilling.get(affinity.place(prefilling.len()));
+        let first = drawn.map_or(0, |&(node, _)| group_of(node, *groups));
+        let start = |group| prefilling.partition_point(|it| group_of(it.0, *groups) < group);
+        let in_turn = (first..*groups).chain(0..first).take(GROUPS_TRIED_MAX);
+        in_turn.map(move |group| &prefilling[start(group)..start(group + 1)])
+    }
+}
+
+/// Columns go by an ID's high bits and groups by its low ones, so a group reaches every column.
+fn group_of(node: NodeId, groups: usize) -> usize {
+    scale(node.0.reverse_bits(), groups)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+    use crate::hash::mix;
+
+    /// For each of many prompts.
+    fn first_choices(prefills: u64) -> Vec<NodeId> {
+        let prefills = (1..=prefills).map(|number| (NodeId(mix(number)), 0)).collect();
+        let teams = Teams::new(&Neighbourhood { prefills, columns: vec![Vec::new()] }, &[]);
+        let first_choice = |prompt: u64| {
+            let affinity = Affinity::Prefix(mix(!prompt));
+            let group = teams.groups_for(affinity).next().unwrap();
+            assert!(group.len() <= 3 * PREFILLS_PER_GROUP_MAX / 2);
+            group.iter().map(|it| it.0).max_by_key(|&node| affinity.rank(node)).unwrap()
+        };
+        (0..200_000).map(first_choice).collect()
+    }
+
+    #[test]
+    fn prompts_spread_evenly_and_most_keep_their_worker_when_a_host_is_lost() {
+        let (before, after) = (first_choices(500), first_choices(480));
+        let mut shares = BTreeMap::<NodeId, usize>::new();
+        before.iter().for_each(|&node| *shares.entry(node).or_default() += 1);
+        assert!(shares.len() == 500 && shares.values().all(|share| (320..480).contains(share)));
+        let moved = before.iter().zip(&after).filter(|(before, after)| before != after).count();
+        println!("{moved} of {} moved", before.len());
+        assert!(moved < before.len() / 10);
     }
 }
