@@ -21,7 +21,7 @@ pub const DECODES_PER_GATEWAY_MIN: usize = 48;
 /// More would split a step's tokens into more frames. Fewer would strand a dead gateway's row.
 const GATEWAYS_PER_DECODE_MIN: usize = 2;
 
-/// What a column holds, unless that would leave a gateway too few choices in it.
+/// The most that a column holds, unless that would leave a gateway too few choices in it.
 const DECODES_PER_COLUMN: usize = 128;
 const CHOICES_MIN: usize = 4;
 
@@ -48,7 +48,11 @@ impl Neighbourhood {
         let rows = gateways.len();
         let rows_used = (DECODES_PER_GATEWAY_MIN * rows).div_ceil(decodes.len().max(1));
         let rows_used = rows_used.max(GATEWAYS_PER_DECODE_MIN).min(rows);
-        let column_count = (decodes.len().div_ceil(DECODES_PER_COLUMN))
+        // A power of two, so that it seldom changes, and then each column only splits.
+        let column_count = decodes
+            .len()
+            .div_ceil(DECODES_PER_COLUMN)
+            .next_power_of_two()
             .min(decodes.len() * rows_used / rows / CHOICES_MIN)
             .min(prefills.len())
             .max(1);
@@ -138,6 +142,35 @@ mod tests {
         }
         assert_eq!(gateways_of.into_values().collect::<Vec<_>>(), [2; 2000]);
         assert!(most_outlets(neighbourhoods(&members)) <= 134);
+    }
+
+    /// Who calls whom, and who writes to whom.
+    fn pairs(members: &[(NodeId, Role)]) -> [BTreeSet<(NodeId, NodeId)>; 2] {
+        let [mut calls, mut writes] = [(); 2].map(|()| BTreeSet::new());
+        for (&(me, _), its) in members.iter().zip(neighbourhoods(members)) {
+            calls.extend(its.decodes().map(|decode| (me, decode)));
+            for &(prefill, column) in &its.prefills {
+                writes.extend(its.columns[column].iter().map(|&decode| (prefill, decode)));
+            }
+        }
+        [calls, writes]
+    }
+
+    #[test]
+    fn losing_a_host_or_a_gateway_opens_few_new_links() {
+        let members = members(24, 500, 2000);
+        let before = pairs(&members);
+        let new_percent = |left: &[(NodeId, Role)]| {
+            let after = pairs(left);
+            [0, 1].map(|it| 100 * after[it].difference(&before[it]).count() / before[it].len())
+        };
+        let without_a_host = [&members[..24], &members[24 + 20..members.len() - 80]].concat();
+        let [calls, writes] = new_percent(&without_a_host);
+        assert!(calls <= 12 && writes <= 12, "{calls}% and {writes}% are new");
+        for lost in 0..24 {
+            let [calls, writes] = new_percent(&[&members[..lost], &members[lost + 1..]].concat());
+            assert!(calls <= 30 && writes == 0, "{calls}% and {writes}% are new");
+        }
     }
 
     #[test]
