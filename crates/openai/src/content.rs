@@ -2,6 +2,7 @@
 
 use std::task::{Context, Poll, ready};
 
+use baton_gateway::shell::Preview;
 use bytes::Buf;
 
 use crate::answer::Answer;
@@ -30,6 +31,10 @@ impl Content {
 
     pub(crate) fn has_ended(&self) -> bool {
         self.length() == Some(0)
+    }
+
+    pub(crate) fn preview(&self) -> Option<&Preview> {
+        self.rest.as_ref().map(Answer::preview)
     }
 
     /// What is left, once it has all been rendered.

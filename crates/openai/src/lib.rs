@@ -26,9 +26,9 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_gateway::shell::GatewayShell;
+use baton_gateway::shell::{GatewayShell, Preview};
 use baton_protocol::{Tenant, Tokenizer};
-use baton_runtime::{Driver, net};
+use baton_runtime::{Driver, net, prefetch_line};
 use tokio::net::TcpListener;
 use tokio::task::yield_now;
 use tokio::time::sleep;
@@ -56,6 +56,13 @@ impl Model {
     pub fn new(name: &str, tokenizer: Arc<dyn Tokenizer>) -> Self {
         let name_as_json = serde_json::Value::from(name).to_string();
         Self { name: name.into(), name_as_json, tokenizer }
+    }
+
+    /// Asks for the text of the next token in that mailbox.
+    fn prefetch_text(&self, mailbox: &Preview) {
+        if let Some(entry) = mailbox.next_token().and_then(|token| self.tokenizer.entry_of(token)) {
+            prefetch_line(entry);
+        }
     }
 }
 

@@ -38,13 +38,11 @@ pub fn gateway(args: GatewayArgs) -> Result<()> {
             tokio::spawn(otlp::export(collector, name, model, queue));
             tracer
         });
-        let (me, secret, tokenizer) =
-            (node.me.clone(), node.secret.clone(), Arc::new(FakeTokenizer));
+        let (me, secret) = (node.me.clone(), node.secret.clone());
         let threads =
             args.threads.unwrap_or(thread::available_parallelism()?.min(THREADS_BY_DEFAULT_MAX));
-        let driver =
-            shell::start(me, baton_model::NAME, tokenizer.clone(), secret, tracer, threads)?;
-        let model = Model::new(&args.served_model_name, tokenizer);
+        let driver = shell::start(me, baton_model::NAME, secret, tracer, threads)?;
+        let model = Model::new(&args.served_model_name, Arc::new(FakeTokenizer));
         let server = Server::start(http, tls, keys, model, driver.clone(), threads)?;
         node.announce();
         let (close, closing) = oneshot::channel();

@@ -8,8 +8,7 @@ use std::sync::{Arc, Condvar};
 use std::time::Duration;
 use std::{io, mem, thread};
 
-use baton_protocol::Tokenizer;
-use baton_runtime::{Mutex, prefetch, prefetch_line};
+use baton_runtime::{Mutex, prefetch};
 use tokio::sync::oneshot;
 
 use super::place_of;
@@ -41,12 +40,11 @@ pub(super) struct Delivery {
 
 struct Mailboxes {
     by_place: Vec<Option<(ClientId, Arc<Mutex<Mailbox>>)>>,
-    tokenizer: Arc<dyn Tokenizer>,
 }
 
 impl Delivery {
-    pub(super) fn start(tokenizer: Arc<dyn Tokenizer>, has_thread: bool) -> io::Result<Arc<Self>> {
-        let mailboxes = Mutex::new(Mailboxes { by_place: Vec::new(), tokenizer });
+    pub(super) fn start(has_thread: bool) -> io::Result<Arc<Self>> {
+        let mailboxes = Mutex::new(Mailboxes { by_place: Vec::new() });
         let delivery = Arc::new(Self {
             mailboxes,
             waiting: Mutex::default(),
@@ -137,13 +135,11 @@ impl Mailboxes {
 
     /// Each loop's cache misses overlap, and the next loop follows the pointers that it has loaded.
     fn prefetch(&self, parcels: &[Parcel]) {
-        let tokens = parcels.iter().filter_map(|parcel| match parcel {
-            Parcel::Update(client, Update::Tokens(tokens)) => Some((*client, *tokens.first()?)),
+        let mailboxes = parcels.iter().filter_map(|parcel| match parcel {
+            Parcel::Update(client, _) => self.find(*client),
             _ => None,
         });
-        let mailboxes = tokens.clone().filter_map(|(client, _)| self.find(client));
         mailboxes.clone().for_each(prefetch);
         mailboxes.for_each(|mailbox| mailbox.lock().prefetch_reader());
-        tokens.filter_map(|(_, token)| self.tokenizer.entry_of(token)).for_each(prefetch_line);
     }
 }

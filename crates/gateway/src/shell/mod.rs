@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_cluster::{Callee, Callers};
-use baton_protocol::{Call, CallerId, Member, Reply, RequestKey, Tenant, Tokenizer};
+use baton_protocol::{Call, CallerId, Member, Reply, RequestKey, Tenant};
 use baton_runtime::{
     Driver, Link, Metrics, Mutex, Pump, Purpose, Secret, Shell, admin::Admin, net,
 };
@@ -22,7 +22,7 @@ use tokio::sync::oneshot;
 use self::delivery::{Delivery, Parcel};
 use self::request_log::{RequestLog, log_failure};
 use self::subscription::Mailbox;
-pub use self::subscription::{Subscription, Unread};
+pub use self::subscription::{Preview, Subscription, Unread};
 use self::traces::Tracer;
 use crate::{Action, ClientId, Error, Gateway, LinkId, Update};
 
@@ -52,7 +52,6 @@ pub struct GatewayShell {
 pub fn start(
     me: Member,
     model: &str,
-    tokenizer: Arc<dyn Tokenizer>,
     secret: Secret,
     tracer: Option<Tracer>,
     threads: NonZero<usize>,
@@ -65,7 +64,7 @@ pub fn start(
         links: FxHashMap::default(),
         callers: Callers::default(),
         places: Slab::new(),
-        delivery: Delivery::start(tokenizer, threads.get() > 1)?,
+        delivery: Delivery::start(threads.get() > 1)?,
         parcels: Vec::new(),
         behind_until: Duration::ZERO,
         cancels: FxHashMap::default(),

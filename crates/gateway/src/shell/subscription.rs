@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use baton_protocol::TokenId;
-use baton_runtime::{Driver, Mutex, prefetch_line};
+use baton_runtime::{Driver, Mutex, prefetch, prefetch_line};
 use smallvec::SmallVec;
 
 use super::GatewayShell;
@@ -60,7 +60,21 @@ impl Mailbox {
 /// A client's end of its answer. Dropping it tells the gateway that the client has gone.
 pub struct Subscription {
     driver: Driver<GatewayShell>,
-    mailbox: Arc<Mutex<Mailbox>>,
+    mailbox: Preview,
+}
+
+/// A look into a mailbox, for whoever prefetches for its reader.
+#[derive(Clone)]
+pub struct Preview(Arc<Mutex<Mailbox>>);
+
+impl Preview {
+    pub fn prefetch(&self) {
+        prefetch(&*self.0);
+    }
+
+    pub fn next_token(&self) -> Option<TokenId> {
+        self.0.lock().unread.tokens.first().copied()
+    }
 }
 
 impl Subscription {
@@ -80,7 +94,11 @@ impl Subscription {
             shell.request_log.begin(now, client, request_id, parent);
             shell.gateway.handle_request(now, client, chat, is_behind);
         });
-        Self { driver: driver.clone(), mailbox: ours }
+        Self { driver: driver.clone(), mailbox: Preview(ours) }
+    }
+
+    pub fn preview(&self) -> &Preview {
+        &self.mailbox
     }
 
     /// Ready once `take` finds what it is waiting for.
@@ -89,7 +107,7 @@ impl Subscription {
         context: &Context<'_>,
         take: impl FnOnce(&mut Unread) -> Option<T>,
     ) -> Poll<T> {
-        let mailbox = &mut *self.mailbox.lock();
+        let mailbox = &mut *self.mailbox.0.lock();
         let taken = take(&mut mailbox.unread);
         mailbox.is_waiting = taken.is_none();
         mailbox.reader.get_or_insert_with(|| context.waker().clone()).clone_from(context.waker());
@@ -99,7 +117,7 @@ impl Subscription {
 
 impl Drop for Subscription {
     fn drop(&mut self) {
-        let mailbox = self.mailbox.clone();
+        let mailbox = self.mailbox.0.clone();
         self.driver.post(move |shell, now| {
             let client = mailbox.lock().client.expect("its opening was posted first");
             shell.unsubscribe(client);

@@ -6,7 +6,7 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use baton_gateway::shell::{Subscription, Unread};
+use baton_gateway::shell::{Preview, Subscription, Unread};
 use baton_gateway::{Cursor, Ending, Error, StopMatcher};
 use baton_protocol::TokenId;
 use bytes::Buf;
@@ -56,6 +56,10 @@ impl Answer {
             _ => self.renderer.take(unread).then_some(Ok(())),
         };
         poll_fn(|context| self.subscription.poll(context, &mut status)).await
+    }
+
+    pub(crate) fn preview(&self) -> &Preview {
+        self.subscription.preview()
     }
 
     pub(crate) fn has_ended(&self) -> bool {

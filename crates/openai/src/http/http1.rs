@@ -30,7 +30,7 @@ use crate::routes::Api;
 /// For a request's head, and for what hyper holds for a slow reader.
 const BUFFER_BYTES_MAX: usize = 16 << 10;
 const CHUNK_BYTES_MAX: usize = 4 << 10;
-const CHUNKS_BETWEEN_LOOKS: u32 = 4;
+const CHUNKS_BETWEEN_LOOKS: u32 = 16;
 
 /// Where a body leaves its content while it waits for a token.
 type Lent = Arc<Mutex<Option<Box<Content>>>>;
@@ -86,7 +86,9 @@ pub(super) async fn serve(
             content.map_or(Poll::Pending, |content| Poll::Ready(Some(*content)))
         })
         .await?;
+        connection.task.expect_tokens(content.preview(), &api.model);
         write_chunks(&socket, &mut content).await.ok()?;
+        connection.task.expect_tokens(None, &api.model);
         *lent.lock() = Some(Box::new(content));
     }
 }
@@ -94,9 +96,9 @@ pub(super) async fn serve(
 /// Returns when only the ending is left.
 async fn write_chunks(socket: &Socket, content: &mut Content) -> io::Result<()> {
     let (mut hung_up, mut chunks, mut has_written) = (pin!(socket.hung_up()), 0_u32, false);
+    let try_send = socket.sender();
     loop {
         poll_fn(|context| {
-            socket.prefetch();
             if content.poll_ready(context).is_ready() {
                 return Poll::Ready(Ok(()));
             }
@@ -109,6 +111,7 @@ async fn write_chunks(socket: &Socket, content: &mut Content) -> io::Result<()> 
             return Ok(());
         }
         let mut chunk = as_chunk(&content.take(CHUNK_BYTES_MAX));
+        chunk.advance(try_send(chunk.chunk()));
         while chunk.has_remaining() {
             let send = poll_fn(|context| match socket.poll_send(context, chunk.chunk()) {
                 Poll::Pending => hung_up.as_mut().poll(context).map(Err),

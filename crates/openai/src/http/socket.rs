@@ -1,6 +1,7 @@
 //! A client's socket.
 
 use std::io;
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -26,8 +27,10 @@ impl Socket {
         Self(Arc::new(Shared { stream, is_blocked: AtomicBool::new(false) }))
     }
 
-    pub(super) fn prefetch(&self) {
-        baton_runtime::prefetch(&*self.0);
+    /// Sends what there is room for. The closure holds the descriptor, so it touches none of our memory.
+    pub(super) fn sender(&self) -> impl Fn(&[u8]) -> usize {
+        let descriptor = self.0.stream.as_fd();
+        move |bytes| send(descriptor, bytes, SendFlags::NOSIGNAL).unwrap_or(0)
     }
 
     /// Whether the last write had to wait. If not, everything that was written has gone.

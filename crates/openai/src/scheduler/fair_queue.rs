@@ -33,6 +33,9 @@ const LATE_FOR_MAX: Duration = Duration::from_millis(250);
 /// Nothing tells a cancel from a flood until its head is read, so that queue must be kept short.
 const NEWCOMERS_WEIGHT: u32 = 4;
 
+/// One decode step's tokens, which are cheaper to write in batches than tenant by tenant.
+const WRITERS_FEW: usize = 256;
+
 const ACCOUNTS_KEPT_MIN: usize = 256;
 
 pub(super) struct FairQueue<T> {
@@ -108,7 +111,12 @@ impl<T> FairQueue<T> {
     /// writer waits in its own tenant's if that will be sooner.
     pub(super) fn quicker_for_writer(&self, tenant: Payer) -> Payer {
         let own_wait = (self.waiting(tenant) + 1) * self.backlogged.len();
-        if own_wait < self.waiting(Payer::Writers) { tenant } else { Payer::Writers }
+        let is_sooner = own_wait.max(WRITERS_FEW) < self.waiting(Payer::Writers);
+        if is_sooner { tenant } else { Payer::Writers }
+    }
+
+    pub(super) fn next_payer(&self) -> Option<Payer> {
+        self.backlogged.first().map(|&(_, payer)| payer)
     }
 
     pub(super) fn pop(&mut self, now: Duration) -> Option<(Payer, Next<T>)> {
@@ -120,15 +128,6 @@ impl<T> FairQueue<T> {
             self.backlogged.pop_first();
         }
         Some((payer, task))
-    }
-
-    /// Tasks of this payer that will soon run.
-    pub(super) fn upcoming(&self, payer: Payer) -> impl Iterator<Item = &T> {
-        let list = self.accounts.get(&payer).and_then(|account| match &account.tasks {
-            Tasks::Alternating { lists, last_list } => Some(&lists[*last_list]),
-            Tasks::Sorted { .. } => None,
-        });
-        list.into_iter().flatten().map(|(_, task)| task)
     }
 
     /// If it returns a time, call [`FairQueue::resume_strangers`] after that long.

@@ -16,7 +16,8 @@ use std::sync::{Arc, MutexGuard};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
-use baton_runtime::{Mutex, prefetch};
+use baton_runtime::Mutex;
+use smallvec::SmallVec;
 use tokio::runtime::{Handle, RuntimeMetrics};
 use tokio::sync::Notify;
 use tokio::task::{coop, yield_now};
@@ -28,6 +29,9 @@ use crate::Payer;
 /// A task should return once it has run for this long: see [`is_turn_over`].
 const TURN: Duration = Duration::from_micros(500);
 const SHORT_TURN: Duration = Duration::from_micros(100);
+
+/// So many writers take their turns together, so that their cache misses overlap.
+const WRITERS_IN_A_BATCH: usize = 8;
 
 /// A longer turn was probably preempted, which is not its payer's doing.
 const CHARGE_MAX: Duration = Duration::from_millis(2);
@@ -199,24 +203,26 @@ impl Scheduler {
         }
     }
 
-    /// Runs the next task, and returns the time.
+    /// Runs the next task, or the next few writers, and returns the time.
     fn take_turn<'a>(
         self: &'a Arc<Self>,
         mut state: MutexGuard<'a, State>,
         began: Duration,
     ) -> (MutexGuard<'a, State>, Duration) {
-        let Some((payer, (virtual_time, task))) = state.queue.pop(began) else {
-            return (state, began);
-        };
-        let mut upcoming = state.queue.upcoming(payer);
-        upcoming.next().inspect(|next| next.prefetch_future());
-        upcoming.next().inspect(|after_next| prefetch::<Task>(after_next));
-        drop(upcoming);
+        let Some(payer) = state.queue.next_payer() else { return (state, began) };
+        let count = if payer == Payer::Writers { state.queue.waiting(payer) } else { 1 };
+        let batch: SmallVec<[_; WRITERS_IN_A_BATCH]> = (0..count.min(WRITERS_IN_A_BATCH))
+            .filter_map(|_| Some(state.queue.pop(began)?.1))
+            .collect();
+        drop(state);
+
         let turn = if matches!(payer, Payer::Tenant(_)) { TURN } else { SHORT_TURN };
         MAY_READ.set(payer != Payer::Writers);
-        TURN_ENDS_AT.set(Some(self.started + began + turn));
-        drop(state);
-        let now = task.run(payer, began, virtual_time);
+        Task::prefetch(batch.iter().map(|(_, task)| &**task));
+        let now = batch.into_iter().fold(began, |began, (virtual_time, task)| {
+            TURN_ENDS_AT.set(Some(self.started + began + turn));
+            task.run(payer, began, virtual_time)
+        });
 
         let mut state = self.state.lock();
         let cost = (now - began).min(CHARGE_MAX);

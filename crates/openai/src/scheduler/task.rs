@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::task::{Context, Wake, Waker};
 use std::time::Duration;
 
+use baton_gateway::shell::Preview;
 use baton_runtime::{Mutex, prefetch};
 
 use super::{CHARGE_MAX, Scheduler, Usage, may_read};
-use crate::Payer;
+use crate::{Model, Payer};
 
 /// A task that has not run for this long is quiet.
 const QUIET_AFTER: Duration = Duration::from_millis(10);
@@ -26,6 +27,8 @@ pub(crate) struct Task {
     scheduler: Arc<Scheduler>,
     status: Mutex<Status>,
     future: Mutex<Option<BoxFuture>>,
+    /// Where its next token will be, if it has only one stream.
+    mailbox: Mutex<Option<(Preview, Arc<Model>)>>,
 }
 
 struct Status {
@@ -56,7 +59,8 @@ impl Task {
     pub(crate) fn new(scheduler: Arc<Scheduler>, payer: Payer) -> Arc<Self> {
         let (turns, ran_at, virtual_time) = Default::default();
         let status = Status { state: State::Asleep, payer, turns, ran_at, virtual_time };
-        Arc::new(Self { scheduler, status: Mutex::new(status), future: Mutex::new(None) })
+        let (future, mailbox) = Default::default();
+        Arc::new(Self { scheduler, status: Mutex::new(status), future, mailbox })
     }
 
     pub(crate) fn start(
@@ -91,13 +95,36 @@ impl Task {
     pub(crate) fn abort(&self) {
         let state = std::mem::replace(&mut self.status.lock().state, State::Ended);
         if !matches!(state, State::Running { .. }) {
-            *self.future.lock() = None;
+            self.let_go();
         }
     }
 
-    pub(super) fn prefetch_future(&self) {
-        if let Some(Some(future)) = self.future.try_lock().as_deref() {
-            prefetch(&**future);
+    /// Both of these hold its waker, and so would keep it alive.
+    fn let_go(&self) {
+        *self.future.lock() = None;
+        *self.mailbox.lock() = None;
+    }
+
+    /// Has that mailbox prefetched before each turn.
+    pub(crate) fn expect_tokens(&self, mailbox: Option<&Preview>, model: &Arc<Model>) {
+        *self.mailbox.lock() = mailbox.map(|mailbox| (mailbox.clone(), model.clone()));
+    }
+
+    /// Each loop's cache misses overlap, and the next follows the pointers that it has loaded.
+    pub(super) fn prefetch<'a>(tasks: impl Iterator<Item = &'a Self> + Clone) {
+        tasks.clone().for_each(prefetch);
+        for task in tasks.clone() {
+            if let Some(Some(future)) = task.future.try_lock().as_deref() {
+                prefetch(&**future);
+            }
+            if let Some((mailbox, _)) = &*task.mailbox.lock() {
+                mailbox.prefetch();
+            }
+        }
+        for task in tasks {
+            if let Some((mailbox, model)) = &*task.mailbox.lock() {
+                model.prefetch_text(mailbox);
+            }
         }
     }
 
@@ -142,7 +169,7 @@ impl Task {
             _ => {
                 status.state = State::Ended;
                 drop(status);
-                *self.future.lock() = None;
+                self.let_go();
             }
         }
         now

@@ -17,7 +17,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, Sleep, sleep};
 
 use self::metered::{Backlog, Metered};
-use self::stream::Data;
+use self::stream::{Data, Stream};
 use self::stream_set::StreamSet;
 use super::socket::Socket;
 use super::{CLIENT_SILENCE_MAX, Io, opening};
@@ -113,7 +113,7 @@ impl<T: Io> Session<T> {
         }
         loop {
             let had_streams = self.streams.len() > 0;
-            let is_connections_turn = self.streams.poll(context, &mut self.unsent);
+            let is_connections_turn = self.streams.poll(context, &self.api.model, &mut self.unsent);
             if self.streams.len() == 0 {
                 if had_streams {
                     idle.as_mut().reset(Instant::now() + CLIENT_SILENCE_MAX);
@@ -146,8 +146,8 @@ impl<T: Io> Session<T> {
             return reply.send_reset(Reason::REFUSED_STREAM);
         };
         let (api, connection) = (self.api.clone(), self.connection.clone());
-        let respond = stream::respond(call, body, reply, self.send_queue.clone(), api, connection);
-        self.streams.spawn(respond, deposit);
+        let stream = Stream::new(call, body, reply, self.send_queue.clone(), api, connection);
+        self.streams.spawn(stream, deposit);
     }
 
     fn take_deposit(&mut self, payer: Payer) -> Option<Deposit> {

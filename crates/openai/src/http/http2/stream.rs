@@ -4,11 +4,14 @@
 //! go, and the rest waits as tokens, which merge.
 
 use std::future::poll_fn;
+use std::mem;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use baton_gateway::shell::Preview;
+use baton_runtime::prefetch;
 use bytes::{Buf, Bytes};
 use h2::server::SendResponse;
 use h2::{Reason, RecvStream, SendStream};
@@ -16,12 +19,12 @@ use hyper::body::{Body, Frame};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
-use crate::body;
 use crate::content::Content;
 use crate::door::Connection;
 use crate::http::CLIENT_SILENCE_MAX;
 use crate::piece::Piece;
 use crate::routes::{Api, Call};
+use crate::{Model, body};
 
 /// A stream looks at its window again after this much at the latest.
 const ROOM_BYTES_MAX: usize = 16 << 10;
@@ -42,63 +45,150 @@ pub(super) struct Data {
     _place: OwnedSemaphorePermit,
 }
 
-/// `None` if the stream was reset. All that is not needed for each token is boxed, to keep it small.
-pub(super) fn respond(
-    call: Call,
-    body: RecvStream,
-    mut reply: SendResponse<Data>,
+/// A stream that waits only for a token is a plain struct, and not a future, so that it can be prefetched.
+pub(super) enum Stream {
+    /// For its response, or for room. It yields nothing if the stream has ended or was reset.
+    Waiting(Pin<Box<dyn Future<Output = Option<Box<Sender>>> + Send>>),
+    Sending(Box<Sender>),
+    Ended,
+}
+
+pub(super) struct Sender {
+    stream: SendStream<Data>,
+    content: Content,
     send_queue: Arc<Semaphore>,
-    api: Arc<Api>,
-    connection: Arc<Connection>,
-) -> impl Future<Output = Option<()>> {
-    let send_head = Box::pin(async move {
-        let (is_head, mut body) = (call.is_head, RequestBody(body));
-        let response = tokio::select! {
-            biased;
-            response = api.respond(call, &mut body, &connection) => response,
-            _ = poll_fn(|context| reply.poll_reset(context)) => return None,
-        };
-        let (head, content) = response.into_parts();
-        let stream = reply.send_response(http::Response::from_parts(head, ()), is_head).ok()?;
-        (!is_head).then_some((stream, content, body))
-    });
-    async move {
-        let (mut stream, mut content, body) = send_head.await?;
-        if body.is_end_stream() {
-            drop(body);
-            return send(&mut stream, &mut content, &send_queue).await;
+    room: usize,
+    window: usize,
+    /// h2 will wake it if the stream is reset.
+    is_watching: bool,
+}
+
+/// Why a sender cannot go on.
+enum Shortage {
+    Window,
+    SendQueue(Piece),
+}
+
+impl Stream {
+    pub(super) fn new(
+        call: Call,
+        body: RecvStream,
+        mut reply: SendResponse<Data>,
+        send_queue: Arc<Semaphore>,
+        api: Arc<Api>,
+        connection: Arc<Connection>,
+    ) -> Self {
+        Self::Waiting(Box::pin(async move {
+            let (is_head, mut body) = (call.is_head, RequestBody(body));
+            let response = tokio::select! {
+                biased;
+                response = api.respond(call, &mut body, &connection) => response,
+                _ = poll_fn(|context| reply.poll_reset(context)) => return None,
+            };
+            let (head, content) = response.into_parts();
+            let stream = reply.send_response(http::Response::from_parts(head, ()), is_head).ok()?;
+            let sender = (!is_head).then(|| Sender::new(stream, content, send_queue))?;
+            if body.is_end_stream() {
+                return Some(sender);
+            }
+            // The response may wait for a window that never opens, while h2 buffers the rest of the body.
+            let mut sending = Self::Sending(sender);
+            tokio::join!(poll_fn(|context| sending.poll(context)), body::discard(body));
+            None
+        }))
+    }
+
+    /// Ready when it has ended.
+    pub(super) fn poll(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        loop {
+            *self = match self {
+                Self::Waiting(wait) => {
+                    ready!(wait.as_mut().poll(context)).map_or(Self::Ended, Self::Sending)
+                }
+                Self::Sending(sender) => {
+                    match (ready!(sender.poll_send(context)), mem::replace(self, Self::Ended)) {
+                        (Some(shortage), Self::Sending(sender)) => {
+                            Self::Waiting(Box::pin(sender.wait_out(shortage)))
+                        }
+                        _ => Self::Ended,
+                    }
+                }
+                Self::Ended => return Poll::Ready(()),
+            }
         }
-        // The response may wait for a window that never opens, while h2 buffers the rest of the body.
-        let send = send(&mut stream, &mut content, &send_queue);
-        Box::pin(async { tokio::join!(send, body::discard(body)).0 }).await
+    }
+
+    /// Each loop's cache misses overlap, and the next follows the pointers that it has loaded.
+    pub(super) fn prefetch<'a>(streams: impl Iterator<Item = &'a Self> + Clone, model: &Model) {
+        let senders = streams.filter_map(|stream| match stream {
+            Self::Sending(sender) => Some(&**sender),
+            _ => None,
+        });
+        senders.clone().for_each(prefetch);
+        let mailboxes = senders.filter_map(|sender| sender.content.preview());
+        mailboxes.clone().for_each(Preview::prefetch);
+        mailboxes.for_each(|mailbox| model.prefetch_text(mailbox));
     }
 }
 
-async fn send(
-    stream: &mut SendStream<Data>,
-    content: &mut Content,
-    send_queue: &Arc<Semaphore>,
-) -> Option<()> {
-    let (mut room, mut window) = (0, 0);
-    while !content.has_ended() {
-        if room < ROOM_BYTES_MIN {
-            room = Box::pin(wait_for_room(stream, &mut window)).await?;
-        }
-        poll_fn(|context| match content.poll_ready(context) {
-            Poll::Ready(()) => Poll::Ready(Some(())),
-            Poll::Pending => stream.poll_reset(context).map(|_| None),
-        })
-        .await?;
-        let piece = content.take(room.min(FRAME_BYTES_MAX));
-        room -= piece.remaining();
-        let cost = (piece.remaining() + FRAME_OVERHEAD_BYTES) as u32;
-        let place = match send_queue.clone().try_acquire_many_owned(cost).ok() {
-            Some(place) => place,
-            None => Box::pin(wait_for_place(stream, send_queue, cost)).await?,
-        };
-        stream.send_data(Data { piece, _place: place }, content.has_ended()).ok()?;
+impl Sender {
+    fn new(stream: SendStream<Data>, content: Content, send_queue: Arc<Semaphore>) -> Box<Self> {
+        Box::new(Self { stream, content, send_queue, room: 0, window: 0, is_watching: false })
     }
-    Some(())
+
+    /// `None` once it has all been sent, or the stream was reset.
+    fn poll_send(&mut self, context: &mut Context<'_>) -> Poll<Option<Shortage>> {
+        let mut has_sent = false;
+        while !self.content.has_ended() {
+            if self.room == 0 {
+                return Poll::Ready(Some(Shortage::Window));
+            }
+            if self.content.poll_ready(context).is_pending() {
+                // After a reset, sending would have failed.
+                if mem::replace(&mut self.is_watching, true) && has_sent {
+                    return Poll::Pending;
+                }
+                return self.stream.poll_reset(context).map(|_| None);
+            }
+            let piece = self.content.take(self.room.min(FRAME_BYTES_MAX));
+            self.room -= piece.remaining();
+            if self.room < ROOM_BYTES_MIN {
+                self.room = 0;
+            }
+            let Ok(place) = self.send_queue.clone().try_acquire_many_owned(cost_of(&piece)) else {
+                return Poll::Ready(Some(Shortage::SendQueue(piece)));
+            };
+            has_sent = self.send(piece, place).is_some();
+            if !has_sent {
+                break;
+            }
+        }
+        Poll::Ready(None)
+    }
+
+    fn send(&mut self, piece: Piece, place: OwnedSemaphorePermit) -> Option<()> {
+        self.stream.send_data(Data { piece, _place: place }, self.content.has_ended()).ok()
+    }
+
+    async fn wait_out(mut self: Box<Self>, shortage: Shortage) -> Option<Box<Self>> {
+        match shortage {
+            Shortage::Window => {
+                self.room = wait_for_room(&mut self.stream, &mut self.window).await?
+            }
+            Shortage::SendQueue(piece) => {
+                let place = wait_for_place(&mut self.stream, &self.send_queue, cost_of(&piece));
+                let place = place.await?;
+                self.send(piece, place)?;
+            }
+        }
+        // h2 keeps one waker for a stream, and may have used it up.
+        self.is_watching = false;
+        Some(self)
+    }
+}
+
+fn cost_of(piece: &Piece) -> u32 {
+    (piece.remaining() + FRAME_OVERHEAD_BYTES) as u32
 }
 
 /// How many bytes flow control would let go now, after everything that is queued.
@@ -196,10 +286,10 @@ mod tests {
             tokio::spawn(async {
                 let mut h2 = server::Builder::new().handshake::<_, Data>(far).await.unwrap();
                 let (_, mut reply) = h2.accept().await.unwrap().unwrap();
-                let mut stream = reply.send_response(http::Response::new(()), false).unwrap();
-                let (mut content, queue) = (Content::whole("x".repeat(5000)), Semaphore::new(9999));
-                let send_queue = Arc::new(queue);
-                _ = tokio::join!(send(&mut stream, &mut content, &send_queue), h2.accept());
+                let stream = reply.send_response(http::Response::new(()), false).unwrap();
+                let (content, queue) = (Content::whole("x".repeat(5000)), Semaphore::new(9999));
+                let mut stream = Stream::Sending(Sender::new(stream, content, Arc::new(queue)));
+                _ = tokio::join!(poll_fn(|context| stream.poll(context)), h2.accept());
             });
             let mut client = client::Builder::new();
             let handshake = client.initial_window_size(window).handshake::<_, Bytes>(near);

@@ -5,13 +5,14 @@
 
 use std::collections::VecDeque;
 use std::mem;
-use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::AcqRel};
 use std::task::{Context, Poll, Wake, Waker, ready};
 
 use baton_runtime::{Mutex, prefetch};
 
+use super::stream::Stream;
+use crate::Model;
 use crate::http::socket::poll_turn;
 
 const CONNECTION: usize = 0;
@@ -19,9 +20,8 @@ const CONNECTION: usize = 0;
 /// The connection is polled at least this often, so that a cancel is read during a long batch.
 const POLLS_BETWEEN_WRITES_MAX: usize = 256;
 
-const PREFETCH_AHEAD: usize = 2;
-
-type BoxFuture = Pin<Box<dyn Future<Output = Option<()>> + Send>>;
+/// So many streams' memory fits in the processor's nearest cache.
+const PREFETCHED_MAX: usize = 32;
 
 /// Each stream comes with a `T`, which is given back when it ends.
 pub(super) struct StreamSet<T> {
@@ -29,6 +29,8 @@ pub(super) struct StreamSet<T> {
     vacant: Vec<usize>,
     /// Taken from `woken` in one go.
     batch: VecDeque<usize>,
+    /// How many at its front.
+    prefetched: usize,
     polls_since_write: usize,
     woken: Arc<Mutex<Woken>>,
 }
@@ -36,7 +38,7 @@ pub(super) struct StreamSet<T> {
 struct Slot<T> {
     bell: Arc<SlotWaker>,
     waker: Waker,
-    stream: Option<(BoxFuture, T)>,
+    stream: Option<(Stream, T)>,
 }
 
 #[derive(Default)]
@@ -54,8 +56,8 @@ struct SlotWaker {
 
 impl<T> StreamSet<T> {
     pub(super) fn new() -> Self {
-        let (slots, vacant, batch, polls_since_write, woken) = Default::default();
-        let mut set = Self { slots, vacant, batch, polls_since_write, woken };
+        let (slots, vacant, batch, prefetched, polls_since_write, woken) = Default::default();
+        let mut set = Self { slots, vacant, batch, prefetched, polls_since_write, woken };
         set.add_slot();
         set.slots[CONNECTION].waker.wake_by_ref();
         set
@@ -69,18 +71,19 @@ impl<T> StreamSet<T> {
         self.slots[CONNECTION].waker.clone()
     }
 
-    pub(super) fn spawn(
-        &mut self,
-        stream: impl Future<Output = Option<()>> + Send + 'static,
-        with: T,
-    ) {
+    pub(super) fn spawn(&mut self, stream: Stream, with: T) {
         let index = self.vacant.pop().unwrap_or_else(|| self.add_slot());
-        self.slots[index].stream = Some((Box::pin(stream), with));
+        self.slots[index].stream = Some((stream, with));
         self.slots[index].waker.wake_by_ref();
     }
 
     /// Runs streams until the connection should be polled.
-    pub(super) fn poll(&mut self, context: &Context<'_>, ended: &mut Vec<T>) -> Poll<()> {
+    pub(super) fn poll(
+        &mut self,
+        context: &Context<'_>,
+        model: &Model,
+        ended: &mut Vec<T>,
+    ) -> Poll<()> {
         while self.polls_since_write < POLLS_BETWEEN_WRITES_MAX {
             if self.batch.is_empty() {
                 let mut woken = self.woken.lock();
@@ -89,12 +92,12 @@ impl<T> StreamSet<T> {
                     return Poll::Pending;
                 }
                 mem::swap(&mut self.batch, &mut woken.slots);
-                drop(woken);
-                self.batch.iter().for_each(|&index| prefetch(&self.slots[index]));
-                (0..PREFETCH_AHEAD).for_each(|place| self.prefetch(place));
             }
             ready!(poll_turn(context));
-            self.prefetch(PREFETCH_AHEAD);
+            if self.prefetched == 0 {
+                self.prefetch(model);
+            }
+            self.prefetched -= 1;
             let index = self.batch.pop_front().expect("it was just filled");
             let Slot { bell, waker, stream } = &mut self.slots[index];
             bell.is_queued.swap(false, AcqRel);
@@ -103,8 +106,7 @@ impl<T> StreamSet<T> {
             }
             self.polls_since_write += 1;
             let context = &mut Context::from_waker(waker);
-            if let Some((_, with)) = stream.take_if(|(it, _)| it.as_mut().poll(context).is_ready())
-            {
+            if let Some((_, with)) = stream.take_if(|(it, _)| it.poll(context).is_ready()) {
                 ended.push(with);
                 self.vacant.push(index);
             }
@@ -113,13 +115,12 @@ impl<T> StreamSet<T> {
         Poll::Ready(())
     }
 
-    fn prefetch(&self, place: usize) {
-        if let Some(Slot { bell, stream: Some((future, _)), .. }) =
-            self.batch.get(place).map(|&index| &self.slots[index])
-        {
-            prefetch(&**bell);
-            prefetch(&**future);
-        }
+    fn prefetch(&mut self, model: &Model) {
+        self.prefetched = self.batch.len().min(PREFETCHED_MAX);
+        let slots = self.batch.range(..self.prefetched).map(|&index| &self.slots[index]);
+        slots.clone().for_each(prefetch);
+        slots.clone().for_each(|slot| prefetch(&*slot.bell));
+        Stream::prefetch(slots.filter_map(|slot| Some(&slot.stream.as_ref()?.0)), model);
     }
 
     fn add_slot(&mut self) -> usize {
