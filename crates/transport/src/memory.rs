@@ -6,11 +6,13 @@
 #![allow(unsafe_code)]
 
 use std::fs::File;
+use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::{io, ptr};
 
 use baton_pool::Page;
+use baton_runtime::prefetch_line;
 use memmap2::{Advice, MmapRaw};
 use rustix::fs::{self, MemfdFlags, SealFlags};
 
@@ -26,8 +28,8 @@ pub trait Memory {
 
     fn write(&mut self, page: Page, offset: usize, bytes: &[u8]);
 
-    /// A hint that the page is about to be used.
-    fn prefetch(&self, _page: Page) {}
+    /// A hint that those bytes of the page are about to be used.
+    fn prefetch(&self, _page: Page, _bytes: Range<usize>) {}
 }
 
 /// Memory shared by a worker's threads and its NIC. It has no name, so no earlier NIC can have
@@ -148,16 +150,11 @@ impl Memory for SharedMemory {
         unsafe { ptr::copy_nonoverlapping(bytes.as_ptr(), target, bytes.len()) }
     }
 
-    #[cfg(target_arch = "x86_64")]
-    fn prefetch(&self, page: Page) {
-        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-
+    fn prefetch(&self, page: Page, bytes: Range<usize>) {
         // The processor follows a longer read by itself.
-        let start = self.address(page, 0, 0);
-        for offset in (0..self.page_bytes.min(320)).step_by(64) {
-            // SAFETY: a prefetch never faults, and every x86-64 processor has the instruction.
-            unsafe { _mm_prefetch::<_MM_HINT_T1>(start.wrapping_add(offset).cast()) }
-        }
+        let (start, length) = (self.address(page, bytes.start, 0), bytes.len().min(320));
+        let end = start.addr() % 64 + length;
+        (0..end).step_by(64).for_each(|offset| prefetch_line(start.wrapping_add(offset)));
     }
 }
 

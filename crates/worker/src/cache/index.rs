@@ -3,6 +3,8 @@
 //! It holds no pins, and is not told of evictions. An entry names a page under one generation, so
 //! the pool refuses it once the page has been reused, and it is dropped when that page is next named.
 
+use std::hint::black_box;
+
 use baton_pool::{Page, PageId};
 use baton_protocol::BlockHash;
 use hashbrown::HashTable;
@@ -24,6 +26,18 @@ impl Index {
     pub(super) fn name_of(&self, page: Page) -> Option<BlockHash> {
         let (named, block) = (*self.names.get(page.id.0 as usize)?)?;
         (named == page).then_some(block)
+    }
+
+    /// Reads what inserting these will read. In a loop this short, the cache misses overlap.
+    pub(super) fn prefetch(&self, pages: &[Page], blocks: &[BlockHash]) {
+        let old =
+            pages.iter().filter_map(|page| Some(self.names.get(page.id.0 as usize)?.as_ref()?.1));
+        let names = old.chain(blocks.iter().copied().take(pages.len()));
+        black_box(
+            names
+                .filter_map(|it| self.table.find(it.short(), |_| true))
+                .fold(0, |sum, id| sum ^ id.0),
+        );
     }
 
     /// Of two pages with one name, the later is found.

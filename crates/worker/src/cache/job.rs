@@ -46,7 +46,7 @@ impl Job {
         let mut copier = Copier::new(self.layout);
         let checksums = Vec::with_capacity(self.pages.len());
         let mut done = Done { id: self.id, checksums, broken_seals: 0 };
-        self.pages().for_each(|page| memory.prefetch(page));
+        self.pages().for_each(|page| memory.prefetch(page, 0..memory.page_bytes()));
         match self.task {
             Task::Fill { states } => {
                 for (&(page, block), states) in self.pages.iter().zip(states.chunks(PAGE_TOKENS)) {

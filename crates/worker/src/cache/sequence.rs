@@ -5,6 +5,7 @@ use std::ops::Range;
 use baton_model::{INITIAL_STATE, PAGE_TOKENS, Sample, look_position, next_state, pages_for};
 use baton_pool::{Live, Page};
 use baton_protocol::{BlockHash, TokenId};
+use baton_runtime::prefetch_line;
 use baton_transport::Memory;
 
 use super::store::{BrokenSeal, Cache};
@@ -87,14 +88,21 @@ impl Sequence {
         tokens.iter().map(|&token| self.summary.advance(token)).collect()
     }
 
-    /// The page that its next step reads, and the one that it writes.
-    pub(crate) fn next_pages(&self) -> [Page; 2] {
-        [self.look_page(), self.pages()[self.pages().len() - 1]]
+    /// Asks for the names of the page that its next step reads, and of the one that it writes.
+    pub(crate) fn prefetch_pins(&self) {
+        prefetch_line(self.look_page());
+        prefetch_line(self.last_page());
+    }
+
+    /// Asks for those pages themselves.
+    pub(crate) fn prefetch_pages(&self, cache: &Cache<impl Memory>) {
+        cache.prefetch(*self.look_page());
+        cache.prefetch_slot(*self.last_page(), self.tokens() % PAGE_TOKENS);
     }
 
     pub(crate) fn sample(&self, cache: &mut Cache<impl Memory>) -> Result<Sample, BrokenSeal> {
         let xor = |states: &[u64]| states.iter().fold(0, |look, state| look ^ state);
-        Ok(Sample::new(self.summary.total, cache.read_states(self.look_page(), xor)?))
+        Ok(Sample::new(self.summary.total, cache.read_states(*self.look_page(), xor)?))
     }
 
     /// Writes the token's slot to the pool. False if it needs a page, and the pool has none.
@@ -104,14 +112,13 @@ impl Sequence {
         if is_first && cache.pool.grow(&mut self.pins).is_none() {
             return false;
         }
-        let page = self.pages()[self.pages().len() - 1];
-        cache.append(page, is_first, self.summary.advance(token));
+        cache.append(*self.last_page(), is_first, self.summary.advance(token));
         true
     }
 
     /// A step reads only one page, so all states are checked before an answer counts as a success.
     pub(crate) fn check_all(&self, cache: &mut Cache<impl Memory>) -> Result<(), BrokenSeal> {
-        cache.prefetch(self.pages().iter().copied());
+        self.pages().iter().for_each(|&page| cache.prefetch(page));
         self.pages().iter().try_for_each(|&page| cache.read_states(page, |_| ()))
     }
 
@@ -127,8 +134,12 @@ impl Sequence {
         Suspended { pages, summary: self.summary }
     }
 
-    fn look_page(&self) -> Page {
-        self.pages()[look_position(self.summary.total, self.tokens())]
+    fn look_page(&self) -> &Page {
+        &self.pages()[look_position(self.summary.total, self.tokens())]
+    }
+
+    fn last_page(&self) -> &Page {
+        &self.pages()[self.pages().len() - 1]
     }
 }
 

@@ -4,12 +4,12 @@
 //! it is read-only, and any request with that prefix may pin it. Hashes start from a tenant's secret,
 //! so no tenant can hit, or time, another's pages. Any other page has one writer.
 
-use std::hint::black_box;
 use std::mem;
 
 use baton_model::{PAGE_TOKENS, PageLayout};
 use baton_pool::{Live, Page, Pool};
 use baton_protocol::BlockHash;
+use baton_runtime::prefetch;
 use baton_transport::{JOB_BYTES, Memory};
 use rustc_hash::FxHashMap;
 
@@ -89,12 +89,13 @@ impl<M: Memory> Cache<M> {
         let found: Vec<Page> = blocks.iter().map_while(|&block| self.index.find(block)).collect();
         let mut pins = Live::with_capacity(found.len());
         found.into_iter().all(|page| self.pool.pin(&mut pins, page));
-        self.prefetch(pins.pages().iter().copied());
+        pins.pages().iter().for_each(|&page| self.prefetch(page));
         pins
     }
 
     /// Offers sealed pages to later requests. One that is not full is passed over.
     pub(crate) fn publish(&mut self, pages: &[Page], blocks: &[BlockHash]) {
+        self.index.prefetch(pages, blocks);
         for (&page, &block) in pages.iter().zip(blocks) {
             if usize::from(self.checksums[page.id.0 as usize].slots) == PAGE_TOKENS {
                 self.index.insert(page, block);
@@ -153,13 +154,15 @@ impl<M: Memory> Cache<M> {
     }
 
     /// Every read of a page is a cache miss. In short loops of their own, the misses overlap.
-    pub(crate) fn prefetch(&self, pages: impl Iterator<Item = Page> + Clone) {
-        self.prefetch_checksums(pages.clone());
-        pages.for_each(|page| self.memory.prefetch(page));
+    pub(super) fn prefetch(&self, page: Page) {
+        prefetch(&self.checksums[page.id.0 as usize]);
+        self.memory.prefetch(page, 0..self.page_bytes());
     }
 
-    pub(crate) fn prefetch_checksums(&self, pages: impl Iterator<Item = Page>) {
-        black_box(pages.fold(0, |slots, page| slots ^ self.checksums[page.id.0 as usize].slots));
+    pub(super) fn prefetch_slot(&self, page: Page, slot: usize) {
+        let offset = slot * self.layout.slot_bytes();
+        prefetch(&self.checksums[page.id.0 as usize]);
+        self.memory.prefetch(page, offset..offset + 1);
     }
 
     /// Jobs that write and seal pages, which the caller has pinned.

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use baton_protocol::{CallerId, Step, Tenant};
+use baton_runtime::prefetch_line;
 use baton_transport::Memory;
 
 use super::stream::{Outcome, Stream};
@@ -197,11 +198,14 @@ impl Batch {
         Some(stepped)
     }
 
-    /// After a step's sleep, nothing of the batch is in the processor's cache.
+    /// After a step's sleep, nothing of the batch is in the processor's cache. Each loop asks for
+    /// what the next will read, so that the misses overlap.
     fn prefetch(&self, cache: &Cache<impl Memory>) {
-        let pages = Vec::from_iter(self.stepping.iter().map(|it| it.sequence.next_pages()));
-        cache.prefetch_checksums(pages.iter().map(|&[_, written]| written));
-        cache.prefetch(pages.iter().map(|&[read, _]| read));
+        for Stream { answer, sequence } in &self.stepping {
+            prefetch_line(answer.log.tokens.as_ptr_range().end);
+            sequence.prefetch_pins();
+        }
+        self.stepping.iter().for_each(|stream| stream.sequence.prefetch_pages(cache));
     }
 
     /// How many steps to run at once.
