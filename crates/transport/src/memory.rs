@@ -9,12 +9,19 @@ use std::fs::File;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{io, ptr};
 
 use baton_pool::Page;
 use baton_runtime::prefetch_line;
 use memmap2::{Advice, MmapRaw};
 use rustix::fs::{self, MemfdFlags, SealFlags};
+
+use crate::is_large;
+
+/// Small pages are mapped this much at a time. One by one, each transfer into a pool that is still
+/// filling would take a dozen page faults.
+const CHUNK_BYTES: usize = 256 << 10;
 
 /// Equal pages that another party may change at any moment, and that can therefore only be copied.
 ///
@@ -38,6 +45,8 @@ pub trait Memory {
 pub struct SharedMemory {
     file: Arc<File>,
     map: Arc<MmapRaw>,
+    /// For each chunk, whether this process has used it. Empty if pages are large.
+    is_mapped: Arc<[AtomicBool]>,
     page_bytes: usize,
 }
 
@@ -67,7 +76,9 @@ impl SharedMemory {
         let map = MmapRaw::map_raw(&file)?;
         // Whether this is heeded is the operator's choice, in `transparent_hugepage/shmem_enabled`.
         _ = map.advise(Advice::HugePage);
-        Ok(Self { map: Arc::new(map), file: Arc::new(file.into()), page_bytes })
+        let chunks = if is_large(page_bytes) { 0 } else { map.len().div_ceil(CHUNK_BYTES) };
+        let is_mapped = (0..chunks).map(|_| AtomicBool::new(false)).collect();
+        Ok(Self { map: Arc::new(map), file: Arc::new(file.into()), is_mapped, page_bytes })
     }
 
     /// One `writev`. The kernel has its own copy of what was written when this returns.
@@ -115,7 +126,22 @@ impl SharedMemory {
         let start = page.id.0 as usize * self.page_bytes;
         assert!(start + self.page_bytes <= self.map.len(), "no such page");
         assert!(offset <= self.page_bytes && length <= self.page_bytes - offset, "past the page");
+        if self.is_mapped.get(start / CHUNK_BYTES).is_some_and(|it| !it.load(Relaxed)) {
+            self.map_chunk(start / CHUNK_BYTES);
+        }
         self.map.as_mut_ptr().wrapping_add(start + offset)
+    }
+
+    /// Shared memory that has been mapped for reading takes no second fault when it is written.
+    #[cold]
+    fn map_chunk(&self, chunk: usize) {
+        self.is_mapped[chunk].store(true, Relaxed);
+        let start = chunk * CHUNK_BYTES;
+        _ = self.map.advise_range(
+            Advice::PopulateRead,
+            start,
+            CHUNK_BYTES.min(self.map.len() - start),
+        );
     }
 }
 
