@@ -47,6 +47,18 @@ pub enum Call {
     Peer(peer::Call),
 }
 
+impl Call {
+    /// How long it may wait for another call to travel with. A next turn that comes through this
+    /// gateway is such a call. One that comes through another may find the answer's pages unnamed,
+    /// so only those that are quick to compute again are kept waiting.
+    pub fn delay_max(&self) -> Duration {
+        match self {
+            Self::Cache { blocks, .. } if blocks.len() <= 64 => Duration::from_millis(200),
+            _ => Duration::ZERO,
+        }
+    }
+}
+
 /// To a gateway.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {

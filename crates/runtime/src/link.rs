@@ -3,11 +3,13 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 use std::{io, mem};
 
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
 
 use crate::cipher::{RecordReader, encrypt_records};
 use crate::{Cipher, Connection, Metrics, Mutex};
@@ -36,9 +38,16 @@ pub struct Pump(Arc<Outbox>);
 
 #[derive(Default)]
 struct Outbox {
-    bytes: Mutex<Vec<u8>>,
+    unsent: Mutex<Unsent>,
     filled: Notify,
     closed: Notify,
+}
+
+#[derive(Default)]
+struct Unsent {
+    bytes: Vec<u8>,
+    /// Set while all of them may wait.
+    due_at: Option<Instant>,
 }
 
 impl Link {
@@ -49,8 +58,16 @@ impl Link {
 
     /// Messages sent in one go leave in one write.
     pub fn send(&self, message: &impl Serialize) {
-        let mut bytes = self.0.bytes.lock();
-        encode_frame(message, &mut bytes);
+        self.send_within(Duration::ZERO, message);
+    }
+
+    /// The message waits that long for another to leave with. A write of its own would wake the
+    /// peer, which costs both ends more than most messages do.
+    pub fn send_within(&self, delay: Duration, message: &impl Serialize) {
+        let Unsent { bytes, due_at } = &mut *self.0.unsent.lock();
+        let own = (!delay.is_zero()).then(|| Instant::now() + delay);
+        *due_at = if bytes.is_empty() { own } else { own.min(*due_at) };
+        encode_frame(message, bytes);
         if bytes.len() > OUTBOX_BYTES_MAX {
             self.0.closed.notify_one();
         }
@@ -92,14 +109,22 @@ impl Pump {
     ) -> io::Result<()> {
         let mut bytes = Vec::new();
         loop {
-            self.0.filled.notified().await;
-            mem::swap(&mut bytes, &mut self.0.bytes.lock());
+            self.until_due().await;
+            bytes = mem::replace(&mut *self.0.unsent.lock(), Unsent { bytes, due_at: None }).bytes;
             for piece in bytes.chunks(WRITE_BYTES_MAX) {
                 writer.write_all(&encrypt_records(&mut cipher, piece)).await?;
             }
             bytes.clear();
             bytes.shrink_to(IDLE_BUFFER_BYTES_MAX);
         }
+    }
+
+    async fn until_due(&self) {
+        self.0.filled.notified().await;
+        let due_at = || self.0.unsent.lock().due_at;
+        while let Some(at) = due_at()
+            && timeout_at(at, self.0.filled.notified()).await.is_ok()
+        {}
     }
 }
 

@@ -151,7 +151,7 @@ impl Shell for GatewayShell {
                 Action::HangUp(id) => drop(self.links.remove(&id)),
                 Action::Call(id, call) => {
                     self.callers.sent.add_call(&call);
-                    self.links[&id].send(&call);
+                    self.links[&id].send_within(call.delay_max(), &call);
                 }
                 Action::Reply(caller, reply) => self.callers.reply(caller, &reply),
                 Action::CancelDone(client, result) => {
