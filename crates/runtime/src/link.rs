@@ -21,7 +21,9 @@ pub const FRAME_BYTES_MAX: usize = 4 << 20;
 const OUTBOX_BYTES_MAX: usize = 64 << 20;
 
 /// A buffer that one large message blew up is let go, because a node may have hundreds of links.
+/// A gateway writes long prompts to every prefill node, so it is the outbox that must be small.
 const IDLE_BUFFER_BYTES_MAX: usize = 128 << 10;
+const IDLE_OUTBOX_BYTES_MAX: usize = 16 << 10;
 const READ_BYTES_MIN: usize = 4 << 10;
 
 /// A backlog is encrypted as the socket takes it, and not copied whole.
@@ -115,7 +117,7 @@ impl Pump {
                 writer.write_all(&encrypt_records(&mut cipher, piece)).await?;
             }
             bytes.clear();
-            bytes.shrink_to(IDLE_BUFFER_BYTES_MAX);
+            bytes.shrink_to(IDLE_OUTBOX_BYTES_MAX);
         }
     }
 
