@@ -9,9 +9,6 @@ use crate::answer::Answer;
 use crate::door::Lease;
 use crate::piece::Piece;
 
-/// The text in one event, roughly. An error cannot overtake an event that has been rendered.
-pub(crate) const EVENT_BYTES: usize = 1750;
-
 pub(crate) struct Content {
     rendered: Piece,
     rest: Option<Answer>,
@@ -45,7 +42,7 @@ impl Content {
     /// Ready when there is something to [take](Content::take).
     pub(crate) fn poll_ready(&mut self, context: &Context<'_>) -> Poll<()> {
         if let Some(answer) = self.rest.as_mut().filter(|_| !self.rendered.has_remaining()) {
-            self.rendered = ready!(answer.poll_render(context, EVENT_BYTES));
+            self.rendered = ready!(answer.poll_render(context));
             self.rest.take_if(|answer| answer.has_ended());
         }
         Poll::Ready(())

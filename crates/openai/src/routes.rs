@@ -1,6 +1,5 @@
 //! The routes. [`Api::route`] keeps what it needs of a request's head, and [`Api::respond`] does the rest.
 
-use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,9 +15,9 @@ use percent_encoding::percent_decode_str;
 use serde_json::{Value, json};
 use tokio::time::{Instant, timeout};
 
-use crate::answer::{Answer, Renderer};
+use crate::answer::{Answer, EVENT_BYTES, Renderer};
 use crate::body::{self, RequestBody};
-use crate::content::{Content, EVENT_BYTES};
+use crate::content::Content;
 use crate::dialect::{Ask, DIALECTS, Dialect, Envelope, Framing, check_model};
 use crate::door::Connection;
 use crate::parse_queue::ParseQueue;
@@ -28,7 +27,7 @@ use crate::{ApiKeys, Model, Payer, error, headers};
 /// A body of up to this size is parsed in its connection's turn, which wakes no thread.
 const INLINE_BODY_BYTES_MAX: usize = 64 << 10;
 
-/// A whole answer of up to this size is rendered at once, and so gets a `Content-Length`.
+/// A whole answer of up to this size is rendered before its head, and so gets a `Content-Length`.
 const WHOLE_ANSWER_BYTES: usize = 64 << 10;
 
 type Response = http::Response<Content>;
@@ -160,7 +159,7 @@ impl Api {
         if framing == Framing::Whole {
             let lease = connection.budget().lease(Payer::Tenant(tenant), WHOLE_ANSWER_BYTES).ok();
             let bytes = if lease.is_some() { WHOLE_ANSWER_BYTES } else { EVENT_BYTES };
-            let start = poll_fn(|context| answer.poll_render(context, bytes)).await;
+            let start = answer.render_start(bytes).await?;
             return Ok(typed("application/json", Content::answer(start, answer, lease)));
         }
         let mut response =

@@ -18,6 +18,10 @@ use crate::detokenizer::Detokenizer;
 use crate::dialect::{Dialect, Envelope, Framing};
 use crate::door::Serving;
 use crate::piece::Piece;
+use crate::scheduler::poll_turn;
+
+/// The text in one event, roughly. An error cannot overtake an event that has been rendered.
+pub(crate) const EVENT_BYTES: usize = 1750;
 
 /// Dropping it tells the gateway that the client has gone.
 pub(crate) struct Answer {
@@ -66,13 +70,32 @@ impl Answer {
         self.renderer.has_ended
     }
 
-    /// What comes next, with about `text_bytes` of text at most.
-    pub(crate) fn poll_render(&mut self, context: &Context<'_>, text_bytes: usize) -> Poll<Piece> {
+    /// The first `bytes` or so of a whole answer. Its status has not been sent, so it can still fail.
+    pub(crate) async fn render_start(&mut self, bytes: usize) -> Result<Piece, Error> {
+        let mut start = Vec::new();
+        while !self.has_ended() && start.len() < bytes {
+            let next = poll_fn(|context| {
+                let failure = |unread: &mut Unread| unread.end.as_deref()?.as_ref().err().cloned();
+                match self.subscription.poll(context, failure) {
+                    Poll::Ready(error) => Poll::Ready(Err(error)),
+                    Poll::Pending => self.poll_render(context).map(Ok),
+                }
+            });
+            start.extend_from_slice(next.await?.chunk());
+        }
+        Ok(start.into())
+    }
+
+    /// What comes next, with about [`EVENT_BYTES`] of text at most. A backlog takes several turns.
+    pub(crate) fn poll_render(&mut self, context: &Context<'_>) -> Poll<Piece> {
         loop {
             ready!(
                 self.subscription.poll(context, |unread| self.renderer.take(unread).then_some(()))
             );
-            let piece = Piece::write(|bytes| self.renderer.render(text_bytes, bytes));
+            if self.renderer.rendered > 0 {
+                ready!(poll_turn(context));
+            }
+            let piece = Piece::write(|bytes| self.renderer.render(EVENT_BYTES, bytes));
             if piece.has_remaining() {
                 return Poll::Ready(piece);
             }

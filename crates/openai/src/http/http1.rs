@@ -19,13 +19,14 @@ use hyper::body::{Body, Frame, Incoming, SizeHint};
 use hyper::{server::conn::http1::Builder, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 
-use super::socket::{Socket, poll_turn};
+use super::socket::Socket;
 use super::{CLIENT_SILENCE_MAX, Io};
 use crate::body;
 use crate::content::Content;
 use crate::door::Connection;
 use crate::piece::Piece;
 use crate::routes::Api;
+use crate::scheduler::poll_turn;
 
 /// For a request's head, and for what hyper holds for a slow reader.
 const BUFFER_BYTES_MAX: usize = 16 << 10;

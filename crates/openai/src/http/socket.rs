@@ -11,7 +11,7 @@ use rustix::net::{RecvFlags, SendFlags, Shutdown, recv, send, shutdown};
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
-use crate::scheduler::{is_turn_over, may_read};
+use crate::scheduler::{may_read, poll_turn};
 
 /// It is shared so that it can be watched while hyper has it. It reads nothing once the turn is over.
 #[derive(Clone)]
@@ -83,15 +83,6 @@ impl Socket {
         let closed = self.0.stream.ready(Interest::PRIORITY).await;
         closed.err().unwrap_or_else(|| io::ErrorKind::UnexpectedEof.into())
     }
-}
-
-/// Ready while the turn lasts. After that the task goes to the back of its queue.
-pub(super) fn poll_turn(context: &Context<'_>) -> Poll<()> {
-    if is_turn_over() {
-        context.waker().wake_by_ref();
-        return Poll::Pending;
-    }
-    Poll::Ready(())
 }
 
 impl AsyncRead for Socket {

@@ -13,6 +13,7 @@ use std::cell::Cell;
 use std::io;
 use std::num::NonZero;
 use std::sync::{Arc, MutexGuard};
+use std::task::{Context, Poll};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
@@ -26,7 +27,7 @@ use self::fair_queue::{FairQueue, Usage};
 pub(crate) use self::task::Task;
 use crate::Payer;
 
-/// A task should return once it has run for this long: see [`is_turn_over`].
+/// A task should return once it has run for this long: see [`poll_turn`].
 const TURN: Duration = Duration::from_micros(500);
 const SHORT_TURN: Duration = Duration::from_micros(100);
 
@@ -56,9 +57,13 @@ thread_local! {
     static MAY_READ: Cell<bool> = const { Cell::new(true) };
 }
 
-/// Whether the running task should wake itself and return.
-pub(crate) fn is_turn_over() -> bool {
-    TURN_ENDS_AT.get().is_some_and(|end| Instant::now() >= end)
+/// Ready while the turn lasts. After that the task goes to the back of its queue.
+pub(crate) fn poll_turn(context: &Context<'_>) -> Poll<()> {
+    if TURN_ENDS_AT.get().is_some_and(|end| Instant::now() >= end) {
+        context.waker().wake_by_ref();
+        return Poll::Pending;
+    }
+    Poll::Ready(())
 }
 
 /// If not, the running task should wake itself, and read in its next turn.

@@ -9,7 +9,7 @@ use std::task::{Context, Poll, ready};
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, BufReader, ReadBuf};
 
 use crate::http::Io;
-use crate::http::socket::poll_turn;
+use crate::scheduler::poll_turn;
 
 const BUFFER_BYTES: usize = 8 << 10;
 

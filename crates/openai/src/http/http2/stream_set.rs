@@ -13,7 +13,7 @@ use baton_runtime::{Mutex, prefetch};
 
 use super::stream::Stream;
 use crate::Model;
-use crate::http::socket::poll_turn;
+use crate::scheduler::poll_turn;
 
 const CONNECTION: usize = 0;
 
