@@ -6,8 +6,10 @@
 
 #![allow(unsafe_code)]
 
+use std::fs;
 use std::time::{Duration, Instant};
 
+use rustix::param::page_size;
 use tokio::runtime::Handle;
 
 /// Nothing else runs during a trim, so a large heap is trimmed less often than a small one.
@@ -15,24 +17,32 @@ const REST_PER_TRIM: u32 = 1000;
 const REST_MIN: Duration = Duration::from_secs(1);
 const REST_MAX: Duration = Duration::from_secs(10);
 
-/// A busier thread has no time for a trim, and will soon use that memory again.
-const LOAD_MAX: f32 = 0.8;
+/// Trimming a larger heap can take 100 ms, so it waits until the thread has little else to do.
+const SMALL_HEAP_BYTES_MAX: usize = 128 << 20;
+const QUIET_LOAD_MAX: f32 = 0.2;
 
 /// Never returns. Every node's process runs this.
 pub async fn keep_trimmed() {
     let runtime = Handle::current().metrics();
     let mut rest = REST_MIN;
     loop {
-        let (rested_at, busy_before) = (Instant::now(), runtime.worker_total_busy_duration(0));
+        let busy_before = runtime.worker_total_busy_duration(0);
         tokio::time::sleep(rest).await;
-        let (began, busy) = (Instant::now(), runtime.worker_total_busy_duration(0) - busy_before);
-        rest = if busy.div_duration_f32(began - rested_at) > LOAD_MAX {
-            REST_MAX
-        } else {
+        let load = (runtime.worker_total_busy_duration(0) - busy_before).div_duration_f32(rest);
+        rest = REST_MAX;
+        if load <= QUIET_LOAD_MAX || heap_bytes().is_none_or(|it| it <= SMALL_HEAP_BYTES_MAX) {
+            let began = Instant::now();
             trim();
-            (began.elapsed() * REST_PER_TRIM).clamp(REST_MIN, REST_MAX)
-        };
+            rest = (began.elapsed() * REST_PER_TRIM).clamp(REST_MIN, REST_MAX);
+        }
     }
+}
+
+/// What is resident, less what is shared.
+fn heap_bytes() -> Option<usize> {
+    let statm = fs::read_to_string("/proc/self/statm").ok()?;
+    let mut pages = statm.split(' ').skip(1).map_while(|field| field.parse::<usize>().ok());
+    Some(pages.next()?.saturating_sub(pages.next()?) * page_size())
 }
 
 /// Other C libraries have no such call.
