@@ -419,6 +419,11 @@ impl Gateway {
         self.requests.len()
     }
 
+    /// How many it links to.
+    pub(crate) fn workers(&self) -> usize {
+        self.router.workers()
+    }
+
     pub fn counters(&self) -> &Counters {
         &self.telemetry.counters
     }

@@ -102,6 +102,10 @@ impl<T: Default> Links<T> {
         link
     }
 
+    pub(crate) fn len(&self) -> usize {
+        self.links.len()
+    }
+
     /// Skips the backoff, if the link is down.
     pub(crate) fn dial_now(&mut self, now: Duration, node: NodeId) {
         if let Some(link @ Link { state: State::Down { .. }, .. }) = self.links.get_mut(&node) {

@@ -164,6 +164,10 @@ impl Router {
         self.links.poll_actions()
     }
 
+    pub(crate) fn workers(&self) -> usize {
+        self.links.len()
+    }
+
     pub(crate) fn is_ready(&self) -> bool {
         let working = || self.links.iter().filter(|link| link.takes_work());
         let can_be = |role| working().any(|link| link.member.role == role || link.is_elastic());

@@ -5,18 +5,14 @@
 //! its batches to a second thread, until that one finds nothing waiting.
 
 use std::sync::{Arc, Condvar};
-use std::time::Duration;
 use std::{io, mem, thread};
 
 use baton_runtime::{Mutex, prefetch};
 use tokio::sync::oneshot;
 
-use super::place_of;
 use super::subscription::Mailbox;
+use super::{GATHER, place_of};
 use crate::{ClientId, Error, Update};
-
-/// The second thread lets a batch gather for this long, so that nobody need wake it.
-const GATHER: Duration = Duration::from_micros(500);
 
 /// With so many waiting, the main thread delivers them itself. A cancel waits behind no more.
 const WAITING_MAX: usize = 4096;

@@ -1,6 +1,7 @@
-//! The gateway on real sockets. Its links run on one thread, and clients call in from any.
+//! The gateway on real sockets. Its state machine runs on one thread, and clients call in from any.
 
 mod delivery;
+mod pumps;
 mod request_log;
 mod subscription;
 pub mod traces;
@@ -11,15 +12,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_cluster::{Callee, Callers};
-use baton_protocol::{Call, CallerId, Member, Reply, RequestKey, Tenant};
-use baton_runtime::{
-    Driver, Link, Metrics, Mutex, Pump, Purpose, Secret, Shell, admin::Admin, net,
-};
+use baton_protocol::{Call, CallerId, Member, RequestKey, Tenant};
+use baton_runtime::{Driver, Link, Metrics, Mutex, Secret, Shell, admin::Admin};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use tokio::sync::oneshot;
 
 use self::delivery::{Delivery, Parcel};
+use self::pumps::Pumps;
 use self::request_log::{RequestLog, log_failure};
 use self::subscription::Mailbox;
 pub use self::subscription::{Preview, Subscription, Unread};
@@ -33,9 +33,12 @@ const PLACE_BITS: u32 = 20;
 const BEHIND_AFTER: Duration = Duration::from_millis(2);
 const BEHIND_FOR: Duration = Duration::from_millis(200);
 
+/// The threads beside the main one let their work gather for this long, so that nobody need wake them.
+const GATHER: Duration = Duration::from_micros(500);
+
 pub struct GatewayShell {
     pub gateway: Gateway,
-    secret: Secret,
+    pumps: Pumps,
     links: FxHashMap<LinkId, Link>,
     callers: Callers,
     places: Slab<()>,
@@ -60,7 +63,7 @@ pub fn start(
     (gateway.telemetry.keeps_moves, gateway.telemetry.keeps_stages) = (true, tracer.is_some());
     Driver::start(GatewayShell {
         gateway,
-        secret,
+        pumps: Pumps::start(secret, threads.get() > 1)?,
         links: FxHashMap::default(),
         callers: Callers::default(),
         places: Slab::new(),
@@ -141,12 +144,13 @@ impl Shell for GatewayShell {
             }
             self.parcels.push(Parcel::Update(client, update));
         }
+        let workers = self.gateway.workers();
         for action in self.gateway.poll_actions() {
             match action {
                 Action::Dial(id, address) => {
                     let (link, pump) = Link::new();
                     self.links.insert(id, link);
-                    tokio::spawn(run_link(id, address, pump, self.secret.clone(), driver.clone()));
+                    self.pumps.dial(id, address, pump, workers, driver);
                 }
                 Action::HangUp(id) => drop(self.links.remove(&id)),
                 Action::Call(id, call) => {
@@ -167,38 +171,6 @@ impl Shell for GatewayShell {
         self.delivery.send(&mut self.parcels, now < self.behind_until);
         Some(wake_at)
     }
-}
-
-async fn run_link(
-    id: LinkId,
-    address: Arc<str>,
-    pump: Pump,
-    secret: Secret,
-    driver: Driver<GatewayShell>,
-) {
-    let error = match net::dial(&address, &secret, Purpose::Calls).await {
-        Ok(connection) => {
-            driver.with(|shell, now| shell.gateway.handle_link_up(now, id));
-            let deliver = |replies: Vec<Reply>| {
-                driver.with(|shell, now| {
-                    for reply in replies {
-                        shell.callers.received.add_reply(&reply);
-                        shell.gateway.handle_reply(now, id, reply);
-                    }
-                });
-            };
-            let error = pump.run(connection, deliver).await;
-            if error.kind() == io::ErrorKind::InvalidData {
-                tracing::warn!(%address, %error, "link dropped");
-            } else {
-                tracing::info!(%address, %error, "link lost");
-            }
-            error
-        }
-        Err(error) => error,
-    };
-    let refused = error.kind() == io::ErrorKind::ConnectionRefused;
-    driver.with(|shell, now| shell.gateway.handle_link_down(now, id, refused));
 }
 
 impl Callee for GatewayShell {

@@ -1,0 +1,94 @@
+//! Where the links to other nodes are dialled, read and written.
+//!
+//! In a small fleet that is on the main thread, where a message wakes nobody else. In a large one the
+//! system calls and the cipher would be a third of that thread, so the workers' links get their own.
+
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{io, thread};
+
+use baton_protocol::Reply;
+use baton_runtime::{Driver, Pump, Purpose, Secret, net};
+use tokio::runtime::{Builder, Handle};
+
+use super::{GATHER, GatewayShell};
+use crate::{Gateway, LinkId};
+
+/// So many workers keep about a fifth of the main thread busy.
+const WORKERS_ON_MAIN_THREAD_MAX: usize = 40;
+
+pub(super) struct Pumps {
+    secret: Secret,
+    main_thread: Handle,
+    own_thread: Option<Handle>,
+}
+
+impl Pumps {
+    pub(super) fn start(secret: Secret, has_thread: bool) -> io::Result<Self> {
+        let own_thread = has_thread.then(start_thread).transpose()?;
+        Ok(Self { secret, main_thread: Handle::current(), own_thread })
+    }
+
+    /// `workers`: how many the gateway links to.
+    pub(super) fn dial(
+        &self,
+        id: LinkId,
+        address: Arc<str>,
+        pump: Pump,
+        workers: usize,
+        driver: &Driver<GatewayShell>,
+    ) {
+        // Cancels travel between gateways, and should not queue behind tokens.
+        let is_crowded = workers > WORKERS_ON_MAIN_THREAD_MAX && !id.is_to_gateway;
+        let own_thread = self.own_thread.as_ref().filter(|_| is_crowded);
+        let reporter = Reporter { driver: driver.clone(), is_on_main_thread: own_thread.is_none() };
+        let run = run(id, address, pump, self.secret.clone(), reporter);
+        own_thread.unwrap_or(&self.main_thread).spawn(run);
+    }
+}
+
+/// It naps before it waits. While it is busy, then, there is always work after the nap, and nobody
+/// pays for waking it.
+fn start_thread() -> io::Result<Handle> {
+    let nap = || thread::sleep(GATHER);
+    let runtime = Builder::new_current_thread().enable_all().on_thread_park(nap).build()?;
+    let handle = runtime.handle().clone();
+    thread::Builder::new().name("pumps".into()).spawn(move || runtime.block_on(pending::<()>()))?;
+    Ok(handle)
+}
+
+struct Reporter {
+    driver: Driver<GatewayShell>,
+    is_on_main_thread: bool,
+}
+
+impl Reporter {
+    fn report(&self, event: impl FnOnce(&mut Gateway, Duration) + Send + 'static) {
+        let event = |shell: &mut GatewayShell, now| event(&mut shell.gateway, now);
+        if self.is_on_main_thread { self.driver.with(event) } else { self.driver.post(event) }
+    }
+}
+
+async fn run(id: LinkId, address: Arc<str>, pump: Pump, secret: Secret, reporter: Reporter) {
+    let error = match net::dial(&address, &secret, Purpose::Calls).await {
+        Ok(connection) => {
+            reporter.report(move |gateway, now| gateway.handle_link_up(now, id));
+            let deliver = |replies: Vec<Reply>| {
+                reporter.report(move |gateway, now| {
+                    replies.into_iter().for_each(|reply| gateway.handle_reply(now, id, reply));
+                });
+            };
+            let error = pump.run(connection, deliver).await;
+            if error.kind() == io::ErrorKind::InvalidData {
+                tracing::warn!(%address, %error, "link dropped");
+            } else {
+                tracing::info!(%address, %error, "link lost");
+            }
+            error
+        }
+        Err(error) => error,
+    };
+    let refused = error.kind() == io::ErrorKind::ConnectionRefused;
+    reporter.report(move |gateway, now| gateway.handle_link_down(now, id, refused));
+}
