@@ -33,8 +33,10 @@ const LATE_FOR_MAX: Duration = Duration::from_millis(250);
 /// Nothing tells a cancel from a flood until its head is read, so that queue must be kept short.
 const NEWCOMERS_WEIGHT: u32 = 4;
 
-/// One decode step's tokens, which are cheaper to write in batches than tenant by tenant.
+/// One decode step's tokens, which are cheaper to write in batches than tenant by tenant, unless
+/// writers have been waiting for longer than that should take.
 const WRITERS_FEW: usize = 256;
+const WRITERS_DELAY_MAX: Duration = Duration::from_millis(5);
 
 const ACCOUNTS_KEPT_MIN: usize = 256;
 
@@ -111,7 +113,10 @@ impl<T> FairQueue<T> {
     /// writer waits in its own tenant's if that will be sooner.
     pub(super) fn quicker_for_writer(&self, tenant: Payer) -> Payer {
         let own_wait = (self.waiting(tenant) + 1) * self.backlogged.len();
-        let is_sooner = own_wait.max(WRITERS_FEW) < self.waiting(Payer::Writers);
+        let is_sooner = self.accounts.get(&Payer::Writers).is_some_and(|writers| {
+            let is_slow = writers.len() > WRITERS_FEW || writers.delay > WRITERS_DELAY_MAX;
+            is_slow && own_wait < writers.len()
+        });
         if is_sooner { tenant } else { Payer::Writers }
     }
 
@@ -358,5 +363,14 @@ mod tests {
             tenant
         };
         assert!((0..5).map(take_turn).any(|tenant| tenant == bystander));
+    }
+
+    #[test]
+    fn a_writer_leaves_even_a_short_shared_queue_once_that_is_slow() {
+        let (mut queue, now) = (FairQueue::new(), Duration::ZERO);
+        (0..100).for_each(|_| queue.push(now, queue.quicker_for_writer(HOG), QUIET, ()));
+        assert_eq!(queue.quicker_for_writer(BYSTANDER), Payer::Writers);
+        (0..8).for_each(|_| _ = queue.pop(10 * TURN));
+        assert_eq!(queue.quicker_for_writer(BYSTANDER), BYSTANDER);
     }
 }
