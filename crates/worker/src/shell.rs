@@ -49,7 +49,7 @@ pub fn start(options: Options) -> io::Result<(Driver<WorkerShell>, NicSupervisor
     let page_bytes = sealed_bytes(settings.layout);
     let memory = SharedMemory::create(pages, page_bytes)?;
     let mut worker = Worker::new(settings, memory.clone(), rand::random());
-    worker.allocate_tables();
+    baton_transport::with_huge_pages(|| worker.allocate_tables());
     let threads = PageThreads::new(memory.clone());
     let sender = PageSender::start(memory.clone(), secret.clone(), encryption)?;
     let incarnation = worker.pool().incarnation();
