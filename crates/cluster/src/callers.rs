@@ -29,14 +29,9 @@ pub struct Callers {
 impl Callers {
     /// A reply to a caller that has hung up is dropped.
     pub fn reply(&mut self, caller: CallerId, reply: &Reply) {
-        self.reply_within(Duration::ZERO, caller, reply);
-    }
-
-    /// See [`Link::send_within`].
-    pub fn reply_within(&mut self, delay: Duration, caller: CallerId, reply: &Reply) {
         if let Some((link, _)) = self.links.get(&caller) {
             self.sent.add_reply(reply);
-            link.send_within(delay, reply);
+            link.send(reply);
         }
     }
 

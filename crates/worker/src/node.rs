@@ -27,12 +27,6 @@ use crate::transfer::{Cause, Incoming, Outgoing};
 /// only a transfer, and most of those are of a few system prompts.
 const DECODE_CACHE_PAGES: u32 = 16_384;
 
-/// A gateway counts an answer that takes over 10 ms as a stall.
-const REPLY_DELAY_MAX: Duration = Duration::from_millis(8);
-
-/// From the end of a pass until its small pages have left.
-const SEND_TIME: Duration = Duration::from_millis(1);
-
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// The stage that it was started for.
@@ -183,14 +177,6 @@ impl<M: Memory> Worker<M> {
 
     pub fn poll_action(&mut self) -> Option<Action> {
         self.outbox.actions.pop_front()
-    }
-
-    /// How long a reply may wait for another to travel with. A short prompt's pages are sent soon
-    /// after it is accepted, so its gateway need be woken only once.
-    pub fn delay_max(&self, now: Duration, caller: CallerId, reply: &Reply) -> Duration {
-        let is_followed = matches!(reply, Reply::Accepted { .. } | Reply::Load(_))
-            && self.prefill.finishes_one_by(now + REPLY_DELAY_MAX - SEND_TIME, caller);
-        if is_followed { REPLY_DELAY_MAX } else { Duration::ZERO }
     }
 
     /// Takes no more work. Its prompts are finished, and its streams run on until gateways move them.

@@ -110,11 +110,7 @@ impl WorkerShell {
     /// Binds and small jobs complete at once, and may lead to more actions.
     fn carry_out(&mut self, now: Duration, action: Action) {
         match action {
-            Action::Reply(caller, reply) => self.callers.reply_within(
-                self.worker.delay_max(now, caller, &reply),
-                caller,
-                &reply,
-            ),
+            Action::Reply(caller, reply) => self.callers.reply(caller, &reply),
             Action::Job(job) => {
                 if let Some(done) = self.threads.run(job.bytes(), |memory| job.run(memory)) {
                     self.worker.job_done(now, done);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use baton_model::{CONTEXT_TOKENS_MAX, PAGE_TOKENS, PASS_TOKENS_MAX, pages_for};
 use baton_pool::Live;
-use baton_protocol::{self as protocol, BlockHash, CallerId, Priority, Refusal, Reply, TokenId};
+use baton_protocol::{self as protocol, BlockHash, Priority, Refusal, Reply, TokenId};
 use baton_transport::Memory;
 use baton_transport::send::TransferId;
 
@@ -99,15 +99,6 @@ impl Prefill {
     /// The model's time for the pass that is under way.
     pub(crate) fn pass_span(&self) -> Option<Range<Duration>> {
         self.pass.as_ref().map(|it| it.began_at..it.began_at + self.pace.model_time(it.work))
-    }
-
-    /// Whether the pass that is under way ends by then, and completes a prompt of that caller's.
-    pub(crate) fn finishes_one_by(&self, time: Duration, caller: CallerId) -> bool {
-        let is_last = |&(owner, _): &(Owner, _)| {
-            owner.caller == caller && self.prompts[&owner].blank.pages().is_empty()
-        };
-        self.pass_span().is_some_and(|span| span.end <= time)
-            && self.pass.as_ref().is_some_and(|pass| pass.chunks.iter().any(is_last))
     }
 
     pub(crate) fn utilisation(&self, now: Duration) -> f32 {
