@@ -22,6 +22,9 @@ pub(super) const LENDING_COST: Duration = Duration::from_millis(100);
 /// Otherwise it favours that of its connection's other streams, so that their tokens leave in one write.
 const CACHE_FAVOURED_FROM_TOKENS: usize = 4096;
 
+/// A stream away from its connection's others costs a write for each token, so its prompt must be longer.
+const CACHE_OVER_CONNECTION_FROM_TOKENS: usize = 16_384;
+
 /// It keeps to its favourite while that one's tokens are at most this much slower.
 const DECODE_CACHE_WORTH: Duration = Duration::from_millis(5);
 const CONNECTION_WORTH: Duration = Duration::from_millis(2);
@@ -237,7 +240,11 @@ impl<'a> Choice<'a> {
         let lightest = willing.clone().min_by_key(|it| cost(it)).ok_or(NoRoute::Busy)?;
         let (fitness, gap, _) = cost(lightest);
         let is_within = |gap_max| move |decode: &&Link<Worker>| matches!(cost(decode), (its, gap, _) if its == fitness && gap <= gap_max);
-        let favours_cache = self.is_prefill_short || tokens >= CACHE_FAVOURED_FROM_TOKENS;
+        let long = match connection {
+            Some(_) => CACHE_OVER_CONNECTION_FROM_TOKENS,
+            None => CACHE_FAVOURED_FROM_TOKENS,
+        };
+        let favours_cache = self.is_prefill_short || tokens >= long;
         let favourite = match connection {
             // Where steps take no time, they say nothing of the load.
             _ if gap < CONNECTION_WORTH => None,
