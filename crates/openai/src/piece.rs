@@ -1,10 +1,9 @@
 //! Some bytes of a response, in a buffer that is used again.
 //!
-//! A step's events are all made before any is freed, which defeats the allocator's own small cache.
+//! Events are made and freed in batches, which are too long for the allocator's own small cache.
 
 use std::cell::RefCell;
 
-use baton_runtime::prefetch;
 use bytes::Buf;
 
 /// Room for an event with one ordinary token. Only buffers of this size are kept.
@@ -23,13 +22,7 @@ pub(crate) struct Piece {
 
 impl Piece {
     pub(crate) fn write(write: impl FnOnce(&mut Vec<u8>)) -> Self {
-        let kept = BUFFERS.with_borrow_mut(|kept| {
-            let buffer = kept.pop();
-            if let Some(next) = kept.last_mut() {
-                prefetch(next.spare_capacity_mut());
-            }
-            buffer
-        });
+        let kept = BUFFERS.with_borrow_mut(Vec::pop);
         let mut bytes = kept.unwrap_or_else(|| Vec::with_capacity(BUFFER_BYTES));
         write(&mut bytes);
         bytes.into()

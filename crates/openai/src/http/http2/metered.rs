@@ -3,15 +3,16 @@
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
-use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, BufReader, ReadBuf};
+use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, BufReader, BufWriter, ReadBuf};
 
 use crate::http::Io;
 use crate::scheduler::poll_turn;
 
-const BUFFER_BYTES: usize = 8 << 10;
+const READ_BUFFER_BYTES: usize = 8 << 10;
+const WRITE_BUFFER_BYTES: usize = 16 << 10;
 
 /// h2 handles every frame that it has been given, and 15 bytes of SETTINGS make it visit every stream.
 const READ_BYTES_MAX: usize = 512;
@@ -27,10 +28,15 @@ const FRAME_LENGTH_BYTES: usize = 3;
 
 /// Feeds h2 a little at a time, so that its turn can end and its buffers stay small.
 pub(super) struct Metered<T> {
-    io: BufReader<T>,
+    io: BufReader<BufWriter<T>>,
     frames: FrameCounter,
     backlog: Backlog,
+    cork: Cork,
 }
+
+/// While it is in, h2 reads nothing, and what it writes stays in our buffer until that is full.
+#[derive(Clone, Default)]
+pub(super) struct Cork(Arc<AtomicBool>);
 
 /// What h2 has been given since the streams last ran.
 #[derive(Clone, Default)]
@@ -46,6 +52,18 @@ struct FrameCounter {
 impl Backlog {
     pub(super) fn clear(&self) {
         self.0.store(0, Relaxed);
+    }
+}
+
+impl Cork {
+    pub(super) fn during(&self, poll: impl FnOnce()) {
+        self.0.store(true, Relaxed);
+        poll();
+        self.0.store(false, Relaxed);
+    }
+
+    fn is_in(&self) -> bool {
+        self.0.load(Relaxed)
     }
 }
 
@@ -72,9 +90,10 @@ impl FrameCounter {
 }
 
 impl<T: Io> Metered<T> {
-    pub(super) fn new(io: T, backlog: Backlog) -> Self {
-        let io = BufReader::with_capacity(BUFFER_BYTES, io);
-        Self { io, frames: FrameCounter::after(PREFACE_BYTES), backlog }
+    pub(super) fn new(io: T, backlog: Backlog, cork: Cork) -> Self {
+        let io = BufWriter::with_capacity(WRITE_BUFFER_BYTES, io);
+        let io = BufReader::with_capacity(READ_BUFFER_BYTES, io);
+        Self { io, frames: FrameCounter::after(PREFACE_BYTES), backlog, cork }
     }
 }
 
@@ -84,7 +103,10 @@ impl<T: Io> AsyncRead for Metered<T> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Self { io, frames, backlog } = self.get_mut();
+        let Self { io, frames, backlog, cork } = self.get_mut();
+        if cork.is_in() {
+            return Poll::Pending;
+        }
         if !io.buffer().is_empty() {
             ready!(poll_turn(context));
         }
@@ -111,6 +133,9 @@ impl<T: Io> AsyncWrite for Metered<T> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if self.cork.is_in() {
+            return Poll::Ready(Ok(()));
+        }
         Pin::new(&mut self.io).poll_flush(context)
     }
 
@@ -124,7 +149,22 @@ mod tests {
     use std::io::Cursor;
     use std::task::Waker;
 
+    use tokio::io::AsyncWriteExt;
+
     use super::*;
+
+    #[tokio::test]
+    async fn what_is_written_behind_the_cork_leaves_with_the_next_flush() {
+        let cork = Cork::default();
+        let mut metered = Metered::new(Cursor::new(Vec::new()), Backlog::default(), cork.clone());
+        let written = |metered: &Metered<Cursor<_>>| metered.io.get_ref().get_ref().position();
+        metered.write_all(b"frame").await.unwrap();
+        let mut context = Context::from_waker(Waker::noop());
+        cork.during(|| assert!(Pin::new(&mut metered).poll_flush(&mut context).is_ready()));
+        assert_eq!(written(&metered), 0);
+        metered.flush().await.unwrap();
+        assert_eq!(written(&metered), 5);
+    }
 
     #[test]
     fn h2_gets_few_bytes_and_few_frames_before_the_streams_run() {
@@ -133,7 +173,7 @@ mod tests {
             frame[1..3].copy_from_slice(&(payload_bytes as u16).to_be_bytes());
             let sent = [vec![0xff; PREFACE_BYTES], frame.repeat(10 * frames_max)].concat();
             let backlog = Backlog::default();
-            let mut metered = Metered::new(Cursor::new(sent), backlog.clone());
+            let mut metered = Metered::new(Cursor::new(sent), backlog.clone(), Cork::default());
             let (mut bytes, mut context) = (vec![0; 1 << 20], Context::from_waker(Waker::noop()));
             for _ in 0..3 {
                 let mut given = ReadBuf::new(&mut bytes);

@@ -16,7 +16,7 @@ use http::Request;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, Sleep, sleep};
 
-use self::metered::{Backlog, Metered};
+use self::metered::{Backlog, Cork, Metered};
 use self::stream::{Data, Stream};
 use self::stream_set::StreamSet;
 use super::socket::Socket;
@@ -28,8 +28,8 @@ use crate::routes::Api;
 /// An edge proxy should put many streams on few connections: one write then carries them all.
 const STREAMS_MAX: u32 = 10_000;
 
-/// h2's buffers and tables, and the first [`SEND_QUEUE_BYTES_MIN`].
-const CONNECTION_BYTES: usize = 56 << 10;
+/// Our buffers and h2's, its tables, and the first [`SEND_QUEUE_BYTES_MIN`].
+const CONNECTION_BYTES: usize = 72 << 10;
 
 /// h2's tables never shrink, so a connection pays for the most streams that it has had at once.
 /// Half of that goes to its send queue.
@@ -55,6 +55,7 @@ enum Deposit {
 struct Session<T> {
     h2: server::Connection<Metered<T>, Data>,
     backlog: Backlog,
+    cork: Cork,
     api: Arc<Api>,
     connection: Arc<Connection>,
     /// Dropping them stops their work.
@@ -76,7 +77,7 @@ pub(super) async fn serve(
     connection: Arc<Connection>,
 ) -> Option<()> {
     connection.grow(CONNECTION_BYTES).then_some(())?;
-    let backlog = Backlog::default();
+    let (backlog, cork) = (Backlog::default(), Cork::default());
     let handshake = Builder::new()
         .max_concurrent_streams(STREAMS_MAX)
         .max_pending_accept_reset_streams(1024)
@@ -84,10 +85,11 @@ pub(super) async fn serve(
         .max_header_list_size(16 << 10)
         .initial_window_size(1 << 20)
         .initial_connection_window_size(16 << 20)
-        .handshake(Metered::new(io, backlog.clone()));
+        .handshake(Metered::new(io, backlog.clone(), cork.clone()));
     let mut session = Session {
         h2: Box::pin(opening(&connection, handshake)).await?.ok()?,
         backlog,
+        cork,
         api,
         connection,
         streams: StreamSet::new(),
@@ -113,7 +115,13 @@ impl<T: Io> Session<T> {
         }
         loop {
             let had_streams = self.streams.len() > 0;
-            let is_connections_turn = self.streams.poll(context, &self.api.model, &mut self.unsent);
+            // Whatever h2 has to report, it reports again in the connection's turn.
+            let encode = || {
+                self.cork.during(|| _ = self.h2.poll_closed(&mut Context::from_waker(&waker)));
+                waker.wake_by_ref();
+            };
+            let is_connections_turn =
+                self.streams.poll(context, &self.api.model, encode, &mut self.unsent);
             if self.streams.len() == 0 {
                 if had_streams {
                     idle.as_mut().reset(Instant::now() + CLIENT_SILENCE_MAX);

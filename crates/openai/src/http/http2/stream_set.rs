@@ -20,6 +20,9 @@ const CONNECTION: usize = 0;
 /// The connection is polled at least this often, so that a cancel is read during a long batch.
 const POLLS_BETWEEN_WRITES_MAX: usize = 256;
 
+/// Frames are encoded after so many streams, so the same few buffers are used again while they are warm.
+const POLLS_BETWEEN_ENCODINGS: usize = 8;
+
 /// So many streams' memory fits in the processor's nearest cache.
 const PREFETCHED_MAX: usize = 32;
 
@@ -77,11 +80,12 @@ impl<T> StreamSet<T> {
         self.slots[index].waker.wake_by_ref();
     }
 
-    /// Runs streams until the connection should be polled.
+    /// Runs streams until the connection should be polled. `encode` empties h2's queue of frames.
     pub(super) fn poll(
         &mut self,
         context: &Context<'_>,
         model: &Model,
+        mut encode: impl FnMut(),
         ended: &mut Vec<T>,
     ) -> Poll<()> {
         while self.polls_since_write < POLLS_BETWEEN_WRITES_MAX {
@@ -109,6 +113,9 @@ impl<T> StreamSet<T> {
             if let Some((_, with)) = stream.take_if(|(it, _)| it.poll(context).is_ready()) {
                 ended.push(with);
                 self.vacant.push(index);
+            }
+            if self.polls_since_write.is_multiple_of(POLLS_BETWEEN_ENCODINGS) {
+                encode();
             }
         }
         self.polls_since_write = 0;
