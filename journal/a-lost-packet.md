@@ -46,3 +46,19 @@ for longer than Linux does will get some packets twice, which is harmless. We di
 - Kernels before 6.15 do not have the option.
 
 So P2 holds over a lossy path only for a client that keeps its connections open and shortens its own timeout.
+
+## Round 2: no packet lost, and still 200 ms
+
+With one gateway machine's clients on another machine, at 1,440 requests a second, 111 of 6,206 streams ended late, by up to 942 ms, and some
+with no fault at all. On loopback none had. We guessed at lost packets again, but 42 of 7 million segments were resent.
+
+`ss -ti` caught a connection with `bbr … cwnd:4`. These machines default to BBR, which every 10 s cuts its window to four packets for 200 ms, to
+measure the round trip. A step's tokens are a small packet, so four of them in a round trip of 3 ms are less than 2,000 streams need. A cancel waits behind the rest.
+
+| The gateways' machine at half speed, one run each | Longest gap | Slowest call of the cancel route | Slowest end of a stream |
+|---|---|---|---|
+| BBR | 243 ms | 125 ms | 193 ms |
+| CUBIC, by sysctl | 76 ms | 37 ms | 121 ms |
+
+A socket that would have had BBR now asks for CUBIC, or else Reno. The price falls on clients that are far away behind lossy links, where BBR is better. They
+normally end at a proxy, and one stream is 6 KB a second.

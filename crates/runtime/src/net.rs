@@ -51,6 +51,7 @@ pub fn listen(flag: &str, address: SocketAddr) -> io::Result<TcpListener> {
         socket.set_reuseaddr(true)?;
         socket.set_nodelay(true)?;
         resend_soon(&socket);
+        avoid_bbr(&socket);
         socket.bind(address)?;
         socket.listen(BACKLOG_CONNECTIONS)
     };
@@ -78,6 +79,7 @@ pub async fn dial(address: &str, secret: &Secret, purpose: Purpose) -> io::Resul
         let mut stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
         resend_soon(&stream);
+        avoid_bbr(&stream);
         give_up_after(&stream, INTERNAL_SILENCE_MAX)?;
         let session = answer(&mut stream, secret, purpose).await?;
         Ok(Connection { stream, session })
@@ -163,6 +165,15 @@ fn resend_soon(socket: &impl AsFd) {
     _ = nix::sys::socket::setsockopt(socket, ResendAfterMin, &microseconds);
 }
 
+/// Every 10 s, BBR cuts its window to four packets for 200 ms, and a cancel queues behind the tokens
+/// that no longer fit. Any other congestion control is left alone. Reno needs no privilege.
+fn avoid_bbr(socket: &impl AsFd) {
+    if sockopt::tcp_congestion(socket).is_ok_and(|name| name == "bbr") {
+        _ = sockopt::set_tcp_congestion(socket, "cubic")
+            .or_else(|_| sockopt::set_tcp_congestion(socket, "reno"));
+    }
+}
+
 /// Connections break all the time. Only a peer that talks nonsense needs an operator.
 pub fn report(peer: &str, error: &io::Error) {
     if error.kind() == io::ErrorKind::InvalidData {
@@ -188,5 +199,12 @@ mod tests {
             Ok(microseconds) => assert!((50_000..=60_000).contains(&microseconds)),
             Err(error) => assert_eq!(error, Errno::ENOPROTOOPT, "only an old kernel may refuse"),
         }
+    }
+
+    #[tokio::test]
+    async fn no_connection_uses_bbr() {
+        let listener = listen("--test", ([127, 0, 0, 1], 0).into()).unwrap();
+        let _client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        assert_ne!(sockopt::tcp_congestion(accept(&listener).await).unwrap(), "bbr");
     }
 }
