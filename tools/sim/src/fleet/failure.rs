@@ -50,8 +50,12 @@ impl Failure {
             every(Role::Decode, 1, &|decode| Harm::Nic { decode, kind, up_to_ms }, failing.clone())
         };
         let for_good = failing.start..FOR_EVER;
+        // One partition for them all, since every frame is held against every partition.
         let lose = |nodes: BTreeSet<ProcessId>| {
-            let lost = nodes.iter().map(|&it| (for_good.clone(), Harm::Lose(it)));
+            let to = setup.nodes().filter(|node| !nodes.contains(node)).collect();
+            let silence = Harm::Partition { from: nodes.clone(), to, both_ways: true };
+            let harms = [silence].into_iter().chain(nodes.iter().copied().map(Harm::Kill));
+            let lost = harms.map(|harm| (for_good.clone(), harm));
             let unlisted = (for_good.start + LEASE..FOR_EVER, Harm::Unlist(nodes.clone()));
             lost.chain([unlisted]).map(|(during, harm)| Fault { during, harm }).collect()
         };
