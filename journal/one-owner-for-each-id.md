@@ -111,6 +111,10 @@ cancel and exited 24 ms later. The first found itself alone, and served the requ
 The model now excuses nothing for a request that came before its cancel. It takes the workers' word to be prompt: a gateway would have to
 die, restart and answer a hello and a delegation before a worker's one message arrived.
 
+The simulator had also excused a forgotten cancel once its gateway and *any* other had died. Now every gateway that was told of it must have.
+That failed one seed in 60,000: two homes died, while the gateway that had the request lived and remembered. It gave the restarted homes
+only the tombstones that it kept as a home. It now gives them all that are theirs.
+
 ## What is assumed
 
 **1. A gateway that is off the list and has been silent for a minute has no clients.** A machine that has vanished and one that is cut

@@ -45,8 +45,8 @@ few others.
 
 With G gateways, P prefill and D decode nodes, a gateway links to every prefill node and every other gateway,
 and to about max(48, 2D/G) decode nodes. A prefill node links to every gateway, and to about max(128, 2G) NICs.
-So a gateway's links still grow with P. That is the price of one cache for the whole fleet, and so is ranking
-all P nodes for each request. At ten times this size it would be the thing to change, with cells of grids.
+So a gateway's links still grow with P. That is the price of one cache for the whole fleet, though a request
+[no longer ranks them all](what-grows-with-the-fleet.md). At ten times this size it would be the thing to change, with cells of grids.
 
 One gateway can use only twice its share of decode nodes, so the load balancer in front must spread requests.
 
