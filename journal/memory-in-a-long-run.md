@@ -28,6 +28,7 @@ glibc then kept most of that. Resident MiB from 400 s to 500 s of that soak, one
 We took the trim ([`heap.rs`](../crates/transport/src/heap.rs), 02c7531). It stops the process: on average for 0.1 ms in a NIC, 1 ms in
 this gateway and 2 ms in an overloaded one, whose longest took 9 ms of CPU. So a process rests for a thousand times as long as its
 last trim took, between 1 and 10 s. In a surge at a quarter of the whole fleet, with 9,000 streams at each gateway, its longest also took 9 ms.
+A larger heap [took 90 ms](a-gateway-short-of-cores.md), and now waits until its node is quiet.
 
 ## Prefill's table doubled after 14 minutes
 

@@ -60,7 +60,7 @@ belongs to everyone, so one tenant could fill it, and a new connection's first t
 
 That left 0, 4 and 3 late in three runs, from the queue of new connections, which cannot be told apart until they are read. They now weigh four times as much as everyone else, and
 the links wait 5 ms for them, and not 1, while many are queued. Three runs then had none late outside the checker's own stalls. The price is paid by refusals, whose p99 rose from about 1.1 s to 1.5.
-A large enough burst of new connections still delays a cancel that comes on one. [docs/audit.md](../docs/audit.md) has the latest independent check.
+A large enough burst of new connections still delays a cancel that comes on one. [A later look](a-gateway-short-of-cores.md) found three more causes.
 
 ## Fair shares starved the paying work
 
