@@ -5,6 +5,7 @@
 //! its batches to a second thread, until that one finds nothing waiting.
 
 use std::sync::{Arc, Condvar};
+use std::time::Duration;
 use std::{io, mem, thread};
 
 use baton_runtime::{Mutex, prefetch};
@@ -16,6 +17,14 @@ use crate::{ClientId, Error, Update};
 
 /// With so many waiting, the main thread delivers them itself. A cancel waits behind no more.
 const WAITING_MAX: usize = 4096;
+
+/// Work that has waited this long shows that the main thread has no time to spare.
+const BEHIND_AFTER: Duration = Duration::from_millis(2);
+const WINDOW: Duration = Duration::from_millis(200);
+
+/// Fewer in a window take a few percent of the main thread. If it is late then, it was probably
+/// preempted, and a second thread would only add wake-ups.
+const PARCELS_WORTH_A_THREAD: usize = 20_000;
 
 pub(super) enum Parcel {
     Open(ClientId, Arc<Mutex<Mailbox>>),
@@ -36,6 +45,29 @@ pub(super) struct Delivery {
 
 struct Mailboxes {
     by_place: Vec<Option<(ClientId, Arc<Mutex<Mailbox>>)>>,
+}
+
+/// How the main thread is keeping up.
+#[derive(Default)]
+pub(super) struct Pace {
+    late_until: Duration,
+    window_ends_at: Duration,
+    /// In the last window, and in this one.
+    parcels: [usize; 2],
+}
+
+impl Pace {
+    /// `due_at`: when its next work is or was due.
+    pub(super) fn is_behind(&mut self, now: Duration, due_at: Duration, parcels: usize) -> bool {
+        if now > due_at + BEHIND_AFTER {
+            self.late_until = now + WINDOW;
+        }
+        if now >= self.window_ends_at {
+            (self.window_ends_at, self.parcels) = (now + WINDOW, [self.parcels[1], 0]);
+        }
+        self.parcels[1] += parcels;
+        now < self.late_until && self.parcels.iter().any(|&count| count >= PARCELS_WORTH_A_THREAD)
+    }
 }
 
 impl Delivery {
@@ -137,5 +169,18 @@ impl Mailboxes {
         });
         mailboxes.clone().for_each(prefetch);
         mailboxes.for_each(|mailbox| mailbox.lock().prefetch_reader());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_thread_gets_help_only_while_it_has_much_to_deliver() {
+        let (mut pace, late) = (Pace::default(), Duration::ZERO);
+        assert!(!pace.is_behind(WINDOW, WINDOW, PARCELS_WORTH_A_THREAD));
+        assert!(pace.is_behind(2 * WINDOW, late, 1));
+        assert!(!pace.is_behind(3 * WINDOW, late, 1));
     }
 }

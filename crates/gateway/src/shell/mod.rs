@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 use tokio::sync::oneshot;
 
-use self::delivery::{Delivery, Parcel};
+use self::delivery::{Delivery, Pace, Parcel};
 use self::pumps::Pumps;
 use self::request_log::{RequestLog, log_failure};
 use self::subscription::Mailbox;
@@ -28,10 +28,6 @@ use crate::{Action, ClientId, Error, Gateway, LinkId, Update};
 
 /// A [`ClientId`] is a serial number, and below that the place of its mailbox.
 const PLACE_BITS: u32 = 20;
-
-/// Work that has waited this long shows that the main thread has no time to spare.
-const BEHIND_AFTER: Duration = Duration::from_millis(2);
-const BEHIND_FOR: Duration = Duration::from_millis(200);
 
 /// The threads beside the main one let their work gather for this long, so that nobody need wake them.
 const GATHER: Duration = Duration::from_micros(500);
@@ -44,7 +40,7 @@ pub struct GatewayShell {
     places: Slab<()>,
     delivery: Arc<Delivery>,
     parcels: Vec<Parcel>,
-    behind_until: Duration,
+    pace: Pace,
     cancels: FxHashMap<ClientId, oneshot::Sender<Result<(), Error>>>,
     clients: u64,
     request_log: RequestLog,
@@ -69,7 +65,7 @@ pub fn start(
         places: Slab::new(),
         delivery: Delivery::start(threads.get() > 1)?,
         parcels: Vec::new(),
-        behind_until: Duration::ZERO,
+        pace: Pace::default(),
         cancels: FxHashMap::default(),
         clients: 0,
         request_log: RequestLog::new(tracer),
@@ -165,10 +161,8 @@ impl Shell for GatewayShell {
             }
         }
         let wake_at = self.gateway.wake_at();
-        if now > wake_at + BEHIND_AFTER {
-            self.behind_until = now + BEHIND_FOR;
-        }
-        self.delivery.send(&mut self.parcels, now < self.behind_until);
+        let is_behind = self.pace.is_behind(now, wake_at, self.parcels.len());
+        self.delivery.send(&mut self.parcels, is_behind);
         Some(wake_at)
     }
 }
