@@ -52,6 +52,24 @@ We spent two more runs looking for jitter that was not there. With `--drain 0`, 
 
 The main thread is still always busy, a third of it in the kernel for the links. Links on threads of their own are the next step, and twice this rate was not tried.
 
+## A third thread for the workers' links
+
+At full size the main thread's profile was flat, but for the links' system calls at 31%. Handing every message to another thread would cost a wake-up each way,
+which is more than the call. So the thread [naps for half a millisecond](../crates/gateway/src/shell/pumps.rs) before it waits, and while it is busy nobody wakes it.
+A small fleet has too few messages for that, so it is used only with more than 40 workers. Links between gateways carry cancels, and stay on the main thread.
+
+`baton bench --http2 --prefill 11 --decode 44 --threads 4 --duration 36 --warmup 20 --drain 0 --seed 1`, both at once on eight cores that were far too few (a load average of 86):
+
+| | Tokens a second | The main thread, µs a token | The whole gateway |
+|---|---|---|---|
+| links on the main thread | 149,000 | 1.32 | 5.00 |
+| **on their own** (107bb27) | 208,000 | 0.74 | 4.45 |
+
+Both shed load, so this shows where the time went and not a limit. It adds up to half a millisecond to each message.
+
+The delivery thread used to start whenever the main thread was 2 ms late. On a busy machine that is preemption, and it took up to 7% of a gateway at 44,000 tokens a second.
+It now also needs 100,000 updates a second.
+
 ## Shared queues are first come, first served
 
 An independent check buried a gateway of one thread under 1,500 clients of one tenant, each asking for a whole answer of up to 30,000 tokens on a new connection. Others' cancels

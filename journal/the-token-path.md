@@ -104,3 +104,44 @@ So on that machine the gateway costs what it did, and the target for HTTP/2 was 
 - That dealing connections round the decode nodes evenly would cut the writes. Alone it changed nothing: a node's step varies by more than 2 ms, so
   each connection still had streams on five nodes of eight.
 - That the fake tokenizer's 2 MiB table could be replaced by inverting the hash halfway, with one of 64 KiB. It took as long, and was dropped.
+
+## Round 2: misses in batches
+
+On a quiet machine a token then cost 1.12 times round 1's over HTTP/2, and 1.22 times over HTTP/1.1. A small test said why the prefetches had done so little.
+On these virtual machines **one miss takes 460 to 490 ns**, or 280 to 315 on huge pages. Asked for together, 16 take 43 ns each, and 256 take 22.
+So asking two streams ahead still stalled once for each stream. And the tokenizer's entry, asked for at delivery, was missed again when it was used.
+
+Figures are the gateway's µs a token from `baton bench --duration 36 --warmup 20 --drain 0 --seed 1`, without link-time optimization. Each row's builds ran at the
+same time on eight cores of a busy machine (a load average of 30 to 75 on 32 cores), so only figures in one row can be compared.
+
+| The change | | Without it | With it |
+|---|---|---|---|
+| a connection prefetches 32 streams at once: their state, then their mailboxes, then their tokens' text (79f9612) | HTTP/2 | 7.40 | 6.82 |
+| the scheduler does the same for 8 writers, and charges them together (79f9612) | HTTP/1.1 | 23.4 | 20.2 |
+| … for 32 writers, not adopted | HTTP/1.1 | 23.4 | 20.2 |
+| a stream stays with its connection up to 16,384 prompt tokens, and not 4,096 (measured at 32,768) | HTTP/2 | 8.27 | 7.84 |
+| h2 encodes after every 8 streams, into a buffer of ours (807e142); three copies of each | HTTP/2 | 6.04 to 6.15 | 5.77 to 5.89 |
+| … again | HTTP/2 | 5.61 to 5.69 | 5.35 to 5.41 |
+| no delivery thread below 100,000 updates a second; two copies of each | HTTP/2 | 5.63, 5.71 | 5.52, 5.57 |
+
+**A caught-up HTTP/2 stream is a struct, and not a future**, because nothing can be prefetched through a future.
+
+**Most writers were not in the writers' queue.** A writer waited in its tenant's account whenever that was shorter, which in one step's 180 tokens it
+often is. There it had no neighbour to be prefetched with. It now leaves only a long or slow queue.
+
+**A few long prompts made a third of the writes.** Each went to the decode node with its prefix, so every connection had a stream on most nodes. Keeping them with
+their connection cut the gateway's writes from 2,370 a second to 1,690. The cache still wins while prefill is short, so other traffic lost little. Over HTTP/2, one run each,
+`agents` at 440 a second was 98.9% good before and after. `mooncake-conversation` at 66 was 100% good and 34.1% cached before, and 99.9% and 33.1% after.
+
+**h2 took a cold slot for each queued frame.** Encoding a few frames at a time reuses the same slots, and the write still comes after the last. It costs a connection 16 KiB.
+Encoding after 4 streams, or after 16 into 32 KiB, was no different.
+
+**What failed.**
+- Asking h2 for each stream's capacity, to make it load a batch of streams early: 6.99 against 6.82. Its lock probably keeps the misses from overlapping.
+- Huge pages for the heap: 8.08 against 8.27, and 7.53 against 7.84. Not adopted.
+- We suspected long probes in the fake tokenizer's table. They average 1.5.
+
+**Not built.** One mailbox for each connection would save part of delivery, which is 5% of the gateway. Tasks that write for many HTTP/1.1 connections would save the
+scheduler's part, and lose its fairness.
+
+**What is left** over HTTP/2 is flat. A third is the kernel, and half of that is going to sleep and waking others, at about 25 µs each. Over HTTP/1.1 the kernel is three quarters.
