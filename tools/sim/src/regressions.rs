@@ -85,6 +85,24 @@ fn a_worker_that_drains_and_restarts_behind_a_partition_is_used_again() {
         .must_pass();
 }
 
+/// The worker stalls until it counts as slow, and its streams leave just as writes are held.
+#[test]
+fn a_stream_whose_move_stalls_goes_on_where_it_was() {
+    let mut scenario = Scenario::calm(1000).asking(100..110, None);
+    scenario.setup.decode = 3;
+    for decode in scenario.setup.with_role(Role::Decode) {
+        let hold = Harm::Nic { decode, kind: FaultKind::HoldWrites, up_to_ms: None };
+        scenario = scenario.with(500..10_000, hold);
+    }
+    for at in (600..1800).step_by(300) {
+        scenario = scenario.with(at..at + 280, Harm::Freeze(DECODE));
+    }
+    let run = scenario.run(false);
+    assert_eq!(run.problems.first(), None);
+    assert!(run.hits.streams_migrated > 0);
+    assert_eq!(run.hits.streams_adopted, run.hits.streams_migrated);
+}
+
 #[test]
 fn a_gateway_that_has_read_only_a_wiped_list_vouches_for_no_cancel() {
     let mut gateway =

@@ -201,7 +201,7 @@ impl Request {
             _ => return,
         }
         match failure {
-            Failure::TransferBroken => self.retry_after_fault(context),
+            Failure::TransferBroken => self.retry_after_stall(context),
             // Its readers here need a second stream, which must find room as a new request would.
             Failure::Adopted => {
                 self.note(context, Milestone::Moved("adopted"), link);

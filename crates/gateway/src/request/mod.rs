@@ -12,7 +12,8 @@
 //!
 //! There is one way to go on after any trouble: end the attempt, and start another on the prompt and
 //! the log so far, with a fresh ticket. Tokens are fenced as pages are: only the next position of the
-//! current attempt enters the log.
+//! current attempt enters the log. Only a move whose pages do not get through first recalls its stream
+//! from the worker that it left.
 
 mod answer;
 mod attempts;

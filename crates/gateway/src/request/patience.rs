@@ -84,7 +84,7 @@ impl Request {
         if self.is_silent(context) {
             match self.state {
                 State::Moving { .. } => self.call_off_move(context),
-                _ => self.retry_after_fault(context),
+                _ => self.retry_after_stall(context),
             }
         }
         if !self.answer.has_every_reader_started() {
@@ -185,6 +185,17 @@ impl Request {
         retries.refusals += 1;
         if retries.refusals.is_multiple_of(REFUSALS_IN_A_ROW_MAX) {
             retries.not_before = context.awake + REFUSED_BACKOFF;
+        }
+    }
+
+    /// If it was a move whose pages did not get through, those of a new pass may not either. So the
+    /// stream goes back to the worker that it left, which needs no write.
+    pub(super) fn retry_after_stall(&mut self, context: &mut Context) {
+        let copy = self.transfer().filter(|it| it.copies.is_some());
+        let has_left = matches!(self.state, State::Filling(..));
+        self.retry_after_fault(context);
+        if let Some(copy) = copy.filter(|_| has_left) {
+            self.go_back_to(context, copy.route.source.node);
         }
     }
 

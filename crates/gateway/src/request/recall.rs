@@ -76,6 +76,7 @@ impl Request {
             context.telemetry.counters.streams_adopted += 1;
             self.note(context, Milestone::Decode, stream.decode);
             self.admit(context);
+            self.details.retries.succeeded();
             self.enter(context, State::Streaming(Stream { inherited, ..stream }));
         } else {
             self.give_up_adoption(context);
@@ -97,6 +98,12 @@ impl Request {
                 self.ask_peers(context, &holders);
             }
         }
+    }
+
+    /// Takes the stream up again where it is parked.
+    pub(super) fn go_back_to(&mut self, context: &mut Context, worker: NodeId) {
+        let adoption = Adoption::Dialling(WorkerHint::of(worker));
+        self.enter(context, State::Recalling(Recall { adoption, peers: SmallVec::new() }));
     }
 
     /// Asks the worker once it is linked, and ends the recall once nobody is left to answer.

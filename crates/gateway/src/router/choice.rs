@@ -127,7 +127,9 @@ impl<'a> Choice<'a> {
     pub(super) fn route_from(self, source: LinkId) -> Option<Route> {
         let link = self.links.get(source.node)?;
         let decode = self.choose_decode((link, link.node.info.as_ref()?), None).ok()?;
-        (self.penalty(decode) < Penalty::Ailing).then_some(Route {
+        // A stream that could stay where it is does not test whether writes get through.
+        let is_risky = self.demand.priority == Priority::New && decode.node.health.is_suspect;
+        (self.penalty(decode) < Penalty::Ailing && !is_risky).then_some(Route {
             source,
             decode: decode.id,
             is_copy: true,
