@@ -31,6 +31,9 @@ pub struct Neighbourhood {
     /// Each with the index of its column.
     pub prefills: Vec<(NodeId, usize)>,
     pub columns: Vec<Vec<NodeId>>,
+    /// All of those in the columns, by how far along its row each is. So any first part of this list
+    /// is the same part of each row, whichever gateway's list it is.
+    pub decodes: Vec<NodeId>,
 }
 
 impl Neighbourhood {
@@ -64,23 +67,27 @@ impl Neighbourhood {
             column.sort_unstable_by_key(|node| node.0.reverse_bits());
             // Staggered, so that the rounding does not favour one row in every column.
             let places = (index..).step_by(column_count);
-            let row_of = |place| place * rows / (column.len() * column_count);
-            let is_mine = |place| (row_of(place) + rows - my_row) % rows < rows_used;
-            places.zip(&column).filter(|&(place, _)| is_mine(place)).map(|(_, &it)| it).collect()
+            // The row, and the way along it as a binary fraction.
+            let places = places.map(|it| ((it * rows) << 16) / (column.len() * column_count));
+            let is_mine = |place: usize| ((place >> 16) + rows - my_row) % rows < rows_used;
+            let mine = column.iter().zip(places).filter(|&(_, place)| is_mine(place));
+            mine.map(|(&node, place)| (place as u16, node)).collect()
         };
-        let columns = runs(&decodes, column_count).enumerate().map(mine).collect();
+        let columns: Vec<Vec<_>> = runs(&decodes, column_count).enumerate().map(mine).collect();
+        let in_order = |mut places: Vec<(u16, NodeId)>| {
+            places.sort_unstable();
+            Vec::from_iter(places.into_iter().map(|(_, node)| node))
+        };
+        let decodes = in_order(columns.concat());
+        let columns = columns.into_iter().map(in_order).collect();
         let prefills = runs(&prefills, column_count)
             .enumerate()
             .flat_map(|(index, run)| run.iter().map(move |&prefill| (prefill, index)));
-        Self { prefills: prefills.collect(), columns }
-    }
-
-    pub fn decodes(&self) -> impl Iterator<Item = NodeId> {
-        self.columns.iter().flatten().copied()
+        Self { prefills: prefills.collect(), columns, decodes }
     }
 
     pub fn workers(&self) -> impl Iterator<Item = NodeId> {
-        self.prefills.iter().map(|&(node, _)| node).chain(self.decodes())
+        self.prefills.iter().map(|&(node, _)| node).chain(self.decodes.iter().copied())
     }
 }
 
@@ -116,7 +123,7 @@ mod tests {
     /// The most decode nodes that any prefill node is asked to write to.
     fn most_outlets(neighbourhoods: impl Iterator<Item = Neighbourhood>) -> usize {
         let mut decodes_of = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
-        for Neighbourhood { prefills, columns } in neighbourhoods {
+        for Neighbourhood { prefills, columns, .. } in neighbourhoods {
             for (prefill, column) in prefills {
                 decodes_of.entry(prefill).or_default().extend(&columns[column]);
             }
@@ -137,18 +144,35 @@ mod tests {
         let mut gateways_of = BTreeMap::<NodeId, usize>::new();
         for neighbourhood in neighbourhoods(&members) {
             assert!(neighbourhood.columns.iter().all(|column| column.len() >= CHOICES_MIN));
-            assert!((60..=65).contains(&neighbourhood.decodes().count()));
-            neighbourhood.decodes().for_each(|decode| *gateways_of.entry(decode).or_default() += 1);
+            assert!((60..=65).contains(&neighbourhood.decodes.len()));
+            neighbourhood
+                .decodes
+                .iter()
+                .for_each(|&decode| *gateways_of.entry(decode).or_default() += 1);
         }
         assert_eq!(gateways_of.into_values().collect::<Vec<_>>(), [2; 2000]);
         assert!(most_outlets(neighbourhoods(&members)) <= 134);
+    }
+
+    #[test]
+    fn gateways_that_share_decode_nodes_agree_on_which_come_first() {
+        for gateways in 4..=8 {
+            let mut is_early = BTreeMap::<NodeId, BTreeSet<bool>>::new();
+            for Neighbourhood { decodes, .. } in neighbourhoods(&members(gateways, 50, 200)) {
+                for (place, &decode) in decodes.iter().enumerate() {
+                    is_early.entry(decode).or_default().insert(5 * place < 2 * decodes.len());
+                }
+            }
+            let disputed = is_early.values().filter(|opinions| opinions.len() > 1).count();
+            assert!(disputed <= gateways, "{disputed} among {gateways} gateways");
+        }
     }
 
     /// Who calls whom, and who writes to whom.
     fn pairs(members: &[(NodeId, Role)]) -> [BTreeSet<(NodeId, NodeId)>; 2] {
         let [mut calls, mut writes] = [(); 2].map(|()| BTreeSet::new());
         for (&(me, _), its) in members.iter().zip(neighbourhoods(members)) {
-            calls.extend(its.decodes().map(|decode| (me, decode)));
+            calls.extend(its.decodes.iter().map(|&decode| (me, decode)));
             for &(prefill, column) in &its.prefills {
                 writes.extend(its.columns[column].iter().map(|&decode| (prefill, decode)));
             }

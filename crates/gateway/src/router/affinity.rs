@@ -41,6 +41,12 @@ impl Affinity {
         }
     }
 
+    /// Weighted rendezvous hashing: it is the highest as often as the best of `weight` plain ranks.
+    pub(super) fn weighted_rank(self, node: NodeId, weight: f32) -> u64 {
+        let top = u64::MAX as f32;
+        ((self.rank(node) as f32 / top).powf(weight.recip()) * top) as u64
+    }
+
     /// One of `count` places, by a hash that moves little when the count changes a little.
     pub(super) fn place(self, count: usize) -> usize {
         scale(self.rank(NodeId(0)), count)

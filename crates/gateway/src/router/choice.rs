@@ -141,7 +141,7 @@ impl<'a> Choice<'a> {
     fn route_once(self) -> Result<Route, NoRoute> {
         let affinity = self.demand.affinity;
         let ranked = self.teams.groups_for(affinity).flat_map(|group| {
-            let ranks = group.iter().map(|&(node, column)| (affinity.rank(node), node, column));
+            let ranks = group.iter().map(|&it| (self.teams.rank(affinity, it), it.0, it.1));
             let mut ranks = BinaryHeap::from_iter(ranks);
             std::iter::from_fn(move || ranks.pop())
         });

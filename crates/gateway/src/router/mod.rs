@@ -22,7 +22,7 @@ use baton_protocol::{
 
 pub(crate) use self::affinity::Affinity;
 use self::affinity::Popularity;
-use self::choice::{Choice, LENDING_COST};
+use self::choice::Choice;
 pub(crate) use self::choice::{Demand, History, NoRoute, Route};
 pub(crate) use self::health::Ailment;
 use self::health::{Typical, decay};
@@ -54,10 +54,7 @@ pub(crate) struct Router {
     model: Arc<str>,
     listed: BTreeMap<NodeId, Member>,
     neighbourhood: Neighbourhood,
-    /// Of those in the neighbourhood.
-    decode_count: usize,
-    /// This gateway uses every worker.
-    is_full_mesh: bool,
+    listed_decodes: usize,
     roles: Roles,
     teams: Teams,
     role_changes: u64,
@@ -93,8 +90,7 @@ impl Router {
             model,
             listed: BTreeMap::new(),
             neighbourhood: Neighbourhood::default(),
-            decode_count: 0,
-            is_full_mesh: true,
+            listed_decodes: 0,
             roles: Roles::default(),
             teams: Teams::default(),
             role_changes: 0,
@@ -214,10 +210,7 @@ impl Router {
         let linked = self.links.iter().map(|link| (link.id.node, link.member.role));
         let listed = self.listed.iter().map(|(&node, member)| (node, member.role));
         self.neighbourhood = Neighbourhood::of(self.me, listed.chain(linked));
-        let listed_decodes = self.listed.values().filter(|it| it.role == Role::Decode).count();
-        self.decode_count = self.neighbourhood.decodes().count();
-        self.is_full_mesh =
-            self.neighbourhood.columns.len() == 1 && self.decode_count >= listed_decodes;
+        self.listed_decodes = self.listed.values().filter(|it| it.role == Role::Decode).count();
 
         let neighbours: BTreeSet<NodeId> = self.neighbourhood.workers().collect();
         for member in neighbours.iter().filter_map(|node| self.listed.get(node)) {
@@ -236,24 +229,28 @@ impl Router {
                 .get(node)
                 .filter(|it| it.takes_work() && it.node.health.ailment(now).is_none())
         };
-        let (columns, is_full_mesh) = (self.neighbourhood.columns.len(), self.is_full_mesh);
+        let (columns, decodes) =
+            (self.neighbourhood.columns.len(), self.neighbourhood.decodes.len());
+        let is_full_mesh = columns == 1 && decodes >= self.listed_decodes;
         let is_elastic = |node| fit(node).is_some_and(Link::is_elastic);
         let (order, started_as_decode) =
             Teams::order(&self.neighbourhood, is_full_mesh, is_elastic);
 
         let prefilling = self.teams.prefilling.iter().filter_map(|&(node, _)| fit(node));
-        let queue_time = median(prefilling.map(|link| link.node.load.prefill_time(now, 0)));
+        let prefilling = prefilling.map(|link| &link.node.load);
         let loads = order.iter().filter_map(|&node| fit(node)).map(|link| link.node.load.reported);
         let census = Census {
             // Prefill has other workers in a grid, so all of these may decode.
             workers: order.len() + usize::from(!is_full_mesh),
             started_as_decode,
             decode_load: loads.map(|load| load.decode_share).sum(),
-            are_prompts_queueing: queue_time > LENDING_COST,
+            queue_time: median(prefilling.clone().map(|load| load.prefill_time(now, 0))),
+            prefill_share: median_f32(prefilling.map(|load| load.reported.prefill_share)),
         };
         let decoding = self.roles.review(now, elapsed, &census).max(columns.min(started_as_decode));
         let changed = &order[decoding.min(started_as_decode)..decoding.max(started_as_decode)];
-        self.teams = Teams::new(&self.neighbourhood, changed);
+        let released_weight = self.listed_decodes as f32 / decodes.max(1) as f32;
+        self.teams = Teams::new(&self.neighbourhood, changed, released_weight);
         for link in self.links.iter_mut() {
             let has_changed = changed.contains(&link.id.node);
             self.role_changes += u64::from(
@@ -267,7 +264,7 @@ impl Router {
         let working = || self.links.iter().filter(|link| link.takes_work());
         let decodes = working().filter(|link| link.stage() == Role::Decode);
         let typical = Typical {
-            stalls: f32::from_bits(median(working().map(|it| it.node.health.stalls().to_bits()))),
+            stalls: median_f32(working().map(|it| it.node.health.stalls())),
             step_time: median(decodes.map(|link| link.node.load.reported.step_time)),
         };
         for Link { node: worker, .. } in self.links.iter_mut() {
@@ -365,7 +362,7 @@ impl Router {
 
     /// How many new requests may wait for room.
     pub(crate) fn waiting_max(&self) -> usize {
-        64.max(8 * self.decode_count)
+        64.max(8 * self.neighbourhood.decodes.len())
     }
 
     pub(crate) fn ask(&mut self, now: Duration, link: LinkId, call: Call) {
@@ -464,4 +461,9 @@ fn median<T: Ord + Copy + Default>(values: impl Iterator<Item = T>) -> T {
     let mut values: Vec<T> = values.collect();
     let Some(last) = values.len().checked_sub(1) else { return T::default() };
     *values.select_nth_unstable(last / 2).1
+}
+
+/// Floats that are not negative are in the order of their bits.
+fn median_f32(values: impl Iterator<Item = f32>) -> f32 {
+    f32::from_bits(median(values.map(f32::to_bits)))
 }

@@ -9,15 +9,24 @@
 
 use std::time::Duration;
 
+use super::choice::LENDING_COST;
 use super::health::decay;
 
-/// The decoding workers' load, as a share of what they can take, above which one more joins them. One
-/// leaves only if the rest would stay under the second.
+/// The decoding workers' load, as a share of what they can take, above which more join them. Some
+/// leave only if the rest would stay under the second.
 const FULL: f32 = 0.97;
 const FULL_AFTER_RELEASE: f32 = 0.92;
 
 /// For a release, the load counts at its recent peak, so that a lull in a burst moves no stream.
 const PEAK_HALF_LIFE: Duration = Duration::from_secs(10);
+
+/// With a queue this long, prompts are about to be refused. Then streams are packed at once, and with
+/// nothing to spare.
+const URGENT_QUEUE_TIME: Duration = Duration::from_millis(200);
+const FULL_WHEN_URGENT: f32 = 1.05;
+
+/// Otherwise one worker in so many is released at a time, so a large fleet packs as fast as a small one.
+const WORKERS_PER_RELEASE: usize = 10;
 
 /// A worker needs about this long to hand its streams over, and to show what that has gained.
 const RELEASE_INTERVAL: Duration = Duration::from_millis(300);
@@ -25,13 +34,20 @@ const RELEASE_INTERVAL: Duration = Duration::from_millis(300);
 /// With no queue for this long, one worker goes back to the role that it was started with.
 const CALM: Duration = Duration::from_secs(10);
 
+/// If prefill is mostly idle, as it is after a burst of retries, streams are soon given some slack.
+const IDLE_BELOW_SHARE: f32 = 0.5;
+const IDLE_AFTER: Duration = Duration::from_secs(1);
+const FULL_WHEN_IDLE: f32 = 0.85;
+
 /// What the workers that can do either stage have reported.
 pub(super) struct Census {
     pub(super) workers: usize,
     pub(super) started_as_decode: usize,
     /// How many workers their streams would fill.
     pub(super) decode_load: f32,
-    pub(super) are_prompts_queueing: bool,
+    /// Of the median prefilling worker.
+    pub(super) queue_time: Duration,
+    pub(super) prefill_share: f32,
 }
 
 #[derive(Default)]
@@ -51,24 +67,41 @@ impl Roles {
 
     /// Returns how many should decode.
     pub(super) fn review(&mut self, now: Duration, elapsed: Duration, census: &Census) -> usize {
-        self.peak_load = census.decode_load.max(self.peak_load * decay(elapsed, PEAK_HALF_LIFE));
-        if census.are_prompts_queueing {
+        let Census { decode_load, queue_time, .. } = *census;
+        self.peak_load = decode_load.max(self.peak_load * decay(elapsed, PEAK_HALF_LIFE));
+        let are_prompts_queueing = queue_time > LENDING_COST;
+        if are_prompts_queueing {
             self.queued_at = Some(now);
         }
+        let quiet_for = now - self.queued_at.unwrap_or_default();
+        let is_calm = quiet_for.min(now - self.changed_at) >= CALM;
+        let stride = (census.workers / WORKERS_PER_RELEASE).max(1);
+        // In a small fleet one worker is a large step, and haste costs more than it gains.
+        let is_large = stride > 1;
+        let is_urgent = is_large && queue_time > URGENT_QUEUE_TIME;
+        let is_idle =
+            is_large && quiet_for >= IDLE_AFTER && census.prefill_share < IDLE_BELOW_SHARE;
+
         let before = census.started_as_decode.saturating_add_signed(self.shift);
-        let can_spare_one = self.peak_load <= FULL_AFTER_RELEASE * (before as f32 - 1.0);
-        let is_calm = now - self.queued_at.unwrap_or_default().max(self.changed_at) >= CALM;
-        let is_wanted = if census.are_prompts_queueing {
+        let filled_to = |share: f32| (decode_load / share).ceil() as usize;
+        let (fewest, needed) = if is_urgent {
+            (filled_to(1.0), filled_to(FULL_WHEN_URGENT))
+        } else {
+            let fewest = (self.peak_load / FULL_AFTER_RELEASE).ceil() as usize;
+            (fewest.max(before.saturating_sub(stride)), filled_to(FULL))
+        };
+        let is_release_wanted = if are_prompts_queueing {
             now - self.changed_at >= RELEASE_INTERVAL
         } else {
             is_calm && self.shift > 0
         };
-        let wanted = if can_spare_one && is_wanted {
-            before - 1
+        let wanted = if is_release_wanted {
+            fewest.min(before)
         } else {
-            before + usize::from(is_calm && self.shift < 0)
+            let with_slack = if is_idle { filled_to(FULL_WHEN_IDLE) } else { 0 };
+            (before + usize::from(is_calm && self.shift < 0))
+                .max(with_slack.min(census.started_as_decode))
         };
-        let needed = (census.decode_load / FULL).ceil() as usize;
         if wanted.max(needed) != before {
             let decoding = wanted.max(needed).min(census.workers.saturating_sub(1));
             self.shift = decoding as isize - census.started_as_decode as isize;
@@ -88,38 +121,67 @@ impl Roles {
 mod tests {
     use super::*;
 
-    /// Of ten workers, eight of them started as decode, how many decode after that many seconds.
-    fn after(
-        roles: &mut Roles,
-        now: &mut Duration,
-        seconds: u32,
-        decode_load: f32,
-        are_prompts_queueing: bool,
-    ) -> usize {
-        let (census, step) = (
-            Census { workers: 10, started_as_decode: 8, decode_load, are_prompts_queueing },
-            Duration::from_millis(100),
-        );
-        let review = |_| {
-            *now += step;
-            roles.review(*now, step, &census)
-        };
-        (0..10 * seconds).map(review).last().expect("some time passed")
+    /// Four in five of its workers were started as decode.
+    struct Fleet {
+        roles: Roles,
+        now: Duration,
+        census: Census,
+    }
+
+    impl Fleet {
+        fn of(workers: usize) -> Self {
+            let census = Census {
+                workers,
+                started_as_decode: workers * 4 / 5,
+                decode_load: 0.0,
+                queue_time: Duration::ZERO,
+                prefill_share: 0.9,
+            };
+            Self { roles: Roles::default(), now: Duration::ZERO, census }
+        }
+
+        /// How many decode after that many seconds.
+        fn after(&mut self, seconds: u32, decode_load: f32, queue_ms: u64) -> usize {
+            self.census.decode_load = decode_load;
+            self.census.queue_time = Duration::from_millis(queue_ms);
+            let step = Duration::from_millis(100);
+            let review = |_| {
+                self.now += step;
+                self.roles.review(self.now, step, &self.census)
+            };
+            (0..10 * seconds).map(review).last().expect("some time passed")
+        }
     }
 
     #[test]
     fn streams_are_packed_only_while_prompts_queue_and_only_as_far_as_they_fit() {
-        let (roles, now) = (&mut Roles::default(), &mut Duration::from_secs(0));
-        assert_eq!(after(roles, now, 60, 3.0, false), 8);
-        assert_eq!(after(roles, now, 2, 3.0, true), 4);
-        assert_eq!(after(roles, now, 1, 5.5, true), 6);
-        assert_eq!(after(roles, now, 60, 3.0, false), 8);
+        let mut fleet = Fleet::of(10);
+        assert_eq!(fleet.after(60, 3.0, 0), 8);
+        assert_eq!(fleet.after(2, 3.0, 150), 4);
+        assert_eq!(fleet.after(1, 5.5, 150), 6);
+        assert_eq!(fleet.after(60, 3.0, 0), 8);
     }
 
     #[test]
     fn a_prefill_worker_decodes_while_it_is_needed_but_the_last_never_does() {
-        let (roles, now) = (&mut Roles::default(), &mut Duration::from_secs(0));
-        assert_eq!(after(roles, now, 1, 20.0, false), 9);
-        assert_eq!(after(roles, now, 60, 3.0, false), 8);
+        let mut fleet = Fleet::of(10);
+        assert_eq!(fleet.after(1, 20.0, 0), 9);
+        assert_eq!(fleet.after(60, 3.0, 0), 8);
+    }
+
+    #[test]
+    fn a_large_fleet_packs_as_fast_as_a_small_one() {
+        let mut fleet = Fleet::of(100);
+        assert_eq!(fleet.after(60, 30.0, 0), 80);
+        assert_eq!(fleet.after(2, 30.0, 150), 33);
+    }
+
+    #[test]
+    fn a_long_queue_packs_streams_at_once_and_idle_prefill_soon_gives_them_slack() {
+        let mut fleet = Fleet::of(100);
+        assert_eq!(fleet.after(60, 60.0, 0), 80);
+        assert_eq!(fleet.after(1, 30.0, 500), 30);
+        fleet.census.prefill_share = 0.2;
+        assert_eq!(fleet.after(2, 40.0, 0), 48);
     }
 }

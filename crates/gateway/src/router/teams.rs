@@ -20,13 +20,16 @@ pub(super) struct Teams {
     /// In the order of their groups.
     pub(super) prefilling: Vec<Prefiller>,
     groups: usize,
+    /// Every gateway sends prompts to a prefill node, and only a few to a released decode node. So each
+    /// of those few must send it that many times as much.
+    released_weight: f32,
     /// By column.
     pub(super) decoding: Vec<Vec<NodeId>>,
 }
 
 impl Teams {
     /// The workers that can change stage, in the order in which they decode: those that were started
-    /// to, one from each column in turn, and then the others. Returns also how many the first are.
+    /// to, beginning with one from each column, and then the others. Returns also how many the first are.
     ///
     /// In a grid every gateway calls every prefill node, so streams there would have no bound on
     /// their links. They are left out unless `is_full_mesh`.
@@ -35,26 +38,31 @@ impl Teams {
         is_full_mesh: bool,
         is_elastic: impl Fn(NodeId) -> bool,
     ) -> (Vec<NodeId>, usize) {
-        let places = neighbourhood
-            .columns
-            .iter()
-            .flat_map(|column| column.iter().copied().filter(|&node| is_elastic(node)).enumerate());
-        let mut places: Vec<(usize, NodeId)> = places.collect();
-        places.sort_unstable();
+        let first_of = |column: &Vec<NodeId>| column.iter().copied().find(|&it| is_elastic(it));
+        let mut order = Vec::from_iter(neighbourhood.columns.iter().filter_map(first_of));
+        let rest =
+            neighbourhood.decodes.iter().filter(|&&it| is_elastic(it) && !order.contains(&it));
+        order.extend(Vec::from_iter(rest));
+        let started_as_decode = order.len();
         let prefills = neighbourhood.prefills.iter().map(|&(node, _)| node);
-        let prefills = prefills.filter(|&node| is_full_mesh && is_elastic(node));
-        (places.iter().map(|&(_, node)| node).chain(prefills).collect(), places.len())
+        order.extend(prefills.filter(|&node| is_full_mesh && is_elastic(node)));
+        (order, started_as_decode)
     }
 
     /// Everyone does the stage that it was started for, but for those that have `changed`.
-    pub(super) fn new(neighbourhood: &Neighbourhood, changed: &[NodeId]) -> Self {
-        let Neighbourhood { prefills, columns } = neighbourhood;
+    pub(super) fn new(
+        neighbourhood: &Neighbourhood,
+        changed: &[NodeId],
+        released_weight: f32,
+    ) -> Self {
+        let Neighbourhood { prefills, columns, decodes } = neighbourhood;
         let stay = |column: &Vec<NodeId>| {
             column.iter().copied().filter(|it| !changed.contains(it)).collect()
         };
-        let released = neighbourhood.decodes().filter(|node| changed.contains(node));
+        let released = decodes.iter().copied().filter(|node| changed.contains(node));
         let mut teams = Self {
             prefilling: released.map(|node| (node, None)).collect(),
+            released_weight,
             // A power of two, so that it seldom changes, and then each group only splits.
             groups: prefills.len().div_ceil(PREFILLS_PER_GROUP_MAX).next_power_of_two(),
             decoding: columns.iter().map(stay).collect(),
@@ -68,6 +76,15 @@ impl Teams {
         }
         teams.prefilling.sort_by_key(|&(node, _)| group_of(node, teams.groups));
         teams
+    }
+
+    pub(super) fn rank(&self, affinity: Affinity, (node, column): Prefiller) -> u64 {
+        match column {
+            None if self.released_weight > 1.0 => {
+                affinity.weighted_rank(node, self.released_weight)
+            }
+            _ => affinity.rank(node),
+        }
     }
 
     /// The groups that a prompt may use, its own first. That one is drawn in proportion to its size,
@@ -97,7 +114,7 @@ mod tests {
     /// For each of many prompts.
     fn first_choices(prefills: u64) -> Vec<NodeId> {
         let prefills = (1..=prefills).map(|number| (NodeId(mix(number)), 0)).collect();
-        let teams = Teams::new(&Neighbourhood { prefills, columns: vec![Vec::new()] }, &[]);
+        let teams = Teams::new(&Neighbourhood { prefills, ..Neighbourhood::default() }, &[], 1.0);
         let first_choice = |prompt: u64| {
             let affinity = Affinity::Prefix(mix(!prompt));
             let group = teams.groups_for(affinity).next().unwrap();
