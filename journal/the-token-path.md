@@ -145,3 +145,12 @@ Encoding after 4 streams, or after 16 into 32 KiB, was no different.
 scheduler's part, and lose its fairness.
 
 **What is left** over HTTP/2 is flat. A third is the kernel, and half of that is going to sleep and waking others, at about 25 µs each. Over HTTP/1.1 the kernel is three quarters.
+
+**Where it ended.** The whole fleet's µs a token at 1779495, with link-time optimization, side by side with round 1 on the same eight cores, in two pairs of runs. The workers had become cheaper too.
+
+| | Round 1 | Now | Over round 1's | Wanted | The gateway's part, then and now |
+|---|---|---|---|---|---|
+| HTTP/2 | 10.02; 8.93 | 9.07; 8.14 | 0.91; 0.91 | 0.85 | 5.03; 4.48, and 4.85; 4.43 |
+| HTTP/1.1 | 24.8; 21.8 | 24.5; 22.8 | 0.99; 1.04 | 1.0 | 19.6; 17.1, and 20.2; 18.7 |
+
+So the target for HTTP/2 was missed, and that for HTTP/1.1 was met in one pair of two.
