@@ -41,7 +41,7 @@ There is no forecast either. A worker is released when prompts are queueing *and
 so a wrong decision costs little. With no queue, the fleet drifts back to the split that it was started with, so a quiet fleet's tokens are as quick as before.
 
 In a grid, every gateway calls every prefill node, so streams on one would have no bound on their links. There only the decode nodes change stage, and a released one
-sends within the gateway's own columns. A large fleet should therefore be started with too few prefill nodes, and not too many.
+sends within the gateway's own columns. A large fleet should therefore be started with too few prefill nodes, and not too many. [Roles in a grid](roles-in-a-grid.md) has what else that took.
 
 A request's passes and its steps never share a machine. The request remembers where each has run, also across retries. `Turns::occupy` asserts that a machine does one thing at a time, and
 the simulator checks both from outside the nodes.
