@@ -12,8 +12,10 @@ use super::worker::{Penalty, Worker};
 use crate::links::{Link, Links};
 use crate::{ConnectionId, LinkId};
 
-/// A prompt leaves the worker with its cache only if another would be done this much sooner.
+/// A prompt leaves the worker with its cache only if another would be done this much sooner. A long
+/// one waits longer, because it has a later deadline, and computing it again would hold up many others.
 const CACHE_WORTH: Duration = Duration::from_millis(250);
+const CACHE_WORTH_PER_TOKEN: Duration = Duration::from_micros(25);
 
 /// Lending slows other streams' tokens, so a prompt goes to a decoding worker only to gain this much.
 pub(super) const LENDING_COST: Duration = Duration::from_millis(100);
@@ -318,7 +320,8 @@ impl<'a> Choice<'a> {
     }
 
     fn cache_worth(self) -> Duration {
-        if self.demand.affinity.leads_to_cache() { CACHE_WORTH } else { Duration::ZERO }
+        let worth = CACHE_WORTH.max(CACHE_WORTH_PER_TOKEN * self.demand.tokens as u32);
+        if self.demand.affinity.leads_to_cache() { worth } else { Duration::ZERO }
     }
 
     fn penalty(self, link: &Link<Worker>) -> Penalty {
