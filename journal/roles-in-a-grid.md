@@ -47,14 +47,39 @@ Then 50 + 200. The runs of 68 s hold both bad stretches and only half of the lon
 | | Gateways | Rate | Seconds | Good, % | Of long prompts | Busy |
 |---|---|---|---|---|---|---|
 | before | 6 | 136 | 68 | 97.47 | 89.63 | 3,163 |
-| now, without the weight | 6 | 136 | 68 | 98.64 | 95.99 | 1,687 |
-| now | 6 | 136 | 116 | 99.43 | 98.98 | 1,304 |
-| now | 6 | 131 | 68 | 99.53 | 97.76 | 570 |
-| now | 8 | 131 | 68 | 99.67 | 98.44 | 397 |
+| with these changes, but for the weight | 6 | 136 | 68 | 98.64 | 95.99 | 1,687 |
+| with these changes | 6 | 136 | 116 | 99.43 | 98.98 | 1,304 |
+| with these changes | 6 | 131 | 68 | 99.53 | 97.76 | 570 |
+| with these changes | 8 | 131 | 68 | 99.67 | 98.44 | 397 |
 
 With 6 gateways the most links were 127 on a gateway and 107 on a worker, as before.
 
+## Long prompts must wait for their cache
+
+From 136 to 131 the second stretch hardly improved, so capacity was not all that it lacked. These are the first 36 s of the usual shift, from cold, on 50 + 200 with 6 gateways at 3,275 a second
+(`--copies 25 --duration 36 --warmup 1`). They hold that stretch and under half of a lap's long prompts.
+
+| | Good, % | Of long prompts | Busy | Cached, % |
+|---|---|---|---|---|
+| as above | 97.92 | 97.12 | 642 | 8.3 |
+| 40 candidates and 8 tries, for 12 and 3 | 98.29 | 97.28 | 520 | 7.7 |
+| one column, for two | 98.22 | 98.01 | 508 | 8.0 |
+| 100 decode nodes for each gateway, for 67 | 98.71 | 97.96 | 378 | 9.1 |
+| **a prompt waits 25 µs a token for its cache, if that is over 250 ms** | 99.84 | 99.81 | 33 | 10.3 |
+
+With queues of two seconds, one of a dozen workers is nearly always 250 ms quicker than the one with the cache, so the longest prompts were computed again. On ten machines the change took
+Mooncake at 76 from 99.41% to 99.56%, and left the shift, `peak` and Azure's conversations as good as they were.
+
+| The same 36 s, with that change | Good, % | Of long prompts |
+|---|---|---|
+| 3,400 a second, 8 gateways | 99.18 | 98.74 |
+| 3,400, 6 gateways | 99.10 | 98.85 |
+| 3,400, 4 gateways | 95.35 | 92.91 |
+| 3,625, 6 gateways | 92.17 | 89.01 |
+
 ## What is left
+
+The whole 300 s have not been simulated at this size. We do not know why 4 gateways do worse than 6.
 
 A grid finds about half of what one cache would. A conversation's next turn may enter at any gateway, and two in three cannot reach the worker that has it.
 Letting every gateway call released workers would mend part of that, at the price of links and of agreeing on the line across the fleet. It was not built.
