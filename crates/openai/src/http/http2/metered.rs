@@ -12,7 +12,7 @@ use crate::http::Io;
 use crate::scheduler::poll_turn;
 
 const READ_BUFFER_BYTES: usize = 8 << 10;
-const WRITE_BUFFER_BYTES: usize = 16 << 10;
+const WRITE_BUFFER_BYTES: usize = 32 << 10;
 
 /// h2 handles every frame that it has been given, and 15 bytes of SETTINGS make it visit every stream.
 const READ_BYTES_MAX: usize = 512;

@@ -29,7 +29,7 @@ use crate::routes::Api;
 const STREAMS_MAX: u32 = 10_000;
 
 /// Our buffers and h2's, its tables, and the first [`SEND_QUEUE_BYTES_MIN`].
-const CONNECTION_BYTES: usize = 72 << 10;
+const CONNECTION_BYTES: usize = 88 << 10;
 
 /// h2's tables never shrink, so a connection pays for the most streams that it has had at once.
 /// Half of that goes to its send queue.
