@@ -31,7 +31,7 @@ const CACHE_OVER_CONNECTION_FROM_TOKENS: usize = 16_384;
 const DECODE_CACHE_WORTH: Duration = Duration::from_millis(5);
 const CONNECTION_WORTH: Duration = Duration::from_millis(2);
 
-/// A connection's favourite may be a quarter slower, as long as that is far from the objective.
+/// A connection's favourite may be a third slower, as long as that is far from the objective.
 const EASY_GAP_MAX: Duration = Duration::from_millis(38);
 
 /// If this many prefilling workers cannot take a request, the fleet is busy.
@@ -257,7 +257,7 @@ impl<'a> Choice<'a> {
                 .max_by_key(|it| affinity.rank(it.id.node)),
             // Connections are dealt round a ring, and overflow to the next node. So each has few nodes.
             Some(connection) => {
-                let gap_max = (gap + gap / 4).min(EASY_GAP_MAX).max(gap + CONNECTION_WORTH);
+                let gap_max = (gap + gap / 3).min(EASY_GAP_MAX).max(gap + CONNECTION_WORTH);
                 let (before, after) =
                     decodes.split_at((connection.0 % decodes.len() as u64) as usize);
                 after.iter().chain(before).copied().filter(is_willing).find(is_within(gap_max))
