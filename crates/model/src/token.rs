@@ -15,6 +15,13 @@ pub fn token_id(word: &[u8]) -> TokenId {
 
 pub struct FakeTokenizer;
 
+impl FakeTokenizer {
+    /// Builds its table of 2 MiB now, and not for the first token.
+    pub fn load() {
+        LazyLock::force(&WORDS_BY_ID);
+    }
+}
+
 impl Tokenizer for FakeTokenizer {
     fn context_tokens_max(&self) -> usize {
         CONTEXT_TOKENS_MAX

@@ -42,6 +42,7 @@ pub fn gateway(args: GatewayArgs) -> Result<()> {
         let threads =
             args.threads.unwrap_or(thread::available_parallelism()?.min(THREADS_BY_DEFAULT_MAX));
         let driver = shell::start(me, baton_model::NAME, secret, tracer, threads)?;
+        baton_transport::with_huge_pages(FakeTokenizer::load);
         let model = Model::new(&args.served_model_name, Arc::new(FakeTokenizer));
         let server = Server::start(http, tls, keys, model, driver.clone(), threads)?;
         node.announce();
