@@ -12,6 +12,7 @@ mod endings;
 mod fleet_under_load;
 mod hostile_clients;
 mod kubernetes;
+mod large_fleet;
 mod late_writes;
 mod live_page;
 mod logs_and_traces;
