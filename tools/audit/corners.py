@@ -2,14 +2,21 @@
 
 import asyncio
 import collections
+import concurrent.futures
 import contextlib
+import gc
+import itertools
+import multiprocessing
 import os
 import random
 
+import client
 import load
 import wire
-from client import Call, now, prompt
+from client import Call, Record, now, prompt
 from rules import Probe, each, raw
+
+FLOOD_CLIENTS, FLOOD_PROCESSES = 1500, 3
 
 
 def busiest_thread_s(pid):
@@ -20,26 +27,45 @@ def busiest_thread_s(pid):
     return max(map(used, os.listdir(f"/proc/{pid}/task")))
 
 
-async def saturated(record, fleet, v, seed, threads):
-    """Whole answers with no model time bury one gateway in tokens, and cost this process almost nothing to wait for."""
-    os.environ["BATON_THREADS"] = str(threads)
-    await fleet.up("--gateways 2 --prefill 2 --decode 10 --profile instant --faults")
-    p, rng, statuses, seconds = Probe(record, fleet, v), random.Random(seed), collections.Counter(), 45
-    end = now() + seconds + 10
+def flood(url, seed, number, end):
+    """One process's share of the flood. Returns the statuses that it saw, and the calls that it recorded."""
+    gc.disable()
+    client.serial = itertools.count((number + 1) << 32)  # So that no two processes make the same ID or prompt.
+    record, rng, statuses = Record(), random.Random(f"{seed} {number}"), collections.Counter()
 
-    async def flood():
+    async def ask():
         await asyncio.sleep(rng.random())
         while now() < end:
-            call = Call(p.a, prompt(5, rng.randint(2000, 30_000), stream=False), tenant="rogue")
+            call = Call(url, prompt(5, rng.randint(2000, 30_000), stream=False), tenant="rogue")
             if rng.random() < 0.01:  # Checking them all would take the model an hour.
-                await p.chat(call)
+                await record.chat(call)
                 continue
             with contextlib.suppress(*wire.BROKEN):
-                reader, writer = await wire.connect(p.a)
+                reader, writer = await wire.connect(url)
                 writer.write(b"".join(raw(call)))
                 statuses[(await wire.Http1(reader, writer).start()).status] += 1
                 writer.transport.abort()
             await asyncio.sleep(0.1)
+
+    async def ask_all():
+        await asyncio.gather(*(ask() for _ in range(FLOOD_CLIENTS // FLOOD_PROCESSES)))
+
+    asyncio.run(ask_all())
+    return statuses, record.calls
+
+
+async def saturated(record, fleet, v, seed, threads):
+    """Whole answers with no model time bury one gateway in tokens. Other processes ask for them, so this one only times."""
+    os.environ["BATON_THREADS"] = str(threads)
+    pool = concurrent.futures.ProcessPoolExecutor(FLOOD_PROCESSES, multiprocessing.get_context("spawn"))
+
+    def elsewhere(*call):
+        return asyncio.wrap_future(pool.submit(*call))
+
+    await asyncio.gather(*(elsewhere(now) for _ in range(FLOOD_PROCESSES)))  # Starting them must not delay the flood.
+    await fleet.up("--gateways 2 --prefill 2 --decode 10 --profile instant --faults")
+    p, seconds = Probe(record, fleet, v), 45
+    end = now() + seconds + 10
 
     async def strike():
         await asyncio.sleep(3)
@@ -54,6 +80,7 @@ async def saturated(record, fleet, v, seed, threads):
     async def measure_then_drain(pid, start, used_s):
         await asyncio.sleep(seconds - 3)
         v.figures["gateway busy %"] = busy = round(100 * (busiest_thread_s(pid) - used_s) / (now() - start))
+        v.figures["checker stalled %"] = round(100 * v.stalled_s(start, now()) / (now() - start), 1)
         v.check("checker", busy >= 90 or threads > 1, f"the gateway was only {busy}% busy")
         calls = [Call(p.a, prompt(20, 2000)) for _ in range(8)]
         tasks = await asyncio.gather(*(p.begun(call, via=via) for call, via in zip(calls, ["h1", "h2"] * 4)))
@@ -61,8 +88,10 @@ async def saturated(record, fleet, v, seed, threads):
         cut = [call.ending for call in calls if call.status == 200 and call.ending != "done"]
         v.check("up", not cut, f"a saturated gateway's drain cut streams short: {cut}")
 
-    await asyncio.gather(strike(), *(flood() for _ in range(1500)))
-    v.figures["flood of tokens"] = dict(statuses)
+    with pool:
+        _, *floods = await asyncio.gather(strike(), *(elsewhere(flood, p.a, seed, n, end) for n in range(FLOOD_PROCESSES)))
+    record.calls += [call for _, calls in floods for call in calls]
+    v.figures["flood of tokens"] = dict(sum((statuses for statuses, _ in floods), collections.Counter()))
 
 
 async def unread(p):
