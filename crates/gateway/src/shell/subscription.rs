@@ -49,6 +49,8 @@ impl Mailbox {
             Update::Finished(ending) => unread.end = Some(Box::new(Ok(ending))),
             Update::Failed(error) => {
                 (unread.tokens, unread.end) = (SmallVec::new(), Some(Box::new(Err(error))));
+                // A reader that is working through a backlog must hear of it too.
+                self.is_waiting = true;
             }
         }
         if let (true, Some(reader)) = (std::mem::take(&mut self.is_waiting), &self.reader) {

@@ -18,7 +18,7 @@ use crate::detokenizer::Detokenizer;
 use crate::dialect::{Dialect, Envelope, Framing};
 use crate::door::Serving;
 use crate::piece::Piece;
-use crate::scheduler::poll_turn;
+use crate::scheduler::poll_bulk_turn;
 
 /// The text in one event, roughly. An error cannot overtake an event that has been rendered.
 pub(crate) const EVENT_BYTES: usize = 1750;
@@ -93,7 +93,7 @@ impl Answer {
                 self.subscription.poll(context, |unread| self.renderer.take(unread).then_some(()))
             );
             if self.renderer.rendered > 0 {
-                ready!(poll_turn(context));
+                ready!(poll_bulk_turn(context));
             }
             let piece = Piece::write(|bytes| self.renderer.render(EVENT_BYTES, bytes));
             if piece.has_remaining() {

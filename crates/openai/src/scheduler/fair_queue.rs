@@ -1,8 +1,8 @@
 //! Whose turn is next.
 //!
 //! Between payers it is start-time fair queueing: the one that has had the least time goes first.
-//! Within a payer, tasks that have been quiet alternate with those that have not, as FQ-CoDel's new
-//! and old flows do. So a cancel waits for neither another tenant's flood nor its own tenant's.
+//! Within a payer it is the same between three [`Lane`]s, of which the first two are FQ-CoDel's new
+//! and old flows. So a cancel waits for neither another tenant's flood nor its own tenant's long answers.
 //!
 //! Strangers are many clients, and any of them may be about to show a key. So among their tasks it is
 //! start-time fair queueing again, and one that has asked for little goes ahead of a flood.
@@ -52,15 +52,25 @@ pub(super) struct FairQueue<T> {
 }
 
 /// What decides a task's place among its payer's.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct Usage {
-    pub(super) was_quiet: bool,
+    pub(super) lane: Lane,
     /// At the end of its last turn. It only matters for a stranger.
     pub(super) virtual_time: Duration,
 }
 
-/// A task whose turn has come, and its virtual time.
-type Next<T> = (Duration, T);
+/// Each is first come, first served, and they share their payer's time equally.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) enum Lane {
+    Quiet,
+    #[default]
+    Busy,
+    /// It has more of one answer to render, and nothing else to do. Thousands of those take seconds a round.
+    Bulk,
+}
+
+/// A task whose turn has come, with its lane and the virtual time at which the turn begins.
+type Next<T> = (Usage, T);
 
 struct Account<T> {
     virtual_time: Duration,
@@ -72,8 +82,8 @@ struct Account<T> {
 }
 
 enum Tasks<T> {
-    /// The quiet ones and the busy ones.
-    Alternating { lists: [VecDeque<T>; 2], last_list: usize },
+    /// Each lane with its own virtual time.
+    Lanes { lanes: [(Duration, VecDeque<T>); 3], clock: Duration },
     /// By virtual time, and then by arrival.
     Sorted { tasks: BTreeMap<(Duration, u64), T>, clock: Duration, arrivals: u64 },
 }
@@ -140,6 +150,7 @@ impl<T> FairQueue<T> {
         &mut self,
         now: Duration,
         payer: Payer,
+        lane: Lane,
         cost: Duration,
     ) -> Option<Duration> {
         // These two are everyone's, and so each weighs at least as much as all the others together.
@@ -152,6 +163,9 @@ impl<T> FairQueue<T> {
         let account = self.accounts.get_mut(&payer)?;
         let was_backlogged = self.backlogged.remove(&(account.virtual_time, payer));
         account.virtual_time += cost / weight;
+        if let Tasks::Lanes { lanes, .. } = &mut account.tasks {
+            lanes[lane as usize].0 += cost;
+        }
         if payer == Payer::Strangers {
             self.strangers_paid_until = self.strangers_paid_until.max(now) + STRANGERS_PRICE * cost;
             let ahead = self.strangers_paid_until - now;
@@ -195,14 +209,14 @@ impl<T> Account<T> {
         let tasks = if payer == Payer::Strangers {
             Tasks::Sorted { tasks: BTreeMap::new(), clock: Duration::ZERO, arrivals: 0 }
         } else {
-            Tasks::Alternating { lists: Default::default(), last_list: 0 }
+            Tasks::Lanes { lanes: Default::default(), clock: Duration::ZERO }
         };
         Self { virtual_time: Duration::ZERO, tasks, delay: Duration::ZERO, late_since: None }
     }
 
     fn len(&self) -> usize {
         match &self.tasks {
-            Tasks::Alternating { lists, .. } => lists.iter().map(VecDeque::len).sum(),
+            Tasks::Lanes { lanes, .. } => lanes.iter().map(|(_, tasks)| tasks.len()).sum(),
             Tasks::Sorted { tasks, .. } => tasks.len(),
         }
     }
@@ -212,18 +226,29 @@ impl<T> Account<T> {
     }
 
     fn pop(&mut self, now: Duration) -> Option<Next<T>> {
-        let (virtual_time, (since, task)) = self.tasks.pop()?;
+        let (usage, (since, task)) = self.tasks.pop()?;
+        // Many quick turns in the other lanes must not hide answers that are late.
+        let since = self.tasks.first_in(Lane::Bulk).map_or(since, |&(bulk, _)| since.min(bulk));
         // One long stall counts for little. Turns must keep coming late.
         self.delay = (7 * self.delay + now.saturating_sub(since).min(2 * DELAY_MAX)) / 8;
         self.late_since = (self.delay > DELAY_MAX).then(|| self.late_since.unwrap_or(now));
-        Some((virtual_time, task))
+        Some((usage, task))
     }
 }
 
 impl<T> Tasks<T> {
+    fn first_in(&self, lane: Lane) -> Option<&T> {
+        let Self::Lanes { lanes, .. } = self else { return None };
+        lanes[lane as usize].1.front()
+    }
+
     fn push(&mut self, usage: Usage, task: T) {
         match self {
-            Self::Alternating { lists, .. } => lists[usize::from(!usage.was_quiet)].push_back(task),
+            Self::Lanes { lanes, clock } => {
+                let (virtual_time, tasks) = &mut lanes[usage.lane as usize];
+                *virtual_time = (*virtual_time).max(*clock);
+                tasks.push_back(task);
+            }
             Self::Sorted { tasks, clock, arrivals } => {
                 // Turns that nobody had to wait for are not held against a task.
                 if tasks.is_empty() {
@@ -237,16 +262,19 @@ impl<T> Tasks<T> {
 
     fn pop(&mut self) -> Option<Next<T>> {
         match self {
-            Self::Alternating { lists, last_list } => {
-                if !lists[1 - *last_list].is_empty() {
-                    *last_list = 1 - *last_list;
-                }
-                Some((Duration::ZERO, lists[*last_list].pop_front()?))
+            Self::Lanes { lanes, clock } => {
+                let (lane, (virtual_time, tasks)) = [Lane::Quiet, Lane::Busy, Lane::Bulk]
+                    .into_iter()
+                    .zip(lanes)
+                    .filter(|(_, (_, tasks))| !tasks.is_empty())
+                    .min_by_key(|(_, (virtual_time, _))| *virtual_time)?;
+                *clock = *virtual_time;
+                Some((Usage { lane, virtual_time: Duration::ZERO }, tasks.pop_front()?))
             }
             Self::Sorted { tasks, clock, .. } => {
                 let ((virtual_time, _), task) = tasks.pop_first()?;
                 *clock = virtual_time.max(*clock + STRANGERS_ROUND_MIN / (tasks.len() as u32 + 1));
-                Some((virtual_time, task))
+                Some((Usage { virtual_time, ..Usage::default() }, task))
             }
         }
     }
@@ -261,19 +289,19 @@ mod tests {
     const HOG: Payer = Payer::Tenant(Tenant([1; 16]));
     const BYSTANDER: Payer = Payer::Tenant(Tenant([2; 16]));
     const TURN: Duration = Duration::from_millis(1);
-    const QUIET: Usage = Usage { was_quiet: true, virtual_time: Duration::ZERO };
+    const QUIET: Usage = Usage { lane: Lane::Quiet, virtual_time: Duration::ZERO };
 
     /// Runs a thousand tasks of `payer` that are always ready, for a second. Returns their turns.
     fn flood(queue: &mut FairQueue<&'static str>, payer: Payer) -> u32 {
-        let usage = |virtual_time| Usage { was_quiet: false, virtual_time };
+        let usage = |virtual_time| Usage { lane: Lane::Busy, virtual_time };
         (0..1000).for_each(|_| queue.push(Duration::ZERO, payer, usage(Duration::ZERO), "flood"));
         let (mut turns, mut resume_at) = (0, None);
         for now in (0..1000).map(|turn| turn * TURN) {
             if resume_at.take_if(|at| *at <= now).is_some() {
                 queue.resume_strangers();
             }
-            if let Some((payer, (virtual_time, task))) = queue.pop(now) {
-                resume_at = queue.charge(now, payer, TURN).map(|pause| now + pause);
+            if let Some((payer, (Usage { lane, virtual_time }, task))) = queue.pop(now) {
+                resume_at = queue.charge(now, payer, lane, TURN).map(|pause| now + pause);
                 queue.push(now, payer, usage(virtual_time + TURN), task);
                 turns += 1;
             }
@@ -288,8 +316,26 @@ mod tests {
         queue.push(now, HOG, QUIET, "quiet");
         queue.push(now, BYSTANDER, Usage::default(), "bystander");
         assert!(queue.is_behind(now, HOG) && !queue.is_behind(now, BYSTANDER));
-        assert_eq!(queue.pop(now), Some((BYSTANDER, (Duration::ZERO, "bystander"))));
-        assert_eq!(queue.pop(now), Some((HOG, (Duration::ZERO, "quiet"))));
+        assert_eq!(queue.pop(now), Some((BYSTANDER, (Usage::default(), "bystander"))));
+        assert_eq!(queue.pop(now), Some((HOG, (QUIET, "quiet"))));
+    }
+
+    #[test]
+    fn a_tenants_long_answers_leave_its_short_turns_their_share_and_still_make_it_behind() {
+        let (mut queue, mut now, bulk) =
+            (FairQueue::new(), Duration::ZERO, Usage { lane: Lane::Bulk, ..QUIET });
+        (0..1000).for_each(|_| queue.push(now, HOG, bulk, TURN));
+        queue.push(now, HOG, QUIET, TURN / 50);
+        let mut short_turns = 0;
+        while now < 1000 * TURN {
+            let (payer, (usage, cost)) = queue.pop(now).unwrap();
+            now += cost;
+            queue.charge(now, payer, usage.lane, cost);
+            queue.push(now, payer, usage, cost);
+            short_turns += usize::from(usage == QUIET);
+        }
+        assert!((24_900..=25_100).contains(&short_turns), "{short_turns}");
+        assert!(queue.is_behind(now, HOG));
     }
 
     #[test]
@@ -299,7 +345,7 @@ mod tests {
         tenants.chain([Payer::Newcomers]).for_each(|payer| queue.push(now, payer, QUIET, ()));
         let take_turn = |_| {
             let (payer, _) = queue.pop(now).unwrap();
-            queue.charge(now, payer, TURN);
+            queue.charge(now, payer, Lane::Quiet, TURN);
             queue.push(now, payer, QUIET, ());
             payer
         };
@@ -316,7 +362,7 @@ mod tests {
     fn a_stranger_that_has_asked_for_little_goes_ahead_of_a_flood_that_pauses_to_look_quiet() {
         let (mut queue, now) = (FairQueue::new(), Duration::ZERO);
         let turn = |queue: &mut FairQueue<_>| {
-            let (payer, (began, task)) = queue.pop(now).unwrap();
+            let (payer, (Usage { virtual_time: began, .. }, task)) = queue.pop(now).unwrap();
             queue.push(now, payer, Usage { virtual_time: began + TURN / 10, ..QUIET }, task);
             task
         };
@@ -336,7 +382,7 @@ mod tests {
             (0..crowd).for_each(|_| queue.push(now, Payer::Strangers, QUIET, "new"));
             queue.push(now, Payer::Strangers, usage, "probe");
             let found = (0..100_000).find_map(|ahead| match queue.pop(now).unwrap() {
-                (_, (began, "probe")) => Some((ahead, began + TURN / 20)),
+                (_, (began, "probe")) => Some((ahead, began.virtual_time + TURN / 20)),
                 _ => {
                     queue.push(now, Payer::Strangers, QUIET, "new");
                     None
@@ -359,7 +405,7 @@ mod tests {
         }
         let take_turn = |_| {
             let (payer, (_, tenant)) = queue.pop(Duration::ZERO).unwrap();
-            queue.charge(Duration::ZERO, payer, Duration::from_micros(100));
+            queue.charge(Duration::ZERO, payer, Lane::Busy, Duration::from_micros(100));
             tenant
         };
         assert!((0..5).map(take_turn).any(|tenant| tenant == bystander));

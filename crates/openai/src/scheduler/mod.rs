@@ -10,12 +10,12 @@ mod fair_queue;
 mod task;
 
 use std::cell::Cell;
-use std::io;
 use std::num::NonZero;
 use std::sync::{Arc, MutexGuard};
 use std::task::{Context, Poll};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
+use std::{io, ptr};
 
 use baton_runtime::Mutex;
 use smallvec::SmallVec;
@@ -23,7 +23,7 @@ use tokio::runtime::{Handle, RuntimeMetrics};
 use tokio::sync::Notify;
 use tokio::task::{coop, yield_now};
 
-use self::fair_queue::{FairQueue, Usage};
+use self::fair_queue::{FairQueue, Lane, Usage};
 pub(crate) use self::task::Task;
 use crate::Payer;
 
@@ -55,15 +55,38 @@ const LOAD_WINDOW: Duration = Duration::from_millis(200);
 thread_local! {
     static TURN_ENDS_AT: Cell<Option<Instant>> = const { Cell::new(None) };
     static MAY_READ: Cell<bool> = const { Cell::new(true) };
+    /// Not in a tenant's other lanes, where every socket that had room again would take a whole turn.
+    static MAY_DO_BULK: Cell<bool> = const { Cell::new(true) };
+    /// The data of the running task's waker.
+    static RUNNING: Cell<*const ()> = const { Cell::new(ptr::null()) };
+    static HAS_BULK_LEFT: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Ready while the turn lasts. After that the task goes to the back of its queue.
 pub(crate) fn poll_turn(context: &Context<'_>) -> Poll<()> {
-    if TURN_ENDS_AT.get().is_some_and(|end| Instant::now() >= end) {
+    if is_turn_over() {
         context.waker().wake_by_ref();
         return Poll::Pending;
     }
     Poll::Ready(())
+}
+
+/// The same, between the pieces of an answer. A task that has only that answer waits for the rest in
+/// [`Lane::Bulk`], asleep, so that a failure can wake it sooner. An HTTP/2 stream has a waker of its
+/// own, and its connection has others to serve.
+pub(crate) fn poll_bulk_turn(context: &Context<'_>) -> Poll<()> {
+    if context.waker().data() != RUNNING.get() {
+        return poll_turn(context);
+    }
+    if !MAY_DO_BULK.get() || is_turn_over() {
+        HAS_BULK_LEFT.set(true);
+        return Poll::Pending;
+    }
+    Poll::Ready(())
+}
+
+fn is_turn_over() -> bool {
+    TURN_ENDS_AT.get().is_some_and(|end| Instant::now() >= end)
 }
 
 /// If not, the running task should wake itself, and read in its next turn.
@@ -220,18 +243,20 @@ impl Scheduler {
             .filter_map(|_| Some(state.queue.pop(began)?.1))
             .collect();
         drop(state);
+        let lane = batch[0].0.lane;
 
         let turn = if matches!(payer, Payer::Tenant(_)) { TURN } else { SHORT_TURN };
         MAY_READ.set(payer != Payer::Writers);
+        MAY_DO_BULK.set(payer == Payer::Writers || lane == Lane::Bulk);
         Task::prefetch(batch.iter().map(|(_, task)| &**task));
-        let now = batch.into_iter().fold(began, |began, (virtual_time, task)| {
+        let now = batch.into_iter().fold(began, |began, (usage, task)| {
             TURN_ENDS_AT.set(Some(self.started + began + turn));
-            task.run(payer, began, virtual_time)
+            task.run(payer, began, usage)
         });
 
         let mut state = self.state.lock();
         let cost = (now - began).min(CHARGE_MAX);
-        if let Some(pause) = state.queue.charge(now, payer, cost) {
+        if let Some(pause) = state.queue.charge(now, payer, lane, cost) {
             tokio::spawn(self.clone().resume_strangers(pause));
         }
         let window = now.saturating_sub(state.window_began);

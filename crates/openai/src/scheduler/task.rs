@@ -1,5 +1,6 @@
 //! A future, and who pays for its turns.
 
+use std::mem;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Wake, Waker};
@@ -8,7 +9,7 @@ use std::time::Duration;
 use baton_gateway::shell::Preview;
 use baton_runtime::{Mutex, prefetch};
 
-use super::{CHARGE_MAX, Scheduler, Usage, may_read};
+use super::{CHARGE_MAX, HAS_BULK_LEFT, Lane, RUNNING, Scheduler, Usage, may_read};
 use crate::{Model, Payer};
 
 /// A task that has not run for this long is quiet.
@@ -38,6 +39,8 @@ struct Status {
     turns: u32,
     ran_at: Duration,
     virtual_time: Duration,
+    /// It keeps its place there, whatever other turns it has meanwhile.
+    is_in_bulk_lane: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -49,6 +52,11 @@ enum State {
 }
 
 impl Status {
+    fn usage(&self, was_quiet: bool) -> Usage {
+        let lane = if was_quiet { Lane::Quiet } else { Lane::Busy };
+        Usage { lane, virtual_time: self.virtual_time }
+    }
+
     fn is_writer(&self, was_quiet: bool) -> bool {
         (was_quiet || self.turns < OPENING_TURNS) && matches!(self.payer, Payer::Tenant(_))
     }
@@ -57,8 +65,9 @@ impl Status {
 impl Task {
     /// It does nothing until it is started.
     pub(crate) fn new(scheduler: Arc<Scheduler>, payer: Payer) -> Arc<Self> {
-        let (turns, ran_at, virtual_time) = Default::default();
-        let status = Status { state: State::Asleep, payer, turns, ran_at, virtual_time };
+        let (turns, ran_at, virtual_time, is_in_bulk_lane) = Default::default();
+        let status =
+            Status { state: State::Asleep, payer, turns, ran_at, virtual_time, is_in_bulk_lane };
         let (future, mailbox) = Default::default();
         Arc::new(Self { scheduler, status: Mutex::new(status), future, mailbox })
     }
@@ -93,7 +102,7 @@ impl Task {
 
     /// Drops the future now, or at the end of its turn if it is running.
     pub(crate) fn abort(&self) {
-        let state = std::mem::replace(&mut self.status.lock().state, State::Ended);
+        let state = mem::replace(&mut self.status.lock().state, State::Ended);
         if !matches!(state, State::Running { .. }) {
             self.let_go();
         }
@@ -133,13 +142,18 @@ impl Task {
         self: Arc<Self>,
         payer: Payer,
         began: Duration,
-        virtual_time: Duration,
+        Usage { lane, virtual_time }: Usage,
     ) -> Duration {
-        match &mut self.status.lock().state {
-            State::Ended => return self.scheduler.now(),
-            state => *state = State::Running { was_woken: false },
+        let mut status = self.status.lock();
+        status.is_in_bulk_lane &= lane != Lane::Bulk;
+        // Otherwise it has ended, or was woken while it waited in the bulk lane and has another turn.
+        if status.state != if lane == Lane::Bulk { State::Asleep } else { State::Queued } {
+            return self.scheduler.now();
         }
+        status.state = State::Running { was_woken: false };
+        drop(status);
         let waker = Waker::from(self.clone());
+        RUNNING.set(waker.data());
         let poll = |future: &mut BoxFuture| future.as_mut().poll(&mut Context::from_waker(&waker));
         let has_ended = self.future.lock().as_mut().is_some_and(|future| poll(future).is_ready());
 
@@ -152,12 +166,19 @@ impl Task {
         if status.payer == Payer::Newcomers && status.turns >= NEWCOMERS_TURNS_MAX {
             status.payer = Payer::Strangers;
         }
+        let has_bulk_left = HAS_BULK_LEFT.take();
         match status.state {
-            State::Running { was_woken: false } if !has_ended => status.state = State::Asleep,
+            State::Running { was_woken: false } if !has_ended => {
+                status.state = State::Asleep;
+                if has_bulk_left && !mem::replace(&mut status.is_in_bulk_lane, true) {
+                    let usage = Usage { lane: Lane::Bulk, virtual_time: status.virtual_time };
+                    self.scheduler.enqueue(now, status.payer, false, usage, self.clone());
+                }
+            }
             State::Running { was_woken: true } if !has_ended => {
                 status.state = State::Queued;
                 // A turn in which it could only write does not make it busy.
-                let usage = Usage { was_quiet: !may_read(), virtual_time: status.virtual_time };
+                let usage = status.usage(!may_read());
                 self.scheduler.enqueue(
                     now,
                     status.payer,
@@ -188,7 +209,7 @@ impl Wake for Task {
                 status.state = State::Queued;
                 let now = self.scheduler.now();
                 let was_quiet = status.turns == 0 || now >= status.ran_at + QUIET_AFTER;
-                let usage = Usage { was_quiet, virtual_time: status.virtual_time };
+                let usage = status.usage(was_quiet);
                 let (payer, is_writer) = (status.payer, status.is_writer(was_quiet));
                 drop(status);
                 self.scheduler.enqueue(now, payer, is_writer, usage, self.clone());
@@ -209,6 +230,39 @@ mod tests {
     use tokio::sync::mpsc;
 
     use super::*;
+    use crate::scheduler::poll_bulk_turn;
+
+    #[tokio::test]
+    async fn a_wake_up_does_not_wait_behind_its_own_tenants_long_answers() {
+        const ANSWERS: usize = 100;
+        let scheduler = Scheduler::start(NonZero::<usize>::MIN).unwrap();
+        let (report, mut turns) = mpsc::channel(ANSWERS);
+        let tasks = Vec::from_iter((0..ANSWERS).map(|number| {
+            let task = Task::new(scheduler.clone(), Payer::Tenant(Tenant([1; 16])));
+            let report = report.clone();
+            task.start(poll_fn(move |context| {
+                _ = report.try_send(number);
+                while poll_bulk_turn(context).is_ready() {}
+                Poll::Pending
+            }));
+            task
+        }));
+        let mut turns_until = async |number| {
+            let mut count = 0;
+            while turns.recv().await != Some(number) {
+                count += 1;
+            }
+            count
+        };
+        turns_until(0).await;
+        turns_until(0).await;
+        tasks[0].wake_by_ref();
+        assert!(turns_until(0).await < ANSWERS / 2);
+        // It has kept its one place in the round.
+        turns_until(0).await;
+        assert_eq!(turns_until(0).await, ANSWERS - 1);
+        tasks.iter().for_each(|task| task.abort());
+    }
 
     #[tokio::test]
     async fn a_new_connections_reply_does_not_wait_for_its_tenants_turn() {
