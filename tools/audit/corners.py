@@ -54,7 +54,7 @@ def flood(url, seed, number, end):
     return statuses, record.calls
 
 
-async def saturated(record, fleet, v, seed, threads):
+async def saturated(record, fleet, v, seed, threads, tenants=("t0", "t1", "t2")):
     """Whole answers with no model time bury one gateway in tokens. Other processes ask for them, so this one only times."""
     os.environ["BATON_THREADS"] = str(threads)
     pool = concurrent.futures.ProcessPoolExecutor(FLOOD_PROCESSES, multiprocessing.get_context("spawn"))
@@ -72,7 +72,7 @@ async def saturated(record, fleet, v, seed, threads):
         pid = fleet.nodes("gateway")[0]["pid"]
         start, used_s = now(), busiest_thread_s(pid)
         await asyncio.gather(
-            load.traffic(record, fleet, seed, seconds, 30, words=(1, 300), answer=(1, 1500)),
+            load.traffic(record, fleet, seed, seconds, 30, words=(1, 300), answer=(1, 1500), tenants=tenants),
             load.hurt_processes(fleet, seed, seconds - 10, ("decode",)),
             measure_then_drain(pid, start, used_s),
         )

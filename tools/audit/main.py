@@ -128,9 +128,10 @@ PARTS = {
     "tamper": attacks.tamper,
     "saturated": partial(corners.saturated, threads=1),
     "saturated-threads": partial(corners.saturated, threads=8),
+    "saturated-own": partial(corners.saturated, threads=1, tenants=("rogue",)),
 }
 # These take several cores, and so wait for the rest to end.
-GREEDY = {"saturated", "saturated-threads"}
+GREEDY = {"saturated", "saturated-threads", "saturated-own"}
 
 
 def logged_faults(options):
