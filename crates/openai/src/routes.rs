@@ -13,7 +13,7 @@ use http::request::Parts;
 use http::{HeaderValue, Method, Version};
 use percent_encoding::percent_decode_str;
 use serde_json::{Value, json};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::answer::{Answer, EVENT_BYTES, Renderer};
 use crate::body::{self, RequestBody};
@@ -44,6 +44,7 @@ pub(crate) struct Call {
     pub(crate) payer: Payer,
     pub(crate) is_head: bool,
     id: String,
+    delay: Duration,
     route: Result<Route, Error>,
 }
 
@@ -87,13 +88,13 @@ impl Api {
             Ok(tenant) if !is_public => Payer::Tenant(tenant),
             _ => Payer::Strangers,
         };
-        connection.claim(payer);
+        let delay = connection.claim(payer);
         let made_up = || format!("req-{:016x}", rand::random::<u64>());
         let (id, route) = match headers::request_id(&head.headers) {
             Ok(id) => (id.unwrap_or_else(made_up), self.find_route(head, tenant)),
             Err(error) => (made_up(), Err(error)),
         };
-        Call { payer, is_head: head.method == Method::HEAD, id, route }
+        Call { payer, is_head: head.method == Method::HEAD, id, delay, route }
     }
 
     fn find_route(&self, head: &Parts, tenant: Result<Tenant, Error>) -> Result<Route, Error> {
@@ -122,10 +123,13 @@ impl Api {
 
     pub(crate) async fn respond(
         &self,
-        Call { id, route, .. }: Call,
+        Call { id, delay, route, .. }: Call,
         body: &mut impl RequestBody,
         connection: &Arc<Connection>,
     ) -> Response {
+        if !delay.is_zero() {
+            body::discard_during(body, sleep(delay)).await;
+        }
         let result = match route {
             Ok(Route::Generate(head)) => self.generate(&id, head, body, connection).await,
             Ok(Route::Cancel(tenant, target)) => {

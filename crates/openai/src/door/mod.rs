@@ -5,21 +5,25 @@
 //! | a connection: its file, its buffers, h2's tables | its [`Payer`] | [`connections`] closes idle ones |
 //! | a request: its body, its stream, an unsent response | the tenant that it names | [`shares`] refuses it |
 //! | time on a thread | the connection's payer | the [scheduler](crate::scheduler) makes it wait |
+//! | reading a new connection that turns out to have no key | all strangers | [`pacer`] holds back its reply |
 //!
 //! Prompts and tokens are charged by the gateway's admission, which comes next.
 
 mod connections;
+mod pacer;
 mod shares;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::task::Wake;
+use std::time::{Duration, Instant};
 
 use baton_gateway::{ConnectionId, Error};
 use baton_runtime::{Metrics, Mutex};
 use rustix::process::{Resource, getrlimit};
 
 use self::connections::Connections;
+use self::pacer::Pacer;
 pub(crate) use self::shares::{Budget, Lease};
 use crate::Payer;
 use crate::scheduler::Task;
@@ -35,6 +39,7 @@ const FILES_KEPT_DIVISOR: usize = 10;
 pub(crate) struct Door {
     pub(crate) budget: Budget,
     connections: Mutex<Connections<Arc<Task>>>,
+    pacer: Mutex<Pacer>,
     /// Enough that memory runs out before files do.
     new_connection_bytes: usize,
     evicted: AtomicU64,
@@ -60,6 +65,7 @@ impl Door {
         Arc::new(Self {
             budget: Budget::default(),
             connections: Mutex::new(Connections::new(CONNECTION_BYTES_MAX)),
+            pacer: Mutex::default(),
             new_connection_bytes: file_bytes.max(CONNECTION_BYTES_MIN),
             evicted: AtomicU64::new(0),
             // Gateways must not all start at the same decode node.
@@ -104,11 +110,16 @@ impl Door {
 
 impl Connection {
     /// A request has come from `payer`. The first tenant to use a connection pays for it.
-    pub(crate) fn claim(&self, payer: Payer) {
+    /// Returns how long its reply is to wait.
+    pub(crate) fn claim(&self, payer: Payer) -> Duration {
         let current = self.task.payer();
         if !matches!(current, Payer::Tenant(_)) {
             self.task.set_payer(payer);
             self.door.connections.lock().set_payer(self.id, payer);
+        }
+        match (current, payer) {
+            (Payer::Newcomers, Payer::Strangers) => self.door.pacer.lock().delay(Instant::now()),
+            _ => Duration::ZERO,
         }
     }
 
