@@ -2,7 +2,7 @@
 
 use std::io;
 use std::os::fd::AsFd;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
@@ -93,7 +93,8 @@ impl AsyncRead for Socket {
     ) -> Poll<io::Result<()>> {
         loop {
             ready!(self.0.stream.poll_read_ready(context))?;
-            if !may_read() {
+            // Writers' turns answer a flood of new connections, so they must keep up with its hang-ups too.
+            if !may_read() && pin!(self.hung_up()).poll(context).is_pending() {
                 context.waker().wake_by_ref();
                 return Poll::Pending;
             }
