@@ -74,8 +74,8 @@ enum Payer {
     /// All those that have shown no valid key.
     Strangers,
     /// For time only. A tenant's connection that wakes after a quiet spell first gets a short turn
-    /// on this account, in which it may only write. So admitted streams are served in order, however
-    /// many of them one tenant has.
+    /// on this account, in which it may only write, or close. So admitted streams are served in order,
+    /// however many of them one tenant has.
     Writers,
     Tenant(Tenant),
 }

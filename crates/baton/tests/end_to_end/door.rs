@@ -1,8 +1,11 @@
-//! Connections that do nothing cannot use up a node's files, or displace those that do something.
+//! Connections that do nothing, or have no key, cannot use up a node's files or its time.
 
 use std::process::Command;
+use std::time::{Duration, Instant};
 
-use crate::support::{BATON, Chat, ENDLESS, Etcd, Lone, SECRET, connect_and_send, start};
+use crate::support::{
+    BATON, Chat, ENDLESS, Etcd, Lone, SECRET, connect_and_send, gateway, read_until_closed, start,
+};
 
 const FILES_MAX: usize = 400;
 
@@ -30,4 +33,18 @@ fn idle_connections_are_closed_to_make_room_and_streams_are_not() {
         }
     }
     assert!(!gateway.log().contains("cannot accept"), "{}", gateway.log());
+}
+
+#[test]
+fn a_client_with_no_key_that_keeps_reconnecting_is_held_to_five_thousand_a_second() {
+    let fleet = start("--decode 1 --profile instant");
+    let (address, began) = (gateway(&fleet, 0).address.to_string(), Instant::now());
+    let health = b"GET /health HTTP/1.1\r\nHost: baton\r\nConnection: close\r\n\r\n";
+    for _ in 0..25 {
+        for socket in [(); 100].map(|()| connect_and_send(&address, health)) {
+            assert!(read_until_closed(socket).starts_with("HTTP/1.1 200"));
+        }
+    }
+    // The first 250 are a burst.
+    assert!(began.elapsed() >= Duration::from_millis(450));
 }
