@@ -56,7 +56,7 @@ then stayed in the shared queue however slow it was, and now they leave it (133a
 One was on HTTP/2, and probably waited for its tenant's turn: during a burst of new connections, each of two busy tenants has a twentieth of the time.
 
 **This may be worse than before.** None of the four runs before 79f9612, which batches writers, had a miss, and four of the six since have. Quicker refusals also bring
-a flood's clients back sooner. The runs are too few and too noisy to tell either from chance.
+a flood's clients back sooner. The runs are too few and too noisy to tell either from chance. On quiet cores [it had no miss](a-tenants-own-flood.md).
 
 ## What we did not do
 

@@ -51,6 +51,23 @@ These are from several builds of the same hour:
 | 22,000 connections at once, each with half an HTTP/2 head | 189 ms | 626 MiB |
 | 22,000 connections at once, each with a head of 15 KB | **270 to 312 ms** | 456 MiB |
 
+## Clients that keep reconnecting
+
+A client with no key that reconnects all the time is always new, and so was not held to a quarter of a thread. Its head must be read, and that is most of its cost.
+So its first reply is what we [hold back](../crates/openai/src/door/pacer.rs), to 5,000 a second and for at most 1 s (9011bdf). Moving that reply to the strangers' queue
+was not built: a pooled connection's cancel would have waited behind it.
+
+A throwaway program asked for `/health` once on each connection, for 9 s, while a bystander cancelled on new ones. One run each, on eight quiet cores:
+
+| Clients | Threads | Connections a second | Cores | Slowest cancel |
+|---|---|---|---|---|
+| 300 | 1 | 21,400, then **4,700** | 1.0, then **0.3** | 24 ms, then **1** |
+| 3,000 | 1 | 26,500, then **5,000** | 1.0, then **0.3** | 127 ms, then **1** |
+| 9,000 | 1 | 25,200, then **8,200** | 1.0, then **0.5** | 200 ms, then **6** |
+| 9,000 | 8 | 38,800, then **8,300** | 2.2, then **0.5** | 1,141 ms, then **6** |
+
+The price is that an honest health check on a new connection waits too, during such a flood.
+
 ## What failed
 
 - **The allocator undid the bound on bodies.** A tenant could hold 96 MiB, and the process reached 788, with eight threads that each
@@ -61,5 +78,8 @@ These are from several builds of the same hour:
 
 - The last row. New connections are served in order, so a burst of 330 MB in a third of a second delays the cancel of a client that
   has no connection yet. Nothing tells them apart before their heads are read.
-- A client with no key that reconnects all the time is always new, and so is not held to a quarter of a thread. It took five cores, though fairly.
-- The pools are separate. Connections, requests and the gateway's admission together allow more than 1 GiB, to several attacks at once.
+- A client that reconnects without waiting for its replies is not slowed by holding them back.
+- The pools are separate. Connections, requests and the gateway's admission together allow more than 1 GiB, to several attacks at once. On the `instant` profile we held
+  800 unread answers of 250,000 tokens, and then added 1,400 unfinished bodies from 50 tenants and 15,000 unfinished heads. In three runs the gateway reached **1.4 GiB**, and
+  a bystander's slowest cancel took **862, 782 and 384 ms**. In the run that timed the scheduler, no turn that it logged had waited 60 ms. The main thread's profile was hashing
+  and copying, apparently for long streams that moved once the pools were full. We did not find the cause.
