@@ -32,6 +32,9 @@ const TOKENS_OFFERED_MAX: usize = 400_000;
 const LONG_LOG_TOKENS: usize = 8192;
 const LONG_LOG_TOKENS_PER_TICK_MAX: usize = 1 << 18;
 
+/// A replay copies its tokens into fresh memory. So many take about 10 ms, and deadlines wait for the next tick.
+const REPLAYED_TOKENS_PER_TICK_MAX: usize = 1 << 22;
+
 /// The fleet is overloaded if it has refused this share of about that many requests.
 const REFUSED_SHARE_IN_OVERLOAD: f32 = 0.15;
 const OUTCOMES_AVERAGED: f32 = 128.0;
@@ -52,6 +55,7 @@ pub(crate) struct Admission {
     moves_this_tick: u32,
     moves_by_tenant: FxHashMap<Tenant, u32>,
     long_log_tokens_this_tick: usize,
+    replayed_tokens_this_tick: usize,
     /// A moving average of the share of requests for which no worker had room.
     refused_share: f32,
     long_refused_share: f32,
@@ -188,10 +192,20 @@ impl Admission {
         !is_long || has_room
     }
 
+    /// Whether a replay of that length would come behind too many others.
+    pub(crate) fn is_behind_for_replay(&self, tokens: usize) -> bool {
+        tokens > LONG_LOG_TOKENS && self.replayed_tokens_this_tick >= REPLAYED_TOKENS_PER_TICK_MAX
+    }
+
+    pub(crate) fn count_replay(&mut self, tokens: usize) {
+        self.replayed_tokens_this_tick += tokens;
+    }
+
     /// One long stall counts for little. Ticks must keep coming late.
     pub(crate) fn tick(&mut self, late_by: Duration) {
         self.lag = (7 * self.lag + late_by.min(LAG_SAMPLE_MAX)) / 8;
         (self.moves_this_tick, self.long_log_tokens_this_tick) = (0, 0);
+        self.replayed_tokens_this_tick = 0;
         self.moves_by_tenant.clear();
     }
 
@@ -255,5 +269,14 @@ mod tests {
         let mut door = Admission::default();
         assert_eq!((0..100).filter(|_| door.take_seat(HOG, 8)).count(), 8);
         assert!(door.take_seat(BYSTANDER, 8));
+    }
+
+    #[test]
+    fn a_burst_of_long_replays_is_spread_over_ticks() {
+        let mut door = Admission::default();
+        door.count_replay(REPLAYED_TOKENS_PER_TICK_MAX);
+        assert!(door.is_behind_for_replay(200_000) && !door.is_behind_for_replay(1000));
+        door.tick(Duration::ZERO);
+        assert!(!door.is_behind_for_replay(200_000));
     }
 }

@@ -176,7 +176,13 @@ impl Gateway {
         }
         let answered = self.find(chat.key, chat.body).map_or(0, |(log, _)| log.tokens.len());
         let bytes = bytes_held(chat.prompt.tokens().len(), answered);
-        self.admission.admit(client, chat.tenant, bytes, is_behind || self.inbox.is_behind(now))
+        let replayed =
+            answered.saturating_sub(chat.resume_after.map_or(0, |id| id.tokens as usize));
+        let is_behind =
+            is_behind || self.inbox.is_behind(now) || self.admission.is_behind_for_replay(replayed);
+        self.admission.admit(client, chat.tenant, bytes, is_behind)?;
+        self.admission.count_replay(replayed);
+        Ok(())
     }
 
     fn detach(&mut self, now: Duration, client: ClientId, key: RequestKey) {
