@@ -79,6 +79,7 @@ struct Account<T> {
     /// A moving average.
     delay: Duration,
     late_since: Option<Duration>,
+    popped_at: Duration,
 }
 
 enum Tasks<T> {
@@ -107,6 +108,9 @@ impl<T> FairQueue<T> {
     pub(super) fn push(&mut self, now: Duration, payer: Payer, usage: Usage, task: T) {
         self.sweep();
         let account = self.accounts.entry(payer).or_insert_with(|| Account::new(payer));
+        if account.has_rested(now) {
+            (account.delay, account.late_since) = (Duration::ZERO, None);
+        }
         if account.is_empty() && !(payer == Payer::Strangers && self.are_strangers_paused) {
             // Time that was not used is not saved up.
             account.virtual_time = account.virtual_time.max(self.clock);
@@ -190,7 +194,8 @@ impl<T> FairQueue<T> {
     }
 
     pub(super) fn is_behind(&self, now: Duration, payer: Payer) -> bool {
-        let late_since = self.accounts.get(&payer).and_then(|account| account.late_since);
+        let account = self.accounts.get(&payer).filter(|account| !account.has_rested(now));
+        let late_since = account.and_then(|account| account.late_since);
         late_since.is_some_and(|since| now > since + LATE_FOR_MAX)
     }
 
@@ -211,7 +216,13 @@ impl<T> Account<T> {
         } else {
             Tasks::Lanes { lanes: Default::default(), clock: Duration::ZERO }
         };
-        Self { virtual_time: Duration::ZERO, tasks, delay: Duration::ZERO, late_since: None }
+        let (virtual_time, delay, late_since, popped_at) = Default::default();
+        Self { virtual_time, tasks, delay, late_since, popped_at }
+    }
+
+    /// Only turns move the average, so after a pause it speaks of a flood that is over.
+    fn has_rested(&self, now: Duration) -> bool {
+        now > self.popped_at + LATE_FOR_MAX && self.is_empty()
     }
 
     fn len(&self) -> usize {
@@ -232,6 +243,7 @@ impl<T> Account<T> {
         // One long stall counts for little. Turns must keep coming late.
         self.delay = (7 * self.delay + now.saturating_sub(since).min(2 * DELAY_MAX)) / 8;
         self.late_since = (self.delay > DELAY_MAX).then(|| self.late_since.unwrap_or(now));
+        self.popped_at = now;
         Some((usage, task))
     }
 }
@@ -336,6 +348,16 @@ mod tests {
         }
         assert!((24_900..=25_100).contains(&short_turns), "{short_turns}");
         assert!(queue.is_behind(now, HOG));
+    }
+
+    #[test]
+    fn a_payer_is_no_longer_behind_once_its_flood_is_over() {
+        let (mut queue, later) = (FairQueue::new(), 2000 * TURN);
+        flood(&mut queue, HOG);
+        while queue.pop(1500 * TURN).is_some() {}
+        assert!(queue.is_behind(1500 * TURN, HOG) && !queue.is_behind(later, HOG));
+        queue.push(later, HOG, QUIET, "next");
+        assert!(!queue.is_behind(later, HOG));
     }
 
     #[test]
