@@ -36,6 +36,7 @@ fn links_on_their_own_thread_carry_tokens_and_cancels_and_are_dialled_again() {
         wait_until_idle(&fleet);
     }
     assert!(naps(&node) > naps_before + 2, "the links are not on that thread");
+    assert!(node.metrics().unwrap().get(r#"baton_messages_received_total{kind="step"}"#) > 0.0);
 
     let chat = Chat::new(4, 100);
     let reply = gateway(&fleet, 0).open(&chat);

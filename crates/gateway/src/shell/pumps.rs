@@ -13,7 +13,7 @@ use baton_runtime::{Driver, Pump, Purpose, Secret, net};
 use tokio::runtime::{Builder, Handle};
 
 use super::{GATHER, GatewayShell};
-use crate::{Gateway, LinkId};
+use crate::LinkId;
 
 /// So many workers keep about a fifth of the main thread busy.
 const WORKERS_ON_MAIN_THREAD_MAX: usize = 40;
@@ -64,8 +64,7 @@ struct Reporter {
 }
 
 impl Reporter {
-    fn report(&self, event: impl FnOnce(&mut Gateway, Duration) + Send + 'static) {
-        let event = |shell: &mut GatewayShell, now| event(&mut shell.gateway, now);
+    fn report(&self, event: impl FnOnce(&mut GatewayShell, Duration) + Send + 'static) {
         if self.is_on_main_thread { self.driver.with(event) } else { self.driver.post(event) }
     }
 }
@@ -73,10 +72,13 @@ impl Reporter {
 async fn run(id: LinkId, address: Arc<str>, pump: Pump, secret: Secret, reporter: Reporter) {
     let error = match net::dial(&address, &secret, Purpose::Calls).await {
         Ok(connection) => {
-            reporter.report(move |gateway, now| gateway.handle_link_up(now, id));
+            reporter.report(move |shell, now| shell.gateway.handle_link_up(now, id));
             let deliver = |replies: Vec<Reply>| {
-                reporter.report(move |gateway, now| {
-                    replies.into_iter().for_each(|reply| gateway.handle_reply(now, id, reply));
+                reporter.report(move |shell, now| {
+                    for reply in replies {
+                        shell.callers.received.add_reply(&reply);
+                        shell.gateway.handle_reply(now, id, reply);
+                    }
                 });
             };
             let error = pump.run(connection, deliver).await;
@@ -90,5 +92,5 @@ async fn run(id: LinkId, address: Arc<str>, pump: Pump, secret: Secret, reporter
         Err(error) => error,
     };
     let refused = error.kind() == io::ErrorKind::ConnectionRefused;
-    reporter.report(move |gateway, now| gateway.handle_link_down(now, id, refused));
+    reporter.report(move |shell, now| shell.gateway.handle_link_down(now, id, refused));
 }
