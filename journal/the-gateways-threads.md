@@ -70,6 +70,21 @@ Both shed load, so this shows where the time went and not a limit. It adds up to
 The delivery thread used to start whenever the main thread was 2 ms late. On a busy machine that is preemption, and it took up to 7% of a gateway at 44,000 tokens a second.
 It now also needs 100,000 updates a second.
 
+## Twice the rate
+
+At d62a1df, on a machine that ran nothing else, `baton bench --http2 --prefill 50 --decode 200 --threads 8 --duration 60 --warmup 35 --drain 5`:
+
+| Seed | Good | Tokens a second | The gateway's cores | Slowest cancel | Busy | Failed | Seconds that the machine's cores waited for their host |
+|---|---|---|---|---|---|---|---|
+| 4696 | 99.81% | 1,105,000 | 4.2 | 56 ms | 156 | 0 | 2 |
+| 28842 | **0%** | 5,300 | 1.3 | **54 s** | 35,239 | 50 | 162 |
+| 31761 | 100% | 1,112,000 | 3.8 | 58 ms | 0 | 0 | 8 |
+
+The last column covers the three smaller benchmarks before each run too. On 25 + 100 all three seeds were 100% good.
+
+**The second run broke P2, and we do not know why.** No token was wrong. A starved machine may have started it. But the fleet then used under two cores and did not recover,
+while the clients still sent on time (3.4 ms late at p99). That looks like one saturated thread, which should have shed load and gone on. Only the run's last line was kept, and it has not been reproduced.
+
 ## Shared queues are first come, first served
 
 An independent check buried a gateway of one thread under 1,500 clients of one tenant, each asking for a whole answer of up to 30,000 tokens on a new connection. Others' cancels

@@ -154,3 +154,41 @@ scheduler's part, and lose its fairness.
 | HTTP/1.1 | 24.8; 21.8 | 24.5; 22.8 | 0.99; 1.04 | 1.0 | 19.6; 17.1, and 20.2; 18.7 |
 
 So the target for HTTP/2 was missed, and that for HTTP/1.1 was met in one pair of two.
+
+## Round 2: fewer writes
+
+A trace of the gateway's system calls showed 1,800 writes a second, for 256 steps. Besides its two large writes, a step had a few of one to ten tokens, and each large one was cut in two at 16 KiB.
+Figures are the gateway's µs a token from `baton bench --http2 --duration 36 --warmup 18 --drain 0 --seed 1` (or 48 s), without link-time optimization. Each row's builds ran at once, two copies of each, on twelve cores of a busy machine.
+
+| The change | Without it | With it |
+|---|---|---|
+| a connection's worker may be a third slower than the lightest, and not a quarter (4169877) | 3.72, 3.74 | 3.54, 3.51 |
+| … half, not adopted | 3.54, 3.51 | 3.52, 3.54 |
+| a write buffer of 32 KiB (4e6d565) | 3.99, 3.99 | 3.95, 3.93 |
+| the tokenizer's table on a huge page (45b487c) | 3.52, 3.54 | 3.46, 3.49 |
+| all three | 4.16, 4.16 | 3.78, 3.78 |
+
+**3% of the streams made the small writes.** A worker with two full connections takes 32 ms a step, and one with a single connection 25, which is just over a quarter less. So streams overflowed. The median gap between tokens rose from 31.5 to 31.7 ms.
+This suits connections of 100 streams, and others will meet the limit elsewhere. The larger buffer lowers a tenant's HTTP/2 connections to about 3,000. The table is now built at the start, so `bench` no longer counts its 1.5 KiB a stream.
+
+**What failed.**
+- Huge pages for the heap. `glibc.malloc.hugetlb=1` left a gateway with 0 to 2 MiB of them, probably because each trim splits them. With no trim and `MADV_COLLAPSE` it had 16 to 20 MiB, and cost 4.30 and 4.26 against 4.40 and 4.39.
+  That is 1% of the fleet, and [the soak needs the trim](memory-in-a-long-run.md).
+- Huge pages for the program's code. A private copy in each process cost 3% more. Shared, it saved under 1%.
+- Over HTTP/1.1, a sixth of the gateway's time is the kernel waking the client, and it wakes others once in 4.2 writes, against round 1's 5.6. We guessed that the client catches up while we render, and rendered 8 or 64 chunks before sending any.
+  In two runs that gave 14.8 to 15.3 against 14.9 to 15.0, and 15.5 to 16.3 against 15.9. Nor did waking a helper after 15 ms, a slice of 4 ms, or BBR make a difference that we could see.
+
+**Not built.** Ticks and needless calls to `epoll_wait` looked like about 1% of the fleet in the trace.
+
+**Where it ended.** The whole fleet's µs a token. The first two rows are side by side on a busy machine, without link-time optimization. The others are release builds of d62a1df, [taking turns](../docs/benchmarks.md#one-gateway-and-the-cost-of-a-token) with round 1.
+
+| | Round 1 | Now | Over round 1's | Wanted |
+|---|---|---|---|---|
+| HTTP/2, at once | 7.67; 7.58 | 7.26; 7.23 | 0.95 | 0.85 |
+| HTTP/1.1, at once | 17.5; 18.3 | 17.9, 17.3; 19.6, 19.3 | 1.00; 1.06 | 1.0 |
+| HTTP/2, in turns | 8.50; 6.41; 8.92 | 5.86; 6.59; 6.73 | 0.69; 1.03; 0.75 | 0.85 |
+| HTTP/1.1, in turns | 17.8; 15.2; 17.8 | 13.9; 19.8; 20.0 | 0.78; 1.31; 1.13 | 1.0 |
+
+The median for HTTP/2 meets its target. But round 1 alone ranged from 6.4 to 8.9, and the runs at once repeat to 1%, so we believe those: both targets were probably missed.
+
+`baton chaos overload-3x --seed 2249321796` ran once with these changes, on four cores that it shared with builds. Memory was flat, but **it broke P2**: 4 streams of 581 ended late, by up to 523 ms. We did not trace that.
