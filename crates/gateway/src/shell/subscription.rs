@@ -45,7 +45,8 @@ impl Mailbox {
             Update::Start(cursor) => return unread.start = Some(Box::new(cursor)),
             Update::Moved(worker) => return unread.moved_to = Some(worker),
             Update::Tokens(tokens) if unread.tokens.is_empty() => unread.tokens = tokens,
-            Update::Tokens(tokens) => unread.tokens.extend_from_slice(&tokens),
+            // Its reader has been woken for those already, or wants the whole answer.
+            Update::Tokens(tokens) => return unread.tokens.extend_from_slice(&tokens),
             Update::Finished(ending) => unread.end = Some(Box::new(Ok(ending))),
             Update::Failed(error) => {
                 (unread.tokens, unread.end) = (SmallVec::new(), Some(Box::new(Err(error))));
@@ -126,5 +127,22 @@ impl Drop for Subscription {
             shell.request_log.end(now, client, None);
             shell.gateway.handle_close(now, client);
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reader_that_leaves_its_tokens_sleeps_until_the_end() {
+        let mut mailbox = Mailbox::default();
+        let mut wakes = |update| {
+            mailbox.is_waiting = true;
+            mailbox.post(update);
+            !mailbox.is_waiting
+        };
+        let token = || Update::Tokens(SmallVec::from_slice(&[TokenId(1)]));
+        assert!(wakes(token()) && !wakes(token()) && wakes(Update::Failed(Error::TIMEOUT)));
     }
 }
