@@ -94,6 +94,10 @@ impl Api {
             Ok(id) => (id.unwrap_or_else(made_up), self.find_route(head, tenant)),
             Err(error) => (made_up(), Err(error)),
         };
+        // An HTTP/2 connection's next request may be a cancel.
+        if matches!(route, Ok(Route::Cancel(..))) || head.version == Version::HTTP_2 {
+            connection.task.skip_opening_lane();
+        }
         Call { payer, is_head: head.method == Method::HEAD, id, delay, route }
     }
 

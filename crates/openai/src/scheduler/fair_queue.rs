@@ -1,8 +1,9 @@
 //! Whose turn is next.
 //!
 //! Between payers it is start-time fair queueing: the one that has had the least time goes first.
-//! Within a payer it is the same between three [`Lane`]s, of which the first two are FQ-CoDel's new
-//! and old flows. So a cancel waits for neither another tenant's flood nor its own tenant's long answers.
+//! Within a payer it is the same between four [`Lane`]s, of which the first two are FQ-CoDel's new
+//! and old flows. So a cancel waits for neither another tenant's flood, nor its own tenant's long answers
+//! and new connections.
 //!
 //! Strangers are many clients, and any of them may be about to show a key. So among their tasks it is
 //! start-time fair queueing again, and one that has asked for little goes ahead of a flood.
@@ -65,6 +66,8 @@ pub(super) enum Lane {
     Quiet,
     #[default]
     Busy,
+    /// It has just shown its key. A flood of new connections queues here, and most need only a turn or two.
+    Opening,
     /// It has more of one answer to render, and nothing else to do. Thousands of those take seconds a round.
     Bulk,
 }
@@ -84,7 +87,7 @@ struct Account<T> {
 
 enum Tasks<T> {
     /// Each lane with its own virtual time.
-    Lanes { lanes: [(Duration, VecDeque<T>); 3], clock: Duration },
+    Lanes { lanes: [(Duration, VecDeque<T>); 4], clock: Duration },
     /// By virtual time, and then by arrival.
     Sorted { tasks: BTreeMap<(Duration, u64), T>, clock: Duration, arrivals: u64 },
 }
@@ -124,12 +127,14 @@ impl<T> FairQueue<T> {
     }
 
     /// The writers' account is first come, first served, and one tenant's answers can fill it. So a
-    /// writer waits in its own tenant's if that will be sooner.
-    pub(super) fn quicker_for_writer(&self, tenant: Payer) -> Payer {
-        let own_wait = (self.waiting(tenant) + 1) * self.backlogged.len();
+    /// writer waits in its own tenant's if that should take under half as long: long answers
+    /// that end meanwhile make it slower than it looks.
+    pub(super) fn quicker_for_writer(&self, tenant: Payer, lane: Lane) -> Payer {
+        let turns =
+            |payer| self.accounts.get(&payer).map_or(1, |it| it.tasks.turns_until_end_of(lane));
         let is_sooner = self.accounts.get(&Payer::Writers).is_some_and(|writers| {
             let is_slow = writers.len() > WRITERS_FEW || writers.delay > WRITERS_DELAY_MAX;
-            is_slow && own_wait < writers.len()
+            is_slow && 2 * turns(tenant) * self.backlogged.len() < turns(Payer::Writers)
         });
         if is_sooner { tenant } else { Payer::Writers }
     }
@@ -254,6 +259,14 @@ impl<T> Tasks<T> {
         lanes[lane as usize].1.front()
     }
 
+    /// Roughly, until a task that joined that lane now would have had its turn.
+    fn turns_until_end_of(&self, lane: Lane) -> usize {
+        let Self::Lanes { lanes, .. } = self else { return 1 };
+        let ahead = lanes[lane as usize].1.len();
+        let rivals = lanes.iter().filter(|(_, tasks)| !tasks.is_empty()).count();
+        ahead * rivals + 1
+    }
+
     fn push(&mut self, usage: Usage, task: T) {
         match self {
             Self::Lanes { lanes, clock } => {
@@ -275,11 +288,12 @@ impl<T> Tasks<T> {
     fn pop(&mut self) -> Option<Next<T>> {
         match self {
             Self::Lanes { lanes, clock } => {
-                let (lane, (virtual_time, tasks)) = [Lane::Quiet, Lane::Busy, Lane::Bulk]
-                    .into_iter()
-                    .zip(lanes)
-                    .filter(|(_, (_, tasks))| !tasks.is_empty())
-                    .min_by_key(|(_, (virtual_time, _))| *virtual_time)?;
+                let (lane, (virtual_time, tasks)) =
+                    [Lane::Quiet, Lane::Busy, Lane::Opening, Lane::Bulk]
+                        .into_iter()
+                        .zip(lanes)
+                        .filter(|(_, (_, tasks))| !tasks.is_empty())
+                        .min_by_key(|(_, (virtual_time, _))| *virtual_time)?;
                 *clock = *virtual_time;
                 Some((Usage { lane, virtual_time: Duration::ZERO }, tasks.pop_front()?))
             }
@@ -423,7 +437,12 @@ mod tests {
         let [hog, bystander] = [1, 2].map(|it| Payer::Tenant(baton_protocol::Tenant([it; 16])));
         let mut queue = FairQueue::new();
         for tenant in [hog; 1000].into_iter().chain([bystander]) {
-            queue.push(Duration::ZERO, queue.quicker_for_writer(tenant), Usage::default(), tenant);
+            queue.push(
+                Duration::ZERO,
+                queue.quicker_for_writer(tenant, Lane::Busy),
+                Usage::default(),
+                tenant,
+            );
         }
         let take_turn = |_| {
             let (payer, (_, tenant)) = queue.pop(Duration::ZERO).unwrap();
@@ -436,9 +455,10 @@ mod tests {
     #[test]
     fn a_writer_leaves_even_a_short_shared_queue_once_that_is_slow() {
         let (mut queue, now) = (FairQueue::new(), Duration::ZERO);
-        (0..100).for_each(|_| queue.push(now, queue.quicker_for_writer(HOG), QUIET, ()));
-        assert_eq!(queue.quicker_for_writer(BYSTANDER), Payer::Writers);
+        (0..100)
+            .for_each(|_| queue.push(now, queue.quicker_for_writer(HOG, Lane::Quiet), QUIET, ()));
+        assert_eq!(queue.quicker_for_writer(BYSTANDER, Lane::Quiet), Payer::Writers);
         (0..8).for_each(|_| _ = queue.pop(10 * TURN));
-        assert_eq!(queue.quicker_for_writer(BYSTANDER), BYSTANDER);
+        assert_eq!(queue.quicker_for_writer(BYSTANDER, Lane::Quiet), BYSTANDER);
     }
 }

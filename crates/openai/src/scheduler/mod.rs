@@ -166,7 +166,8 @@ impl Scheduler {
         if state.queue.is_empty() {
             state.waiting_since = now;
         }
-        let payer = if is_writer { state.queue.quicker_for_writer(payer) } else { payer };
+        let payer =
+            if is_writer { state.queue.quicker_for_writer(payer, usage.lane) } else { payer };
         state.queue.push(now, payer, usage, task);
         self.wake_thread(state, now);
     }

@@ -39,6 +39,7 @@ struct Status {
     turns: u32,
     ran_at: Duration,
     virtual_time: Duration,
+    skips_opening_lane: bool,
     /// It keeps its place there, whatever other turns it has meanwhile.
     is_in_bulk_lane: bool,
 }
@@ -53,7 +54,12 @@ enum State {
 
 impl Status {
     fn usage(&self, was_quiet: bool) -> Usage {
-        let lane = if was_quiet { Lane::Quiet } else { Lane::Busy };
+        let may_be_flood = !self.skips_opening_lane && !self.is_in_bulk_lane;
+        let lane = match self.payer {
+            Payer::Tenant(_) if self.turns < OPENING_TURNS && may_be_flood => Lane::Opening,
+            _ if was_quiet => Lane::Quiet,
+            _ => Lane::Busy,
+        };
         Usage { lane, virtual_time: self.virtual_time }
     }
 
@@ -65,9 +71,16 @@ impl Status {
 impl Task {
     /// It does nothing until it is started.
     pub(crate) fn new(scheduler: Arc<Scheduler>, payer: Payer) -> Arc<Self> {
-        let (turns, ran_at, virtual_time, is_in_bulk_lane) = Default::default();
-        let status =
-            Status { state: State::Asleep, payer, turns, ran_at, virtual_time, is_in_bulk_lane };
+        let (turns, ran_at, virtual_time, skips_opening_lane, is_in_bulk_lane) = Default::default();
+        let status = Status {
+            state: State::Asleep,
+            payer,
+            turns,
+            ran_at,
+            virtual_time,
+            skips_opening_lane,
+            is_in_bulk_lane,
+        };
         let (future, mailbox) = Default::default();
         Arc::new(Self { scheduler, status: Mutex::new(status), future, mailbox })
     }
@@ -94,6 +107,11 @@ impl Task {
 
     pub(crate) fn set_payer(&self, payer: Payer) {
         self.status.lock().payer = payer;
+    }
+
+    /// Its first turns will not wait behind its tenant's other new connections.
+    pub(crate) fn skip_opening_lane(&self) {
+        self.status.lock().skips_opening_lane = true;
     }
 
     pub(crate) fn is_behind(&self) -> bool {
@@ -262,6 +280,27 @@ mod tests {
         turns_until(0).await;
         assert_eq!(turns_until(0).await, ANSWERS - 1);
         tasks.iter().for_each(|task| task.abort());
+    }
+
+    #[tokio::test]
+    async fn a_cancel_does_not_wait_behind_its_own_tenants_new_connections() {
+        const FLOOD: usize = 100;
+        let scheduler = Scheduler::start(NonZero::<usize>::MIN).unwrap();
+        let (report, mut turns) = mpsc::channel(FLOOD + 1);
+        for is_cancel in [false; FLOOD].into_iter().chain([true]) {
+            let task = Task::new(scheduler.clone(), Payer::Tenant(Tenant([1; 16])));
+            if is_cancel {
+                task.skip_opening_lane();
+            }
+            let report = report.clone();
+            task.start(async move { report.try_send(is_cancel).ok() });
+        }
+        for _ in 0..FLOOD / 2 {
+            if turns.recv().await == Some(true) {
+                return;
+            }
+        }
+        panic!("it waited for the flood");
     }
 
     #[tokio::test]
