@@ -94,6 +94,10 @@ impl Api {
             Ok(id) => (id.unwrap_or_else(made_up), self.find_route(head, tenant)),
             Err(error) => (made_up(), Err(error)),
         };
+        // An HTTP/2 connection's next request may be a cancel.
+        if matches!(route, Ok(Route::Cancel(..))) || head.version == Version::HTTP_2 {
+            connection.task.skip_opening_lane();
+        }
         Call { payer, is_head: head.method == Method::HEAD, id, delay, route }
     }
 
@@ -203,15 +207,7 @@ impl Api {
             connection: head.is_multiplexed.then(|| connection.number()),
         };
         let is_behind = connection.task.is_behind();
-        // An HTTP/2 connection has more to do than to say `busy`.
-        let task = (!head.is_multiplexed).then(|| connection.task.clone());
-        let on_busy = move || {
-            if let Some(task) = task {
-                task.note_refusal();
-            }
-        };
-        let subscription =
-            Subscription::open(&self.gateway, id, head.parent, chat, is_behind, on_busy);
+        let subscription = Subscription::open(&self.gateway, id, head.parent, chat, is_behind);
         let framing = if ask.stream { head.stream_framing } else { Framing::Whole };
         let skipped = head.resume_after.map_or(0, |id| id.tokens);
         let envelope = Envelope::new(RequestName::of(id), skipped, framing, ask.include_usage);

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use super::GatewayShell;
 use super::traces::Parent;
-use crate::{Chat, ClientId, Code, Cursor, Ending, Error, Update, WorkerHint};
+use crate::{Chat, ClientId, Cursor, Ending, Error, Update, WorkerHint};
 
 /// What a client has been told, and has not taken yet.
 #[derive(Default)]
@@ -32,7 +32,6 @@ pub(super) struct Mailbox {
     /// Kept between waits, to save cloning it for every token.
     reader: Option<Waker>,
     is_waiting: bool,
-    on_busy: Option<Box<dyn FnOnce() + Send>>,
 }
 
 impl Mailbox {
@@ -50,9 +49,6 @@ impl Mailbox {
             Update::Tokens(tokens) => return unread.tokens.extend_from_slice(&tokens),
             Update::Finished(ending) => unread.end = Some(Box::new(Ok(ending))),
             Update::Failed(error) => {
-                if let Some(on_busy) = self.on_busy.take_if(|_| error.code == Code::Busy) {
-                    on_busy();
-                }
                 (unread.tokens, unread.end) = (SmallVec::new(), Some(Box::new(Err(error))));
                 // A reader that is working through a backlog must hear of it too.
                 self.is_waiting = true;
@@ -86,17 +82,14 @@ impl Preview {
 
 impl Subscription {
     /// `is_behind`: tokens are queueing up on their way to this client's connection.
-    /// `on_busy` is called if the request is refused, before its reader is woken.
     pub fn open(
         driver: &Driver<GatewayShell>,
         request_id: &str,
         parent: Option<Parent>,
         chat: Chat,
         is_behind: bool,
-        on_busy: impl FnOnce() + Send + 'static,
     ) -> Self {
-        let mailbox = Mailbox { on_busy: Some(Box::new(on_busy)), ..Mailbox::default() };
-        let mailbox = Arc::new(Mutex::new(mailbox));
+        let mailbox = Arc::<Mutex<Mailbox>>::default();
         let (ours, request_id) = (mailbox.clone(), Box::from(request_id));
         driver.post(move |shell, now| {
             let client = shell.subscribe(mailbox.clone());

@@ -3,7 +3,7 @@
 //! Between payers it is start-time fair queueing: the one that has had the least time goes first.
 //! Within a payer it is the same between four [`Lane`]s, of which the first two are FQ-CoDel's new
 //! and old flows. So a cancel waits for neither another tenant's flood, nor its own tenant's long answers
-//! and refusals.
+//! and new connections.
 //!
 //! Strangers are many clients, and any of them may be about to show a key. So among their tasks it is
 //! start-time fair queueing again, and one that has asked for little goes ahead of a flood.
@@ -66,8 +66,8 @@ pub(super) enum Lane {
     Quiet,
     #[default]
     Busy,
-    /// A new connection that has only to say `busy`, and close. A flood of those keeps thousands waiting.
-    Refused,
+    /// It has just shown its key. A flood of new connections queues here, and most need only a turn or two.
+    Opening,
     /// It has more of one answer to render, and nothing else to do. Thousands of those take seconds a round.
     Bulk,
 }
@@ -289,7 +289,7 @@ impl<T> Tasks<T> {
         match self {
             Self::Lanes { lanes, clock } => {
                 let (lane, (virtual_time, tasks)) =
-                    [Lane::Quiet, Lane::Busy, Lane::Refused, Lane::Bulk]
+                    [Lane::Quiet, Lane::Busy, Lane::Opening, Lane::Bulk]
                         .into_iter()
                         .zip(lanes)
                         .filter(|(_, (_, tasks))| !tasks.is_empty())

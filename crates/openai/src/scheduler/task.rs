@@ -39,7 +39,7 @@ struct Status {
     turns: u32,
     ran_at: Duration,
     virtual_time: Duration,
-    is_refused: bool,
+    skips_opening_lane: bool,
     /// It keeps its place there, whatever other turns it has meanwhile.
     is_in_bulk_lane: bool,
 }
@@ -54,10 +54,11 @@ enum State {
 
 impl Status {
     fn usage(&self, was_quiet: bool) -> Usage {
-        let lane = match (self.is_refused && self.turns < OPENING_TURNS, was_quiet) {
-            (true, _) => Lane::Refused,
-            (false, true) => Lane::Quiet,
-            (false, false) => Lane::Busy,
+        let may_be_flood = !self.skips_opening_lane && !self.is_in_bulk_lane;
+        let lane = match self.payer {
+            Payer::Tenant(_) if self.turns < OPENING_TURNS && may_be_flood => Lane::Opening,
+            _ if was_quiet => Lane::Quiet,
+            _ => Lane::Busy,
         };
         Usage { lane, virtual_time: self.virtual_time }
     }
@@ -70,14 +71,14 @@ impl Status {
 impl Task {
     /// It does nothing until it is started.
     pub(crate) fn new(scheduler: Arc<Scheduler>, payer: Payer) -> Arc<Self> {
-        let (turns, ran_at, virtual_time, is_refused, is_in_bulk_lane) = Default::default();
+        let (turns, ran_at, virtual_time, skips_opening_lane, is_in_bulk_lane) = Default::default();
         let status = Status {
             state: State::Asleep,
             payer,
             turns,
             ran_at,
             virtual_time,
-            is_refused,
+            skips_opening_lane,
             is_in_bulk_lane,
         };
         let (future, mailbox) = Default::default();
@@ -108,9 +109,9 @@ impl Task {
         self.status.lock().payer = payer;
     }
 
-    /// If its connection is new, the reply and the close will wait in [`Lane::Refused`].
-    pub(crate) fn note_refusal(&self) {
-        self.status.lock().is_refused = true;
+    /// Its first turns will not wait behind its tenant's other new connections.
+    pub(crate) fn skip_opening_lane(&self) {
+        self.status.lock().skips_opening_lane = true;
     }
 
     pub(crate) fn is_behind(&self) -> bool {
@@ -282,14 +283,14 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_cancel_does_not_wait_behind_its_own_tenants_refusals() {
+    async fn a_cancel_does_not_wait_behind_its_own_tenants_new_connections() {
         const FLOOD: usize = 100;
         let scheduler = Scheduler::start(NonZero::<usize>::MIN).unwrap();
         let (report, mut turns) = mpsc::channel(FLOOD + 1);
         for is_cancel in [false; FLOOD].into_iter().chain([true]) {
             let task = Task::new(scheduler.clone(), Payer::Tenant(Tenant([1; 16])));
-            if !is_cancel {
-                task.note_refusal();
+            if is_cancel {
+                task.skip_opening_lane();
             }
             let report = report.clone();
             task.start(async move { report.try_send(is_cancel).ok() });
