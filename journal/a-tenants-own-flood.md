@@ -57,4 +57,4 @@ Over HTTP/2 it was 4.1 and 3.9.
 
 ## What is left
 
-The last row: `saturated-own` has little slack, and we did not find which queue was late there. Nor do lanes help a cancel on one of a tenant's many busy HTTP/2 connections.
+The last row: `saturated-own` has little slack, and [we later traced it to the flood's refusals](a-flood-of-refusals.md). Nor do lanes help a cancel on one of a tenant's many busy HTTP/2 connections.
