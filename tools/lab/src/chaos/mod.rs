@@ -45,7 +45,7 @@ use crate::{
     usage::{Meter, Usage},
 };
 use args::name_of;
-use attack::ATTACKER;
+use attack::{ATTACKER, accomplices};
 use fault::{Injected, Subject};
 use judge::Judge;
 use report::Report;
@@ -181,7 +181,7 @@ fn play(args: &Args, name: &str, script: &Script, lanes: Vec<Plans>, seed: u64) 
 /// Each tenant's key is its name.
 fn api_keys() -> io::Result<NamedTempFile> {
     let mut file = NamedTempFile::new()?;
-    for tenant in PEAK.tenants().iter().map(String::as_str).chain([ATTACKER]) {
+    for tenant in PEAK.tenants().into_iter().chain([ATTACKER.into()]).chain(accomplices()) {
         writeln!(file, "{tenant} {tenant}")?;
     }
     Ok(file)

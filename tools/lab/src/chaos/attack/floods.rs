@@ -18,7 +18,7 @@ use tokio::{
 use super::{ATTACKER, Attacker, LANDED};
 use crate::client::http2::{frame::*, header_block};
 
-const CHAT: &str = "/v1/chat/completions";
+pub(super) const CHAT: &str = "/v1/chat/completions";
 const REPLAYED_ID: &str = "again";
 
 /// On one connection, if the server allows as many.
@@ -170,7 +170,7 @@ impl Attacker {
 
     /// From the bystander's address or one of three others. The kernel takes milliseconds to find
     /// a port once an address has used half of them.
-    async fn connect_one_of_many(&self) -> Result<TcpStream> {
+    pub(super) async fn connect_one_of_many(&self) -> Result<TcpStream> {
         let socket = TcpSocket::new_v4()?;
         setsockopt(&socket, IpBindAddressNoPort, &true)?;
         socket.bind((Ipv4Addr::new(127, 0, 0, rand::random_range(1..=4)), 0).into())?;
@@ -260,6 +260,11 @@ fn chat(key: &str, tokens: u32, statuses: &'static [&'static str]) -> Result<Raw
     let mut headers = HeaderMap::new();
     headers.insert(header::AUTHORIZATION, format!("Bearer {key}").parse()?);
     headers.insert("x-request-id", REPLAYED_ID.parse()?);
+    let headers = header_block("POST", "baton", CHAT, &headers)?;
+    Ok(RawRequest { headers, body: chat_body(tokens).into(), statuses })
+}
+
+pub(super) fn chat_body(tokens: u32) -> String {
     let body = json!({
         "model": baton_model::NAME,
         "messages": [{"role": "user", "content": "hello"}],
@@ -267,8 +272,7 @@ fn chat(key: &str, tokens: u32, statuses: &'static [&'static str]) -> Result<Raw
         "ignore_eos": true,
         "stream": true,
     });
-    let headers = header_block("POST", "baton", CHAT, &headers)?;
-    Ok(RawRequest { headers, body: body.to_string().into(), statuses })
+    body.to_string()
 }
 
 /// A chat request of just under `bytes`, nearly all of it objects within objects in `stop`.

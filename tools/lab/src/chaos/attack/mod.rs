@@ -2,6 +2,7 @@
 //! share no threads, and no limit on open files, with the bystander's client.
 
 mod floods;
+mod hoard;
 mod streams;
 
 use std::{
@@ -21,6 +22,7 @@ use rustix::process::{Signal, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 use tokio::task::{LocalSet, spawn_local};
 
+pub use self::hoard::accomplices;
 use super::fault::Counts;
 use crate::{
     client::Endpoint,
@@ -53,6 +55,7 @@ pub enum Attack {
     GiantPrompt,
     EndlessStreams,
     HugeStreams,
+    Hoard,
 }
 
 /// What an attacker's process is told.
@@ -146,6 +149,7 @@ impl Attacker {
             }
             Attack::HalfOpen => self.open_halfway(22_000),
             Attack::JsonFlood => self.flood_json(),
+            Attack::Hoard => self.hoard().await,
             Attack::GiantPrompt => return self.ask_once(250_000).await,
             Attack::EndlessStreams => return self.hold_streams(969, 100).await,
             Attack::HugeStreams => return self.hold_streams(38, 100_000).await,

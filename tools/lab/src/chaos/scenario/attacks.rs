@@ -21,7 +21,7 @@ const BYSTANDER: Tenant = Tenant(0);
 impl ScriptBuilder {
     pub(super) fn attack(&mut self, attack: Attack) -> Vec<Expect> {
         // No other model finishes so long an answer in time.
-        if attack == Attack::UnreadLongReplays {
+        if matches!(attack, Attack::UnreadLongReplays | Attack::Hoard) {
             self.script.profile = Profile::Instant;
         }
         self.send_bystander();

@@ -104,6 +104,8 @@ pub enum Scenario {
     EndlessStreams,
     /// One tenant holds 38 endless streams with prompts of 100,000 tokens.
     HugeStreams,
+    /// 800 unread answers of 250,000 tokens, and then 1,400 unfinished bodies and 15,000 unfinished heads.
+    Hoard,
     /// Half an hour at peak load with random faults, to find leaks. It runs only if it is named.
     Soak,
 }
@@ -153,6 +155,7 @@ impl Scenario {
             Self::GiantPrompt => builder.attack(Attack::GiantPrompt),
             Self::EndlessStreams => builder.attack(Attack::EndlessStreams),
             Self::HugeStreams => builder.attack(Attack::HugeStreams),
+            Self::Hoard => builder.attack(Attack::Hoard),
         };
         Ok((Script { expects, ..builder.script }, builder.lanes))
     }
@@ -168,6 +171,7 @@ impl Scenario {
             Self::DecodeDrain => (120, 1, 6, 4),
             // One prefill node needs 43 s for their prompts.
             Self::HugeStreams => (120, 1, 1, 1),
+            Self::Hoard => (40, 1, 1, 4),
             Self::AdminIdle => (60, 1, 1, 2),
             Self::EndlessStreams => (40, 1, 1, 2),
             Self::HealthFlood
