@@ -4,6 +4,7 @@
 //! any of them is short, only tenants that have less than an equal share of it get more. The fleet's
 //! capacity is shared out by the workers, since only they see every gateway's traffic.
 
+use std::mem;
 use std::time::Duration;
 
 use baton_protocol::Tenant;
@@ -11,9 +12,21 @@ use rustc_hash::FxHashMap;
 
 use crate::{ClientId, Error};
 
-/// Past either of these it is short, and past half as much again it takes nobody.
+/// Past the first it is short, and past both together it takes nobody.
 const CLIENTS_SHARED: usize = 64_000;
-const BYTES_SHARED: usize = 512 << 20;
+const CLIENTS_SPARE: usize = CLIENTS_SHARED / 2;
+
+/// Likewise for prompts and answers, alone and with the connections that carry them.
+const BYTES_SHARED: usize = 352 << 20;
+const BYTES_SHARED_WITH_CONNECTIONS: usize = 448 << 20;
+const BYTES_SPARE: usize = 64 << 20;
+
+/// Answers go on growing after new clients are refused. This much later, those of a tenant over its
+/// share are paused, until half of it is free again.
+const GROWTH_BYTES_MAX: usize = 24 << 20;
+
+/// A paused answer frees nothing, so a few are charged for all that they can become, and finish.
+const PREPAID_BYTES_MAX: usize = 8 << 20;
 
 /// A gateway whose work keeps starting later than this has no time to spare. With few clients they
 /// are not the cause, and refusing would not help.
@@ -25,11 +38,15 @@ const CROWDED_CLIENTS_MIN: usize = 2000;
 /// cancel must not wait behind them all.
 const MOVES_PER_TICK_MAX: u32 = 128;
 
+/// An attempt copies its prompt, and hashes and encrypts its log. So many tokens count as one more move.
+const PROMPT_TOKENS_PER_MOVE: usize = 4096;
+const LOG_TOKENS_PER_MOVE: usize = 1024;
+
 /// Two of the longest prompts, or about 3 MB on the links.
 const TOKENS_OFFERED_MAX: usize = 400_000;
 
 /// Long logs share a link with cancels, so only so much of them goes to other gateways in one tick.
-const LONG_LOG_TOKENS: usize = 8192;
+pub(crate) const LONG_LOG_TOKENS: usize = 8192;
 const LONG_LOG_TOKENS_PER_TICK_MAX: usize = 1 << 18;
 
 /// A replay copies its tokens into fresh memory. So many take about 10 ms, and deadlines wait for the next tick.
@@ -49,10 +66,14 @@ pub(crate) struct Admission {
     /// Tenants are keyed hashes, so no client can make them collide.
     tenants: FxHashMap<Tenant, Usage>,
     total: Usage,
-    charges: FxHashMap<ClientId, (Tenant, usize)>,
+    charges: FxHashMap<ClientId, Charge>,
+    prepaid_bytes: usize,
+    connection_bytes: usize,
     /// A moving average of how late ticks are.
     lag: Duration,
     moves_this_tick: u32,
+    /// One long stream can cost more than a tick allows, and later ticks pay for it.
+    moves_owed: u32,
     moves_by_tenant: FxHashMap<Tenant, u32>,
     long_log_tokens_this_tick: usize,
     replayed_tokens_this_tick: usize,
@@ -69,6 +90,13 @@ struct Usage {
     tokens_offered: usize,
 }
 
+struct Charge {
+    tenant: Tenant,
+    bytes: usize,
+    /// Its part of `prepaid_bytes`.
+    prepaid_bytes: usize,
+}
+
 impl Admission {
     /// Charges the client to its tenant until it is [released](Admission::release). `is_behind`:
     /// tokens are queueing up in this gateway.
@@ -81,33 +109,73 @@ impl Admission {
     ) -> Result<(), Error> {
         let (own, total) = (self.usage(tenant), self.total);
         let tenants = self.tenants.len() + usize::from(own == Usage::default());
-        let has_room = |own: usize, total: usize, shared: usize| {
-            total <= shared || (own <= shared / tenants && total <= shared + shared / 2)
+        let has_room = |own: usize, total: usize, shared: usize, spare: usize| {
+            total <= shared || (own <= shared / tenants && total <= shared + spare)
         };
         let is_saturated =
             is_behind || (self.lag > LAG_MAX && total.clients >= CROWDED_CLIENTS_MIN);
-        if !has_room(own.clients + 1, total.clients + 1, CLIENTS_SHARED)
-            || !has_room(own.bytes + bytes, total.bytes + bytes, BYTES_SHARED)
+        if !has_room(own.clients + 1, total.clients + 1, CLIENTS_SHARED, CLIENTS_SPARE)
+            || !has_room(own.bytes + bytes, total.bytes + bytes, self.bytes_shared(), BYTES_SPARE)
             || (is_saturated && self.has_its_share(tenant))
         {
             return Err(Error::BUSY);
         }
-        self.charges.insert(client, (tenant, bytes));
+        self.charges.insert(client, Charge { tenant, bytes, prepaid_bytes: 0 });
         self.change(tenant, |usage| {
             (usage.clients, usage.bytes) = (usage.clients + 1, usage.bytes + bytes)
         });
         Ok(())
     }
 
-    /// The client's answer has grown. That fails nobody, but may keep its tenant's next client out.
+    /// Whether an answer may go on, now that each of its `clients` is to hold `bytes`, of `bytes_max`.
+    pub(crate) fn grow(
+        &mut self,
+        clients: impl Iterator<Item = ClientId> + Clone,
+        bytes: usize,
+        bytes_max: usize,
+        is_paused: bool,
+    ) -> bool {
+        let charges = clients.clone().filter_map(|client| self.charges.get(&client));
+        let Some(unpaid) = charges.clone().find(|it| it.prepaid_bytes == 0) else { return true };
+        let shared = self.bytes_shared();
+        let over = if self.usage(unpaid.tenant).bytes <= shared / self.tenants.len() {
+            BYTES_SPARE
+        } else {
+            GROWTH_BYTES_MAX >> u32::from(is_paused)
+        };
+        if self.total.bytes < shared + over {
+            clients.for_each(|client| self.recharge(client, bytes));
+            return true;
+        }
+        let own_prepaid: usize = charges.map(|it| it.prepaid_bytes).sum();
+        let may_prepay = self.prepaid_bytes - own_prepaid < PREPAID_BYTES_MAX;
+        for client in clients.filter(|_| may_prepay) {
+            self.recharge(client, bytes_max);
+            if let Some(charge) = self.charges.get_mut(&client) {
+                self.prepaid_bytes +=
+                    bytes_max - mem::replace(&mut charge.prepaid_bytes, bytes_max);
+            }
+        }
+        may_prepay
+    }
+
+    /// The client holds at least that much, whether there is room or not.
     pub(crate) fn recharge(&mut self, client: ClientId, bytes: usize) {
-        let Some((tenant, charged)) = self.charges.get_mut(&client) else { return };
-        let (tenant, before) = (*tenant, std::mem::replace(charged, bytes));
-        self.change(tenant, |usage| usage.bytes = usage.bytes - before + bytes);
+        let Some(charge) = self.charges.get_mut(&client) else { return };
+        let (tenant, more) = (charge.tenant, bytes.saturating_sub(charge.bytes));
+        charge.bytes += more;
+        self.change(tenant, |usage| usage.bytes += more);
+    }
+
+    pub(crate) fn set_connection_bytes(&mut self, bytes: usize) {
+        self.connection_bytes = bytes;
     }
 
     pub(crate) fn release(&mut self, client: ClientId) {
-        let Some((tenant, bytes)) = self.charges.remove(&client) else { return };
+        let Some(Charge { tenant, bytes, prepaid_bytes }) = self.charges.remove(&client) else {
+            return;
+        };
+        self.prepaid_bytes -= prepaid_bytes;
         self.change(tenant, |usage| {
             (usage.clients, usage.bytes) = (usage.clients - 1, usage.bytes - bytes)
         });
@@ -168,6 +236,15 @@ impl Admission {
         may_move
     }
 
+    /// A move has found workers, and sends them that many tokens.
+    pub(crate) fn count_move(&mut self, tenant: Tenant, prompt_tokens: usize, log_tokens: usize) {
+        let moves =
+            (prompt_tokens / PROMPT_TOKENS_PER_MOVE + log_tokens / LOG_TOKENS_PER_MOVE) as u32;
+        self.moves_owed += moves;
+        *self.moves_by_tenant.entry(tenant).or_default() += moves;
+        self.moves_this_tick += moves;
+    }
+
     /// Whether the tenant may send workers another prompt before they have answered its last ones. Even
     /// one that is all cached, or is refused, costs bytes on a link and time on a worker's thread.
     pub(crate) fn may_offer(&self, tenant: Tenant) -> bool {
@@ -204,9 +281,17 @@ impl Admission {
     /// One long stall counts for little. Ticks must keep coming late.
     pub(crate) fn tick(&mut self, late_by: Duration) {
         self.lag = (7 * self.lag + late_by.min(LAG_SAMPLE_MAX)) / 8;
-        (self.moves_this_tick, self.long_log_tokens_this_tick) = (0, 0);
-        self.replayed_tokens_this_tick = 0;
-        self.moves_by_tenant.clear();
+        (self.replayed_tokens_this_tick, self.long_log_tokens_this_tick) = (0, 0);
+        self.moves_owed = self.moves_owed.saturating_sub(MOVES_PER_TICK_MAX);
+        self.moves_this_tick = self.moves_owed;
+        self.moves_by_tenant.retain(|_, own| {
+            *own = self.moves_owed.min(*own);
+            *own > 0
+        });
+    }
+
+    fn bytes_shared(&self) -> usize {
+        BYTES_SHARED.min(BYTES_SHARED_WITH_CONNECTIONS.saturating_sub(self.connection_bytes))
     }
 
     fn has_its_share(&self, tenant: Tenant) -> bool {
@@ -245,6 +330,49 @@ mod tests {
 
         (0..=1000).for_each(|client| door.release(ClientId(client)));
         assert!(door.tenants.is_empty() && door.total == Usage::default());
+    }
+
+    #[test]
+    fn answers_that_outgrow_the_memory_are_paused_and_all_finish_in_turn() {
+        const STEP: usize = 64 << 10;
+        const WHOLE: usize = 2 << 20;
+        let mut door = Admission::default();
+        door.set_connection_bytes(200 << 20);
+        door.admit(ClientId(1000), BYSTANDER, STEP, false).unwrap();
+        let mut answers = Vec::from_iter((0..1000).map(|it| (ClientId(it), STEP, false)));
+        answers.iter().for_each(|it| door.admit(it.0, HOG, STEP, false).unwrap());
+        while !answers.is_empty() {
+            let mut has_grown = false;
+            answers.retain_mut(|(client, bytes, is_paused)| {
+                *is_paused = !door.grow([*client].into_iter(), *bytes + STEP, WHOLE, *is_paused);
+                *bytes += if *is_paused { 0 } else { STEP };
+                has_grown |= !*is_paused;
+                if *bytes == WHOLE {
+                    door.release(*client);
+                }
+                *bytes < WHOLE
+            });
+            assert!(has_grown && door.bytes() < (248 << 20) + BYTES_SPARE - WHOLE);
+            assert!(door.grow([ClientId(1000)].into_iter(), STEP, WHOLE, false));
+        }
+        assert_eq!((door.bytes(), door.prepaid_bytes), (STEP, 0));
+    }
+
+    #[test]
+    fn long_streams_move_seldom_and_hold_up_no_other_tenants() {
+        let mut door = Admission::default();
+        door.admit(ClientId(0), HOG, 1, false).unwrap();
+        door.admit(ClientId(1), BYSTANDER, 1, false).unwrap();
+        let mut moved = 0;
+        for _ in 0..100 {
+            while door.take_move(HOG) {
+                door.count_move(HOG, 0, 250_000);
+                moved += 1;
+            }
+            door.tick(Duration::ZERO);
+            assert!(door.take_move(BYSTANDER));
+        }
+        assert_eq!(moved, 53);
     }
 
     #[test]

@@ -425,6 +425,12 @@ impl Gateway {
         self.requests.len()
     }
 
+    /// Takes note of what the connections that carry answers hold, and says what prompts and answers do.
+    pub fn share_memory(&mut self, connection_bytes: usize) -> usize {
+        self.admission.set_connection_bytes(connection_bytes);
+        self.admission.bytes()
+    }
+
     /// How many it links to.
     pub(crate) fn workers(&self) -> usize {
         self.router.workers()

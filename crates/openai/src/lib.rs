@@ -30,8 +30,9 @@ use baton_gateway::shell::{GatewayShell, Preview};
 use baton_protocol::{Tenant, Tokenizer};
 use baton_runtime::{Driver, net, prefetch_line};
 use tokio::net::TcpListener;
-use tokio::task::yield_now;
-use tokio::time::sleep;
+use tokio::runtime::Handle;
+use tokio::task::{spawn_blocking, yield_now};
+use tokio::time::{Instant, sleep, timeout_at};
 
 pub use self::dialect::{Ask, DIALECTS, Dialect};
 use self::door::Door;
@@ -43,6 +44,11 @@ use self::scheduler::{Scheduler, Task};
 
 /// The links share this thread, and must not wait for a flood of connections.
 const ACCEPTS_PER_TURN: usize = 128;
+
+/// If that many come so quickly, another thread accepts them for a while, and closes others to make
+/// room. This one may be busy, and a client that finds the kernel's queue full waits for a second.
+const FLOODED_TURN_MAX: Duration = Duration::from_millis(20);
+const FLOOD_SHIFT: Duration = Duration::from_millis(250);
 
 /// The model, as clients know it.
 pub struct Model {
@@ -107,26 +113,42 @@ impl Server {
 
     /// After `closing` it takes no more connections, and returns when every response has been written.
     pub async fn serve(self, closing: impl Future) {
-        let Self { listener, tls, api, door, scheduler } = self;
-        let accept = async {
-            loop {
-                for _ in 0..ACCEPTS_PER_TURN {
-                    let stream = net::accept(&listener).await;
-                    let task = Task::new(scheduler.clone(), Payer::Newcomers);
-                    let connection = door.enter(task.clone());
-                    task.start(http::serve(stream, tls.clone(), api.clone(), connection));
-                }
-                yield_now().await;
-            }
-        };
+        let (door, gateway) = (self.door.clone(), self.api.gateway.clone());
         tokio::select! {
-            () = accept => {}
+            () = Arc::new(self).accept() => {}
+            () = door.share_memory(&gateway) => {}
             _ = pin!(closing) => {}
         }
-        drop(listener);
         door.close();
         while door.connections() > 0 {
             sleep(Duration::from_millis(20)).await;
+        }
+    }
+
+    async fn accept(self: Arc<Self>) {
+        loop {
+            let began = Instant::now();
+            self.accept_some().await;
+            if began.elapsed() < FLOODED_TURN_MAX {
+                let (this, runtime) = (self.clone(), Handle::current());
+                let accept = async move {
+                    let until = Instant::now() + FLOOD_SHIFT;
+                    while Instant::now() < until {
+                        _ = timeout_at(until, this.accept_some()).await;
+                    }
+                };
+                _ = spawn_blocking(move || runtime.block_on(accept)).await;
+            }
+            yield_now().await;
+        }
+    }
+
+    async fn accept_some(&self) {
+        for _ in 0..ACCEPTS_PER_TURN {
+            let stream = net::accept(&self.listener).await;
+            let task = Task::new(self.scheduler.clone(), Payer::Newcomers);
+            let connection = self.door.enter(task.clone());
+            task.start(http::serve(stream, self.tls.clone(), self.api.clone(), connection));
         }
     }
 }

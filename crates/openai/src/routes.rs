@@ -35,7 +35,7 @@ type Response = http::Response<Content>;
 pub(crate) struct Api {
     keys: ApiKeys,
     pub(crate) model: Arc<Model>,
-    gateway: Driver<GatewayShell>,
+    pub(crate) gateway: Driver<GatewayShell>,
     parse_queue: Arc<ParseQueue>,
 }
 

@@ -24,6 +24,9 @@ const HTTP_PORT: u16 = 8000;
 /// By then the one thread that has the links is the limit.
 const THREADS_BY_DEFAULT_MAX: NonZero<usize> = NonZero::new(8).unwrap();
 
+/// Clients can make it hold 672 MiB, and what they have let go of must not come on top of that.
+const UNTRIMMED_BYTES_MAX: usize = 640 << 20;
+
 pub fn gateway(args: GatewayArgs) -> Result<()> {
     run(args.common.supervised, async {
         let mut node = Node::bind(&args.common, Role::Gateway)?;
@@ -45,6 +48,7 @@ pub fn gateway(args: GatewayArgs) -> Result<()> {
         baton_transport::with_huge_pages(FakeTokenizer::load);
         let model = Model::new(&args.served_model_name, Arc::new(FakeTokenizer));
         let server = Server::start(http, tls, keys, model, driver.clone(), threads)?;
+        baton_transport::heap::trim_above(UNTRIMMED_BYTES_MAX)?;
         node.announce();
         let (close, closing) = oneshot::channel();
         let api = tokio::spawn(server.serve(closing));

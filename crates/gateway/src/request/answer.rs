@@ -17,7 +17,7 @@ use crate::{Chat, ClientId, Code, Ending, Error, EventId, StopMatcher, Tail, Upd
 const READERS_MAX: usize = 8;
 
 /// A growing answer is charged to its tenant in steps of this many tokens.
-const CHARGE_STEP_TOKENS: usize = 1024;
+const CHARGE_STEP_TOKENS: usize = 256;
 
 pub(super) struct Answer {
     pub(super) log: Log,
@@ -29,6 +29,8 @@ pub(super) struct Answer {
     /// It has seen the log.
     stop: Option<Box<StopMatcher>>,
     wants_transcript: bool,
+    /// The gateway has no memory for more of it.
+    pub(super) is_paused: bool,
     pub(super) checkpoints: Checkpoints,
 }
 
@@ -55,6 +57,7 @@ impl Answer {
             newcomers: Vec::new(),
             stop,
             wants_transcript: chat.wants_transcript,
+            is_paused: false,
             checkpoints,
         }
     }
@@ -84,7 +87,7 @@ impl Answer {
         self.newcomers.retain(|newcomer| newcomer.client != client);
     }
 
-    pub(super) fn clients(&self) -> impl Iterator<Item = ClientId> {
+    pub(super) fn clients(&self) -> impl Iterator<Item = ClientId> + Clone {
         let readers = self.readers.iter().map(|&(client, _)| client);
         readers.chain(self.newcomers.iter().map(|newcomer| newcomer.client))
     }
@@ -132,9 +135,22 @@ impl Answer {
         self.log.tokens.extend_from_slice(tokens);
         self.log.finish = finish;
         if self.log.tokens.len() / CHARGE_STEP_TOKENS > steps_before {
-            let bytes = bytes_held(self.prompt_tokens as usize, self.log.tokens.len());
-            self.clients().for_each(|client| context.admission.recharge(client, bytes));
+            self.charge(context);
         }
+    }
+
+    /// Pauses the answer, or ends its pause. The last step is left unpaid during one, or thousands
+    /// of paused answers would take the memory that is kept for other tenants.
+    pub(super) fn charge(&mut self, context: &mut Context) {
+        let (tokens, admission) = (self.log.tokens.len(), &mut *context.admission);
+        let bytes = |tokens| bytes_held(self.prompt_tokens as usize, tokens);
+        let bytes_max = bytes(self.max_tokens as usize);
+        let may_grow = admission.grow(self.clients(), bytes(tokens), bytes_max, self.is_paused);
+        if !may_grow && !self.is_paused {
+            let owed = bytes(tokens.saturating_sub(CHARGE_STEP_TOKENS));
+            self.clients().for_each(|client| admission.recharge(client, owed));
+        }
+        self.is_paused = !may_grow;
     }
 
     /// Takes a log from elsewhere, if it goes on from this one. True if this one now ends as that does.

@@ -10,6 +10,7 @@ use baton_protocol::{
 };
 
 use super::{Adoption, Context, Fill, Recall, Request, State, Stream, Transfer};
+use crate::admission::LONG_LOG_TOKENS;
 use crate::log_cipher::Earlier;
 use crate::router::{Demand, NoRoute, Route};
 use crate::telemetry::Milestone;
@@ -122,8 +123,8 @@ impl Request {
             && self.follows(run, 0);
         if is_next {
             self.take(context, run, tokens);
-            if self.answer.log.finish.is_some() {
-                // A match of `stop`. Once the attempt has ended, its run is not taken again.
+            if self.answer.log.finish.is_some() || self.answer.is_paused {
+                // A match of `stop`, or no memory. Once the attempt has ended, its run is not taken again.
                 self.end_attempt(context);
                 return false;
             }
@@ -256,6 +257,7 @@ impl Request {
             .admission
             .take_move(self.details.chat.tenant)
             .then(|| self.reserve(context, route, copies, priority))?;
+        self.count_move(context);
         self.enter(context, State::Moving { from, to, held: Vec::new() });
         Some(self.answer.position())
     }
@@ -266,8 +268,13 @@ impl Request {
     /// Starts an attempt, or leaves the request to wait for the next tick, or gives it up.
     pub(super) fn start_attempt(&mut self, context: &mut Context) {
         let (tenant, tokens) = (self.details.chat.tenant, self.answer.position());
-        let is_move = self.priority == Priority::Running;
-        if context.awake < self.details.retries.not_before
+        let is_move =
+            self.priority == Priority::Running || self.answer.log.tokens.len() > LONG_LOG_TOKENS;
+        if self.answer.is_paused {
+            self.answer.charge(context);
+        }
+        if self.answer.is_paused
+            || context.awake < self.details.retries.not_before
             || (is_move && !context.admission.take_move(tenant))
         {
             return;
@@ -285,6 +292,9 @@ impl Request {
                 self.enter(context, State::Reserving(transfer));
                 context.admission.offer(tenant, tokens);
                 self.details.tokens_offered = tokens;
+                if is_move {
+                    self.count_move(context);
+                }
             }
             Err(no_route) => self.wait_or_give_up(context, no_route),
         }
@@ -356,6 +366,11 @@ impl Request {
     pub(super) fn note(&self, context: &mut Context, milestone: Milestone, link: LinkId) {
         let name = || context.router.name(link);
         context.telemetry.note(context.now, self.answer.clients(), milestone, name);
+    }
+
+    fn count_move(&self, context: &mut Context) {
+        let (chat, log) = (&self.details.chat, &self.answer.log.tokens);
+        context.admission.count_move(chat.tenant, chat.prompt.tokens().len(), log.len());
     }
 
     fn asks_as(&self) -> Priority {

@@ -41,7 +41,7 @@ use crate::{Chat, ClientId, Error, EventId, LinkId, Update};
 enum State {
     /// Fetching the answer so far from whoever may have it.
     Recalling(Recall),
-    /// Waiting for a route, or for a backoff to end.
+    /// Waiting for a route, for memory, or for a backoff to end.
     Queued,
     /// Decode has been asked for pages.
     Reserving(Transfer),

@@ -52,6 +52,14 @@ impl<T> Connections<T> {
         self.bytes
     }
 
+    pub(super) fn serving_bytes(&self) -> usize {
+        self.serving.total()
+    }
+
+    pub(super) fn set_bytes_max(&mut self, bytes_max: usize) {
+        self.bytes_max = bytes_max;
+    }
+
     pub(super) fn add(&mut self, handle: T, bytes: usize) -> u64 {
         self.serials += 1;
         let id = self.serials;

@@ -7,7 +7,8 @@
 //! | time on a thread | the connection's payer | the [scheduler](crate::scheduler) makes it wait |
 //! | reading a new connection that turns out to have no key | all strangers | [`pacer`] holds back its reply |
 //!
-//! Prompts and tokens are charged by the gateway's admission, which comes next.
+//! Prompts and tokens are charged by the gateway's admission, which comes next. It shares its memory
+//! with connections, so that all the pools together come to 672 MiB.
 
 mod connections;
 mod pacer;
@@ -18,8 +19,9 @@ use std::sync::{Arc, OnceLock};
 use std::task::Wake;
 use std::time::{Duration, Instant};
 
+use baton_gateway::shell::GatewayShell;
 use baton_gateway::{ConnectionId, Error};
-use baton_runtime::{Metrics, Mutex};
+use baton_runtime::{Driver, Metrics, Mutex};
 use rustix::process::{Resource, getrlimit};
 
 use self::connections::Connections;
@@ -29,6 +31,13 @@ use crate::Payer;
 use crate::scheduler::Task;
 
 const CONNECTION_BYTES_MAX: usize = 384 << 20;
+
+/// With prompts and answers. Admission stops short of it, unless a tenant is under its share.
+const CONNECTION_AND_ANSWER_BYTES_MAX: usize = 512 << 20;
+
+/// A log that comes from another node can take admission past its limit. Cancels must still get in.
+const CONNECTION_BYTES_KEPT: usize = 64 << 20;
+const SHARING_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What hyper holds for HTTP/1.1, and so the least that a connection is charged.
 const CONNECTION_BYTES_MIN: usize = 20 << 10;
@@ -79,6 +88,19 @@ impl Door {
         let id = self.connections.lock().add(task.clone(), self.new_connection_bytes);
         self.make_room();
         Arc::new(Connection { id, number: OnceLock::new(), task, door: self.clone() })
+    }
+
+    /// Never returns. Idle connections give way to answers.
+    pub(crate) async fn share_memory(&self, gateway: &Driver<GatewayShell>) {
+        loop {
+            let serving_bytes = self.connections.lock().serving_bytes();
+            let answer_bytes = gateway.inspect(|shell| shell.gateway.share_memory(serving_bytes));
+            let left = CONNECTION_AND_ANSWER_BYTES_MAX.saturating_sub(answer_bytes);
+            let bytes_max = left.clamp(CONNECTION_BYTES_KEPT, CONNECTION_BYTES_MAX);
+            self.connections.lock().set_bytes_max(bytes_max);
+            self.make_room();
+            tokio::time::sleep(SHARING_INTERVAL).await;
+        }
     }
 
     /// Has every connection finish its responses and close.

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use crate::Payer;
 
 /// For requests: their bodies while they are read and parsed, and their state until the response has left.
-const REQUEST_BYTES_MAX: usize = 288 << 20;
+const REQUEST_BYTES_MAX: usize = 160 << 20;
 const KEYLESS_BYTES_MAX: usize = 4 << 20;
 
 /// A larger lease may take less of the pool, so that unfinished uploads cannot keep ordinary requests out.
@@ -27,6 +27,10 @@ pub(super) struct Shares {
 }
 
 impl Shares {
+    pub(super) fn total(&self) -> usize {
+        self.total
+    }
+
     pub(super) fn held_by(&self, payer: Payer) -> usize {
         self.held.get(&payer).copied().unwrap_or(0)
     }
@@ -110,7 +114,7 @@ mod tests {
         let budget = Budget::default();
         let upload = |name, bytes| budget.lease(Payer::Tenant(Tenant::named(name)), bytes).ok();
         let held: Vec<_> = std::iter::from_fn(|| upload(b"hog", 8 << 20)).collect();
-        assert_eq!(budget.bytes(), 96 << 20);
+        assert_eq!(budget.bytes(), 48 << 20);
         assert!(upload(b"hog", 10_000).is_some());
         assert!(upload(b"other", 8 << 20).is_some());
         drop(held);
