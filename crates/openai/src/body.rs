@@ -16,7 +16,7 @@ use crate::door::Lease;
 
 const BODY_BYTES_MAX: usize = 8 << 20;
 
-const HEAP_BYTES_MAX: usize = 64 << 10;
+const HEAP_BYTES_MAX: usize = 256 << 10;
 
 const PAUSE_MAX: Duration = Duration::from_secs(10);
 const READ_MAX: Duration = Duration::from_secs(60);

@@ -32,7 +32,7 @@ use baton_runtime::{Driver, net, prefetch_line};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::task::{spawn_blocking, yield_now};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 
 pub use self::dialect::{Ask, DIALECTS, Dialect};
 use self::door::Door;
@@ -45,10 +45,9 @@ use self::scheduler::{Scheduler, Task};
 /// The links share this thread, and must not wait for a flood of connections.
 const ACCEPTS_PER_TURN: usize = 128;
 
-/// If that many come so quickly, another thread accepts them for a while, and closes others to make
+/// If that many come so quickly, another thread accepts them until it is over, and closes others to make
 /// room. This one may be busy, and a client that finds the kernel's queue full waits for a second.
-const FLOODED_TURN_MAX: Duration = Duration::from_millis(20);
-const FLOOD_SHIFT: Duration = Duration::from_millis(250);
+const FLOODED_TURN_MAX: Duration = Duration::from_millis(100);
 
 /// The model, as clients know it.
 pub struct Model {
@@ -132,9 +131,9 @@ impl Server {
             if began.elapsed() < FLOODED_TURN_MAX {
                 let (this, runtime) = (self.clone(), Handle::current());
                 let accept = async move {
-                    let until = Instant::now() + FLOOD_SHIFT;
-                    while Instant::now() < until {
-                        _ = timeout_at(until, this.accept_some()).await;
+                    while !this.door.is_closing()
+                        && timeout(FLOODED_TURN_MAX, this.accept_some()).await.is_ok()
+                    {
                     }
                 };
                 _ = spawn_blocking(move || runtime.block_on(accept)).await;

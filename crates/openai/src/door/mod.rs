@@ -109,6 +109,10 @@ impl Door {
         self.connections.lock().handles().for_each(Task::wake_by_ref);
     }
 
+    pub(crate) fn is_closing(&self) -> bool {
+        self.is_closing.load(Relaxed)
+    }
+
     pub(crate) fn connections(&self) -> usize {
         self.connections.lock().handles().len()
     }
@@ -169,7 +173,7 @@ impl Connection {
 
     /// Its task is woken when this changes.
     pub(crate) fn is_closing(&self) -> bool {
-        self.door.is_closing.load(Relaxed)
+        self.door.is_closing()
     }
 }
 
