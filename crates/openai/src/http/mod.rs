@@ -19,7 +19,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
-use self::socket::Socket;
+use self::socket::{Greeting, Socket};
 pub use self::tls::Tls;
 use crate::door::Connection;
 use crate::routes::Api;
@@ -58,7 +58,12 @@ pub(crate) async fn serve(
     if let Some(tls) = tls {
         return Box::pin(serve_encrypted(socket, tls, api, connection)).await;
     }
-    if opening(&connection, socket.speaks_http2()).await?.ok()? {
+    let greeting = opening(&connection, socket.peek_greeting()).await?.ok()?;
+    if greeting == Greeting::LongHead {
+        // Reading thousands of those would hold up the newcomers that have come to cancel.
+        connection.task.wait_as_stranger().await;
+    }
+    if greeting == Greeting::Http2 {
         Box::pin(http2::serve(socket.clone(), socket, api, connection)).await
     } else {
         http1::serve(socket.clone(), socket, true, api, connection).await

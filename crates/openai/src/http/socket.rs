@@ -13,6 +13,17 @@ use tokio::net::TcpStream;
 
 use crate::scheduler::{may_read, poll_turn};
 
+const SHORT_HEAD_BYTES_MAX: usize = 4 << 10;
+
+/// What a connection's first bytes show.
+#[derive(PartialEq)]
+pub(super) enum Greeting {
+    Http1,
+    /// HTTP/1.1 too.
+    LongHead,
+    Http2,
+}
+
 /// It is shared so that it can be watched while hyper has it. It reads nothing once the turn is over.
 #[derive(Clone)]
 pub(super) struct Socket(Arc<Shared>);
@@ -57,16 +68,22 @@ impl Socket {
     }
 
     /// HTTP/2 opens with a method that HTTP/1.1 reserves for the purpose.
-    pub(super) async fn speaks_http2(&self) -> io::Result<bool> {
+    pub(super) async fn peek_greeting(&self) -> io::Result<Greeting> {
         const PREFACE: &[u8; 4] = b"PRI ";
         let peek = || {
-            let mut start = [0; PREFACE.len()];
+            let mut start = [0; SHORT_HEAD_BYTES_MAX];
             let (length, _) = recv(&self.0.stream, &mut start, RecvFlags::PEEK)?;
             if length < PREFACE.len() && PREFACE.starts_with(&start[..length]) {
                 // Too few bytes to tell. This clears the socket's readiness until more arrive.
                 return Err(io::ErrorKind::WouldBlock.into());
             }
-            Ok(start == *PREFACE)
+            Ok(if start.starts_with(PREFACE) {
+                Greeting::Http2
+            } else if length == start.len() && memchr::memmem::find(&start, b"\n\r\n").is_none() {
+                Greeting::LongHead
+            } else {
+                Greeting::Http1
+            })
         };
         loop {
             let has_hung_up = self.0.stream.ready(Interest::READABLE).await?.is_read_closed();

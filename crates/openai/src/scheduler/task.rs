@@ -1,9 +1,10 @@
 //! A future, and who pays for its turns.
 
+use std::future::poll_fn;
 use std::mem;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Wake, Waker};
+use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
 use baton_gateway::shell::Preview;
@@ -112,6 +113,20 @@ impl Task {
     /// Its first turns will not wait behind its tenant's other new connections.
     pub(crate) fn skip_opening_lane(&self) {
         self.status.lock().skips_opening_lane = true;
+    }
+
+    /// Gives up the rest of this turn, and has the next among the strangers.
+    pub(crate) async fn wait_as_stranger(&self) {
+        self.set_payer(Payer::Strangers);
+        let mut has_yielded = false;
+        poll_fn(|context| {
+            if mem::replace(&mut has_yielded, true) {
+                return Poll::Ready(());
+            }
+            context.waker().wake_by_ref();
+            Poll::Pending
+        })
+        .await
     }
 
     pub(crate) fn is_behind(&self) -> bool {
@@ -240,9 +255,7 @@ impl Wake for Task {
 
 #[cfg(test)]
 mod tests {
-    use std::future::poll_fn;
     use std::num::NonZero;
-    use std::task::Poll;
 
     use baton_protocol::Tenant;
     use tokio::sync::mpsc;
