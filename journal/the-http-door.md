@@ -83,3 +83,5 @@ The price is that an honest health check on a new connection waits too, during s
   800 unread answers of 250,000 tokens, and then added 1,400 unfinished bodies from 50 tenants and 15,000 unfinished heads. In three runs the gateway reached **1.4 GiB**, and
   a bystander's slowest cancel took **862, 782 and 384 ms**. In the run that timed the scheduler, no turn that it logged had waited 60 ms. The main thread's profile was hashing
   and copying, apparently for long streams that moved once the pools were full. We did not find the cause.
+
+[A later entry](several-attacks-at-once.md) finds the causes, and takes up the last row too.
