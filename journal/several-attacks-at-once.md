@@ -35,14 +35,15 @@ The gateway reached **1,639 MiB**, and a bystander's slowest cancel took **411 m
 | … with waits logged, for 24 s and for 40 | 3, 3 | 19 | 98; **374** | 734; 824 |
 | it accepts until the flood ends, a move for 512 tokens, those mappings undone; waits logged | 3, 3 | 48; 37 | **586; 560** | 822; 871 |
 | long heads wait | 3, 2, 1 | 31 to 39 | 184; **320**; 132 | 729; 751; 729 |
+| at c214271, with the scheduler's new lanes | 2 | 28 | 124 | 790 |
 
 The first change made cancels ten times slower. It closed idle connections sooner, and so turned 15,000 that sat still into a flood.
 
-The last also helps when 22,000 connections come at once, each with a head of 15 KB. In a throwaway script the slowest cancel went from 570 and 401 ms to **53 and 48**.
+Letting long heads wait also helps when 22,000 connections come at once, each with a head of 15 KB. In a throwaway script the slowest cancel went from 570 and 401 ms to **53 and 48**.
 
 ## What is left
 
-- **`hoard` still fails on cancels in some runs**: one of the last three. The late ones that we looked at came in the first 1.5 s of the bodies and heads. When the main thread stalled
+- **`hoard` still fails on cancels in some runs**: one of the last four. The late ones that we looked at came in the first 1.5 s of the bodies and heads. When the main thread stalled
   in the one run that measured it, it had usually waited for a core about as long as it had run. We have no run on cores that nothing else used.
 - A stream of `peak` is charged about 11 KB, so 352 MiB is a little over 30,000. So one gateway will now refuse some of [twice the rate](the-gateways-threads.md#twice-the-rate).
 - A preempted stream's log is still hashed anew for each try.
