@@ -2,7 +2,7 @@
 //!
 //! It answers a cancel or a deadline by itself. Workers are told afterwards, and never waited for.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use baton_protocol::peer::{self, Log};
@@ -30,6 +30,10 @@ const TICK: Duration = Duration::from_millis(20);
 /// Running streams are looked at once in this many ticks, so that a token need not reset a timer.
 const WATCHDOG_TICKS: usize = 25;
 
+/// Every request may be waiting at once. A look at them all would then outlast a tick, and leave no time
+/// for the replies that they wait for. So they take turns with the sockets, as tokens do.
+const REVIEWS_PER_TURN: usize = 64;
+
 /// A gateway. Feed it events and the time, and then pass on its [`Gateway::poll_updates`] and carry
 /// out its [`Gateway::poll_actions`], in that order.
 pub struct Gateway {
@@ -40,6 +44,7 @@ pub struct Gateway {
     registry: Registry,
     retry_cache: RetryCache,
     inbox: Inbox,
+    unreviewed: VecDeque<Slot>,
     cipher: LogCipher,
     pub(crate) telemetry: Telemetry,
     clock: Clock,
@@ -77,6 +82,7 @@ impl Gateway {
             registry: Registry::new(me),
             retry_cache: RetryCache::default(),
             inbox: Inbox::default(),
+            unreviewed: VecDeque::new(),
             cipher: LogCipher::new(secret),
             telemetry: Telemetry::default(),
             clock: Clock::default(),
@@ -222,6 +228,11 @@ impl Gateway {
             self.lose_workers(now, vec![link], was_refused);
         }
         self.settle(now);
+    }
+
+    /// The workers' links are not being read or written, so their silence is no fault of theirs.
+    pub fn handle_links_stalled(&mut self, now: Duration) {
+        self.router.excuse_silence(now);
     }
 
     pub fn handle_reply(&mut self, now: Duration, link: LinkId, reply: Reply) {
@@ -394,14 +405,20 @@ impl Gateway {
         if now >= self.review_at() {
             self.review(now);
         }
+        for _ in 0..REVIEWS_PER_TURN {
+            let Some(slot) = self.unreviewed.pop_front() else { break };
+            self.update(now, slot, Request::review);
+        }
         self.inbox.begin_turn();
         self.read_inbox(now);
         self.settle(now);
     }
 
-    /// In the past while tokens are waiting: at once, but after whatever else is ready.
+    /// In the past while tokens or reviews are waiting: at once, but after whatever else is ready.
     pub fn wake_at(&self) -> Duration {
-        self.inbox.waiting_since().unwrap_or(Duration::MAX).min(self.review_at())
+        let review_at = self.review_at();
+        let turn_at = if self.unreviewed.is_empty() { review_at } else { self.clock.seen_at };
+        self.inbox.waiting_since().unwrap_or(Duration::MAX).min(turn_at).min(review_at)
     }
 
     /// Takes no more requests, and lets the open ones finish.
@@ -464,7 +481,7 @@ impl Gateway {
         self.registry.wake_at().unwrap_or(Duration::MAX).min(self.clock.ticked_at + TICK)
     }
 
-    /// Looks at every deadline and every wait.
+    /// Looks at every deadline, and begins a round of the waits unless one is under way.
     fn review(&mut self, now: Duration) {
         self.admission.tick(now - self.wake_at());
         self.clock.ticked_at = now;
@@ -475,13 +492,14 @@ impl Gateway {
         }
         self.tend_links(now);
         self.retry_cache.tick(now);
-
+        if !self.unreviewed.is_empty() {
+            return;
+        }
         let (requests, context) = self.split(now);
         let swept = requests.sweep(WATCHDOG_TICKS);
         let silent =
             swept.filter(|&slot| requests.get(slot).is_some_and(|it| it.is_silent(&context)));
-        let due: Vec<Slot> = requests.unsettled().map(|(slot, _)| slot).chain(silent).collect();
-        due.into_iter().for_each(|slot| self.update(now, slot, Request::review));
+        self.unreviewed = requests.unsettled().map(|(slot, _)| slot).chain(silent).collect();
     }
 
     /// Every change to a request but its next token goes through here.

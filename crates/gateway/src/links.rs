@@ -125,7 +125,9 @@ impl<T: Default> Links<T> {
         now: Duration,
         is_watched: impl Fn(&Link<T>) -> bool,
     ) -> Vec<LinkId> {
-        let was_paused = now - std::mem::replace(&mut self.ticked_at, now) > PAUSE_MIN;
+        if now - std::mem::replace(&mut self.ticked_at, now) > PAUSE_MIN {
+            self.excuse_silence(now);
+        }
         let mut silent = Vec::new();
         for link in self.links.values_mut() {
             let ping_after =
@@ -135,8 +137,6 @@ impl<T: Default> Links<T> {
                     self.actions.push(link.dial(now, &mut self.dials));
                 }
                 State::Dialling if now - link.dialled_at > REFUSAL_WAIT_MAX => link.is_dead = false,
-                // We were paused, so reset the heartbeat's deadline.
-                State::Up { asked_at: Some(at), .. } if was_paused => *at = now,
                 State::Up { asked_at: Some(at), .. } if now - *at > ANSWER_WAIT_MAX => {
                     silent.push(link.id);
                 }
@@ -150,6 +150,15 @@ impl<T: Default> Links<T> {
             }
         }
         silent
+    }
+
+    /// We have not been listening, so every wait for an answer begins again.
+    pub(crate) fn excuse_silence(&mut self, now: Duration) {
+        for link in self.links.values_mut() {
+            if let State::Up { asked_at: Some(at), .. } = &mut link.state {
+                *at = now;
+            }
+        }
     }
 
     /// Says hello, unless that dial has been given up.

@@ -1,7 +1,7 @@
 //! Gives a state machine the time, and wakes it when it asks to be woken.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Condvar, MutexGuard};
 use std::time::{Duration, Instant};
 
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
@@ -10,8 +10,10 @@ use tokio::sync::Notify;
 
 use crate::Mutex;
 
-/// A thread that posts faster than the events are run has to run them itself.
-const POSTED_EVENTS_MAX: usize = 64;
+/// A thread that posts faster than the events are run has to run them itself, or wait until they are.
+/// With a short queue, the shell's slow turns would set the pace of every other thread.
+const POSTED_EVENTS_MAX: usize = 1024;
+const LOCK_RETRY: Duration = Duration::from_millis(1);
 
 /// A state machine together with its sockets. Times count from the start of the process.
 pub trait Shell: Sized + Send + 'static {
@@ -29,6 +31,7 @@ struct Shared<S> {
     state: Mutex<State<S>>,
     posted: Mutex<Vec<Event<S>>>,
     has_posted: Notify,
+    has_room: Condvar,
     started: Instant,
     /// Tokio's own timers round up to a millisecond, which is 3% of a decode step. This is a
     /// timerfd, which becomes readable just as a pipe does.
@@ -50,6 +53,7 @@ impl<S: Shell> Driver<S> {
             state: Mutex::new(State { shell, armed_for: None }),
             posted: Mutex::default(),
             has_posted: Notify::new(),
+            has_room: Condvar::new(),
             started: Instant::now(),
             timer: pipe::Receiver::from_owned_fd_unchecked(timer)?,
         }));
@@ -69,12 +73,23 @@ impl<S: Shell> Driver<S> {
     pub fn post(&self, event: impl FnOnce(&mut S, Duration) + Send + 'static) {
         let mut posted = self.0.posted.lock();
         posted.push(Box::new(event));
-        let count = posted.len();
-        drop(posted);
-        match count {
-            1 => self.0.has_posted.notify_one(),
-            POSTED_EVENTS_MAX.. => self.run_posted(),
-            _ => {}
+        if posted.len() == 1 {
+            drop(posted);
+            return self.0.has_posted.notify_one();
+        }
+        // It must not queue for the lock, which is not fair: a busy shell's thread takes it again before
+        // a sleeper has woken, for seconds on end.
+        while posted.len() >= POSTED_EVENTS_MAX {
+            if let Some(state) = self.0.state.try_lock() {
+                drop(posted);
+                return self.run_posted(state);
+            }
+            let wait;
+            (posted, wait) =
+                self.0.has_room.wait_timeout(posted, LOCK_RETRY).expect("a panic ends the process");
+            if !wait.timed_out() {
+                return;
+            }
         }
     }
 
@@ -102,9 +117,12 @@ impl<S: Shell> Driver<S> {
         result
     }
 
-    fn run_posted(&self) {
-        self.with(|shell, now| {
+    fn run_posted(&self, mut state: MutexGuard<State<S>>) {
+        self.run(&mut state, |shell, now| {
             let posted = std::mem::take(&mut *self.0.posted.lock());
+            if posted.len() >= POSTED_EVENTS_MAX {
+                self.0.has_room.notify_all();
+            }
             posted.into_iter().for_each(|event| event(shell, now));
         });
     }
@@ -112,7 +130,7 @@ impl<S: Shell> Driver<S> {
     async fn keep_running_posted(self) {
         loop {
             self.0.has_posted.notified().await;
-            self.run_posted();
+            self.run_posted(self.0.state.lock());
             tokio::task::yield_now().await;
         }
     }
@@ -140,5 +158,38 @@ impl<S: Shell> Driver<S> {
 impl<S> Clone for Driver<S> {
     fn clone(&self) -> Self {
         Self(Arc::clone(&self.0))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::sync_channel;
+    use std::thread;
+
+    use super::*;
+
+    impl Shell for () {
+        fn tick(&mut self, _: Duration) {}
+
+        fn settle(&mut self, _: Duration, _: &Driver<Self>) -> Option<Duration> {
+            None
+        }
+    }
+
+    #[tokio::test]
+    async fn a_thread_that_has_filled_the_queue_goes_on_while_the_shell_is_still_busy() {
+        let driver = Driver::start(()).unwrap();
+        let state = driver.0.state.lock();
+        let (theirs, (report, has_gone_on)) = (driver.clone(), sync_channel(1));
+        thread::spawn(move || {
+            (0..POSTED_EVENTS_MAX).for_each(|_| theirs.post(|_, _| ()));
+            report.send(())
+        });
+        while driver.0.posted.lock().len() < POSTED_EVENTS_MAX {
+            thread::yield_now();
+        }
+        let wait = move |_: &mut (), _| has_gone_on.recv_timeout(Duration::from_secs(10)).unwrap();
+        driver.0.posted.lock().push(Box::new(wait));
+        driver.run_posted(state);
     }
 }

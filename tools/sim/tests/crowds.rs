@@ -1,5 +1,6 @@
 //! What only a large fleet showed, set out on one gateway.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use baton_gateway::{Action, Chat, ClientId, Gateway};
@@ -45,6 +46,13 @@ fn gateway_asked(requests: u64, pages: usize) -> Gateway {
     gateway
 }
 
+/// One tick, with all the turns that it takes.
+fn tick(gateway: &mut Gateway, now: Duration) {
+    while gateway.wake_at() <= now {
+        gateway.tick(now);
+    }
+}
+
 #[test]
 fn a_cancel_that_goes_unheard_is_answered_with_time_to_spare() {
     let mut gateway = gateway_among(&[("silent", Role::Gateway), ("prefill", Role::Prefill)]);
@@ -82,11 +90,41 @@ fn requests_that_lose_their_worker_together_move_a_few_at_a_time() {
     gateway.handle_link_down(Duration::ZERO, links[0], false);
     let mut moves = vec![reservations(&mut gateway).len()];
     for _ in 0..20 {
-        gateway.tick(gateway.wake_at());
+        let now = gateway.wake_at();
+        tick(&mut gateway, now);
         moves.push(reservations(&mut gateway).len());
     }
     assert_eq!(moves.iter().sum::<usize>(), touched);
     assert_eq!(moves.iter().max(), Some(&128));
+}
+
+#[test]
+fn a_crowd_of_waiting_requests_is_reviewed_in_short_turns() {
+    let mut gateway = gateway_asked(2000, 1);
+    let (now, mut turns) = (Duration::from_millis(1900), Vec::new());
+    // Otherwise it would take the gap for a pause of its own.
+    (1..19).for_each(|tenths| tick(&mut gateway, Duration::from_millis(100 * tenths)));
+    while gateway.wake_at() <= now {
+        gateway.tick(now);
+        turns.push(gateway.poll_updates().count());
+    }
+    assert_eq!((turns.iter().sum(), turns.iter().max()), (2000, Some(&64)));
+}
+
+#[test]
+fn workers_are_not_given_up_while_our_end_of_their_links_is_stalled() {
+    let mut gateway = gateway_asked(1, 1);
+    let mut hangs_up_during = |tenths: Range<u64>, is_stalled| {
+        for now in tenths.map(|tenths| Duration::from_millis(100 * tenths)) {
+            if is_stalled {
+                gateway.handle_links_stalled(now);
+            }
+            tick(&mut gateway, now);
+        }
+        gateway.poll_actions().any(|action| matches!(action, Action::HangUp(_)))
+    };
+    assert!(!hangs_up_during(1..30, true));
+    assert!(hangs_up_during(30..40, false));
 }
 
 #[test]
@@ -97,7 +135,7 @@ fn a_crowded_gateway_refuses_new_requests_for_as_long_as_it_lags() {
         let mut now = Duration::ZERO;
         for &lag_ms in lags_ms {
             now = gateway.wake_at() + Duration::from_millis(lag_ms);
-            gateway.tick(now);
+            tick(&mut gateway, now);
         }
         is_refused(&mut gateway, now, clients.next().unwrap())
     };

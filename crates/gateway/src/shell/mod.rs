@@ -126,6 +126,9 @@ fn place_of(client: ClientId) -> usize {
 
 impl Shell for GatewayShell {
     fn tick(&mut self, now: Duration) {
+        if self.pumps.is_stalled(now) {
+            self.gateway.handle_links_stalled(now);
+        }
         self.gateway.tick(now);
     }
 

@@ -11,6 +11,7 @@ use std::{io, thread};
 use baton_protocol::Reply;
 use baton_runtime::{Driver, Pump, Purpose, Secret, net};
 use tokio::runtime::{Builder, Handle};
+use tokio::task::{JoinHandle, yield_now};
 
 use super::{GATHER, GatewayShell};
 use crate::LinkId;
@@ -18,21 +19,40 @@ use crate::LinkId;
 /// So many workers keep about a fifth of the main thread busy.
 const WORKERS_ON_MAIN_THREAD_MAX: usize = 40;
 
+/// The links' own thread has stalled if a task has waited this long for it.
+const PROBE_WAIT_MAX: Duration = Duration::from_millis(100);
+
 pub(super) struct Pumps {
     secret: Secret,
     main_thread: Handle,
     own_thread: Option<Handle>,
+    /// The latest, and when it was sent. None until that thread has a link.
+    probe: Option<(JoinHandle<()>, Duration)>,
 }
 
 impl Pumps {
     pub(super) fn start(secret: Secret, has_thread: bool) -> io::Result<Self> {
         let own_thread = has_thread.then(start_thread).transpose()?;
-        Ok(Self { secret, main_thread: Handle::current(), own_thread })
+        Ok(Self { secret, main_thread: Handle::current(), own_thread, probe: None })
+    }
+
+    /// Whether the links' own thread has stopped getting round to them, while this one runs on.
+    pub(super) fn is_stalled(&mut self, now: Duration) -> bool {
+        let (Some(thread), Some((probe, sent_at))) = (&self.own_thread, &mut self.probe) else {
+            return false;
+        };
+        let is_due = now > *sent_at + PROBE_WAIT_MAX;
+        if is_due && probe.is_finished() {
+            // A task from another thread jumps the queue, so it goes to the back first.
+            (*probe, *sent_at) = (thread.spawn(yield_now()), now);
+            return false;
+        }
+        is_due
     }
 
     /// `workers`: how many the gateway links to.
     pub(super) fn dial(
-        &self,
+        &mut self,
         id: LinkId,
         address: Arc<str>,
         pump: Pump,
@@ -42,6 +62,9 @@ impl Pumps {
         // Cancels travel between gateways, and should not queue behind tokens.
         let is_crowded = workers > WORKERS_ON_MAIN_THREAD_MAX && !id.is_to_gateway;
         let own_thread = self.own_thread.as_ref().filter(|_| is_crowded);
+        if let (Some(thread), None) = (own_thread, &self.probe) {
+            self.probe = Some((thread.spawn(yield_now()), Duration::ZERO));
+        }
         let reporter = Reporter { driver: driver.clone(), is_on_main_thread: own_thread.is_none() };
         let run = run(id, address, pump, self.secret.clone(), reporter);
         own_thread.unwrap_or(&self.main_thread).spawn(run);
