@@ -9,7 +9,7 @@ set -euo pipefail
 
 hosts=$1 me=$2 verb=$3
 shift 3
-line=$(awk -v me="$me" '$1 == me { print NR - 1, $2, $3, $4 }' "$hosts")
+line=$(awk -v me="$me" '$1 == me { print senders + 0, $2, $3, $4 } $2 { senders++ }' "$hosts")
 read -r index gateways prefill decode <<<"${line:?$me is not in $hosts}"
 
 case $verb in
@@ -19,11 +19,11 @@ up)
         --gateways "$gateways" --prefill "$prefill" --decode "$decode" "$@"
     ;;
 load)
-    # Every host is a shard, so that all are measured. Each sends its own gateways' part of RATE.
-    shards=$(awk 'END { print NR }' "$hosts")
-    rate=$(awk -v rate="$1" -v mine="$gateways" '{ all += $2 } END { print rate * NR * mine / all }' "$hosts")
+    # Each host with gateways is a shard, and sends their part of RATE. The others are only measured.
+    shards=$(awk '$2 { senders++ } END { print senders }' "$hosts")
+    rate=$(awk -v rate="$1" -v mine="$((gateways * shards))" '{ all += $2 } END { print rate * mine / all }' "$hosts")
     shift
-    exec baton bench --state-dir baton-state --shard "$index/$shards" --rate "$rate" \
+    exec baton bench --state-dir baton-state --shard "$((index % shards))/$shards" --rate "$rate" \
         --http2 --streams-per-connection 2000 --watch-pools --out "$me.bench" "$@"
     ;;
 *)

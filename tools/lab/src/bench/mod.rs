@@ -134,7 +134,7 @@ fn measure(args: &Args, traffic: &Traffic, seed: u64, rate: Option<f64>) -> Resu
 
     let ideal_cache = workload.ideal_cache.then(|| ideal_cache_hits(lanes(), window));
     let ideal_cache = ideal_cache.unwrap_or_default();
-    let (shards, shard_count) = (vec![shard.index], shard.count);
+    let (shards, shard_count) = (Vec::from_iter((rate > 0.0).then_some(shard.index)), shard.count);
     Ok(Results { seed, shards, shard_count, tally, usage: meter.finish(), ideal_cache, pools })
 }
 

@@ -21,7 +21,7 @@ use crate::{
 #[derive(Serialize, Deserialize)]
 pub struct Results {
     pub seed: u64,
-    /// Which of the run's `shard_count` shards these are.
+    /// Which of the run's `shard_count` shards these are. A host that sent nothing is none of them.
     pub shards: Vec<u32>,
     pub shard_count: u32,
     pub tally: Tally,
