@@ -1,7 +1,8 @@
 //! Links to other nodes: dialling with exponential backoff, and heartbeats.
 //!
 //! Any frame counts as a heartbeat. A node that has gone quiet is pinged: soon if it is being
-//! watched, and otherwise at leisure.
+//! watched, and otherwise at leisure. Nodes share machines and switches, so when one is given up,
+//! all that have been as quiet are pinged at once, and are in doubt until they answer.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -42,6 +43,7 @@ pub(crate) struct Link<T> {
     /// A dial was refused, so its process has ended.
     pub(crate) is_dead: bool,
     pub(crate) is_draining: bool,
+    pub(crate) is_in_doubt: bool,
     pub(crate) node: T,
 }
 
@@ -96,6 +98,7 @@ impl<T: Default> Links<T> {
             dialled_at: now,
             is_dead: false,
             is_draining: false,
+            is_in_doubt: false,
             node: T::default(),
         });
         link.member = member;
@@ -130,8 +133,8 @@ impl<T: Default> Links<T> {
         }
         let mut silent = Vec::new();
         for link in self.links.values_mut() {
-            let ping_after =
-                if link.is_draining || is_watched(link) { PING_AFTER } else { IDLE_PING_AFTER };
+            let is_urgent = link.is_draining || link.is_in_doubt || is_watched(link);
+            let ping_after = if is_urgent { PING_AFTER } else { IDLE_PING_AFTER };
             match &mut link.state {
                 State::Down { redial_at } if *redial_at <= now => {
                     self.actions.push(link.dial(now, &mut self.dials));
@@ -147,6 +150,11 @@ impl<T: Default> Links<T> {
                     self.actions.push(Action::Call(link.id, Call::Ping));
                 }
                 _ => {}
+            }
+        }
+        if !silent.is_empty() {
+            for link in self.links.values_mut() {
+                link.is_in_doubt |= matches!(link.state, State::Up { heard_at, .. } if now - heard_at > ANSWER_WAIT_MAX);
             }
         }
         silent
@@ -192,7 +200,7 @@ impl<T: Default> Links<T> {
     pub(crate) fn hear(&mut self, now: Duration, id: LinkId) -> Option<(&mut Link<T>, Duration)> {
         let link = self.links.get_mut(&id.node).filter(|link| link.id == id)?;
         let State::Up { heard_at, asked_at } = &mut link.state else { return None };
-        *heard_at = now;
+        (*heard_at, link.is_in_doubt) = (now, false);
         let waited = asked_at.take().map_or(Duration::ZERO, |at| now - at);
         Some((link, waited))
     }
@@ -235,5 +243,38 @@ impl<T: Default> Links<T> {
 
     pub(crate) fn poll_actions(&mut self) -> impl Iterator<Item = Action> {
         self.actions.drain(..)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_protocol::Role;
+
+    use super::*;
+
+    #[test]
+    fn when_one_node_goes_silent_the_quiet_ones_are_in_doubt_until_they_answer() {
+        let member =
+            |name: &str| Member { name: name.into(), role: Role::Prefill, address: "".into() };
+        let (mut links, at) = (Links::<()>::new(member("me")), Duration::from_millis);
+        let [lost, idle] = ["lost", "idle"].map(|name| {
+            let node = links.add(at(0), member(name)).id.node;
+            links.dial_now(at(0), node);
+            let id = links.get(node).unwrap().id;
+            links.handle_up(at(0), id);
+            links.hear(at(0), id);
+            id
+        });
+        links.ask(at(0), lost, Call::Ping);
+        let silent = (1..=6).flat_map(|tick| links.tick(at(100 * tick), |_| false));
+        assert_eq!(Vec::from_iter(silent), [lost]);
+        assert!(links.get(idle.node).unwrap().is_in_doubt);
+
+        links.poll_actions().for_each(drop);
+        links.tick(at(610), |_| false);
+        assert!(
+            links.poll_actions().any(|it| matches!(it, Action::Call(to, Call::Ping) if to == idle))
+        );
+        assert!(!links.hear(at(612), idle).unwrap().0.is_in_doubt);
     }
 }

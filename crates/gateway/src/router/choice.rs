@@ -327,7 +327,8 @@ impl<'a> Choice<'a> {
     fn penalty(self, link: &Link<Worker>) -> Penalty {
         let avoid = self.demand.avoid;
         let has_failed_here = avoid.is_some_and(|it| [it.source, it.decode].contains(&link.id));
-        link.node.penalty(self.now, avoid.is_some(), has_failed_here)
+        let penalty = link.node.penalty(self.now, avoid.is_some(), has_failed_here);
+        if link.is_in_doubt { penalty.max(Penalty::OnProbation) } else { penalty }
     }
 }
 
