@@ -23,7 +23,8 @@ pub struct Episode<'a> {
     /// The p99 of the worst second.
     first_token_ms: u128,
     busy_ms: u128,
-    /// From the fault's end to the first reading with no page in quarantine.
+    /// From the fault's end until no page from before it was in quarantine. In a large fleet, later
+    /// cancels always have a few there.
     quarantine_empty_s: Option<u64>,
 }
 
@@ -35,8 +36,10 @@ pub fn episodes<'a>(results: &Results, marks: &'a [Mark]) -> Vec<Episode<'a>> {
         let seconds = || score.seconds(&period);
         let sum = |count: fn(&Second) -> u64| seconds().map(count).sum();
         let worst = |time: fn(&Second) -> Duration| seconds().map(time).max().unwrap_or_default();
-        let readings = results.pools.iter().skip(during.end.as_secs() as usize).zip(1..);
-        let mut readings = readings.filter(|(pools, _)| pools.count > 0);
+        let mut readings = results.pools.iter().skip(during.end.as_secs() as usize).zip(1..);
+        let emptied = readings.find(|&(pools, after)| {
+            pools.count > 0 && pools.quarantine_oldest_seconds < after as f64
+        });
         Episode {
             label,
             seconds: [period.start.as_secs(), period.end.as_secs()],
@@ -48,7 +51,7 @@ pub fn episodes<'a>(results: &Results, marks: &'a [Mark]) -> Vec<Episode<'a>> {
             cancels_refused: sum(|it| it.cancels_refused),
             first_token_ms: worst(|it| it.first_token.percentile(99.0)).as_millis(),
             busy_ms: worst(|it| it.busy_after.percentile(99.0)).as_millis(),
-            quarantine_empty_s: readings.find(|(it, _)| it.pages_quarantined == 0).map(|it| it.1),
+            quarantine_empty_s: emptied.map(|(_, after)| after),
         }
     };
     marks.iter().map(episode).collect()

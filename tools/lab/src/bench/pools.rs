@@ -18,6 +18,7 @@ pub struct Pools {
     pub pages_free: u64,
     pub pages_in_use: u64,
     pub pages_quarantined: u64,
+    pub quarantine_oldest_seconds: f64,
     pub tickets_quarantined: u64,
     pub stale_writes_refused: u64,
     pub seal_failures: u64,
@@ -35,6 +36,7 @@ impl Pools {
             pages_free: gauge(metrics::PAGES_FREE) + gauge(metrics::PAGES_CACHED),
             pages_in_use: now.pages_in_use() as u64,
             pages_quarantined: gauge(metrics::PAGES_QUARANTINED),
+            quarantine_oldest_seconds: now.get(metrics::QUARANTINE_OLDEST_SECONDS),
             tickets_quarantined: gained(metrics::TICKETS_QUARANTINED),
             stale_writes_refused: gained(metrics::STALE_WRITES_REFUSED),
             seal_failures: gained(metrics::SEAL_FAILURES),
@@ -48,6 +50,8 @@ impl Pools {
         self.pages_free += other.pages_free;
         self.pages_in_use += other.pages_in_use;
         self.pages_quarantined += other.pages_quarantined;
+        self.quarantine_oldest_seconds =
+            self.quarantine_oldest_seconds.max(other.quarantine_oldest_seconds);
         self.tickets_quarantined += other.tickets_quarantined;
         self.stale_writes_refused += other.stale_writes_refused;
         self.seal_failures += other.seal_failures;

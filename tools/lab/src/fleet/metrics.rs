@@ -7,6 +7,7 @@ pub const PAGES_CACHED: &str = r#"baton_pages{state="cached"}"#;
 pub const PAGES_RECEIVING: &str = r#"baton_pages{state="receiving"}"#;
 pub const PAGES_LIVE: &str = r#"baton_pages{state="live"}"#;
 pub const PAGES_QUARANTINED: &str = r#"baton_pages{state="quarantined"}"#;
+pub const QUARANTINE_OLDEST_SECONDS: &str = "baton_quarantine_oldest_seconds";
 pub const TICKETS_QUARANTINED: &str = "baton_tickets_quarantined_total";
 pub const STALE_WRITES_REFUSED: &str = "baton_stale_writes_refused_total";
 pub const NIC_RESTARTS: &str = "baton_nic_restarts_total";
