@@ -242,12 +242,12 @@ impl Router {
 
         let prefilling = self.teams.prefilling.iter().filter_map(|&(node, _)| fit(node));
         let prefilling = prefilling.map(|link| &link.node.load);
-        let loads = order.iter().filter_map(|&node| fit(node)).map(|link| link.node.load.reported);
+        let loads = order.iter().filter_map(|&node| fit(node)).map(|link| &link.node.load);
         let census = Census {
             // Prefill has other workers in a grid, so all of these may decode.
             workers: order.len() + usize::from(!is_full_mesh),
             started_as_decode,
-            decode_load: loads.map(|load| load.decode_share).sum(),
+            decode_load: loads.map(|load| load.decode_demand(now)).sum(),
             queue_time: median(prefilling.clone().map(|load| load.prefill_time(now, 0))),
             prefill_share: median_f32(prefilling.map(|load| load.reported.prefill_share)),
         };

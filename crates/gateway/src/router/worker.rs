@@ -9,6 +9,10 @@ use super::health::{Ailment, Health};
 /// How long a refusal is taken to hold for others like it.
 const REFUSAL_LIFETIME: Duration = Duration::from_millis(15);
 
+/// A worker that has refused a stream this lately is wanted for more than it has.
+const REFUSING_FOR: Duration = Duration::from_millis(300);
+const DEMAND_WHEN_REFUSING: f32 = 1.1;
+
 /// A worker that lends all it can has just this long between its tokens.
 const LENDERS_ROUND: Duration = Duration::from_millis(48);
 
@@ -50,6 +54,7 @@ pub(super) struct WorkerLoad {
 pub(super) struct Refusals {
     refusal: Option<LastRefusal>,
     over_share_until: Duration,
+    latest_at: Option<Duration>,
 }
 
 struct LastRefusal {
@@ -109,6 +114,12 @@ impl WorkerLoad {
         self.reported.step_time + LENDERS_ROUND.mul_f32(self.reported.prefill_share)
     }
 
+    /// How much of it its streams would take. It reports only those that it has admitted.
+    pub(super) fn decode_demand(&self, now: Duration) -> f32 {
+        let is_refusing = self.streams.latest_at.is_some_and(|at| now - at < REFUSING_FOR);
+        self.reported.decode_share * if is_refusing { DEMAND_WHEN_REFUSING } else { 1.0 }
+    }
+
     /// How long until it would have computed `tokens` more.
     pub(super) fn prefill_time(&self, now: Duration, tokens: usize) -> Duration {
         let Load { queue_time, prompt_token_time, .. } = self.reported;
@@ -143,8 +154,9 @@ impl Refusals {
             Refusal::NoRoom | Refusal::NoTime => {
                 self.refusal = Some(LastRefusal { until, priority, from_tokens: tokens })
             }
-            Refusal::TooLarge | Refusal::Gone => {}
+            Refusal::TooLarge | Refusal::Gone => return,
         }
+        self.latest_at = Some(now);
     }
 
     /// False if it has just refused a request like this one.
@@ -160,5 +172,19 @@ impl Refusals {
         };
         !(self.refusal.as_ref().is_some_and(holds)
             || (is_over_share && now < self.over_share_until))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_worker_that_refuses_streams_is_wanted_for_more_than_it_has() {
+        let (mut load, now) = (WorkerLoad::default(), Duration::ZERO);
+        load.report(now, Load { decode_share: 0.96, ..Load::default() });
+        load.streams.refused(now, Refusal::OverShare, Priority::New, 20_000);
+        assert!(load.decode_demand(now) > 1.05);
+        assert_eq!(load.decode_demand(now + REFUSING_FOR), 0.96);
     }
 }
