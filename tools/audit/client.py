@@ -173,12 +173,12 @@ class Record:
                 reply.close()
         return call
 
-    async def cancel(self, url, id, tenant="t0", via="h1", spelt=None):
+    async def cancel(self, url, id, tenant="t0", via="h1", spelt=None, headers={}):
         cancel = {"url": url, "id": id, "tenant": tenant, "sent": now(), "status": None}
         self.cancels.append(cancel)
         try:
             async with asyncio.timeout(30):
-                path, key = f"/v1/requests/{spelt or id}/cancel", {"authorization": f"Bearer {tenant}"}
+                path, key = f"/v1/requests/{spelt or id}/cancel", {"authorization": f"Bearer {tenant}", **headers}
                 cancel["status"] = (await wire.fetch(url, "POST", path, key, via=via))[0]
         except wire.BROKEN:
             pass

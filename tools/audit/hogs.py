@@ -2,12 +2,16 @@
 
 import asyncio
 import collections
+import concurrent.futures
 import contextlib
 import json
 import mmap
+import multiprocessing
 import random
+import selectors
 import socket
 import struct
+import time
 
 import wire
 from client import CHAT, Call, now, prompt
@@ -274,3 +278,79 @@ async def newcomers(record, fleet, v, seed):
             await asyncio.to_thread(links.close)
 
     await asyncio.gather(bystander(p, 20, "newcomers"), bursts())
+
+
+def reconnect(url, request, count, end):
+    """`count` clients with no key, each of which comes again as soon as it has a reply. Returns how many replies they had."""
+    (host, port), waiting, replies = url.split("//")[1].split(":"), selectors.DefaultSelector(), 0
+    while now() < end:
+        for _ in range(min(50, count - len(waiting.get_map()))):
+            with contextlib.suppress(OSError):
+                link = socket.create_connection((host, port))
+                link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                link.sendall(request)
+                waiting.register(link, selectors.EVENT_READ)
+        for key, _ in waiting.select(0.001):
+            waiting.unregister(key.fileobj).fileobj.close()
+            replies += 1
+    return replies
+
+
+def keep_asking(url, request, count, end):
+    """The same, but each keeps its connection."""
+    (host, port), waiting, replies = url.split("//")[1].split(":"), selectors.DefaultSelector(), 0
+    for _ in range(count):
+        waiting.register(link := socket.create_connection((host, port)), selectors.EVENT_READ)
+        link.sendall(request)
+    while now() < end:
+        for key, _ in waiting.select(0.1):
+            if b"HTTP/1.1 " in key.fileobj.recv(65536):
+                key.fileobj.sendall(request)
+                replies += 1
+    return replies
+
+
+def burst(url, request, count, end):
+    """The same, but they all send at one instant, and their heads are long. Returns how many they sent."""
+    (host, port), sent = url.split("//")[1].split(":"), 0
+    while now() < end:
+        with contextlib.ExitStack() as stack:
+            links = [stack.enter_context(socket.create_connection((host, port))) for _ in range(count)]
+            for link in links:
+                link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                with contextlib.suppress(OSError):
+                    link.send(request[:-2] + b"cookie: " + b"a" * 15_000 + b"\r\n\r\n")
+            sent += count
+            time.sleep(1.5)
+    return sent
+
+
+async def strangers(record, fleet, v, seed, pester, padding_bytes):
+    """Beside 6,000 clients with no key, a tenant's cancels come on new connections, with a cookie of that size."""
+    (fleet.directory / "keys").write_text("modest modest\nt0 t0\n")
+    await fleet.up(f"--decode 1 --api-keys {fleet.directory / 'keys'}")
+    p, end, cookie = Probe(record, fleet, v), now() + 25, {"cookie": "a" * padding_bytes}
+
+    async def cancel():
+        call = Call(p.a, prompt(20, 2000), tenant="modest")
+        task = await p.begun(call)
+        await record.cancel(p.a, call.id, call.tenant, headers=cookie)
+        await task
+
+    async def probe():
+        start, status = now(), (await wire.fetch(p.a, "GET", "/health"))[0]
+        v.check("attacks", status == 200, f"/health said {status}")
+        v.figures["slowest health check ms"] = max(v.figures.get("slowest health check ms", 0), round(1000 * (now() - start)))
+
+    with concurrent.futures.ProcessPoolExecutor(2, multiprocessing.get_context("spawn")) as pool:
+        request = wire.head("GET", "/v1/models", {})
+        floods = [asyncio.wrap_future(pool.submit(pester, p.a, request, 3000, end)) for _ in range(2)]
+        await asyncio.sleep(3)
+        async with asyncio.TaskGroup() as group:
+            group.create_task(bystander(p, 20, "strangers"))
+            while now() < end - 2:
+                group.create_task(cancel())
+                group.create_task(probe())
+                await asyncio.sleep(0.25)
+        v.figures["requests in the flood"] = count = sum(await asyncio.gather(*floods))
+    v.check("checker", count > 25_000, f"the flood had only {count} requests")

@@ -105,7 +105,7 @@ async def watch_pools(record, fleet):
         while True:
             if sample := await metrics(admin):
                 record.pools.append((now(), admin, sample))
-            await asyncio.sleep(0.25)
+            await asyncio.sleep(0.25 * max(1, len(fleet.admins) / 16))  # Or a large fleet would stall this process.
 
     await asyncio.gather(*map(watch, fleet.admins))
 

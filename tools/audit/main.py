@@ -15,6 +15,7 @@ import traceback
 from functools import partial
 
 import attacks
+import changes
 import corners
 import dialects
 import hogs
@@ -126,12 +127,19 @@ PARTS = {
     "dialects-instant": partial(dialects.dialects, profile="instant"),
     "keys": rules.keys,
     "tamper": attacks.tamper,
+    "new-gateway": changes.new_gateway,
+    "stalled-moves": changes.stalled_moves,
+    "conversations": changes.conversations,
+    "grid": changes.grid,
+    "reconnects": partial(hogs.strangers, pester=hogs.reconnect, padding_bytes=0),
+    "pesterers": partial(hogs.strangers, pester=hogs.keep_asking, padding_bytes=6000),
+    "long-heads": partial(hogs.strangers, pester=hogs.burst, padding_bytes=6000),
     "saturated": partial(corners.saturated, threads=1),
     "saturated-threads": partial(corners.saturated, threads=8),
     "saturated-own": partial(corners.saturated, threads=1, tenants=("rogue",)),
 }
 # These take several cores, and so wait for the rest to end.
-GREEDY = {"saturated", "saturated-threads", "saturated-own"}
+GREEDY = {"grid", "reconnects", "pesterers", "long-heads", "saturated", "saturated-threads", "saturated-own"}
 
 
 def logged_faults(options):
