@@ -29,8 +29,9 @@ fn flipped_bits_on_any_link_give_no_wrong_answer_and_no_hang() {
     assert!(sweep.failures.is_empty(), "{:?}", sweep.failures);
 
     let Hits { frames_damaged, page_bits_flipped, seal_failures, .. } = sweep.hits;
-    let hits = [frames_damaged, page_bits_flipped, seal_failures];
-    assert!(hits.iter().all(|&count| count > 50), "the flips hit too little: {}", sweep.hits);
+    // 400 seeds break 110 seals on average, give or take 12.
+    let has_hit = frames_damaged > 100 && page_bits_flipped > 100 && seal_failures > 75;
+    assert!(has_hit, "the flips hit too little: {}", sweep.hits);
 }
 
 #[test]
