@@ -82,8 +82,8 @@ At d62a1df, on a machine that ran nothing else, `baton bench --http2 --prefill 5
 
 The last column covers the three smaller benchmarks before each run too. On 25 + 100 all three seeds were 100% good.
 
-**The second run broke P2, and we do not know why.** No token was wrong. A starved machine may have started it. But the fleet then used under two cores and did not recover,
-while the clients still sent on time (3.4 ms late at p99). That looks like one saturated thread, which should have shed load and gone on. Only the run's last line was kept, and it has not been reproduced.
+**The second run broke P2, and we did not know why.** No token was wrong. A starved machine may have started it. But the fleet then used under two cores and did not recover,
+while the clients still sent on time (3.4 ms late at p99). That looks like one saturated thread, which should have shed load and gone on. Only the run's last line was kept, and [the cause was found later](a-gateway-that-did-not-recover.md).
 
 ## Shared queues are first come, first served
 
