@@ -1,7 +1,7 @@
 # Keeping a crowded gateway quick to cancel
 
 Every promise but P2 held at full size on the first try. P2 broke again and again, each time because a gateway's
-one thread, or its machine, had too much to do. [The runs](../docs/scale.md#every-attempt) have the figures.
+one thread, or its machine, had too much to do. [The runs](the-first-full-size-runs.md#every-attempt) have the figures.
 
 ## Three patches
 

@@ -79,7 +79,7 @@ Mooncake at 76 from 99.41% to 99.56%, and left the shift, `peak` and Azure's con
 
 ## What is left
 
-The whole 300 s have not been simulated at this size. We do not know why 4 gateways do worse than 6.
+The whole 300 s have not been simulated at this size, and on real machines [their second lap failed](full-size-every-time.md#a-load-that-cannot-pass-100). We do not know why 4 gateways do worse than 6.
 
 A grid finds about half of what one cache would. A conversation's next turn may enter at any gateway, and two in three cannot reach the worker that has it.
 Letting every gateway call released workers would mend part of that, at the price of links and of agreeing on the line across the fleet. It was not built.

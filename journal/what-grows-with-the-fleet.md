@@ -54,7 +54,7 @@ No running stream moves for that. Two simulated failures at full size, with `--d
 | `host-loss` | 99.99% | 8,247 streams moved. **The longest pause was 1.36 s** | 731, 243, 12, 58 |
 
 We aim at 1 s. A silent decode node is given up after 0.6 s. We suppose that a stream then sometimes picks a prefill node of the same host, whose
-idle link has not been missed yet, and waits half a second more. Pinging every idle link when one falls silent should cure that, and was not tried.
+idle link has not been missed yet, and waits half a second more. Pinging every idle link when one falls silent [cured that in the simulator](full-size-every-time.md#nodes-die-together).
 
 ## What still grows
 
