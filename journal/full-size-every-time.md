@@ -15,7 +15,7 @@ Machines have 8 cores unless the number of cores says otherwise. A gateway machi
 | 72 + 288 | the same | 4 + 5 | the bad day | 89.4 | P2 broken for the remote clients, which [found BBR](a-lost-packet.md#round-2-no-packet-lost-and-still-200-ms). Pauses of 8.5 s, which [found a stalled move](roles-in-a-grid.md#a-move-that-stalls) |
 | full | the same | 28 + 20 | | | No load was sent: its starting time had passed |
 | full | d9b5851 | 28 + 20 | 75 s | 100.00 | 8.53 µs a token |
-| full | 5b59f46 | 18 + 13 | 300 s, seed 325972 | **98.40** | P2 broken, by up to 329 ms. 7.37 µs a token |
+| full | 5b59f46 | 18 + 13 | 300 s, seed 325972 | **98.40** | P2 broken: the slowest took 329 ms. 7.37 µs a token |
 | 110 + 440 | 5b59f46 | 4 + 3 | 79 s and 40 s | | The trials of priorities, below |
 | full | 5b59f46 | 31 + 17 | 300 s, seed 269471 | 99.98 | |
 | full | 5b59f46 | 31 + 17 | 300 s, seed 304507, fixed roles | 100.00 | |
@@ -52,7 +52,7 @@ since 300 s of 250 workers take it half an hour and we had run only parts.
 A fleet whose prompts queue packs its streams to 100%, and recruits at 105%. But a worker reports what it has admitted, and a full pool is 100%. So the load could never ask for more.
 Now a worker that has refused a stream in the last 300 ms counts as more than it reports.
 
-| At 3,275 a second, one run each, in pairs side by side | Good, % | Of long prompts | Decoding in the second lap |
+| At 3,275 a second, one run each, in two pairs with a seed each | Good, % | Of long prompts | Decoding from 184 s |
 |---|---|---|---|
 | before | 98.00 | 86.39 | 64 to 66 |
 | × 1.25, after `Busy` or `NoRoom` | 97.47 | 84.65 | 64 |
@@ -76,11 +76,12 @@ In `baton sim --seed 1 --gateways 24 --prefill 100 --decode 100 --rate 600 --dur
 The first bad day ran one gateway machine's clients on one other machine. In the cut they fanned out to 68 gateways, and were late, while those gateways' own clients were not. We blamed that one machine's
 tunnel, without having measured it. An independent check accepted six machines as no less strict, provided that each had one thread, that a probe could explain a late cancel and never excuse it, and that both runs were reported.
 
-With six, the cut kept P2. The surge did not, and the probes put that on the gateway machine's tunnel, as the check had warned. Doubling that machine's load through its tunnel may be more than these machines can test.
+With six, no cancel that was answered in the cut was late. In the surge many were, and the probes put that on the gateway machine's tunnel, as the check had warned. Doubling that machine's load through its tunnel may be more than these machines can test.
 
 ## What is left
 
 - **P2 on a gateway machine that is slow and then halved.** Its main threads had a quarter of a core each. A gateway sheds new requests, but cannot shed the streams that it has.
-- **A surge that fills the workers' network feeds itself.** One gateway tried 5,558 transfers again in 10 s, and had tried none in the first run. Patience does not grow with the fleet's delivery time, and retries have no budget.
+- **The second surge was 46% good, and the first 88%.** Gateways gave up 3,506 to 6,490 attempts each in 10 s, against at most 256. We suppose that slow transfers were taken for broken ones and that their retries slowed the rest, since patience does not
+  grow with the fleet's delivery time. But the machines and the commit both changed. Run 2937ba9 and ab456fc side by side before anything else.
 - A pause of 8 s came back in the second run's held writes. We had mended one cause, so there is another.
 - After the held writes, 2% of requests are not good for 20 s or more, with no refusal and no pause. They are probably streams that stay packed at 50 ms a token.

@@ -43,6 +43,8 @@ Letting long heads wait also helps when 22,000 connections come at once, each wi
 
 ## What is left
 
+Counting long moves more dearly (28449ea) cost the bystanders something. Beside a tenant that keeps moving answers of 250,000 tokens, another's move now waits up to two ticks, where it had waited for none.
+
 - **`hoard` still fails on cancels in some runs**: one of the last four. The late ones that we looked at came in the first 1.5 s of the bodies and heads. When the main thread stalled
   in the one run that measured it, it had usually waited for a core about as long as it had run. We have no run on cores that nothing else used.
 - A stream of `peak` is charged about 11 KB, so 352 MiB is a little over 30,000. So one gateway will now refuse some of [twice the rate](the-gateways-threads.md#twice-the-rate).

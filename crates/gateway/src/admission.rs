@@ -363,16 +363,18 @@ mod tests {
         let mut door = Admission::default();
         door.admit(ClientId(0), HOG, 1, false).unwrap();
         door.admit(ClientId(1), BYSTANDER, 1, false).unwrap();
-        let (mut moved, mut passed) = (0, 0);
+        let (mut moved, mut passed, mut blocked_for) = (0, 0, 0);
         for _ in 0..100 {
             while door.take_move(HOG) {
                 door.count_move(HOG, 0, 250_000);
                 moved += 1;
             }
             door.tick(Duration::ZERO);
-            passed += u32::from(door.take_move(BYSTANDER));
+            blocked_for = if door.take_move(BYSTANDER) { 0 } else { blocked_for + 1 };
+            passed += u32::from(blocked_for == 0);
+            assert!(blocked_for <= 2);
         }
-        assert!(moved == 27 && passed > moved, "{moved} and {passed}");
+        assert_eq!((moved, passed), (27, 52));
     }
 
     #[test]
