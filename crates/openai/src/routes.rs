@@ -33,7 +33,7 @@ const WHOLE_ANSWER_BYTES: usize = 64 << 10;
 type Response = http::Response<Content>;
 
 pub(crate) struct Api {
-    keys: ApiKeys,
+    pub(crate) keys: ApiKeys,
     pub(crate) model: Arc<Model>,
     pub(crate) gateway: Driver<GatewayShell>,
     parse_queue: Arc<ParseQueue>,

@@ -77,7 +77,7 @@ fn hanging_up_does_not_get_a_tenant_more_than_its_share_of_memory() {
         // Each stays open while the next two are sent, so that its parse may begin.
         sockets.push_front(connect_and_send(&address, request.as_bytes()));
         sockets.truncate(2);
-        // The share is 53 MiB.
+        // The share is 68 MiB.
         let growth_mib = peak_memory_mib(&fleet) - before_mib;
         assert!(growth_mib < 256, "{growth_mib} MiB");
     }

@@ -86,7 +86,7 @@ impl Lease {
         let threshold = match self.payer {
             Payer::Newcomers | Payer::Strangers | Payer::Writers => free.min(KEYLESS_BYTES_MAX),
             Payer::Tenant(_) if self.bytes + bytes <= SMALL_LEASE_BYTES_MAX => free,
-            Payer::Tenant(_) => free / 2,
+            Payer::Tenant(_) => free / 4 * 3,
         };
         if shares.held_by(self.payer) + bytes > threshold {
             return Err(Error::BUSY);
@@ -114,7 +114,7 @@ mod tests {
         let budget = Budget::default();
         let upload = |name, bytes| budget.lease(Payer::Tenant(Tenant::named(name)), bytes).ok();
         let held: Vec<_> = std::iter::from_fn(|| upload(b"hog", 8 << 20)).collect();
-        assert_eq!(budget.bytes(), 48 << 20);
+        assert_eq!(budget.bytes(), 64 << 20);
         assert!(upload(b"hog", 10_000).is_some());
         assert!(upload(b"other", 8 << 20).is_some());
         drop(held);

@@ -58,7 +58,7 @@ pub(crate) async fn serve(
     if let Some(tls) = tls {
         return Box::pin(serve_encrypted(socket, tls, api, connection)).await;
     }
-    let greeting = opening(&connection, socket.peek_greeting()).await?.ok()?;
+    let greeting = opening(&connection, socket.peek_greeting(&api.keys)).await?.ok()?;
     if greeting == Greeting::LongHead {
         // Reading thousands of those would hold up the newcomers that have come to cancel.
         connection.task.wait_as_stranger().await;

@@ -11,15 +11,17 @@ use rustix::net::{RecvFlags, SendFlags, Shutdown, recv, send, shutdown};
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
+use crate::ApiKeys;
 use crate::scheduler::{may_read, poll_turn};
 
 const SHORT_HEAD_BYTES_MAX: usize = 4 << 10;
+const PEEKED_BYTES_MAX: usize = 16 << 10;
 
 /// What a connection's first bytes show.
 #[derive(PartialEq)]
 pub(super) enum Greeting {
     Http1,
-    /// HTTP/1.1 too.
+    /// HTTP/1.1 too, from nobody that we know.
     LongHead,
     Http2,
 }
@@ -68,18 +70,20 @@ impl Socket {
     }
 
     /// HTTP/2 opens with a method that HTTP/1.1 reserves for the purpose.
-    pub(super) async fn peek_greeting(&self) -> io::Result<Greeting> {
+    pub(super) async fn peek_greeting(&self, keys: &ApiKeys) -> io::Result<Greeting> {
         const PREFACE: &[u8; 4] = b"PRI ";
         let peek = || {
-            let mut start = [0; SHORT_HEAD_BYTES_MAX];
+            let mut start = [0; PEEKED_BYTES_MAX];
             let (length, _) = recv(&self.0.stream, &mut start, RecvFlags::PEEK)?;
             if length < PREFACE.len() && PREFACE.starts_with(&start[..length]) {
                 // Too few bytes to tell. This clears the socket's readiness until more arrive.
                 return Err(io::ErrorKind::WouldBlock.into());
             }
+            let is_long = length >= SHORT_HEAD_BYTES_MAX
+                && memchr::memmem::find(&start[..SHORT_HEAD_BYTES_MAX], b"\n\r\n").is_none();
             Ok(if start.starts_with(PREFACE) {
                 Greeting::Http2
-            } else if length == start.len() && memchr::memmem::find(&start, b"\n\r\n").is_none() {
+            } else if is_long && !keys.vouch_for(&start[..length]) {
                 Greeting::LongHead
             } else {
                 Greeting::Http1
