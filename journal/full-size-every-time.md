@@ -82,6 +82,7 @@ With six, no cancel that was answered in the cut was late. In the surge many wer
 
 - **P2 on a gateway machine that is slow and then halved.** Its main threads had a quarter of a core each. A gateway sheds new requests, but cannot shed the streams that it has.
 - **The second surge was 46% good, and the first 88%.** Gateways gave up 3,506 to 6,490 attempts each in 10 s, against at most 256. We suppose that slow transfers were taken for broken ones and that their retries slowed the rest, since patience does not
-  grow with the fleet's delivery time. But the machines and the commit both changed. Run 2937ba9 and ab456fc side by side before anything else.
+  grow with the fleet's delivery time. But the machines and the commit both changed.
+  Side by side on one machine, with 36 + 144 nodes, they did alike: 97.0 and 97.5% good through a surge, and pauses of 242 and 147 ms through held writes. That is one run, with no tunnel.
 - A pause of 8 s came back in the second run's held writes. We had mended one cause, so there is another.
 - After the held writes, 2% of requests are not good for 20 s or more, with no refusal and no pause. They are probably streams that stay packed at 50 ms a token.
