@@ -21,7 +21,7 @@ The gateway reached **1,639 MiB**, and a bystander's slowest cancel took **411 m
 - **A thread trims the heaps** while over 640 MiB are resident. A trim took 25 to 141 ms.
 - **Another thread accepts** while more than about 1,300 connections come in a second.
 - **A new connection with a head of over 4 KiB waits among the strangers**, unread. An independent check then had a tenant cancel with a cookie of 6 KB beside a flood of long heads, and 68 timings
-  were late. So we peek for a key first. It also found that a tenant could no longer send eight bodies of 8 MiB at once, and that share is now 68 MiB.
+  were late. So we peek for a key first. The repeated check sent the key 5 ms after the cookie, and 114 were late, so the peek now waits for the head's end. It also found that a tenant could no longer send eight bodies of 8 MiB at once, and that share is now 68 MiB.
 
 ## Every run
 

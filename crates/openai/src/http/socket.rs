@@ -79,15 +79,19 @@ impl Socket {
                 // Too few bytes to tell. This clears the socket's readiness until more arrive.
                 return Err(io::ErrorKind::WouldBlock.into());
             }
-            let is_long = length >= SHORT_HEAD_BYTES_MAX
-                && memchr::memmem::find(&start[..SHORT_HEAD_BYTES_MAX], b"\n\r\n").is_none();
-            Ok(if start.starts_with(PREFACE) {
-                Greeting::Http2
-            } else if is_long && !keys.vouch_for(&start[..length]) {
-                Greeting::LongHead
+            let has_ended = |bytes| memchr::memmem::find(bytes, b"\n\r\n").is_some();
+            let is_long =
+                length >= SHORT_HEAD_BYTES_MAX && !has_ended(&start[..SHORT_HEAD_BYTES_MAX]);
+            if start.starts_with(PREFACE) {
+                Ok(Greeting::Http2)
+            } else if !is_long || keys.vouch_for(&start[..length]) {
+                Ok(Greeting::Http1)
+            } else if length == start.len() || has_ended(&start[..length]) {
+                Ok(Greeting::LongHead)
             } else {
-                Greeting::Http1
-            })
+                // Its key may be in the next packet.
+                Err(io::ErrorKind::WouldBlock.into())
+            }
         };
         loop {
             let has_hung_up = self.0.stream.ready(Interest::READABLE).await?.is_read_closed();
