@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
+use memchr::memmem::find;
 use rustix::net::{RecvFlags, SendFlags, Shutdown, recv, send, shutdown};
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
@@ -79,9 +80,10 @@ impl Socket {
                 // Too few bytes to tell. This clears the socket's readiness until more arrive.
                 return Err(io::ErrorKind::WouldBlock.into());
             }
-            let has_ended = |bytes| memchr::memmem::find(bytes, b"\n\r\n").is_some();
-            let is_long =
-                length >= SHORT_HEAD_BYTES_MAX && !has_ended(&start[..SHORT_HEAD_BYTES_MAX]);
+            let has_ended =
+                |bytes| find(bytes, b"\n\r\n").or_else(|| find(bytes, b"\n\n")).is_some();
+            let is_long = length >= SHORT_HEAD_BYTES_MAX
+                && find(&start[..SHORT_HEAD_BYTES_MAX], b"\n\r\n").is_none();
             if start.starts_with(PREFACE) {
                 Ok(Greeting::Http2)
             } else if !is_long || keys.vouch_for(&start[..length]) {
