@@ -54,10 +54,8 @@ impl Dialect for ChatCompletions {
             ("web_search_options", body.web_search_options.is_some()),
         ])?;
         let messages = body.messages.0.map_err(|why| Error::invalid(Some("messages"), why))?;
-        let max_tokens = match body.max_completion_tokens {
-            Some(max_tokens) => ("max_completion_tokens", max_tokens),
-            None => ("max_tokens", body.max_tokens.unwrap_or(DEFAULT_MAX_TOKENS)),
-        };
+        let max_tokens =
+            options::max_tokens(body.max_completion_tokens, body.max_tokens, DEFAULT_MAX_TOKENS);
         let prompt = model.tokenizer.encode_chat(&mut messages.iter());
         options.ask(model, ("messages", prompt), max_tokens)
     }

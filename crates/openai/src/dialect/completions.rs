@@ -49,10 +49,8 @@ impl Dialect for Completions {
         let why = "`prompt` must be one string, or one list of the model's token ids.";
         let prompt =
             encode(model, body.prompt).ok_or_else(|| Error::invalid(Some("prompt"), why))?;
-        let max_tokens = match body.max_completion_tokens {
-            Some(max_tokens) => ("max_completion_tokens", max_tokens),
-            None => ("max_tokens", body.max_tokens.unwrap_or(DEFAULT_MAX_TOKENS)),
-        };
+        let max_tokens =
+            options::max_tokens(body.max_completion_tokens, body.max_tokens, DEFAULT_MAX_TOKENS);
         options.ask(model, ("prompt", prompt), max_tokens)
     }
 

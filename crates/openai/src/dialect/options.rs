@@ -188,3 +188,15 @@ pub(super) fn malformed(expected: &str, error: serde_json::Error) -> Error {
     let start = String::from_utf8_lossy(&start.get_ref()[..start.position() as usize]);
     Error::invalid(None, format!("The body is not {expected}: {start}."))
 }
+
+/// The limit on the answer, and the field that set it. The newer field wins.
+pub(super) fn max_tokens(
+    max_completion_tokens: Option<u64>,
+    max_tokens: Option<u64>,
+    default: u64,
+) -> (&'static str, u64) {
+    match max_completion_tokens {
+        Some(max_tokens) => ("max_completion_tokens", max_tokens),
+        None => ("max_tokens", max_tokens.unwrap_or(default)),
+    }
+}

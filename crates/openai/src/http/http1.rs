@@ -29,7 +29,7 @@ use crate::routes::Api;
 use crate::scheduler::poll_turn;
 
 /// For a request's head, and for what hyper holds for a slow reader.
-const BUFFER_BYTES_MAX: usize = 16 << 10;
+pub(super) const BUFFER_BYTES_MAX: usize = 16 << 10;
 const CHUNK_BYTES_MAX: usize = 4 << 10;
 const CHUNKS_BETWEEN_LOOKS: u32 = 16;
 

@@ -12,11 +12,11 @@ use rustix::net::{RecvFlags, SendFlags, Shutdown, recv, send, shutdown};
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
+use super::http1;
 use crate::ApiKeys;
 use crate::scheduler::{may_read, poll_turn};
 
 const SHORT_HEAD_BYTES_MAX: usize = 4 << 10;
-const PEEKED_BYTES_MAX: usize = 16 << 10;
 
 /// What a connection's first bytes show.
 #[derive(PartialEq)]
@@ -74,7 +74,7 @@ impl Socket {
     pub(super) async fn peek_greeting(&self, keys: &ApiKeys) -> io::Result<Greeting> {
         const PREFACE: &[u8; 4] = b"PRI ";
         let peek = || {
-            let mut start = [0; PEEKED_BYTES_MAX];
+            let mut start = [0; http1::BUFFER_BYTES_MAX];
             let (length, _) = recv(&self.0.stream, &mut start, RecvFlags::PEEK)?;
             if length < PREFACE.len() && PREFACE.starts_with(&start[..length]) {
                 // Too few bytes to tell. This clears the socket's readiness until more arrive.

@@ -8,7 +8,7 @@ use serde_json::Value;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
-    Client,
+    CHAT, Client,
     connections::Body,
     events::error_code,
     reader::{Answer, Reader, Stop},
@@ -149,7 +149,7 @@ impl Call<'_> {
     ) -> Outcome {
         let connections = &self.client.gateways.get(gateway).connections;
         // Boxed so that an open stream does not go on paying for the memory that connecting took.
-        let response = connections.send(Method::POST, "/v1/chat/completions", headers, body);
+        let response = connections.send(Method::POST, CHAT, headers, body);
         let (status, mut body) = match Box::pin(response).await {
             Ok(response) => response,
             Err(error) => return self.client.broken(error),

@@ -23,6 +23,8 @@ use crate::{
 use balancer::Balancer;
 use call::Call;
 
+pub(crate) const CHAT: &str = "/v1/chat/completions";
+
 const ERROR_KINDS_MAX: usize = 16;
 
 /// Whom to call, and how.

@@ -16,9 +16,9 @@ use tokio::{
 };
 
 use super::{ATTACKER, Attacker, LANDED};
+use crate::client::CHAT;
 use crate::client::http2::{frame::*, header_block};
 
-pub(super) const CHAT: &str = "/v1/chat/completions";
 const REPLAYED_ID: &str = "again";
 
 /// On one connection, if the server allows as many.

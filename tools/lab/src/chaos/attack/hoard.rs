@@ -9,8 +9,9 @@ use tokio::{
     time::{Instant, interval, sleep},
 };
 
-use super::floods::{CHAT, chat_body};
+use super::floods::chat_body;
 use super::{ATTACKER, Attacker, LANDED};
+use crate::client::CHAT;
 
 const ACCOMPLICES: usize = 50;
 const BODY_BYTES: usize = 250_000;
