@@ -14,6 +14,9 @@ use anyhow::Result;
 use baton_protocol::Role;
 use clap::{CommandFactory, FromArgMatches, Parser};
 
+#[global_allocator]
+static ALLOCATOR: baton_transport::HugePageAllocator = baton_transport::HugePageAllocator;
+
 /// Two-stage chat serving in which a late write can never land on a reused page.
 #[derive(Parser)]
 #[command(name = "baton", version)]

@@ -14,23 +14,21 @@ thread_local! {
     static ARE_WANTED: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Large blocks that `allocate` makes ask for huge pages. Whether that is heeded is the operator's
-/// choice, in `transparent_hugepage/enabled`.
+/// Large blocks that `allocate` makes ask for huge pages, in a program that has chosen
+/// [`HugePageAllocator`]. Whether that is heeded is the operator's choice, in
+/// `transparent_hugepage/enabled`.
 pub fn with_huge_pages(allocate: impl FnOnce()) {
     ARE_WANTED.set(true);
     allocate();
     ARE_WANTED.set(false);
 }
 
-/// The system's allocator, but for [`with_huge_pages`].
-struct Allocator;
-
-#[global_allocator]
-static ALLOCATOR: Allocator = Allocator;
+/// The system's allocator, but for [`with_huge_pages`]. A program may install it; no library does.
+pub struct HugePageAllocator;
 
 // SAFETY: every block is `System`'s, with the size that was asked for and at least the alignment. On
 // Linux it frees with `free` and resizes with `realloc`, which take a block however it was aligned.
-unsafe impl GlobalAlloc for Allocator {
+unsafe impl GlobalAlloc for HugePageAllocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         if layout.size() >= HUGE_PAGE_BYTES

@@ -27,7 +27,7 @@ pub mod wire;
 
 pub use faults::{Fault, FaultKind, FaultyNic};
 pub use fence::FenceKind;
-pub use huge_pages::with_huge_pages;
+pub use huge_pages::{HugePageAllocator, with_huge_pages};
 pub use keeper::{NicKeeper, NicLink, NicReport};
 pub use memory::{Memory, SharedMemory};
 pub use nic::{Nic, Permit};
