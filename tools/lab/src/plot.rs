@@ -100,7 +100,7 @@ impl Plot<'_> {
         ];
         let waits = vec![
             line("first token, p99", BLUE, |it| milliseconds(it.first_token.percentile(99.0))),
-            line("longest gap", VIOLET, |it| milliseconds(it.longest_gap)),
+            line("longest pause", VIOLET, |it| milliseconds(it.longest_pause)),
         ];
         let tokens = vec![line("", GREEN, |it| Some(it.tokens as f64))];
         let mut panels = vec![

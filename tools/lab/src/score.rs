@@ -43,12 +43,16 @@ pub struct Score {
     /// Good requests among those that their clients left alone.
     pub good: Share,
     pub good_long: Share,
+    /// Likewise, but without those that got `busy`.
+    pub good_admitted: Share,
     pub good_by_tenant: BTreeMap<Tenant, Share>,
     /// Of the prompt tokens of complete requests.
     pub cached: Share,
     pub first_token: Histogram,
     pub gaps: Histogram,
     pub short_gaps: u64,
+    /// Of those that ended after the window began, whether with a token or with their stream.
+    pub longest_pause: Duration,
     /// From when a request was due until it was sent.
     pub lateness: Histogram,
     /// The time that connections were open during the window, summed.
@@ -63,17 +67,20 @@ pub struct Share {
     pub whole: u64,
 }
 
-/// The requests that were due in one second, and the tokens and cancels that came in it.
+/// The requests that were due in one second, and the tokens, pauses and cancels that came in it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Second {
     pub sent: u64,
     pub good: Share,
+    /// As `good`, but a stream that paused or broke counts in the second when it did.
+    pub good_by_cause: Share,
     pub busy: u64,
     pub failed: u64,
     pub first_token: Histogram<1>,
     pub busy_after: Histogram<1>,
     pub tokens: u64,
-    pub longest_gap: Duration,
+    /// Of those that began in this second.
+    pub longest_pause: Duration,
     /// Of streams that were told to end, and of calls of the cancel route, unless the connection broke.
     pub slowest_cancel: Duration,
     /// Calls of the cancel route that got 503.
@@ -110,12 +117,13 @@ impl Second {
     fn merge(&mut self, other: &Self) {
         self.sent += other.sent;
         self.good.merge(other.good);
+        self.good_by_cause.merge(other.good_by_cause);
         self.busy += other.busy;
         self.failed += other.failed;
         self.first_token.merge(&other.first_token);
         self.busy_after.merge(&other.busy_after);
         self.tokens += other.tokens;
-        self.longest_gap = self.longest_gap.max(other.longest_gap);
+        self.longest_pause = self.longest_pause.max(other.longest_pause);
         self.slowest_cancel = self.slowest_cancel.max(other.slowest_cancel);
         self.cancels_refused += other.cancels_refused;
     }
@@ -153,6 +161,21 @@ pub fn is_good(record: &Record) -> Option<bool> {
     }
 }
 
+/// The silence in which a stream that was left alone failed, or was still waiting as the run ended.
+fn last_silence(record: &Record) -> Option<Range<Duration>> {
+    let streams = record.connections.iter().filter(|it| it.tokens > 0);
+    let last_token = streams.map(|it| it.last_token).max()?;
+    let is_cut_short = matches!(record.fate(), Fate::Failed(_) | Fate::Unfinished | Fate::Busy);
+    (is_cut_short && record.conduct.leaves_alone()).then(|| last_token..record.ended())
+}
+
+/// When a stream that began well paused or broke. A long one may be due well before that fault.
+fn spoiled_at(record: &Record) -> Option<Duration> {
+    let began_well = record.first_token()? - record.due <= first_token_limit(record.prompt_tokens);
+    let pause = record.connections.iter().map(|it| it.longest_gap).find(|it| it.length > GAP_MAX);
+    pause.map(|it| it.began).or_else(|| Some(last_silence(record)?.start)).filter(|_| began_well)
+}
+
 impl Score {
     pub fn new(window: Range<Duration>) -> Self {
         Self { window, ..Self::default() }
@@ -169,12 +192,11 @@ impl Score {
     /// `paced` is false for a stream whose gaps say nothing about the server, as when it is
     /// replayed or its reader stalls.
     pub fn add_tokens(&mut self, now: Duration, arrival: Arrival, paced: bool) {
-        let second = self.second(now);
-        second.tokens += u64::from(arrival.tokens);
+        self.second(now).tokens += u64::from(arrival.tokens);
         if !paced {
             return;
         }
-        second.longest_gap = second.longest_gap.max(arrival.gap.unwrap_or_default());
+        self.add_pause(now - arrival.gap.unwrap_or_default()..now);
         if self.window.contains(&now) {
             if let Some(gap) = arrival.gap {
                 self.gaps.add(gap);
@@ -187,6 +209,14 @@ impl Score {
         }
     }
 
+    fn add_pause(&mut self, Range { start, end }: Range<Duration>) {
+        let second = self.second(start);
+        second.longest_pause = second.longest_pause.max(end - start);
+        if end >= self.window.start {
+            self.longest_pause = self.longest_pause.max(end - start);
+        }
+    }
+
     /// Takes a request that has ended. Its tokens were added as they came.
     pub fn add(&mut self, record: &Record) {
         for connection in &record.connections {
@@ -194,15 +224,18 @@ impl Score {
             self.open_time += connection.ended.min(self.window.end).saturating_sub(from);
             if connection.resumed_at > 0 && record.conduct.leaves_alone() {
                 let Gap { began, length, .. } = connection.longest_gap;
-                let second = self.second(began + length);
-                second.longest_gap = second.longest_gap.max(length);
+                self.add_pause(began..began + length);
             }
+        }
+        if let Some(silence) = last_silence(record) {
+            self.add_pause(silence);
         }
         self.add_cancels(record);
 
         let fate = record.fate();
         let good = is_good(record)
             .map_or_else(Share::default, |good| Share { part: good.into(), whole: 1 });
+        self.second(spoiled_at(record).unwrap_or(record.due)).good_by_cause.merge(good);
         let second = self.second(record.due);
         second.sent += 1;
         second.good.merge(good);
@@ -232,6 +265,9 @@ impl Score {
             Fate::Failed(outcome) => *self.failed.entry(format!("{outcome:?}")).or_default() += 1,
         }
         self.good.merge(good);
+        if fate != Fate::Busy {
+            self.good_admitted.merge(good);
+        }
         self.good_by_tenant.entry(record.tenant).or_default().merge(good);
         if record.prompt_tokens > LONG_PROMPT_TOKENS {
             self.good_long.merge(good);
@@ -270,6 +306,8 @@ impl Score {
         }
         self.good.merge(other.good);
         self.good_long.merge(other.good_long);
+        self.good_admitted.merge(other.good_admitted);
+        self.longest_pause = self.longest_pause.max(other.longest_pause);
         for (&tenant, &good) in &other.good_by_tenant {
             self.good_by_tenant.entry(tenant).or_default().merge(good);
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_lab::{
     check::{Checker, Outage, Promise, Reclaim, Status},
     record::{Cancel, ConnectionId, ErrorCode, Outcome, Record, Recorder},
-    score::is_good,
+    score::{Score, is_good},
     traffic::{CancelBy, Conduct, Lane, Plan, Traffic},
 };
 use baton_model::Finish;
@@ -244,4 +244,17 @@ fn a_good_request_is_prompt_steady_and_right() {
     assert_eq!(is_good(&Stage::plain().end(Outcome::Error(ErrorCode::Busy))), Some(false));
     assert_eq!(is_good(&Stage::plain().tokens(0..5).wait(501).end(Outcome::Open)), Some(false));
     assert_eq!(is_good(&Stage::plain().tokens(0..5).wait(30).end(Outcome::Open)), None);
+}
+
+#[test]
+fn a_miss_is_charged_to_the_second_in_which_its_stream_paused_or_broke() {
+    let steady = || (0..5).fold(Stage::plain(), |stage, at| stage.wait(450).tokens(at..at + 1));
+    let mut score = Score::new(ms(0)..ms(10_000));
+    score.add(&steady().wait(3000).tokens(5..20).end(SUCCESS));
+    score.add(&steady().wait(4000).end(Outcome::Error(ErrorCode::Unavailable)));
+    score.add(&Stage::plain().wait(10).end(Outcome::Error(ErrorCode::Busy)));
+    let missed = Vec::from_iter(score.timeline.iter().map(|it| it.good_by_cause.whole));
+    assert_eq!(missed, [1, 0, 2]);
+    assert_eq!((score.timeline[2].longest_pause, score.longest_pause), (ms(4000), ms(4000)));
+    assert_eq!((score.good.whole, score.good_admitted.whole), (3, 2));
 }

@@ -43,10 +43,14 @@ pub fn episodes<'a>(results: &Results, marks: &'a [Mark]) -> Vec<Episode<'a>> {
         Episode {
             label,
             seconds: [period.start.as_secs(), period.end.as_secs()],
-            good_percent: seconds().map(|it| it.good).sum::<Share>().percent().unwrap_or(0.0),
+            good_percent: seconds()
+                .map(|it| it.good_by_cause)
+                .sum::<Share>()
+                .percent()
+                .unwrap_or(0.0),
             busy: sum(|it| it.busy),
             failed: sum(|it| it.failed),
-            longest_pause_ms: worst(|it| it.longest_gap).as_millis(),
+            longest_pause_ms: worst(|it| it.longest_pause).as_millis(),
             slowest_cancel_ms: worst(|it| it.slowest_cancel).as_millis(),
             cancels_refused: sum(|it| it.cancels_refused),
             first_token_ms: worst(|it| it.first_token.percentile(99.0)).as_millis(),

@@ -40,6 +40,10 @@ pub struct Report<'a> {
     good_percent: Option<f64>,
     good_long_percent: Option<f64>,
     good_without_busiest_tenant_percent: Option<f64>,
+    /// Of the requests that did not get `busy`.
+    good_admitted_percent: Option<f64>,
+    failed_percent: Option<f64>,
+    offered_per_s: f64,
     goodput_per_s: f64,
     complete_per_s: f64,
     tokens_per_s: f64,
@@ -47,6 +51,7 @@ pub struct Report<'a> {
     first_token: Percentiles,
     gaps: Percentiles,
     short_gaps_percent: Option<f64>,
+    longest_pause_ms: u128,
     cancel: Percentiles,
     cancels_refused: Share,
     lateness: Percentiles,
@@ -71,12 +76,14 @@ struct UnitCost {
     kib_per_stream: f64,
 }
 
-/// One second: the requests that were due in it, and the tokens that arrived.
+/// One second: the requests that were due in it, the tokens that arrived and the pauses that began.
 #[derive(Serialize)]
 struct Moment {
     sent: u64,
     good: u64,
     missed: u64,
+    /// As `missed`, but a stream that paused or broke counts in the second when it did.
+    missed_by_cause: u64,
     busy: u64,
     failed: u64,
     first_token_p99_ms: u128,
@@ -92,11 +99,12 @@ impl From<&Second> for Moment {
             sent: second.sent,
             good: second.good.part,
             missed: second.good.whole - second.good.part,
+            missed_by_cause: second.good_by_cause.whole - second.good_by_cause.part,
             busy: second.busy,
             failed: second.failed,
             first_token_p99_ms: second.first_token.percentile(99.0).as_millis(),
             tokens: second.tokens,
-            longest_gap_ms: second.longest_gap.as_millis(),
+            longest_gap_ms: second.longest_pause.as_millis(),
             slowest_cancel_ms: second.slowest_cancel.as_millis(),
             cancels_refused: second.cancels_refused,
         }
@@ -133,6 +141,10 @@ impl<'a> Report<'a> {
             good_percent: score.good.percent(),
             good_long_percent: score.good_long.percent(),
             good_without_busiest_tenant_percent: good_without_busiest_tenant(score).percent(),
+            good_admitted_percent: score.good_admitted.percent(),
+            failed_percent: Share { part: score.failed.values().sum(), whole: score.requests }
+                .percent(),
+            offered_per_s: score.requests as f64 / seconds,
             goodput_per_s: score.good.part as f64 / seconds,
             complete_per_s: score.complete as f64 / seconds,
             tokens_per_s: tokens / seconds,
@@ -141,6 +153,7 @@ impl<'a> Report<'a> {
             gaps: score.gaps.percentiles(),
             short_gaps_percent: Share { part: score.short_gaps, whole: score.gaps.count() }
                 .percent(),
+            longest_pause_ms: score.longest_pause.as_millis(),
             cancel: checker.cancel.latencies.percentiles(),
             cancels_refused: Share {
                 part: score.timeline.iter().map(|second| second.cancels_refused).sum(),
@@ -197,6 +210,10 @@ impl<'a> Report<'a> {
             format!("client={:.2}us/token", cpu_us(&[CLIENT_ROLE])),
             format!("busy={}", self.busy),
             format!("failed={}", self.failed.values().sum::<u64>()),
+            format!("good_admitted={:.2}%", Figure(self.good_admitted_percent)),
+            format!("failed_share={:.2}%", Figure(self.failed_percent)),
+            format!("pause_max={}ms", self.longest_pause_ms),
+            format!("offered={:.1}/s", self.offered_per_s),
             format!("wrong={}", self.wrong),
         ]
         .join(" ")
@@ -266,11 +283,15 @@ impl Report<'_> {
             Figure(self.good_without_busiest_tenant_percent),
         );
         row("good", good)?;
-        row("goodput", format!("{:.1} requests a second", self.goodput_per_s))?;
+        let (good, failed) = (Figure(self.good_admitted_percent), Figure(self.failed_percent));
+        row("", format!("{good:.2}% of the admitted; {failed:.2}% of all failed"))?;
+        let (good, offered) = (self.goodput_per_s, self.offered_per_s);
+        row("goodput", format!("{good:.1} requests a second, of {offered:.1} offered"))?;
         let (tokens, streams) = (self.tokens_per_s, self.open_streams);
         row("tokens", format!("{tokens:.0} a second, on {streams:.0} open streams"))?;
         row("first token", self.first_token.to_string())?;
         row("gaps", format!("{}; {:.1}% under 5 ms", self.gaps, Figure(self.short_gaps_percent)))?;
+        row("longest pause", format!("{} ms", self.longest_pause_ms))?;
         row("cancel", self.cancel.to_string())?;
         row("  got 503", self.cancels_refused.to_string())?;
         row("cached", format!("{:.1}% of prompt tokens", Figure(self.cached_percent)))?;
