@@ -9,7 +9,7 @@ mod reference;
 mod token;
 
 pub use baton_protocol::{Finish, TokenId};
-pub use page::{BadPageBytes, PAGE_TOKENS, PageLayout, pages_for};
+pub use page::{BadPageBytes, PAGE_TOKENS, PageLayout, pages_for, write_slot};
 pub use profile::{PASS_TOKENS_MAX, Profile};
 pub use reference::Reference;
 pub use token::{FakeTokenizer, Prompt, Word, token_id};

@@ -15,6 +15,19 @@ pub const fn pages_for(tokens: usize) -> usize {
     tokens.div_ceil(PAGE_TOKENS)
 }
 
+pub fn write_slot(slot: &mut [u8], state: u64) {
+    let (words, _) = slot.as_chunks_mut();
+    words[0] = state.to_le_bytes();
+    let is_long = words.len() >= VECTOR_WORDS_MIN;
+    let mut fill = || {
+        for (word, index) in words[1..].iter_mut().zip(1..) {
+            *word = mix(state.wrapping_add(index)).to_le_bytes();
+        }
+    };
+    // Compiled for each instruction set, and chosen at run time. AVX-512 is ten times as fast.
+    if is_long { pulp::Arch::new().dispatch(fill) } else { fill() }
+}
+
 /// A page is sixteen equal slots. Each starts with a token's state, and filler derived from that
 /// state takes up the rest, so that pages can be made as heavy as a real model's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,16 +54,7 @@ impl PageLayout {
     }
 
     pub fn write_state(self, page: &mut [u8], slot: usize, state: u64) {
-        let (words, _) = page[slot * self.slot_bytes()..][..self.slot_bytes()].as_chunks_mut();
-        words[0] = state.to_le_bytes();
-        let is_long = words.len() >= VECTOR_WORDS_MIN;
-        let mut fill = || {
-            for (word, index) in words[1..].iter_mut().zip(1..) {
-                *word = mix(state.wrapping_add(index)).to_le_bytes();
-            }
-        };
-        // Compiled for each instruction set, and chosen at run time. AVX-512 is ten times as fast.
-        if is_long { pulp::Arch::new().dispatch(fill) } else { fill() }
+        write_slot(&mut page[slot * self.slot_bytes()..][..self.slot_bytes()], state);
     }
 
     pub fn state(self, page: &[u8], slot: usize) -> u64 {

@@ -6,11 +6,10 @@
 //! ```text
 //! node                 routes calls and events to the parts
 //! prefill, decode      passes and steps, and whom each admits
-//! transfer             pages coming in under our tickets, and going out under others'
-//! cache                the pool, its bytes, their checksums, and the prefix cache
+//! sequence             a request's tokens as pages, and the model run over their bytes
+//! baton_transfer       the pool with its cache and seals, and pages coming in and going out
 //! ```
 
-mod cache;
 mod counters;
 mod decode;
 mod fairness;
@@ -21,12 +20,9 @@ mod outbox;
 mod pace;
 mod prefill;
 mod report;
-mod sabotage;
+mod sequence;
 pub mod shell;
-mod transfer;
 
-pub use cache::{Done, Job, sealed_bytes};
+pub use baton_transfer::{Action, Done, Job, Sabotage};
 pub use counters::Counters;
-pub use node::{Settings, Worker};
-pub use outbox::Action;
-pub use sabotage::Sabotage;
+pub use node::{Settings, Worker, sealed_bytes};

@@ -9,10 +9,10 @@ use baton_protocol::{
     self as protocol, Call, CallerId, Capabilities, Destination, Failure, Load, Member, Migrate,
     Refusal, Reply, Reserve, Role, WorkerInfo,
 };
+use baton_transfer::{Cache, Cause, Done, Incoming, Outgoing, Purpose, SEAL_BYTES, Sabotage};
 use baton_transport::{Memory, send, verbs};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
-use crate::cache::{Cache, Done, Purpose};
 use crate::counters::Counters;
 use crate::decode::Decode;
 use crate::gateways::Gateways;
@@ -20,12 +20,15 @@ use crate::lending::{Loan, Turns};
 use crate::outbox::{Action, Outbox, Owner};
 use crate::pace::Pace;
 use crate::prefill::{Fetches, Prefill};
-use crate::sabotage::Sabotage;
-use crate::transfer::{Cause, Incoming, Outgoing};
 
 /// A hit saves a pass, so the cache has the whole pool. But where roles are fixed, one at decode saves
 /// only a transfer, and most of those are of a few system prompts.
 const DECODE_CACHE_PAGES: u32 = 16_384;
+
+/// The size of a page together with its seal.
+pub const fn sealed_bytes(layout: PageLayout) -> usize {
+    layout.page_bytes() + SEAL_BYTES
+}
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -64,14 +67,14 @@ impl<M: Memory> Worker<M> {
     /// `memory` must be fresh: no NIC of an earlier incarnation may have mapped it. The incarnation
     /// and every key come from `seed`.
     pub fn new(settings: Settings, memory: M, seed: [u8; 32]) -> Self {
-        let Settings { layout, profile, slowdown, sabotage, .. } = settings;
+        let Settings { profile, slowdown, sabotage, .. } = settings;
         let mut keys = StdRng::from_seed(seed);
         let pool = Pool::new(Incarnation(keys.random()), memory.pages() as u32);
         let is_decode_only = settings.role == Role::Decode && !settings.is_elastic;
         let default = if is_decode_only { DECODE_CACHE_PAGES } else { u32::MAX };
         let pool = pool.with_cache_budget(settings.cache_pages.unwrap_or(default) as usize);
         Self {
-            cache: Cache::new(pool, memory, layout, !sabotage.no_seals),
+            cache: Cache::new(pool, memory, sabotage),
             incoming: Incoming::new(settings.nic_address.clone(), keys, sabotage),
             outgoing: Outgoing::new(sabotage),
             prefill: Prefill::new(Pace::new(profile, slowdown)),
@@ -188,7 +191,7 @@ impl<M: Memory> Worker<M> {
     pub fn is_drained(&self) -> bool {
         self.is_draining
             && self.decode.len() == 0
-            && self.outgoing.len() == 0
+            && self.outgoing.is_empty()
             && self.fetches.is_empty()
     }
 
@@ -207,6 +210,10 @@ impl<M: Memory> Worker<M> {
 
     pub fn counters(&self) -> &Counters {
         &self.outbox.counters
+    }
+
+    pub fn transfer_counters(&self) -> &baton_transfer::Counters {
+        &self.outbox.transfers.counters
     }
 
     /// How many pages have failed a check.
@@ -290,7 +297,7 @@ impl<M: Memory> Worker<M> {
     }
 
     fn time_reuse(&mut self, now: Duration) {
-        self.outbox.counters.count_free_pages(now, self.cache.pool.counts().free);
+        self.outbox.transfers.counters.count_free_pages(now, self.cache.pool.counts().free);
     }
 
     /// The machine does one thing at a time. With both streams and prompts, passes and steps alternate.

@@ -1,57 +1,28 @@
-//! What a worker wants done, and whom it is working for.
+//! What a worker wants done, and what its stages have counted.
 
-use std::collections::VecDeque;
-use std::time::Duration;
+use std::ops::{Deref, DerefMut};
 
-use baton_protocol::{AttemptId, CallerId, Failure, Reply};
-use baton_transport::{send, verbs};
+pub(crate) use baton_transfer::{Action, Owner};
 
-use crate::cache::Job;
 use crate::counters::Counters;
 
-const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
-
-#[derive(Debug)]
-pub enum Action {
-    Reply(CallerId, Reply),
-    /// Run it on any thread, and bring the result to `Worker::job_done`.
-    Job(Job),
-    /// To the sender of pages, which answers through `Worker::send_event`.
-    Send(send::Command),
-    Nic(verbs::Command),
-    /// Kill the NIC. When it has been seen to exit, start another and call `Worker::nic_replaced`.
-    ReplaceNic,
-}
-
-/// Who asked for a prompt, a transfer or a stream.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Owner {
-    pub(crate) caller: CallerId,
-    pub(crate) attempt: AttemptId,
-}
-
+/// The stages share one queue of actions with the transfers, so that all replies keep their order.
 #[derive(Default)]
 pub(crate) struct Outbox {
-    pub(crate) actions: VecDeque<Action>,
+    pub(crate) transfers: baton_transfer::Outbox,
     pub(crate) counters: Counters,
 }
 
-impl Outbox {
-    pub(crate) fn reply(&mut self, caller: CallerId, reply: Reply) {
-        self.actions.push_back(Action::Reply(caller, reply));
-    }
+impl Deref for Outbox {
+    type Target = baton_transfer::Outbox;
 
-    pub(crate) fn fail(&mut self, Owner { caller, attempt }: Owner, failure: Failure) {
-        self.counters.transfers_broken += u64::from(failure == Failure::TransferBroken);
-        self.counters.streams_preempted += u64::from(failure == Failure::Preempted);
-        self.reply(caller, Reply::Failed { attempt, failure });
+    fn deref(&self) -> &Self::Target {
+        &self.transfers
     }
+}
 
-    /// The attempt has advanced. Its gateway is told, unless it has just been.
-    pub(crate) fn progress(&mut self, now: Duration, owner: Owner, told_at: &mut Duration) {
-        if now - *told_at >= PROGRESS_INTERVAL {
-            *told_at = now;
-            self.reply(owner.caller, Reply::Progress { attempt: owner.attempt });
-        }
+impl DerefMut for Outbox {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.transfers
     }
 }

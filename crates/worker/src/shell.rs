@@ -6,14 +6,14 @@ use std::time::Duration;
 use baton_cluster::{Callee, Callers};
 use baton_protocol::{Call, CallerId};
 use baton_runtime::{Driver, Metrics, Secret, Shell, admin::Admin};
+use baton_transfer::Done;
 use baton_transport::process::Setup;
 use baton_transport::{
     Encryption, FenceKind, NicLink, NicReport, PageSender, PageThreads, SharedMemory, verbs,
 };
 use tokio::{net::TcpListener, process::Command};
 
-use crate::cache::{Done, sealed_bytes};
-use crate::node::{Settings, Worker};
+use crate::node::{Settings, Worker, sealed_bytes};
 use crate::outbox::Action;
 
 pub struct Options {

@@ -30,7 +30,9 @@ fn may_depend(user: &str, used: &str) -> Result<bool> {
         "model" => used == "protocol",
         "transport" => matches!(used, "pool" | "runtime"),
         // Nodes know each other only by their messages, and no crate below them knows any.
-        "protocol" | "cluster" | "worker" => is_below_nodes,
+        "protocol" | "cluster" => is_below_nodes,
+        "transfer" => is_below_nodes && used != "model",
+        "worker" => is_below_nodes || used == "transfer",
         // Of a model, they know only a tokenizer.
         "gateway" => is_below_nodes && used != "model",
         "openai" => matches!(used, "gateway" | "protocol" | "runtime"),

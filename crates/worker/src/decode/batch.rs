@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use baton_protocol::{CallerId, Step, Tenant};
 use baton_runtime::prefetch_line;
+use baton_transfer::Cache;
 use baton_transport::Memory;
 
 use super::stream::{Outcome, Stream};
-use crate::cache::Cache;
 use crate::pace::{Pace, WORK};
 
 /// How late this process may be without delaying the next step.

@@ -12,8 +12,8 @@ use rustc_hash::FxHashMap;
 
 use super::budget::Budget;
 use super::stream::Answer;
-use crate::cache::Suspended;
 use crate::outbox::Owner;
+use crate::sequence::Suspended;
 
 /// A client may leave a complete answer unread for 30 s. If its gateway dies then, it has 30 s more
 /// to resume.

@@ -9,6 +9,7 @@ use baton_protocol::{
     Adopt, BlockHash, CallerId, Destination, Failure, Migrate, ParkedLog, Priority, Refusal, Reply,
     Reserve,
 };
+use baton_transfer::{Arrived, Cache, Expected};
 use baton_transport::Memory;
 
 use super::admission::{Admission, Admitted, Applicant};
@@ -16,11 +17,10 @@ use super::arrivals::Arrivals;
 use super::batch::Batch;
 use super::parked::{Parked, ParkedStream};
 use super::stream::{Answer, Outcome, Stream, stream_work};
-use crate::cache::{Cache, Sequence, Suspended};
 use crate::lending::GAP_MAX;
 use crate::outbox::{Outbox, Owner};
 use crate::pace::{Pace, WORK};
-use crate::transfer::{Arrived, Expected};
+use crate::sequence::{Sequence, Suspended};
 
 /// Other streams end all the time, so a short wait for a page is cheaper than a move.
 const STARVATION_MAX: Duration = Duration::from_millis(200);
@@ -84,7 +84,7 @@ impl Decode {
             (ParkedLog { earlier, ..ParkedLog::default() }, reserve.sampling.ignore_eos);
         let answer = Answer { owner, tenant, key, body, log, tokens_left, ignore_eos };
         self.arriving.insert(Stream { answer, sequence }, tokens);
-        Ok(Expected { owner, source, tokens, blocks, held_pages })
+        Ok(Expected { owner, source, slots: tokens, blocks, held_pages })
     }
 
     pub(crate) fn handle_arrival(
@@ -329,6 +329,7 @@ impl Decode {
         outbox: &mut Outbox,
     ) {
         self.stop(now, |owner| owner == victim, cache);
+        outbox.counters.streams_preempted += 1;
         outbox.fail(victim, Failure::Preempted);
     }
 

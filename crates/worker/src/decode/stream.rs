@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use baton_protocol::{BodyDigest, ParkedLog, RequestKey, Run, Step, Tenant};
+use baton_transfer::{BrokenSeal, Cache};
 use baton_transport::Memory;
 
-use crate::cache::{BrokenSeal, Cache, Sequence};
 use crate::outbox::Owner;
 use crate::pace::WORK;
+use crate::sequence::Sequence;
 
 pub(super) struct Stream {
     pub(super) answer: Answer,

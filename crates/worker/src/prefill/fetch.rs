@@ -10,12 +10,12 @@ use std::time::Duration;
 use baton_model::{PAGE_TOKENS, pages_for};
 use baton_pool::Live;
 use baton_protocol::{Destination, Failure, Prefill};
+use baton_transfer::{Cache, Expected};
 use baton_transport::Memory;
 
-use crate::cache::{Cache, Sequence};
 use crate::outbox::Owner;
 use crate::pace::WORK;
-use crate::transfer::Expected;
+use crate::sequence::Sequence;
 
 /// What a fetch is taken to cost: its round trips, and each byte.
 const FETCH_TIME: Duration = Duration::from_millis(2);
@@ -64,7 +64,7 @@ impl Fetches {
         }
         let blocks = order.blocks[..theirs].to_vec();
         self.0.insert(owner, Fetch { order, cached, since: now });
-        Ok(Expected { owner, source, tokens: theirs * PAGE_TOKENS, blocks, held_pages: ours })
+        Ok(Expected { owner, source, slots: theirs * PAGE_TOKENS, blocks, held_pages: ours })
     }
 
     pub(crate) fn take(&mut self, owner: Owner) -> Option<Fetch> {

@@ -6,19 +6,19 @@ use std::mem;
 use std::ops::Range;
 use std::time::Duration;
 
-use baton_model::{CONTEXT_TOKENS_MAX, PAGE_TOKENS, PASS_TOKENS_MAX, pages_for};
+use baton_model::{CONTEXT_TOKENS_MAX, PAGE_TOKENS, PASS_TOKENS_MAX, pages_for, write_slot};
 use baton_pool::Live;
 use baton_protocol::{self as protocol, BlockHash, Priority, Refusal, Reply, TokenId};
+use baton_transfer::{Cache, Outgoing};
 use baton_transport::Memory;
 use baton_transport::send::TransferId;
 
 use super::admission::{Admission, Applicant};
 use super::queue::{Forecast, Queue, Waiting};
-use crate::cache::{Cache, Sequence};
 use crate::lending::Loan;
 use crate::outbox::{Action, Outbox, Owner};
 use crate::pace::{Pace, Utilisation, WORK};
-use crate::transfer::Outgoing;
+use crate::sequence::Sequence;
 
 /// Deep in a long prompt a full pass would take 250 ms, and a short prompt might wait for two.
 const PASS_WORK_MAX: Duration = Duration::from_millis(80);
@@ -276,8 +276,12 @@ impl Prefill {
             let end = prompt.tokens.len().min(earlier + pages * PAGE_TOKENS);
             let blank = prompt.blank.split_off(prompt.blank.pages().len() - pages);
             let states = prompt.sequence.compute(blank, &prompt.tokens[earlier..end]);
-            let jobs =
-                cache.fill(&prompt.sequence.pages()[first..], &prompt.blocks[first..], &states);
+            let jobs = cache.fill(
+                &prompt.sequence.pages()[first..],
+                &prompt.blocks[first..],
+                &states,
+                write_slot,
+            );
             pages_left -= pages;
             pass.work += WORK.chunk(end - earlier, earlier);
             pass.jobs_left += jobs.len();

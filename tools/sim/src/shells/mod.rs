@@ -107,17 +107,18 @@ impl Shell {
             },
             Self::Worker(shell) => {
                 let counters = shell.worker.counters();
+                let transfers = shell.worker.transfer_counters();
                 Hits {
-                    tickets_quarantined: counters.tickets_quarantined,
-                    stale_writes_refused: counters.stale_writes_refused,
+                    tickets_quarantined: transfers.tickets_quarantined,
+                    stale_writes_refused: transfers.stale_writes_refused,
                     streams_preempted: counters.streams_preempted,
                     streams_migrated: counters.streams_migrated,
                     streams_adopted: counters.streams_adopted,
                     pages_reused: counters.pages_reused,
-                    pages_sent: counters.pages_sent,
+                    pages_sent: transfers.pages_sent,
                     pages_fetched: counters.pages_served,
                     passes_lent: counters.passes_lent,
-                    nic_restarts: counters.nic_restarts,
+                    nic_restarts: transfers.nic_restarts,
                     seal_failures: shell.worker.seal_failures(),
                     ..Hits::default()
                 }

@@ -43,5 +43,5 @@ fn open_and_stream(rig: &mut Rig, name: &str) -> ClientId {
 }
 
 fn refused(rig: &Rig) -> u64 {
-    rig.decode.worker.counters().stale_writes_refused
+    rig.decode.worker.transfer_counters().stale_writes_refused
 }

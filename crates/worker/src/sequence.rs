@@ -2,13 +2,14 @@
 
 use std::ops::Range;
 
-use baton_model::{INITIAL_STATE, PAGE_TOKENS, Sample, look_position, next_state, pages_for};
+use baton_model::{
+    INITIAL_STATE, PAGE_TOKENS, Sample, look_position, next_state, pages_for, write_slot,
+};
 use baton_pool::{Live, Page};
 use baton_protocol::{BlockHash, TokenId};
 use baton_runtime::prefetch_line;
+use baton_transfer::{BrokenSeal, Cache};
 use baton_transport::Memory;
-
-use super::store::{BrokenSeal, Cache};
 
 /// Pinned pages, in order. All but the last are full.
 #[derive(Default)]
@@ -74,7 +75,7 @@ impl Sequence {
         mut pins: Live,
     ) -> Result<(), BrokenSeal> {
         let mut add = |states: &[u64]| states.iter().for_each(|&state| self.summary.add(state));
-        let bad = pins.pages().iter().position(|&page| cache.read_states(page, &mut add).is_err());
+        let bad = pins.pages().iter().position(|&page| cache.read_heads(page, &mut add).is_err());
         if let Some(position) = bad {
             cache.pool.release(pins.split_off(position));
         }
@@ -102,7 +103,7 @@ impl Sequence {
 
     pub(crate) fn sample(&self, cache: &mut Cache<impl Memory>) -> Result<Sample, BrokenSeal> {
         let xor = |states: &[u64]| states.iter().fold(0, |look, state| look ^ state);
-        Ok(Sample::new(self.summary.total, cache.read_states(*self.look_page(), xor)?))
+        Ok(Sample::new(self.summary.total, cache.read_heads(*self.look_page(), xor)?))
     }
 
     /// Writes the token's slot to the pool. False if it needs a page, and the pool has none.
@@ -112,14 +113,14 @@ impl Sequence {
         if is_first && cache.pool.grow(&mut self.pins).is_none() {
             return false;
         }
-        cache.append(*self.last_page(), is_first, self.summary.advance(token));
+        cache.append(*self.last_page(), is_first, self.summary.advance(token), write_slot);
         true
     }
 
     /// A step reads only one page, so all states are checked before an answer counts as a success.
     pub(crate) fn check_all(&self, cache: &mut Cache<impl Memory>) -> Result<(), BrokenSeal> {
         self.pages().iter().for_each(|&page| cache.prefetch(page));
-        self.pages().iter().try_for_each(|&page| cache.read_states(page, |_| ()))
+        self.pages().iter().try_for_each(|&page| cache.read_heads(page, |_| ()))
     }
 
     /// Its published pages stay in the cache, and the others are freed.

@@ -3,35 +3,39 @@
 //! In the pool and on the wire, a page is followed by its seal:
 //!
 //! ```text
-//! | 16 slots of the model's | how many are filled | their checksum, bound to the block's hash |
+//! | 16 slots of opaque bytes | how many are filled | their checksum, bound to the block's hash |
 //! ```
 //!
 //! The checksum catches a torn or altered page. A stranger's page is intact, but is bound to another
-//! hash than the one that the gateway gave. A seal is read once, when its page arrives. From then on
+//! hash than the one that the receiver expects. A seal is read once, when its page arrives. From then on
 //! the page is held against [`Checksums`], which are outside the pool, where no write can reach.
+//!
+//! A slot's first eight bytes are its *head*. Heads have a checksum of their own, so that a reader who
+//! needs only those need not read the rest.
 //!
 //! Every read copies, checks the copy and uses the copy, so nothing can change in between.
 
 use std::ops::Range;
 
-use baton_model::{PAGE_TOKENS, PageLayout, mix};
 use baton_pool::Page;
 use baton_protocol::BlockHash;
 use baton_transport::Memory;
 use twox_hash::XxHash3_64;
 
-const SEAL_BYTES: usize = 16;
+/// A page is this many equal slots, which are filled in order.
+pub const SLOTS: usize = baton_protocol::BLOCK_TOKENS;
+
+/// In memory, each page takes this much more than its slots.
+pub const SEAL_BYTES: usize = 16;
+
+/// Makes a slot's bytes, which must start with the given head, in little-endian order.
+pub type WriteSlot = fn(&mut [u8], u64);
 
 /// Slots are copied together up to this size, which stays in the processor's cache.
 const COPY_BYTES_MAX: usize = 32 << 10;
 
-/// Up to this size, one copy of a whole page is cheaper than picking out its states.
+/// Up to this size, one copy of a whole page is cheaper than picking out its heads.
 const SMALL_PAGE_BYTES: usize = 1024;
-
-/// The size of a page together with its seal.
-pub const fn sealed_bytes(layout: PageLayout) -> usize {
-    layout.page_bytes() + SEAL_BYTES
-}
 
 /// Sums over a page's filled slots, so that a step can add a slot without reading the others.
 #[derive(Clone, Copy, Debug, Default)]
@@ -39,21 +43,21 @@ pub(super) struct Checksums {
     pub(super) slots: u8,
     /// It has failed a check, and has been counted.
     pub(super) is_broken: bool,
-    /// Of the states alone, which are all that the model reads.
-    states: u64,
+    /// Of the heads alone.
+    heads: u64,
     bytes: u64,
 }
 
 impl Checksums {
-    fn add(&mut self, state: u64, slot_bytes: &[u8]) {
-        self.states = add_term(self.states, self.slots, state);
+    fn add(&mut self, head: u64, slot_bytes: &[u8]) {
+        self.heads = add_term(self.heads, self.slots, head);
         self.bytes = add_term(self.bytes, self.slots, XxHash3_64::oneshot(slot_bytes));
         self.slots += 1;
     }
 
-    pub(super) fn vouch_for(&self, states: &[u64]) -> bool {
-        let sum = states.iter().zip(0..).fold(0, |sum, (&state, slot)| add_term(sum, slot, state));
-        sum == self.states
+    pub(super) fn vouch_for(&self, heads: &[u64]) -> bool {
+        let sum = heads.iter().zip(0..).fold(0, |sum, (&head, slot)| add_term(sum, slot, head));
+        sum == self.heads
     }
 
     fn seal(&self, block: BlockHash) -> [u8; SEAL_BYTES] {
@@ -65,16 +69,32 @@ fn add_term(sum: u64, slot: u8, value: u64) -> u64 {
     sum.wrapping_add(mix(value ^ u64::from(slot) << 56))
 }
 
+/// SplitMix64's finaliser: a bijection in which every bit affects every other.
+pub(super) fn mix(mut x: u64) -> u64 {
+    x = (x ^ (x >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    x = (x ^ (x >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    x ^ (x >> 31)
+}
+
+fn head(slot: &[u8]) -> u64 {
+    u64::from_le_bytes(*slot.first_chunk().expect("a slot holds at least its head"))
+}
+
 /// Reads and writes pages, through a buffer of its own.
 pub(super) struct Copier {
-    layout: PageLayout,
+    slot_bytes: usize,
     buffer: Vec<u8>,
 }
 
 impl Copier {
-    pub(super) fn new(layout: PageLayout) -> Self {
-        let slots = (COPY_BYTES_MAX / layout.slot_bytes()).clamp(1, PAGE_TOKENS);
-        Self { layout, buffer: vec![0; slots * layout.slot_bytes()] }
+    pub(super) fn new(page_bytes: usize) -> Self {
+        let slot_bytes = page_bytes / SLOTS;
+        let slots = (COPY_BYTES_MAX / slot_bytes).clamp(1, SLOTS);
+        Self { slot_bytes, buffer: vec![0; slots * slot_bytes] }
+    }
+
+    pub(super) fn page_bytes(&self) -> usize {
+        SLOTS * self.slot_bytes
     }
 
     /// Fills the page's next slots.
@@ -83,17 +103,18 @@ impl Copier {
         memory: &mut impl Memory,
         page: Page,
         checksums: &mut Checksums,
-        mut states: &[u64],
+        mut heads: &[u64],
+        write: impl Fn(&mut [u8], u64),
     ) {
-        let slot_bytes = self.layout.slot_bytes();
-        while !states.is_empty() {
+        let slot_bytes = self.slot_bytes;
+        while !heads.is_empty() {
             let (offset, mut filled) = (usize::from(checksums.slots) * slot_bytes, 0);
             while filled < self.buffer.len()
-                && let Some(&state) = states.split_off_first()
+                && let Some(&head) = heads.split_off_first()
             {
                 let slot = &mut self.buffer[filled..][..slot_bytes];
-                self.layout.write_state(slot, 0, state);
-                checksums.add(state, slot);
+                write(slot, head);
+                checksums.add(head, slot);
                 filled += slot_bytes;
             }
             memory.write(page, offset, &self.buffer[..filled]);
@@ -111,31 +132,31 @@ impl Copier {
         checksums: &Checksums,
         block: BlockHash,
     ) {
-        for bytes in self.copies(checksums.slots.into()..PAGE_TOKENS) {
+        for bytes in self.copies(checksums.slots.into()..SLOTS) {
             self.buffer.fill(0);
             memory.write(page, bytes.start, &self.buffer[..bytes.len()]);
         }
-        memory.write(page, self.layout.page_bytes(), &checksums.seal(block));
+        memory.write(page, self.page_bytes(), &checksums.seal(block));
     }
 
-    /// Reads a page that has arrived. Returns the checksums of its first `tokens` slots, and whether
+    /// Reads a page that has arrived. Returns the checksums of its first `slots`, and whether
     /// its seal holds. A stream that was moved in mid-step may have filled more than those.
     pub(super) fn check(
         &mut self,
         memory: &impl Memory,
         page: Page,
         block: BlockHash,
-        tokens: usize,
+        slots: usize,
     ) -> (Checksums, bool) {
         let mut seal = [0; SEAL_BYTES];
-        memory.read(page, self.layout.page_bytes(), &mut seal);
+        memory.read(page, self.page_bytes(), &mut seal);
         let (mut all, mut wanted) = (Checksums::default(), Checksums::default());
-        for bytes in self.copies(0..usize::from(seal[0]).clamp(tokens, PAGE_TOKENS)) {
+        for bytes in self.copies(0..usize::from(seal[0]).clamp(slots, SLOTS)) {
             let copy = &mut self.buffer[..bytes.len()];
             memory.read(page, bytes.start, copy);
-            for slot in copy.chunks_exact(self.layout.slot_bytes()) {
-                all.add(self.layout.state(slot, 0), slot);
-                if usize::from(all.slots) == tokens {
+            for slot in copy.chunks_exact(self.slot_bytes) {
+                all.add(head(slot), slot);
+                if usize::from(all.slots) == slots {
                     wanted = all;
                 }
             }
@@ -143,24 +164,24 @@ impl Copier {
         (wanted, all.seal(block) == seal)
     }
 
-    /// The states of the page's first slots.
-    pub(super) fn read_states(&mut self, memory: &impl Memory, page: Page, states: &mut [u64]) {
-        if self.layout.page_bytes() <= SMALL_PAGE_BYTES {
+    /// The heads of the page's first slots.
+    pub(super) fn read_heads(&mut self, memory: &impl Memory, page: Page, heads: &mut [u64]) {
+        if self.page_bytes() <= SMALL_PAGE_BYTES {
             memory.read(page, 0, &mut self.buffer);
-            let copies = (0..).map(|slot| self.layout.state(&self.buffer, slot));
-            states.iter_mut().zip(copies).for_each(|(state, copy)| *state = copy);
+            let copies = (0..).map(|slot| head(&self.buffer[slot * self.slot_bytes..]));
+            heads.iter_mut().zip(copies).for_each(|(head, copy)| *head = copy);
         } else {
-            for (slot, state) in states.iter_mut().enumerate() {
+            for (slot, head) in heads.iter_mut().enumerate() {
                 let mut copy = [0; 8];
-                memory.read(page, slot * self.layout.slot_bytes(), &mut copy);
-                *state = self.layout.state(&copy, 0);
+                memory.read(page, slot * self.slot_bytes, &mut copy);
+                *head = u64::from_le_bytes(copy);
             }
         }
     }
 
     /// Those slots' bytes, in pieces that fit the buffer.
     fn copies(&self, slots: Range<usize>) -> impl Iterator<Item = Range<usize>> + use<> {
-        let (slot_bytes, piece) = (self.layout.slot_bytes(), self.buffer.len());
+        let (slot_bytes, piece) = (self.slot_bytes, self.buffer.len());
         let end = slots.end * slot_bytes;
         (slots.start * slot_bytes..end).step_by(piece).map(move |at| at..end.min(at + piece))
     }

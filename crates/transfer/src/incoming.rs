@@ -11,25 +11,24 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_model::PAGE_TOKENS;
 use baton_pool::{Key, Live, Pool, Proof, Ticket, Transfer};
 use baton_protocol::{BlockHash, Destination, Failure, NodeId, Reply};
 use baton_transport::Memory;
 use baton_transport::verbs::{Command, Event, Sender};
 use rand::{Rng, rngs::StdRng};
 
-use super::watchdog::Watchdog;
-use crate::cache::{BrokenSeal, Cache, Purpose};
+use crate::cache::{BrokenSeal, Cache, Purpose, SLOTS};
 use crate::outbox::{Action, Outbox, Owner};
 use crate::sabotage::Sabotage;
+use crate::watchdog::Watchdog;
 
 /// Gateways abort the transfers that they give up on. The lease is for one that never gets to. It
 /// allows for a long prompt's passes, and starts again whenever the NIC reports progress.
 const LEASE: Duration = Duration::from_secs(20);
-const LEASE_PER_TOKEN: Duration = Duration::from_micros(200);
+const LEASE_PER_SLOT: Duration = Duration::from_micros(200);
 const LEASE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-pub(crate) struct Incoming {
+pub struct Incoming {
     receiving: BTreeMap<Key, Receiving>,
     checking: BTreeMap<Key, Checking>,
     quarantined: BTreeMap<Key, Quarantined>,
@@ -42,18 +41,19 @@ pub(crate) struct Incoming {
 }
 
 /// A sequence, of which the pages from `held_pages` on are to come.
-pub(crate) struct Expected {
-    pub(crate) owner: Owner,
-    pub(crate) source: NodeId,
-    pub(crate) tokens: usize,
-    pub(crate) blocks: Vec<BlockHash>,
-    pub(crate) held_pages: usize,
+pub struct Expected {
+    pub owner: Owner,
+    pub source: NodeId,
+    /// How many slots are filled, in all of its pages. Only the last may be short of [`SLOTS`].
+    pub slots: usize,
+    pub blocks: Vec<BlockHash>,
+    pub held_pages: usize,
 }
 
 /// How a transfer that was not cancelled has ended. Its pages have been checked and published.
-pub(crate) struct Arrived {
-    pub(crate) owner: Owner,
-    pub(crate) pages: Result<Live, Failure>,
+pub struct Arrived {
+    pub owner: Owner,
+    pub pages: Result<Live, Failure>,
 }
 
 struct Receiving {
@@ -80,7 +80,7 @@ pub(crate) struct Quarantined {
 
 /// Why a transfer was cancelled. It is kept for the operator, and decides nothing.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Cause {
+pub enum Cause {
     Aborted,
     GatewayLost,
     LeaseExpired,
@@ -88,7 +88,7 @@ pub(crate) enum Cause {
 
 impl Incoming {
     /// Every ticket's key comes from `keys`.
-    pub(crate) fn new(nic_address: Arc<str>, keys: StdRng, sabotage: Sabotage) -> Self {
+    pub fn new(nic_address: Arc<str>, keys: StdRng, sabotage: Sabotage) -> Self {
         Self {
             receiving: BTreeMap::new(),
             checking: BTreeMap::new(),
@@ -103,7 +103,7 @@ impl Incoming {
     }
 
     /// Opens a ticket, for which the pool must have room. The gateway gets it once the NIC has bound it.
-    pub(crate) fn open(
+    pub fn open(
         &mut self,
         now: Duration,
         expected: Expected,
@@ -123,11 +123,11 @@ impl Incoming {
         self.receiving.insert(key, receiving);
     }
 
-    pub(crate) fn poll_arrived(&mut self) -> Option<Arrived> {
+    pub fn poll_arrived(&mut self) -> Option<Arrived> {
         self.arrived.pop()
     }
 
-    pub(crate) fn handle_event(
+    pub fn handle_event(
         &mut self,
         now: Duration,
         event: Event,
@@ -171,7 +171,7 @@ impl Incoming {
     }
 
     /// The NIC has been seen to exit, and commands go to a new one from now on.
-    pub(crate) fn nic_replaced(
+    pub fn nic_replaced(
         &mut self,
         now: Duration,
         cache: &mut Cache<impl Memory>,
@@ -210,14 +210,14 @@ impl Incoming {
             return self.end(expected.owner, Err(Failure::TransferBroken));
         }
         let blocks = &expected.blocks[expected.held_pages..];
-        let tokens = expected.tokens - expected.held_pages * PAGE_TOKENS;
-        let jobs = cache.check(Purpose::Arrival(key), pins.pages(), blocks, tokens);
+        let slots = expected.slots - expected.held_pages * SLOTS;
+        let jobs = cache.check(Purpose::Arrival(key), pins.pages(), blocks, slots);
         self.checking.insert(key, Checking { expected, pins, jobs_left: jobs.len(), told_at });
         outbox.actions.extend(jobs.into_iter().map(Action::Job));
     }
 
     /// One of the jobs that check a ticket's pages is done.
-    pub(crate) fn checked(
+    pub fn checked(
         &mut self,
         now: Duration,
         key: Key,
@@ -242,7 +242,7 @@ impl Incoming {
 
     /// Quarantines the pages that may still be written. This is the only way for a ticket to end
     /// without a proof. Pages that are being checked stay pinned by their jobs.
-    pub(crate) fn cancel(
+    pub fn cancel(
         &mut self,
         now: Duration,
         cause: Cause,
@@ -266,7 +266,7 @@ impl Incoming {
         }
     }
 
-    pub(crate) fn tick(&mut self, now: Duration, pool: &mut Pool, outbox: &mut Outbox) {
+    pub fn tick(&mut self, now: Duration, pool: &mut Pool, outbox: &mut Outbox) {
         if self.nic_has_tickets() {
             self.watchdog.tick(now, outbox);
         }
@@ -276,7 +276,7 @@ impl Incoming {
         self.leases_checked_at = now;
         let expired =
             self.receiving.values().filter(|Receiving { expected, advanced_at, .. }| {
-                now - *advanced_at > LEASE + LEASE_PER_TOKEN * expected.tokens as u32
+                now - *advanced_at > LEASE + LEASE_PER_SLOT * expected.slots as u32
             });
         for owner in expired.map(|receiving| receiving.expected.owner).collect::<Vec<_>>() {
             self.cancel(now, Cause::LeaseExpired, |other| other == owner, pool, outbox);
@@ -284,12 +284,12 @@ impl Incoming {
         }
     }
 
-    pub(crate) fn wake_at(&self) -> Option<Duration> {
+    pub fn wake_at(&self) -> Option<Duration> {
         let watchdog = self.watchdog.due_at().filter(|_| self.nic_has_tickets());
         watchdog.into_iter().chain(self.next_lease_check()).min()
     }
 
-    pub(crate) fn is_nic_being_replaced(&self) -> bool {
+    pub fn is_nic_being_replaced(&self) -> bool {
         self.watchdog == Watchdog::BeingReplaced
     }
 

@@ -79,10 +79,10 @@ fn entry(names: &[Option<(Page, BlockHash)>], id: PageId) -> (Page, BlockHash) {
 
 #[cfg(test)]
 mod tests {
-    use baton_model::mix;
     use baton_pool::Generation;
 
     use super::*;
+    use crate::cache::seal::mix;
 
     #[test]
     fn the_table_does_not_grow_however_long_the_cache_churns() {

@@ -18,7 +18,7 @@ use crate::sabotage::Sabotage;
 /// The bound that is left when passes take no time.
 const TRANSFERS_MAX: usize = 4096;
 
-pub(crate) struct Outgoing {
+pub struct Outgoing {
     departures: BTreeMap<TransferId, Departure>,
     opened: u64,
     sabotage: Sabotage,
@@ -34,19 +34,23 @@ struct Departure {
 }
 
 impl Outgoing {
-    pub(crate) fn new(sabotage: Sabotage) -> Self {
+    pub fn new(sabotage: Sabotage) -> Self {
         Self { departures: BTreeMap::new(), opened: 0, sabotage }
     }
 
-    pub(crate) fn len(&self) -> usize {
+    pub fn len(&self) -> usize {
         self.departures.len()
     }
 
-    pub(crate) fn is_full(&self) -> bool {
+    pub fn is_empty(&self) -> bool {
+        self.departures.is_empty()
+    }
+
+    pub fn is_full(&self) -> bool {
         self.len() >= TRANSFERS_MAX
     }
 
-    pub(crate) fn open(
+    pub fn open(
         &mut self,
         now: Duration,
         owner: Owner,
@@ -61,7 +65,7 @@ impl Outgoing {
     }
 
     /// Tells a NIC with the drain fence that nothing will be written under the ticket.
-    pub(crate) fn decline(&mut self, destination: Destination, outbox: &mut Outbox) {
+    pub fn decline(&mut self, destination: Destination, outbox: &mut Outbox) {
         if destination.epoch != Epoch::NONE {
             let id = self.connect(destination, outbox);
             outbox.actions.push_back(Action::Send(Command::Cancel(id)));
@@ -69,7 +73,7 @@ impl Outgoing {
     }
 
     /// Sends sealed pages to the ticket's next positions.
-    pub(crate) fn send(
+    pub fn send(
         &mut self,
         now: Duration,
         id: TransferId,
@@ -91,7 +95,7 @@ impl Outgoing {
     }
 
     /// Their pages stay pinned: a thread may be in the middle of one.
-    pub(crate) fn cancel(&mut self, is_cancelled: impl Fn(Owner) -> bool, outbox: &mut Outbox) {
+    pub fn cancel(&mut self, is_cancelled: impl Fn(Owner) -> bool, outbox: &mut Outbox) {
         for (&id, departure) in &mut self.departures {
             if departure.owner.take_if(|owner| is_cancelled(*owner)).is_some() {
                 outbox.actions.push_back(Action::Send(Command::Cancel(id)));
@@ -100,7 +104,7 @@ impl Outgoing {
     }
 
     /// Returns the owner of a transfer that has broken.
-    pub(crate) fn handle_event(
+    pub fn handle_event(
         &mut self,
         now: Duration,
         event: Event,

@@ -11,20 +11,20 @@ const PING_AFTER: Duration = Duration::from_millis(100);
 const SILENCE_MAX: Duration = Duration::from_millis(350);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Watchdog {
+pub(crate) enum Watchdog {
     Heard { at: Duration },
     Pinged { at: Duration },
     BeingReplaced,
 }
 
 impl Watchdog {
-    pub(super) fn heard(&mut self, now: Duration) {
+    pub(crate) fn heard(&mut self, now: Duration) {
         if *self != Self::BeingReplaced {
             *self = Self::Heard { at: now };
         }
     }
 
-    pub(super) fn due_at(self) -> Option<Duration> {
+    pub(crate) fn due_at(self) -> Option<Duration> {
         match self {
             Self::Heard { at } => Some(at + PING_AFTER),
             Self::Pinged { at } => Some(at + SILENCE_MAX),
@@ -32,7 +32,7 @@ impl Watchdog {
         }
     }
 
-    pub(super) fn tick(&mut self, now: Duration, outbox: &mut Outbox) {
+    pub(crate) fn tick(&mut self, now: Duration, outbox: &mut Outbox) {
         let Some(due) = self.due_at().filter(|&due| due <= now) else { return };
         // If this process was frozen, the NIC's answer may be waiting unread.
         let overslept = now - due > PING_AFTER;

@@ -3,10 +3,8 @@
 mod index;
 mod job;
 mod seal;
-mod sequence;
 mod store;
 
 pub use job::{Done, Job};
-pub use seal::sealed_bytes;
-pub(crate) use sequence::{Sequence, Suspended};
-pub(crate) use store::{BrokenSeal, Cache, Purpose};
+pub use seal::{SEAL_BYTES, SLOTS, WriteSlot};
+pub use store::{BrokenSeal, Cache, Purpose};

@@ -6,7 +6,6 @@
 
 use std::mem;
 
-use baton_model::{PAGE_TOKENS, PageLayout};
 use baton_pool::{Live, Page, Pool};
 use baton_protocol::BlockHash;
 use baton_runtime::prefetch;
@@ -15,24 +14,24 @@ use rustc_hash::FxHashMap;
 
 use super::index::Index;
 use super::job::{Done, Job, JobId, Task};
-use super::seal::{Checksums, Copier};
+use super::seal::{Checksums, Copier, SEAL_BYTES, SLOTS, WriteSlot};
+use crate::sabotage::Sabotage;
 
 /// A page is not what it should be.
 #[derive(Debug)]
-pub(crate) struct BrokenSeal;
+pub struct BrokenSeal;
 
 /// What a job is part of.
 #[derive(Clone, Copy)]
-pub(crate) enum Purpose {
+pub enum Purpose {
     Pass,
     Arrival(baton_pool::Key),
 }
 
-pub(crate) struct Cache<M> {
-    pub(crate) pool: Pool,
-    pub(crate) seal_failures: u64,
+pub struct Cache<M> {
+    pub pool: Pool,
+    pub seal_failures: u64,
     memory: M,
-    layout: PageLayout,
     copier: Copier,
     /// By page id. They mean something from when a job or a step has written them.
     checksums: Vec<Checksums>,
@@ -44,38 +43,40 @@ pub(crate) struct Cache<M> {
 }
 
 impl<M: Memory> Cache<M> {
-    pub(crate) fn new(pool: Pool, memory: M, layout: PageLayout, checks_seals: bool) -> Self {
+    /// Each of `memory`'s pages has room for [`SLOTS`] slots of eight bytes or more, and a seal.
+    pub fn new(pool: Pool, memory: M, sabotage: Sabotage) -> Self {
+        let page_bytes = memory.page_bytes() - SEAL_BYTES;
+        assert!(page_bytes >= 8 * SLOTS && page_bytes.is_multiple_of(SLOTS), "slots are equal");
         Self {
             pool,
             seal_failures: 0,
             memory,
-            layout,
-            copier: Copier::new(layout),
+            copier: Copier::new(page_bytes),
             checksums: Vec::new(),
             index: Index::default(),
             jobs: FxHashMap::default(),
             jobs_started: 0,
-            checks_seals,
+            checks_seals: !sabotage.no_seals,
         }
     }
 
-    pub(crate) fn allocate_tables(&mut self) {
+    pub fn allocate_tables(&mut self) {
         self.pool.allocate_tables();
         self.checksums.resize(self.pool.size(), Checksums::default());
         self.index.grow(self.pool.size());
     }
 
-    pub(crate) fn page_bytes(&self) -> usize {
-        self.layout.page_bytes()
+    pub fn page_bytes(&self) -> usize {
+        self.copier.page_bytes()
     }
 
     /// More pins on pages that the caller has pinned.
-    pub(crate) fn share(&mut self, pages: &[Page]) -> Live {
+    pub fn share(&mut self, pages: &[Page]) -> Live {
         self.pin_all(pages).expect("they are pinned")
     }
 
     /// None if any of them has been evicted.
-    pub(super) fn pin_all(&mut self, pages: &[Page]) -> Option<Live> {
+    pub fn pin_all(&mut self, pages: &[Page]) -> Option<Live> {
         let mut pins = Live::with_capacity(pages.len());
         if pages.iter().all(|&page| self.pool.pin(&mut pins, page)) {
             return Some(pins);
@@ -85,7 +86,7 @@ impl<M: Memory> Cache<M> {
     }
 
     /// Pins the pages of as many of those blocks as are here, from the first on.
-    pub(super) fn pin_blocks(&mut self, blocks: &[BlockHash]) -> Live {
+    pub fn pin_blocks(&mut self, blocks: &[BlockHash]) -> Live {
         let found: Vec<Page> = blocks.iter().map_while(|&block| self.index.find(block)).collect();
         let mut pins = Live::with_capacity(found.len());
         found.into_iter().all(|page| self.pool.pin(&mut pins, page));
@@ -94,10 +95,10 @@ impl<M: Memory> Cache<M> {
     }
 
     /// Offers sealed pages to later requests. One that is not full is passed over.
-    pub(crate) fn publish(&mut self, pages: &[Page], blocks: &[BlockHash]) {
+    pub fn publish(&mut self, pages: &[Page], blocks: &[BlockHash]) {
         self.index.prefetch(pages, blocks);
         for (&page, &block) in pages.iter().zip(blocks) {
-            if usize::from(self.checksums[page.id.0 as usize].slots) == PAGE_TOKENS {
+            if usize::from(self.checksums[page.id.0 as usize].slots) == SLOTS {
                 self.index.insert(page, block);
                 self.pool.keep(page);
             }
@@ -105,7 +106,7 @@ impl<M: Memory> Cache<M> {
     }
 
     /// Nothing new will pin that block's page, and it is freed when its users have gone.
-    pub(crate) fn discard(&mut self, block: BlockHash) {
+    pub fn discard(&mut self, block: BlockHash) {
         if let Some(page) = self.index.find(block) {
             self.index.unlist(page.id);
             self.pool.discard(page);
@@ -113,7 +114,7 @@ impl<M: Memory> Cache<M> {
     }
 
     /// Seals a page that steps have written. False if that would change a page that others can read.
-    pub(super) fn seal(&mut self, page: Page, block: BlockHash) -> bool {
+    pub fn seal(&mut self, page: Page, block: BlockHash) -> bool {
         if !self.is_writable(page) {
             return self.index.name_of(page) == Some(block);
         }
@@ -122,21 +123,21 @@ impl<M: Memory> Cache<M> {
     }
 
     /// Unpublished, and with no pin but the caller's.
-    pub(super) fn is_writable(&self, page: Page) -> bool {
+    pub fn is_writable(&self, page: Page) -> bool {
         self.pool.pins(page) == Some(1) && self.index.name_of(page).is_none()
     }
 
-    /// Reads and checks the page's states, and passes them to `fold`. A bad page is discarded.
-    pub(super) fn read_states<T>(
+    /// Reads and checks the page's heads, and passes them to `fold`. A bad page is discarded.
+    pub fn read_heads<T>(
         &mut self,
         page: Page,
         fold: impl FnOnce(&[u64]) -> T,
     ) -> Result<T, BrokenSeal> {
         let checksums = &mut self.checksums[page.id.0 as usize];
-        let states = &mut [0; PAGE_TOKENS][..checksums.slots.into()];
-        self.copier.read_states(&self.memory, page, states);
-        if checksums.vouch_for(states) || !self.checks_seals {
-            return Ok(fold(states));
+        let heads = &mut [0; SLOTS][..checksums.slots.into()];
+        self.copier.read_heads(&self.memory, page, heads);
+        if checksums.vouch_for(heads) || !self.checks_seals {
+            return Ok(fold(heads));
         }
         self.seal_failures += u64::from(!mem::replace(&mut checksums.is_broken, true));
         self.index.unlist(page.id);
@@ -145,51 +146,59 @@ impl<M: Memory> Cache<M> {
     }
 
     /// Writes the next slot of a page, or the first.
-    pub(super) fn append(&mut self, page: Page, is_first: bool, state: u64) {
+    pub fn append(
+        &mut self,
+        page: Page,
+        is_first: bool,
+        head: u64,
+        write: impl Fn(&mut [u8], u64),
+    ) {
         if is_first {
             self.record(page, Checksums::default());
         }
         let checksums = &mut self.checksums[page.id.0 as usize];
-        self.copier.append(&mut self.memory, page, checksums, &[state]);
+        self.copier.append(&mut self.memory, page, checksums, &[head], write);
     }
 
     /// Every read of a page is a cache miss. In short loops of their own, the misses overlap.
-    pub(super) fn prefetch(&self, page: Page) {
+    pub fn prefetch(&self, page: Page) {
         prefetch(&self.checksums[page.id.0 as usize]);
         self.memory.prefetch(page, 0..self.page_bytes());
     }
 
-    pub(super) fn prefetch_slot(&self, page: Page, slot: usize) {
-        let offset = slot * self.layout.slot_bytes();
+    pub fn prefetch_slot(&self, page: Page, slot: usize) {
+        let offset = slot * (self.page_bytes() / SLOTS);
         prefetch(&self.checksums[page.id.0 as usize]);
         self.memory.prefetch(page, offset..offset + 1);
     }
 
     /// Jobs that write and seal pages, which the caller has pinned.
-    pub(crate) fn fill(
+    pub fn fill(
         &mut self,
         pages: &[Page],
         blocks: &[BlockHash],
-        states: &[u64],
+        heads: &[u64],
+        write: WriteSlot,
     ) -> Vec<Job> {
         self.start_jobs(Purpose::Pass, pages, blocks, |first, end| Task::Fill {
-            states: states[first..end.min(states.len())].to_vec(),
+            heads: heads[first..end.min(heads.len())].to_vec(),
+            write,
         })
     }
 
-    /// Jobs that check pages whole, which hold `tokens` together.
-    pub(crate) fn check(
+    /// Jobs that check pages whole, which have `slots` filled together.
+    pub fn check(
         &mut self,
         purpose: Purpose,
         pages: &[Page],
         blocks: &[BlockHash],
-        tokens: usize,
+        slots: usize,
     ) -> Vec<Job> {
-        self.start_jobs(purpose, pages, blocks, |first, _| Task::Check { tokens: tokens - first })
+        self.start_jobs(purpose, pages, blocks, |first, _| Task::Check { slots: slots - first })
     }
 
     /// The job's thread has let go of its pages.
-    pub(crate) fn job_done(&mut self, done: Done) -> (Purpose, Result<(), BrokenSeal>) {
+    pub fn job_done(&mut self, done: Done) -> (Purpose, Result<(), BrokenSeal>) {
         let (purpose, pins) = self.jobs.remove(&done.id).expect("a job is done once");
         for (&page, checksums) in pins.pages().iter().zip(done.checksums) {
             self.record(page, checksums);
@@ -200,7 +209,7 @@ impl<M: Memory> Cache<M> {
         (purpose, if broken_seals == 0 { Ok(()) } else { Err(BrokenSeal) })
     }
 
-    /// `task` is given the range of tokens that a job's pages have room for.
+    /// `task` is given the range of slots that a job's pages have room for.
     fn start_jobs(
         &mut self,
         purpose: Purpose,
@@ -216,9 +225,9 @@ impl<M: Memory> Cache<M> {
             self.jobs.insert(id, (purpose, pins));
             Job {
                 id,
-                layout: self.layout,
+                page_bytes: self.page_bytes(),
                 pages: pages.iter().copied().zip(blocks.iter().copied()).collect(),
-                task: task(position * PAGE_TOKENS, (position + each) * PAGE_TOKENS),
+                task: task(position * SLOTS, (position + each) * SLOTS),
             }
         });
         jobs.collect()

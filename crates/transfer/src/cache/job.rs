@@ -1,11 +1,10 @@
 //! Work that grows with a page's bytes, and so belongs on another thread.
 
-use baton_model::{PAGE_TOKENS, PageLayout};
 use baton_pool::Page;
 use baton_protocol::BlockHash;
 use baton_transport::Memory;
 
-use super::seal::{Checksums, Copier};
+use super::seal::{Checksums, Copier, SLOTS, WriteSlot};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct JobId(pub(super) u64);
@@ -14,15 +13,15 @@ pub(super) struct JobId(pub(super) u64);
 #[derive(Debug)]
 pub struct Job {
     pub(super) id: JobId,
-    pub(super) layout: PageLayout,
+    pub(super) page_bytes: usize,
     pub(super) pages: Vec<(Page, BlockHash)>,
     pub(super) task: Task,
 }
 
 #[derive(Debug)]
 pub(super) enum Task {
-    Fill { states: Vec<u64> },
-    Check { tokens: usize },
+    Fill { heads: Vec<u64>, write: WriteSlot },
+    Check { slots: usize },
 }
 
 #[derive(Debug)]
@@ -35,7 +34,7 @@ pub struct Done {
 impl Job {
     /// How much memory it touches.
     pub fn bytes(&self) -> usize {
-        self.pages.len() * self.layout.page_bytes()
+        self.pages.len() * self.page_bytes
     }
 
     pub fn pages(&self) -> impl Iterator<Item = Page> {
@@ -43,23 +42,23 @@ impl Job {
     }
 
     pub fn run(self, memory: &mut impl Memory) -> Done {
-        let mut copier = Copier::new(self.layout);
+        let mut copier = Copier::new(self.page_bytes);
         let checksums = Vec::with_capacity(self.pages.len());
         let mut done = Done { id: self.id, checksums, broken_seals: 0 };
         self.pages().for_each(|page| memory.prefetch(page, 0..memory.page_bytes()));
         match self.task {
-            Task::Fill { states } => {
-                for (&(page, block), states) in self.pages.iter().zip(states.chunks(PAGE_TOKENS)) {
+            Task::Fill { heads, write } => {
+                for (&(page, block), heads) in self.pages.iter().zip(heads.chunks(SLOTS)) {
                     let mut checksums = Checksums::default();
-                    copier.append(memory, page, &mut checksums, states);
+                    copier.append(memory, page, &mut checksums, heads, write);
                     copier.seal(memory, page, &checksums, block);
                     done.checksums.push(checksums);
                 }
             }
-            Task::Check { tokens } => {
+            Task::Check { slots } => {
                 for (position, &(page, block)) in self.pages.iter().enumerate() {
-                    let tokens = PAGE_TOKENS.min(tokens - position * PAGE_TOKENS);
-                    let (checksums, is_intact) = copier.check(memory, page, block, tokens);
+                    let slots = SLOTS.min(slots - position * SLOTS);
+                    let (checksums, is_intact) = copier.check(memory, page, block, slots);
                     done.checksums.push(checksums);
                     done.broken_seals += u64::from(!is_intact);
                 }

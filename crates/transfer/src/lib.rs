@@ -1,0 +1,22 @@
+//! A pool of pages with its cache, seals and transfers. It knows no model and no engine: a page is
+//! opaque bytes under a name.
+//!
+//! There is one way to move pages, whatever they are for. The receiver opens a ticket in
+//! [`Incoming`], and the source sends pages under it from [`Outgoing`]. Both pin what they use in the
+//! [`Cache`], and leave an [`Action`] in the [`Outbox`] for whatever needs I/O or a thread.
+
+mod cache;
+mod counters;
+mod incoming;
+mod outbox;
+mod outgoing;
+mod report;
+mod sabotage;
+mod watchdog;
+
+pub use cache::{BrokenSeal, Cache, Done, Job, Purpose, SEAL_BYTES, SLOTS, WriteSlot};
+pub use counters::Counters;
+pub use incoming::{Arrived, Cause, Expected, Incoming};
+pub use outbox::{Action, Outbox, Owner};
+pub use outgoing::Outgoing;
+pub use sabotage::Sabotage;
