@@ -10,7 +10,7 @@ use crate::network::Socket;
 use crate::shells::Input;
 
 /// A node or a NIC. It keeps its number when it is restarted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct ProcessId(pub(crate) usize);
 
 /// One run of a process. What was meant for an earlier one is dropped.
@@ -33,6 +33,8 @@ pub(crate) enum Event {
         socket: Socket,
         began: Duration,
     },
+    /// A segment for this socket has crossed its slow links, and the next may follow.
+    Crossing(Socket),
     /// Frames reach a socket.
     Arrival(Socket),
     Client(Act),

@@ -105,7 +105,7 @@ impl Fault {
             Harm::Partition { from, to, .. } => [(from, to), (to, from)]
                 .iter()
                 .any(|(one, other)| one.contains(&node) && other.contains(&gateway)),
-            Harm::Unlist(_) | Harm::Nic { .. } => false,
+            Harm::SlowLink { .. } | Harm::Unlist(_) | Harm::Nic { .. } => false,
         }
     }
 }

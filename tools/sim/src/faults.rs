@@ -9,7 +9,7 @@ use baton_protocol::Role;
 use baton_transport::FaultKind;
 
 use crate::agenda::{Event, Life, ProcessId};
-use crate::network::{Cut, Noise};
+use crate::network::{Cut, Noise, Speed};
 use crate::processes::{Running, Stage};
 use crate::setup::Setup;
 use crate::shells::Input;
@@ -37,6 +37,11 @@ pub(crate) enum Harm {
         from: BTreeSet<ProcessId>,
         to: BTreeSet<ProcessId>,
         both_ways: bool,
+    },
+    /// These share one link to all the others.
+    SlowLink {
+        machines: BTreeSet<ProcessId>,
+        speed: Speed,
     },
     /// Some of its connections break.
     Reset(ProcessId),
@@ -159,6 +164,7 @@ impl World {
                 let back = both_ways.then(|| Cut { from: to.clone(), to: from.clone(), until });
                 self.network.cuts.extend([Cut { from, to, until }].into_iter().chain(back));
             }
+            Harm::SlowLink { machines, speed } => self.network.links.add(&machines, speed, until),
             Harm::Reset(process) => self.network.reset_some(process),
             Harm::FlipBits { node, one_in } => {
                 self.network.noise.push(Noise { machine: node, one_in, until });

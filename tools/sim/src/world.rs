@@ -186,6 +186,7 @@ impl World {
                 life.process
             }
             Event::Arrival(socket) => self.network.owner(socket),
+            Event::Crossing(socket) => return self.network.cross(socket),
             Event::Dial { socket, began } => {
                 let listener = self.listener(self.network.far_end(socket));
                 return self.network.answer(socket, began, listener);

@@ -17,7 +17,7 @@ use crate::setup::Setup;
 
 pub(super) const FAILURE_LENGTH: Duration = Duration::from_secs(10);
 const LEASE: Duration = Duration::from_secs(3);
-const FOR_EVER: Duration = Duration::from_hours(24 * 365);
+pub(super) const FOR_EVER: Duration = Duration::from_hours(24 * 365);
 
 #[derive(clap::ValueEnum, Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Failure {

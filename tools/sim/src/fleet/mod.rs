@@ -3,6 +3,7 @@
 //! Only the model and the network take time here. What the nodes' own work costs, it cannot say.
 
 mod failure;
+mod links;
 mod survey;
 
 use std::num::NonZero;
@@ -30,8 +31,9 @@ use survey::Survey;
 #[command(next_help_heading = "Fleet (any of these simulates one fleet under realistic traffic)")]
 // Clap leaves the group of a struct empty if another is flattened into it.
 #[group(id = "fleet", multiple = true, conflicts_with = "seeds", args = [
-    "gateways", "prefill", "decode", "pages", "page_bytes", "fence", "roles", "failure", "json", "plot", "mix",
-    "trace", "phase", "load", "rate", "ceiling", "search", "duration", "warmup", "drain", "ideal_cache",
+    "gateways", "prefill", "decode", "pages", "page_bytes", "fence", "roles", "failure", "link",
+    "json", "plot", "mix", "trace", "phase", "load", "rate", "ceiling", "search", "duration",
+    "warmup", "drain", "ideal_cache",
 ])]
 pub(crate) struct Args {
     /// How many gateways. [default: 1]
@@ -55,6 +57,8 @@ pub(crate) struct Args {
     /// Whether workers keep to the stage that they start with. [default: elastic]
     #[arg(long, value_parser = ["elastic", "fixed"])]
     roles: Option<String>,
+    #[command(flatten)]
+    links: links::Args,
     /// One fault, which begins when scoring does.
     #[arg(long)]
     failure: Option<Failure>,
@@ -84,7 +88,7 @@ pub(crate) fn run(args: &Args, seed: u64, logs: bool) -> Result<ExitCode> {
     let trial = |rate| Trial { args, traffic, seed, rate, window: window.clone() };
     if workload.asks_for_capacity() {
         return workload.find_capacity(traffic, seed, prefill + decode, |rate| {
-            let mut world = trial(rate).world();
+            let mut world = trial(rate).world()?;
             world.run_until(window.end);
             let leftovers = drain(&mut world, workload.drain);
             ensure!(leftovers.is_empty(), "left over at {rate:.1}/s: {leftovers:?}");
@@ -93,7 +97,7 @@ pub(crate) fn run(args: &Args, seed: u64, logs: bool) -> Result<ExitCode> {
     }
     let trial = trial(workload.rate(traffic, decode));
     ensure!((1e-3..=1e3).contains(&trial.load()), "the load must be from 0.001 to 1000");
-    let mut world = trial.world();
+    let mut world = trial.world()?;
     world.logs = logs;
 
     let (bar, mut survey) = (bench::progress_bar(window.end), Survey::default());
@@ -151,11 +155,12 @@ impl Args {
 }
 
 impl Trial<'_> {
-    /// With its traffic and its failure on the agenda.
-    fn world(&self) -> World {
+    /// With its links, its traffic and its failure on the agenda.
+    fn world(&self) -> Result<World> {
         let seed = self.seed;
         let (setup, failing, end) = (self.setup(), self.failing(), self.window.end);
         let mut world = World::new(seed, setup, Clients::new(setup.gateways, self.window.clone()));
+        self.args.links.faults(&setup)?.into_iter().for_each(|fault| world.plan(fault));
         let racing = self.is(Failure::CancelRace).then(|| failing.clone());
         let due = self.plans(seed, 1.0).take_while(move |plan| plan.due < end);
         let scripts = due.map(move |plan| failure::script(plan, racing.as_ref()));
@@ -170,7 +175,7 @@ impl Trial<'_> {
         if let Some(failure) = self.args.failure {
             failure.faults(&setup, &failing).into_iter().for_each(|fault| world.plan(fault));
         }
-        world
+        Ok(world)
     }
 
     /// At that many times the load.

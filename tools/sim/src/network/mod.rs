@@ -1,5 +1,6 @@
-//! The machines, and all that lies between their processes: the agenda, chance, and [`sockets`].
+//! The machines, and all that lies between their processes: the agenda, chance, [`links`] and [`sockets`].
 
+mod links;
 mod sockets;
 
 use std::collections::BTreeSet;
@@ -14,6 +15,8 @@ use rustc_hash::FxHashMap;
 use crate::Hits;
 use crate::agenda::{Agenda, Event, Life, ProcessId};
 use crate::shells::Input;
+use links::Links;
+pub(crate) use links::Speed;
 use sockets::End;
 pub(crate) use sockets::{Frame, Listener, Socket};
 
@@ -70,6 +73,7 @@ pub(crate) struct Network {
     pub(crate) conditions: Conditions,
     pub(crate) cuts: Vec<Cut>,
     pub(crate) noise: Vec<Noise>,
+    pub(crate) links: Links,
     pub(crate) hits: Hits,
     hosts: Vec<Host>,
     addresses: FxHashMap<Arc<str>, ProcessId>,
@@ -96,6 +100,7 @@ impl Network {
             conditions,
             cuts: Vec::new(),
             noise: Vec::new(),
+            links: Links::default(),
             hits: Hits::default(),
             hosts: Vec::new(),
             addresses: FxHashMap::default(),

@@ -10,6 +10,7 @@ use baton_transport::verbs;
 use rand::Rng;
 
 use super::Network;
+use super::links::Path;
 use crate::agenda::{Event, ProcessId};
 use crate::shells::Input;
 
@@ -20,6 +21,11 @@ const SILENCE_MAX: Duration = Duration::from_secs(5);
 /// As the kernel does.
 const RETRANSMIT_MIN: Duration = Duration::from_millis(200);
 const SYN_RETRANSMIT: Duration = Duration::from_secs(1);
+
+/// Before a slow link: what a socket holds before its writer must wait, as the sender sets it, and
+/// the most that crosses in one turn.
+const UNSENT_BYTES_MAX: usize = 256 << 10;
+const TURN_BYTES: usize = 32 << 10;
 
 /// How often a dial that waits in a backlog looks for a process to accept it.
 const BACKLOG_POLL: Duration = Duration::from_millis(10);
@@ -59,6 +65,21 @@ pub(super) struct End {
     /// On its way here, with the time at which each is due.
     incoming: VecDeque<(Duration, Frame)>,
     unread_bytes: usize,
+    /// Meant for here, but still in the far end's buffer, before a slow link.
+    unsent: VecDeque<Frame>,
+    unsent_bytes: usize,
+    /// Whether an [`Event::Crossing`] is on the agenda.
+    is_crossing: bool,
+}
+
+impl End {
+    fn has_room(&self, window_bytes: usize) -> bool {
+        self.unread_bytes < window_bytes && self.unsent_bytes < UNSENT_BYTES_MAX
+    }
+
+    fn lose_unsent(&mut self) {
+        (self.unsent, self.unsent_bytes) = Default::default();
+    }
 }
 
 /// How a process answers a dial.
@@ -129,14 +150,47 @@ impl Network {
 
     /// False if the sender must now wait for [`Input::Writable`].
     pub(crate) fn send_bytes(&mut self, socket: Socket, bytes: Vec<u8>) -> bool {
-        if bytes.len() <= self.conditions.segment_bytes {
+        let turn_bytes = if self.path(socket.peer()).is_slow() { TURN_BYTES } else { usize::MAX };
+        let segment_bytes = self.conditions.segment_bytes.min(turn_bytes);
+        if bytes.len() <= segment_bytes {
             self.send(socket, Frame::Bytes(bytes));
         } else {
-            let segments = bytes.chunks(self.conditions.segment_bytes);
+            let segments = bytes.chunks(segment_bytes);
             segments.for_each(|segment| self.send(socket, Frame::Bytes(segment.to_vec())));
         }
         self.ends[socket.0].is_open
-            && self.ends[socket.peer().0].unread_bytes < self.conditions.window_bytes
+            && self.ends[socket.peer().0].has_room(self.conditions.window_bytes)
+    }
+
+    /// Offers the next unsent segment to the slow links.
+    pub(crate) fn cross(&mut self, to: Socket) {
+        self.ends[to.0].is_crossing = false;
+        while let Some(frame) = self.ends[to.0].unsent.pop_front() {
+            let Frame::Bytes(bytes) = &frame else {
+                self.deliver(to, self.now(), frame);
+                continue;
+            };
+            let (now, path, length) = (self.now(), self.path(to), bytes.len());
+            let crossed = self.links.offer(now, path, length);
+            self.agenda.at(crossed, Event::Crossing(to));
+            self.make_room(to, |end| {
+                end.is_crossing = true;
+                end.unsent_bytes -= length;
+                end.unread_bytes += length;
+            });
+            return self.deliver(to, crossed, frame);
+        }
+    }
+
+    /// Wakes the writer at the far end, if it was waiting for this `change`.
+    fn make_room(&mut self, socket: Socket, change: impl FnOnce(&mut End)) {
+        let (end, window_bytes) = (&mut self.ends[socket.0], self.conditions.window_bytes);
+        let was_full = !end.has_room(window_bytes);
+        change(end);
+        if was_full && end.has_room(window_bytes) {
+            let trip = self.trip();
+            self.post(self.far_end(socket), trip, Input::Writable(socket.peer()));
+        }
     }
 
     /// The next frame that is due. After None, an [`Event::Arrival`] follows if there are more.
@@ -161,14 +215,7 @@ impl Network {
         let (_, frame) = end.incoming.pop_front()?;
         end.has_heard = true;
         match &frame {
-            Frame::Bytes(bytes) => {
-                let was_full = end.unread_bytes >= self.conditions.window_bytes;
-                end.unread_bytes -= bytes.len();
-                if was_full && end.unread_bytes < self.conditions.window_bytes {
-                    let trip = self.trip();
-                    self.post(self.far_end(socket), trip, Input::Writable(socket.peer()));
-                }
-            }
+            Frame::Bytes(bytes) => self.make_room(socket, |end| end.unread_bytes -= bytes.len()),
             Frame::Ended { .. } => self.close_quietly(socket),
             _ => {}
         }
@@ -209,9 +256,10 @@ impl Network {
             return;
         }
         self.close_quietly(socket);
-        let sent = &mut self.ends[socket.peer().0].incoming;
+        let far = &mut self.ends[socket.peer().0];
         if self.random.random() {
-            sent.truncate(self.random.random_range(0..=sent.len()));
+            far.incoming.truncate(self.random.random_range(0..=far.incoming.len()));
+            far.lose_unsent();
         }
         self.tell_of_end(socket);
     }
@@ -241,6 +289,9 @@ impl Network {
             has_heard: false,
             incoming: VecDeque::new(),
             unread_bytes: 0,
+            unsent: VecDeque::new(),
+            unsent_bytes: 0,
+            is_crossing: false,
         };
         self.ends.extend([end(from), end(to)]);
         self.open(socket);
@@ -273,6 +324,7 @@ impl Network {
     /// The kernel gives up, and the other end is never told.
     fn abort(&mut self, socket: Socket) {
         mem::take(&mut self.ends[socket.peer().0].incoming);
+        self.ends[socket.peer().0].lose_unsent();
         if self.ends[socket.0].is_open {
             self.close_quietly(socket);
             self.tell_owner(socket);
@@ -288,7 +340,17 @@ impl Network {
     }
 
     fn carry(&mut self, to: Socket, frame: Frame) {
-        let mut leaves = self.now();
+        let (now, path, end) = (self.now(), self.path(to), &mut self.ends[to.0]);
+        let length = if let Frame::Bytes(bytes) = &frame { bytes.len() } else { 0 };
+        if end.is_crossing || (path.is_slow() && length > 0) {
+            end.unsent.push_back(frame);
+            end.unsent_bytes += length;
+            if !end.is_crossing {
+                self.cross(to);
+            }
+            return;
+        }
+        let mut leaves = now + self.links.wait(now, path);
         if let Frame::Bytes(bytes) = &frame {
             let nanoseconds = bytes.len() as u64 * 1_000_000_000 / self.conditions.bytes_per_s;
             let host = &mut self.hosts[self.ends[to.peer().0].process.0];
@@ -296,12 +358,21 @@ impl Network {
             host.sending_until = leaves;
             self.ends[to.0].unread_bytes += bytes.len();
         }
-        let due = leaves + if self.is_local(to) { self.jitter() } else { self.trip() };
+        self.deliver(to, leaves, frame);
+    }
+
+    fn deliver(&mut self, to: Socket, leaves: Duration, frame: Frame) {
+        let trip = if self.is_local(to) { self.jitter() } else { self.trip() };
+        let due = leaves + trip + self.links.delay(self.path(to));
         let incoming = &mut self.ends[to.0].incoming;
         if incoming.is_empty() {
             self.agenda.at(due, Event::Arrival(to));
         }
         incoming.push_back((due, frame));
+    }
+
+    fn path(&self, to: Socket) -> Path {
+        self.links.path(self.now(), self.machine(self.far_end(to)), self.machine(self.owner(to)))
     }
 
     fn is_local(&self, socket: Socket) -> bool {
