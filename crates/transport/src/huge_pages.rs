@@ -26,10 +26,10 @@ pub fn with_huge_pages(allocate: impl FnOnce()) {
 /// The system's allocator, but for [`with_huge_pages`]. A program may install it; no library does.
 pub struct HugePageAllocator;
 
+// Not `#[inline]`: Rust 1.95 then crashes while it compiles the program that installs this.
 // SAFETY: every block is `System`'s, with the size that was asked for and at least the alignment. On
 // Linux it frees with `free` and resizes with `realloc`, which take a block however it was aligned.
 unsafe impl GlobalAlloc for HugePageAllocator {
-    #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         if layout.size() >= HUGE_PAGE_BYTES
             && ARE_WANTED.get()
@@ -46,17 +46,14 @@ unsafe impl GlobalAlloc for HugePageAllocator {
         unsafe { System.alloc(layout) }
     }
 
-    #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         unsafe { System.alloc_zeroed(layout) }
     }
 
-    #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
         unsafe { System.realloc(block, layout, bytes) }
     }
 
-    #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         unsafe { System.dealloc(block, layout) }
     }
