@@ -128,7 +128,7 @@ async def slow_prefill(record, fleet, v, seed):
 
 
 async def stages(record, fleet, v, seed):
-    """One request at a time, so that the counters show which machines ran its passes, and which its steps."""
+    """One attempt at a time, so that the counters show which machines ran its passes, and which its steps."""
     await fleet.up("--gateways 2 --decode 3")
     p = Probe(record, fleet, v)
 
@@ -136,13 +136,22 @@ async def stages(record, fleet, v, seed):
         samples = await asyncio.gather(*(metrics(node["admin"]) for node in fleet.nodes("decode")))
         return [(it["baton_prompt_tokens_total"], it["baton_generation_tokens_total"]) for it in samples]
 
+    async def attempt(what, call, **how):
+        before = await counters()
+        await p.chat(call, **how)
+        # A closed connection's last steps are its own, and not the next attempt's.
+        earlier, after = None, await counters()
+        while after != earlier:
+            await asyncio.sleep(0.1)
+            earlier, after = after, await counters()
+        both = [n for n, (old, new) in enumerate(zip(before, after)) if new[0] > old[0] and new[1] > old[1]]
+        v.check("honesty", not both, f"decode-{both} ran both passes and steps of one attempt, {what}")
+
     async def trial(what, url, resumes):
-        before, call = await counters(), Call(p.a, prompt(2000, 40))
-        await p.chat(call, events=5)
+        call = Call(p.a, prompt(2000, 40))
+        await attempt("the first", call, events=5)
         if call.marks:
-            await p.chat(call.again(url, call.marks[-1] if resumes else None))
-        both = [n for n, (old, new) in enumerate(zip(before, await counters())) if new[0] > old[0] and new[1] > old[1]]
-        v.check("honesty", not both, f"decode-{both} ran both passes and steps of one request, {what}")
+            await attempt(what, call.again(url, call.marks[-1] if resumes else None))
 
     frozen = asyncio.create_task(fleet.hurt("freeze", "prefill", 0, 45))
     await asyncio.sleep(4)

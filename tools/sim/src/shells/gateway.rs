@@ -48,10 +48,7 @@ impl GatewayShell {
             Input::Drain => gateway.drain(),
             Input::Stop => gateway.stop(now),
             Input::Members(members) => gateway.handle_members(now, &members),
-            Input::Open(client, chat) => {
-                self.stages.opened(chat.key);
-                gateway.handle_request(now, client, chat, false);
-            }
+            Input::Open(client, chat) => gateway.handle_request(now, client, chat, false),
             Input::Close(client) => gateway.handle_close(now, client),
             Input::Cancel(client, tenant, key) => gateway.handle_cancel(now, client, tenant, key),
             Input::Frame(socket, frame) => match (self.links.get(&socket), frame) {
@@ -99,7 +96,7 @@ impl GatewayShell {
                     self.sockets.remove(&link).into_iter().for_each(|socket| network.reset(socket));
                 }
                 Action::Call(link, call) => {
-                    self.stages.sent(&call);
+                    self.stages.sent(link.node, &call);
                     if let Call::Prefill(order) = &call {
                         clients.transfer_begins(&order.tokens, network);
                     }
