@@ -71,6 +71,13 @@ fn prompt_and_answer_may_fill_the_whole_context_and_no_more() {
 }
 
 #[test]
+fn with_no_limit_an_answer_gets_what_is_left_of_the_context() {
+    let fleet = start("--decode 1 --profile instant");
+    let chat = Chat::new(16_383, 16);
+    chat.assert_answered(&gateway(&fleet, 0).ask(&chat.without("max_tokens")));
+}
+
+#[test]
 fn sampling_fields_and_unknown_fields_change_nothing() {
     let fleet = start("--decode 1 --profile instant");
     let mut chat = Chat::new(2, 20)

@@ -54,10 +54,9 @@ impl Dialect for ChatCompletions {
             ("web_search_options", body.web_search_options.is_some()),
         ])?;
         let messages = body.messages.0.map_err(|why| Error::invalid(Some("messages"), why))?;
-        let max_tokens =
-            options::max_tokens(body.max_completion_tokens, body.max_tokens, DEFAULT_MAX_TOKENS);
+        let max_tokens = options::max_tokens(body.max_completion_tokens, body.max_tokens);
         let prompt = model.tokenizer.encode_chat(&mut messages.iter());
-        options.ask(model, ("messages", prompt), max_tokens)
+        options.ask(model, ("messages", prompt), max_tokens, DEFAULT_MAX_TOKENS)
     }
 
     fn text(

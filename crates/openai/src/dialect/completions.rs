@@ -49,9 +49,8 @@ impl Dialect for Completions {
         let why = "`prompt` must be one string, or one list of the model's token ids.";
         let prompt =
             encode(model, body.prompt).ok_or_else(|| Error::invalid(Some("prompt"), why))?;
-        let max_tokens =
-            options::max_tokens(body.max_completion_tokens, body.max_tokens, DEFAULT_MAX_TOKENS);
-        options.ask(model, ("prompt", prompt), max_tokens)
+        let max_tokens = options::max_tokens(body.max_completion_tokens, body.max_tokens);
+        options.ask(model, ("prompt", prompt), max_tokens, DEFAULT_MAX_TOKENS)
     }
 
     fn text(

@@ -87,7 +87,8 @@ impl Options<'_> {
         self,
         model: &Model,
         (field, prompt): Field<Vec<TokenId>>,
-        max_tokens: Field<u64>,
+        max_tokens: Field<Option<u64>>,
+        default_max_tokens: u64,
     ) -> Result<Ask, Error> {
         if prompt.is_empty() {
             return Err(Error::invalid(
@@ -101,7 +102,7 @@ impl Options<'_> {
         }
         let stop = self.stop.map(stop_strings).transpose()?.filter(|strings| !strings.is_empty());
         Ok(Ask {
-            max_tokens: check_length(model, prompt.len(), max_tokens)?,
+            max_tokens: check_length(model, prompt.len(), max_tokens, default_max_tokens)?,
             prompt,
             cache_salt: self.cache_salt.unwrap_or_default(),
             sampling: Sampling {
@@ -166,13 +167,17 @@ fn number<T: FromStr>(json: Option<&RawValue>) -> Option<T> {
     json?.get().parse().ok()
 }
 
+/// The default gives way to the context. A limit that the client has named does not.
 fn check_length(
     model: &Model,
     prompt_tokens: usize,
-    (field, max_tokens): Field<u64>,
+    (field, max_tokens): Field<Option<u64>>,
+    default: u64,
 ) -> Result<u32, Error> {
     let context = model.tokenizer.context_tokens_max();
-    if !(1..=context.saturating_sub(prompt_tokens) as u64).contains(&max_tokens) {
+    let room = context.saturating_sub(prompt_tokens) as u64;
+    let max_tokens = max_tokens.unwrap_or(default.min(room));
+    if !(1..=room).contains(&max_tokens) {
         let message = format!(
             "`{field}` is {max_tokens}. It must be at least 1, and with the prompt's {prompt_tokens} tokens at most {context}."
         );
@@ -193,10 +198,9 @@ pub(super) fn malformed(expected: &str, error: serde_json::Error) -> Error {
 pub(super) fn max_tokens(
     max_completion_tokens: Option<u64>,
     max_tokens: Option<u64>,
-    default: u64,
-) -> (&'static str, u64) {
+) -> Field<Option<u64>> {
     match max_completion_tokens {
-        Some(max_tokens) => ("max_completion_tokens", max_tokens),
-        None => ("max_tokens", max_tokens.unwrap_or(default)),
+        Some(_) => ("max_completion_tokens", max_completion_tokens),
+        None => ("max_tokens", max_tokens),
     }
 }

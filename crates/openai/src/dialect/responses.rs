@@ -74,8 +74,8 @@ impl Dialect for Responses {
             let messages = messages.map_err(|why| Error::invalid(Some("input"), why))?;
             model.tokenizer.encode_chat(&mut system.chain(messages.iter()))
         };
-        let max_tokens = body.max_output_tokens.unwrap_or(DEFAULT_MAX_TOKENS);
-        options.ask(model, ("input", prompt), ("max_output_tokens", max_tokens))
+        let max_tokens = ("max_output_tokens", body.max_output_tokens);
+        options.ask(model, ("input", prompt), max_tokens, DEFAULT_MAX_TOKENS)
     }
 
     fn text(
