@@ -43,7 +43,7 @@ so a wrong decision costs little. With no queue, the fleet drifts back to the sp
 In a grid, every gateway calls every prefill node, so streams on one would have no bound on their links. There only the decode nodes change stage, and a released one
 sends within the gateway's own columns. A large fleet should therefore be started with too few prefill nodes, and not too many. [Roles in a grid](roles-in-a-grid.md) has what else that took.
 
-A request's passes and its steps never share a machine. The request remembers where each has run, also across retries. `Turns::occupy` asserts that a machine does one thing at a time, and
+A request's passes and its steps never share a machine. The request remembered where each had run, also across retries ([no longer](a-request-forgets-its-machines.md)). `Turns::occupy` asserts that a machine does one thing at a time, and
 the simulator checks both from outside the nodes.
 
 ## Wrong guesses

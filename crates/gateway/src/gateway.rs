@@ -20,7 +20,7 @@ use crate::log_cipher::LogCipher;
 use crate::registry::{self, Registry};
 use crate::request::{Context, Request, Requests, Slot, bytes_held};
 use crate::retry_cache::RetryCache;
-use crate::router::{Ailment, History, Router};
+use crate::router::{Ailment, Router};
 use crate::telemetry::Telemetry;
 use crate::{Action, Chat, ClientId, Code, Counters, Cursor, Error, LinkId, Update};
 
@@ -180,7 +180,7 @@ impl Gateway {
         if self.is_draining {
             return Err(Error::STOPPING);
         }
-        let answered = self.find(chat.key, chat.body).map_or(0, |(log, _)| log.tokens.len());
+        let answered = self.find(chat.key, chat.body).map_or(0, |log| log.tokens.len());
         let bytes = bytes_held(chat.prompt.tokens().len(), answered);
         let replayed =
             answered.saturating_sub(chat.resume_after.map_or(0, |id| id.tokens as usize));
@@ -196,10 +196,10 @@ impl Gateway {
     }
 
     /// What this gateway has of that answer.
-    fn find(&self, key: RequestKey, body: BodyDigest) -> Option<(&Log, &History)> {
+    fn find(&self, key: RequestKey, body: BodyDigest) -> Option<&Log> {
         let open = self.requests.find(key).and_then(|slot| self.requests.get(slot));
-        let open = open.filter(|it| it.body() == body).map(|it| (it.log(), it.history()));
-        open.or_else(|| self.retry_cache.get(key, body).map(|it| (&it.log, &it.history)))
+        let open = open.filter(|it| it.body() == body).map(Request::log);
+        open.or_else(|| self.retry_cache.get(key, body).map(|it| &it.log))
     }
 }
 
@@ -237,13 +237,13 @@ impl Gateway {
 
     pub fn handle_reply(&mut self, now: Duration, link: LinkId, reply: Reply) {
         if link.is_to_gateway {
-            if let Some(peer::Reply::Recalled { key, body, log, passed_on }) =
+            if let Some(peer::Reply::Recalled { key, body, log }) =
                 self.registry.handle_reply(now, link, reply)
             {
                 self.update_key(now, key, |request, context| {
                     // The reply may be to an earlier request under the same ID.
                     if request.body() == body {
-                        request.handle_recalled(context, link.node, &log, &passed_on);
+                        request.handle_recalled(context, link.node, &log);
                     }
                 });
             }
@@ -257,11 +257,10 @@ impl Gateway {
     /// Another gateway calls.
     pub fn handle_call(&mut self, now: Duration, caller: CallerId, call: Call) {
         if let Call::Peer(peer::Call::Recall { key, body }) = call {
-            let tokens = self.find(key, body).map_or(0, |(log, _)| log.tokens.len());
+            let tokens = self.find(key, body).map_or(0, |log| log.tokens.len());
             let found = self.admission.may_send_log(tokens).then(|| self.find(key, body)).flatten();
-            let (log, passed_on) =
-                found.map(|(log, it)| (log.clone(), it.passed_on.to_vec())).unwrap_or_default();
-            let recalled = peer::Reply::Recalled { key, body, log, passed_on };
+            let log = found.cloned().unwrap_or_default();
+            let recalled = peer::Reply::Recalled { key, body, log };
             self.actions.push(Action::Reply(caller, Reply::Peer(recalled)));
         } else {
             self.registry.handle_call(now, caller, call);

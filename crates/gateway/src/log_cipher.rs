@@ -1,18 +1,9 @@
 //! A moved stream's earlier tokens are kept by its new worker, so that they outlive this gateway. But
 //! a worker must get a sequence only as pages, so they are encrypted under a key for gateways alone.
 
-use baton_protocol::{NodeId, RequestKey, SealedLog, TokenId};
+use baton_protocol::{RequestKey, SealedLog, TokenId};
 use baton_runtime::Secret;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
-use serde::{Deserialize, Serialize};
-
-/// What an attempt's worker did not see.
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Earlier {
-    pub(crate) tokens: Vec<TokenId>,
-    /// The workers that have run the request's passes, and so must never run its steps.
-    pub(crate) passed_on: Vec<NodeId>,
-}
 
 pub(crate) struct LogCipher {
     key: LessSafeKey,
@@ -27,8 +18,8 @@ impl LogCipher {
     }
 
     /// The nonce is synthetic, a keyed hash of what is sealed, so gateways need share no counter.
-    pub(crate) fn seal(&self, request: RequestKey, earlier: &Earlier) -> SealedLog {
-        let mut bytes = postcard::to_stdvec(earlier).expect("it is plain data");
+    pub(crate) fn seal(&self, request: RequestKey, tokens: &[TokenId]) -> SealedLog {
+        let mut bytes = postcard::to_stdvec(tokens).expect("it is plain data");
         let mut nonce = [0; NONCE_LEN];
         let mut hasher = blake3::Hasher::new_keyed(&self.nonce_key);
         hasher.update(&request.0).update(&bytes).finalize_xof().fill(&mut nonce);
@@ -44,7 +35,7 @@ impl LogCipher {
     }
 
     /// `None` unless a gateway sealed it for that request.
-    pub(crate) fn open(&self, request: RequestKey, mut log: SealedLog) -> Option<Earlier> {
+    pub(crate) fn open(&self, request: RequestKey, mut log: SealedLog) -> Option<Vec<TokenId>> {
         let (bytes, nonce) = log.0.split_last_chunk_mut()?;
         let nonce = Nonce::assume_unique_for_key(*nonce);
         postcard::from_bytes(self.key.open_in_place(nonce, Aad::from(request.0), bytes).ok()?).ok()
@@ -59,11 +50,10 @@ mod tests {
     fn a_log_opens_only_for_its_own_request_and_shows_no_token() {
         let (cipher, key) = (LogCipher::new(&Secret::new("secret")), RequestKey([1; 16]));
         let tokens = vec![TokenId(u32::from_le_bytes(*b"word")); 8];
-        let earlier = Earlier { tokens, passed_on: vec![NodeId(1)] };
-        let sealed = cipher.seal(key, &earlier);
-        let plain = postcard::to_stdvec(&earlier.tokens[0]).unwrap();
+        let sealed = cipher.seal(key, &tokens);
+        let plain = postcard::to_stdvec(&tokens[0]).unwrap();
         assert!(!sealed.0.windows(plain.len()).any(|bytes| bytes == plain));
         assert_eq!(cipher.open(RequestKey([2; 16]), sealed.clone()), None);
-        assert_eq!(cipher.open(key, sealed), Some(earlier));
+        assert_eq!(cipher.open(key, sealed), Some(tokens));
     }
 }

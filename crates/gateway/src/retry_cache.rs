@@ -7,7 +7,6 @@ use baton_protocol::{BodyDigest, RequestKey};
 
 use crate::event_id::Checkpoints;
 use crate::expiring::{Expiring, MEMORY};
-use crate::router::History;
 
 /// A log that is dropped early is still on its worker for a while.
 const TOKENS_MAX: usize = 16 << 20;
@@ -17,13 +16,12 @@ const ENTRY_OVERHEAD_TOKENS: usize = 48;
 pub(crate) struct Remains {
     pub(crate) log: Log,
     pub(crate) checkpoints: Checkpoints,
-    pub(crate) history: History,
 }
 
 impl Remains {
     pub(crate) fn new(key: RequestKey, body: BodyDigest) -> Self {
         let checkpoints = Checkpoints::new(key, body);
-        Self { log: Log::default(), checkpoints, history: History::default() }
+        Self { log: Log::default(), checkpoints }
     }
 }
 

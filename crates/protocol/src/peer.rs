@@ -25,8 +25,6 @@ pub enum Reply {
         key: RequestKey,
         body: BodyDigest,
         log: Log,
-        /// The workers that have run the request's passes.
-        passed_on: Vec<NodeId>,
     },
 }
 

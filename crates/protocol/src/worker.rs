@@ -150,7 +150,7 @@ pub struct Reserve {
     /// By these another gateway can [`Adopt`] the stream.
     pub key: RequestKey,
     pub body: BodyDigest,
-    /// What a gateway that adopts it will need of earlier attempts, their tokens above all.
+    /// The tokens of earlier attempts, for a gateway that adopts it.
     pub earlier: SealedLog,
     /// The worker that will write the pages.
     pub source: NodeId,

@@ -3,15 +3,22 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use baton_gateway::{Action, Chat, ClientId, Gateway};
+use baton_gateway::{Action, Chat, ClientId, Gateway, LinkId};
 use baton_protocol::{
-    AttemptId, Call, Capabilities, Failure, Priority, Reply, Role, Run, Step, Tenant, WorkerInfo,
+    AttemptId, Call, Capabilities, Failure, Priority, Reply, Reserve, Role, Run, Step, Tenant,
+    TokenId, WorkerInfo,
 };
-use baton_sim::rig::{chat, gateway_node, member};
+use baton_sim::rig::{chat, destination, gateway_node, member};
 
 /// A gateway whose links to these nodes are all up.
 fn gateway_among(nodes: &[(&str, Role)]) -> Gateway {
     let mut gateway = gateway_node(member("me", Role::Gateway));
+    list(&mut gateway, nodes, Capabilities::default());
+    gateway
+}
+
+/// Links the gateway to those of `nodes` that are new to it.
+fn list(gateway: &mut Gateway, nodes: &[(&str, Role)], capabilities: Capabilities) {
     let members = nodes.iter().map(|&(name, role)| member(name, role));
     gateway.handle_members(Duration::ZERO, &Vec::from_iter(members));
     for action in Vec::from_iter(gateway.poll_actions()) {
@@ -21,13 +28,12 @@ fn gateway_among(nodes: &[(&str, Role)]) -> Gateway {
                 model: baton_model::NAME.into(),
                 layout: "any".into(),
                 pool_tokens: 4_000_000,
-                capabilities: Capabilities::default(),
+                capabilities,
             };
             gateway.handle_reply(Duration::ZERO, link, Reply::Welcome(info));
             gateway.handle_reply(Duration::ZERO, link, Reply::Gateways(Vec::new()));
         }
     }
-    gateway
 }
 
 /// Opens a request, and says whether it was turned away at once.
@@ -155,15 +161,41 @@ fn a_tenants_longest_prompts_go_to_the_workers_a_few_at_a_time() {
     assert_eq!(gateway.poll_actions().filter(is_reservation).count(), 1);
 }
 
+fn reservation(gateway: &mut Gateway) -> Option<(LinkId, Reserve)> {
+    gateway.poll_actions().find_map(|action| match action {
+        Action::Call(link, Call::Reserve(reserve)) => Some((link, reserve)),
+        _ => None,
+    })
+}
+
+/// Answers a reservation as its two workers would, up to the first token.
+fn begin_stream(gateway: &mut Gateway, decode: LinkId, Reserve { attempt, tokens, .. }: Reserve) {
+    let (now, destination) = (Duration::ZERO, destination(tokens as usize));
+    gateway.handle_reply(now, decode, Reply::Granted { attempt, destination });
+    let Some(Action::Call(source, _)) = gateway.poll_actions().next() else { panic!("no order") };
+    gateway.handle_reply(now, source, Reply::Accepted { attempt, cached_tokens: 0 });
+    let run = Run { attempt, position: tokens, count: 1, finish: None };
+    let step = Step { runs: vec![run], tokens: vec![TokenId(1)] };
+    gateway.handle_reply(now, decode, Reply::Step(step));
+}
+
+#[test]
+fn a_worker_that_ran_one_attempts_passes_may_run_the_next_ones_steps() {
+    let nodes = [("one", Role::Decode), ("other", Role::Decode), ("prefill", Role::Prefill)];
+    let mut gateway = gateway_node(member("me", Role::Gateway));
+    list(&mut gateway, &nodes[..2], Capabilities { is_elastic: true, ..Capabilities::default() });
+    assert!(!is_refused(&mut gateway, Duration::ZERO, 0));
+    let (decode, first) = reservation(&mut gateway).unwrap();
+    let lender = first.source;
+    begin_stream(&mut gateway, decode, first);
+    list(&mut gateway, &nodes, Capabilities::default());
+    gateway.handle_link_down(Duration::ZERO, decode, true);
+    assert_eq!(reservation(&mut gateway).unwrap().0.node, lender);
+}
+
 #[test]
 fn a_stream_that_another_gateway_adopts_keeps_nobody_out_and_asks_again_as_new() {
     let mut gateway = gateway_among(&[("prefill", Role::Prefill), ("decode", Role::Decode)]);
-    let reservation = |gateway: &mut Gateway| {
-        gateway.poll_actions().find_map(|action| match action {
-            Action::Call(link, Call::Reserve(reserve)) => Some((link, reserve)),
-            _ => None,
-        })
-    };
     assert!(!is_refused(&mut gateway, Duration::ZERO, 0));
     let (decode, first) = reservation(&mut gateway).unwrap();
     let adopted = Reply::Failed { attempt: first.attempt, failure: Failure::Adopted };

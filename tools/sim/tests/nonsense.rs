@@ -50,7 +50,7 @@ fn a_recalled_log_that_leaves_no_room_to_go_on_is_ignored() {
         say(
             &mut rig,
             Role::Gateway,
-            Reply::Peer(peer::Reply::Recalled { key, body: only.body, log, passed_on: Vec::new() }),
+            Reply::Peer(peer::Reply::Recalled { key, body: only.body, log }),
         );
         rig.finish(&[client]);
     }

@@ -11,7 +11,6 @@ use baton_protocol::{
 
 use super::{Adoption, Context, Fill, Recall, Request, State, Stream, Transfer};
 use crate::admission::LONG_LOG_TOKENS;
-use crate::log_cipher::Earlier;
 use crate::router::{Demand, NoRoute, Route};
 use crate::telemetry::Milestone;
 use crate::{Code, Error, LinkId};
@@ -78,7 +77,6 @@ impl Request {
     ) {
         let State::Filling(transfer, Fill::Asked | Fill::Fetching) = self.state else { return };
         if transfer.id == id {
-            self.details.history.filled_by(transfer.route);
             if self.answer.log.tokens.is_empty() {
                 self.answer.log.cached_tokens = cached_tokens.min(self.answer.prompt_tokens);
             }
@@ -377,7 +375,7 @@ impl Request {
         if self.details.retries.asks_as_new { Priority::New } else { self.priority }
     }
 
-    fn demand(&self, context: &Context, priority: Priority) -> Demand<'_> {
+    fn demand(&self, context: &Context, priority: Priority) -> Demand {
         let details = &self.details;
         Demand {
             tenant: details.chat.tenant,
@@ -390,7 +388,6 @@ impl Request {
             affinity: details.affinity,
             connection: details.chat.connection,
             avoid: details.retries.avoid,
-            history: &details.history,
         }
     }
 
@@ -403,15 +400,13 @@ impl Request {
     ) -> Transfer {
         let (chat, log) = (&self.details.chat, &self.answer.log.tokens);
         let (id, tokens) = (self.slot.attempt(context.next_serial()), self.answer.position());
-        let source = (!route.is_copy).then_some(route.source.node);
-        let passed_on = self.details.history.passed_on.iter().copied().chain(source).collect();
         let reserve = Reserve {
             attempt: id,
             priority,
             tenant: chat.tenant,
             key: chat.key,
             body: chat.body,
-            earlier: context.cipher.seal(chat.key, &Earlier { tokens: log.clone(), passed_on }),
+            earlier: context.cipher.seal(chat.key, log),
             source: route.source.node,
             tokens: tokens as u32,
             blocks: chat.prompt.blocks_with(log),
@@ -455,8 +450,6 @@ impl Request {
             }
             _ => self.note(context, Milestone::Transfer, decode),
         }
-        self.details.history.filled_by(route);
-        self.details.history.stepped(decode.node);
         self.note(context, Milestone::Decode, decode);
         context.router.stream_began(decode);
         context.router.transfer_ended(route, true);

@@ -34,7 +34,7 @@ use crate::admission::Admission;
 use crate::log_cipher::LogCipher;
 use crate::registry::Registry;
 use crate::retry_cache::Remains;
-use crate::router::{Affinity, History, Route, Router};
+use crate::router::{Affinity, Route, Router};
 use crate::telemetry::Telemetry;
 use crate::{Chat, ClientId, Error, EventId, LinkId, Update};
 
@@ -128,7 +128,6 @@ struct Details {
     opened_at: Duration,
     affinity: Affinity,
     retries: Retries,
-    history: History,
     /// An ended stream whose pages may still be on its worker.
     left_behind: Option<Stream>,
     has_seat: bool,
@@ -173,7 +172,7 @@ impl Request {
     ) -> Self {
         let serial = context.next_serial();
         let is_retry = earlier.is_some();
-        let Remains { log, checkpoints, history } =
+        let Remains { log, checkpoints } =
             earlier.unwrap_or_else(|| Remains::new(chat.key, chat.body));
         let answer = Answer::new(&chat, log, checkpoints);
         Self {
@@ -189,7 +188,6 @@ impl Request {
                 serial,
                 opened_at: context.awake,
                 retries: Retries::default(),
-                history,
                 left_behind: None,
                 has_seat: false,
                 tokens_offered: 0,
@@ -251,11 +249,7 @@ impl Request {
             context.registry.keep(self.key());
         }
         let Answer { log, checkpoints, .. } = self.answer;
-        (is_kept || self.details.is_retry).then_some(Remains {
-            log,
-            checkpoints,
-            history: self.details.history,
-        })
+        (is_kept || self.details.is_retry).then_some(Remains { log, checkpoints })
     }
 
     pub(crate) fn key(&self) -> RequestKey {
@@ -268,10 +262,6 @@ impl Request {
 
     pub(crate) fn log(&self) -> &Log {
         &self.answer.log
-    }
-
-    pub(crate) fn history(&self) -> &History {
-        &self.details.history
     }
 
     pub(crate) fn has_readers(&self) -> bool {

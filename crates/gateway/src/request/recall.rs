@@ -33,20 +33,12 @@ impl Request {
         self.ask_peers(context, holders);
     }
 
-    pub(crate) fn handle_recalled(
-        &mut self,
-        context: &mut Context,
-        from: NodeId,
-        log: &Log,
-        passed_on: &[NodeId],
-    ) {
+    pub(crate) fn handle_recalled(&mut self, context: &mut Context, from: NodeId, log: &Log) {
         let State::Recalling(recall) = &mut self.state else { return };
         recall.peers.retain(|peer| *peer != from);
         if self.answer.catch_up(context, &log.tokens, log.finish) {
             self.answer.log.cached_tokens = log.cached_tokens.min(self.answer.prompt_tokens);
-            passed_on.iter().for_each(|&node| self.details.history.passed(node));
             if let Some(worker) = log.worker {
-                self.details.history.stepped(worker);
                 self.answer.move_to(context, worker);
             }
         }
@@ -65,12 +57,10 @@ impl Request {
         let Some(earlier) = context.cipher.open(self.key(), log.earlier) else {
             return self.give_up_adoption(context);
         };
-        let inherited = earlier.tokens.len() as u32;
-        let is_ours =
-            self.answer.catch_up(context, &[earlier.tokens, log.tokens].concat(), log.finish);
+        let inherited = earlier.len() as u32;
+        let is_ours = self.answer.catch_up(context, &[earlier, log.tokens].concat(), log.finish);
         if is_ours {
             self.answer.move_to(context, stream.decode.node);
-            earlier.passed_on.iter().for_each(|&node| self.details.history.passed(node));
         }
         if is_ours && goes_on && log.finish.is_none() {
             context.telemetry.counters.streams_adopted += 1;
@@ -89,9 +79,6 @@ impl Request {
         let is_idle = matches!(self.state, State::Queued) && self.answer.clients().count() == 1;
         if (is_behind || is_idle) && self.may_recall() {
             let known = self.answer.log.worker.filter(|_| !is_behind).map(WorkerHint::of);
-            if let Some(worker) = context.router.worker_at(event.worker) {
-                self.details.history.stepped(worker.id());
-            }
             self.begin_recall(context, Adoption::Dialling(known.unwrap_or(event.worker)));
             if self.claim == Claim::Granted {
                 let holders = context.registry.holders(self.key());
@@ -116,7 +103,6 @@ impl Request {
                     let adopt = Adopt { attempt: id, key: chat.key, body: chat.body };
                     context.router.ask(context.now, decode, Call::Adopt(adopt));
                     context.router.stream_began(decode);
-                    self.details.history.stepped(decode.node);
                     Adoption::Asked(Stream { id, decode, inherited: 0 })
                 }
                 Reach::Dialling => Adoption::Dialling(worker),

@@ -37,7 +37,7 @@ const EASY_GAP_MAX: Duration = Duration::from_millis(38);
 /// If this many prefilling workers cannot take a request, the fleet is busy.
 const CANDIDATES_MAX: usize = 12;
 
-/// Who sends an attempt's pages, and who decodes from them.
+/// Who sends an attempt's pages, and who decodes from them. They are never the same worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Route {
     pub(crate) source: LinkId,
@@ -46,7 +46,7 @@ pub(crate) struct Route {
     pub(crate) is_copy: bool,
 }
 
-pub(crate) struct Demand<'a> {
+pub(crate) struct Demand {
     pub(crate) tenant: Tenant,
     pub(crate) priority: Priority,
     /// The sequence's length now, and the most that it may come to.
@@ -60,35 +60,6 @@ pub(crate) struct Demand<'a> {
     pub(crate) connection: Option<ConnectionId>,
     /// The route of its last fault, which may not know yet that it is broken.
     pub(crate) avoid: Option<Route>,
-    pub(crate) history: &'a History,
-}
-
-/// A request's passes and its steps never run on the same machine.
-#[derive(Default)]
-pub(crate) struct History {
-    pub(crate) passed_on: SmallVec<[NodeId; 2]>,
-    stepped_on: SmallVec<[NodeId; 2]>,
-}
-
-impl History {
-    /// The route's source has begun its work. A copy is no pass.
-    pub(crate) fn filled_by(&mut self, route: Route) {
-        if !route.is_copy {
-            self.passed(route.source.node);
-        }
-    }
-
-    pub(crate) fn passed(&mut self, node: NodeId) {
-        if !self.passed_on.contains(&node) {
-            self.passed_on.push(node);
-        }
-    }
-
-    pub(crate) fn stepped(&mut self, node: NodeId) {
-        if !self.stepped_on.contains(&node) {
-            self.stepped_on.push(node);
-        }
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -103,7 +74,7 @@ pub(crate) enum NoRoute {
 #[derive(Clone, Copy)]
 pub(super) struct Choice<'a> {
     pub(super) now: Duration,
-    pub(super) demand: &'a Demand<'a>,
+    pub(super) demand: &'a Demand,
     pub(super) is_over_share: bool,
     pub(super) is_prefill_short: bool,
     pub(super) links: &'a Links<Worker>,
@@ -152,7 +123,7 @@ impl<'a> Choice<'a> {
             self.teams.decoding[column].iter().any(|&node| self.candidate(node).is_some())
         };
         let sources = ranked
-            .filter_map(|(_, node, column)| Some((self.source(node)?, column)))
+            .filter_map(|(_, node, column)| Some((self.candidate(node)?, column)))
             .filter(|(_, column)| self.is_last_resort || column.is_none_or(is_staffed));
 
         let (mut best, mut no_route) = (None::<(Cost, Route)>, NoRoute::NoWorkers);
@@ -198,7 +169,8 @@ impl<'a> Choice<'a> {
 
     /// The decoding worker that would be done with the prompt soonest.
     fn lender(self) -> Option<Candidate<'a>> {
-        let decoding = self.teams.decoding.iter().flatten().filter_map(|&node| self.source(node));
+        let decoding =
+            self.teams.decoding.iter().flatten().filter_map(|&node| self.candidate(node));
         decoding.filter(|(link, _)| link.is_elastic()).min_by_key(|&(link, _)| {
             (!self.is_willing_to_prefill(link), self.penalty(link), self.prefill_time(link))
         })
@@ -211,7 +183,7 @@ impl<'a> Choice<'a> {
         surcharge: Duration,
     ) -> Result<(Cost, Route), NoRoute> {
         let (decode, (source, info)) = (self.choose_decode(source, column)?, source);
-        // If the stream must be prefilled again, it cannot be where it has taken steps.
+        // If the stream must be prefilled again, that takes a second worker with room for all of it.
         let tokens =
             if info.capabilities.is_elastic { self.demand.tokens_max } else { self.demand.tokens };
         if info.pool_tokens < tokens as u64 {
@@ -281,12 +253,10 @@ impl<'a> Choice<'a> {
         let spares = spares.flatten().unwrap_or_default().iter();
         let spares =
             spares.filter_map(|&(node, _)| self.candidate(node)).filter(|(it, _)| it.is_elastic());
-        let able =
-            team.filter_map(|&node| self.candidate(node)).chain(spares).filter(|(it, its_info)| {
-                it.id != source.id
-                    && its_info.layout == info.layout
-                    && !self.demand.history.passed_on.contains(&it.id.node)
-            });
+        let able = team
+            .filter_map(|&node| self.candidate(node))
+            .chain(spares)
+            .filter(|(it, its_info)| it.id != source.id && its_info.layout == info.layout);
         let (mut decodes, mut no_route) = (SmallVec::new(), NoRoute::NoWorkers);
         for (decode, its_info) in able {
             no_route = NoRoute::TooLarge;
@@ -300,10 +270,6 @@ impl<'a> Choice<'a> {
         let link = self.links.get(node).filter(|link| link.takes_work())?;
         let is_fit = self.is_last_resort || !link.node.is_corrupting(self.now);
         Some((link, link.node.info.as_ref().filter(|_| is_fit)?))
-    }
-
-    fn source(self, node: NodeId) -> Option<Candidate<'a>> {
-        self.candidate(node).filter(|_| !self.demand.history.stepped_on.contains(&node))
     }
 
     fn is_willing_to_prefill(self, link: &Link<Worker>) -> bool {

@@ -23,7 +23,7 @@ use baton_protocol::{
 pub(crate) use self::affinity::Affinity;
 use self::affinity::Popularity;
 use self::choice::Choice;
-pub(crate) use self::choice::{Demand, History, NoRoute, Route};
+pub(crate) use self::choice::{Demand, NoRoute, Route};
 pub(crate) use self::health::Ailment;
 use self::health::{Typical, decay};
 use self::roles::{Census, Roles};
@@ -186,7 +186,7 @@ impl Router {
     }
 
     /// The listed worker that an event id names.
-    pub(crate) fn worker_at(&self, hint: WorkerHint) -> Option<&Member> {
+    fn worker_at(&self, hint: WorkerHint) -> Option<&Member> {
         self.listed.range(hint.nodes()).map(|(_, it)| it).find(|it| it.role != Role::Gateway)
     }
 
@@ -435,7 +435,7 @@ impl Router {
         }
     }
 
-    fn choice<'a>(&'a self, now: Duration, demand: &'a Demand<'a>) -> Choice<'a> {
+    fn choice<'a>(&'a self, now: Duration, demand: &'a Demand) -> Choice<'a> {
         let is_over_share = self.over_share_until.contains_key(&demand.tenant);
         Choice {
             now,
