@@ -30,6 +30,9 @@ pub(crate) const RECOVERY: Duration = Duration::from_secs(6);
 /// A second short of the minute for which an ID must be remembered.
 const ID_MEMORY: Duration = Duration::from_secs(59);
 
+/// Time enough for a stream to wait for room as a new request would, and to be prefilled again.
+const PAUSE_MAX: Duration = Duration::from_secs(2);
+
 /// How many readers a request may have before one is superseded.
 const READERS_MAX: usize = 8;
 
@@ -130,6 +133,13 @@ impl Scenario {
             if !self.may_end_so(record, connection, rivals, all) {
                 problems.push(format!("{:?} without cause: {record:?}", connection.outcome));
             }
+            let has_cause = |pause: &Range<Duration>| {
+                self.faults_in(pause.clone()).next().is_some()
+                    || self.was_decode_full(pause.clone(), all)
+            };
+            for pause in long_pauses(connection).filter(|pause| !has_cause(pause)) {
+                problems.push(format!("a reader waited without cause in {pause:?}: {record:?}"));
+            }
         }
         if let Some(rival) = rivals.iter().find(|it| self.was_let_in_beside(record, it)) {
             problems.push(format!("one ID had two bodies: {record:?} after {rival:?}"));
@@ -166,7 +176,15 @@ impl Scenario {
             }
             ErrorCode::Cancelled => rivals.iter().chain([&record]).any(|it| it.cancel.is_some()),
             ErrorCode::Conflict => !rivals.is_empty() && connection.tokens == 0,
-            ErrorCode::Superseded => record.connections.len() > READERS_MAX,
+            ErrorCode::Superseded => {
+                // Another gateway has taken its stream, and there was no room for a second one.
+                let has_taken_over = |it: &Connection| {
+                    it.gateway != connection.gateway && it.sent <= connection.ended
+                };
+                record.connections.len() > READERS_MAX
+                    || (record.connections.iter().any(has_taken_over)
+                        && (faults.next().is_some() || self.was_loaded(connection, all)))
+            }
             ErrorCode::TooLarge => {
                 let tokens = record.prompt_tokens + self.script(record).plan.max_tokens - 1;
                 pages_for(tokens as usize) > self.setup.decode_pages as usize
@@ -222,6 +240,14 @@ impl Scenario {
         let failed = world.clients.tally.records.iter().filter(|record| !went_well(record));
         failed.map(|record| format!("the fleet did not recover: {record:?}")).collect()
     }
+}
+
+/// Between tokens, and after the last. The checker times the wait for the first.
+fn long_pauses(connection: &Connection) -> impl Iterator<Item = Range<Duration>> {
+    let Connection { first_token, longest_gap: gap, last_token, ended, .. } = *connection;
+    let pauses =
+        first_token.map(|first| [gap.began.max(first)..gap.began + gap.length, last_token..ended]);
+    pauses.into_iter().flatten().filter(|it| it.end.saturating_sub(it.start) > PAUSE_MAX)
 }
 
 /// The checker takes a conflict for a refused retry, as it cannot know of another body.

@@ -1,8 +1,9 @@
-//! Whether a busy reply had a cause.
+//! Whether load was the cause of a busy reply, or of a pause.
 //!
 //! It is judged from what the clients offered and the size of the machines, and from nothing that a
 //! node says or holds. So it binds any gateway and any scheduler.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use baton_lab::record::{Connection, Record};
@@ -26,21 +27,33 @@ impl Scenario {
     /// Whether the requests that were open around then, the refused one included, could have
     /// filled one machine. A fleet has more, but a gateway need not have tried them all.
     pub(crate) fn was_loaded(&self, refused: &Connection, records: &[Record]) -> bool {
+        let lengths = self.lengths_open(refused.sent..refused.ended, records);
+        let prefill: Duration = lengths.iter().map(|&it| self.setup.profile.chunk(it, 0)).sum();
+        prefill > PREFILL_BACKLOG_FULL || self.could_fill_decode(&lengths)
+    }
+
+    /// Only a lack of room to decode may hold up a stream that has begun. A queue for prefill may not.
+    pub(crate) fn was_decode_full(&self, time: Range<Duration>, records: &[Record]) -> bool {
+        self.could_fill_decode(&self.lengths_open(time, records))
+    }
+
+    /// The greatest length of each connection that was open in that time.
+    fn lengths_open(&self, time: Range<Duration>, records: &[Record]) -> Vec<usize> {
         let overlaps =
-            |it: &&Connection| it.sent <= refused.ended && refused.sent <= it.ended + PAGES_LINGER;
+            |it: &&Connection| it.sent <= time.end && time.start <= it.ended + PAGES_LINGER;
         // A retry or a duplicate may hold pages of its own, so each connection counts.
         let lengths = records.iter().flat_map(|record| {
             let tokens = record.prompt_tokens + self.script(record).plan.max_tokens;
             record.connections.iter().filter(overlaps).map(move |_| tokens as usize)
         });
-        let lengths: Vec<usize> = lengths.collect();
+        lengths.collect()
+    }
 
+    fn could_fill_decode(&self, lengths: &[usize]) -> bool {
         let (profile, pool) =
             (self.setup.profile, self.setup.decode_pages.min(self.setup.prefill_pages));
         let pages: usize = lengths.iter().map(|&tokens| pages_for(tokens)).sum();
-        let prefill: Duration = lengths.iter().map(|&tokens| profile.chunk(tokens, 0)).sum();
         100 * pages > POOL_FULL_PERCENT * pool as usize
-            || prefill > PREFILL_BACKLOG_FULL
             || profile.step(lengths.len(), lengths.iter().sum()) > STEP_FULL
     }
 }
