@@ -34,4 +34,14 @@ that ran the request's passes, since those may never run its steps.
 away from the worker for a moment, and moved the request with the priority of a running one. A tenant with 60 short streams, resumed at a second
 gateway in a loop, had 56 of a bystander's 60 requests refused. An adoption now has its own message, and the old connection asks again as a new request.
 
+**But it was only half new.** It asked with the lowest priority, and with the deadline of its first token, which had long passed. So prefill refused it whenever
+it had any queue. It also counted as admitted, and so never gave up. An independent check saw such a connection hang for 68 s. The simulator had not, because
+it only asked that every request end. It now fails a reader that waits 2 s with no fault and no full pool, and shows this hang in a quarter of a second.
+
+| Option | |
+|---|---|
+| End the old connection as `superseded` at once | The least code. But a gateway that thaws may adopt for a client that has long gone, and would end the only live connection |
+| Count the deadline from each try | It would ask every 20 ms for as long as an overload lasts, mostly for a client that is reading elsewhere |
+| **Make it a new request in full** | It gets a new deadline and the same 600 ms to find room, and else ends as `superseded`. The flag `asks_as_new` is gone |
+
 [What a worker keeps, and for whom](what-a-worker-keeps-for-a-resume.md), was found wanting twice more.

@@ -103,6 +103,26 @@ fn a_stream_whose_move_stalls_goes_on_where_it_was() {
     assert_eq!(run.hits.streams_adopted, run.hits.streams_migrated);
 }
 
+/// Each has a duplicate that stays, and a client that resumes, often at the other gateway.
+#[test]
+fn a_stream_that_is_taken_over_does_not_wait_for_prefill_to_be_idle() {
+    let mut scenario = Scenario::calm(100_000).asking(100..108, None);
+    scenario.setup.prefill_pages = 100_000;
+    for script in &mut scenario.scripts {
+        script.plan.conduct.retry_after_tokens = Some(60);
+        script.plan.conduct.duplicate_after = Some(Duration::ZERO);
+    }
+    // Prefill gets a little more than it can do.
+    for due_ms in (500..6000).step_by(40) {
+        scenario = scenario.asking(due_ms..due_ms + 1, None);
+        let plan = &mut scenario.scripts.last_mut().unwrap().plan;
+        (plan.prompt[1], plan.max_tokens) = (Part::Words { seed: due_ms << 32, count: 6500 }, 1);
+    }
+    let run = scenario.run(false);
+    assert_eq!(run.problems.first(), None);
+    assert!(run.hits.streams_adopted > 0);
+}
+
 #[test]
 fn a_gateway_that_has_read_only_a_wiped_list_vouches_for_no_cancel() {
     let mut gateway =

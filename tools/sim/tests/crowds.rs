@@ -3,10 +3,10 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use baton_gateway::{Action, Chat, ClientId, Gateway, LinkId};
+use baton_gateway::{Action, Chat, ClientId, Code, Gateway, LinkId, Update};
 use baton_protocol::{
-    AttemptId, Call, Capabilities, Failure, Priority, Reply, Reserve, Role, Run, Step, Tenant,
-    TokenId, WorkerInfo,
+    AttemptId, Call, Capabilities, Failure, Priority, Refusal, Reply, Reserve, Role, Run, Step,
+    Tenant, TokenId, WorkerInfo,
 };
 use baton_sim::rig::{chat, destination, gateway_node, member};
 
@@ -203,6 +203,27 @@ fn a_stream_that_another_gateway_adopts_keeps_nobody_out_and_asks_again_as_new()
     assert_eq!(reservation(&mut gateway).unwrap().1.priority, Priority::New);
     assert!(!is_refused(&mut gateway, Duration::ZERO, 1));
     assert!(reservation(&mut gateway).is_some());
+}
+
+#[test]
+fn if_it_finds_no_room_it_ends_as_superseded() {
+    let mut gateway = gateway_among(&[("prefill", Role::Prefill), ("decode", Role::Decode)]);
+    assert!(!is_refused(&mut gateway, Duration::ZERO, 0));
+    let (decode, first) = reservation(&mut gateway).unwrap();
+    let adopted = Reply::Failed { attempt: first.attempt, failure: Failure::Adopted };
+    begin_stream(&mut gateway, decode, first);
+    gateway.handle_reply(Duration::ZERO, decode, adopted);
+    for now in (0..700).step_by(20).map(Duration::from_millis) {
+        tick(&mut gateway, now);
+        while let Some((_, Reserve { attempt, .. })) = reservation(&mut gateway) {
+            gateway.handle_reply(now, decode, Reply::Refused { attempt, refusal: Refusal::Busy });
+        }
+    }
+    let last = gateway.poll_updates().last();
+    assert!(
+        matches!(&last, Some((_, Update::Failed(it))) if it.code == Code::Superseded),
+        "{last:?}"
+    );
 }
 
 /// A gateway with one request open, which has just been sent 100 steps of 256 tokens.

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use super::{Context, bytes_held};
 use crate::event_id::Checkpoints;
-use crate::{Chat, ClientId, Code, Ending, Error, EventId, StopMatcher, Tail, Update, WorkerHint};
+use crate::{Chat, ClientId, Ending, Error, EventId, StopMatcher, Tail, Update, WorkerHint};
 
 /// Beyond this many duplicates, the oldest gives way.
 const READERS_MAX: usize = 8;
@@ -71,8 +71,7 @@ impl Answer {
         let oldest = self.clients().nth(READERS_MAX - 1).and(self.clients().next());
         if let Some(oldest) = oldest {
             self.remove_reader(oldest);
-            let error = Code::Superseded.because("A later duplicate took this stream over.");
-            context.updates.push((oldest, Update::Failed(error)));
+            context.updates.push((oldest, Update::Failed(Error::SUPERSEDED)));
         }
         self.newcomers.push(Newcomer {
             client,

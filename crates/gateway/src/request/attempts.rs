@@ -51,7 +51,7 @@ impl Request {
             }
             None => Call::Prefill(Prefill {
                 attempt,
-                priority: self.asks_as(),
+                priority: self.priority,
                 tenant: chat.tenant,
                 due_in: self.pages_due_in(context),
                 prefers_hits: self.is_rationed(context),
@@ -171,7 +171,7 @@ impl Request {
     ) {
         let Some(transfer) = self.transfer().filter(|transfer| transfer.id == id) else { return };
         let stage = if link == transfer.route.decode { Role::Decode } else { Role::Prefill };
-        let demand = self.demand(context, self.asks_as());
+        let demand = self.demand(context, self.priority);
         context.router.refused(context.now, link, stage, refusal, &demand);
         if matches!(self.state, State::Moving { .. }) {
             return self.call_off_move(context);
@@ -179,7 +179,7 @@ impl Request {
         self.end_attempt(context);
         match refusal {
             Refusal::Gone => {}
-            Refusal::TooLarge => self.fail(context, &Error::TOO_LONG),
+            Refusal::TooLarge => self.turn_away(context, &Error::TOO_LONG),
             Refusal::Busy | Refusal::NoRoom => self.back_off(context, false),
             Refusal::OverShare | Refusal::NoTime => self.back_off(context, stage == Role::Prefill),
         }
@@ -201,11 +201,11 @@ impl Request {
         }
         match failure {
             Failure::TransferBroken => self.retry_after_stall(context),
-            // Its readers here need a second stream, which must find room as a new request would.
+            // Its readers here need a second stream, which is a new request in all but its log.
             Failure::Adopted => {
                 self.note(context, Milestone::Moved("adopted"), link);
                 self.end_attempt(context);
-                self.details.retries.asks_as_new = true;
+                (self.priority, self.details.opened_at) = (Priority::New, context.awake);
             }
             Failure::Preempted => {
                 self.note(context, Milestone::Moved("preempted"), link);
@@ -279,14 +279,14 @@ impl Request {
         } else if !context.admission.may_offer(tenant) {
             return self.wait_or_give_up(context, NoRoute::Busy);
         }
-        let demand = self.demand(context, self.asks_as());
+        let demand = self.demand(context, self.priority);
         let copy = self.details.left_behind.and_then(|Stream { id, decode, .. }| {
             Some((context.router.route_from(context.now, &demand, decode)?, Some(id)))
         });
         let prefill = || context.router.route(context.now, &demand).map(|route| (route, None));
         match copy.map_or_else(prefill, Ok) {
             Ok((route, copies)) => {
-                let transfer = self.reserve(context, route, copies, self.asks_as());
+                let transfer = self.reserve(context, route, copies, self.priority);
                 self.enter(context, State::Reserving(transfer));
                 context.admission.offer(tenant, tokens);
                 self.details.tokens_offered = tokens;
@@ -369,10 +369,6 @@ impl Request {
     fn count_move(&self, context: &mut Context) {
         let (chat, log) = (&self.details.chat, &self.answer.log.tokens);
         context.admission.count_move(chat.tenant, chat.prompt.tokens().len(), log.len());
-    }
-
-    fn asks_as(&self) -> Priority {
-        if self.details.retries.asks_as_new { Priority::New } else { self.priority }
     }
 
     fn demand(&self, context: &Context, priority: Priority) -> Demand {

@@ -65,8 +65,6 @@ pub(super) struct Retries {
     troubled_since: Option<Duration>,
     pub(super) not_before: Duration,
     pub(super) avoid: Option<Route>,
-    /// It is never refused, but has no claim to the room that is kept for moves.
-    pub(super) asks_as_new: bool,
     pub(super) progressed_at: Option<Duration>,
     /// At any time in its life.
     pub(super) has_failed_a_check: bool,
@@ -154,12 +152,12 @@ impl Request {
             }
             // An admitted request never fails for want of room.
             NoRoute::Busy => {}
-            NoRoute::TooLarge if is_new => self.fail(context, &Error::TOO_LONG),
+            NoRoute::TooLarge if is_new => self.turn_away(context, &Error::TOO_LONG),
             NoRoute::TooLarge | NoRoute::NoWorkers => {
                 if (is_new && waited > NO_WORKERS_WAIT_MAX)
                     || self.is_troubled_for_too_long(context)
                 {
-                    self.fail(context, &Error::NO_WORKERS);
+                    self.turn_away(context, &Error::NO_WORKERS);
                 }
             }
         }
@@ -167,7 +165,15 @@ impl Request {
 
     fn refuse(&mut self, context: &mut Context) {
         context.admission.count_outcome(self.answer.position(), false);
-        self.fail(context, &Error::BUSY);
+        self.turn_away(context, &Error::BUSY);
+    }
+
+    /// A new request has readers with tokens only if another gateway has taken their stream over.
+    pub(super) fn turn_away(&mut self, context: &mut Context, error: &Error) {
+        let is_new = self.priority == Priority::New;
+        self.answer.fail(context, |newcomer| {
+            Some(if is_new && newcomer.is_none() { Error::SUPERSEDED } else { error.clone() })
+        });
     }
 
     /// After a refusal.
