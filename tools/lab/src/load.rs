@@ -89,12 +89,16 @@ impl Load {
 
     async fn drive(self, plans: Plans, progress: Arc<Mutex<Progress>>) -> Tally {
         let (start, end) = (self.start.into(), self.window.end);
-        let client = Client::new(self.target.clone(), start, Score::new(self.window.clone()));
+        let score = Score::new(self.window.clone());
+        let client = Rc::new(Client::new(self.target.clone(), start, score));
         let checker = Checker::excusing(self.target.failover.outages.clone());
         let tally = RefCell::new(Tally { checker, ..Tally::default() });
         let driver = Rc::new(Driver { load: self, client, progress, tally });
         let mut calls = JoinSet::new();
         sleep_until(start).await;
+        for control in driver.client.controls(end) {
+            calls.spawn_local(control);
+        }
         if let Some(concurrency) = driver.load.concurrency {
             let plans = Rc::new(RefCell::new(plans));
             for _ in 0..concurrency {
@@ -122,7 +126,7 @@ impl Load {
 
 struct Driver {
     load: Load,
-    client: Client,
+    client: Rc<Client>,
     progress: Arc<Mutex<Progress>>,
     tally: RefCell<Tally>,
 }
@@ -182,6 +186,11 @@ impl Running {
 }
 
 impl Tally {
+    /// Call it once, on all that one machine saw in a run with a control.
+    pub fn set_aside_void_seconds(&mut self) {
+        self.checker.set_aside(&self.score.find_void_seconds());
+    }
+
     pub fn merge(&mut self, other: Self) {
         self.score.merge(&other.score);
         self.checker.merge(&other.checker);

@@ -6,6 +6,7 @@ use std::{collections::BTreeMap, fmt, ops::Range, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    check::CANCEL_LIMIT,
     histogram::Histogram,
     record::{Arrival, Fate, Gap, Outcome, Record},
     traffic::Tenant,
@@ -27,6 +28,12 @@ pub(crate) const LONG_PROMPT_TOKENS: u32 = 8192;
 
 /// With fewer, their share is mostly chance.
 const LONG_PROMPTS_MIN: u64 = 100;
+
+/// A machine's second is void if its control took longer than this, or its generator was later.
+const CONTROL_LIMIT: Duration = Duration::from_millis(50);
+
+/// With more of its seconds void, a run is neither a pass nor a failure.
+const VOID_PERCENT_MAX: f64 = 5.0;
 
 /// Covers the requests that were due in `window` and the tokens that arrived in it. Only `timeline`
 /// covers the whole run.
@@ -85,6 +92,12 @@ pub struct Second {
     pub slowest_cancel: Duration,
     /// Calls of the cancel route that got 503.
     pub cancels_refused: u64,
+    /// The slowest probe of the control that was under way.
+    pub control: Duration,
+    pub generator_lag: Duration,
+    /// Of the machines that had a control. Their cancels are in `slowest_void_cancel` instead.
+    pub void: Share,
+    pub slowest_void_cancel: Duration,
 }
 
 impl Share {
@@ -126,6 +139,10 @@ impl Second {
         self.longest_pause = self.longest_pause.max(other.longest_pause);
         self.slowest_cancel = self.slowest_cancel.max(other.slowest_cancel);
         self.cancels_refused += other.cancels_refused;
+        self.control = self.control.max(other.control);
+        self.generator_lag = self.generator_lag.max(other.generator_lag);
+        self.void.merge(other.void);
+        self.slowest_void_cancel = self.slowest_void_cancel.max(other.slowest_void_cancel);
     }
 }
 
@@ -217,6 +234,46 @@ impl Score {
         }
     }
 
+    pub fn add_control(&mut self, probe: Range<Duration>) {
+        self.raise(probe, |second| &mut second.control);
+    }
+
+    /// From when the generator should have acted until it did.
+    pub fn add_generator_lag(&mut self, lag: Range<Duration>) {
+        self.raise(lag, |second| &mut second.generator_lag);
+    }
+
+    /// Raises a figure to the length of `period`, in every second that it touches.
+    fn raise(&mut self, period: Range<Duration>, figure: fn(&mut Second) -> &mut Duration) {
+        for at in (period.start.as_secs()..=period.end.as_secs()).map(Duration::from_secs) {
+            let figure = figure(self.second(at));
+            *figure = (period.end - period.start).max(*figure);
+        }
+    }
+
+    /// Marks and lists them. The score must be of one machine, with a control.
+    pub fn find_void_seconds(&mut self) -> Vec<u64> {
+        let mut void_seconds = Vec::new();
+        for (second, index) in self.timeline.iter_mut().zip(0..self.window.end.as_secs()) {
+            let is_void = second.control.max(second.generator_lag) > CONTROL_LIMIT;
+            second.void = Share { part: is_void.into(), whole: 1 };
+            if is_void {
+                second.slowest_void_cancel = std::mem::take(&mut second.slowest_cancel);
+                void_seconds.push(index);
+            }
+        }
+        void_seconds
+    }
+
+    /// Of every machine's seconds, the warm-up's too, since the promises are judged in those.
+    pub fn void_share(&self) -> Share {
+        self.timeline.iter().map(|second| second.void).sum()
+    }
+
+    pub fn is_inconclusive(&self) -> bool {
+        self.void_share().percent().is_some_and(|percent| percent > VOID_PERCENT_MAX)
+    }
+
     /// Takes a request that has ended. Its tokens were added as they came.
     pub fn add(&mut self, record: &Record) {
         for connection in &record.connections {
@@ -231,6 +288,9 @@ impl Score {
             self.add_pause(silence);
         }
         self.add_cancels(record);
+        if let Some(first) = record.connections.first() {
+            self.add_generator_lag(record.due..first.sent);
+        }
 
         let fate = record.fate();
         let good = is_good(record)
@@ -287,7 +347,7 @@ impl Score {
         let streams = streams.filter(|it| it.outcome != Outcome::Broken);
         let streams = streams.filter_map(|it| Some((record.stop_of(it, record.cancel)?, it.ended)));
         for (told, done) in streams.chain(call) {
-            let second = self.second(told);
+            let second = self.second(done.min(told + CANCEL_LIMIT));
             second.slowest_cancel = second.slowest_cancel.max(done - told);
         }
         if let Some(cancel) = record.cancel.filter(|cancel| cancel.status == Some(503)) {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use baton_lab::{
     check::{Checker, Outage, Promise, Reclaim, Status},
+    load::Tally,
     record::{Cancel, ConnectionId, ErrorCode, Outcome, Record, Recorder},
     score::{Score, is_good},
     traffic::{CancelBy, Conduct, Lane, Plan, Traffic},
@@ -257,4 +258,21 @@ fn a_miss_is_charged_to_the_second_in_which_its_stream_paused_or_broke() {
     assert_eq!(missed, [1, 0, 2]);
     assert_eq!((score.timeline[2].longest_pause, score.longest_pause), (ms(4000), ms(4000)));
     assert_eq!((score.good.whole, score.good_admitted.whole), (3, 2));
+}
+
+#[test]
+fn a_late_timing_is_excused_only_in_a_second_whose_control_or_generator_was_late() {
+    let conduct = Conduct { timeout: Some(ms(1500)), ..Conduct::default() };
+    let late = Stage::new(conduct).wait(4000).end(Outcome::Error(ErrorCode::Timeout));
+    let p2 = |add: fn(&mut Score)| {
+        let mut tally = Tally { score: Score::new(ms(0)..ms(10_000)), ..Tally::default() };
+        tally.checker.add(&late);
+        add(&mut tally.score);
+        tally.set_aside_void_seconds();
+        tally.checker.verdict(Promise::P2).status
+    };
+    assert_eq!(p2(|score| score.add_control(ms(1500)..ms(1551))), Status::Held);
+    assert_eq!(p2(|score| score.add_generator_lag(ms(900)..ms(1700))), Status::Held);
+    assert_eq!(p2(|score| score.add_control(ms(1500)..ms(1550))), Status::Broken);
+    assert_eq!(p2(|score| score.add_control(ms(2000)..ms(4000))), Status::Broken);
 }

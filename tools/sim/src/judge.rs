@@ -111,7 +111,7 @@ impl Scenario {
         let mut duties = [P1, P2, P3, P4].map(|promise| (&checker, promise)).to_vec();
         // No first token can come while a fault stops every transfer. Busy still must.
         duties.extend([(&cancels, P2), (&calm, P5)]);
-        duties.extend((checker.busy.over > 0).then_some((&checker, P5)));
+        duties.extend((checker.busy.late() > 0).then_some((&checker, P5)));
         for (checker, promise) in duties {
             let verdict = checker.verdict(promise);
             if verdict.status == Status::Broken {

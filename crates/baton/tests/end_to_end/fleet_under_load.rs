@@ -64,6 +64,7 @@ fn under_load(fleet: &Fleet, clients: Clients, operate: impl FnOnce()) {
         skip_broken: false,
         retry_unavailable: retry,
         failover: Default::default(),
+        control_port: None,
     };
     let (start, window) = (Instant::now(), Duration::ZERO..Duration::from_secs(600));
     let load = Load {

@@ -15,11 +15,18 @@ pub struct Episode<'a> {
     label: &'a str,
     seconds: [u64; 2],
     good_percent: f64,
+    /// Of the requests that were due in it.
+    goodput_per_s: f64,
     busy: u64,
     failed: u64,
     longest_pause_ms: u128,
     slowest_cancel_ms: u128,
     cancels_refused: u64,
+    /// Each machine's seconds count. Empty without a control.
+    void_seconds: Share,
+    slowest_void_cancel_ms: u128,
+    slowest_control_ms: u128,
+    generator_lag_ms: u128,
     /// The p99 of the worst second.
     first_token_ms: u128,
     busy_ms: u128,
@@ -34,7 +41,7 @@ pub fn episodes<'a>(results: &Results, marks: &'a [Mark]) -> Vec<Episode<'a>> {
         let later = marks.iter().map(|it| it.during.start).filter(|&it| it > during.start);
         let period = during.start..later.min().unwrap_or(score.window.end);
         let seconds = || score.seconds(&period);
-        let sum = |count: fn(&Second) -> u64| seconds().map(count).sum();
+        let sum = |count: fn(&Second) -> u64| seconds().map(count).sum::<u64>();
         let worst = |time: fn(&Second) -> Duration| seconds().map(time).max().unwrap_or_default();
         let mut readings = results.pools.iter().skip(during.end.as_secs() as usize).zip(1..);
         let emptied = readings.find(|&(pools, after)| {
@@ -48,11 +55,16 @@ pub fn episodes<'a>(results: &Results, marks: &'a [Mark]) -> Vec<Episode<'a>> {
                 .sum::<Share>()
                 .percent()
                 .unwrap_or(0.0),
+            goodput_per_s: sum(|it| it.good.part) as f64 / seconds().count() as f64,
             busy: sum(|it| it.busy),
             failed: sum(|it| it.failed),
             longest_pause_ms: worst(|it| it.longest_pause).as_millis(),
             slowest_cancel_ms: worst(|it| it.slowest_cancel).as_millis(),
             cancels_refused: sum(|it| it.cancels_refused),
+            void_seconds: seconds().map(|it| it.void).sum(),
+            slowest_void_cancel_ms: worst(|it| it.slowest_void_cancel).as_millis(),
+            slowest_control_ms: worst(|it| it.control).as_millis(),
+            generator_lag_ms: worst(|it| it.generator_lag).as_millis(),
             first_token_ms: worst(|it| it.first_token.percentile(99.0)).as_millis(),
             busy_ms: worst(|it| it.busy_after.percentile(99.0)).as_millis(),
             quarantine_empty_s: emptied.map(|(_, after)| after),
@@ -65,12 +77,22 @@ impl fmt::Display for Episode<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { label, seconds: [from, to], good_percent, busy, failed, .. } = self;
         writeln!(formatter, "{label}, from {from} s to {to} s")?;
-        writeln!(formatter, "  {good_percent:.2}% good, {busy} busy, {failed} failed")?;
+        let good = format!("{good_percent:.2}% good, {:.0} a second", self.goodput_per_s);
+        writeln!(formatter, "  {good}, {busy} busy, {failed} failed")?;
         writeln!(
             formatter,
             "  longest pause {} ms, slowest cancel {} ms, {} cancels got 503",
             self.longest_pause_ms, self.slowest_cancel_ms, self.cancels_refused
         )?;
+        if self.void_seconds.whole > 0 {
+            let Self { slowest_control_ms, generator_lag_ms, void_seconds, .. } = self;
+            writeln!(
+                formatter,
+                "  slowest control {slowest_control_ms} ms, generator {generator_lag_ms} ms behind; \
+                 {void_seconds} void seconds, whose slowest cancel took {} ms",
+                self.slowest_void_cancel_ms
+            )?;
+        }
         write!(
             formatter,
             "  worst second's p99: first token {} ms, busy {} ms",

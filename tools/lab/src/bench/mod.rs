@@ -22,6 +22,7 @@ use rustix::process::{Signal, set_parent_process_death_signal};
 pub use args::{Args, WorkloadArgs, rate, seconds};
 
 use crate::{
+    client::control,
     clock::sleep_until,
     fleet::Fleet,
     load::{Load, Running, Tally},
@@ -45,6 +46,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
     let results = match &args.command {
         Some(Command::Merge { files }) => Results::merge(files)?,
+        Some(Command::Control { listen }) => match control::serve(*listen)? {},
         None => {
             let workload = &args.traffic.workload;
             let seed = args.traffic.seed.unwrap_or_else(|| rand::random::<u32>().into());
@@ -127,6 +129,9 @@ fn measure(args: &Args, traffic: &Traffic, seed: u64, rate: Option<f64>) -> Resu
     let watched = fleet.as_ref().filter(|_| args.fleet.watch_pools);
     let pools = watch(&load, &running, watched, || meter.sample(processes()));
     let mut tally = running.join();
+    if load.target.control_port.is_some() && !load.target.gateways.is_empty() {
+        tally.set_aside_void_seconds();
+    }
     // Another shard may still be at work, and keep pages passing through quarantine.
     if let Some(fleet) = fleet.filter(|_| shard == Lane::WHOLE || args.fleet.watch_pools) {
         tally.checker.reclaim = fleet.await_reclaim().inspect_err(|it| eprintln!("{it:#}")).ok();

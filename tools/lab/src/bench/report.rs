@@ -55,6 +55,10 @@ pub struct Report<'a> {
     cancel: Percentiles,
     cancels_refused: Share,
     lateness: Percentiles,
+    /// Each machine's seconds count. Empty without a control.
+    void_seconds: Share,
+    /// So many were void that the timings are neither a pass nor a failure.
+    inconclusive: bool,
     cached_percent: Option<f64>,
     ideal_cached_percent: Option<f64>,
     /// All the measured processes but the load generators.
@@ -91,6 +95,9 @@ struct Moment {
     longest_gap_ms: u128,
     slowest_cancel_ms: u128,
     cancels_refused: u64,
+    control_ms: u128,
+    generator_lag_ms: u128,
+    machines_void: u64,
 }
 
 impl From<&Second> for Moment {
@@ -107,6 +114,9 @@ impl From<&Second> for Moment {
             longest_gap_ms: second.longest_pause.as_millis(),
             slowest_cancel_ms: second.slowest_cancel.as_millis(),
             cancels_refused: second.cancels_refused,
+            control_ms: second.control.as_millis(),
+            generator_lag_ms: second.generator_lag.as_millis(),
+            machines_void: second.void.part,
         }
     }
 }
@@ -160,6 +170,8 @@ impl<'a> Report<'a> {
                 whole: checker.cancel_route.latencies.count(),
             },
             lateness: score.lateness.percentiles(),
+            void_seconds: score.void_share(),
+            inconclusive: score.is_inconclusive(),
             cached_percent: score.cached.percent(),
             ideal_cached_percent: results.ideal_cache.percent(),
             cost: servers.map(|(_, &cost)| cost).reduce(Cost::plus).map(unit_cost),
@@ -315,6 +327,12 @@ impl Report<'_> {
         row("  sent late by", self.lateness.to_string())?;
         if self.lateness.p99_ms > LATENESS_MS_MAX {
             row("warning", "the load generator ran late: give it more --threads or cores".into())?;
+        }
+        if self.void_seconds.whole > 0 {
+            row("void seconds", self.void_seconds.to_string())?;
+        }
+        if self.inconclusive {
+            row("warning", "over 5% are void, so P2 and P5 neither passed nor failed".into())?;
         }
         for (error, count) in self.connection_errors {
             row("broken", format!("{count}: {error}"))?;

@@ -141,6 +141,7 @@ fn play(args: &Args, name: &str, script: &Script, lanes: Vec<Plans>, seed: u64) 
         skip_broken: script.clients_skip_broken,
         retry_unavailable: false,
         failover: Default::default(),
+        control_port: None,
     };
     let start = Instant::now() + HEAD_START;
     let window = Duration::ZERO..script.duration;

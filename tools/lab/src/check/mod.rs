@@ -10,18 +10,17 @@
 //!
 //! A [`Checker`] counts what each record shows, and `verdict.rs` says which counts break a promise.
 
+mod timing;
 mod verdict;
 
-use std::{fmt, ops::Range, time::Duration};
+use std::{ops::Range, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
+pub use timing::Limited;
 pub use verdict::{Status, Verdict};
 
-use crate::{
-    histogram::Histogram,
-    record::{Connection, ErrorCode, Fate, Flaw, Outcome, Record},
-};
+use crate::record::{Connection, ErrorCode, Fate, Flaw, Outcome, Record};
 
 pub const CANCEL_LIMIT: Duration = Duration::from_millis(200);
 pub const RECLAIM_LIMIT: Duration = Duration::from_secs(60);
@@ -81,28 +80,9 @@ pub struct Checker {
     pub examples: Vec<(Promise, Record)>,
 }
 
-/// Latencies with a limit. Those over it are counted exactly.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Limited {
-    pub latencies: Histogram,
-    pub over: u64,
-}
-
-impl Limited {
-    /// Whether `latency` is over `limit`.
-    fn add(&mut self, latency: Duration, limit: Duration) -> bool {
-        self.latencies.add(latency);
-        self.over += u64::from(latency > limit);
-        latency > limit
-    }
-
-    fn merge(&mut self, other: &Self) {
-        self.latencies.merge(&other.latencies);
-        self.over += other.over;
-    }
-
-    fn over_at_p99(&self) -> bool {
-        self.over * 100 > self.latencies.count()
+impl Outage {
+    pub fn meets(&self, gateway: usize, from: Duration, to: Duration) -> bool {
+        self.gateway == gateway && self.during.start <= to && from <= self.during.end
     }
 }
 
@@ -130,9 +110,7 @@ impl Checker {
     }
 
     fn is_excused(&self, gateway: usize, from: Duration, to: Duration) -> bool {
-        self.outages.iter().any(|outage| {
-            outage.gateway == gateway && outage.during.start <= to && from <= outage.during.end
-        })
+        self.outages.iter().any(|outage| outage.meets(gateway, from, to))
     }
 
     fn breaks_isolation(&mut self, record: &Record) -> bool {
@@ -150,11 +128,10 @@ impl Checker {
         let mut late = false;
         let cancel = record.cancel.filter(|it| !self.is_excused(it.gateway, it.sent, it.answered));
         if let Some(wrong) = record.cancel.filter(|it| it.has_wrong_status()) {
-            self.cancel_route.latencies.add(wrong.answered - wrong.sent);
-            self.cancel_route.over += 1;
+            self.cancel_route.add_unanswered(wrong.answered - wrong.sent);
             late = true;
         } else if let Some(cancel) = cancel {
-            late |= self.cancel_route.add(cancel.answered - cancel.sent, CANCEL_LIMIT);
+            late |= self.cancel_route.add(cancel.sent..cancel.answered, CANCEL_LIMIT);
         }
         // A client that is not reading cannot tell when its stream ended.
         if record.conduct.read_stall.is_some() {
@@ -164,7 +141,7 @@ impl Checker {
             if let Some(stop) = record.stop_of(connection, cancel)
                 && !self.is_excused(connection.gateway, connection.sent, connection.ended)
             {
-                late |= self.cancel.add(connection.ended - stop, CANCEL_LIMIT);
+                late |= self.cancel.add(stop..connection.ended, CANCEL_LIMIT);
             }
         }
         late
@@ -195,17 +172,26 @@ impl Checker {
         let mut slow = false;
         for connection in &record.connections {
             let answered = connection.first_token.unwrap_or(connection.ended);
-            let wait = answered - connection.sent;
+            let wait = connection.sent..answered;
             if self.is_excused(connection.gateway, connection.sent, answered) {
                 continue;
             }
             if connection.outcome == Outcome::Error(ErrorCode::Busy) {
                 slow |= self.busy.add(wait, BUSY_LIMIT);
-            } else if connection.first_token.is_some() || wait > FIRST_TOKEN_LIMIT {
+            } else if connection.first_token.is_some() || wait.end - wait.start > FIRST_TOKEN_LIMIT
+            {
                 slow |= self.first_token.add(wait, FIRST_TOKEN_LIMIT);
             }
         }
         slow
+    }
+
+    /// The timings of these seconds are then reported apart, and break no promise.
+    pub fn set_aside(&mut self, void_seconds: &[u64]) {
+        let Self { cancel, cancel_route, busy, first_token, .. } = self;
+        for timings in [cancel, cancel_route, busy, first_token] {
+            timings.set_aside(void_seconds);
+        }
     }
 
     pub fn merge(&mut self, other: &Self) {
@@ -227,19 +213,5 @@ impl Checker {
     /// Streams that had a wrong token.
     pub fn wrong(&self) -> u64 {
         self.foreign + self.skipped + self.repeated
-    }
-}
-
-impl fmt::Display for Limited {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let all = self.latencies.percentiles();
-        match all.count {
-            0 => formatter.write_str("none"),
-            count => write!(
-                formatter,
-                "p99 {:.1} ms, max {:.1} ms, {} of {count} late",
-                all.p99_ms, all.max_ms, self.over
-            ),
-        }
     }
 }

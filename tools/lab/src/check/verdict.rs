@@ -43,12 +43,12 @@ impl Checker {
     fn is_broken(&self, promise: Promise) -> bool {
         match promise {
             Promise::P1 => self.foreign > 0,
-            Promise::P2 => self.cancel.over + self.cancel_route.over > 0,
+            Promise::P2 => self.cancel.late() + self.cancel_route.late() > 0,
             Promise::P3 => {
                 self.reclaim.is_some_and(|it| it.pages_left > 0 || it.after > RECLAIM_LIMIT)
             }
             Promise::P4 => self.skipped + self.repeated + self.bad_endings > 0,
-            Promise::P5 => self.busy.over_at_p99() || self.first_token.over_at_p99(),
+            Promise::P5 => self.busy.is_late_at_p99() || self.first_token.is_late_at_p99(),
         }
     }
 

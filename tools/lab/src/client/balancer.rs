@@ -70,9 +70,17 @@ impl Balancer {
     pub fn next(&self) -> usize {
         let turn = self.turn.replace(self.turn.get() + 1);
         let mut order = (turn..turn + self.spares_from).map(|turn| turn % self.spares_from);
-        let is_up = |&it: &usize| self.get(it).is_down.as_ref().is_none_or(|it| !*it.borrow());
         let spare = || self.spares_from + turn % (self.gateways.len() - self.spares_from);
-        order.find(is_up).unwrap_or_else(spare)
+        order.find(|&it| self.is_up(it)).unwrap_or_else(spare)
+    }
+
+    /// A spare is called only while all the others are down.
+    pub fn is_called(&self, gateway: usize) -> bool {
+        gateway < self.spares_from || !(0..self.spares_from).any(|it| self.is_up(it))
+    }
+
+    fn is_up(&self, gateway: usize) -> bool {
+        self.get(gateway).is_down.as_ref().is_none_or(|it| !*it.borrow())
     }
 }
 

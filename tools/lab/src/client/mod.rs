@@ -3,6 +3,7 @@
 mod balancer;
 mod call;
 mod connections;
+pub mod control;
 mod events;
 pub(crate) mod http2;
 mod reader;
@@ -44,6 +45,8 @@ pub struct Target {
     /// And also when a gateway says that it is unavailable, as one that is draining does.
     pub retry_unavailable: bool,
     pub failover: Failover,
+    /// Where each machine that has gateways also runs a [`control`].
+    pub control_port: Option<u16>,
 }
 
 pub struct Client {

@@ -41,6 +41,11 @@ pub struct ClientArgs {
     #[arg(long, value_name = "FROM..TO", value_parser = period, requires = "spare_url")]
     cut_off: Option<Range<Duration>>,
 
+    /// Time the `baton bench control` at this port of each gateway's host. A second in which it or
+    /// the load generator is 50 ms late is void, and its timings are reported apart.
+    #[arg(long, value_name = "PORT")]
+    pub control_port: Option<u16>,
+
     /// The tenants' keys: one `TENANT KEY` a line.
     #[arg(long, value_name = "FILE")]
     pub api_keys: Option<PathBuf>,
@@ -84,6 +89,7 @@ impl ClientArgs {
             skip_broken: false,
             retry_unavailable: self.retry_unavailable,
             failover: Failover { spares: self.spare_url.clone(), outages },
+            control_port: self.control_port,
         }
     }
 }

@@ -6,7 +6,7 @@ mod fleet;
 mod traffic;
 mod workload;
 
-use std::path::PathBuf;
+use std::{net::SocketAddr, path::PathBuf};
 
 pub use workload::{WorkloadArgs, rate, seconds};
 
@@ -38,7 +38,7 @@ pub struct Args {
     pub(super) mark: Vec<Mark>,
 
     /// Stop when the thread that started this process exits.
-    #[arg(long, hide = true)]
+    #[arg(long, hide = true, global = true)]
     pub(super) supervised: bool,
 
     #[command(flatten)]
@@ -58,5 +58,11 @@ pub(super) enum Command {
         /// One for each shard.
         #[arg(required = true)]
         files: Vec<PathBuf>,
+    },
+    /// Be the trivial server that --control-port times. Run it on the gateway's cores.
+    Control {
+        /// Port 0 picks a free one. The address is printed.
+        #[arg(long, value_name = "IP:PORT")]
+        listen: SocketAddr,
     },
 }

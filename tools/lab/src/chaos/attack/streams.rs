@@ -80,6 +80,7 @@ impl Attacker {
             skip_broken: false,
             retry_unavailable: false,
             failover: Default::default(),
+            control_port: None,
         };
         Client::new(target, Instant::now(), Score::default())
     }

@@ -1,0 +1,96 @@
+//! Latencies that have a limit, and which of them a failed control makes void.
+
+use std::{collections::BTreeMap, fmt, ops::Range, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::histogram::Histogram;
+
+/// Latencies with a limit. Those over it are counted exactly.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Limited {
+    /// The void ones too.
+    pub latencies: Histogram,
+    /// By the second in which each ended or its limit ran out, whichever came first.
+    seconds: BTreeMap<u64, Timings>,
+    void: Timings,
+    /// Late however long they took, and whatever the control did.
+    unanswered: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Timings {
+    count: u64,
+    late: u64,
+    slowest: Duration,
+}
+
+impl Timings {
+    fn merge(&mut self, other: Self) {
+        self.count += other.count;
+        self.late += other.late;
+        self.slowest = self.slowest.max(other.slowest);
+    }
+}
+
+impl Limited {
+    /// Whether it is late.
+    pub(super) fn add(&mut self, Range { start, end }: Range<Duration>, limit: Duration) -> bool {
+        let (slowest, is_late) = (end - start, end - start > limit);
+        self.latencies.add(slowest);
+        let second = self.seconds.entry(end.min(start + limit).as_secs()).or_default();
+        second.merge(Timings { count: 1, late: is_late.into(), slowest });
+        is_late
+    }
+
+    pub(super) fn add_unanswered(&mut self, latency: Duration) {
+        self.latencies.add(latency);
+        self.unanswered += 1;
+    }
+
+    pub(super) fn set_aside(&mut self, void_seconds: &[u64]) {
+        let void = void_seconds.iter().filter_map(|second| self.seconds.remove(second));
+        void.for_each(|timings| self.void.merge(timings));
+    }
+
+    pub(super) fn merge(&mut self, other: &Self) {
+        self.latencies.merge(&other.latencies);
+        self.void.merge(other.void);
+        self.unanswered += other.unanswered;
+        for (&second, &timings) in &other.seconds {
+            self.seconds.entry(second).or_default().merge(timings);
+        }
+    }
+
+    fn judged(&self) -> Timings {
+        let mut all =
+            Timings { count: self.unanswered, late: self.unanswered, ..Timings::default() };
+        self.seconds.values().for_each(|&timings| all.merge(timings));
+        all
+    }
+
+    /// How many were late, of those that are not void.
+    pub fn late(&self) -> u64 {
+        self.judged().late
+    }
+
+    pub(super) fn is_late_at_p99(&self) -> bool {
+        self.late() * 100 > self.judged().count
+    }
+}
+
+impl fmt::Display for Limited {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (all, Timings { count, late, .. }) = (self.latencies.percentiles(), self.judged());
+        if all.count == 0 {
+            return formatter.write_str("none");
+        }
+        write!(
+            formatter,
+            "p99 {:.1} ms, max {:.1} ms, {late} of {count} late",
+            all.p99_ms, all.max_ms
+        )?;
+        let Timings { count: count @ 1.., late, slowest } = self.void else { return Ok(()) };
+        write!(formatter, " (and {late} of {count} in void seconds, up to {slowest:.0?})")
+    }
+}
