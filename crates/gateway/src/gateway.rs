@@ -8,6 +8,7 @@ use std::time::Duration;
 use baton_protocol::peer::{self, Log};
 use baton_protocol::{
     BodyDigest, Call, CallerId, Member, NodeId, Reply, RequestKey, Role, Step, Tenant,
+    TtftObjective,
 };
 use baton_runtime::{Metrics, Secret, prefetch, prefetch_line};
 use serde_json::{Value, json};
@@ -37,6 +38,7 @@ const REVIEWS_PER_TURN: usize = 64;
 /// A gateway. Feed it events and the time, and then pass on its [`Gateway::poll_updates`] and carry
 /// out its [`Gateway::poll_actions`], in that order.
 pub struct Gateway {
+    objective: TtftObjective,
     admission: Admission,
     clients: Clients,
     requests: Requests,
@@ -73,8 +75,9 @@ impl Clock {
 /// From clients.
 impl Gateway {
     /// Only workers that serve `model` get work.
-    pub fn new(me: Member, model: &str, secret: &Secret) -> Self {
+    pub fn new(me: Member, model: &str, objective: TtftObjective, secret: &Secret) -> Self {
         Self {
+            objective,
             admission: Admission::default(),
             clients: Clients::default(),
             requests: Requests::default(),
@@ -564,6 +567,7 @@ impl Gateway {
             now,
             awake: self.clock.awake(now),
             inbox_delay: self.inbox.delay(now),
+            objective: self.objective,
             admission: &mut self.admission,
             router: &mut self.router,
             registry: &mut self.registry,

@@ -13,6 +13,7 @@ mod blocks;
 mod counts;
 pub mod directory;
 mod ids;
+mod objectives;
 mod packed;
 pub mod peer;
 mod tokens;
@@ -23,6 +24,7 @@ pub use counts::MessageCounts;
 pub use ids::{
     AttemptId, BodyDigest, CallerId, Member, NodeId, RequestKey, RequestName, Role, Tenant,
 };
+pub use objectives::{ItlObjective, TtftObjective};
 pub use tokens::{Finish, Message, Sampling, TokenId, Tokenizer};
 pub use worker::{
     Adopt, Call, Capabilities, Destination, Failure, Load, Migrate, ParkedLog, Prefill, Priority,

@@ -8,8 +8,8 @@ use baton_transport::verbs::Epoch;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttemptId, BLOCK_TOKENS, BlockHash, BodyDigest, Finish, Member, NodeId, RequestKey, Sampling,
-    Tenant, TokenId, packed, peer,
+    AttemptId, BLOCK_TOKENS, BlockHash, BodyDigest, Finish, ItlObjective, Member, NodeId,
+    RequestKey, Sampling, Tenant, TokenId, packed, peer,
 };
 
 /// From a gateway.
@@ -123,6 +123,7 @@ pub struct WorkerInfo {
     /// How a page's bytes are arranged. Pages go only between workers that agree on this.
     pub layout: Arc<str>,
     pub pool_tokens: u64,
+    pub itl_objective: ItlObjective,
     pub capabilities: Capabilities,
 }
 

@@ -1,14 +1,13 @@
 //! How a machine that is decoding lends the time between its steps to passes.
 //!
 //! ```text
-//! │ step │ pass │ step │ pass │ step │      a round is at most GAP_MAX, so every token is on time
+//! │ step │ pass │ step │ pass │ step │      a round fits in the inter-token objective
 //! ```
 
 use std::ops::Range;
 use std::time::Duration;
 
-/// The objective is 50 ms between tokens on average, and an answer may have only one gap.
-pub(crate) const GAP_MAX: Duration = Duration::from_micros(48_500);
+use baton_protocol::ItlObjective;
 
 /// A prompt that has been admitted gets this much of a round, however full the batch has become.
 const PASS_TIME_MIN: Duration = Duration::from_millis(4);
@@ -17,16 +16,13 @@ const PASS_TIME_MIN: Duration = Duration::from_millis(4);
 #[derive(Clone, Copy)]
 pub(crate) struct Loan {
     step_time: Duration,
+    round_max: Duration,
 }
 
 impl Loan {
-    pub(crate) fn beside(step_time: Duration) -> Self {
-        Self { step_time }
-    }
-
     /// A pass fits between two steps, and no token is late for it.
     pub(crate) fn has_room(self) -> bool {
-        self.step_time + PASS_TIME_MIN <= GAP_MAX
+        self.step_time + PASS_TIME_MIN <= self.round_max
     }
 
     pub(crate) fn round(self) -> Duration {
@@ -41,13 +37,14 @@ impl Loan {
     }
 
     fn pass_time(self) -> Duration {
-        GAP_MAX.saturating_sub(self.step_time).max(PASS_TIME_MIN)
+        self.round_max.saturating_sub(self.step_time).max(PASS_TIME_MIN)
     }
 }
 
 /// Whose turn it is.
 #[derive(Default)]
 pub(crate) struct Turns {
+    objective: ItlObjective,
     busy_until: Duration,
     step_ended_at: Duration,
     /// Nothing has run since that step.
@@ -57,8 +54,17 @@ pub(crate) struct Turns {
 }
 
 impl Turns {
+    pub(crate) fn new(objective: ItlObjective) -> Self {
+        Self { objective, ..Self::default() }
+    }
+
+    pub(crate) fn loan_beside(&self, step_time: Duration) -> Loan {
+        Loan { step_time, round_max: self.objective.round_max() }
+    }
+
     pub(crate) fn step_ended(&mut self, at: Duration) {
-        self.gap = (7 * self.gap + at.saturating_sub(self.step_ended_at).min(GAP_MAX)) / 8;
+        let gap = at.saturating_sub(self.step_ended_at).min(self.objective.round_max());
+        self.gap = (7 * self.gap + gap) / 8;
         (self.step_ended_at, self.is_after_step) = (at, true);
     }
 
@@ -85,7 +91,7 @@ impl Turns {
             None => (Some(Duration::MAX), now),
             Some(step_time) if is_after_step => {
                 let late_by = now - self.step_ended_at;
-                (Some(Loan::beside(step_time + late_by).pass_time()), self.step_ended_at)
+                (Some(self.loan_beside(step_time + late_by).pass_time()), self.step_ended_at)
             }
             Some(_) => (None, now),
         }

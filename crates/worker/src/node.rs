@@ -6,8 +6,8 @@ use std::time::Duration;
 use baton_model::{PAGE_TOKENS, PageLayout, Profile};
 use baton_pool::{Incarnation, Pool};
 use baton_protocol::{
-    self as protocol, Call, CallerId, Capabilities, Destination, Failure, Load, Member, Migrate,
-    Refusal, Reply, Reserve, Role, WorkerInfo,
+    self as protocol, Call, CallerId, Capabilities, Destination, Failure, ItlObjective, Load,
+    Member, Migrate, Refusal, Reply, Reserve, Role, WorkerInfo,
 };
 use baton_transfer::{Cache, Cause, Done, Incoming, Outgoing, Purpose, SEAL_BYTES, Sabotage};
 use baton_transport::{Memory, send, verbs};
@@ -40,6 +40,7 @@ pub struct Settings {
     pub profile: Profile,
     /// How many times as long as the profile says a pass or a step takes.
     pub slowdown: f64,
+    pub itl_objective: ItlObjective,
     /// How many pages of memory the idle cache may add to what requests use. It has a default for
     /// each role.
     pub cache_pages: Option<u32>,
@@ -67,7 +68,7 @@ impl<M: Memory> Worker<M> {
     /// `memory` must be fresh: no NIC of an earlier incarnation may have mapped it. The incarnation
     /// and every key come from `seed`.
     pub fn new(settings: Settings, memory: M, seed: [u8; 32]) -> Self {
-        let Settings { profile, slowdown, sabotage, .. } = settings;
+        let Settings { profile, slowdown, itl_objective, sabotage, .. } = settings;
         let mut keys = StdRng::from_seed(seed);
         let pool = Pool::new(Incarnation(keys.random()), memory.pages() as u32);
         let is_decode_only = settings.role == Role::Decode && !settings.is_elastic;
@@ -78,9 +79,9 @@ impl<M: Memory> Worker<M> {
             incoming: Incoming::new(settings.nic_address.clone(), keys, sabotage),
             outgoing: Outgoing::new(sabotage),
             prefill: Prefill::new(Pace::new(profile, slowdown)),
-            decode: Decode::new(Pace::new(profile, slowdown)),
+            decode: Decode::new(Pace::new(profile, slowdown), itl_objective),
             fetches: Fetches::default(),
-            turns: Turns::default(),
+            turns: Turns::new(itl_objective),
             outbox: Outbox::default(),
             gateways: Gateways::default(),
             is_draining: false,
@@ -226,6 +227,7 @@ impl<M: Memory> Worker<M> {
             model: baton_model::NAME.into(),
             layout: format!("{} bytes a page", self.settings.layout).into(),
             pool_tokens: (self.pool().size() * PAGE_TOKENS) as u64,
+            itl_objective: self.settings.itl_objective,
             capabilities: Capabilities {
                 migrates: true,
                 parks: true,
@@ -320,7 +322,7 @@ impl<M: Memory> Worker<M> {
     }
 
     fn loan(&self, now: Duration) -> Option<Loan> {
-        (self.decode.len() > 0).then(|| Loan::beside(self.decode.step_time(now)))
+        (self.decode.len() > 0).then(|| self.turns.loan_beside(self.decode.step_time(now)))
     }
 
     fn queue_order(&mut self, now: Duration, owner: Owner, mut order: protocol::Prefill) {

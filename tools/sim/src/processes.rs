@@ -55,6 +55,7 @@ impl World {
                     layout,
                     profile,
                     slowdown: 1.0,
+                    itl_objective: Default::default(),
                     cache_pages: None,
                     nic_address: self.processes[self.setup.nic_of(node).0].member.address.clone(),
                     sabotage,

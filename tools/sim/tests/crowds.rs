@@ -28,6 +28,7 @@ fn list(gateway: &mut Gateway, nodes: &[(&str, Role)], capabilities: Capabilitie
                 model: baton_model::NAME.into(),
                 layout: "any".into(),
                 pool_tokens: 4_000_000,
+                itl_objective: Default::default(),
                 capabilities,
             };
             gateway.handle_reply(Duration::ZERO, link, Reply::Welcome(info));

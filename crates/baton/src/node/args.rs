@@ -8,6 +8,7 @@ use std::time::Duration;
 use baton_cluster::membership::Endpoint;
 use baton_model::{PageLayout, Profile};
 use baton_openai::otlp::Collector;
+use baton_protocol::{ItlObjective, TtftObjective};
 use baton_transport::{Encryption, FenceKind};
 
 use super::address::Advertised;
@@ -68,6 +69,10 @@ pub struct Model {
     /// How long the model takes: `quillmark` or `instant`.
     #[arg(long, default_value_t)]
     pub(super) profile: Profile,
+    /// The mean time between tokens (inter-token latency) that a worker admits streams to keep.
+    #[arg(long, value_name = "TIME", value_parser = objective)]
+    #[arg(default_value_t = ItlObjective::default().0.into())]
+    itl_objective: humantime::Duration,
     /// With `fixed`, a worker does only the stage that it was started for. With `elastic`, it
     /// starts with that one, and does whichever the traffic needs.
     #[arg(long, default_value = "elastic", value_parser = ["elastic", "fixed"])]
@@ -85,11 +90,16 @@ impl Model {
             format!("--pages={}", self.pages),
             format!("--page-bytes={}", self.page_bytes),
             format!("--profile={}", self.profile),
+            format!("--itl-objective={}", self.itl_objective),
             format!("--roles={}", self.roles),
         ];
         flags.extend(self.cache_pages.map(|pages| format!("--cache-pages={pages}")));
         flags.extend(self.insecure_plaintext_pages.then(|| "--insecure-plaintext-pages".into()));
         flags
+    }
+
+    pub(super) fn itl_objective(&self) -> ItlObjective {
+        ItlObjective(*self.itl_objective)
     }
 
     pub(super) fn is_elastic(&self) -> bool {
@@ -102,9 +112,37 @@ impl Model {
 }
 
 #[derive(clap::Args)]
+pub struct Ttft {
+    /// The time to first token that a gateway admits requests to keep, for a short prompt.
+    #[arg(long, value_name = "TIME", value_parser = objective)]
+    #[arg(default_value_t = TtftObjective::default().base.into())]
+    ttft_objective: humantime::Duration,
+    /// How much longer that may be for every 1,000 tokens of the prompt.
+    #[arg(long, value_name = "TIME", value_parser = objective)]
+    #[arg(default_value_t = TtftObjective::default().per_1k_tokens.into())]
+    ttft_objective_per_1k: humantime::Duration,
+}
+
+impl Ttft {
+    /// The flags that give another process these settings.
+    pub fn flags(&self) -> [String; 2] {
+        [
+            format!("--ttft-objective={}", self.ttft_objective),
+            format!("--ttft-objective-per-1k={}", self.ttft_objective_per_1k),
+        ]
+    }
+
+    pub(super) fn objective(&self) -> TtftObjective {
+        TtftObjective { base: *self.ttft_objective, per_1k_tokens: *self.ttft_objective_per_1k }
+    }
+}
+
+#[derive(clap::Args)]
 pub struct GatewayArgs {
     #[command(flatten)]
     pub(super) common: Common,
+    #[command(flatten)]
+    pub(super) ttft: Ttft,
     /// Where clients send requests. [default: the IP of --listen, and port 8000]
     #[arg(long, value_name = "IP:PORT")]
     pub(super) http: Option<SocketAddr>,
@@ -141,6 +179,12 @@ pub struct GatewayArgs {
 pub fn slowdown(text: &str) -> Result<f64, &'static str> {
     let factor = text.parse().ok().filter(|factor| (1.0..=100.0).contains(factor));
     factor.ok_or("must be a number from 1 to 100")
+}
+
+fn objective(text: &str) -> Result<humantime::Duration, &'static str> {
+    let range = Duration::from_millis(1)..=Duration::from_secs(600);
+    let time = humantime::parse_duration(text).ok().filter(|time| range.contains(time));
+    time.map(Into::into).ok_or("must be a time from 1ms to 10m")
 }
 
 fn percent(text: &str) -> Result<f64, &'static str> {

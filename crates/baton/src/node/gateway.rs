@@ -44,7 +44,8 @@ pub fn gateway(args: GatewayArgs) -> Result<()> {
         let (me, secret) = (node.me.clone(), node.secret.clone());
         let threads =
             args.threads.unwrap_or(thread::available_parallelism()?.min(THREADS_BY_DEFAULT_MAX));
-        let driver = shell::start(me, baton_model::NAME, secret, tracer, threads)?;
+        let driver =
+            shell::start(me, baton_model::NAME, args.ttft.objective(), secret, tracer, threads)?;
         baton_transport::with_huge_pages(FakeTokenizer::load);
         let model = Model::new(&args.served_model_name, Arc::new(FakeTokenizer));
         let server = Server::start(http, tls, keys, model, driver.clone(), threads)?;

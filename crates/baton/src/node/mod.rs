@@ -16,7 +16,7 @@ use baton_protocol::Role;
 
 pub use address::Advertised;
 pub use announce::{Addresses, Announcement};
-pub use args::{GatewayArgs, Model, WorkerArgs, slowdown};
+pub use args::{GatewayArgs, Model, Ttft, WorkerArgs, slowdown};
 pub use config::with_settings;
 pub use gateway::gateway;
 pub use nic::nic;

@@ -32,6 +32,7 @@ pub fn worker(role: Role, args: WorkerArgs) -> Result<()> {
                 layout,
                 profile,
                 slowdown: args.slowdown,
+                itl_objective: args.model.itl_objective(),
                 cache_pages,
                 nic_address,
                 sabotage,

@@ -10,7 +10,7 @@ use baton_protocol::Role;
 
 use super::host::Host;
 use super::supervisor::Supervisor;
-use crate::node::{Model, slowdown, subcommand};
+use crate::node::{Model, Ttft, slowdown, subcommand};
 use crate::state_dir;
 
 #[derive(clap::Args)]
@@ -37,6 +37,9 @@ pub struct Args {
 
     #[command(flatten)]
     model: Model,
+
+    #[command(flatten)]
+    ttft: Ttft,
 
     /// Make this worker take so many times as long as --profile says, as in `decode-0=2`.
     #[arg(long, value_name = "NAME=FACTOR", value_parser = slow_worker)]
@@ -176,6 +179,7 @@ impl Args {
             command.arg("--members").arg(members);
         }
         command.arg(format!("--served-model-name={}", self.served_model_name));
+        command.args(self.ttft.flags());
         command.args(self.host.insecure_without_api_keys.then_some("--insecure-without-api-keys"));
         if let Some(file) = &self.api_keys {
             command.arg("--api-keys").arg(file);

@@ -379,6 +379,7 @@ impl Request {
             tokens: self.answer.position(),
             // The last token is never stored.
             tokens_max: (self.answer.prompt_tokens + details.chat.max_tokens - 1) as usize,
+            objective: context.objective,
             due_in: self.pages_due_in(context),
             is_rationed: self.is_rationed(context),
             affinity: details.affinity,

@@ -24,7 +24,7 @@ mod table;
 use std::time::Duration;
 
 use baton_protocol::peer::Log;
-use baton_protocol::{AttemptId, BodyDigest, NodeId, Priority, RequestKey, TokenId};
+use baton_protocol::{AttemptId, BodyDigest, NodeId, Priority, RequestKey, TokenId, TtftObjective};
 use smallvec::SmallVec;
 
 use self::answer::Answer;
@@ -147,6 +147,7 @@ pub(crate) struct Context<'a> {
     pub(crate) awake: Duration,
     /// How long the oldest token has been waiting in the inbox.
     pub(crate) inbox_delay: Duration,
+    pub(crate) objective: TtftObjective,
     pub(crate) admission: &'a mut Admission,
     pub(crate) router: &'a mut Router,
     pub(crate) registry: &'a mut Registry,

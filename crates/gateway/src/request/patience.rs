@@ -11,14 +11,6 @@ use crate::router::{NoRoute, Route};
 use crate::telemetry::Milestone;
 use crate::{Code, Error};
 
-/// A first token is due within a second, and 25 ms more for every thousand tokens of the prompt.
-const OBJECTIVE_BASE: Duration = Duration::from_secs(1);
-const OBJECTIVE_PER_TOKEN: Duration = Duration::from_micros(25);
-
-/// A prompt needs only a third of that allowance. In overload the rest would let long prompts in where
-/// short ones are refused, and the fleet would serve a few instead of many.
-const OBJECTIVE_PER_TOKEN_IN_OVERLOAD: Duration = Duration::from_micros(8);
-
 /// For the way from the client and back, which the gateway cannot time.
 const CLIENT_MARGIN: Duration = Duration::from_millis(30);
 
@@ -26,9 +18,6 @@ const CLIENT_MARGIN: Duration = Duration::from_millis(30);
 const BUSY_LIMIT: Duration = Duration::from_secs(2);
 const FIRST_TOKEN_LIMIT: Duration = Duration::from_secs(5);
 const LIMIT_MARGIN: Duration = Duration::from_millis(200);
-
-/// How long a new request may wait for room. It leaves time to meet the objective.
-const ROOM_WAIT_MAX: Duration = Duration::from_millis(600);
 
 /// How long a new request may wait for any worker at all: enough for one to restart.
 const NO_WORKERS_WAIT_MAX: Duration = Duration::from_millis(1500);
@@ -127,12 +116,10 @@ impl Request {
 
     /// How soon the pages must leave prefill for the first token to meet its objective.
     pub(super) fn pages_due_in(&self, context: &Context) -> Duration {
-        let per_token = if self.is_rationed(context) {
-            OBJECTIVE_PER_TOKEN_IN_OVERLOAD
-        } else {
-            OBJECTIVE_PER_TOKEN
-        };
-        let objective = OBJECTIVE_BASE + per_token * self.answer.position() as u32;
+        // A prompt needs only a third of its allowance. In overload the rest would let long prompts in
+        // where short ones are refused, and the fleet would serve a few instead of many.
+        let tokens = self.answer.position() / if self.is_rationed(context) { 3 } else { 1 };
+        let objective = context.objective.for_prompt(tokens);
         let margin = context.router.delivery_time() * 4 / 3 + CLIENT_MARGIN;
         (self.details.opened_at + objective - margin).saturating_sub(context.awake)
     }
@@ -146,7 +133,7 @@ impl Request {
                 let seats = context.router.waiting_max();
                 details.has_seat =
                     details.has_seat || context.admission.take_seat(details.chat.tenant, seats);
-                if !details.has_seat || waited > ROOM_WAIT_MAX {
+                if !details.has_seat || waited > room_wait_max(context) {
                     self.refuse(context);
                 }
             }
@@ -182,7 +169,7 @@ impl Request {
         let tries = if self.is_rationed(context) { 1 } else { PROMPT_REFUSALS_MAX };
         let is_hopeless = self.details.retries.prompt_refusals >= tries;
         if self.priority == Priority::New
-            && (is_hopeless || context.awake - self.details.opened_at > ROOM_WAIT_MAX)
+            && (is_hopeless || context.awake - self.details.opened_at > room_wait_max(context))
         {
             return self.refuse(context);
         }
@@ -250,7 +237,7 @@ impl Request {
             .transfer()
             .is_some_and(|it| context.router.capabilities(it.route.source).may_overrun);
         let may_run_on = may_overrun && is_progressing && faults == 0;
-        let objective = OBJECTIVE_BASE + OBJECTIVE_PER_TOKEN * self.answer.prompt_tokens;
+        let objective = context.objective.for_prompt(self.answer.prompt_tokens as usize);
         let (now, limit) = (context.awake + LIMIT_MARGIN, FIRST_TOKEN_LIMIT.max(objective));
         self.answer.fail(context, |newcomer| {
             let newcomer = newcomer.filter(|it| now - it.since > BUSY_LIMIT)?;
@@ -260,4 +247,9 @@ impl Request {
             (now - newcomer.since > limit && !may_run_on).then_some(Error::NO_FIRST_TOKEN)
         });
     }
+}
+
+/// How long a new request may wait for room. It leaves time to meet the objective.
+fn room_wait_max(context: &Context) -> Duration {
+    context.objective.base * 3 / 5
 }

@@ -3,7 +3,7 @@
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use baton_protocol::{NodeId, Priority, Role, Tenant, WorkerInfo};
+use baton_protocol::{NodeId, Priority, Role, Tenant, TtftObjective, WorkerInfo};
 use smallvec::SmallVec;
 
 use super::affinity::Affinity;
@@ -11,11 +11,6 @@ use super::teams::Teams;
 use super::worker::{Penalty, Worker};
 use crate::links::{Link, Links};
 use crate::{ConnectionId, LinkId};
-
-/// A prompt leaves the worker with its cache only if another would be done this much sooner. A long
-/// one waits longer, because it has a later deadline, and computing it again would hold up many others.
-const CACHE_WORTH: Duration = Duration::from_millis(250);
-const CACHE_WORTH_PER_TOKEN: Duration = Duration::from_micros(25);
 
 /// Lending slows other streams' tokens, so a prompt goes to a decoding worker only to gain this much.
 pub(super) const LENDING_COST: Duration = Duration::from_millis(100);
@@ -30,9 +25,6 @@ const CACHE_OVER_CONNECTION_FROM_TOKENS: usize = 16_384;
 /// It keeps to its favourite while that one's tokens are at most this much slower.
 const DECODE_CACHE_WORTH: Duration = Duration::from_millis(5);
 const CONNECTION_WORTH: Duration = Duration::from_millis(2);
-
-/// A connection's favourite may be a third slower, as long as that is far from the objective.
-const EASY_GAP_MAX: Duration = Duration::from_millis(38);
 
 /// If this many prefilling workers cannot take a request, the fleet is busy.
 const CANDIDATES_MAX: usize = 12;
@@ -52,6 +44,7 @@ pub(crate) struct Demand {
     /// The sequence's length now, and the most that it may come to.
     pub(crate) tokens: usize,
     pub(crate) tokens_max: usize,
+    pub(crate) objective: TtftObjective,
     /// How soon its pages should exist.
     pub(crate) due_in: Duration,
     /// The fleet is overloaded, and time that is lent to it would be taken from streams.
@@ -210,7 +203,7 @@ impl<'a> Choice<'a> {
         let cost = |decode: &Link<Worker>| {
             let load = &decode.node.load;
             let fitness = (self.penalty(decode), load.reported.free_tokens < tokens as u64);
-            (fitness, load.token_gap(), load.reported.streams)
+            (fitness, decode.node.token_gap(), load.reported.streams)
         };
         let willing = decodes.iter().copied().filter(is_willing);
         let lightest = willing.clone().min_by_key(|it| cost(it)).ok_or(NoRoute::Busy)?;
@@ -229,7 +222,9 @@ impl<'a> Choice<'a> {
                 .max_by_key(|it| affinity.rank(it.id.node)),
             // Connections are dealt round a ring, and overflow to the next node. So each has few nodes.
             Some(connection) => {
-                let gap_max = (gap + gap / 3).min(EASY_GAP_MAX).max(gap + CONNECTION_WORTH);
+                // Its favourite may be a third slower, as long as that is far from the objective.
+                let relaxed = lightest.node.itl_objective().relaxed();
+                let gap_max = (gap + gap / 3).min(relaxed).max(gap + CONNECTION_WORTH);
                 let (before, after) =
                     decodes.split_at((connection.0 % decodes.len() as u64) as usize);
                 after.iter().chain(before).copied().filter(is_willing).find(is_within(gap_max))
@@ -285,8 +280,11 @@ impl<'a> Choice<'a> {
         link.node.load.prefill_time(self.now, self.demand.tokens)
     }
 
+    /// A prompt leaves the worker with its cache only if another would be done this much sooner. A long
+    /// one waits longer, because it has a later deadline, and computing it again would hold up many others.
     fn cache_worth(self) -> Duration {
-        let worth = CACHE_WORTH.max(CACHE_WORTH_PER_TOKEN * self.demand.tokens as u32);
+        let Demand { objective, tokens, .. } = *self.demand;
+        let worth = (objective.base / 4).max(objective.allowance(tokens));
         if self.demand.affinity.leads_to_cache() { worth } else { Duration::ZERO }
     }
 

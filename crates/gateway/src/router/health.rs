@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use baton_protocol::ItlObjective;
+
 /// An answer may take this long without counting as a stall, and no one stall counts for more than
 /// the most, so it takes several to make a worker slow.
 const ANSWER_TIME_FREE: Duration = Duration::from_millis(10);
@@ -15,9 +17,6 @@ const STALLS_HALF_LIFE: Duration = Duration::from_secs(1);
 /// Seconds of recent stalls at which a worker becomes slow, and at which it has recovered.
 const STALLS_WHEN_SLOW: f32 = 0.25;
 const STALLS_WHEN_RECOVERED: f32 = 0.06;
-
-/// A step is slow if it is over the objective, and also well over the typical worker's.
-const SLOW_STEP_MIN: Duration = Duration::from_millis(55);
 
 const FAULTS_HALF_LIFE: Duration = Duration::from_secs(30);
 const FAULTS_WHEN_EJECTED: f32 = 2.5;
@@ -97,11 +96,18 @@ impl Health {
         }
     }
 
-    pub(super) fn review(&mut self, elapsed: Duration, step_time: Duration, typical: Typical) {
+    /// A step is slow if it misses the objective, and is also well over the typical worker's.
+    pub(super) fn review(
+        &mut self,
+        elapsed: Duration,
+        step_time: Duration,
+        objective: ItlObjective,
+        typical: Typical,
+    ) {
         let limit = if self.is_stalling { STALLS_WHEN_RECOVERED } else { STALLS_WHEN_SLOW };
         self.is_stalling = self.stalls > limit + 3.0 * typical.stalls;
         self.has_slow_steps =
-            step_time > SLOW_STEP_MIN.max(typical.step_time.saturating_mul(3) / 2);
+            step_time > objective.missed().max(typical.step_time.saturating_mul(3) / 2);
         self.stalls *= decay(elapsed, STALLS_HALF_LIFE);
         self.link_faults *= decay(elapsed, FAULTS_HALF_LIFE);
         self.page_faults *= decay(elapsed, FAULTS_HALF_LIFE);
@@ -144,7 +150,7 @@ mod tests {
     fn ailments(health: &mut Health, waits_ms: &[u64], typical: Typical) -> Vec<Option<Ailment>> {
         let ailment = |&waited: &u64| {
             health.answered_after(ms(waited));
-            health.review(ms(150), Duration::ZERO, typical);
+            health.review(ms(150), Duration::ZERO, ItlObjective::default(), typical);
             health.ailment(Duration::ZERO)
         };
         waits_ms.iter().map(ailment).collect()

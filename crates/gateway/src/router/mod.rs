@@ -272,7 +272,8 @@ impl Router {
             step_time: median(decodes.map(|link| link.node.load.reported.step_time)),
         };
         for Link { node: worker, .. } in self.links.iter_mut() {
-            worker.health.review(elapsed, worker.load.reported.step_time, typical);
+            let (step_time, objective) = (worker.load.reported.step_time, worker.itl_objective());
+            worker.health.review(elapsed, step_time, objective, typical);
         }
         self.assign_roles(now, elapsed);
         self.delivery_time = self.delivery_time.mul_f32(decay(elapsed, DELIVERY_TIME_HALF_LIFE));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_protocol::{Load, Priority, Refusal, WorkerInfo};
+use baton_protocol::{ItlObjective, Load, Priority, Refusal, WorkerInfo};
 
 use super::health::{Ailment, Health};
 
@@ -12,9 +12,6 @@ const REFUSAL_LIFETIME: Duration = Duration::from_millis(15);
 /// A worker that has refused a stream this lately is wanted for more than it has.
 const REFUSING_FOR: Duration = Duration::from_millis(300);
 const DEMAND_WHEN_REFUSING: f32 = 1.1;
-
-/// A worker that lends all it can has just this long between its tokens.
-const LENDERS_ROUND: Duration = Duration::from_millis(48);
 
 /// A report of more than this is nonsense, and must not overflow a sum.
 const REPORTED_TIME_MAX: Duration = Duration::from_secs(3600);
@@ -91,6 +88,17 @@ impl Worker {
         }
     }
 
+    pub(super) fn itl_objective(&self) -> ItlObjective {
+        self.info.as_ref().map(|info| info.itl_objective).unwrap_or_default()
+    }
+
+    /// The time between its tokens. It counts what it lends, so streams leave that worker to lend more,
+    /// and a few long passes cost less than many short ones.
+    pub(super) fn token_gap(&self) -> Duration {
+        let Load { step_time, prefill_share, .. } = self.load.reported;
+        step_time + self.itl_objective().round_max().mul_f32(prefill_share)
+    }
+
     pub(super) fn is_corrupting(&self, now: Duration) -> bool {
         self.health.ailment(now) == Some(Ailment::Corrupting)
     }
@@ -106,12 +114,6 @@ impl WorkerLoad {
             *share = if share.is_nan() { 0.0 } else { share.clamp(0.0, 2.0) };
         }
         (self.reported, self.reported_at) = (load, now);
-    }
-
-    /// The time between its tokens. It counts what it lends, so streams leave that worker to lend more,
-    /// and a few long passes cost less than many short ones.
-    pub(super) fn token_gap(&self) -> Duration {
-        self.reported.step_time + LENDERS_ROUND.mul_f32(self.reported.prefill_share)
     }
 
     /// How much of it its streams would take. It reports only those that it has admitted.

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_cluster::{Callee, Callers};
-use baton_protocol::{Call, CallerId, Member, RequestKey, Tenant};
+use baton_protocol::{Call, CallerId, Member, RequestKey, Tenant, TtftObjective};
 use baton_runtime::{Driver, Link, Metrics, Mutex, Secret, Shell, admin::Admin};
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -51,11 +51,12 @@ pub struct GatewayShell {
 pub fn start(
     me: Member,
     model: &str,
+    objective: TtftObjective,
     secret: Secret,
     tracer: Option<Tracer>,
     threads: NonZero<usize>,
 ) -> io::Result<Driver<GatewayShell>> {
-    let mut gateway = Gateway::new(me, model, &secret);
+    let mut gateway = Gateway::new(me, model, objective, &secret);
     (gateway.telemetry.keeps_moves, gateway.telemetry.keeps_stages) = (true, tracer.is_some());
     Driver::start(GatewayShell {
         gateway,

@@ -15,12 +15,9 @@ use crate::fairness::{Contention, Shares};
 use crate::outbox::Owner;
 use crate::pace::WORK;
 
-/// A good answer's tokens come 50 ms apart at most, on average.
-const NEW_STEP_MAX: Duration = Duration::from_micros(49_400);
-
-/// A machine that misses that objective with hardly any streams still serves a few.
-const SLOW_STEP_FACTOR: f64 = 1.5;
-const SLOW_FROM: Duration = Duration::from_millis(47);
+/// However slow the machine, its streams may add this much to an empty step. So a fleet that cannot
+/// meet the objective still serves a few, and any one stream fits.
+const STREAMS_WORK_MIN: Duration = Duration::from_millis(1);
 
 /// For a stream that has lost its machine, slow is better than stopped.
 const RUNNING_STEP_FACTOR: f64 = 1.62;
@@ -209,13 +206,12 @@ impl Admitted<'_> {
         Some(own.max_by_key(|stream| stream.sequence.tokens())?.answer.owner)
     }
 
-    /// The most work that a step may have, at the pace that has been measured.
+    /// The most work that a step may have, at the pace that has been measured. It never rises as the
+    /// machine slows.
     pub(super) fn work_max(self, now: Duration, priority: Priority) -> Duration {
-        let empty = WORK.step(0, 0);
         let pace = self.batch.pace().ratio(now).max(0.001);
-        let is_slow = empty.mul_f64(pace) > SLOW_FROM;
-        let limit =
-            if is_slow { empty.mul_f64(SLOW_STEP_FACTOR) } else { NEW_STEP_MAX.div_f64(pace) };
+        let on_time = self.batch.objective().step_max().div_f64(pace);
+        let limit = on_time.max(WORK.step(0, 0) + STREAMS_WORK_MIN);
         match priority {
             Priority::New => limit,
             Priority::Running => limit.mul_f64(RUNNING_STEP_FACTOR),

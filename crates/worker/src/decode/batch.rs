@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use baton_protocol::{CallerId, Step, Tenant};
+use baton_protocol::{CallerId, ItlObjective, Step, Tenant};
 use baton_runtime::prefetch_line;
 use baton_transfer::Cache;
 use baton_transport::Memory;
@@ -40,6 +40,7 @@ pub(super) struct Batch {
     current: Option<CurrentStep>,
     heartbeat_at: Duration,
     pace: Pace,
+    objective: ItlObjective,
 }
 
 #[derive(Clone, Copy)]
@@ -58,7 +59,7 @@ pub(super) struct Stepped {
 }
 
 impl Batch {
-    pub(super) fn new(pace: Pace) -> Self {
+    pub(super) fn new(pace: Pace, objective: ItlObjective) -> Self {
         Self {
             stepping: Vec::new(),
             joining: Vec::new(),
@@ -67,6 +68,7 @@ impl Batch {
             current: None,
             heartbeat_at: Duration::ZERO,
             pace,
+            objective,
         }
     }
 
@@ -76,6 +78,10 @@ impl Batch {
 
     pub(super) fn pace(&self) -> &Pace {
         &self.pace
+    }
+
+    pub(super) fn objective(&self) -> ItlObjective {
+        self.objective
     }
 
     /// Of a step with every stream that is not held back, and some more.

@@ -6,8 +6,8 @@ use std::time::Duration;
 use baton_model::{CONTEXT_TOKENS_MAX, pages_for};
 use baton_pool::{Live, Pool};
 use baton_protocol::{
-    Adopt, BlockHash, CallerId, Destination, Failure, Migrate, ParkedLog, Priority, Refusal, Reply,
-    Reserve,
+    Adopt, BlockHash, CallerId, Destination, Failure, ItlObjective, Migrate, ParkedLog, Priority,
+    Refusal, Reply, Reserve,
 };
 use baton_transfer::{Arrived, Cache, Expected};
 use baton_transport::Memory;
@@ -17,7 +17,6 @@ use super::arrivals::Arrivals;
 use super::batch::Batch;
 use super::parked::{Parked, ParkedStream};
 use super::stream::{Answer, Outcome, Stream, stream_work};
-use crate::lending::GAP_MAX;
 use crate::outbox::{Outbox, Owner};
 use crate::pace::{Pace, WORK};
 use crate::sequence::{Sequence, Suspended};
@@ -37,10 +36,10 @@ pub(crate) struct Decode {
 }
 
 impl Decode {
-    pub(crate) fn new(pace: Pace) -> Self {
+    pub(crate) fn new(pace: Pace, objective: ItlObjective) -> Self {
         Self {
             arriving: Arrivals::default(),
-            batch: Batch::new(pace),
+            batch: Batch::new(pace, objective),
             parked: Parked::default(),
             admission: Admission::default(),
             starved_since: None,
@@ -232,7 +231,8 @@ impl Decode {
             .div_duration_f32(admitted.work_max(now, Priority::New) - empty);
         let pages = 1.0 - pool.available() as f32 / pool.size() as f32;
         let pages = if self.len() == 0 { 0.0 } else { pages };
-        time.max(pages) * GAP_MAX.div_duration_f32(gap.max(self.step_time(now)).max(empty)).max(1.0)
+        let gap = gap.max(self.step_time(now)).max(empty);
+        time.max(pages) * self.batch.objective().round_max().div_duration_f32(gap).max(1.0)
     }
 
     pub(crate) fn has_streams(&self) -> bool {

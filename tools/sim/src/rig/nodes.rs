@@ -6,8 +6,8 @@ use baton_gateway::Gateway;
 use baton_model::{PageLayout, Profile, pages_for};
 use baton_pool::{Generation, Incarnation, Key, Page, PageId, Ticket};
 use baton_protocol::{
-    AttemptId, BlockHash, BodyDigest, Destination, Member, NodeId, Prefill, Priority, RequestKey,
-    Reserve, Role, Sampling, SealedLog, Tenant, TokenId,
+    AttemptId, BlockHash, BodyDigest, Destination, ItlObjective, Member, NodeId, Prefill, Priority,
+    RequestKey, Reserve, Role, Sampling, SealedLog, Tenant, TokenId, TtftObjective,
 };
 use baton_runtime::Secret;
 use baton_transport::verbs::Epoch;
@@ -26,7 +26,7 @@ pub fn page_bytes() -> usize {
 }
 
 pub fn gateway_node(me: Member) -> Gateway {
-    Gateway::new(me, baton_model::NAME, &Secret::new(""))
+    Gateway::new(me, baton_model::NAME, TtftObjective::default(), &Secret::new(""))
 }
 
 /// Asks for one token after a prompt of `tokens`, whose pages have those names.
@@ -97,6 +97,7 @@ pub fn worker_settings(role: Role, profile: Profile) -> Settings {
         layout: PageLayout::default(),
         profile,
         slowdown: 1.0,
+        itl_objective: ItlObjective::default(),
         cache_pages: None,
         nic_address: "nic".into(),
         sabotage: Sabotage::default(),

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use baton_model::Profile;
-use baton_protocol::{AttemptId, Call, Failure, Prefill, Priority, Refusal, Reply, Role, Tenant};
+use baton_protocol::{
+    AttemptId, Call, Failure, ItlObjective, Prefill, Priority, Refusal, Reply, Role, Tenant,
+};
 use baton_sim::rig::{Solo, order, worker_settings};
 use baton_transport::send::ConnectionId;
 use baton_worker::{Settings, Worker};
@@ -120,6 +122,27 @@ fn a_worker_that_limps_takes_few_streams_but_not_none() {
     let admitted =
         (0..).take_while(|&number| Request::new(number, 1, 9).send_to(&mut decode).is_none());
     assert!((1..200).contains(&admitted.count()));
+}
+
+/// How many short streams a fresh worker with those settings admits.
+fn room(slowdown: f64, objective_ms: u64) -> usize {
+    let mut decode = worker(Role::Decode, 4000);
+    let itl_objective = ItlObjective(Duration::from_millis(objective_ms));
+    let settings =
+        Settings { slowdown, itl_objective, ..worker_settings(Role::Decode, Profile::Quillmark) };
+    decode.machine.worker = Worker::new(settings, decode.machine.ram.clone(), [0; 32]);
+    (0..).take_while(|&number| Request::new(number, 1, 9).send_to(&mut decode).is_none()).count()
+}
+
+#[test]
+fn a_slower_worker_never_admits_more_and_always_admits_some() {
+    let rooms = [1.0, 2.0, 2.3, 2.35, 2.4, 3.0, 100.0].map(|slowdown| room(slowdown, 50));
+    assert!(rooms.is_sorted_by(|faster, slower| faster >= slower) && rooms[6] > 0, "{rooms:?}");
+}
+
+#[test]
+fn a_model_twice_as_slow_with_twice_the_objective_has_the_same_room() {
+    assert_eq!(room(2.0, 100), room(1.0, 50));
 }
 
 /// The bystanders need three fifths of the machine, so the giant cannot have its 4.7 s in time.

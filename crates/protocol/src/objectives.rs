@@ -1,0 +1,68 @@
+//! The two latency objectives. Each is a setting, and every limit that depends on one is derived from it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// Time to first token: a gateway's setting. It reaches workers as [`crate::Prefill::due_in`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TtftObjective {
+    pub base: Duration,
+    /// More for every thousand tokens of the prompt.
+    pub per_1k_tokens: Duration,
+}
+
+impl Default for TtftObjective {
+    fn default() -> Self {
+        Self { base: Duration::from_secs(1), per_1k_tokens: Duration::from_millis(25) }
+    }
+}
+
+impl TtftObjective {
+    pub fn for_prompt(self, tokens: usize) -> Duration {
+        self.base + self.allowance(tokens)
+    }
+
+    /// The part that grows with the prompt.
+    pub fn allowance(self, tokens: usize) -> Duration {
+        self.per_1k_tokens * tokens as u32 / 1000
+    }
+}
+
+/// Mean inter-token latency: a worker's setting. It reaches gateways in [`crate::WorkerInfo`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ItlObjective(pub Duration);
+
+impl Default for ItlObjective {
+    fn default() -> Self {
+        Self(Duration::from_millis(50))
+    }
+}
+
+impl ItlObjective {
+    /// The longest step that a new stream is admitted to. The margin is for its growth, and for jitter.
+    pub fn step_max(self) -> Duration {
+        self.thousandths(988)
+    }
+
+    /// A step together with the pass that follows it. A pass's length is only predicted, so the
+    /// margin is wider.
+    pub fn round_max(self) -> Duration {
+        self.thousandths(970)
+    }
+
+    /// Up to here there is time to spare, and a router may trade some for locality.
+    pub fn relaxed(self) -> Duration {
+        self.thousandths(760)
+    }
+
+    /// From here on the objective is missed, and not by chance.
+    pub fn missed(self) -> Duration {
+        self.thousandths(1100)
+    }
+
+    /// It does not overflow, whatever a worker reports.
+    fn thousandths(self, count: u32) -> Duration {
+        (self.0.min(Duration::from_secs(3600)) / 1000) * count
+    }
+}
