@@ -87,3 +87,22 @@ not move. A fleet with hundreds of links to a gateway has fewer tokens in each r
 
 On a busy machine, encrypting and then decrypting a record took 0.49 µs for 200 bytes, 0.98 µs for 2,000 and 19 µs for 65,000.
 A handshake took 0.2 ms, both ends together.
+
+## Who answered
+
+The handshake proved that the far end knew the secret, and not which node it was. An independent check gave one gateway a list in which two others had each
+other's addresses. Both links came up, each answer was credited to the wrong gateway, and 12 of 40 cancels got 200 while their streams ran on. Correcting the list did not help,
+because a link that was up was never dialled again.
+
+| Where the identity could go | |
+|---|---|
+| in the reply to `Hello` | every kind of link would need its own check, and a NIC has no hello |
+| in Noise's prologue | no new bytes, but a wrong node would look just like a wrong secret |
+| **in the confirmation, which was empty** | 8 bytes, only for a holder of the secret, and an error that says what is wrong |
+
+A node's identity is the hash of its name. For a NIC we first took its pool's incarnation, which a sender already has. But `baton chaos old-incarnation` requires that
+writes for a dead pool reach the new NIC and are refused by the fence, and it is right: RDMA hardware has no handshake to lean on. So a NIC proves only that it is the one that advertises
+the address dialled. A wrong NIC was always safe, since it refuses every ticket, but the connection to it was kept for as long as it had work. Two workers that advertise one address are still not told apart.
+
+A link now goes to the address last heard of, and is dialled again when that changes. That made a second fault plain: each new copy of a stale list overruled what a gateway had
+said of itself in its hello, and a refusal at the old address would then count as its death. An entry of the list now counts only when it changes.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_protocol::{Call, CallerId, Member, MessageCounts, Reply};
+use baton_protocol::{Call, CallerId, Member, MessageCounts, NodeId, Reply};
 use baton_runtime::{Driver, Link, Metrics, Purpose, Secret, Shell, net};
 use rustc_hash::FxHashMap;
 use tokio::net::TcpListener;
@@ -57,7 +57,12 @@ impl Callers {
     }
 }
 
-pub async fn answer_calls<S: Callee>(listener: TcpListener, secret: Secret, driver: Driver<S>) {
+pub async fn answer_calls<S: Callee>(
+    listener: TcpListener,
+    me: NodeId,
+    secret: Secret,
+    driver: Driver<S>,
+) {
     let answer = move |connection| async move {
         let (link, pump) = Link::new();
         let caller = driver.with(|shell, _| shell.callers().accept(link));
@@ -79,5 +84,5 @@ pub async fn answer_calls<S: Callee>(listener: TcpListener, secret: Secret, driv
         });
         error
     };
-    net::serve(listener, secret, Purpose::Calls, answer).await;
+    net::serve(listener, secret, Purpose::Calls(me.0), answer).await;
 }

@@ -40,6 +40,8 @@ pub(crate) struct Link<T> {
     failed_dials: u32,
     /// When the latest dial began. A refusal says nothing of any later time.
     pub(crate) dialled_at: Duration,
+    /// Its address has changed since then.
+    has_moved: bool,
     /// A dial was refused, so its process has ended.
     pub(crate) is_dead: bool,
     pub(crate) is_draining: bool,
@@ -77,6 +79,7 @@ impl<T> Link<T> {
     fn dial(&mut self, now: Duration, dials: &mut u64) -> Action {
         *dials += 1;
         (self.id.dial, self.dialled_at, self.state) = (*dials, now, State::Dialling);
+        self.has_moved = false;
         Action::Dial(self.id, self.member.address.clone())
     }
 }
@@ -87,7 +90,7 @@ impl<T: Default> Links<T> {
         Self { me, links, dials, ticked_at, actions }
     }
 
-    /// Starts to keep a link to that node, or learns its new address.
+    /// Starts to keep a link to that node, or learns its new address, which the next tick dials.
     pub(crate) fn add(&mut self, now: Duration, member: Member) -> &mut Link<T> {
         let node = member.id();
         let link = self.links.entry(node).or_insert_with(|| Link {
@@ -96,11 +99,15 @@ impl<T: Default> Links<T> {
             state: State::Down { redial_at: now },
             failed_dials: 0,
             dialled_at: now,
+            has_moved: false,
             is_dead: false,
             is_draining: false,
             is_in_doubt: false,
             node: T::default(),
         });
+        if link.member.address != member.address {
+            (link.has_moved, link.is_dead) = (true, false);
+        }
         link.member = member;
         link
     }
@@ -122,7 +129,7 @@ impl<T: Default> Links<T> {
         self.actions.extend(unneeded.map(|(_, link)| Action::HangUp(link.id)));
     }
 
-    /// Dials and pings. Returns the links that have been silent for too long, to be taken down.
+    /// Dials and pings. Returns the links to take down: silent for too long, or to an old address.
     pub(crate) fn tick(
         &mut self,
         now: Duration,
@@ -136,9 +143,10 @@ impl<T: Default> Links<T> {
             let is_urgent = link.is_draining || link.is_in_doubt || is_watched(link);
             let ping_after = if is_urgent { PING_AFTER } else { IDLE_PING_AFTER };
             match &mut link.state {
-                State::Down { redial_at } if *redial_at <= now => {
+                State::Down { redial_at } if *redial_at <= now || link.has_moved => {
                     self.actions.push(link.dial(now, &mut self.dials));
                 }
+                _ if link.has_moved => silent.push(link.id),
                 State::Dialling if now - link.dialled_at > REFUSAL_WAIT_MAX => link.is_dead = false,
                 State::Up { asked_at: Some(at), .. } if now - *at > ANSWER_WAIT_MAX => {
                     silent.push(link.id);
@@ -191,7 +199,7 @@ impl<T: Default> Links<T> {
         let backoff = (REDIAL_MIN * (1 << link.failed_dials.min(8))).min(REDIAL_MAX);
         link.state = State::Down { redial_at: if was_up { now } else { now + backoff } };
         link.failed_dials = link.failed_dials.saturating_add(1);
-        link.is_dead = was_refused;
+        link.is_dead = was_refused && !link.has_moved;
         self.actions.push(Action::HangUp(id));
         was_up.then_some(link)
     }

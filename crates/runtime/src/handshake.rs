@@ -1,10 +1,10 @@
 //! The Noise handshake, by which both ends of an internal connection prove that they know the
-//! cluster secret, and agree on session keys. It does no I/O.
+//! cluster secret, the listener says who it is, and they agree on session keys. It does no I/O.
 //!
 //! ```text
 //! listener → dialler   challenge      "baton", version, Noise's `e`
 //! dialler → listener   answer         "baton", version, Noise's `e, ee, psk`
-//! listener → dialler   confirmation   an empty message under the session's key
+//! listener → dialler   confirmation   its identity, under the session's key
 //! ```
 //!
 //! The listener is Noise's initiator, and the secret comes in last. So a stranger who dials gets
@@ -15,13 +15,13 @@ use std::io;
 use snow::{Builder, HandshakeState};
 
 use crate::Secret;
-use crate::cipher::{Cipher, Session, TAG_BYTES, Tag};
+use crate::cipher::{Cipher, Session, TAG_BYTES};
 
 const PATTERN: &str = "Noise_NNpsk2_25519_AESGCM_SHA256";
 const MAGIC: &[u8; 5] = b"baton";
 
 /// Covers every message between nodes. Change it whenever one of them changes.
-const WIRE_VERSION: u16 = 6;
+const WIRE_VERSION: u16 = 7;
 
 /// The same in every release, so that any two can tell each other their versions.
 pub(crate) type Greeting = [u8; MAGIC.len() + size_of::<u16>()];
@@ -29,27 +29,51 @@ pub(crate) type Greeting = [u8; MAGIC.len() + size_of::<u16>()];
 /// An ephemeral public key, and a tag.
 pub(crate) type KeyShare = [u8; 32 + TAG_BYTES];
 
-/// What a stranger gets for a confirmation: enough to report a wrong secret.
-pub(crate) const REJECTION: Tag = [0; TAG_BYTES];
+/// The listener's identity, encrypted, and a tag.
+pub(crate) type Confirmation = [u8; size_of::<u64>() + TAG_BYTES];
 
-/// What a connection is for. It is in Noise's prologue, so dialling the wrong port fails cleanly.
+/// What a stranger gets for a confirmation: enough to report a wrong secret.
+pub(crate) const REJECTION: Confirmation = [0; _];
+
+/// What a connection is for, and whom it must reach. A list may be stale and a route may be wrong,
+/// so an answer at the right address proves neither.
 #[derive(Clone, Copy)]
 pub enum Purpose {
-    Calls,
-    Writes,
+    /// To the node with this id.
+    Calls(u64),
+    /// To the NIC whose advertised address has this hash. Which life of its pool a write is meant
+    /// for is the fence's business.
+    Writes(u64),
+}
+
+impl Purpose {
+    pub fn writes_to(advertised: &str) -> Self {
+        let hash = blake3::hash(advertised.as_bytes());
+        Self::Writes(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32")))
+    }
+
+    /// It is in Noise's prologue, so dialling the wrong port fails cleanly.
+    fn kind(self) -> u8 {
+        matches!(self, Self::Writes(_)).into()
+    }
+
+    fn identity(self) -> [u8; 8] {
+        let (Self::Calls(identity) | Self::Writes(identity)) = self;
+        identity.to_le_bytes()
+    }
 }
 
 /// A listener that waits for its answer.
-pub(crate) struct Challenged(HandshakeState);
+pub(crate) struct Challenged(HandshakeState, Purpose);
 
 /// A dialler that waits for its confirmation.
-pub(crate) struct Answered(Session);
+pub(crate) struct Answered(Session, Purpose);
 
 /// The listener's first step, and what it sends.
 pub(crate) fn challenge(secret: &Secret, purpose: Purpose) -> (Challenged, Vec<u8>) {
     let mut noise = start(secret, purpose, |builder| builder.build_initiator());
     let message = write_message(&mut noise);
-    (Challenged(noise), message)
+    (Challenged(noise, purpose), message)
 }
 
 /// The dialler's first step, and what it sends.
@@ -61,22 +85,33 @@ pub(crate) fn answer(
     let mut noise = start(secret, purpose, |builder| builder.build_responder());
     noise.read_message(challenge, &mut []).map_err(|_| mismatch())?;
     let message = write_message(&mut noise);
-    Ok((Answered(split(noise)), message))
+    Ok((Answered(split(noise), purpose), message))
 }
 
 impl Challenged {
-    pub(crate) fn confirm(mut self, answer: &KeyShare) -> io::Result<(Session, Tag)> {
-        self.0.read_message(answer, &mut []).map_err(|_| mismatch())?;
-        let mut session = split(self.0);
-        let confirmation = session.sending.encrypt(&mut []);
-        Ok((session, confirmation))
+    pub(crate) fn confirm(self, answer: &KeyShare) -> io::Result<(Session, Confirmation)> {
+        let Self(mut noise, purpose) = self;
+        noise.read_message(answer, &mut []).map_err(|_| mismatch())?;
+        let (mut session, mut identity) = (split(noise), purpose.identity());
+        let tag = session.sending.encrypt(&mut identity);
+        Ok((session, [&identity[..], &tag].concat().try_into().expect("that is its length")))
     }
 }
 
 impl Answered {
-    pub(crate) fn finish(mut self, confirmation: Tag) -> io::Result<Session> {
-        self.0.receiving.decrypt(&mut [], confirmation).map_err(|_| mismatch())?;
-        Ok(self.0)
+    pub(crate) fn finish(self, mut confirmation: Confirmation) -> io::Result<Session> {
+        let Self(mut session, purpose) = self;
+        let (identity, tag) = confirmation.split_last_chunk_mut().expect("it ends with a tag");
+        session.receiving.decrypt(identity, *tag).map_err(|_| mismatch())?;
+        match purpose {
+            _ if *identity == purpose.identity() => Ok(session),
+            Purpose::Calls(_) => Err(refusal(
+                "another node answers at that address: check the list of members, and --name",
+            )),
+            Purpose::Writes(_) => {
+                Err(refusal("another NIC answers at that address: check --nic-advertise"))
+            }
+        }
     }
 }
 
@@ -101,7 +136,7 @@ fn start(
     purpose: Purpose,
     build: fn(Builder) -> Result<HandshakeState, snow::Error>,
 ) -> HandshakeState {
-    let (key, prologue) = (secret.pre_shared_key(), [greeting(), vec![purpose as u8]].concat());
+    let (key, prologue) = (secret.pre_shared_key(), [greeting(), vec![purpose.kind()]].concat());
     let state = || build(Builder::new(PATTERN.parse()?).prologue(&prologue)?.psk(2, &key)?);
     state().expect("the pattern's algorithms are compiled in")
 }

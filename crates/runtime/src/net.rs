@@ -73,7 +73,7 @@ pub async fn accept(listener: &TcpListener) -> TcpStream {
     }
 }
 
-/// Opens an authenticated connection to another node.
+/// Opens an authenticated connection to the node that `purpose` names, and to no other.
 pub async fn dial(address: &str, secret: &Secret, purpose: Purpose) -> io::Result<Connection> {
     let connect = async {
         let mut stream = TcpStream::connect(address).await?;
@@ -129,7 +129,7 @@ async fn challenge(
     let (challenged, message) = handshake::challenge(secret, purpose);
     stream.write_all(&message).await?;
     let verdict = challenged.confirm(&read_key_share(stream).await?);
-    stream.write_all(verdict.as_ref().map_or(&handshake::REJECTION, |(_, tag)| tag)).await?;
+    stream.write_all(verdict.as_ref().map_or(&handshake::REJECTION, |(_, it)| it)).await?;
     verdict.map(|(session, _)| session)
 }
 

@@ -6,6 +6,8 @@ use tokio::net::{TcpListener, TcpStream};
 
 /// "baton", the version, a public key and a tag.
 const GREETING_BYTES: usize = 5 + 2 + 32 + TAG_BYTES;
+const CONFIRMATION_BYTES: usize = 8 + TAG_BYTES;
+const NODE: Purpose = Purpose::Calls(1);
 const WELCOME: &[u8] = b"welcome";
 
 async fn listen() -> (TcpListener, String) {
@@ -20,7 +22,7 @@ async fn node() -> String {
     let welcome = |Connection { mut stream, .. }| async move {
         stream.write_all(WELCOME).await.err().unwrap_or(io::ErrorKind::UnexpectedEof.into())
     };
-    tokio::spawn(net::serve(listener, Secret::new("right"), Purpose::Calls, welcome));
+    tokio::spawn(net::serve(listener, Secret::new("right"), NODE, welcome));
     address
 }
 
@@ -50,11 +52,11 @@ async fn record(node: &str) -> [Vec<u8>; 3] {
         dialler.write_all(&greeting).await.unwrap();
         let answer = read(&mut dialler, GREETING_BYTES).await;
         listener.write_all(&answer).await.unwrap();
-        let confirmation = read(&mut listener, TAG_BYTES).await;
+        let confirmation = read(&mut listener, CONFIRMATION_BYTES).await;
         dialler.write_all(&confirmation).await.unwrap();
         [greeting, answer, confirmation]
     };
-    let (messages, dialled) = tokio::join!(relay, dial(&address, "right", Purpose::Calls));
+    let (messages, dialled) = tokio::join!(relay, dial(&address, "right", NODE));
     dialled.unwrap();
     messages
 }
@@ -68,7 +70,7 @@ async fn complaint_about(script: &[u8]) -> String {
         stream.shutdown().await.unwrap();
         rest_of(stream).await
     };
-    tokio::join!(speak, dial(&address, "right", Purpose::Calls)).1.unwrap_err().to_string()
+    tokio::join!(speak, dial(&address, "right", NODE)).1.unwrap_err().to_string()
 }
 
 /// What a node tells a dialler that says this, after its greeting.
@@ -81,19 +83,25 @@ async fn reply_to(node: &str, script: &[u8]) -> Vec<u8> {
 
 #[tokio::test]
 async fn the_right_secret_and_purpose_get_through() {
-    assert_eq!(dial(&node().await, "right", Purpose::Calls).await.unwrap(), WELCOME);
+    assert_eq!(dial(&node().await, "right", NODE).await.unwrap(), WELCOME);
 }
 
 #[tokio::test]
 async fn another_secret_is_refused() {
-    let error = dial(&node().await, "wrong", Purpose::Calls).await.unwrap_err();
+    let error = dial(&node().await, "wrong", NODE).await.unwrap_err();
     assert!(error.to_string().contains("another cluster secret"), "{error}");
 }
 
 #[tokio::test]
 async fn another_purpose_is_refused() {
-    let error = dial(&node().await, "right", Purpose::Writes).await.unwrap_err();
+    let error = dial(&node().await, "right", Purpose::Writes(1)).await.unwrap_err();
     assert!(error.to_string().contains("wrong port"), "{error}");
+}
+
+#[tokio::test]
+async fn another_node_is_refused() {
+    let error = dial(&node().await, "right", Purpose::Calls(2)).await.unwrap_err();
+    assert!(error.to_string().contains("another node answers"), "{error}");
 }
 
 #[tokio::test]
@@ -116,7 +124,7 @@ async fn another_protocol_is_refused_by_both_ends() {
 async fn a_recorded_handshake_fools_neither_end() {
     let node = node().await;
     let [greeting, answer, confirmation] = record(&node).await;
-    assert_eq!(reply_to(&node, &answer).await, [0; TAG_BYTES]);
+    assert_eq!(reply_to(&node, &answer).await, [0; CONFIRMATION_BYTES]);
     assert!(
         complaint_about(&[greeting, confirmation].concat())
             .await

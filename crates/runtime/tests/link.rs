@@ -14,9 +14,9 @@ async fn link() -> (Link, mpsc::Receiver<Vec<u8>>) {
         let (_link, pump) = Link::new();
         pump.run(connection, |batch| sender.try_send(batch).unwrap()).await
     };
-    tokio::spawn(net::serve(listener, secret.clone(), Purpose::Calls, receive));
+    tokio::spawn(net::serve(listener, secret.clone(), Purpose::Calls(1), receive));
     let (link, pump) = Link::new();
-    let connection = net::dial(&address, &secret, Purpose::Calls).await.unwrap();
+    let connection = net::dial(&address, &secret, Purpose::Calls(1)).await.unwrap();
     tokio::spawn(pump.run(connection, |_: Vec<u8>| ()));
     (link, batches)
 }

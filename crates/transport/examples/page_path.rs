@@ -112,7 +112,14 @@ async fn page_path(args: &Args, encryption: Encryption) -> Result<Cost> {
     let listener = TcpListener::bind("127.0.0.1:0")?;
     listener.set_nonblocking(true)?;
     let address = listener.local_addr()?.to_string();
-    let setup = Setup { incarnation, page_bytes, fence: FenceKind::Revoke, secret, encryption };
+    let setup = Setup {
+        address: address.as_str().into(),
+        incarnation,
+        page_bytes,
+        fence: FenceKind::Revoke,
+        secret,
+        encryption,
+    };
     let (nic, keeper) = NicKeeper::new(setup, &target, listener)?;
     let (nic, nic_pid, rung) = (RefCell::new(nic), Cell::new(0), Notify::new());
     let cpu = || anyhow::Ok(cpu_time("self")? + cpu_time(&nic_pid.get().to_string())?);

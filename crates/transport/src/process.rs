@@ -7,6 +7,7 @@ use std::io::{self, IoSliceMut, Read, Write};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
@@ -29,6 +30,8 @@ use crate::{Encryption, FaultyNic, FenceKind, Nic, SharedMemory};
 /// What a NIC process is started with.
 #[derive(Serialize, Deserialize)]
 pub struct Setup {
+    /// As senders are told it.
+    pub address: Arc<str>,
     pub incarnation: Incarnation,
     pub page_bytes: usize,
     pub fence: FenceKind,
@@ -55,7 +58,7 @@ pub async fn run() -> io::Result<()> {
     let owner = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     let (setup, [memory, listener, queue_files @ ..]) = inherit(&owner)
         .ok_or_else(|| io::Error::other("a NIC is started by its worker, not by hand"))?;
-    let Setup { incarnation, page_bytes, fence, secret, encryption } = setup;
+    let Setup { address, incarnation, page_bytes, fence, secret, encryption } = setup;
     let (hang_up, mut hung_up) = oneshot::channel();
     thread::Builder::new().name("baton-pings".into()).spawn(|| hang_up.send(echo(owner)))?;
 
@@ -66,7 +69,8 @@ pub async fn run() -> io::Result<()> {
     let driver = Driver::start(NicShell { nic, queues, connections, connections_opened: 0 })?;
 
     let (listener, table) = (TcpListener::from_std(listener.into())?, driver.clone());
-    tokio::spawn(net::serve(listener, secret, Purpose::Writes, move |connection| async move {
+    let purpose = Purpose::writes_to(&address);
+    tokio::spawn(net::serve(listener, secret, purpose, move |connection| async move {
         serve_sender(connection, Terms { page_bytes, encryption }, table).await
     }));
     loop {

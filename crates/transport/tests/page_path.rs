@@ -52,9 +52,16 @@ async fn with_nic(
 ) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     listener.set_nonblocking(true).unwrap();
-    let address = listener.local_addr().unwrap().to_string().into();
+    let address: Arc<str> = listener.local_addr().unwrap().to_string().into();
     let (pool, secret) = (SharedMemory::create(PAGES, page_bytes).unwrap(), Secret::new(""));
-    let setup = Setup { incarnation: Incarnation(1), page_bytes, fence, secret, encryption };
+    let setup = Setup {
+        address: address.clone(),
+        incarnation: Incarnation(1),
+        page_bytes,
+        fence,
+        secret,
+        encryption,
+    };
     let (nic, keeper) = NicKeeper::new(setup, &pool, listener).unwrap();
     let terms = Terms { page_bytes, encryption };
     let bench = Bench { pool, nic: nic.into(), rung: Notify::new(), address, terms };
@@ -104,8 +111,16 @@ impl Bench {
             .await
     }
 
+    async fn send(&self, terms: Terms) -> (Outcome, Vec<u8>) {
+        self.send_to(self.address.clone(), terms).await
+    }
+
     /// Sends a whole pool of random bytes, and returns them.
-    async fn send(&self, Terms { page_bytes, encryption }: Terms) -> (Outcome, Vec<u8>) {
+    async fn send_to(
+        &self,
+        nic: Arc<str>,
+        Terms { page_bytes, encryption }: Terms,
+    ) -> (Outcome, Vec<u8>) {
         let mut source = SharedMemory::create(PAGES, page_bytes).unwrap();
         let mut bytes = vec![0; PAGES as usize * page_bytes];
         rand::rng().fill(&mut bytes[..]);
@@ -114,7 +129,7 @@ impl Bench {
         }
         let sender = PageSender::start(source, Secret::new(""), encryption).unwrap();
         let (id, (ticket, epoch)) = (TransferId(1), self.bind(PAGES).await);
-        sender.command(send::Command::Open { id, nic: self.address.clone(), ticket, epoch });
+        sender.command(send::Command::Open { id, nic, ticket, epoch });
         sender.command(send::Command::Send { id, pages: pages(PAGES) });
         loop {
             if let Some(send::Event::Ended { outcome, .. }) = sender.events().await.pop() {
@@ -132,7 +147,9 @@ impl Bench {
 
     async fn dial(&self) -> Connection {
         let mut connection =
-            net::dial(&self.address, &Secret::new(""), Purpose::Writes).await.unwrap();
+            net::dial(&self.address, &Secret::new(""), Purpose::writes_to(&self.address))
+                .await
+                .unwrap();
         self.terms.agree(&mut connection).await.unwrap();
         connection
     }
@@ -247,9 +264,20 @@ async fn ends_that_disagree_on_their_terms_move_no_page() {
         ] {
             assert_eq!(bench.send(terms).await.0, Outcome::Broken);
             let mut connection =
-                net::dial(&bench.address, &Secret::new(""), Purpose::Writes).await.unwrap();
+                net::dial(&bench.address, &Secret::new(""), Purpose::writes_to(&bench.address))
+                    .await
+                    .unwrap();
             assert!(terms.agree(&mut connection).await.unwrap_err().to_string().contains(flag));
         }
+    };
+    with_nic(SMALL, Encryption::On, FenceKind::Revoke, test).await;
+}
+
+#[tokio::test]
+async fn no_page_leaves_for_a_nic_that_answers_at_anothers_address() {
+    let test = async |bench: &Bench| {
+        let other = bench.address.replace("127.0.0.1", "localhost");
+        assert_eq!(bench.send_to(other.into(), bench.terms).await.0, Outcome::Broken);
     };
     with_nic(SMALL, Encryption::On, FenceKind::Revoke, test).await;
 }

@@ -46,14 +46,14 @@ pub struct NicSupervisor {
 pub fn start(options: Options) -> io::Result<(Driver<WorkerShell>, NicSupervisor)> {
     let Options { settings, pages, fence, allow_faults, secret, encryption, nic_listener } =
         options;
-    let page_bytes = sealed_bytes(settings.layout);
+    let (page_bytes, address) = (sealed_bytes(settings.layout), settings.nic_address.clone());
     let memory = SharedMemory::create(pages, page_bytes)?;
     let mut worker = Worker::new(settings, memory.clone(), rand::random());
     baton_transport::with_huge_pages(|| worker.allocate_tables());
     let threads = PageThreads::new(memory.clone());
     let sender = PageSender::start(memory.clone(), secret.clone(), encryption)?;
     let incarnation = worker.pool().incarnation();
-    let setup = Setup { incarnation, page_bytes, fence, secret, encryption };
+    let setup = Setup { address, incarnation, page_bytes, fence, secret, encryption };
     let (nic, keeper) = baton_transport::NicKeeper::new(setup, &memory, nic_listener.into_std()?)?;
     let driver = Driver::start(WorkerShell {
         worker,

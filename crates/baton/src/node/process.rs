@@ -159,7 +159,7 @@ impl Node {
     ) -> Result<Listed> {
         let (mut terminate, mut interrupt) =
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-        tokio::spawn(answer_calls(self.calls, self.secret, driver.clone()));
+        tokio::spawn(answer_calls(self.calls, self.me.id(), self.secret, driver.clone()));
         tokio::spawn(admin::serve(self.admin, driver.clone()));
         let listed = Listed(self.etcd.map(|etcd| etcd.register(self.me.clone())));
         tokio::select! {

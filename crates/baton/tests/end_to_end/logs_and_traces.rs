@@ -59,7 +59,7 @@ fn a_trace_follows_traceparent_through_every_stage_of_every_attempt() {
 
 #[test]
 fn the_log_names_the_request_and_the_node_and_keeps_prompts_and_keys_out() {
-    let workers = [Lone::start("prefill"), Lone::start("decode")];
+    let workers = ["prefill --name prefill", "decode --name decode"].map(Lone::start);
     let members = NamedTempFile::new().unwrap();
     let member = |node: &Lone| {
         let address = node.address("listen");

@@ -1,10 +1,63 @@
 //! Nodes that find each other through etcd, and hosts that each run some of them.
 
+use std::fs;
+
 use baton_lab::fleet::{Fleet, Role, Signal, signal};
+use serde_json::{Value, json};
+use tempfile::NamedTempFile;
 
 use crate::support::{
     Chat, ENDLESS, Etcd, Lone, baton, complaint, gateway, peers_up, start, wait_until,
 };
+
+/// Lists each node's address under that name.
+fn list(file: &NamedTempFile, nodes: &[(&str, &Lone)]) {
+    let entry = |(name, node): &(&str, &Lone)| json!({"name": name, "role": node.role, "address": node.address("listen")});
+    fs::write(file, Value::from_iter(nodes.iter().map(entry)).to_string()).unwrap();
+}
+
+fn gateway_with(members: &NamedTempFile, name: &str) -> Lone {
+    Lone::start(&format!("gateway --name {name} --members {}", members.path().display()))
+}
+
+#[test]
+fn a_stale_list_that_swaps_two_gateways_loses_no_cancel() {
+    let [stale, right] = [(); 2].map(|()| NamedTempFile::new().unwrap());
+    let [p, d] = ["prefill --name p", "decode --name d"].map(Lone::start);
+    let [b, c, e, f] = ["b", "c", "e", "f"].map(|name| gateway_with(&right, name));
+    let rest = [("p", &p), ("d", &d), ("e", &e), ("f", &f)];
+    list(&right, &[&rest[..], &[("b", &b), ("c", &c)]].concat());
+    let streams = [(); 40].map(|()| {
+        let chat = Chat::new(1, 400);
+        (b.ready_api().open(&chat), chat)
+    });
+
+    let a = gateway_with(&stale, "a");
+    list(&stale, &[&rest[..], &[("a", &a), ("b", &c), ("c", &b)]].concat());
+    for (_, chat) in &streams {
+        wait_until("the cancel to be heard by all", || a.ready_api().cancel(chat) == 200);
+    }
+    for (stream, chat) in streams {
+        chat.assert_cut_short(&stream.answer(), "cancelled");
+    }
+}
+
+#[test]
+fn a_link_leads_only_to_the_node_that_is_listed_and_follows_its_address() {
+    let members = NamedTempFile::new().unwrap();
+    let [old, new, other] =
+        ["old", "old", "other"].map(|it| Lone::start(&format!("decode --name {it}")));
+    let gateway = gateway_with(&members, "gateway");
+    let is_linked = |node: &Lone| node.metrics().unwrap().get("baton_links") == 1.0;
+    list(&members, &[("old", &other)]);
+    gateway.wait_for_log("another node answers at that address");
+    assert!(peers_up(&gateway).is_empty());
+
+    list(&members, &[("old", &old)]);
+    wait_until("a link", || is_linked(&old));
+    list(&members, &[("old", &new)]);
+    wait_until("the link to move", || is_linked(&new) && !is_linked(&old));
+}
 
 #[test]
 fn nodes_may_start_before_etcd_and_a_gateway_is_not_ready_without_the_list() {

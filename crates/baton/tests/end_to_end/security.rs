@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use baton_lab::fleet::call_admin;
 use baton_model::PageLayout;
-use baton_protocol::{BlockHash, Call, Destination, Priority, Reply};
+use baton_protocol::{BlockHash, Call, Destination, Member, Priority, Reply, Role};
 use baton_runtime::{Link, Purpose, Secret, encode_frame, encrypt_records, net};
 use baton_transport::wire::{self, Encryption, Packet, Terms};
 use baton_worker::sealed_bytes;
@@ -28,7 +28,8 @@ const GREETING_BYTES: usize = 5 + 2 + 32 + 16;
 
 #[tokio::main(flavor = "current_thread")]
 async fn write_with_secret(secret: &str, address: &str, packets: &[u8]) -> io::Result<()> {
-    let mut connection = net::dial(address, &Secret::new(secret), Purpose::Writes).await?;
+    let mut connection =
+        net::dial(address, &Secret::new(secret), Purpose::writes_to(address)).await?;
     let page_bytes = sealed_bytes(PageLayout::default());
     Terms { page_bytes, encryption: Encryption::On }.agree(&mut connection).await.unwrap();
     let records = encrypt_records(&mut connection.session.sending, packets);
@@ -55,7 +56,17 @@ fn reservation() -> Call {
 /// Reserves a page as a gateway would. The reservation lasts as long as the link.
 fn reserve(decode: &Lone) -> ((Runtime, Link), Destination) {
     let (runtime, secret) = (Runtime::new().unwrap(), Secret::new(SECRET));
-    let connection = runtime.block_on(net::dial(decode.address("listen"), &secret, Purpose::Calls));
+    let address = decode.address("listen");
+    let purpose = Purpose::Calls(
+        Member {
+            name: format!("decode@{address}").into(),
+            role: Role::Decode,
+            address: address.into(),
+        }
+        .id()
+        .0,
+    );
+    let connection = runtime.block_on(net::dial(address, &secret, purpose));
     let ((link, pump), (sender, replies)) = (Link::new(), mpsc::sync_channel(1));
     let deliver = move |replies: Vec<Reply>| {
         for reply in replies {

@@ -4,6 +4,7 @@
 //! known to serve nobody.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::{CallerId, Member, NodeId, Role};
@@ -28,6 +29,8 @@ pub(super) struct Roster {
 #[derive(Default)]
 pub(super) struct Contact {
     is_listed: bool,
+    /// Where the list last said it was.
+    listed_address: Option<Arc<str>>,
     /// When it was last on the list, called, or was named by a worker.
     seen_at: Duration,
     greeted_at: Option<Duration>,
@@ -45,7 +48,12 @@ impl Roster {
         }
         self.is_listed = members.iter().any(|member| member.id() == self.me);
         for member in members.iter().filter(|it| it.role == Role::Gateway && it.id() != self.me) {
-            self.links.add(now, member.clone()).node.is_listed = true;
+            // A stale entry must not overrule what that gateway has said of itself since.
+            let address = Some(member.address.clone());
+            let known = self.links.get(member.id()).filter(|it| it.node.listed_address == address);
+            let member = known.map_or(member, |it| &it.member).clone();
+            let contact = &mut self.links.add(now, member).node;
+            (contact.is_listed, contact.listed_address) = (true, address);
         }
     }
 

@@ -93,7 +93,7 @@ impl Reporter {
 }
 
 async fn run(id: LinkId, address: Arc<str>, pump: Pump, secret: Secret, reporter: Reporter) {
-    let error = match net::dial(&address, &secret, Purpose::Calls).await {
+    let error = match net::dial(&address, &secret, Purpose::Calls(id.node.0)).await {
         Ok(connection) => {
             reporter.report(move |shell, now| shell.gateway.handle_link_up(now, id));
             let deliver = |replies: Vec<Reply>| {

@@ -103,7 +103,8 @@ impl SenderShell {
         let (memory, secret, terms) = (self.memory.clone(), self.secret.clone(), self.terms);
         socket_thread(terms.page_bytes).spawn(async move {
             let write = async {
-                let mut connection = net::dial(&address, &secret, Purpose::Writes).await?;
+                let mut connection =
+                    net::dial(&address, &secret, Purpose::writes_to(&address)).await?;
                 let agreed = terms.agree(&mut connection).await;
                 agreed.inspect_err(|error| net::report(&address, error))?;
                 let Connection { stream, session } = connection;
