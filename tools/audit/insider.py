@@ -98,7 +98,7 @@ class Forger:
         noise.start_handshake()
         noise.read_message(greeting[7:])
         writer.write(greeting[:7] + noise.write_message())
-        assert noise.decrypt(await reader.readexactly(TAG_BYTES)) == b"", "the handshake has changed"
+        assert len(noise.decrypt(await reader.readexactly(8 + TAG_BYTES))) == 8, "the handshake has changed"
         writer.write(noise.encrypt(noise.decrypt(await reader.readexactly(TERMS_BYTES))))  # Whatever the NIC proposes.
         return writer
 
