@@ -45,6 +45,15 @@ pub enum Call {
 
     /// To another gateway.
     Peer(peer::Call),
+
+    /// From one engine's agent to another's: send the pages with these names, one for each of the
+    /// ticket's. If any is missing, the reply is [`Refusal::Gone`].
+    SendPages {
+        attempt: AttemptId,
+        #[serde(with = "packed")]
+        blocks: Vec<BlockHash>,
+        destination: Destination,
+    },
 }
 
 impl Call {

@@ -4,9 +4,11 @@
 //! There is one way to move pages, whatever they are for. The receiver opens a ticket in
 //! [`Incoming`], and the source sends pages under it from [`Outgoing`]. Both pin what they use in the
 //! [`Cache`], and leave an [`Action`] in the [`Outbox`] for whatever needs I/O or a thread.
+//! Only [`devices`], which carries those out, has any I/O or a clock.
 
 mod cache;
 mod counters;
+pub mod devices;
 mod incoming;
 mod outbox;
 mod outgoing;

@@ -9,6 +9,14 @@ pub struct Sabotage {
     pub(crate) no_pin: bool,
     /// Check no page.
     pub(crate) no_seals: bool,
+    /// In an engine's agent: send the page that once had a name, whoever has it now.
+    no_generations: bool,
+}
+
+impl Sabotage {
+    pub fn ignores_generations(self) -> bool {
+        self.no_generations
+    }
 }
 
 #[cfg(feature = "sabotage")]
@@ -20,7 +28,8 @@ impl std::str::FromStr for Sabotage {
             "no-fence" => Ok(Self { no_fence: true, ..sabotage }),
             "no-pin" => Ok(Self { no_pin: true, ..sabotage }),
             "no-seals" => Ok(Self { no_seals: true, ..sabotage }),
-            _ => Err("must be any of `no-fence`, `no-pin` and `no-seals`, with commas between"),
+            "no-generations" => Ok(Self { no_generations: true, ..sabotage }),
+            _ => Err("must be any of `no-fence`, `no-pin`, `no-seals` and `no-generations`, with commas between"),
         })
     }
 }

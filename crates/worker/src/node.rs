@@ -115,7 +115,7 @@ impl<M: Memory> Worker<M> {
             Call::SendPrefix { attempt, destination } => {
                 self.send_prefix(now, owner(attempt), destination)
             }
-            Call::Peer(_) => {}
+            Call::SendPages { .. } | Call::Peer(_) => {}
         }
         self.settle(now);
     }
@@ -150,7 +150,7 @@ impl<M: Memory> Worker<M> {
     pub fn job_done(&mut self, now: Duration, done: Done) {
         let Self { cache, outgoing, outbox, .. } = self;
         match cache.job_done(done) {
-            (Purpose::Pass, _) => {
+            (Purpose::Pass | Purpose::Stage(_), _) => {
                 self.prefill.filled(now, outbox);
                 self.prefill.tick(now, cache, outgoing, outbox);
                 self.settle(now);

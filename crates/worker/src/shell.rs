@@ -6,15 +6,12 @@ use std::time::Duration;
 use baton_cluster::{Callee, Callers};
 use baton_protocol::{Call, CallerId};
 use baton_runtime::{Driver, Metrics, Secret, Shell, admin::Admin};
-use baton_transfer::Done;
+use baton_transfer::devices::{Devices, Event, Host, Keeper};
 use baton_transport::process::Setup;
-use baton_transport::{
-    Encryption, FenceKind, NicLink, NicReport, PageSender, PageThreads, SharedMemory, verbs,
-};
-use tokio::{net::TcpListener, process::Command};
+use baton_transport::{Encryption, FenceKind, SharedMemory, verbs};
+use tokio::net::TcpListener;
 
 use crate::node::{Settings, Worker, sealed_bytes};
-use crate::outbox::Action;
 
 pub struct Options {
     pub settings: Settings,
@@ -30,105 +27,50 @@ pub struct Options {
 pub struct WorkerShell {
     pub worker: Worker<SharedMemory>,
     callers: Callers,
-    threads: PageThreads<Done>,
-    sender: PageSender,
-    /// Dropping it has the NIC killed.
-    nic: Option<NicLink>,
+    devices: Devices,
     allow_faults: bool,
 }
 
-/// Keeps one NIC process running beside a worker.
-pub struct NicSupervisor {
-    driver: Driver<WorkerShell>,
-    keeper: baton_transport::NicKeeper,
-}
-
-pub fn start(options: Options) -> io::Result<(Driver<WorkerShell>, NicSupervisor)> {
+pub fn start(options: Options) -> io::Result<(Driver<WorkerShell>, Keeper)> {
     let Options { settings, pages, fence, allow_faults, secret, encryption, nic_listener } =
         options;
     let (page_bytes, address) = (sealed_bytes(settings.layout), settings.nic_address.clone());
     let memory = SharedMemory::create(pages, page_bytes)?;
     let mut worker = Worker::new(settings, memory.clone(), rand::random());
     baton_transport::with_huge_pages(|| worker.allocate_tables());
-    let threads = PageThreads::new(memory.clone());
-    let sender = PageSender::start(memory.clone(), secret.clone(), encryption)?;
     let incarnation = worker.pool().incarnation();
     let setup = Setup { address, incarnation, page_bytes, fence, secret, encryption };
-    let (nic, keeper) = baton_transport::NicKeeper::new(setup, &memory, nic_listener.into_std()?)?;
-    let driver = Driver::start(WorkerShell {
-        worker,
-        callers: Callers::default(),
-        threads: threads.clone(),
-        sender: sender.clone(),
-        nic: Some(nic),
-        allow_faults,
-    })?;
-    tokio::spawn(report_jobs(threads, driver.clone()));
-    tokio::spawn(report_sends(sender, driver.clone()));
-    Ok((driver.clone(), NicSupervisor { driver, keeper }))
-}
-
-async fn report_jobs(threads: PageThreads<Done>, driver: Driver<WorkerShell>) {
-    loop {
-        let finished = threads.finished().await;
-        driver
-            .with(|shell, now| finished.into_iter().for_each(|it| shell.worker.job_done(now, it)));
-    }
-}
-
-async fn report_sends(sender: PageSender, driver: Driver<WorkerShell>) {
-    loop {
-        let events = sender.events().await;
-        driver
-            .with(|shell, now| events.into_iter().for_each(|it| shell.worker.send_event(now, it)));
-    }
-}
-
-impl NicSupervisor {
-    /// See [`baton_transport::NicKeeper::run`].
-    pub async fn run(self, command: impl Fn() -> Command, started: impl Fn(u32)) -> io::Result<()> {
-        let report = |report| {
-            self.driver.with(|shell, now| match report {
-                NicReport::Events(events) => {
-                    events.into_iter().for_each(|event| shell.worker.nic_event(now, event));
-                }
-                NicReport::Replaced(link) => {
-                    shell.nic = Some(link);
-                    shell.worker.nic_replaced(now);
-                }
-            });
-        };
-        self.keeper.run(command, started, report).await
-    }
+    let (devices, keeper) = Devices::start(&memory, setup, nic_listener)?;
+    let shell = WorkerShell { worker, callers: Callers::default(), devices, allow_faults };
+    Ok((Driver::start(shell)?, keeper))
 }
 
 impl WorkerShell {
     fn poll_nic(&mut self, now: Duration) -> Vec<(Duration, verbs::Event)> {
-        self.nic.as_mut().map_or(Vec::new(), |nic| nic.poll(now, self.worker.is_stepping()))
-    }
-
-    /// Binds and small jobs complete at once, and may lead to more actions.
-    fn carry_out(&mut self, now: Duration, action: Action) {
-        match action {
-            Action::Reply(caller, reply) => self.callers.reply(caller, &reply),
-            Action::Job(job) => {
-                if let Some(done) = self.threads.run(job.bytes(), |memory| job.run(memory)) {
-                    self.worker.job_done(now, done);
-                }
-            }
-            Action::Send(command) => self.sender.command(command),
-            Action::Nic(command) => {
-                if let Some(event) = self.nic.as_mut().and_then(|nic| nic.command(command)) {
-                    self.worker.nic_event(now, event);
-                }
-            }
-            Action::ReplaceNic => self.nic = None,
-        }
+        self.devices.poll_nic(now, self.worker.is_stepping())
     }
 
     fn carry_out_all(&mut self, now: Duration) {
         while let Some(action) = self.worker.poll_action() {
-            self.carry_out(now, action);
+            let reply = |caller, reply: &_| self.callers.reply(caller, reply);
+            if let Some(event) = self.devices.carry_out(action, reply) {
+                self.handle(now, event);
+            }
+        }
+    }
+}
+
+impl Host for WorkerShell {
+    fn devices(&mut self) -> &mut Devices {
+        &mut self.devices
+    }
+
+    fn handle(&mut self, now: Duration, event: Event) {
+        match event {
+            Event::Job(done) => self.worker.job_done(now, done),
+            Event::Send(event) => self.worker.send_event(now, event),
+            Event::Nic(event) => self.worker.nic_event(now, event),
+            Event::NicReplaced => self.worker.nic_replaced(now),
         }
     }
 }
@@ -172,7 +114,7 @@ impl Callee for WorkerShell {
 impl Admin for WorkerShell {
     fn metrics(&self, now: Duration, metrics: &mut Metrics) {
         self.worker.metrics(now, metrics);
-        self.callers.metrics(self.sender.connections(), metrics);
+        self.callers.metrics(self.devices.connections(), metrics);
     }
 
     fn status(&self, now: Duration) -> serde_json::Value {
@@ -184,8 +126,6 @@ impl Admin for WorkerShell {
     }
 
     fn inject(&mut self, json: &[u8]) -> Option<serde_json::Result<()>> {
-        let send =
-            |fault| _ = self.nic.as_mut().map(|nic| nic.command(verbs::Command::Inject(fault)));
-        self.allow_faults.then(|| serde_json::from_slice(json).map(send))
+        self.allow_faults.then(|| self.devices.inject(json))
     }
 }

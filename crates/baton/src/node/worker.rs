@@ -47,7 +47,7 @@ pub fn worker(role: Role, args: WorkerArgs) -> Result<()> {
 
         let nic_name = format!("{}/nic", node.me.name);
         let nic_command = || nic::command(&nic_name, args.common.log_format);
-        let keep_nic = keeper.run(nic_command, |pid| announce(Some(pid)));
+        let keep_nic = keeper.run(driver.clone(), nic_command, |pid| announce(Some(pid)));
         let serve = async {
             let listed = node.serve_until_stopped(&driver).await?;
             driver.with(|shell, _| shell.worker.drain());

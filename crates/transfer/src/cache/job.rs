@@ -9,7 +9,7 @@ use super::seal::{Checksums, Copier, SLOTS, WriteSlot};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct JobId(pub(super) u64);
 
-/// Some consecutive pages to fill or to check. They stay pinned until its [`Done`] comes back.
+/// Some consecutive pages to fill, to seal or to check. They stay pinned until its [`Done`] comes back.
 #[derive(Debug)]
 pub struct Job {
     pub(super) id: JobId,
@@ -20,8 +20,15 @@ pub struct Job {
 
 #[derive(Debug)]
 pub(super) enum Task {
-    Fill { heads: Vec<u64>, write: WriteSlot },
-    Check { slots: usize },
+    Fill {
+        heads: Vec<u64>,
+        write: WriteSlot,
+    },
+    /// Somebody else has filled every slot.
+    Seal,
+    Check {
+        slots: usize,
+    },
 }
 
 #[derive(Debug)]
@@ -51,6 +58,13 @@ impl Job {
                 for (&(page, block), heads) in self.pages.iter().zip(heads.chunks(SLOTS)) {
                     let mut checksums = Checksums::default();
                     copier.append(memory, page, &mut checksums, heads, write);
+                    copier.seal(memory, page, &checksums, block);
+                    done.checksums.push(checksums);
+                }
+            }
+            Task::Seal => {
+                for &(page, block) in &self.pages {
+                    let (checksums, _) = copier.check(memory, page, block, SLOTS);
                     copier.seal(memory, page, &checksums, block);
                     done.checksums.push(checksums);
                 }

@@ -25,6 +25,8 @@ pub struct BrokenSeal;
 #[derive(Clone, Copy)]
 pub enum Purpose {
     Pass,
+    /// Sealing pages that an engine has filled. The number is the caller's own.
+    Stage(u64),
     Arrival(baton_pool::Key),
 }
 
@@ -184,6 +186,11 @@ impl<M: Memory> Cache<M> {
             heads: heads[first..end.min(heads.len())].to_vec(),
             write,
         })
+    }
+
+    /// Jobs that seal pages as they are. The caller has pinned them, and their writer has finished.
+    pub fn stage(&mut self, number: u64, pages: &[Page], blocks: &[BlockHash]) -> Vec<Job> {
+        self.start_jobs(Purpose::Stage(number), pages, blocks, |_, _| Task::Seal)
     }
 
     /// Jobs that check pages whole, which have `slots` filled together.

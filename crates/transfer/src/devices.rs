@@ -1,0 +1,132 @@
+//! What carries out a pool's [`Action`]s on a real machine: threads, a sender, and a NIC process.
+
+use std::io;
+use std::time::Duration;
+
+use baton_protocol::{CallerId, Reply};
+use baton_runtime::{Driver, Shell};
+use baton_transport::process::Setup;
+use baton_transport::{
+    NicKeeper, NicLink, NicReport, PageSender, PageThreads, SharedMemory, send, verbs,
+};
+use tokio::{net::TcpListener, process::Command};
+
+use crate::{Action, Done};
+
+pub struct Devices {
+    threads: PageThreads<Done>,
+    sender: PageSender,
+    /// Dropping it has the NIC killed.
+    nic: Option<NicLink>,
+}
+
+/// What the devices have to say.
+pub enum Event {
+    Job(Done),
+    Send(send::Event),
+    Nic(verbs::Event),
+    /// The NIC has been seen to exit, and commands go to a new one from now on.
+    NicReplaced,
+}
+
+/// The shell of a pool's owner. It must call [`Devices::poll_nic`] whenever it settles.
+pub trait Host: Shell {
+    fn devices(&mut self) -> &mut Devices;
+
+    fn handle(&mut self, now: Duration, event: Event);
+}
+
+/// Brings a host its devices' events, and keeps one NIC process running.
+pub struct Keeper(NicKeeper);
+
+impl Devices {
+    /// The NIC takes writes at `listener`. The host holds the port, so that it outlives any one NIC.
+    pub fn start(
+        memory: &SharedMemory,
+        setup: Setup,
+        listener: TcpListener,
+    ) -> io::Result<(Self, Keeper)> {
+        let threads = PageThreads::new(memory.clone());
+        let sender = PageSender::start(memory.clone(), setup.secret.clone(), setup.encryption)?;
+        let (nic, keeper) = NicKeeper::new(setup, memory, listener.into_std()?)?;
+        Ok((Self { threads, sender, nic: Some(nic) }, Keeper(keeper)))
+    }
+
+    /// Binds and small jobs complete at once. A reply is for the host to send.
+    pub fn carry_out(
+        &mut self,
+        action: Action,
+        reply: impl FnOnce(CallerId, &Reply),
+    ) -> Option<Event> {
+        match action {
+            Action::Reply(caller, message) => reply(caller, &message),
+            Action::Job(job) => {
+                return self.threads.run(job.bytes(), |memory| job.run(memory)).map(Event::Job);
+            }
+            Action::Send(command) => self.sender.command(command),
+            Action::Nic(command) => return self.nic.as_mut()?.command(command).map(Event::Nic),
+            Action::ReplaceNic => self.nic = None,
+        }
+        None
+    }
+
+    /// See [`NicLink::poll`].
+    pub fn poll_nic(
+        &mut self,
+        now: Duration,
+        will_poll_again: bool,
+    ) -> Vec<(Duration, verbs::Event)> {
+        self.nic.as_mut().map_or(Vec::new(), |nic| nic.poll(now, will_poll_again))
+    }
+
+    /// Starts the fault that `json` describes.
+    pub fn inject(&mut self, json: &[u8]) -> serde_json::Result<()> {
+        let fault = verbs::Command::Inject(serde_json::from_slice(json)?);
+        self.nic.as_mut().map(|nic| nic.command(fault));
+        Ok(())
+    }
+
+    /// How many the sender has open.
+    pub fn connections(&self) -> usize {
+        self.sender.connections()
+    }
+}
+
+impl Keeper {
+    /// See [`NicKeeper::run`].
+    pub async fn run<H: Host>(
+        self,
+        driver: Driver<H>,
+        command: impl Fn() -> Command,
+        started: impl Fn(u32),
+    ) -> io::Result<()> {
+        tokio::spawn(report_jobs(driver.clone()));
+        tokio::spawn(report_sends(driver.clone()));
+        let report = |report| match report {
+            NicReport::Events(events) => deliver(&driver, events, Event::Nic),
+            NicReport::Replaced(link) => driver.with(|host, now| {
+                host.devices().nic = Some(link);
+                host.handle(now, Event::NicReplaced);
+            }),
+        };
+        self.0.run(command, started, report).await
+    }
+}
+
+async fn report_jobs(driver: Driver<impl Host>) {
+    let threads = driver.inspect(|host| host.devices().threads.clone());
+    loop {
+        deliver(&driver, threads.finished().await, Event::Job);
+    }
+}
+
+async fn report_sends(driver: Driver<impl Host>) {
+    let sender = driver.inspect(|host| host.devices().sender.clone());
+    loop {
+        deliver(&driver, sender.events().await, Event::Send);
+    }
+}
+
+fn deliver<T>(driver: &Driver<impl Host>, events: Vec<T>, wrap: impl Fn(T) -> Event) {
+    driver.with(|host, now| events.into_iter().for_each(|it| host.handle(now, wrap(it))));
+}
