@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    fmt,
+    fmt, fs,
     ops::Range,
     sync::Arc,
     thread::sleep,
@@ -12,12 +12,13 @@ use std::{
 use anyhow::{Context, Result};
 use baton_model::{PageLayout, TokenId};
 use rand::{SeedableRng, rngs::SmallRng};
+use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 
 use super::{args::name_of, attack::Attack, tamper::Pool};
 use crate::{
     clock::sleep_until,
     fleet::{
-        Fleet, LinkKind, NicFault, NicFaultKind, Node, Relays, Role, Signal,
+        Fleet, LinkKind, NicFault, NicFaultKind, Node, Relays, Role, Signal, Throttle,
         metrics::{PAGES_LIVE, SEAL_FAILURES},
         signal,
     },
@@ -70,6 +71,14 @@ pub enum FaultKind {
         link: LinkKind,
         lasts: Duration,
     },
+    /// Every worker's pages cross a link of this speed, each way, or `only` those of two workers.
+    SlowLinks {
+        only: Option<[Victim; 2]>,
+        mbit_per_s: u32,
+        lasts: Duration,
+    },
+    /// From then on, all the workers and their NICs share one core.
+    OneCore,
     /// A process is frozen for part of every period.
     Limp {
         victim: Victim,
@@ -141,6 +150,8 @@ impl Injected {
                 format!("{verb} {}{part}", victim.node_name())
             }
             FaultKind::FlipBits { link, .. } => format!("flip bits {}", link.name()),
+            FaultKind::SlowLinks { mbit_per_s, .. } => format!("{mbit_per_s} Mbit/s"),
+            FaultKind::OneCore => "workers on one core".into(),
             FaultKind::Limp { victim, .. } => format!("{} limps", victim.node_name()),
             FaultKind::Drain(_) => format!("drain {}", self.drained.as_deref().unwrap_or_default()),
             FaultKind::Corrupt { victim, .. } => format!("corrupt {}", victim.node_name()),
@@ -213,6 +224,10 @@ impl Fault {
             FaultKind::FlipBits { link, lasts } => {
                 flip_bits(relays.context("no relays")?, link, lasts)
             }
+            FaultKind::SlowLinks { only, mbit_per_s, lasts } => {
+                count("waits", slow_links(relays.context("no relays")?, only, mbit_per_s, lasts))
+            }
+            FaultKind::OneCore => count("threads", one_core(fleet)?),
             FaultKind::Limp { victim, frozen, period, lasts } => {
                 count("freezes", limp(node(victim)?.pid, frozen, period, lasts)?)
             }
@@ -259,6 +274,30 @@ fn flip_bits(relays: &Relays, link: LinkKind, lasts: Duration) -> Instant {
     sleep(lasts);
     relays.set_flipping(link, false);
     began
+}
+
+/// Returns when the fault is over, and says how often bytes waited.
+fn slow_links(relays: &Relays, only: Option<[Victim; 2]>, mbit_per_s: u32, lasts: Duration) -> u64 {
+    let is_slow = |name: &str| only.is_none_or(|only| only.iter().any(|it| it.node_name() == name));
+    let links = || relays.throttles().filter(|(name, _)| is_slow(name)).map(|(_, link)| link);
+    links().for_each(|link| link.set_speed(Some(mbit_per_s)));
+    sleep(lasts);
+    links().for_each(|link| link.set_speed(None));
+    links().map(Throttle::waits).sum()
+}
+
+/// Says how many threads it moved. Those that are started later inherit their core.
+fn one_core(fleet: &Fleet) -> Result<u64> {
+    let (allowed, mut core, mut threads) = (sched_getaffinity(None)?, CpuSet::new(), 0);
+    core.set((0..CpuSet::MAX_CPU).rfind(|&it| allowed.is_set(it)).context("no core")?);
+    let nodes = fleet.nodes()?;
+    for pid in nodes.iter().filter_map(|node| Some([node.pid, node.nic_pid?])).flatten() {
+        for thread in fs::read_dir(format!("/proc/{pid}/task"))? {
+            let thread = Pid::from_raw(thread?.file_name().to_string_lossy().parse()?);
+            threads += u64::from(sched_setaffinity(thread, &core).is_ok());
+        }
+    }
+    Ok(threads)
 }
 
 /// Says when it began. A freeze lasts until the thaw, and a gateway's death until it is replaced,

@@ -120,7 +120,7 @@ fn play(args: &Args, name: &str, script: &Script, lanes: Vec<Plans>, seed: u64) 
     arguments.extend(keys.iter().map(|file| format!("--api-keys={}", file.path().display())));
     let program = args.baton.clone().map_or_else(env::current_exe, Ok)?;
     let arguments = arguments.iter().chain(&args.up_arg);
-    let (fleet, relays) = if script.flips_bits() {
+    let (fleet, relays) = if script.needs_relays() {
         Relays::start_fleet(&program, arguments, seed)
             .map(|(fleet, relays)| (fleet, Some(relays)))?
     } else {

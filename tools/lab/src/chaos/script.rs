@@ -84,6 +84,14 @@ pub enum Expect {
     Effects,
     /// So many are good of the requests that were due during the fault.
     GoodPercent(f64),
+    /// So many are good of the requests that were due in this period.
+    GoodDuring(Range<Duration>, f64),
+    /// Of those due in this period, under 0.1% fail, and 98% of those that get no `busy` are good.
+    AdmittedAreServed(Range<Duration>),
+    /// They are good at least half as often as the rest.
+    LongPromptsGetTheirShare(Range<Duration>),
+    /// In each of these periods after the first, goodput is within 10% of its best.
+    LevelGoodput(Vec<Range<Duration>>),
     /// 99% are good again so long after that moment.
     Recovery {
         after: Duration,
@@ -105,8 +113,9 @@ pub enum Expect {
 }
 
 impl Script {
-    pub fn flips_bits(&self) -> bool {
-        self.faults.iter().any(|fault| matches!(fault.kind, FaultKind::FlipBits { .. }))
+    pub fn needs_relays(&self) -> bool {
+        let mut kinds = self.faults.iter().map(|fault| &fault.kind);
+        kinds.any(|kind| matches!(kind, FaultKind::FlipBits { .. } | FaultKind::SlowLinks { .. }))
     }
 
     pub fn up_arguments(&self) -> Vec<String> {

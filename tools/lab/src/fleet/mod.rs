@@ -3,6 +3,7 @@
 pub(crate) mod metrics;
 mod node;
 mod relay;
+mod throttle;
 
 use std::{
     ffi::OsString,
@@ -22,6 +23,7 @@ pub use metrics::Metrics;
 pub use node::{NicFault, NicFaultKind, Node, Role, call_admin};
 pub use relay::{Flips, LinkKind, Relays};
 pub use rustix::process::Signal;
+pub use throttle::Throttle;
 
 use crate::{
     check::{RECLAIM_LIMIT, Reclaim},

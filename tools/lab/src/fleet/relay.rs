@@ -1,4 +1,4 @@
-//! A TCP relay on every link of a fleet, which can flip bits in what it carries.
+//! A TCP relay on every link of a fleet, which can flip bits in what it carries, or slow its pages.
 //!
 //! The nodes know nothing of it. They listen on 127.0.0.1 and advertise another loopback address,
 //! where the relays listen at the same ports.
@@ -20,12 +20,15 @@ use serde_json::json;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{
-        TcpListener, TcpStream,
+        TcpListener, TcpSocket, TcpStream,
         tcp::{ReadHalf, WriteHalf},
     },
     runtime::{Builder, Runtime},
+    task::spawn_blocking,
+    time::sleep_until,
 };
 
+use super::throttle::{self, Direction, Throttle};
 use super::{Fleet, POLL, Role, START_PATIENCE, Signal, call_admin, signal};
 
 /// In each direction of each connection, on average. A stream gets a few tokens between two.
@@ -36,6 +39,12 @@ const HEADER_BYTES: usize = 64;
 
 /// A handshake is over too soon to be hit by the clock, so these first reads have a chance each.
 const HANDSHAKE_READS: u64 = 2;
+
+/// The most that is read at once. Connections that share a slow link take turns of this size.
+const TURN_BYTES: usize = 64 << 10;
+
+/// A relay that held megabytes would hide a slow link from its sender.
+const RECEIVE_BUFFER_BYTES: u32 = 128 << 10;
 
 /// Named for the end that listens. Gateways dial the first three, and prefill dials a NIC.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,7 +83,18 @@ pub struct Flips {
 /// Dropping this breaks every link.
 pub struct Relays {
     flippers: [Arc<Mutex<Flipper>>; LinkKind::ALL.len()],
+    throttles: Arc<[Throttle]>,
     _runtime: Runtime,
+}
+
+/// What one listener's connections share.
+#[derive(Clone)]
+struct Relay {
+    target: SocketAddr,
+    flipper: Arc<Mutex<Flipper>>,
+    throttles: Arc<[Throttle]>,
+    /// If the target is a NIC, its worker's place in `throttles`.
+    receiver: Option<usize>,
 }
 
 /// Shared by all connections of one kind.
@@ -99,34 +119,46 @@ impl Relays {
             let random = SmallRng::seed_from_u64(seed ^ kind as u64);
             Arc::new(Mutex::new(Flipper { kind, random, is_on: false, flips: Flips::default() }))
         });
-        let relay = |kind: LinkKind, address: &str| {
-            let target: SocketAddr = address.parse()?;
-            let listener = runtime.block_on(TcpListener::bind((ip, target.port())))?;
+        let nodes = fleet.nodes()?;
+        let workers = nodes.iter().filter(|node| node.nic_address.is_some());
+        let throttles = Arc::from_iter(workers.map(|it| Throttle::new(it.name.clone(), it.pid)));
+        let relay = |kind: LinkKind, address: &str, receiver| {
+            let (target, socket) = (address.parse::<SocketAddr>()?, TcpSocket::new_v4()?);
+            socket.set_reuseaddr(true)?;
+            socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
+            socket.bind((ip, target.port()).into())?;
+            let listener = runtime.block_on(async { socket.listen(1024) })?;
             let address = listener.local_addr()?;
-            runtime.spawn(serve(listener, target, Arc::clone(&flippers[kind as usize])));
+            let (flipper, throttles) = (flippers[kind as usize].clone(), throttles.clone());
+            runtime.spawn(serve(listener, Relay { target, flipper, throttles, receiver }));
             anyhow::Ok(address)
         };
         let mut members = Vec::new();
-        for node in fleet.nodes()? {
+        for node in &nodes {
             let kind = match node.role {
                 Role::Gateway => LinkKind::Gateway,
                 Role::Prefill => LinkKind::Prefill,
                 Role::Decode => LinkKind::Decode,
             };
-            let address = relay(kind, &node.address)?;
+            let address = relay(kind, &node.address, None)?;
             members.push(json!({"name": node.name, "role": node.role, "address": address}));
             if let Some(nic) = &node.nic_address {
-                relay(LinkKind::Nic, nic)?;
+                relay(LinkKind::Nic, nic, throttles.iter().position(|it| it.worker == node.name))?;
             }
         }
         fs::write(fleet.state_dir().join("members.json"), json!(members).to_string())?;
         restart_gateways(&fleet)?;
-        Ok((fleet, Self { flippers, _runtime: runtime }))
+        Ok((fleet, Self { flippers, throttles, _runtime: runtime }))
     }
 
     /// Starts or stops flipping bits on that kind of link.
     pub fn set_flipping(&self, kind: LinkKind, is_on: bool) {
         self.flippers[kind as usize].lock().is_on = is_on;
+    }
+
+    /// The link of each worker, with its name.
+    pub fn throttles(&self) -> impl Iterator<Item = (&str, &Throttle)> {
+        self.throttles.iter().map(|throttle| (throttle.worker.as_str(), throttle))
     }
 
     pub fn flips(&self, kind: LinkKind) -> Flips {
@@ -149,36 +181,42 @@ fn restart_gateways(fleet: &Fleet) -> Result<()> {
     Ok(())
 }
 
-async fn serve(listener: TcpListener, target: SocketAddr, flipper: Arc<Mutex<Flipper>>) {
+async fn serve(listener: TcpListener, relay: Relay) {
     while let Ok((dialler, _)) = listener.accept().await {
-        tokio::spawn(connect(dialler, target, Arc::clone(&flipper)));
+        tokio::spawn(connect(dialler, relay.clone()));
     }
 }
 
 /// When either end closes, so does the other.
-async fn connect(
-    mut dialler: TcpStream,
-    target: SocketAddr,
-    flipper: Arc<Mutex<Flipper>>,
-) -> io::Result<()> {
+async fn connect(mut dialler: TcpStream, relay: Relay) -> io::Result<()> {
+    let Relay { target, flipper, throttles, receiver } = relay;
+    let mut path = Vec::new();
+    if let Some(receiver) = receiver {
+        let (from, to) = (dialler.peer_addr()?, dialler.local_addr()?);
+        let pids = Vec::from_iter(throttles.iter().map(|it| it.pid));
+        let sender = spawn_blocking(move || throttle::dialler(from, to, &pids)).await?;
+        path.extend(sender.map(|sender| (&throttles[sender], Direction::Out)));
+        path.push((&throttles[receiver], Direction::In));
+    }
     let mut listener = TcpStream::connect(target).await?;
     dialler.set_nodelay(true)?;
     listener.set_nodelay(true)?;
     let ((from_dialler, to_dialler), (from_listener, to_listener)) =
         (dialler.split(), listener.split());
     tokio::select! {
-        ended = carry(from_dialler, to_listener, &flipper, |it| &mut it.from_dialler) => ended,
-        ended = carry(from_listener, to_dialler, &flipper, |it| &mut it.from_listener) => ended,
+        ended = carry(from_dialler, to_listener, &path, &flipper, |it| &mut it.from_dialler) => ended,
+        ended = carry(from_listener, to_dialler, &[], &flipper, |it| &mut it.from_listener) => ended,
     }
 }
 
 async fn carry(
     mut from: ReadHalf<'_>,
     mut to: WriteHalf<'_>,
+    path: &[(&Throttle, Direction)],
     flipper: &Mutex<Flipper>,
     counter: fn(&mut Flips) -> &mut u64,
 ) -> io::Result<()> {
-    let (mut bytes, mut reads) = (Vec::with_capacity(64 << 10), 0);
+    let (mut bytes, mut reads) = (Vec::with_capacity(TURN_BYTES), 0);
     let mut last_read = Instant::now();
     while from.read_buf(&mut bytes).await? > 0 {
         reads += 1;
@@ -188,6 +226,11 @@ async fn carry(
             *counter(&mut flipper.flips) += u64::from(flipped);
         }
         last_read = Instant::now();
+        let crossed =
+            path.iter().map(|(link, direction)| link.offer(*direction, bytes.len())).max();
+        if let Some(crossed) = crossed.filter(|&crossed| crossed > Instant::now()) {
+            sleep_until(crossed.into()).await;
+        }
         to.write_all(&bytes).await?;
         bytes.clear();
     }

@@ -5,6 +5,7 @@ mod expect;
 mod flips;
 mod pause;
 mod service;
+mod shortage;
 mod surge;
 
 use std::time::Duration;

@@ -19,7 +19,7 @@ const BYSTANDER_GOOD_PERCENT: f64 = 95.0;
 const GATEWAY_BYTES_MAX: u64 = 1 << 30;
 
 impl<'a> Judge<'a> {
-    fn records(&self) -> impl Iterator<Item = &'a Record> + Clone + use<'a> {
+    pub(super) fn records(&self) -> impl Iterator<Item = &'a Record> + Clone + use<'a> {
         self.history.tally.records.iter()
     }
 
@@ -28,7 +28,7 @@ impl<'a> Judge<'a> {
         self.history.injected.first().map_or(Range::default(), |it| it.during.clone())
     }
 
-    fn good_among(&self, is_counted: impl Fn(&Record) -> bool) -> Share {
+    pub(super) fn good_among(&self, is_counted: impl Fn(&Record) -> bool) -> Share {
         let verdicts = self.records().filter(|it| is_counted(it)).filter_map(is_good);
         verdicts.map(|good| Share { part: good.into(), whole: 1 }).sum()
     }

@@ -2,23 +2,25 @@
 
 mod attacks;
 mod degraded;
+mod random;
+mod shortages;
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use clap::ValueEnum;
-use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+use rand::{Rng, rngs::SmallRng};
 
 pub use degraded::LONG_PROMPT_TOKENS;
 
 use super::{
     Args,
     attack::Attack,
-    fault::{AIMING_PROMPT_TOKENS, Fault, FaultKind, Stop, Victim},
+    fault::{AIMING_PROMPT_TOKENS, Stop, Victim},
     script::{DOOMED_TOKENS, Defaults, Expect, Script, ScriptBuilder, ms},
 };
 use crate::{
-    fleet::{LinkKind, NicFault, NicFaultKind, Role},
+    fleet::{LinkKind, NicFaultKind, Role},
     traffic::{Mix, Plan, Plans, Trace, Traffic},
 };
 
@@ -82,6 +84,19 @@ pub enum Scenario {
     DecodeDrain,
     /// Prompts of 30,000 tokens meet small pools that are over 95% full, on 3 + 8.
     LongPrompts,
+    /// Each worker's link has 400 Mbit/s, and pages are 16 KiB.
+    SlowLinks,
+    /// The same, at twice peak load.
+    #[value(name = "slow-links-2x")]
+    SlowLinks2x,
+    /// The same at peak load, with 200 Mbit/s.
+    SlowerLinks,
+    /// One prefill node's link and one decode node's have 40 Mbit/s, at load 0.7.
+    TwoSlowLinks,
+    /// Three decode nodes of 24 limp for 3 s, just as every write is held for 10 s.
+    StalledMoves,
+    /// All the workers share one core, with pages of 16 KiB, while the load rises fourfold.
+    OneCore,
     /// An attack on a small fleet, like all below: 32 connections with 10,000 streams each ask for /health.
     HealthFlood,
     /// 200 connections leave 401s unread behind a zero HTTP/2 window.
@@ -144,6 +159,12 @@ impl Scenario {
             Self::CacheCorrupt => builder.corrupt_cache(),
             Self::DecodeDrain => builder.decode_drain(trace(args)?),
             Self::LongPrompts => builder.long_prompts(),
+            Self::SlowLinks => builder.slow_links(400, 1.0, [98.0, 73.4]),
+            Self::SlowLinks2x => builder.slow_links(400, 2.0, [60.6, 41.5]),
+            Self::SlowerLinks => builder.slow_links(200, 1.0, [96.0, 36.7]),
+            Self::TwoSlowLinks => builder.two_slow_links(),
+            Self::StalledMoves => builder.stalled_moves(),
+            Self::OneCore => builder.one_core(),
             Self::HealthFlood => builder.attack(Attack::HealthFlood),
             Self::UnreadRefusals => builder.attack(Attack::UnreadRefusals),
             Self::UnreadReplays => builder.attack(Attack::UnreadReplays),
@@ -169,6 +190,11 @@ impl Scenario {
             Self::DecodeLimp | Self::PrefillLimp | Self::DecodeCorrupt => (120, 1, 3, 8),
             Self::CacheCorrupt | Self::LongPrompts => (90, 1, 3, 8),
             Self::DecodeDrain => (120, 1, 6, 4),
+            Self::SlowLinks | Self::SlowLinks2x | Self::SlowerLinks | Self::TwoSlowLinks => {
+                (100, 1, 2, 8)
+            }
+            Self::StalledMoves => (60, 1, 6, 24),
+            Self::OneCore => (180, 1, 2, 8),
             // One prefill node needs 43 s for their prompts.
             Self::HugeStreams => (120, 1, 1, 1),
             Self::Hoard => (40, 1, 1, 4),
@@ -356,92 +382,6 @@ impl ScriptBuilder {
         self.send(PEAK, 0.8, self.whole());
         self.send_in_quarters(PEAK, load - 0.8, surge.clone());
         vec![Expect::Surge(surge), Expect::NoFailure]
-    }
-
-    fn random(&mut self) -> Vec<Expect> {
-        self.needs_two(Role::Gateway);
-        self.needs_two(Role::Prefill);
-        self.needs_two(Role::Decode);
-        self.small_pools();
-        self.script.clients_reconnect = true;
-        let mut random = SmallRng::seed_from_u64(self.seed);
-        let surge = self.duration().mul_f64(random.random_range(0.1..0.7));
-        let stall = self.stall_max();
-        self.send_altered(PEAK, 0.6, self.whole(), move |plan, random| {
-            meddle(plan, random, 0.1, stall)
-        });
-        self.send(PEAK, 2.4, surge..surge + self.duration() / 10);
-        self.send_doomed(2.0, ms(5)..ms(80));
-        self.random_faults(&mut random, 0.8, 200..1500, |_| true);
-        vec![Expect::LateWrites, Expect::FurtherConnections]
-    }
-
-    fn soak(&mut self) -> Vec<Expect> {
-        self.needs_two(Role::Gateway);
-        self.script.clients_reconnect = true;
-        let stall = self.stall_max();
-        self.send_altered(PEAK, 1.0, self.whole(), move |plan, random| {
-            meddle(plan, random, 0.01, stall)
-        });
-        // The first node of each role lives throughout, or no leak could build up.
-        let may_die =
-            |victim| !matches!(victim, Victim::Gateway(0) | Victim::Prefill(0) | Victim::Decode(0));
-        self.random_faults(&mut SmallRng::seed_from_u64(self.seed), 0.98, 2000..12_000, may_die);
-        self.echo_gateway_kills();
-        vec![Expect::LateWrites, Expect::MovedStreams, Expect::NoLeaks]
-    }
-
-    /// A leak is growth from the middle third to the last, so they must ask the same of a node. But
-    /// a gateway is twice as busy while it serves a dead one's clients. So each such kill in one of
-    /// those thirds is repeated in the other, unless it would fall on another fault to a gateway.
-    fn echo_gateway_kills(&mut self) {
-        let third = self.duration() / 3;
-        let at_gateways = |fault: &Fault| match fault.kind {
-            FaultKind::Stop { victim: victim @ Victim::Gateway(_), how, .. } => {
-                Some((fault.at, victim, how))
-            }
-            _ => None,
-        };
-        let faults = Vec::from_iter(self.script.faults.iter().filter_map(at_gateways));
-        for &(at, victim, how) in faults.iter().filter(|(at, ..)| *at >= third) {
-            let echo = if at < 2 * third { at + third } else { at - third };
-            let is_clear = faults.iter().all(|(other, ..)| other.abs_diff(echo) > ms(4000));
-            if how == Stop::Kill && is_clear {
-                self.stop(echo, victim, how);
-            }
-        }
-    }
-
-    /// For that share of the run, a NIC fault every so often, and with some a kill or a freeze.
-    fn random_faults(
-        &mut self,
-        random: &mut SmallRng,
-        share: f64,
-        gaps_ms: Range<u64>,
-        may_die: fn(Victim) -> bool,
-    ) {
-        let mut at = ms(500);
-        while at < self.duration().mul_f64(share) {
-            let Script { gateways, prefill, decode, .. } = self.script;
-            let lasts = ms(random.random_range(200..3000));
-            let kind = *NicFaultKind::value_variants().choose(random).expect("there are faults");
-            let fault = NicFault { kind, lasts, up_to: Some(ms(random.random_range(5..200))) };
-            let only = random.random_bool(0.5).then(|| random.random_range(0..decode));
-            self.script.faults.push(Fault { at, kind: FaultKind::Nic { fault, only } });
-            let victim = match random.random_range(0..10) {
-                0 => Some(Victim::Gateway(random.random_range(0..gateways))),
-                1 => Some(Victim::Prefill(random.random_range(0..prefill))),
-                2 => Some(Victim::Decode(random.random_range(0..decode))),
-                3 => Some(Victim::Nic(random.random_range(0..decode))),
-                _ => None,
-            };
-            if let Some(victim) = victim {
-                let thaws = random.random_bool(0.5) || !may_die(victim);
-                let how = if thaws { Stop::Freeze(lasts) } else { Stop::Kill };
-                self.stop(at + lasts / 2, victim, how);
-            }
-            at += ms(random.random_range(gaps_ms.clone()));
-        }
     }
 }
 
