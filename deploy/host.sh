@@ -15,6 +15,10 @@ read -r index gateways prefill decode <<<"${line:?$me is not in $hosts}"
 case $verb in
 up)
     ulimit -n "$(ulimit -Hn)"
+    if ((gateways)); then
+        baton bench control --supervised --listen 0.0.0.0:7999 >/dev/null &
+        echo $! >control.pid
+    fi
     exec baton up --state-dir baton-state --host "$me" \
         --gateways "$gateways" --prefill "$prefill" --decode "$decode" "$@"
     ;;
@@ -24,7 +28,7 @@ load)
     rate=$(awk -v rate="$1" -v mine="$((gateways * shards))" '{ all += $2 } END { print rate * mine / all }' "$hosts")
     shift
     exec baton bench --state-dir baton-state --shard "$((index % shards))/$shards" --rate "$rate" \
-        --http2 --streams-per-connection 2000 --watch-pools --out "$me.bench" "$@"
+        --http2 --streams-per-connection 2000 --watch-pools --control-port 7999 --out "$me.bench" "$@"
     ;;
 *)
     echo "$verb: must be up or load" >&2

@@ -129,7 +129,7 @@ fn measure(args: &Args, traffic: &Traffic, seed: u64, rate: Option<f64>) -> Resu
     let watched = fleet.as_ref().filter(|_| args.fleet.watch_pools);
     let pools = watch(&load, &running, watched, || meter.sample(processes()));
     let mut tally = running.join();
-    if load.target.control_port.is_some() && !load.target.gateways.is_empty() {
+    if load.target.control_port.is_some() && rate > 0.0 {
         tally.set_aside_void_seconds();
     }
     // Another shard may still be at work, and keep pages passing through quarantine.
