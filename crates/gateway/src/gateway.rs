@@ -303,6 +303,9 @@ impl Gateway {
                     it.handle_progress(context, attempt)
                 });
             }
+            Reply::Copied { attempt } => self.update(now, Slot::of(attempt), |it, context| {
+                it.handle_copied(context, link, attempt)
+            }),
             Reply::Adopted { attempt, log, goes_on } => {
                 self.update(now, Slot::of(attempt), |it, context| {
                     it.handle_adopted(context, attempt, log, goes_on)
@@ -351,8 +354,11 @@ impl Gateway {
                 changed.push(slot);
             }
         }
-        // A stream moves just after a step, so that it can be copied before the next.
+        // A step names the streams that are on its worker.
         if let Some(mut evacuation) = context.router.evacuation(now, link) {
+            let running = step.runs.iter().filter_map(|run| requests.get(Slot::of(run.attempt)));
+            let being_copied = running.map(Request::tokens_being_copied).sum();
+            evacuation.tokens = evacuation.tokens.saturating_sub(being_copied);
             for run in &step.runs {
                 let slot = Slot::of(run.attempt);
                 let Some(request) = requests.get_mut(slot).filter(|_| evacuation.tokens > 0) else {

@@ -60,6 +60,7 @@ pub struct Counters {
     pub outcomes: BTreeMap<&'static str, u64>,
     pub streams_moved: u64,
     pub streams_migrated: u64,
+    pub migrations_called_off: u64,
     pub streams_adopted: u64,
     pub role_changes: u64,
     pub(crate) queue_seconds: Histogram,
@@ -80,6 +81,7 @@ impl Counters {
         metrics.counters("requests", "outcome", "Requests that have ended", self.all_outcomes());
         metrics.counter("streams_moved", "Attempts given up after a fault, and started again", self.streams_moved);
         metrics.counter("streams_migrated", "Running streams taken off a draining or slow worker", self.streams_migrated);
+        metrics.counter("migrations_called_off", "Copies of a running stream that were begun and given up", self.migrations_called_off);
         metrics.counter("streams_adopted", "Resumed streams that went on where their worker had parked them", self.streams_adopted);
         metrics.counter("role_changes", "Times that this gateway has given a worker the other stage", self.role_changes);
         metrics.counter("token_runs_out_of_order", "Runs of tokens refused for not being next in their answer", self.runs_out_of_order);

@@ -28,5 +28,5 @@ pub use objectives::{ItlObjective, TtftObjective};
 pub use tokens::{Finish, Message, Sampling, TokenId, Tokenizer};
 pub use worker::{
     Adopt, Call, Capabilities, Destination, Failure, Load, Migrate, ParkedLog, Prefill, Priority,
-    Refusal, Reply, Reserve, Run, SealedLog, Step, WorkerInfo,
+    Refusal, Reply, Reserve, Run, SealedLog, Step, Urgency, WorkerInfo,
 };

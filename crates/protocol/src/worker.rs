@@ -105,6 +105,11 @@ pub enum Reply {
     Progress {
         attempt: AttemptId,
     },
+    /// To a [`Reserve`] for no tokens: the pages have arrived. They are kept until it is aborted, and
+    /// are in the cache from then on.
+    Copied {
+        attempt: AttemptId,
+    },
     /// To an [`Adopt`]. If `goes_on`, steps follow from the end of the log.
     Adopted {
         attempt: AttemptId,
@@ -167,6 +172,7 @@ pub struct Reserve {
     pub tokens: u32,
     #[serde(with = "packed")]
     pub blocks: Vec<BlockHash>,
+    /// Zero for the pre-copy of a stream that is still stepping on `source`: see [`Reply::Copied`].
     pub max_tokens: u32,
     pub sampling: Sampling,
 }
@@ -190,17 +196,29 @@ pub struct Prefill {
     pub destination: Destination,
 }
 
-/// End a stream if it is still running, and send the pages of its first `tokens` under a ticket.
+/// Send the pages of a stream's first `tokens` under a ticket. If it is running, it goes on.
 /// If they are gone, the reply is [`Refusal::Gone`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Migrate {
     pub attempt: AttemptId,
     /// The attempt that has the pages.
     pub from: AttemptId,
+    pub urgency: Urgency,
     pub tokens: u32,
     #[serde(with = "packed")]
     pub blocks: Vec<BlockHash>,
     pub destination: Destination,
+}
+
+/// Where the pages of a [`Migrate`] stand on the sender's link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Urgency {
+    /// Last. The stream could stay where it is, so a sender whose link is short may refuse.
+    Optional,
+    /// Last. The stream must leave, but keeps stepping meanwhile.
+    Background,
+    /// First. A client is waiting for them.
+    Waiting,
 }
 
 /// A client is resuming a stream that was last heard of on this worker. Asks for its log and, if its

@@ -7,7 +7,7 @@ use baton_model::{PAGE_TOKENS, PageLayout, Profile};
 use baton_pool::{Incarnation, Pool};
 use baton_protocol::{
     self as protocol, Call, CallerId, Capabilities, Destination, Failure, ItlObjective, Load,
-    Member, Migrate, Refusal, Reply, Reserve, Role, WorkerInfo,
+    Member, Migrate, Refusal, Reply, Reserve, Role, Urgency, WorkerInfo,
 };
 use baton_transfer::{Cache, Cause, Done, Incoming, Outgoing, Purpose, SEAL_BYTES, Sabotage};
 use baton_transport::{Memory, send, verbs};
@@ -341,14 +341,14 @@ impl<M: Memory> Worker<M> {
     fn migrate(&mut self, now: Duration, owner: Owner, migrate: Migrate) {
         let can_send = !self.outgoing.is_full()
             && migrate.destination.is_for(migrate.tokens as usize, &migrate.blocks);
-        let export = || self.decode.migrate(now, owner.caller, &migrate, &mut self.cache);
+        let export = || self.decode.migrate(owner.caller, &migrate, &mut self.cache);
         let Some(pins) = can_send.then(export).flatten() else {
             self.outgoing.decline(migrate.destination, &mut self.outbox);
             return self.refuse(owner, Refusal::Gone);
         };
         let id = self.outgoing.open(now, owner, migrate.destination, &mut self.outbox);
         self.outgoing.send(now, id, pins, &mut self.cache.pool, &mut self.outbox);
-        self.outbox.counters.streams_migrated += 1;
+        self.outbox.counters.streams_migrated += u64::from(migrate.urgency == Urgency::Waiting);
         let (attempt, cached_tokens) = (owner.attempt, migrate.tokens);
         self.outbox.reply(owner.caller, Reply::Accepted { attempt, cached_tokens });
     }

@@ -123,6 +123,35 @@ impl Sequence {
         self.pages().iter().try_for_each(|&page| cache.read_heads(page, |_| ()))
     }
 
+    /// Pins and seals the pages of its first `tokens`, but for the first `skipped`, to be sent while it
+    /// goes on. Full pages are published, so nothing writes them again. Steps may write the last, so
+    /// a copy of that is sent. None if there is no page for the copy.
+    pub(crate) fn export(
+        &self,
+        cache: &mut Cache<impl Memory>,
+        tokens: usize,
+        blocks: &[BlockHash],
+        skipped: usize,
+    ) -> Option<Live> {
+        let full = (tokens <= self.tokens()).then_some(tokens / PAGE_TOKENS)?;
+        let pages = &self.pages()[skipped..full];
+        for (&page, &block) in pages.iter().zip(&blocks[skipped..]) {
+            let is_new = cache.is_writable(page);
+            if !cache.seal(page, block) {
+                return None;
+            } else if is_new {
+                cache.publish(&[page], &[block]);
+            }
+        }
+        let last = match blocks.get(full) {
+            Some(&block) => cache.snapshot(self.pages()[full], block)?,
+            None => Live::default(),
+        };
+        let mut pins = cache.share(pages);
+        pins.append(last);
+        Some(pins)
+    }
+
     /// Its published pages stay in the cache, and the others are freed.
     pub(crate) fn release(self, cache: &mut Cache<impl Memory>) {
         cache.pool.release(self.pins);

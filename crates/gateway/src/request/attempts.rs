@@ -5,8 +5,8 @@ use std::mem;
 use std::time::Duration;
 
 use baton_protocol::{
-    AttemptId, BLOCK_TOKENS, Call, Destination, Failure, Migrate, NodeId, Prefill, Priority,
-    Refusal, Reserve, Role, Run, TokenId,
+    AttemptId, BLOCK_TOKENS, Call, Destination, Failure, Finish, Migrate, NodeId, Prefill,
+    Priority, Refusal, Reserve, Role, Run, TokenId, Urgency,
 };
 
 use super::{Adoption, Context, Fill, Recall, Request, State, Stream, Transfer};
@@ -24,30 +24,35 @@ impl Request {
         id: AttemptId,
         destination: Destination,
     ) {
-        let transfer = match self.state {
-            State::Reserving(transfer) if transfer.id == id => transfer,
+        match self.state {
+            State::Reserving(transfer) if transfer.id == id => {
+                self.fill(context, transfer, destination)
+            }
             State::Filling(transfer, Fill::Asked)
                 if transfer.id == id && transfer.route.source == link =>
             {
                 context
                     .router
                     .tell(transfer.route.decode, Call::SendPrefix { attempt: id, destination });
-                return self.enter(context, State::Filling(transfer, Fill::Fetching));
+                self.enter(context, State::Filling(transfer, Fill::Fetching));
             }
-            State::Moving { from, to, .. } if to.id == id => {
-                self.end_stream(context, from);
-                self.note(context, Milestone::Moved("migrated"), from.decode);
-                context.telemetry.counters.streams_migrated += 1;
-                to
-            }
-            _ => return,
-        };
+            _ => self.move_granted(context, id, destination),
+        }
+    }
+
+    /// Passes the ticket on to the source.
+    pub(super) fn fill(
+        &mut self,
+        context: &mut Context,
+        transfer: Transfer,
+        destination: Destination,
+    ) {
         let (chat, log) = (&self.details.chat, &self.answer.log.tokens);
         let (attempt, blocks) = (transfer.id, chat.prompt.blocks_with(log));
         let call = match transfer.copies {
             Some(from) => {
-                let tokens = self.answer.position() as u32;
-                Call::Migrate(Migrate { attempt, from, tokens, blocks, destination })
+                let (urgency, tokens) = (Urgency::Waiting, self.answer.position() as u32);
+                Call::Migrate(Migrate { attempt, from, urgency, tokens, blocks, destination })
             }
             None => Call::Prefill(Prefill {
                 attempt,
@@ -100,7 +105,12 @@ impl Request {
     }
 
     pub(crate) fn handle_progress(&mut self, context: &mut Context, id: AttemptId) {
-        if self.transfer().is_some_and(|transfer| transfer.id == id) {
+        if self.transfer().is_none_or(|transfer| transfer.id != id) {
+            return;
+        }
+        if let State::Moving(it) = &mut self.state {
+            it.heard_at = context.awake;
+        } else {
             self.heard_at = context.awake;
             self.details.retries.progressed_at = Some(context.awake);
         }
@@ -120,7 +130,7 @@ impl Request {
             && run.finish.is_none()
             && self.follows(run, 0);
         if is_next {
-            self.take(context, run, tokens);
+            self.take(context, tokens, run.finish);
             if self.answer.log.finish.is_some() || self.answer.is_paused {
                 // A match of `stop`, or no memory. Once the attempt has ended, its run is not taken again.
                 self.end_attempt(context);
@@ -142,7 +152,10 @@ impl Request {
         let (decode, held) = match &self.state {
             State::Filling(it, _) if it.id == run.attempt => (it.route.decode, 0),
             State::Streaming(it) if it.id == run.attempt => (it.decode, 0),
-            State::Moving { from, held, .. } if from.id == run.attempt => (from.decode, held.len()),
+            State::Moving(it) if it.from.id == run.attempt => (it.from.decode, it.held.len()),
+            State::Moving(it) if it.to.id == run.attempt && it.is_catching_up() => {
+                (it.to.route.decode, 0)
+            }
             _ => return,
         };
         if decode != link || !self.follows(run, held) {
@@ -151,12 +164,18 @@ impl Request {
         }
         match &mut self.state {
             &mut State::Filling(transfer, fill) => self.begin_stream(context, transfer, fill),
-            State::Moving { held, .. } if run.finish.is_none() => {
-                return held.extend_from_slice(tokens);
+            State::Moving(it) if it.to.id == run.attempt => {
+                let (from, to) = (it.from, it.to);
+                self.complete_move(context, from, to);
+            }
+            State::Moving(it) if run.finish.is_none() && !self.answer.is_paused => {
+                if it.is_catching_up() {
+                    return it.hold(context.awake, tokens);
+                }
             }
             _ => self.call_off_move(context),
         }
-        self.take(context, run, tokens);
+        self.take(context, tokens, run.finish);
         if let (State::Streaming(stream), Some(_)) = (&self.state, run.finish) {
             self.finish(context, *stream);
         }
@@ -170,12 +189,12 @@ impl Request {
         refusal: Refusal,
     ) {
         let Some(transfer) = self.transfer().filter(|transfer| transfer.id == id) else { return };
+        if matches!(self.state, State::Moving(_)) {
+            return self.move_refused(context, link, transfer, refusal);
+        }
         let stage = if link == transfer.route.decode { Role::Decode } else { Role::Prefill };
         let demand = self.demand(context, self.priority);
         context.router.refused(context.now, link, stage, refusal, &demand);
-        if matches!(self.state, State::Moving { .. }) {
-            return self.call_off_move(context);
-        }
         self.end_attempt(context);
         match refusal {
             Refusal::Gone => {}
@@ -192,15 +211,19 @@ impl Request {
         id: AttemptId,
         failure: Failure,
     ) {
-        match self.state {
-            State::Moving { to, .. } if to.id == id => return self.call_off_move(context),
-            State::Moving { from, .. } if from.id == id => self.call_off_move(context),
+        match &self.state {
+            State::Moving(it) if it.to.id == id => match failure {
+                Failure::TransferBroken => return self.move_stalled(context),
+                Failure::Preempted | Failure::Adopted => return self.call_off_move(context),
+                Failure::BadArrival | Failure::BadMemory => {}
+            },
+            State::Moving(it) if it.from.id == id => self.call_off_move(context),
             State::Streaming(stream) if stream.id == id => {}
             _ if self.transfer().is_some_and(|transfer| transfer.id == id) => {}
             _ => return,
         }
         match failure {
-            Failure::TransferBroken => self.retry_after_stall(context),
+            Failure::TransferBroken => self.retry_after_fault(context),
             // Its readers here need a second stream, which is a new request in all but its log.
             Failure::Adopted => {
                 self.note(context, Milestone::Moved("adopted"), link);
@@ -235,30 +258,6 @@ impl Request {
             _ => {}
         }
     }
-
-    /// Begins to move a running stream to another worker. Returns its length if it has.
-    pub(crate) fn begin_move(
-        &mut self,
-        context: &mut Context,
-        id: AttemptId,
-        priority: Priority,
-    ) -> Option<usize> {
-        let from =
-            self.stream().filter(|it| it.id == id && matches!(self.state, State::Streaming(_)))?;
-        let demand = self.demand(context, priority);
-        let (route, copies) = if context.router.capabilities(from.decode).migrates {
-            (context.router.route_from(context.now, &demand, from.decode)?, Some(from.id))
-        } else {
-            (context.router.route(context.now, &demand).ok()?, None)
-        };
-        let to = context
-            .admission
-            .take_move(self.details.chat.tenant)
-            .then(|| self.reserve(context, route, copies, priority))?;
-        self.count_move(context);
-        self.enter(context, State::Moving { from, to, held: Vec::new() });
-        Some(self.answer.position())
-    }
 }
 
 /// What the request does about it.
@@ -286,7 +285,7 @@ impl Request {
         let prefill = || context.router.route(context.now, &demand).map(|route| (route, None));
         match copy.map_or_else(prefill, Ok) {
             Ok((route, copies)) => {
-                let transfer = self.reserve(context, route, copies, self.priority);
+                let transfer = self.reserve(context, route, copies, self.priority, false);
                 self.enter(context, State::Reserving(transfer));
                 context.admission.offer(tenant, tokens);
                 self.details.tokens_offered = tokens;
@@ -317,19 +316,10 @@ impl Request {
         );
     }
 
-    /// The stream stays where it is, and the tokens that were held count after all.
-    pub(super) fn call_off_move(&mut self, context: &mut Context) {
-        if let State::Moving { from, to, ref mut held } = self.state {
-            let held = mem::take(held);
-            Self::abort(context, to);
-            self.answer.append(context, &held, None);
-            self.enter(context, State::Streaming(from));
-        }
-    }
-
     pub(super) fn transfer(&self) -> Option<Transfer> {
         match self.state {
-            State::Reserving(it) | State::Filling(it, _) | State::Moving { to: it, .. } => Some(it),
+            State::Reserving(it) | State::Filling(it, _) => Some(it),
+            State::Moving(ref it) => Some(it.to),
             _ => None,
         }
     }
@@ -337,8 +327,8 @@ impl Request {
     pub(super) fn stream(&self) -> Option<Stream> {
         match self.state {
             State::Streaming(it)
-            | State::Moving { from: it, .. }
             | State::Recalling(Recall { adoption: Adoption::Asked(it), .. }) => Some(it),
+            State::Moving(ref it) => Some(it.from),
             _ => None,
         }
     }
@@ -366,12 +356,12 @@ impl Request {
         context.telemetry.note(context.now, self.answer.clients(), milestone, name);
     }
 
-    fn count_move(&self, context: &mut Context) {
+    pub(super) fn count_move(&self, context: &mut Context) {
         let (chat, log) = (&self.details.chat, &self.answer.log.tokens);
         context.admission.count_move(chat.tenant, chat.prompt.tokens().len(), log.len());
     }
 
-    fn demand(&self, context: &Context, priority: Priority) -> Demand {
+    pub(super) fn demand(&self, context: &Context, priority: Priority) -> Demand {
         let details = &self.details;
         Demand {
             tenant: details.chat.tenant,
@@ -388,12 +378,13 @@ impl Request {
         }
     }
 
-    fn reserve(
+    pub(super) fn reserve(
         &self,
         context: &mut Context,
         route: Route,
         copies: Option<AttemptId>,
         priority: Priority,
+        is_pre_copy: bool,
     ) -> Transfer {
         let (chat, log) = (&self.details.chat, &self.answer.log.tokens);
         let (id, tokens) = (self.slot.attempt(context.next_serial()), self.answer.position());
@@ -403,11 +394,11 @@ impl Request {
             tenant: chat.tenant,
             key: chat.key,
             body: chat.body,
-            earlier: context.cipher.seal(chat.key, log),
+            earlier: context.cipher.seal(chat.key, if is_pre_copy { &[] } else { log }),
             source: route.source.node,
             tokens: tokens as u32,
             blocks: chat.prompt.blocks_with(log),
-            max_tokens: chat.max_tokens - log.len() as u32,
+            max_tokens: if is_pre_copy { 0 } else { chat.max_tokens - log.len() as u32 },
             sampling: chat.sampling,
         };
         context.router.ask(context.now, route.decode, Call::Reserve(reserve));
@@ -416,7 +407,7 @@ impl Request {
         Transfer { id, route, copies }
     }
 
-    fn abort(context: &mut Context, transfer: Transfer) {
+    pub(super) fn abort(context: &mut Context, transfer: Transfer) {
         context.router.tell(transfer.route.decode, Call::Abort(transfer.id));
         context.router.transfer_ended(transfer.route, false);
     }
@@ -430,15 +421,20 @@ impl Request {
     }
 
     #[inline]
-    fn take(&mut self, context: &mut Context, run: &Run, tokens: &[TokenId]) {
+    pub(super) fn take(
+        &mut self,
+        context: &mut Context,
+        tokens: &[TokenId],
+        finish: Option<Finish>,
+    ) {
         if !self.answer.log.tokens.is_empty() {
             context.telemetry.counters.token_gap_seconds.observe(context.awake - self.heard_at);
         }
         self.heard_at = context.awake;
-        self.answer.append(context, tokens, run.finish);
+        self.answer.append(context, tokens, finish);
     }
 
-    fn begin_stream(&mut self, context: &mut Context, transfer: Transfer, fill: Fill) {
+    pub(super) fn begin_stream(&mut self, context: &mut Context, transfer: Transfer, fill: Fill) {
         let Transfer { id, route: route @ Route { decode, .. }, .. } = transfer;
         // The first token can overtake all that the source has to say.
         match fill {

@@ -4,19 +4,18 @@
 //!  a retry ─▶ Recalling ──────────────── its worker still has it ────────────────┐
 //!                 │                                                              ▼
 //!  new ───────▶ Queued ──route──▶ Reserving ──granted──▶ Filling ──first token──▶ Streaming ─▶ Finished
-//!                 ▲                   │ refused           ▲ │ refused, fault      │ ▲  │
-//!                 └───────────────────┴───────────────────│─┴─── fault, preempted ┘ │  │ its worker is
-//!                                                         │                 refused │  ▼ draining or slow
-//!                                                         └─────── granted ─────── Moving
+//!                 ▲                   │ refused           │ refused, fault        │ ▲  │ its worker is draining,
+//!                 └───────────────────┴───────────────────┴───── fault, preempted ┘ │  ▼ slow or wanted for prompts
+//!                                                                                  Moving
 //! ```
 //!
 //! There is one way to go on after any trouble: end the attempt, and start another on the prompt and
 //! the log so far, with a fresh ticket. Tokens are fenced as pages are: only the next position of the
-//! current attempt enters the log. Only a move whose pages do not get through first recalls its stream
-//! from the worker that it left.
+//! current attempt enters the log.
 
 mod answer;
 mod attempts;
+mod moves;
 mod patience;
 mod recall;
 mod table;
@@ -24,10 +23,11 @@ mod table;
 use std::time::Duration;
 
 use baton_protocol::peer::Log;
-use baton_protocol::{AttemptId, BodyDigest, NodeId, Priority, RequestKey, TokenId, TtftObjective};
+use baton_protocol::{AttemptId, BodyDigest, NodeId, Priority, RequestKey, TtftObjective};
 use smallvec::SmallVec;
 
 use self::answer::Answer;
+use self::moves::Move;
 use self::patience::Retries;
 pub(crate) use self::table::{Requests, Slot};
 use crate::admission::Admission;
@@ -48,13 +48,8 @@ enum State {
     /// The source has the ticket, and is computing or copying the pages.
     Filling(Transfer, Fill),
     Streaming(Stream),
-    /// Make before break: the stream goes on while another worker is asked for pages. Its tokens are
-    /// `held`, and reach the log only if the other refuses.
-    Moving {
-        from: Stream,
-        to: Transfer,
-        held: Vec<TokenId>,
-    },
+    /// The stream goes on while its pages are copied to another worker.
+    Moving(Box<Move>),
     Finished,
 }
 
@@ -131,6 +126,7 @@ struct Details {
     retries: Retries,
     /// An ended stream whose pages may still be on its worker.
     left_behind: Option<Stream>,
+    catch_ups_stalled: u32,
     has_seat: bool,
     /// The length of an attempt that workers have been sent, and have not yet taken or refused.
     tokens_offered: usize,
@@ -191,6 +187,7 @@ impl Request {
                 opened_at: context.awake,
                 retries: Retries::default(),
                 left_behind: None,
+                catch_ups_stalled: 0,
                 has_seat: false,
                 tokens_offered: 0,
                 has_recalled: false,

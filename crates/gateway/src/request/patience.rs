@@ -68,11 +68,9 @@ impl Retries {
 impl Request {
     /// Looks at every wait.
     pub(crate) fn review(&mut self, context: &mut Context) {
+        self.review_move(context, STREAM_PATIENCE);
         if self.is_silent(context) {
-            match self.state {
-                State::Moving { .. } => self.call_off_move(context),
-                _ => self.retry_after_stall(context),
-            }
+            self.retry_after_fault(context);
         }
         if !self.answer.has_every_reader_started() {
             self.limit_first_tokens(context);
@@ -92,18 +90,18 @@ impl Request {
             return false;
         }
         let doubled = |patience: Duration| patience * (1 << self.details.retries.faults.min(3));
+        let between_tokens = |decode| STREAM_PATIENCE.max(4 * context.router.step_time(decode));
         silence
             > match self.state {
-                State::Reserving(_)
-                | State::Moving { .. }
-                | State::Filling(_, Fill::Asked | Fill::Fetching) => doubled(ANSWER_PATIENCE),
+                State::Reserving(_) | State::Filling(_, Fill::Asked | Fill::Fetching) => {
+                    doubled(ANSWER_PATIENCE)
+                }
                 State::Filling(_, Fill::Accepted) => QUEUE_PATIENCE,
                 State::Filling(it, Fill::Sent(_)) => {
                     doubled(TRANSFER_PATIENCE.max(4 * context.router.step_time(it.route.decode)))
                 }
-                State::Streaming(it) => {
-                    STREAM_PATIENCE.max(4 * context.router.step_time(it.decode))
-                }
+                State::Streaming(it) => between_tokens(it.decode),
+                State::Moving(ref it) => between_tokens(it.from.decode),
                 State::Recalling(_) | State::Queued | State::Finished => Duration::MAX,
             }
     }
@@ -181,17 +179,6 @@ impl Request {
         }
     }
 
-    /// If it was a move whose pages did not get through, those of a new pass may not either. So the
-    /// stream goes back to the worker that it left, which needs no write.
-    pub(super) fn retry_after_stall(&mut self, context: &mut Context) {
-        let copy = self.transfer().filter(|it| it.copies.is_some());
-        let has_left = matches!(self.state, State::Filling(..));
-        self.retry_after_fault(context);
-        if let Some(copy) = copy.filter(|_| has_left) {
-            self.go_back_to(context, copy.route.source.node);
-        }
-    }
-
     /// Exponential backoff: at once the first time, then 50 ms, and doubling up to 0.8 s.
     pub(super) fn retry_after_fault(&mut self, context: &mut Context) {
         self.call_off_move(context);
@@ -230,7 +217,7 @@ impl Request {
         let is_progressing = progressed_at.is_some_and(|at| context.awake - at < PROGRESS_LIFETIME);
         let is_on_its_way = match self.state {
             State::Filling(_, Fill::Accepted | Fill::Sent(_)) => faults == 0 || is_progressing,
-            State::Streaming(_) | State::Moving { .. } | State::Finished => true,
+            State::Streaming(_) | State::Moving(_) | State::Finished => true,
             _ => false,
         };
         let may_overrun = self

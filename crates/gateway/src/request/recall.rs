@@ -87,12 +87,6 @@ impl Request {
         }
     }
 
-    /// Takes the stream up again where it is parked.
-    pub(super) fn go_back_to(&mut self, context: &mut Context, worker: NodeId) {
-        let adoption = Adoption::Dialling(WorkerHint::of(worker));
-        self.enter(context, State::Recalling(Recall { adoption, peers: SmallVec::new() }));
-    }
-
     /// Asks the worker once it is linked, and ends the recall once nobody is left to answer.
     pub(super) fn advance_recall(&mut self, context: &mut Context) {
         let State::Recalling(Recall { adoption, peers }) = &mut self.state else { return };

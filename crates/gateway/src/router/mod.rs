@@ -17,7 +17,8 @@ use std::time::Duration;
 
 use baton_cluster::topology::Neighbourhood;
 use baton_protocol::{
-    BlockHash, Call, Capabilities, Member, NodeId, Priority, Refusal, Reply, Role, Tenant,
+    BlockHash, Call, Capabilities, ItlObjective, Member, NodeId, Priority, Refusal, Reply, Role,
+    Tenant,
 };
 
 pub(crate) use self::affinity::Affinity;
@@ -40,9 +41,13 @@ const OVER_SHARE_MEMORY: Duration = Duration::from_secs(1);
 /// A dead gateway's clients come back over some seconds, and should find the link still there.
 const GUEST_LINK_LIFETIME: Duration = Duration::from_secs(5);
 
-/// How many tokens' worth of streams begin to leave a worker after one of its steps.
-const TOKENS_COPIED_PER_STEP: usize = 128 << 10;
+/// How many tokens' worth of streams may be on their way from a worker, or begin to leave it after
+/// one step if they must be prefilled again.
+const TOKENS_BEING_COPIED_MAX: usize = 32 << 10;
 const TOKENS_PREFILLED_PER_STEP: usize = 8 << 10;
+
+/// How long a worker keeps its streams after it has refused to send one, or the move has stalled.
+const EVACUATION_PAUSE: Duration = Duration::from_millis(500);
 
 /// From the end of a prompt's last pass to its first token. The estimate is a decaying maximum.
 const DELIVERY_TIME_AT_FIRST: Duration = Duration::from_millis(200);
@@ -331,7 +336,7 @@ impl Router {
     }
 
     /// `Some` if streams should begin to leave that worker now: it is draining, slow or wanted for
-    /// prompts, and the last few have arrived.
+    /// prompts.
     pub(crate) fn evacuation(&self, now: Duration, link: LinkId) -> Option<Evacuation> {
         let known @ Link { is_draining, node: worker, .. } = self.links.get(link.node)?;
         let priority = match worker.health.ailment(now) {
@@ -341,9 +346,17 @@ impl Router {
             _ => return None,
         };
         let migrates = self.capabilities(link).migrates;
-        let tokens = if migrates { TOKENS_COPIED_PER_STEP } else { TOKENS_PREFILLED_PER_STEP };
-        (worker.departures == 0 && (migrates || *is_draining))
+        let tokens = if migrates { TOKENS_BEING_COPIED_MAX } else { TOKENS_PREFILLED_PER_STEP };
+        (now >= worker.keeps_streams_until && (migrates || *is_draining))
             .then_some(Evacuation { priority, tokens })
+    }
+
+    pub(crate) fn pause_evacuation(&mut self, now: Duration, link: LinkId) {
+        self.with(link, |worker| worker.keeps_streams_until = now + EVACUATION_PAUSE);
+    }
+
+    pub(crate) fn itl_objective(&self, link: LinkId) -> ItlObjective {
+        self.links.get(link.node).map(|it| it.node.itl_objective()).unwrap_or_default()
     }
 
     /// None at all, once that link is down.
@@ -380,9 +393,7 @@ impl Router {
 
     pub(crate) fn transfer_began(&mut self, now: Duration, route: Route, tokens: usize) {
         self.with(route.decode, |decode| decode.load.add_stream(tokens));
-        if route.is_copy {
-            self.with(route.source, |source| source.departures += 1);
-        } else {
+        if !route.is_copy {
             self.with(route.source, |prefill| prefill.load.add_prompt(now, tokens));
         }
         self.with_both(route, |it| {
@@ -391,7 +402,6 @@ impl Router {
     }
 
     pub(crate) fn transfer_ended(&mut self, route: Route, has_succeeded: bool) {
-        self.with(route.source, |source| source.departures -= u32::from(route.is_copy));
         self.with_both(route, |worker| {
             (worker.attempts, worker.transfers) = (worker.attempts - 1, worker.transfers - 1);
             worker.health.is_suspect &= !has_succeeded;

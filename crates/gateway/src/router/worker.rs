@@ -25,8 +25,8 @@ pub(super) struct Worker {
     /// Attempts of ours that depend on it, and those among them that have no token yet.
     pub(super) attempts: u32,
     pub(super) transfers: u32,
-    /// Streams that are being copied from it.
-    pub(super) departures: u32,
+    /// No move from it begins before this.
+    pub(super) keeps_streams_until: Duration,
     /// It does the stage that it was not started for.
     pub(super) has_changed_role: bool,
     pub(super) is_listed: bool,

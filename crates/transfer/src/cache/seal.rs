@@ -121,6 +121,21 @@ impl Copier {
         }
     }
 
+    /// Copies the filled slots. A change to them is found when the copy arrives, by its seal.
+    pub(super) fn copy(
+        &mut self,
+        memory: &mut impl Memory,
+        from: Page,
+        to: Page,
+        checksums: &Checksums,
+    ) {
+        for bytes in self.copies(0..checksums.slots.into()) {
+            let buffer = &mut self.buffer[..bytes.len()];
+            memory.read(from, bytes.start, buffer);
+            memory.write(to, bytes.start, buffer);
+        }
+    }
+
     /// Readies the page to be sent. Its empty slots are cleared of what an earlier owner left.
     ///
     /// The seal comes from the checksums and not from the bytes, or it would bless whatever the

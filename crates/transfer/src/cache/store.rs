@@ -124,6 +124,16 @@ impl<M: Memory> Cache<M> {
         true
     }
 
+    /// A sealed copy of a page that steps may go on writing. None if the pool has no page for it.
+    pub fn snapshot(&mut self, page: Page, block: BlockHash) -> Option<Live> {
+        let mut pins = Live::default();
+        let (copy, checksums) = (self.pool.grow(&mut pins)?, self.checksums[page.id.0 as usize]);
+        self.copier.copy(&mut self.memory, page, copy, &checksums);
+        self.copier.seal(&mut self.memory, copy, &checksums, block);
+        self.record(copy, checksums);
+        Some(pins)
+    }
+
     /// Unpublished, and with no pin but the caller's.
     pub fn is_writable(&self, page: Page) -> bool {
         self.pool.pins(page) == Some(1) && self.index.name_of(page).is_none()

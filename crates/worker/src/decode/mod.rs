@@ -2,10 +2,12 @@
 //!
 //! ```text
 //!  Reserve ─▶ arriving ─▶ in the batch ⇄ held back
-//!                           ▲      │ finished, aborted, preempted, migrated, or its gateway is lost
+//!                           ▲      │ finished, aborted, preempted, or its gateway is lost
 //!                     Adopt │      ▼
-//!                           └── parked ── Migrate ─▶ its pages are sent to another worker
+//!                           └── parked
 //! ```
+//!
+//! `Migrate` sends a stream's pages to another worker, and leaves the stream as it is.
 
 mod admission;
 mod arrivals;

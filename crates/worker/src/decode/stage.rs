@@ -57,11 +57,11 @@ impl Decode {
         outbox: &mut Outbox,
     ) -> Result<Expected, Refusal> {
         let Reserve { tenant, priority, key, body, earlier, source, blocks, .. } = reserve;
-        let (tokens, tokens_left) = (reserve.tokens as usize, reserve.max_tokens.max(1));
+        let (tokens, tokens_left) = (reserve.tokens as usize, reserve.max_tokens);
         // The last token is never stored.
         if !(1..=CONTEXT_TOKENS_MAX).contains(&tokens)
             || blocks.len() != pages_for(tokens)
-            || pages_for(tokens + tokens_left as usize - 1) > cache.pool.size()
+            || pages_for(tokens + tokens_left.max(1) as usize - 1) > cache.pool.size()
         {
             return Err(Refusal::TooLarge);
         } else if self.arriving.contains(owner) {
@@ -99,7 +99,13 @@ impl Decode {
             stream.sequence.release(cache);
             return outbox.fail(owner, failure);
         }
-        self.batch.join(now, stream);
+        if stream.answer.tokens_left > 0 {
+            return self.batch.join(now, stream);
+        }
+        // A pre-copy keeps its pages and its place for the catch-up.
+        let tokens = stream.sequence.tokens();
+        self.arriving.insert(stream, tokens);
+        outbox.reply(owner.caller, Reply::Copied { attempt: owner.attempt });
     }
 
     pub(crate) fn cancel(
@@ -114,18 +120,21 @@ impl Decode {
         self.stop(now, is_cancelled, cache);
     }
 
-    /// Stops the stream, and pins the pages that are to be sent.
+    /// Pins the pages that are to be sent, of a stream that is running or parked.
     pub(crate) fn migrate(
-        &mut self,
-        now: Duration,
+        &self,
         caller: CallerId,
         migrate: &Migrate,
         cache: &mut Cache<impl Memory>,
     ) -> Option<Live> {
         let from = Owner { caller, attempt: migrate.from };
-        self.stop(now, |owner| owner == from, cache);
         let (tokens, skipped) = (migrate.tokens as usize, migrate.destination.held_pages as usize);
-        self.parked.of_owner(from)?.sequence.export(cache, tokens, &migrate.blocks, skipped)
+        match self.batch.streams().find(|stream| stream.answer.owner == from) {
+            Some(running) => running.sequence.export(cache, tokens, &migrate.blocks, skipped),
+            None => {
+                self.parked.of_owner(from)?.sequence.export(cache, tokens, &migrate.blocks, skipped)
+            }
+        }
     }
 
     /// Gives a finished answer's pages their names, so that the next turn can reuse them.

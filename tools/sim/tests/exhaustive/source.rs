@@ -11,7 +11,7 @@ use std::time::Duration;
 use baton_model::{INITIAL_STATE, PAGE_TOKENS, PageLayout, Profile, Reference, next_state};
 use baton_pool::Page;
 use baton_protocol::{
-    Adopt, AttemptId, Call, CallerId, Migrate, Priority, Reserve, Role, Sampling, TokenId,
+    Adopt, AttemptId, Call, CallerId, Migrate, Priority, Reserve, Role, Sampling, TokenId, Urgency,
 };
 use baton_sim::rig::{Machine, Solo, blocks_of, destination, order, reservation, sealed_pages};
 use baton_transport::send::{Command, Event, Outcome, TransferId};
@@ -220,7 +220,14 @@ impl<'a> World<'a> {
                 let (tokens, blocks) = (tokens.len() as u32, blocks_of(tokens));
                 solo.call(
                     GATEWAY,
-                    Call::Migrate(Migrate { attempt: from, from, tokens, blocks, destination }),
+                    Call::Migrate(Migrate {
+                        attempt: from,
+                        from,
+                        urgency: Urgency::Waiting,
+                        tokens,
+                        blocks,
+                        destination,
+                    }),
                 );
             }
             Move::Adopt(request) => {

@@ -1,7 +1,7 @@
 //! Pages that are shared, cached and moved.
 
 use baton_pool::PageId;
-use baton_protocol::{AttemptId, Call, Failure, Migrate, Refusal, Reply, Role};
+use baton_protocol::{AttemptId, Call, Failure, Migrate, Refusal, Reply, Role, Urgency};
 use baton_sim::rig::{Solo, blocks_of, destination, order};
 use baton_transport::send::Command;
 
@@ -25,6 +25,7 @@ fn migrate(source: &mut Solo, from: &Request, rest: &Request) -> Option<Refusal>
     let migrate = Migrate {
         attempt: rest.attempt(),
         from: from.attempt(),
+        urgency: Urgency::Waiting,
         tokens: rest.prompt.len() as u32,
         blocks: blocks_of(&rest.prompt),
         destination: destination(rest.prompt.len()),

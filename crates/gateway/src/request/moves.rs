@@ -1,0 +1,201 @@
+//! Live migration by pre-copy, as in Llumnix: a stream keeps stepping until its new worker has a token.
+//!
+//! ```text
+//! Streaming ─▶ pre-copy ── Copied ──▶ catch-up ── the new worker's first token ──▶ Streaming, there
+//!     ▲            │                     │
+//!     └────────────┴── refused, stalled ─┘
+//! ```
+//!
+//! Each round is an attempt with a ticket of its own. The first copies all that the stream has, while
+//! its tokens flow. The second finds those pages in the new worker's cache, and copies only what has
+//! been added. Only then are the old worker's tokens held, since both workers go on from one position.
+//! If the move is called off they count after all, so the stream has lost nothing.
+
+use std::mem;
+use std::time::Duration;
+
+use baton_protocol::{
+    AttemptId, Call, Destination, Migrate, Priority, Refusal, Role, TokenId, Urgency,
+};
+
+use super::{Context, Fill, Request, State, Stream, Transfer};
+use crate::LinkId;
+use crate::telemetry::Milestone;
+
+/// For how many steps tokens may be held. A catch-up takes two, and the time of a small transfer.
+const HELD_STEPS_MAX: u32 = 4;
+
+pub(super) struct Move {
+    pub(super) from: Stream,
+    pub(super) to: Transfer,
+    /// The length of the sequence that this round copies.
+    tokens: usize,
+    /// [`Urgency::Waiting`] in the catch-up.
+    urgency: Urgency,
+    is_granted: bool,
+    pub(super) heard_at: Duration,
+    /// What the old worker has made during the catch-up, and when the first of it came.
+    pub(super) held: Vec<TokenId>,
+    held_since: Option<Duration>,
+}
+
+impl Move {
+    pub(super) fn is_catching_up(&self) -> bool {
+        self.urgency == Urgency::Waiting
+    }
+
+    pub(super) fn hold(&mut self, now: Duration, tokens: &[TokenId]) {
+        self.held.extend_from_slice(tokens);
+        self.held_since.get_or_insert(now);
+    }
+}
+
+impl Request {
+    /// Begins to move a running stream to another worker. Returns its length if it has.
+    pub(crate) fn begin_move(
+        &mut self,
+        context: &mut Context,
+        id: AttemptId,
+        priority: Priority,
+    ) -> Option<usize> {
+        let State::Streaming(from) = self.state else { return None };
+        let demand = (from.id == id).then(|| self.demand(context, priority))?;
+        // A worker that cannot copy leaves it to a prefill, which has no use for a first round.
+        let (route, copies, urgency) = if context.router.capabilities(from.decode).migrates {
+            let urgency =
+                if priority == Priority::New { Urgency::Optional } else { Urgency::Background };
+            (context.router.route_from(context.now, &demand, from.decode)?, Some(from.id), urgency)
+        } else {
+            (context.router.route(context.now, &demand).ok()?, None, Urgency::Waiting)
+        };
+        if !context.admission.take_move(self.details.chat.tenant) {
+            return None;
+        }
+        let to = self.reserve(context, route, copies, priority, urgency != Urgency::Waiting);
+        self.begin_round(context, from, to, urgency);
+        Some(self.answer.position())
+    }
+
+    /// What its pre-copy has yet to bring across.
+    pub(crate) fn tokens_being_copied(&self) -> usize {
+        match &self.state {
+            State::Moving(it) if !it.is_catching_up() => it.tokens,
+            _ => 0,
+        }
+    }
+
+    /// The new worker has kept the pages, and a place in its batch, until the abort that precedes the catch-up.
+    pub(crate) fn handle_copied(&mut self, context: &mut Context, link: LinkId, id: AttemptId) {
+        let State::Moving(it) = &self.state else { return };
+        let (from, Transfer { route, copies, .. }) = (it.from, it.to);
+        if it.to.id == id && route.decode == link && !it.is_catching_up() {
+            context.router.tell(link, Call::Abort(id));
+            context.router.transfer_ended(route, true);
+            let to = self.reserve(context, route, copies, Priority::Running, false);
+            self.begin_round(context, from, to, Urgency::Waiting);
+        }
+    }
+
+    pub(super) fn move_granted(
+        &mut self,
+        context: &mut Context,
+        id: AttemptId,
+        destination: Destination,
+    ) {
+        let State::Moving(it) = &mut self.state else { return };
+        if it.to.id != id || mem::replace(&mut it.is_granted, true) {
+            return;
+        }
+        it.heard_at = context.awake;
+        let Move { from, to, tokens, urgency, .. } = **it;
+        if to.copies.is_none() {
+            self.leave(context, from);
+            return self.fill(context, to, destination);
+        }
+        let log = &self.answer.log.tokens[..tokens - self.answer.prompt_tokens as usize];
+        let (tokens, blocks) = (tokens as u32, self.details.chat.prompt.blocks_with(log));
+        let migrate = Migrate { attempt: id, from: from.id, urgency, tokens, blocks, destination };
+        context.router.ask(context.now, from.decode, Call::Migrate(migrate));
+    }
+
+    pub(super) fn move_refused(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        to: Transfer,
+        refusal: Refusal,
+    ) {
+        if link == to.route.decode {
+            let demand = self.demand(context, Priority::New);
+            context.router.refused(context.now, link, Role::Decode, refusal, &demand);
+        } else {
+            context.router.pause_evacuation(context.now, link);
+        }
+        self.call_off_move(context);
+    }
+
+    /// The new worker has made the next token, so the old one's are dropped.
+    pub(super) fn complete_move(&mut self, context: &mut Context, from: Stream, to: Transfer) {
+        self.leave(context, from);
+        self.begin_stream(context, to, Fill::Accepted);
+    }
+
+    /// Calls off a move that has been silent for that long, or has held tokens for too long. Each
+    /// catch-up that stalls doubles the time for the next, twice, so that a slow path can be crossed too.
+    pub(super) fn review_move(&mut self, context: &mut Context, silence_max: Duration) {
+        let State::Moving(it) = &self.state else { return };
+        let since = |at: Duration| (context.awake - at).saturating_sub(context.inbox_delay);
+        let (router, decode) = (&context.router, it.to.route.decode);
+        let step = router.step_time(decode).max(router.itl_objective(decode).0);
+        let held_max = step * (HELD_STEPS_MAX << self.details.catch_ups_stalled.min(2));
+        let is_late = it.held_since.is_some_and(|at| since(at) > held_max);
+        if is_late || since(it.heard_at) > silence_max {
+            self.details.catch_ups_stalled += u32::from(is_late);
+            self.move_stalled(context);
+        }
+    }
+
+    pub(super) fn move_stalled(&mut self, context: &mut Context) {
+        if let State::Moving(it) = &self.state {
+            context.router.suspect(it.to.route);
+            context.router.pause_evacuation(context.now, it.from.decode);
+            self.call_off_move(context);
+        }
+    }
+
+    /// The stream stays where it is, and the tokens that were held count after all.
+    pub(super) fn call_off_move(&mut self, context: &mut Context) {
+        let State::Moving(it) = &mut self.state else { return };
+        let held = mem::take(&mut it.held);
+        let Move { from, to, is_granted, .. } = **it;
+        if is_granted {
+            context.router.tell(from.decode, Call::Abort(to.id));
+            context.telemetry.counters.migrations_called_off += 1;
+        }
+        Self::abort(context, to);
+        self.state = State::Streaming(from);
+        if !held.is_empty() {
+            self.take(context, &held, None);
+        }
+    }
+
+    fn begin_round(&mut self, context: &mut Context, from: Stream, to: Transfer, urgency: Urgency) {
+        self.count_move(context);
+        self.state = State::Moving(Box::new(Move {
+            from,
+            to,
+            tokens: self.answer.position(),
+            urgency,
+            is_granted: false,
+            heard_at: context.awake,
+            held: Vec::new(),
+            held_since: None,
+        }));
+    }
+
+    fn leave(&mut self, context: &mut Context, from: Stream) {
+        self.end_stream(context, from);
+        self.note(context, Milestone::Moved("migrated"), from.decode);
+        context.telemetry.counters.streams_migrated += 1;
+    }
+}
