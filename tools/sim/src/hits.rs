@@ -11,6 +11,7 @@ pub struct Hits {
     pub streams_moved: u64,
     pub streams_preempted: u64,
     pub streams_migrated: u64,
+    pub migrations_called_off: u64,
     pub streams_adopted: u64,
     pub pages_reused: u64,
     pub pages_sent: u64,
@@ -31,6 +32,7 @@ impl AddAssign for Hits {
         self.streams_moved += other.streams_moved;
         self.streams_preempted += other.streams_preempted;
         self.streams_migrated += other.streams_migrated;
+        self.migrations_called_off += other.migrations_called_off;
         self.streams_adopted += other.streams_adopted;
         self.pages_reused += other.pages_reused;
         self.pages_sent += other.pages_sent;
@@ -49,7 +51,7 @@ impl fmt::Display for Hits {
         write!(
             formatter,
             "{} tickets quarantined, {} stale writes refused, {} streams moved, {} preempted, \
-             {} migrated, {} adopted, {} pages reused, {} sent, {} fetched, {} passes lent, \
+             {} migrated, {} called off, {} adopted, {} pages reused, {} sent, {} fetched, {} passes lent, \
              {} changes of role, \
              {} NICs replaced, {} seal failures, {} frames damaged, {} bits of pages flipped",
             self.tickets_quarantined,
@@ -57,6 +59,7 @@ impl fmt::Display for Hits {
             self.streams_moved,
             self.streams_preempted,
             self.streams_migrated,
+            self.migrations_called_off,
             self.streams_adopted,
             self.pages_reused,
             self.pages_sent,

@@ -41,6 +41,8 @@ pub struct Run {
     pub checker: Checker,
     pub hits: Hits,
     pub requests: usize,
+    /// Between two tokens, on any connection.
+    pub longest_gap: Duration,
     /// The same for the same seed, and almost surely for nothing else.
     pub fingerprint: u64,
     /// Empty if all was well.
@@ -76,7 +78,16 @@ impl Scenario {
             problems.push("a seal failed, so a fence did".into());
         }
         let checker = self.check(&records, &world.clients.cancels_heard, reclaim, &mut problems);
-        Run { checker, hits, requests: records.len(), fingerprint: world.fingerprint, problems }
+        let connections = records.iter().flat_map(|record| &record.connections);
+        let longest_gap = connections.map(|it| it.longest_gap.length).max().unwrap_or_default();
+        Run {
+            checker,
+            hits,
+            requests: records.len(),
+            longest_gap,
+            fingerprint: world.fingerprint,
+            problems,
+        }
     }
 
     fn check(

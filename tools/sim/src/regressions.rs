@@ -1,5 +1,6 @@
 //! Bugs that seeds found. What a seed does drifts as the nodes change, so each is set out by hand.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -99,8 +100,35 @@ fn a_stream_whose_move_stalls_goes_on_where_it_was() {
     }
     let run = scenario.run(false);
     assert_eq!(run.problems.first(), None);
-    assert!(run.hits.streams_migrated > 0);
-    assert_eq!(run.hits.streams_adopted, run.hits.streams_migrated);
+    assert!(run.hits.migrations_called_off > 0);
+    assert_eq!(
+        [run.hits.streams_migrated, run.hits.streams_adopted, run.hits.streams_moved],
+        [0; 3]
+    );
+    assert!(run.longest_gap < Duration::from_millis(280 + 50), "{:?}", run.longest_gap);
+}
+
+/// Holding begins before the pre-copy, between the two rounds, and after the catch-up.
+#[test]
+fn a_drain_pauses_no_stream_for_long_whenever_writes_begin_to_be_held() {
+    let runs = Vec::from_iter((995..1070).map(|held_from| {
+        let mut scenario = Scenario::calm(1000).asking(100..110, None);
+        scenario.setup.decode = 2;
+        scenario.setup.conditions.latency = Duration::from_millis(1);
+        let decode = scenario.setup.with_role(Role::Decode).last().unwrap();
+        let hold = Harm::Nic { decode, kind: FaultKind::HoldWrites, up_to_ms: None };
+        scenario.with(1000..9000, Harm::Drain(DECODE)).with(held_from..9000, hold).run(false)
+    }));
+    for run in &runs {
+        assert_eq!((run.problems.first(), run.hits.streams_moved), (None, 0));
+        assert!(run.longest_gap < Duration::from_millis(300), "{:?}", run.longest_gap);
+    }
+    let outcomes =
+        runs.iter().map(|it| (it.hits.streams_migrated > 0, it.hits.migrations_called_off > 0));
+    assert!(
+        BTreeSet::from_iter(outcomes)
+            .is_superset(&[(false, true), (true, true), (true, false)].into())
+    );
 }
 
 /// Each has a duplicate that stays, and a client that resumes, often at the other gateway.

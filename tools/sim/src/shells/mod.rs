@@ -102,6 +102,7 @@ impl Shell {
         match self {
             Self::Gateway(shell) => Hits {
                 streams_moved: shell.gateway.counters().streams_moved,
+                migrations_called_off: shell.gateway.counters().migrations_called_off,
                 role_changes: shell.gateway.counters().role_changes,
                 ..Hits::default()
             },

@@ -27,7 +27,7 @@ const ANSWER_TOKENS: u32 = 3;
 const STEP: Duration = Duration::from_millis(250);
 
 const NOTHING_WRONG: &str =
-    "every page that a thread uses is pinned and right, and so is every token";
+    "every page that a thread uses is pinned, right and left alone, and so is every token";
 
 struct Source {
     role: Role,
@@ -78,13 +78,13 @@ struct Seen {
     is_wrong: bool,
 }
 
-/// Each of a gateway's calls is made at most once for a request.
+/// Each of a gateway's calls is made at most once for a request, but a move has two rounds.
 #[derive(Default, Hash)]
 struct Progress {
     tokens: usize,
     is_wanted: bool,
     was_discarded: bool,
-    was_migrated: bool,
+    migrations: u8,
     was_adopted: bool,
     was_cached: bool,
 }
@@ -94,6 +94,8 @@ struct Transfer {
     request: usize,
     tokens: usize,
     pages: Vec<Page>,
+    /// Of their bytes, as they were handed to the sender.
+    digest: Option<u64>,
 }
 
 impl Source {
@@ -166,7 +168,7 @@ impl<'a> World<'a> {
                 for behind in usize::from(is_finished)..=progress.tokens {
                     moves.push((
                         Move::Migrate { request, behind },
-                        is_decode && !progress.was_migrated,
+                        is_decode && progress.migrations < 2,
                     ));
                 }
             }
@@ -214,7 +216,8 @@ impl<'a> World<'a> {
                 let (Request { prompt_tokens, tokens, .. }, progress) =
                     (&source.requests[request], &mut seen.requests[request]);
                 let tokens = &tokens[..prompt_tokens + progress.tokens - behind];
-                (progress.was_migrated, sending) = (true, Some((request, tokens.len())));
+                progress.migrations += 1;
+                sending = Some((request, tokens.len()));
                 // Under the same attempt, so that an abort cancels the transfer too.
                 let (from, destination) = (attempt(request), destination(tokens.len()));
                 let (tokens, blocks) = (tokens.len() as u32, blocks_of(tokens));
@@ -255,10 +258,13 @@ impl<'a> World<'a> {
         for command in solo.sends.drain(..) {
             match (command, sending) {
                 (Command::Open { id, .. }, Some((request, tokens))) => {
-                    seen.transfers.insert(id, Transfer { request, tokens, pages: Vec::new() });
+                    seen.transfers
+                        .insert(id, Transfer { request, tokens, pages: Vec::new(), digest: None });
                 }
                 (Command::Send { id, pages }, _) => {
-                    seen.transfers.get_mut(&id).unwrap().pages.extend(pages)
+                    let transfer = seen.transfers.get_mut(&id).unwrap();
+                    transfer.pages.extend(pages);
+                    transfer.digest = transfer.digest_now(&solo.machine);
                 }
                 _ => {}
             }
@@ -274,6 +280,8 @@ impl<'a> World<'a> {
         let Machine { worker, unpinned_uses, .. } = &solo.machine;
         seen.is_wrong |= *unpinned_uses > 0 || worker.seal_failures() > 0;
         seen.is_wrong |= !seen.transfers.values().all(|it| it.is_right(source, &solo.machine));
+        seen.is_wrong |=
+            seen.transfers.values().any(|it| it.digest != it.digest_now(&solo.machine));
     }
 
     /// Aborts everything and lets every thread finish. True if every page is back by then.
@@ -298,6 +306,11 @@ impl Source {
 }
 
 impl Transfer {
+    fn digest_now(&self, machine: &Machine) -> Option<u64> {
+        let bytes = Vec::from_iter(self.pages.iter().map(|page| machine.ram.bytes(page.id)));
+        (!bytes.is_empty()).then(|| BuildHasherDefault::<DefaultHasher>::new().hash_one(bytes))
+    }
+
     /// What the sender would find if it read every page now.
     fn is_right(&self, source: &Source, Machine { worker, ram, .. }: &Machine) -> bool {
         let tokens = &source.requests[self.request].tokens[..self.tokens];

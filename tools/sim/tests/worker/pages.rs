@@ -75,11 +75,36 @@ fn a_stream_goes_on_elsewhere_from_any_token_that_it_has_made() {
 }
 
 #[test]
+fn a_stream_steps_on_while_it_is_copied_and_the_catch_up_sends_only_what_is_new() {
+    let (mut old, mut new) = (worker(Role::Decode, 16), worker(Role::Decode, 16));
+    let request = Request::new(1, 70, 60);
+    request.send_to(&mut old);
+    old.run_ms(110);
+    let pre_copy = Request { max_tokens: 0, ..rest_of(&request, 5) };
+    assert_eq!(migrate(&mut old, &request, &pre_copy), None);
+    old.run_ms(400);
+    new.reserve(GATEWAY, pre_copy.reservation(), &sent_pages(&mut old));
+    new.run_ms(100);
+    assert!(matches!(new.replies[..], [Reply::Granted { .. }, Reply::Copied { .. }]));
+    new.call(GATEWAY, Call::Abort(pre_copy.attempt()));
+
+    let rest = Request { number: 101, ..rest_of(&request, 25) };
+    assert_eq!(migrate(&mut old, &request, &rest), None);
+    old.run_ms(2000);
+    new.reserve(GATEWAY, rest.reservation(), &sent_pages(&mut old));
+    new.run_ms(2000);
+    assert_eq!(rest.held_pages(&new), 4);
+    assert_eq!(new.tokens(rest.attempt()), request.answer()[25..]);
+    assert_eq!(old.tokens(request.attempt()), request.answer());
+}
+
+#[test]
 fn pages_that_have_been_evicted_or_never_were_are_gone() {
     let (mut decode, request) = (worker(Role::Decode, 4), Request::new(1, 20, 40));
     request.send_to(&mut decode);
     decode.run_ms(110);
     assert_eq!(migrate(&mut decode, &request, &rest_of(&request, 6)), Some(Refusal::Gone));
+    decode.call(GATEWAY, Call::Abort(request.attempt()));
     Request::new(2, 60, 1).send_to(&mut decode);
     assert_eq!(migrate(&mut decode, &request, &rest_of(&request, 5)), Some(Refusal::Gone));
 }
