@@ -54,6 +54,8 @@ pub struct Gateway {
     is_draining: bool,
     actions: Vec<Action>,
     updates: Vec<(ClientId, Update)>,
+    /// How many of those have been applied to `clients`.
+    updates_applied: usize,
 }
 
 #[derive(Default)]
@@ -93,6 +95,7 @@ impl Gateway {
             is_draining: false,
             actions: Vec::new(),
             updates: Vec::new(),
+            updates_applied: 0,
         }
     }
 
@@ -144,25 +147,35 @@ impl Gateway {
     /// A client is forgotten when it is told that it failed. One that is told that it finished may
     /// yet fail, until it [closes](Gateway::handle_close).
     pub fn poll_updates(&mut self) -> impl Iterator<Item = (ClientId, Update)> {
-        self.updates.drain(..).inspect(|&(client, ref update)| match update {
-            Update::Start(_) | Update::Tokens(_) | Update::Moved(_) => {}
-            Update::Finished(_) => {
-                self.clients.finish(client);
-                self.telemetry.counters.count("ok");
-            }
-            Update::Failed(error) => {
-                self.admission.release(client);
-                let removed = self.clients.remove(client);
-                if removed.is_none_or(|(_, has_finished)| !has_finished) {
-                    self.telemetry.counters.count(error.code.as_str());
+        self.apply_updates();
+        self.updates_applied = 0;
+        self.updates.drain(..)
+    }
+
+    /// This does not wait for the poll, as a cancel that comes before it must see who has finished.
+    fn apply_updates(&mut self) {
+        let applied = std::mem::replace(&mut self.updates_applied, self.updates.len());
+        for &(client, ref update) in &self.updates[applied..] {
+            match update {
+                Update::Start(_) | Update::Tokens(_) | Update::Moved(_) => {}
+                Update::Finished(_) => {
+                    self.clients.finish(client);
+                    self.telemetry.counters.count("ok");
                 }
-                if let Some((key, _)) = removed
-                    && self.clients.with(key).next().is_none()
-                {
-                    self.registry.release(self.clock.seen_at, key);
+                Update::Failed(error) => {
+                    self.admission.release(client);
+                    let removed = self.clients.remove(client);
+                    if removed.is_none_or(|(_, has_finished)| !has_finished) {
+                        self.telemetry.counters.count(error.code.as_str());
+                    }
+                    if let Some((key, _)) = removed
+                        && self.clients.with(key).next().is_none()
+                    {
+                        self.registry.release(self.clock.seen_at, key);
+                    }
                 }
             }
-        })
+        }
     }
 
     fn admit(
@@ -541,7 +554,9 @@ impl Gateway {
 
     /// Acts on what the registry has decided.
     fn settle(&mut self, now: Duration) {
-        while let Some(event) = self.registry.poll_event() {
+        loop {
+            self.apply_updates();
+            let Some(event) = self.registry.poll_event() else { break };
             match event {
                 registry::Event::Granted { key, holders } => {
                     self.update_key(now, key, |request, context| {

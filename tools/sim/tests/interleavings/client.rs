@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_gateway::{Chat, Code};
+use baton_gateway::{Chat, ClientId, Code, Update};
 use baton_protocol::{RequestKey, Role, Tenant};
 use baton_sim::rig::{Answer, Lane, Rig, chat};
 use baton_transport::{FaultKind, FenceKind};
@@ -72,6 +72,19 @@ fn a_cancel_or_a_deadline_waits_for_no_worker() {
         rig.run_ms(80);
         assert_eq!(rig.answers[&timed_out].error(), Some(Code::Timeout));
         rig.finish(&[]);
+    });
+}
+
+#[test]
+fn a_cancel_that_is_read_together_with_a_retry_ends_its_replay() {
+    with_each_fence(8, |mut rig| {
+        let original = rig.open(chat("only", 2));
+        rig.finish(&[original]);
+        let (retry, chat @ Chat { tenant, key, .. }) = (ClientId(100), &chat("only", 2));
+        rig.gateway.handle_request(rig.now, retry, chat.clone(), false);
+        rig.gateway.handle_cancel(rig.now, ClientId(101), *tenant, *key);
+        let last = rig.gateway.poll_updates().filter(|(client, _)| *client == retry).last();
+        assert!(matches!(last, Some((_, Update::Failed(it))) if it.code == Code::Cancelled));
     });
 }
 
