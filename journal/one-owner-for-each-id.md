@@ -115,6 +115,19 @@ The simulator had also excused a forgotten cancel once its gateway and *any* oth
 That failed one seed in 60,000: two homes died, while the gateway that had the request lived and remembered. It gave the restarted homes
 only the tombstones that it kept as a home. It now gives them all that are theirs.
 
+## A gateway that has lost its memory
+
+Seed 7009449 failed through all of round 2. One of two gateways restarts. It greets the other, and is cut off 4 ms later, before the tombstones arrive. One of two may serve alone,
+so it then grants an ID that the other remembers as cancelled. The model had excused this as "a gateway has died", but the one that died was not the last to remember.
+
+A replica with no disk must not vote until it has recovered, as in Viewstamped Replication. So **until it has everyone's tombstones, a gateway does not grant on its own word alone**: one
+other home must have recorded the claim. That ends after 61 s, when every cancel from before its start has expired. It changes nothing for three gateways with one silent. In a pair, one that restarts beside
+a silent partner refuses clients' IDs for a minute. The model no longer excuses the holder's death in a pair.
+
+We first counted only peers whose links were down. The seed still failed, as the link looked up for 500 ms after the cut, and the claim was granted after 160.
+
+The full rule, that a recovering home counts for nobody's quorum, is not built. It would refuse a share of IDs whenever one gateway restarted while another was silent, to cover a cancel that missed a third home too.
+
 ## What is assumed
 
 **1. A gateway that is off the list and has been silent for a minute has no clients.** A machine that has vanished and one that is cut

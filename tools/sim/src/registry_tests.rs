@@ -156,6 +156,19 @@ fn homes_that_restart_together_learn_of_a_cancel_from_the_gateway_that_took_it()
 }
 
 #[test]
+fn a_gateway_that_restarts_cut_off_serves_no_id_that_the_other_has_cancelled() {
+    let scenario = Scenario::of_gateways(2).asking(500..520, Some(50));
+    let harm = scenario.cut_off(FIRST);
+    let mut scenario = scenario.with(1000..1100, Harm::Kill(FIRST)).with(1050..80_000, harm);
+    let duplicate_after = Some(Duration::from_secs(10));
+    scenario.scripts.iter_mut().for_each(|it| it.plan.conduct.duplicate_after = duplicate_after);
+    // Once those cancels have expired, it serves alone.
+    let mut scenario = scenario.asking(63_000..63_001, None);
+    scenario.scripts[20].gateway = Some(FIRST);
+    assert_eq!(scenario.play().1.last().unwrap().fate(), Fate::Complete);
+}
+
+#[test]
 fn a_gateway_that_restarts_in_a_calm_fleet_serves_from_its_first_moment() {
     let scenario = Scenario::of_gateways(4).with(900..1000, Harm::Kill(FIRST));
     let (_, records) = scenario.asking(1001..1040, None).only_at_first().play();

@@ -268,6 +268,7 @@ impl WaitingClaim {
     fn has_quorum(&self, view: &View) -> bool {
         view.is_quorum(self.lost.len() + self.awaited(view).count())
             && (!self.is_early || view.has_all_tombstones())
+            && (!view.is_recovering() || !self.recorded.is_empty())
     }
 
     fn note_lost(&mut self, view: &View) {

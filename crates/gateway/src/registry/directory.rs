@@ -13,6 +13,7 @@ use super::handover::Handover;
 use super::home::Home;
 use super::output::{Event, Output};
 use super::view::View;
+use crate::expiring::MEMORY;
 use crate::{ClientId, Code, Error};
 
 const TOMBSTONES_PER_FRAME_MAX: usize = 4096;
@@ -26,6 +27,7 @@ pub(super) struct Directory {
     handover: Handover,
     /// In the view, but no reason to doubt a cancel from a gateway that does not know them.
     departing: Vec<NodeId>,
+    started_at: Option<Duration>,
 }
 
 impl Directory {
@@ -40,6 +42,7 @@ impl Directory {
             cancels: Cancels::default(),
             handover: Handover::default(),
             departing: Vec::new(),
+            started_at: None,
         }
     }
 
@@ -253,6 +256,9 @@ impl Directory {
     }
 
     pub(super) fn tick(&mut self, now: Duration, out: &mut Vec<Output>) {
+        if now > *self.started_at.get_or_insert(now) + MEMORY {
+            self.view.outlive_cancels();
+        }
         for (key, error) in self.claims.tick(now, &self.view, out) {
             self.revoke(now, key, error, out);
         }

@@ -37,6 +37,8 @@ pub(super) struct View {
     is_announced: bool,
     /// Since about when this one started, a gateway may have died with the cancels that it knew.
     has_lost_a_gateway: bool,
+    /// Every cancel from before this one's start has been forgotten by now.
+    has_outlived_cancels: bool,
 }
 
 #[derive(Clone)]
@@ -51,6 +53,8 @@ struct Summary {
     votes: isize,
     /// A gateway that was there at the start has neither answered a hello nor failed to.
     has_untried: bool,
+    /// One of those has yet to hand its cancels over, and is not known to be dead.
+    awaits_tombstones: bool,
 }
 
 #[derive(Clone, Hash)]
@@ -90,6 +94,7 @@ impl View {
             is_complete: false,
             is_announced: false,
             has_lost_a_gateway: false,
+            has_outlived_cancels: false,
         }
     }
 
@@ -172,6 +177,10 @@ impl View {
         self.has_lost_a_gateway = true;
     }
 
+    pub(super) fn outlive_cancels(&mut self) {
+        self.has_outlived_cancels = true;
+    }
+
     /// Its process is dead, and the next one starts with nothing delegated to it.
     pub(super) fn refused(&mut self, node: NodeId, dialled_at: Duration) {
         if let Some(peer) = self.peers.get_mut(&node) {
@@ -230,6 +239,11 @@ impl View {
         missing < VOUCHERS && self.is_complete && self.is_announced && self.majority_margin() >= 0
     }
 
+    /// Whether another gateway may know of a cancel that this one has lost in a restart.
+    pub(super) fn is_recovering(&self) -> bool {
+        self.summary.awaits_tombstones && !self.has_outlived_cancels
+    }
+
     /// Whether every gateway that was there at the start has answered a hello, or failed to.
     pub(super) fn is_known(&self) -> bool {
         self.is_complete && self.is_announced && !self.summary.has_untried
@@ -260,6 +274,7 @@ impl View {
             summary.former_homes.extend(is_former_home.then_some(node));
             summary.votes += if peer.is_up() { 1 } else { -isize::from(is_voucher) };
             summary.has_untried |= is_voucher && peer.link == Reachability::Opening;
+            summary.awaits_tombstones |= is_voucher && !peer.has_handed_over;
         }
         self.summary = summary;
     }
