@@ -77,6 +77,10 @@ impl Fleet {
         }
     }
 
+    fn is_pair(&self) -> bool {
+        self.founders.len() == 2 && self.newcomers.is_empty()
+    }
+
     fn is_actor(&self, node: NodeId) -> bool {
         node == self.holder || node == self.canceller
     }

@@ -65,7 +65,7 @@ pub(super) struct World {
     cancel: CancelState,
     pub(super) was_revoked: bool,
     /// A gateway has died since the cancel was sent. Or the holder was dead then, and so were all
-    /// the homes but one.
+    /// the homes but one. In a pair, only the canceller's death counts.
     pub(super) may_be_forgotten: bool,
     /// The canceller has not heard of the holder, and nobody else has answered it. If the holder then
     /// cannot hear from it, no protocol could stop a later request.
@@ -169,8 +169,9 @@ impl World {
                 let view = self.running[&fleet.canceller].view();
                 let mut homes = view.homes(KEY.shard());
                 homes.retain(|home| self.running.contains_key(home));
-                self.may_be_forgotten =
-                    homes.len() < 2 && !self.running.contains_key(&fleet.holder);
+                self.may_be_forgotten = homes.len() < 2
+                    && !self.running.contains_key(&fleet.holder)
+                    && !fleet.is_pair();
                 self.is_in_the_dark = !view.contains(fleet.holder);
                 self.act(fleet.canceller, |it, now, out| it.cancel(now, ClientId(0), ID, out));
             }
@@ -254,7 +255,8 @@ impl World {
 
     fn kill(&mut self, fleet: &Fleet, node: NodeId) {
         self.running.remove(&node);
-        self.may_be_forgotten |= self.cancel != CancelState::NotSent;
+        let is_survived = fleet.is_pair() && node == fleet.holder;
+        self.may_be_forgotten |= self.cancel != CancelState::NotSent && !is_survived;
         if node == fleet.holder {
             (self.claim, self.has_ended) = (ClaimState::None, false);
         } else if self.running.contains_key(&fleet.holder)
