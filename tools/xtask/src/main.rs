@@ -1,6 +1,7 @@
 //! `cargo xtask test`: the one command that runs every test.
 
 mod layers;
+mod tally;
 
 use std::path::Path;
 use std::process::{Command, ExitCode};
@@ -43,8 +44,14 @@ fn perform(task: &str) -> Result<()> {
 fn test() -> Result<()> {
     layers::check()?;
     install()?;
-    run("cargo test --workspace --no-fail-fast")?;
-    run("cargo test --workspace --features baton/sabotage --test end_to_end sabotage")
+    let mut tally = tally::Tally::default();
+    let passes = [
+        tally.cargo("test --workspace --no-fail-fast")?,
+        tally.cargo("test --workspace --features baton/sabotage --test end_to_end sabotage")?,
+    ];
+    println!("{tally}");
+    ensure!(passes == [true; 2], "a test failed, or could not be built");
+    Ok(())
 }
 
 fn install() -> Result<()> {

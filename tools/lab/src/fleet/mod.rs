@@ -8,9 +8,10 @@ mod throttle;
 use std::{
     ffi::OsString,
     fs,
+    io::{BufRead, BufReader},
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
-    thread::sleep,
+    thread::{self, sleep},
     time::{Duration, Instant},
 };
 
@@ -64,7 +65,7 @@ impl Fleet {
         environment: &[(&str, &str)],
     ) -> Result<Self> {
         let directory = tempfile::Builder::new().prefix("baton-").tempdir()?;
-        let up = Command::new(program)
+        let mut up = Command::new(program)
             .args(["up", "--supervised", "--port", "0", "--state-dir"])
             .arg(directory.path())
             .args(arguments.into_iter().map(Into::into))
@@ -73,8 +74,14 @@ impl Fleet {
             .envs(environment.iter().copied())
             .stdin(Stdio::null())
             .stdout(Stdio::null())
+            .stderr(Stdio::piped())
             .spawn()
             .with_context(|| format!("cannot run {}", program.display()))?;
+        // Through `eprintln!`, so that a test shows its fleet's log only if it fails.
+        let log = BufReader::new(up.stderr.take().expect("piped"));
+        let relay = thread::spawn(|| {
+            log.lines().map_while(Result::ok).for_each(|line| eprintln!("{line}"))
+        });
         let state_dir = directory.path().into();
         let mut fleet = Self { state_dir, own: Some(Own { up, _state_dir: directory }) };
         let began = Instant::now();
@@ -82,6 +89,7 @@ impl Fleet {
             if let Some(Own { up, .. }) = &mut fleet.own
                 && let Some(status) = up.try_wait()?
             {
+                _ = relay.join();
                 bail!("the fleet did not start ({status})");
             }
             ensure!(began.elapsed() < START_PATIENCE, "the fleet did not start in time");

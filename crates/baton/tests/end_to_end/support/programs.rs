@@ -30,8 +30,9 @@ pub fn script(name: &str) -> Command {
 #[track_caller]
 pub fn skip_for_want_of(programs: &str) {
     assert!(env::var_os("CI").is_none(), "{programs} must be on the PATH");
-    // Not `eprintln!`, which the harness hides when a test passes.
-    _ = writeln!(io::stderr(), "SKIPPED a test that needs {programs} on the PATH");
+    // Not `println!`, which the harness hides when a test passes. `cargo xtask test` reads this.
+    let test = thread::current().name().unwrap_or_default().to_owned();
+    _ = writeln!(io::stdout(), "SKIPPED {test}, which needs {programs} on the PATH");
 }
 
 /// Runs a command that must succeed.
