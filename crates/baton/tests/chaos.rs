@@ -2,31 +2,18 @@
 //! and both kinds of roles. These judge correctness only. Speed is for the full-length runs in
 //! `docs/chaos.md`.
 
-use std::process::{Command, Stdio};
+use std::process::Command;
 
 const SMALL: [&str; 3] = ["--duration=4s", "--prefill=1", "--decode=2"];
 
+/// One fleet at a time. The harness runs a test on each core, so no core has more than one.
 fn passes(scenario: &str, size: &[&str]) {
-    let runs =
-        [("revoke", "fixed"), ("drain", "fixed"), ("revoke", "elastic")].map(|(fence, roles)| {
-            Command::new(env!("CARGO_BIN_EXE_baton"))
-                .args([
-                    "chaos",
-                    scenario,
-                    "--fence",
-                    fence,
-                    "--roles",
-                    roles,
-                    "--untimed",
-                    "--seed=1",
-                ])
-                .args(size)
-                .stdout(Stdio::piped())
-                .stderr(Stdio::piped())
-                .spawn()
-                .unwrap()
-        });
-    for output in runs.map(|run| run.wait_with_output().unwrap()) {
+    for (fence, roles) in [("revoke", "fixed"), ("drain", "fixed"), ("revoke", "elastic")] {
+        let output = Command::new(env!("CARGO_BIN_EXE_baton"))
+            .args(["chaos", scenario, "--fence", fence, "--roles", roles, "--untimed", "--seed=1"])
+            .args(size)
+            .output()
+            .unwrap();
         let text = String::from_utf8_lossy;
         assert!(output.status.success(), "{}{}", text(&output.stdout), text(&output.stderr));
     }
