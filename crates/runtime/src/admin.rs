@@ -19,6 +19,7 @@ use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use serde_json::Value;
 use tokio::net::TcpListener;
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
@@ -43,7 +44,7 @@ const REST_MAX: Duration = Duration::from_millis(50);
 pub trait Admin: Shell {
     fn metrics(&self, now: Duration, metrics: &mut Metrics);
 
-    fn status(&self, now: Duration) -> serde_json::Value;
+    fn status(&self, now: Duration) -> Value;
 
     /// Whether the node would take new work.
     fn is_ready(&self) -> bool;
@@ -54,10 +55,11 @@ pub trait Admin: Shell {
     }
 }
 
-pub async fn serve<S: Admin>(listener: TcpListener, driver: Driver<S>) {
+/// `about` is a JSON object of what never changes, for `/status`.
+pub async fn serve<S: Admin>(listener: TcpListener, about: Value, driver: Driver<S>) {
     let mut hyper = http1::Builder::new();
     hyper.timer(TokioTimer::new()).keep_alive(false).max_buf_size(HEAD_BYTES_MAX);
-    let service = service_fn(|request| answer(request, driver.clone()));
+    let service = service_fn(|request| answer(request, &about, driver.clone()));
     let (mut connections, mut accept) = (VecDeque::new(), pin!(net::accept(&listener)));
     let mut worked = Duration::ZERO;
     loop {
@@ -88,6 +90,7 @@ pub async fn serve<S: Admin>(listener: TcpListener, driver: Driver<S>) {
 
 async fn answer<S: Admin>(
     request: Request<Incoming>,
+    about: &Value,
     driver: Driver<S>,
 ) -> Result<Response<Full<Bytes>>, Infallible> {
     Ok(match (request.method(), request.uri().path()) {
@@ -100,6 +103,9 @@ async fn answer<S: Admin>(
         (&Method::GET, "/status") => {
             let (mut status, ready) =
                 driver.with(|shell, now| (shell.status(now), shell.is_ready()));
+            for (field, value) in about.as_object().into_iter().flatten() {
+                status[field] = value.clone();
+            }
             status["ready"] = ready.into();
             respond(StatusCode::OK, "application/json", status.to_string())
         }

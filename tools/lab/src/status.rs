@@ -27,12 +27,15 @@ pub struct FleetStatus {
 #[derive(Default, Serialize)]
 pub struct NodeStatus {
     pub name: String,
-    pub role: Option<Role>,
+    /// What it does now, as most gateways see it. With elastic roles a worker may do either stage.
+    pub stage: Option<Role>,
     pub health: Health,
     /// Why it did not answer.
     pub error: Option<String>,
-    /// A gateway's requests, a prefill node's prompts or a decode node's streams.
-    pub work: u64,
+    /// A gateway has the first, and any worker may have both of the others.
+    pub requests: Option<u64>,
+    pub prompts: Option<u64>,
+    pub streams: Option<u64>,
     pub pages: BTreeMap<String, u64>,
     pub tokens: f64,
     pub stale_writes_refused: f64,
@@ -80,7 +83,8 @@ struct StatusBody {
     pages: BTreeMap<String, u64>,
     #[serde(default)]
     tickets: Vec<Ticket>,
-    name: Option<String>,
+    name: String,
+    role: Role,
     #[serde(default)]
     peers: Vec<Peer>,
 }
@@ -90,6 +94,7 @@ struct StatusBody {
 struct Peer {
     name: String,
     health: Option<Health>,
+    stage: Option<Role>,
 }
 
 #[derive(Default)]
@@ -127,20 +132,18 @@ impl FleetStatus {
             }
         });
         let (mut nodes, mut quarantine) = (Vec::new(), Vec::new());
-        let mut opinions = BTreeMap::<String, Vec<Health>>::new();
+        let mut opinions = BTreeMap::<String, Vec<Peer>>::new();
         for answer in answers {
             nodes.push(answer.node);
             quarantine.extend(answer.quarantine);
-            for Peer { name, health } in answer.peers {
-                opinions.entry(name).or_default().extend(health);
+            for peer in answer.peers {
+                opinions.entry(peer.name.clone()).or_default().push(peer);
             }
         }
         for node in nodes.iter_mut().filter(|node| node.health == Health::Ready) {
             let opinions = opinions.get(&node.name).map_or(&[][..], Vec::as_slice);
-            let mut ailments = opinions.iter().filter(|&&health| health != Health::Ready);
-            if 2 * ailments.clone().count() >= opinions.len() {
-                node.health = ailments.next().copied().unwrap_or(Health::Ready);
-            }
+            node.health = overrule(Health::Ready, opinions.iter().filter_map(|it| it.health));
+            node.stage = overrule(node.stage, opinions.iter().filter_map(|it| it.stage).map(Some));
         }
         quarantine.sort_by_key(|ticket| Reverse(ticket.age_ms));
         Self { nodes, quarantine }
@@ -152,22 +155,26 @@ impl FleetStatus {
     }
 }
 
+/// What a node says of itself stands, unless half or more of the gateways say otherwise.
+fn overrule<T: PartialEq>(own: T, opinions: impl Iterator<Item = T> + Clone) -> T {
+    let mut others = opinions.clone().filter(|opinion| *opinion != own);
+    let is_overruled = 2 * others.clone().count() >= opinions.count();
+    others.next().filter(|_| is_overruled).unwrap_or(own)
+}
+
 impl Contact {
     fn ask(&self) -> Result<Answer> {
         let status: StatusBody =
             serde_json::from_str(&call_admin(&self.admin, "GET /status", "")?)?;
         let metrics = Metrics::parse(&call_admin(&self.admin, "GET /metrics", "")?);
-        let (role, work) = match (status.requests_open, status.prompts) {
-            (Some(requests), _) => (Role::Gateway, requests),
-            (_, Some(prompts)) => (Role::Prefill, prompts),
-            _ => (Role::Decode, status.streams.unwrap_or_default()),
-        };
         let node = NodeStatus {
-            name: status.name.unwrap_or_else(|| self.name.clone()),
-            role: Some(role),
+            name: status.name,
+            stage: Some(status.role),
             health: if status.ready { Health::Ready } else { Health::Unready },
             error: None,
-            work,
+            requests: status.requests_open,
+            prompts: status.prompts,
+            streams: status.streams,
             pages: status.pages,
             tokens: metrics.get("baton_generation_tokens_total"),
             stale_writes_refused: metrics.get(STALE_WRITES_REFUSED),
@@ -176,13 +183,13 @@ impl Contact {
             first_tokens: metrics.by_label("baton_time_to_first_token_seconds_bucket", "le"),
         };
         let tickets = status.tickets.into_iter().filter(|ticket| !ticket.cause.is_empty());
-        let quarantine = tickets.map(|ticket| Ticket { node: self.name.clone(), ..ticket });
-        Ok(Answer { node, quarantine: quarantine.collect(), peers: status.peers })
+        let quarantine = tickets.map(|ticket| Ticket { node: node.name.clone(), ..ticket });
+        Ok(Answer { quarantine: quarantine.collect(), node, peers: status.peers })
     }
 
     fn down(&self, error: &anyhow::Error) -> Answer {
         let (name, error) = (self.name.clone(), Some(format!("{error:#}")));
-        let node = NodeStatus { name, role: self.role, error, ..NodeStatus::default() };
+        let node = NodeStatus { name, stage: self.role, error, ..NodeStatus::default() };
         Answer { node, ..Answer::default() }
     }
 }
@@ -203,7 +210,7 @@ impl fmt::Display for FleetStatus {
 impl FleetStatus {
     fn print_nodes(&self, out: &mut fmt::Formatter<'_>, width: usize) -> fmt::Result {
         const STATES: [&str; 5] = ["free", "receiving", "live", "cached", "quarantined"];
-        write!(out, "{:width$}  health     requests", "node")?;
+        write!(out, "{:width$}  health     stage   requests prompts streams", "node")?;
         STATES.iter().try_for_each(|state| write!(out, "{state:>12}"))?;
         for node in &self.nodes {
             let health = format!("{:?}", node.health).to_lowercase();
@@ -212,9 +219,13 @@ impl FleetStatus {
                 write!(out, "{error}")?;
                 continue;
             }
-            write!(out, "{:>8}", node.work)?;
+            let cell = |count: Option<u64>| count.map_or("-".into(), |it| it.to_string());
+            let [requests, prompts, streams] =
+                [node.requests, node.prompts, node.streams].map(cell);
+            let stage = node.stage.map_or("-", Role::name);
+            write!(out, "{stage:<8}{requests:>8}{prompts:>8}{streams:>8}")?;
             for state in STATES {
-                write!(out, "{:>12}", node.pages.get(state).map_or("-".into(), u64::to_string))?;
+                write!(out, "{:>12}", cell(node.pages.get(state).copied()))?;
             }
         }
         Ok(())

@@ -160,7 +160,8 @@ impl Node {
         let (mut terminate, mut interrupt) =
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         tokio::spawn(answer_calls(self.calls, self.me.id(), self.secret, driver.clone()));
-        tokio::spawn(admin::serve(self.admin, driver.clone()));
+        let about = json!({"name": self.me.name, "role": self.me.role, "pid": std::process::id()});
+        tokio::spawn(admin::serve(self.admin, about, driver.clone()));
         let listed = Listed(self.etcd.map(|etcd| etcd.register(self.me.clone())));
         tokio::select! {
             _ = terminate.recv() => {}

@@ -18,6 +18,9 @@ def press(page, name):
 def a_stream_can_be_stopped(page):
     press(page, "Send")
     expect(page.locator("#answer")).to_have_text(re.compile(r"^([a-z]{6} ){60}"))
+    expect(page.locator("#summary")).to_contain_text(" 1 streams")
+    expect(page.locator("#prefill .name")).to_have_text(["prefill-0"])
+    expect(page.locator("#decode .name")).to_have_text([f"decode-{n}" for n in range(4)])
     page.locator("#stop").click()
     expect(page.locator("#ending")).to_contain_text("cancelled")
     expect(page.locator("#send")).to_be_enabled()

@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use baton_lab::fleet::{NicFaultKind, Signal, signal};
 
 use crate::support::{
-    BATON, Chat, ENDLESS, PATIENCE, gateway, heal, inject, start, wait_for, wait_for_delayed_writes,
+    BATON, Chat, ENDLESS, PATIENCE, gateway, heal, inject, start, wait_for,
+    wait_for_delayed_writes, wait_until,
 };
 
 /// Runs it until it says `phrase`, and returns whether it then succeeded.
@@ -38,6 +39,26 @@ fn status_says_why_a_ticket_is_held_and_which_node_is_down() {
     signal(fleet.node("gateway-0").unwrap().pid, Signal::KILL).unwrap();
     wait_to_be_told(&directory, "in quarantine: 0 pages");
     assert!(!wait_to_be_told(&directory, "gateway-0  down"));
+}
+
+#[test]
+fn status_shows_what_each_worker_is_doing() {
+    let fleet = start("--decode 2 --no-restart prefill-0");
+    let shows = |rows: &[&str]| {
+        let mut command = Command::new(BATON);
+        let output = command.arg("status").arg("--state-dir").arg(fleet.state_dir()).output();
+        let text = String::from_utf8(output.unwrap().stdout).unwrap();
+        let text = Vec::from_iter(text.split_whitespace()).join(" ");
+        rows.iter().all(|row| text.contains(row))
+    };
+    let _stream = gateway(&fleet, 0).open(&Chat::new(1, ENDLESS));
+    let rows = ["ready gateway 1 - -", "prefill-0 ready prefill - 0 0", "ready decode - 0 1"];
+    wait_until("the stream to be shown", || shows(&rows));
+
+    signal(fleet.node("prefill-0").unwrap().pid, Signal::KILL).unwrap();
+    wait_until("a decode node to take prefill over", || {
+        shows(&["prefill-0 down", "ready prefill"])
+    });
 }
 
 #[test]

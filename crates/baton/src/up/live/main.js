@@ -36,7 +36,7 @@ function draw(fleet) {
   drawQuarantine(fleet);
   $('#summary').textContent = [
     `${nodes.filter(node => node.health === 'ready').length} of ${nodes.length} nodes ready`,
-    `${number(sum(nodes, node => (node.role === 'decode' ? node.work : 0)))} streams`,
+    `${number(sum(nodes, node => node.streams))} streams`,
     `${number(now.tokenRate)} tokens/s`,
     `${number(now.busyRate)} busy/s`,
   ].join(' · ');

@@ -14,12 +14,13 @@ export let picked;
 function describe(node) {
   const states = STATES.filter(state => state in node.pages);
   const pages = states.map(state => `${number(node.pages[state])} ${state}`);
-  const figures = node.error ?? [`${node.work} ${WORK[node.role]}`, ...pages].join(', ');
+  const work = Object.values(WORK).filter(kind => node[kind] !== null);
+  const figures = node.error ?? [...work.map(kind => `${node[kind]} ${kind}`), ...pages].join(', ');
   return `${node.name} is ${node.health}: ${figures}`;
 }
 
 // Tiles are kept, so that a redraw loses neither a click nor the focus.
-function addTile({ name, role }) {
+function addTile({ name }) {
   const tile = element('button', '', element('span', 'name', name));
   tile.append(element('span', 'quiet'), element('span', 'pool'));
   tile.onclick = () => {
@@ -27,18 +28,19 @@ function addTile({ name, role }) {
     drawNodes(nodes);
   };
   tiles.set(name, tile);
-  return $(`#${role}`).appendChild(tile);
+  return tile;
 }
 
 function drawNode(node) {
   const tile = tiles.get(node.name) ?? addTile(node);
+  if (tile.parentNode?.id !== node.stage) $(`#${node.stage}`).append(tile);
   const [, work, pool] = tile.children;
   Object.assign(tile, {
     className: `node ${node.health}`,
     title: describe(node),
     ariaPressed: node.name === picked,
   });
-  work.textContent = node.health === 'ready' ? number(node.work) : node.health;
+  work.textContent = node.health === 'ready' ? number(node[WORK[node.stage]]) : node.health;
   pool.replaceChildren(
     ...STATES.filter(state => node.pages[state]).map(state => {
       const part = element('i', state);
@@ -54,7 +56,7 @@ export function drawNodes(latest) {
   picked = chosen.name;
   nodes.forEach(drawNode);
   for (const role in WORK) {
-    const ours = nodes.filter(node => node.role === role);
+    const ours = nodes.filter(node => node.stage === role);
     $(`#${role}`).classList.toggle('crowd', ours.length > CROWD);
     const states = STATES.filter(state => ours.some(node => state in node.pages)).reverse();
     const total = state =>
