@@ -148,7 +148,9 @@ impl Scenario {
             Self::GatewaySilent => builder.silent_gateway(),
             Self::OldIncarnation => builder.old_incarnation(),
             Self::RetryStorm => builder.retry_storm(),
-            Self::Overload3x => builder.overload(3.0),
+            Self::Overload3x => {
+                [builder.overload(3.0), vec![Expect::PausesWithin(Some(ms(500)))]].concat()
+            }
             Self::Overload10x => builder.overload(10.0),
             Self::Random => builder.random(),
             Self::Soak => builder.soak(),
