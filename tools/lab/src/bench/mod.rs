@@ -26,7 +26,7 @@ use crate::{
     clock::sleep_until,
     fleet::Fleet,
     load::{Load, Running, Tally},
-    plot::Mark,
+    plot::{Curves, Mark},
     score::Share,
     traffic::{Lane, Traffic, ideal_cache_hits},
     usage::{Meter, Process},
@@ -46,6 +46,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
     let results = match &args.command {
         Some(Command::Merge { files }) => Results::merge(files)?,
+        Some(Command::Curves { file }) => {
+            print!("{}", Curves::read(file)?);
+            return Ok(ExitCode::SUCCESS);
+        }
         Some(Command::Control { listen }) => match control::serve(*listen)? {},
         None => {
             let workload = &args.traffic.workload;

@@ -59,6 +59,11 @@ pub(super) enum Command {
         #[arg(required = true)]
         files: Vec<PathBuf>,
     },
+    /// Draw goodput against offered load, as SVG on standard output.
+    Curves {
+        /// A line of headings, and then what `tools/links/curves.sh` prints.
+        file: PathBuf,
+    },
     /// Be the trivial server that --control-port times. Run it on the gateway's cores.
     Control {
         /// Port 0 picks a free one. The address is printed.

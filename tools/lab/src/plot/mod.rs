@@ -1,8 +1,12 @@
-//! A run's timeline as an SVG picture, with its faults marked.
+//! A run's timeline as an SVG picture, with its faults marked. [`Curves`] compares many runs.
+
+mod curves;
 
 use std::{fmt, fs, ops::Range, path::Path, str::FromStr, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+
+pub use curves::Curves;
 
 use crate::score::{Score, Second};
 
@@ -196,11 +200,7 @@ impl fmt::Display for Plot<'_> {
         let bottom = |panels: usize| top + (HEADING_HEIGHT + PANEL_HEIGHT) * panels as f64;
         let axis = bottom(panels.len());
 
-        let size = format!(r#"width="{WIDTH}" viewBox="0 0 {WIDTH} {}""#, axis + 36.0);
-        let font = r##"font-family="system-ui,sans-serif" font-size="12" fill="#616e7c""##;
-        writeln!(svg, r#"<svg xmlns="http://www.w3.org/2000/svg" {size} {font}>"#)?;
-        writeln!(svg, r#"<rect width="100%" height="100%" rx="8" fill="white"/>"#)?;
-        text(svg, [LEFT, 28.0], &format!(r#"font-size="15" {STRONG}"#), &self.title)?;
+        begin(svg, axis + 36.0, &self.title)?;
         for Placed { mark, label_x, row } in marks {
             let (from, to) = (self.x(mark.during.start), self.x(mark.during.end));
             let y = TITLE_HEIGHT + MARK_HEIGHT * row as f64 - 4.0;
@@ -220,6 +220,14 @@ impl fmt::Display for Plot<'_> {
         }
         writeln!(svg, "</svg>")
     }
+}
+
+fn begin(svg: &mut fmt::Formatter, height: f64, title: &str) -> fmt::Result {
+    let size = format!(r#"width="{WIDTH}" viewBox="0 0 {WIDTH} {height}""#);
+    let font = r##"font-family="system-ui,sans-serif" font-size="12" fill="#616e7c""##;
+    writeln!(svg, r#"<svg xmlns="http://www.w3.org/2000/svg" {size} {font}>"#)?;
+    writeln!(svg, r#"<rect width="100%" height="100%" rx="8" fill="white"/>"#)?;
+    text(svg, [LEFT, 28.0], &format!(r#"font-size="15" {STRONG}"#), title)
 }
 
 fn text(svg: &mut fmt::Formatter, [x, y]: [f64; 2], style: &str, words: &str) -> fmt::Result {
