@@ -294,7 +294,7 @@ impl Admission {
         BYTES_SHARED.min(BYTES_SHARED_WITH_CONNECTIONS.saturating_sub(self.connection_bytes))
     }
 
-    fn has_its_share(&self, tenant: Tenant) -> bool {
+    pub(crate) fn has_its_share(&self, tenant: Tenant) -> bool {
         let own = self.usage(tenant).clients;
         own * (self.tenants.len() + usize::from(own == 0)) >= self.total.clients
     }

@@ -308,9 +308,11 @@ impl Gateway {
                     it.handle_accepted(context, attempt, cached_tokens)
                 });
             }
-            Reply::Sent { attempt, took } => self.update(now, Slot::of(attempt), |it, context| {
-                it.handle_sent(context, link, attempt, took)
-            }),
+            Reply::Sent { attempt, late_by } => {
+                self.update(now, Slot::of(attempt), |it, context| {
+                    it.handle_sent(context, link, attempt, late_by)
+                })
+            }
             Reply::Progress { attempt } => {
                 self.update(now, Slot::of(attempt), |it, context| {
                     it.handle_progress(context, attempt)

@@ -95,10 +95,10 @@ pub enum Reply {
         attempt: AttemptId,
         cached_tokens: u32,
     },
-    /// The last page has left, this long after it was ready.
+    /// The last page has left, this long after it was both ready and due.
     Sent {
         attempt: AttemptId,
-        took: Duration,
+        late_by: Duration,
     },
     /// The attempt's own passes, transfer or checks are taking a while, and have advanced since
     /// the last word of it. Said about every 100 ms, so that slow is not taken for dead.
@@ -283,12 +283,17 @@ pub struct Load {
     pub queue_time: Duration,
     /// What one more token of a prompt would add to that.
     pub prompt_token_time: Duration,
+    /// Until every page that has been promised has left, and what one more token would add to that.
+    pub link_time: Duration,
+    pub link_token_time: Duration,
     /// Idle cache counts as free.
     pub free_tokens: u64,
     /// How much of its time or its pool its streams would take, were their tokens just fast enough.
     pub decode_share: f32,
     /// How much of its time has lately gone to passes.
     pub prefill_share: f32,
+    /// How much of its link's time has lately gone to the pages that it sends.
+    pub link_share: f32,
 }
 
 /// One decode step's tokens for one gateway.
@@ -321,6 +326,8 @@ pub enum Refusal {
     NoRoom,
     /// The prompt would miss its deadline, or make another do so. A shorter one may not.
     NoTime,
+    /// The way to the destination is too slow for this many pages. Another destination may do.
+    SlowPath,
     /// It would not fit in an empty pool.
     TooLarge,
     /// The pages to [`Migrate`] are no longer here.

@@ -5,6 +5,7 @@
 //! bytes, and no fence at the receiver could tell.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_pool::{Live, Pool};
@@ -12,6 +13,7 @@ use baton_protocol::{Destination, Failure, Reply};
 use baton_transport::send::{Command, Event, Outcome, TransferId};
 use baton_transport::verbs::Epoch;
 
+use crate::link::Link;
 use crate::outbox::{Action, Outbox, Owner};
 use crate::sabotage::Sabotage;
 
@@ -21,6 +23,7 @@ const TRANSFERS_MAX: usize = 4096;
 pub struct Outgoing {
     departures: BTreeMap<TransferId, Departure>,
     opened: u64,
+    link: Link,
     sabotage: Sabotage,
 }
 
@@ -28,14 +31,18 @@ struct Departure {
     /// None once it has been cancelled.
     owner: Option<Owner>,
     pins: Live,
-    /// When it was last given pages.
+    /// When it was last given pages, and when the last should have left.
     fed_at: Duration,
+    due_at: Duration,
+    nic: Arc<str>,
+    pages: usize,
+    pages_sent: usize,
     told_at: Duration,
 }
 
 impl Outgoing {
     pub fn new(sabotage: Sabotage) -> Self {
-        Self { departures: BTreeMap::new(), opened: 0, sabotage }
+        Self { departures: BTreeMap::new(), opened: 0, link: Link::default(), sabotage }
     }
 
     pub fn len(&self) -> usize {
@@ -50,6 +57,31 @@ impl Outgoing {
         self.len() >= TRANSFERS_MAX
     }
 
+    pub fn link(&self) -> &Link {
+        &self.link
+    }
+
+    /// Whose transfer an event is of, and how many of its pages are then still to leave.
+    pub fn pages_left_after(&self, event: &Event) -> Option<(Owner, TransferId, usize)> {
+        let (id, pages_sent) = match *event {
+            Event::Measured { .. } => return None,
+            Event::Progress { id, pages_sent } => (id, pages_sent),
+            Event::Ended { id, .. } => (id, usize::MAX),
+        };
+        let departure = self.departures.get(&id)?;
+        Some((departure.owner?, id, departure.pages.saturating_sub(pages_sent)))
+    }
+
+    /// How long a ticket's pages would take, behind the others for its NIC, if the way there is
+    /// far slower than this machine's own link.
+    pub fn slow_path_time(&self, now: Duration, destination: &Destination) -> Option<Duration> {
+        let page_time = self.link.slow_path_page_time(now, &destination.nic)?;
+        let ahead = self.departures.values().filter(|it| it.nic == destination.nic);
+        let pages = ahead.map(|it| it.pages - it.pages_sent).sum::<usize>();
+        Some(page_time * (pages + destination.ticket.pages.len()) as u32)
+    }
+
+    /// Its pages go before any that have been given a [deadline](Outgoing::schedule).
     pub fn open(
         &mut self,
         now: Duration,
@@ -57,11 +89,27 @@ impl Outgoing {
         destination: Destination,
         outbox: &mut Outbox,
     ) -> TransferId {
+        let departure = Departure {
+            owner: Some(owner),
+            pins: Live::default(),
+            fed_at: now,
+            due_at: now,
+            nic: destination.nic.clone(),
+            pages: destination.ticket.pages.len(),
+            pages_sent: 0,
+            told_at: now,
+        };
         let id = self.connect(destination, outbox);
-        let departure =
-            Departure { owner: Some(owner), pins: Live::default(), fed_at: now, told_at: now };
         self.departures.insert(id, departure);
         id
+    }
+
+    /// Pages leave earliest deadline first.
+    pub fn schedule(&mut self, id: TransferId, due_at: Duration, outbox: &mut Outbox) {
+        if let Some(departure) = self.departures.get_mut(&id) {
+            departure.due_at = due_at;
+            outbox.actions.push_back(Action::Send(Command::Schedule { id, due_at }));
+        }
     }
 
     /// Tells a NIC with the drain fence that nothing will be written under the ticket.
@@ -112,8 +160,14 @@ impl Outgoing {
         outbox: &mut Outbox,
     ) -> Option<Owner> {
         match event {
-            Event::Progress { id, .. } => {
+            Event::Measured { nic, path, link } => {
+                self.link.measured(now, nic, path, link);
+                None
+            }
+            Event::Progress { id, pages_sent } => {
                 let departure = self.departures.get_mut(&id)?;
+                self.link.sent(now, pages_sent.saturating_sub(departure.pages_sent));
+                departure.pages_sent = pages_sent;
                 outbox.progress(now, departure.owner?, &mut departure.told_at);
                 None
             }
@@ -122,10 +176,9 @@ impl Outgoing {
                 pool.release(departure.pins);
                 let owner = departure.owner?;
                 if outcome == Outcome::Sent {
-                    outbox.reply(
-                        owner.caller,
-                        Reply::Sent { attempt: owner.attempt, took: now - departure.fed_at },
-                    );
+                    self.link.sent(now, departure.pages - departure.pages_sent);
+                    let late_by = now.saturating_sub(departure.fed_at.max(departure.due_at));
+                    outbox.reply(owner.caller, Reply::Sent { attempt: owner.attempt, late_by });
                     return None;
                 }
                 outbox.fail(owner, Failure::TransferBroken);

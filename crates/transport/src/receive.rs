@@ -6,14 +6,14 @@
 
 use std::{io, mem};
 
-use baton_runtime::{Connection, Driver, RecordReader};
-use tokio::io::{AsyncReadExt, Interest};
+use baton_runtime::{Cipher, Connection, Driver, RecordReader};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
 use tokio::task::yield_now;
-use zerocopy::FromBytes;
+use zerocopy::{FromBytes, IntoBytes};
 
 use crate::process::NicShell;
-use crate::wire::{HEADER_BYTES, Header, Packet, Terms, Write};
+use crate::wire::{Acknowledgement, HEADER_BYTES, Header, Packet, Terms, Write};
 use crate::{Encryption, Memory, Permit, SharedMemory, is_large};
 
 /// A connection's buffer starts small, and doubles whenever a read fills it.
@@ -34,6 +34,8 @@ pub(crate) struct Receiver {
     /// `plain_bytes` that are ready to use, and then the start of a record.
     buffer: Vec<u8>,
     plain_bytes: usize,
+    acknowledgements: Cipher,
+    unacknowledged_bytes: usize,
     incoming: Option<Incoming>,
     /// Faults are holding as many bytes as they may.
     is_full: bool,
@@ -70,6 +72,8 @@ impl Receiver {
             records: is_encrypted.then(|| RecordReader::new(session.receiving)),
             buffer: Vec::with_capacity(READ_BYTES_MIN),
             plain_bytes: 0,
+            acknowledgements: session.sending,
+            unacknowledged_bytes: 0,
             incoming: None,
             is_full: false,
         }
@@ -78,12 +82,12 @@ impl Receiver {
     pub(crate) async fn run(mut self) -> io::Result<()> {
         let mut turn_bytes = 0;
         loop {
-            turn_bytes += match self.incoming {
-                Some(Incoming { route: Route::Pool, .. }) if self.records.is_none() => {
-                    self.read_into_pool().await?
-                }
-                _ => self.read_into_buffer().await?,
+            let count = match self.reads_into_pool() {
+                true => self.read_into_pool().await?,
+                false => self.read_into_buffer().await?,
             };
+            turn_bytes += count;
+            self.unacknowledged_bytes += count;
             let mut buffer = mem::take(&mut self.buffer);
             let mut rest = &buffer[..self.plain_bytes];
             if is_large(self.memory.page_bytes()) {
@@ -95,6 +99,11 @@ impl Receiver {
             buffer.drain(..used);
             (self.buffer, self.plain_bytes) = (buffer, self.plain_bytes - used);
 
+            // A read into the pool takes one page at most, and returns with none if it would block.
+            let has_more = count > 0 && self.reads_into_pool();
+            if !has_more || self.unacknowledged_bytes >= READ_BYTES_MAX {
+                self.acknowledge().await?;
+            }
             if mem::take(&mut self.is_full) {
                 self.table.until(|shell| !shell.nic.is_full()).await;
             } else if turn_bytes >= TURN_BYTES {
@@ -104,6 +113,19 @@ impl Receiver {
         }
     }
 
+    fn reads_into_pool(&self) -> bool {
+        self.records.is_none() && matches!(self.incoming, Some(Incoming { route: Route::Pool, .. }))
+    }
+
+    async fn acknowledge(&mut self) -> io::Result<()> {
+        if let bytes @ 1.. = mem::take(&mut self.unacknowledged_bytes) {
+            let acknowledgement = Acknowledgement::seal(bytes, &mut self.acknowledgements);
+            self.stream.write_all(acknowledgement.as_bytes()).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns how many more plain bytes there are.
     async fn read_into_buffer(&mut self) -> io::Result<usize> {
         let page_bytes = self.memory.page_bytes();
         // A page that can go straight to the pool must not be read along with its header.
@@ -122,17 +144,21 @@ impl Receiver {
         {
             self.buffer.reserve_exact(filled);
         }
+        let before = self.plain_bytes;
         self.plain_bytes = match &mut self.records {
             Some(records) => records.decrypt(&mut self.buffer, self.plain_bytes)?,
             None => filled,
         };
-        not_at_end(count)
+        not_at_end(count).map(|_| self.plain_bytes - before)
     }
 
     /// The permit is taken once bytes are waiting, and the read does not block. It also takes the
     /// next header, which saves a system call for each page.
     async fn read_into_pool(&mut self) -> io::Result<usize> {
-        self.stream.readable().await?;
+        if self.stream.try_io(Interest::READABLE, || Ok(())).is_err() {
+            self.acknowledge().await?;
+            self.stream.readable().await?;
+        }
         let Some((permit, Incoming { write, offset, .. })) = self.admit() else { return Ok(0) };
         let (page, offset, mut header) = (write.page, *offset, [0; HEADER_BYTES]);
         let receive = || self.memory.receive(&self.stream, page, offset, &mut header);

@@ -1,12 +1,13 @@
 //! Writes as they travel from a sender to a NIC: a fixed header, and then the page.
 //!
 //! After the handshake each end states its [`Terms`]. Then packets follow, in the same encrypted
-//! records as a link's messages or, with [`Encryption::Off`], bare.
+//! records as a link's messages or, with [`Encryption::Off`], bare. The NIC answers with
+//! [`Acknowledgement`]s.
 
 use std::io;
 
 use baton_pool::{Generation, Incarnation, Key, Page, PageId, Ticket};
-use baton_runtime::{Connection, Session, Tag};
+use baton_runtime::{Cipher, Connection, Session, Tag};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use zerocopy::little_endian::{U32, U64};
@@ -110,6 +111,28 @@ impl<'a> Packet<'a> {
         let Some((payload, rest)) = rest.split_at_checked(page_bytes) else { return Ok(None) };
         *bytes = rest;
         Ok(Some(Self::Write(write, payload)))
+    }
+}
+
+/// The NIC has read that many more bytes of packets. It paces the sender, and proves nothing: the
+/// writes may yet be delayed or refused. It is always encrypted.
+#[derive(FromBytes, IntoBytes, Immutable, Default)]
+#[repr(C)]
+pub(crate) struct Acknowledgement {
+    bytes: U32,
+    tag: Tag,
+}
+
+impl Acknowledgement {
+    pub(crate) fn seal(bytes: usize, cipher: &mut Cipher) -> Self {
+        let mut bytes = U32::new(bytes as u32);
+        let tag = cipher.encrypt(bytes.as_mut_bytes());
+        Self { bytes, tag }
+    }
+
+    pub(crate) fn open(mut self, cipher: &mut Cipher) -> io::Result<usize> {
+        cipher.decrypt(self.bytes.as_mut_bytes(), self.tag)?;
+        Ok(self.bytes.get() as usize)
     }
 }
 

@@ -36,6 +36,7 @@ impl Bench {
     fn next_batch(&mut self) -> Vec<(u8, Option<usize>)> {
         let (mut bytes, mut packets) = (Vec::new(), Vec::new());
         self.queue.fill(self.now, FIRST, &self.memory, &mut bytes);
+        self.queue.acknowledged(self.now, FIRST, bytes.len());
         let mut rest = bytes.as_slice();
         while let Some(packet) = Packet::decode(&mut rest, self.memory.page_bytes()).unwrap() {
             packets.push(match packet {
@@ -56,7 +57,7 @@ impl Bench {
     }
 
     fn events(&mut self) -> Vec<Event> {
-        self.queue.events().collect()
+        self.queue.events().filter(|event| !matches!(event, Event::Measured { .. })).collect()
     }
 }
 
@@ -116,5 +117,17 @@ fn a_slow_connection_is_kept_for_as_long_as_it_moves() {
         bench.next_batch();
     }
     assert!(!bench.is_given_up_within(300_000), "its last page may take any time to compute");
-    assert_eq!(bench.events(), [4, 8].map(|pages_sent| Event::Progress { id: id(1), pages_sent }));
+    let progress = (1..=9).map(|pages_sent| Event::Progress { id: id(1), pages_sent });
+    assert_eq!(bench.events(), Vec::from_iter(progress));
+}
+
+#[test]
+fn the_earliest_deadline_leaves_first() {
+    let mut bench = Bench::new(256);
+    for (number, due_s) in [(1, 3), (2, 1), (3, 2)] {
+        bench.open(number, 1, 2);
+        let due_at = Duration::from_secs(due_s);
+        bench.queue.command(bench.now, Command::Schedule { id: id(number), due_at });
+    }
+    assert_eq!(bench.next_batch(), [2, 3, 1].map(|number| (number, Some(0))));
 }

@@ -30,6 +30,9 @@ pub const fn sealed_bytes(layout: PageLayout) -> usize {
     layout.page_bytes() + SEAL_BYTES
 }
 
+/// A stream that could stay where it is leaves only over a link that is mostly idle.
+const LINK_SHARE_FOR_MOVES_MAX: f32 = 0.5;
+
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// The stage that it was started for.
@@ -140,6 +143,9 @@ impl<M: Memory> Worker<M> {
     }
 
     pub fn send_event(&mut self, now: Duration, event: send::Event) {
+        if let Some((owner, id, pages_left)) = self.outgoing.pages_left_after(&event) {
+            self.prefill.sent(owner, id, pages_left);
+        }
         let broken = self.outgoing.handle_event(now, event, &mut self.cache.pool, &mut self.outbox);
         if let Some(broken) = broken {
             self.prefill.cancel(|owner| owner == broken, &mut self.cache);
@@ -270,7 +276,8 @@ impl<M: Memory> Worker<M> {
         {
             return self.queue_order(now, owner, order);
         }
-        match self.fetches.begin(now, owner, order, &mut self.cache) {
+        let page_time = self.outgoing.link().page_time_to(now, &order.destination.nic);
+        match self.fetches.begin(now, owner, order, page_time, &mut self.cache) {
             Ok(expected) => {
                 self.incoming.open(now, expected, &mut self.cache.pool, &mut self.outbox)
             }
@@ -339,6 +346,12 @@ impl<M: Memory> Worker<M> {
     }
 
     fn migrate(&mut self, now: Duration, owner: Owner, migrate: Migrate) {
+        let is_link_short = self.outgoing.link().utilisation(now) > LINK_SHARE_FOR_MOVES_MAX
+            || self.outgoing.slow_path_time(now, &migrate.destination).is_some();
+        if migrate.urgency == Urgency::Optional && is_link_short {
+            self.outgoing.decline(migrate.destination, &mut self.outbox);
+            return self.refuse(owner, Refusal::Busy);
+        }
         let can_send = !self.outgoing.is_full()
             && migrate.destination.is_for(migrate.tokens as usize, &migrate.blocks);
         let export = || self.decode.migrate(owner.caller, &migrate, &mut self.cache);
@@ -347,6 +360,9 @@ impl<M: Memory> Worker<M> {
             return self.refuse(owner, Refusal::Gone);
         };
         let id = self.outgoing.open(now, owner, migrate.destination, &mut self.outbox);
+        if migrate.urgency != Urgency::Waiting {
+            self.outgoing.schedule(id, Duration::MAX, &mut self.outbox);
+        }
         self.outgoing.send(now, id, pins, &mut self.cache.pool, &mut self.outbox);
         self.outbox.counters.streams_migrated += u64::from(migrate.urgency == Urgency::Waiting);
         let (attempt, cached_tokens) = (owner.attempt, migrate.tokens);
@@ -394,6 +410,9 @@ impl<M: Memory> Worker<M> {
             streams: self.decode.len() as u32,
             queue_time: self.prefill.queue_time(now),
             prompt_token_time: self.prefill.token_time(now),
+            link_time: self.prefill.link_time(now, &self.outgoing),
+            link_token_time: self.outgoing.link().page_time(now) / PAGE_TOKENS as u32,
+            link_share: self.outgoing.link().utilisation(now),
             free_tokens: (self.pool().available() * PAGE_TOKENS) as u64,
             decode_share: self.decode.share(now, self.turns.gap(), self.pool()),
             prefill_share: self.prefill.utilisation(now),

@@ -95,12 +95,12 @@ impl Request {
         context: &mut Context,
         link: LinkId,
         id: AttemptId,
-        took: Duration,
+        late_by: Duration,
     ) {
         let State::Filling(transfer, Fill::Asked | Fill::Accepted) = self.state else { return };
         if transfer.id == id && transfer.route.source == link {
             self.note(context, Milestone::Transfer, transfer.route.decode);
-            self.enter(context, State::Filling(transfer, Fill::Sent(took)));
+            self.enter(context, State::Filling(transfer, Fill::Sent(late_by)));
         }
     }
 
@@ -192,6 +192,8 @@ impl Request {
         if matches!(self.state, State::Moving(_)) {
             return self.move_refused(context, link, transfer, refusal);
         }
+        // A slow path is most likely slow for every sender.
+        let link = if refusal == Refusal::SlowPath { transfer.route.decode } else { link };
         let stage = if link == transfer.route.decode { Role::Decode } else { Role::Prefill };
         let demand = self.demand(context, self.priority);
         context.router.refused(context.now, link, stage, refusal, &demand);
@@ -199,7 +201,7 @@ impl Request {
         match refusal {
             Refusal::Gone => {}
             Refusal::TooLarge => self.turn_away(context, &Error::TOO_LONG),
-            Refusal::Busy | Refusal::NoRoom => self.back_off(context, false),
+            Refusal::Busy | Refusal::NoRoom | Refusal::SlowPath => self.back_off(context, false),
             Refusal::OverShare | Refusal::NoTime => self.back_off(context, stage == Role::Prefill),
         }
     }
@@ -218,7 +220,7 @@ impl Request {
                 Failure::BadArrival | Failure::BadMemory => {}
             },
             State::Moving(it) if it.from.id == id => self.call_off_move(context),
-            State::Streaming(stream) if stream.id == id => {}
+            State::Streaming(stream) if stream.id == id && stream.decode == link => {}
             _ if self.transfer().is_some_and(|transfer| transfer.id == id) => {}
             _ => return,
         }
@@ -372,6 +374,8 @@ impl Request {
             objective: context.objective,
             due_in: self.pages_due_in(context),
             is_rationed: self.is_rationed(context),
+            can_wait: (priority == Priority::New || self.answer.log.tokens.is_empty())
+                && context.admission.has_its_share(details.chat.tenant),
             affinity: details.affinity,
             connection: details.chat.connection,
             avoid: details.retries.avoid,
@@ -409,7 +413,7 @@ impl Request {
 
     pub(super) fn abort(context: &mut Context, transfer: Transfer) {
         context.router.tell(transfer.route.decode, Call::Abort(transfer.id));
-        context.router.transfer_ended(transfer.route, false);
+        context.router.transfer_ended(transfer.route);
     }
 
     /// Whether the run is next after the log and `held` more, and leaves room to go on.
@@ -437,15 +441,16 @@ impl Request {
     pub(super) fn begin_stream(&mut self, context: &mut Context, transfer: Transfer, fill: Fill) {
         let Transfer { id, route: route @ Route { decode, .. }, .. } = transfer;
         // The first token can overtake all that the source has to say.
+        let silence = self.silence(context);
         match fill {
-            Fill::Sent(took) => {
-                context.router.delivered_in(took.saturating_add(context.awake - self.heard_at))
+            Fill::Sent(late_by) => {
+                context.router.delivered_in(late_by.saturating_add(context.awake - self.heard_at))
             }
             _ => self.note(context, Milestone::Transfer, decode),
         }
         self.note(context, Milestone::Decode, decode);
         context.router.stream_began(decode);
-        context.router.transfer_ended(route, true);
+        context.router.transfer_succeeded(route, silence);
         let inherited = self.answer.log.tokens.len() as u32;
         if inherited == 0 {
             let waited = context.awake - self.details.opened_at;

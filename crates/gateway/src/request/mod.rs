@@ -68,7 +68,7 @@ enum Fill {
     /// The source is fetching a prefix from decode, and has yet to admit the prompt.
     Fetching,
     Accepted,
-    /// With how long the last pages took to leave.
+    /// With how late the last pages left.
     Sent(Duration),
 }
 

@@ -90,7 +90,7 @@ impl Request {
         let (from, Transfer { route, copies, .. }) = (it.from, it.to);
         if it.to.id == id && route.decode == link && !it.is_catching_up() {
             context.router.tell(link, Call::Abort(id));
-            context.router.transfer_ended(route, true);
+            context.router.transfer_succeeded(route, Duration::ZERO);
             let to = self.reserve(context, route, copies, Priority::Running, false);
             self.begin_round(context, from, to, Urgency::Waiting);
         }
@@ -157,7 +157,7 @@ impl Request {
 
     pub(super) fn move_stalled(&mut self, context: &mut Context) {
         if let State::Moving(it) = &self.state {
-            context.router.suspect(it.to.route);
+            context.router.transfer_failed(it.to.route);
             context.router.pause_evacuation(context.now, it.from.decode);
             self.call_off_move(context);
         }

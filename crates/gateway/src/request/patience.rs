@@ -69,6 +69,11 @@ impl Request {
     /// Looks at every wait.
     pub(crate) fn review(&mut self, context: &mut Context) {
         self.review_move(context, STREAM_PATIENCE);
+        if let State::Reserving(it)
+        | State::Filling(it, Fill::Asked | Fill::Fetching | Fill::Sent(_)) = self.state
+        {
+            context.router.transfer_is_silent(context.now, it.route, self.silence(context));
+        }
         if self.is_silent(context) {
             self.retry_after_fault(context);
         }
@@ -82,10 +87,14 @@ impl Request {
         self.details.retries.faults > 1
     }
 
+    /// The word that is awaited may have come in time, and be in the inbox.
+    pub(super) fn silence(&self, context: &Context) -> Duration {
+        (context.awake - self.heard_at).saturating_sub(context.inbox_delay)
+    }
+
     /// The watchdog.
     pub(crate) fn is_silent(&self, context: &Context) -> bool {
-        // The word that is awaited may have come in time, and be in the inbox.
-        let silence = (context.awake - self.heard_at).saturating_sub(context.inbox_delay);
+        let silence = self.silence(context);
         if silence < TRANSFER_PATIENCE {
             return false;
         }
@@ -98,7 +107,9 @@ impl Request {
                 }
                 State::Filling(_, Fill::Accepted) => QUEUE_PATIENCE,
                 State::Filling(it, Fill::Sent(_)) => {
-                    doubled(TRANSFER_PATIENCE.max(4 * context.router.step_time(it.route.decode)))
+                    let step_time = context.router.step_time(it.route.decode);
+                    let usual = context.router.slowest_delivery().max(2 * step_time);
+                    doubled(TRANSFER_PATIENCE.max(usual.saturating_mul(2).min(FIRST_TOKEN_LIMIT)))
                 }
                 State::Streaming(it) => between_tokens(it.decode),
                 State::Moving(ref it) => between_tokens(it.from.decode),
@@ -186,7 +197,7 @@ impl Request {
             self.note(context, Milestone::Moved("stream lost"), stream.decode);
         } else if let Some(transfer) = self.transfer() {
             self.note(context, Milestone::Moved("transfer failed"), transfer.route.decode);
-            context.router.suspect(transfer.route);
+            context.router.transfer_failed(transfer.route);
             self.details.retries.avoid = Some(transfer.route);
         }
         self.end_attempt(context);

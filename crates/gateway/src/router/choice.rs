@@ -49,6 +49,8 @@ pub(crate) struct Demand {
     pub(crate) due_in: Duration,
     /// The fleet is overloaded, and time that is lent to it would be taken from streams.
     pub(crate) is_rationed: bool,
+    /// It waits while windows are full. A stream in mid-answer does not, nor a tenant under its share.
+    pub(crate) can_wait: bool,
     pub(crate) affinity: Affinity,
     pub(crate) connection: Option<ConnectionId>,
     /// The route of its last fault, which may not know yet that it is broken.
@@ -70,6 +72,7 @@ pub(super) struct Choice<'a> {
     pub(super) demand: &'a Demand,
     pub(super) is_over_share: bool,
     pub(super) is_prefill_short: bool,
+    pub(super) are_links_short: bool,
     pub(super) links: &'a Links<Worker>,
     pub(super) teams: &'a Teams,
     /// Corrupting workers are considered, and any elastic worker may decode.
@@ -94,7 +97,7 @@ impl<'a> Choice<'a> {
         let link = self.links.get(source.node)?;
         let decode = self.choose_decode((link, link.node.info.as_ref()?), None).ok()?;
         // A stream that could stay where it is does not test whether writes get through.
-        let is_risky = self.demand.priority == Priority::New && decode.node.health.is_suspect;
+        let is_risky = self.demand.priority == Priority::New && decode.node.window.is_probing();
         (self.penalty(decode) < Penalty::Ailing && !is_risky).then_some(Route {
             source,
             decode: decode.id,
@@ -138,11 +141,11 @@ impl<'a> Choice<'a> {
         }
 
         let surcharge = detour + LENDING_COST;
+        // In overload, lent time is taken from streams. A lent link is not.
+        let may_borrow = !self.demand.is_rationed || self.are_links_short;
         let is_lender_wanted = match best {
-            Some(((penalty, time, _), _)) => {
-                penalty > 0 || (time > surcharge && !self.demand.is_rationed)
-            }
-            None => no_route != NoRoute::Busy || !self.demand.is_rationed,
+            Some(((penalty, time, _), _)) => penalty > 0 || (time > surcharge && may_borrow),
+            None => no_route != NoRoute::Busy || may_borrow,
         };
         match is_lender_wanted
             .then(|| self.lender())
@@ -198,7 +201,9 @@ impl<'a> Choice<'a> {
         let Demand { priority, tokens, affinity, connection, .. } = *self.demand;
         let decodes = self.decodes(source, column)?;
         let is_willing = |decode: &&Link<Worker>| {
-            decode.node.load.streams.is_willing(self.now, priority, tokens, self.is_over_share)
+            let Worker { load, window, transfers, .. } = &decode.node;
+            (window.has_room(*transfers) || !self.demand.can_wait)
+                && load.streams.is_willing(self.now, priority, tokens, self.is_over_share)
         };
         let cost = |decode: &Link<Worker>| {
             let load = &decode.node.load;
@@ -213,7 +218,7 @@ impl<'a> Choice<'a> {
             Some(_) => CACHE_OVER_CONNECTION_FROM_TOKENS,
             None => CACHE_FAVOURED_FROM_TOKENS,
         };
-        let favours_cache = self.is_prefill_short || tokens >= long;
+        let favours_cache = self.is_prefill_short || self.are_links_short || tokens >= long;
         let favourite = match connection {
             // Where steps take no time, they say nothing of the load.
             _ if gap < CONNECTION_WORTH => None,
@@ -292,7 +297,7 @@ impl<'a> Choice<'a> {
         let avoid = self.demand.avoid;
         let has_failed_here = avoid.is_some_and(|it| [it.source, it.decode].contains(&link.id));
         let penalty = link.node.penalty(self.now, avoid.is_some(), has_failed_here);
-        if link.is_in_doubt { penalty.max(Penalty::OnProbation) } else { penalty }
+        if link.is_in_doubt { penalty.max(Penalty::WindowFull) } else { penalty }
     }
 }
 

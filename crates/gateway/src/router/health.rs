@@ -1,7 +1,7 @@
 //! Outlier detection: whether a worker that answers is also fit for work.
 //!
 //! Each kind of trouble is a sum that decays. A worker with too many faults is ejected, for longer
-//! each time, and then comes back by slow start. One that stalls is avoided until its pings are
+//! each time. One that stalls is avoided until its pings are
 //! prompt again, which risks no request.
 
 use std::time::Duration;
@@ -22,9 +22,6 @@ const FAULTS_HALF_LIFE: Duration = Duration::from_secs(30);
 const FAULTS_WHEN_EJECTED: f32 = 2.5;
 const EJECTION_MIN: Duration = Duration::from_secs(1);
 const EJECTION_MAX: Duration = Duration::from_secs(30);
-
-/// After an ejection a worker may have one attempt, and twice as many after each of these.
-const SLOW_START_DOUBLING: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Ailment {
@@ -62,8 +59,6 @@ pub(super) struct Health {
     link_faults: f32,
     page_faults: f32,
     ejection: Option<Ejection>,
-    /// A transfer that it took part in went wrong, and none has gone right since.
-    pub(super) is_suspect: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -120,14 +115,6 @@ impl Health {
         self.ejected_for(now).or((self.is_stalling || self.has_slow_steps).then_some(Ailment::Slow))
     }
 
-    /// Whether slow start lets it have one more than `attempts`.
-    pub(super) fn may_have_more(&self, now: Duration, attempts: u32) -> bool {
-        self.ejection.is_none_or(|Ejection { until, .. }| {
-            let doublings = now.saturating_sub(until).div_duration_f32(SLOW_START_DOUBLING);
-            (attempts as f32) < doublings.floor().exp2()
-        })
-    }
-
     fn ejected_for(&self, now: Duration) -> Option<Ailment> {
         self.ejection.filter(|ejection| now < ejection.until).map(|ejection| ejection.ailment)
     }
@@ -171,13 +158,11 @@ mod tests {
     }
 
     #[test]
-    fn a_worker_that_keeps_failing_is_out_for_longer_each_time_and_returns_gently() {
+    fn a_worker_that_keeps_failing_is_out_for_longer_each_time() {
         let mut health = Health::default();
         (0..10).for_each(|_| health.fault(ms(0), Ailment::Corrupting));
         assert_eq!(health.ailment(ms(999)), Some(Ailment::Corrupting));
         assert_eq!(health.ailment(ms(1000)), None);
-        assert!(health.may_have_more(ms(1000), 0) && !health.may_have_more(ms(1000), 1));
-        assert!(health.may_have_more(ms(6000), 500));
 
         health.fault(ms(1000), Ailment::Corrupting);
         assert_eq!(health.ailment(ms(2999)), Some(Ailment::Corrupting));

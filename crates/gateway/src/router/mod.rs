@@ -8,6 +8,7 @@ mod health;
 mod report;
 mod roles;
 mod teams;
+mod window;
 mod worker;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,9 +27,10 @@ use self::affinity::Popularity;
 use self::choice::Choice;
 pub(crate) use self::choice::{Demand, NoRoute, Route};
 pub(crate) use self::health::Ailment;
-use self::health::{Typical, decay};
+use self::health::Typical;
 use self::roles::{Census, Roles};
 use self::teams::Teams;
+use self::window::{Delivery, QUEUE_TIME_MAX, Window};
 use self::worker::{Worker, WorkerLoad};
 use crate::links::{Link, Links};
 use crate::{Action, LinkId, WorkerHint};
@@ -49,11 +51,6 @@ const TOKENS_PREFILLED_PER_STEP: usize = 8 << 10;
 /// How long a worker keeps its streams after it has refused to send one, or the move has stalled.
 const EVACUATION_PAUSE: Duration = Duration::from_millis(500);
 
-/// From the end of a prompt's last pass to its first token. The estimate is a decaying maximum.
-const DELIVERY_TIME_AT_FIRST: Duration = Duration::from_millis(200);
-const DELIVERY_TIME_MAX: Duration = Duration::from_millis(400);
-const DELIVERY_TIME_HALF_LIFE: Duration = Duration::from_secs(5);
-
 pub(crate) struct Router {
     me: NodeId,
     model: Arc<str>,
@@ -63,7 +60,9 @@ pub(crate) struct Router {
     roles: Roles,
     teams: Teams,
     role_changes: u64,
-    delivery_time: Duration,
+    delivery: Delivery,
+    /// The prefilling workers' links are busier than their passes.
+    are_links_short: bool,
     links: Links<Worker>,
     popularity: Popularity,
     over_share_until: BTreeMap<Tenant, Duration>,
@@ -99,7 +98,8 @@ impl Router {
             roles: Roles::default(),
             teams: Teams::default(),
             role_changes: 0,
-            delivery_time: DELIVERY_TIME_AT_FIRST,
+            delivery: Delivery::default(),
+            are_links_short: false,
             links: Links::new(me),
             popularity: Popularity::default(),
             over_share_until: BTreeMap::new(),
@@ -116,7 +116,7 @@ impl Router {
     pub(crate) fn handle_link_up(&mut self, now: Duration, link: LinkId) {
         if let Some(Link { node: worker, .. }) = self.links.handle_up(now, link) {
             (worker.info, worker.load) = (None, WorkerLoad::default());
-            worker.health.is_suspect = false;
+            worker.window = Window::default();
         }
     }
 
@@ -253,9 +253,11 @@ impl Router {
             workers: order.len() + usize::from(!is_full_mesh),
             started_as_decode,
             decode_load: loads.map(|load| load.decode_demand(now)).sum(),
-            queue_time: median(prefilling.clone().map(|load| load.prefill_time(now, 0))),
-            prefill_share: median_f32(prefilling.map(|load| load.reported.prefill_share)),
+            queue_time: median(prefilling.clone().map(|load| load.pass_time(now, 0))),
+            prefill_share: median_f32(prefilling.clone().map(|load| load.reported.prefill_share)),
         };
+        let link_share = median_f32(prefilling.map(|load| load.reported.link_share));
+        self.are_links_short = link_share > census.prefill_share;
         let decoding = self.roles.review(now, elapsed, &census).max(columns.min(started_as_decode));
         let changed = &order[decoding.min(started_as_decode)..decoding.max(started_as_decode)];
         let released_weight = self.listed_decodes as f32 / decodes.max(1) as f32;
@@ -281,7 +283,7 @@ impl Router {
             worker.health.review(elapsed, step_time, objective, typical);
         }
         self.assign_roles(now, elapsed);
-        self.delivery_time = self.delivery_time.mul_f32(decay(elapsed, DELIVERY_TIME_HALF_LIFE));
+        self.delivery.review(elapsed);
         self.over_share_until.retain(|_, until| now < *until);
         self.has_met_everyone = self.has_met_everyone || self.has_tried_everyone();
 
@@ -371,11 +373,33 @@ impl Router {
 
     /// How long to allow from the end of a prompt's last pass to its first token.
     pub(crate) fn delivery_time(&self) -> Duration {
-        self.delivery_time
+        self.delivery.slowest().min(QUEUE_TIME_MAX)
+    }
+
+    /// Of the transfers that have lately got through.
+    pub(crate) fn slowest_delivery(&self) -> Duration {
+        self.delivery.slowest()
     }
 
     pub(crate) fn delivered_in(&mut self, time: Duration) {
-        self.delivery_time = self.delivery_time.max(time.min(DELIVERY_TIME_MAX));
+        self.delivery.observe(time);
+    }
+
+    /// Nothing has been heard for that long of a transfer that is in no worker's queue.
+    pub(crate) fn transfer_is_silent(&mut self, now: Duration, route: Route, silence: Duration) {
+        if self.is_late(route, silence) {
+            self.with(route.decode, |worker| worker.window.late(now, worker.transfers));
+        }
+    }
+
+    pub(crate) fn transfer_succeeded(&mut self, route: Route, silence: Duration) {
+        let is_on_time = !self.is_late(route, silence);
+        self.with_both(route, |worker| worker.window.succeeded(is_on_time));
+        self.transfer_ended(route);
+    }
+
+    fn is_late(&self, route: Route, silence: Duration) -> bool {
+        silence > self.delivery.late_after().max(3 * self.step_time(route.decode))
     }
 
     /// How many new requests may wait for room.
@@ -401,10 +425,9 @@ impl Router {
         });
     }
 
-    pub(crate) fn transfer_ended(&mut self, route: Route, has_succeeded: bool) {
+    pub(crate) fn transfer_ended(&mut self, route: Route) {
         self.with_both(route, |worker| {
             (worker.attempts, worker.transfers) = (worker.attempts - 1, worker.transfers - 1);
-            worker.health.is_suspect &= !has_succeeded;
         });
     }
 
@@ -417,13 +440,13 @@ impl Router {
     }
 
     /// There is no telling which end broke a transfer. The innocent one is cleared by its next.
-    pub(crate) fn suspect(&mut self, route: Route) {
-        self.with_both(route, |worker| worker.health.is_suspect = true);
+    pub(crate) fn transfer_failed(&mut self, route: Route) {
+        self.with_both(route, |worker| worker.window.failed());
     }
 
     pub(crate) fn check_failed(&mut self, now: Duration, link: LinkId) {
         self.with(link, |worker| {
-            worker.health.is_suspect = true;
+            worker.window.failed();
             worker.health.fault(now, Ailment::Corrupting);
         });
     }
@@ -453,6 +476,7 @@ impl Router {
             demand,
             is_over_share,
             is_prefill_short: self.roles.is_prefill_short(now),
+            are_links_short: self.are_links_short,
             links: &self.links,
             teams: &self.teams,
             is_last_resort: false,

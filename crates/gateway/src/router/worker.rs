@@ -5,6 +5,7 @@ use std::time::Duration;
 use baton_protocol::{ItlObjective, Load, Priority, Refusal, WorkerInfo};
 
 use super::health::{Ailment, Health};
+use super::window::Window;
 
 /// How long a refusal is taken to hold for others like it.
 const REFUSAL_LIFETIME: Duration = Duration::from_millis(15);
@@ -25,6 +26,7 @@ pub(super) struct Worker {
     /// Attempts of ours that depend on it, and those among them that have no token yet.
     pub(super) attempts: u32,
     pub(super) transfers: u32,
+    pub(super) window: Window,
     /// No move from it begins before this.
     pub(super) keeps_streams_until: Duration,
     /// It does the stage that it was not started for.
@@ -64,25 +66,22 @@ struct LastRefusal {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Penalty {
     None,
-    /// It has as much as it should until it has shown that it has recovered.
-    OnProbation,
+    WindowFull,
     Ailing,
     /// This very request has just failed on it.
     Failed,
 }
 
 impl Worker {
-    /// `is_retry`: the request has met a fault, and should not be the one to test a suspect.
+    /// `is_retry`: the request has met a fault, and should not be the one to probe a worker.
     pub(super) fn penalty(&self, now: Duration, is_retry: bool, has_failed_here: bool) -> Penalty {
-        let Health { is_suspect, .. } = self.health;
-        if is_suspect && has_failed_here {
+        let is_probing = self.window.is_probing();
+        if is_probing && has_failed_here {
             Penalty::Failed
         } else if self.health.ailment(now).is_some() {
             Penalty::Ailing
-        } else if (is_suspect && (self.transfers > 0 || is_retry))
-            || !self.health.may_have_more(now, if is_retry { u32::MAX } else { self.attempts })
-        {
-            Penalty::OnProbation
+        } else if !self.window.has_room(self.transfers) || (is_probing && is_retry) {
+            Penalty::WindowFull
         } else {
             Penalty::None
         }
@@ -106,11 +105,17 @@ impl Worker {
 
 impl WorkerLoad {
     pub(super) fn report(&mut self, now: Duration, mut load: Load) {
-        let Load { step_time, stream_time, queue_time, prompt_token_time, .. } = &mut load;
-        for time in [step_time, stream_time, queue_time, prompt_token_time] {
+        for time in [
+            &mut load.step_time,
+            &mut load.stream_time,
+            &mut load.queue_time,
+            &mut load.prompt_token_time,
+            &mut load.link_time,
+            &mut load.link_token_time,
+        ] {
             *time = REPORTED_TIME_MAX.min(*time);
         }
-        for share in [&mut load.decode_share, &mut load.prefill_share] {
+        for share in [&mut load.decode_share, &mut load.prefill_share, &mut load.link_share] {
             *share = if share.is_nan() { 0.0 } else { share.clamp(0.0, 2.0) };
         }
         (self.reported, self.reported_at) = (load, now);
@@ -122,15 +127,25 @@ impl WorkerLoad {
         self.reported.decode_share * if is_refusing { DEMAND_WHEN_REFUSING } else { 1.0 }
     }
 
-    /// How long until it would have computed `tokens` more.
+    /// How long until it would have computed and sent `tokens` more.
     pub(super) fn prefill_time(&self, now: Duration, tokens: usize) -> Duration {
+        self.pass_time(now, tokens).max(self.link_time(now, tokens))
+    }
+
+    pub(super) fn pass_time(&self, now: Duration, tokens: usize) -> Duration {
         let Load { queue_time, prompt_token_time, .. } = self.reported;
         queue_time.saturating_sub(now - self.reported_at) + prompt_token_time * tokens as u32
     }
 
+    fn link_time(&self, now: Duration, tokens: usize) -> Duration {
+        let Load { link_time, link_token_time, .. } = self.reported;
+        link_time.saturating_sub(now - self.reported_at) + link_token_time * tokens as u32
+    }
+
     /// These two count an attempt into the load until the next report does.
     pub(super) fn add_prompt(&mut self, now: Duration, tokens: usize) {
-        (self.reported.queue_time, self.reported_at) = (self.prefill_time(now, tokens), now);
+        (self.reported.queue_time, self.reported.link_time, self.reported_at) =
+            (self.pass_time(now, tokens), self.link_time(now, tokens), now);
     }
 
     pub(super) fn add_stream(&mut self, tokens: usize) {
@@ -153,12 +168,14 @@ impl Refusals {
         match refusal {
             Refusal::OverShare => self.over_share_until = until,
             Refusal::Busy => self.refusal = Some(LastRefusal { until, priority, from_tokens: 0 }),
-            Refusal::NoRoom | Refusal::NoTime => {
+            Refusal::NoRoom | Refusal::NoTime | Refusal::SlowPath => {
                 self.refusal = Some(LastRefusal { until, priority, from_tokens: tokens })
             }
             Refusal::TooLarge | Refusal::Gone => return,
         }
-        self.latest_at = Some(now);
+        if refusal != Refusal::SlowPath {
+            self.latest_at = Some(now);
+        }
     }
 
     /// False if it has just refused a request like this one.

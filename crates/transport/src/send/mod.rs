@@ -4,10 +4,12 @@
 //! it sockets and threads.
 
 mod batch;
+mod pacing;
 mod queue;
 mod sender;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use baton_pool::{Page, Ticket};
 
@@ -25,15 +27,19 @@ pub struct TransferId(pub u64);
 pub enum Command {
     /// Connects if need be, so that the handshake is over when the first pages exist.
     Open { id: TransferId, nic: Arc<str>, ticket: Ticket, epoch: Epoch },
+    /// Pages leave earliest deadline first, on any clock. A transfer that has none goes before all.
+    Schedule { id: TransferId, due_at: Duration },
     /// Our pages for the ticket's next positions. They must stay pinned until an event frees them.
     Send { id: TransferId, pages: Vec<Page> },
     /// Drops the pages that have not begun to leave.
     Cancel(TransferId),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Event {
-    /// So many of its first pages have left. It comes every few megabytes.
+    /// How long a page now takes on the way to that NIC, and on this machine's own link.
+    Measured { nic: Arc<str>, path: Duration, link: Duration },
+    /// So many of its first pages have left. It comes every few megabytes, or few milliseconds.
     Progress { id: TransferId, pages_sent: usize },
     /// No thread reads any of its pages any more. It comes exactly once for each transfer.
     Ended { id: TransferId, outcome: Outcome },

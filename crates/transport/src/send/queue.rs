@@ -1,9 +1,10 @@
 //! Connections to NICs, and the pages that are waiting to leave through them.
 //!
 //! The connection pulls: pages stay in the pool until it has room for them, so a slow NIC costs no
-//! memory, and a cancelled transfer's pages never leave. Its transfers take turns, a batch each.
+//! memory, and a cancelled transfer's pages never leave. [`Pacing`] says how much room there is.
+//! It goes to the earliest deadline, and transfers with the same one take turns, a batch each.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use baton_pool::{Incarnation, Page, Ticket};
 use rustc_hash::FxHashMap;
 
 use super::batch::Batch;
+use super::pacing::Pacing;
 use super::{Command, Event, Outcome, TransferId};
 use crate::threads::THREADS_MAX;
 use crate::verbs::Epoch;
@@ -30,14 +32,17 @@ const IDLE_MAX: Duration = Duration::from_secs(120);
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(10);
+
 /// A new connection gets a new id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Action {
+    /// Once it is open, it should ask for a batch.
     Connect(ConnectionId, Arc<str>),
-    /// The connection was idle, and now has something to send.
+    /// The connection found nothing to send when it last asked, and should ask again.
     Flush(ConnectionId),
     /// Close it, and then call [`SendQueue::closed`].
     Disconnect(ConnectionId),
@@ -51,6 +56,10 @@ pub struct SendQueue {
     /// Those that take new transfers.
     by_target: FxHashMap<Target, Vec<ConnectionId>>,
     connections_opened: u64,
+    pacing: Pacing,
+    /// Connections that have pages to send, and have asked for them at least once.
+    backlogged: BTreeSet<ConnectionId>,
+    turns: u64,
     check_at: Option<Duration>,
     actions: Vec<Action>,
     events: Vec<Event>,
@@ -72,16 +81,23 @@ struct Transfer {
     pages: Vec<Page>,
     pages_taken: usize,
     pages_reported: usize,
+    reported_at: Duration,
+    place: Place,
     /// Set while its last batch is leaving.
     outcome: Option<Outcome>,
 }
+
+/// A deadline, and a turn among those that share it.
+type Place = (Duration, u64);
 
 struct Connection {
     target: Target,
     /// The pages of all of its open tickets.
     load: usize,
     /// Transfers with pages to take.
-    ready: VecDeque<TransferId>,
+    ready: BTreeMap<Place, TransferId>,
+    /// It has asked for a batch and got none, so it will not ask again until it is flushed.
+    is_parked: bool,
     endings: Vec<u8>,
     /// The transfers whose pages are being read, while a batch is leaving.
     leaving: Option<Vec<TransferId>>,
@@ -112,6 +128,9 @@ impl SendQueue {
             connections: BTreeMap::new(),
             by_target: FxHashMap::default(),
             connections_opened: 0,
+            pacing: Pacing::default(),
+            backlogged: BTreeSet::new(),
+            turns: 0,
             check_at: None,
             actions: Vec::new(),
             events: Vec::new(),
@@ -121,9 +140,19 @@ impl SendQueue {
     pub fn command(&mut self, now: Duration, command: Command) {
         match command {
             Command::Open { id, nic, ticket, epoch } => self.open(now, id, nic, ticket, epoch),
+            Command::Schedule { id, due_at } => self.schedule(id, due_at),
             Command::Send { id, pages } => self.send(now, id, pages),
             Command::Cancel(id) => self.cancel(now, id),
         }
+        self.flush_parked();
+    }
+
+    /// The NIC has read that many more of the connection's bytes.
+    pub fn acknowledged(&mut self, now: Duration, id: ConnectionId, bytes: usize) {
+        self.moved(now, id);
+        self.pacing.acknowledged(now, id, bytes);
+        self.pacing.report(now, HEADER_BYTES + self.page_bytes, &mut self.events);
+        self.flush_parked();
     }
 
     /// Appends the connection's next packets to `bytes`, and counts them as having left.
@@ -134,7 +163,7 @@ impl SendQueue {
         memory: &impl Memory,
         bytes: &mut Vec<u8>,
     ) {
-        let Some(batch) = self.take_batch(connection) else { return };
+        let Some(batch) = self.take_batch(now, connection) else { return };
         let start = bytes.len();
         bytes.resize(start + batch.len(), 0);
         batch.copy(memory, 0, &mut bytes[start..]);
@@ -146,6 +175,9 @@ impl SendQueue {
     pub fn closed(&mut self, id: ConnectionId) {
         self.retire(id);
         self.connections.remove(&id);
+        self.backlogged.remove(&id);
+        self.pacing.closed(id);
+        self.flush_parked();
         for (id, _) in self.transfers.extract_if(.., |_, transfer| transfer.connection == id) {
             self.events.push(Event::Ended { id, outcome: Outcome::Broken });
         }
@@ -159,6 +191,14 @@ impl SendQueue {
         // If this process was frozen, the stall is its own.
         if now - due > STALL_CHECK_INTERVAL {
             return;
+        }
+        self.pacing.tick(now);
+        self.flush_parked();
+        // One that only waits for its turn on the link has not stalled.
+        for (&id, connection) in self.connections.iter_mut().filter(|(_, it)| it.is_parked) {
+            if !connection.ready.is_empty() && !self.pacing.is_awaiting(id) {
+                connection.moved_at = now;
+            }
         }
         let given_up = self.connections.iter().filter(|(_, connection)| {
             let still_for = now - connection.moved_at;
@@ -191,14 +231,22 @@ impl SendQueue {
     }
 
     /// Its pages may be read until [`SendQueue::batch_left`] or [`SendQueue::closed`].
-    pub(super) fn take_batch(&mut self, id: ConnectionId) -> Option<Batch> {
-        let connection = self.connections.get_mut(&id).filter(|it| !it.is_idle())?;
+    pub(super) fn take_batch(&mut self, now: Duration, id: ConnectionId) -> Option<Batch> {
+        if !self.connections.get(&id)?.ready.is_empty() {
+            self.backlogged.insert(id);
+        }
+        let room = self.rooms().into_iter().find(|it| it.0 == id).map_or(0, |(_, room)| room);
+        let connection = self.connections.get_mut(&id)?;
+        connection.is_parked = room == 0 && connection.endings.is_empty();
+        if connection.is_parked {
+            return None;
+        }
         let (page_bytes, endings) = (self.page_bytes, mem::take(&mut connection.endings));
         let mut batch = Batch { page_bytes, writes: Vec::new(), endings };
-        let mut room = BATCH_BYTES.div_ceil(HEADER_BYTES + page_bytes);
+        let mut room = room.div_ceil(HEADER_BYTES + page_bytes);
         let leaving = connection.leaving.insert(Vec::new());
         while room > 0
-            && let Some(id) = connection.ready.pop_front()
+            && let Some((_, id)) = connection.ready.pop_first()
         {
             let transfer = self.transfers.get_mut(&id).expect("a cancel takes it out of `ready`");
             let positions =
@@ -212,10 +260,14 @@ impl SendQueue {
                 transfer.outcome = Some(Outcome::Sent);
                 transfer.encode_end(&mut batch.endings);
             } else if transfer.pages_taken < transfer.pages.len() {
-                connection.ready.push_back(id);
+                self.turns += 1;
+                transfer.place.1 = self.turns;
+                connection.ready.insert(transfer.place, id);
             }
             leaving.push(id);
         }
+        self.pacing.sent(now, id, batch.len());
+        self.flush_parked();
         Some(batch)
     }
 
@@ -234,8 +286,10 @@ impl SendQueue {
             let pages_sent = transfer.pages_taken;
             if let Some(outcome) = transfer.outcome {
                 self.end(id, outcome);
-            } else if (pages_sent - transfer.pages_reported) * self.page_bytes >= PROGRESS_BYTES {
-                transfer.pages_reported = pages_sent;
+            } else if (pages_sent - transfer.pages_reported) * self.page_bytes >= PROGRESS_BYTES
+                || now - transfer.reported_at >= PROGRESS_INTERVAL
+            {
+                (transfer.pages_reported, transfer.reported_at) = (pages_sent, now);
                 self.events.push(Event::Progress { id, pages_sent });
             }
         }
@@ -251,9 +305,22 @@ impl SendQueue {
             pages: Vec::new(),
             pages_taken: 0,
             pages_reported: 0,
+            reported_at: now,
+            place: (Duration::ZERO, 0),
             outcome: None,
         };
         assert!(self.transfers.insert(id, transfer).is_none(), "a transfer was opened twice");
+    }
+
+    fn schedule(&mut self, id: TransferId, due_at: Duration) {
+        let Some(transfer) = self.transfers.get_mut(&id) else { return };
+        let before = transfer.place;
+        transfer.place.0 = due_at;
+        let (connection, place) = (transfer.connection, transfer.place);
+        let ready = &mut self.connection(connection).ready;
+        if ready.remove(&before).is_some() {
+            ready.insert(place, id);
+        }
     }
 
     fn send(&mut self, now: Duration, id: TransferId, pages: Vec<Page>) {
@@ -263,8 +330,13 @@ impl SendQueue {
         transfer.pages.extend(pages);
         assert!(transfer.pages.len() <= transfer.ticket.pages.len(), "more pages than the ticket");
         if !was_ready && transfer.pages_taken < transfer.pages.len() {
-            let connection = transfer.connection;
-            self.wake(now, connection).ready.push_back(id);
+            self.turns += 1;
+            transfer.place.1 = self.turns;
+            let (connection, place) = (transfer.connection, transfer.place);
+            self.wake(now, connection).ready.insert(place, id);
+            if self.connections[&connection].is_parked {
+                self.backlogged.insert(connection);
+            }
         }
     }
 
@@ -273,13 +345,14 @@ impl SendQueue {
         let transfer = self.transfers.get_mut(&id);
         let Some(transfer) = transfer.filter(|it| it.outcome.is_none()) else { return };
         transfer.outcome = Some(Outcome::Cancelled);
-        let (connection, mut ending) = (transfer.connection, Vec::new());
+        let (connection, place, mut ending) = (transfer.connection, transfer.place, Vec::new());
         transfer.encode_end(&mut ending);
         if !ending.is_empty() {
             self.wake(now, connection).endings.extend(ending);
+            self.flush(connection);
         }
         let connection = self.connection(connection);
-        connection.ready.retain(|&other| other != id);
+        connection.ready.remove(&place);
         if !connection.leaving.as_ref().is_some_and(|leaving| leaving.contains(&id)) {
             self.end(id, Outcome::Cancelled);
         }
@@ -303,9 +376,16 @@ impl SendQueue {
         let id = ConnectionId(self.connections_opened);
         open.push(id);
         self.actions.push(Action::Connect(id, target.nic.clone()));
-        let (ready, endings) = (VecDeque::new(), Vec::new());
-        let connection =
-            Connection { target, load: 0, ready, endings, leaving: None, moved_at: now };
+        self.pacing.connect(id, target.nic.clone());
+        let connection = Connection {
+            target,
+            load: 0,
+            ready: BTreeMap::new(),
+            is_parked: false,
+            endings: Vec::new(),
+            leaving: None,
+            moved_at: now,
+        };
         self.connections.insert(id, connection);
         self.check_at.get_or_insert(now + IDLE_CHECK_INTERVAL);
         id
@@ -326,10 +406,38 @@ impl SendQueue {
     fn wake(&mut self, now: Duration, id: ConnectionId) -> &mut Connection {
         if self.connection(id).is_idle() {
             self.moved(now, id);
-            self.actions.push(Action::Flush(id));
             self.check_at = self.check_at.into_iter().chain([now + STALL_CHECK_INTERVAL]).min();
         }
         self.connection(id)
+    }
+
+    fn flush(&mut self, id: ConnectionId) {
+        if mem::take(&mut self.connection(id).is_parked) {
+            self.actions.push(Action::Flush(id));
+        }
+    }
+
+    fn flush_parked(&mut self) {
+        self.rooms().into_iter().for_each(|(id, _)| self.flush(id));
+    }
+
+    /// How many bytes each connection may send now. The link's room goes to the earliest deadlines,
+    /// a batch to each, so that with plenty of it they all send at once.
+    fn rooms(&mut self) -> Vec<(ConnectionId, usize)> {
+        let mut heads = Vec::new();
+        self.backlogged.retain(|id| {
+            let head = self.connections[id].ready.keys().next();
+            heads.extend(head.map(|&place| (place, *id)));
+            head.is_some()
+        });
+        heads.sort_unstable();
+        let mut link_room = self.pacing.link_room();
+        let rooms = heads.into_iter().filter_map(|(_, id)| {
+            let room = self.pacing.room(id).min(link_room).min(BATCH_BYTES);
+            link_room -= room;
+            (room > 0).then_some((id, room))
+        });
+        rooms.collect()
     }
 
     fn connection(&mut self, id: ConnectionId) -> &mut Connection {

@@ -9,16 +9,17 @@ use baton_runtime::{
 };
 use rustc_hash::FxHashMap;
 use socket2::SockRef;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, Interest};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::sync::{Notify, oneshot};
 use tokio::task::yield_now;
+use zerocopy::IntoBytes;
 
 use super::batch::Batch;
 use super::queue::BATCH_BYTES;
 use super::{Action, Command, ConnectionId, Event, SendQueue};
 use crate::threads::{Mailbox, socket_thread};
-use crate::wire::Terms;
+use crate::wire::{Acknowledgement, Terms};
 use crate::{Encryption, Memory, SharedMemory, is_large};
 
 /// What is copied for the socket at a time. It should stay in the processor's cache.
@@ -107,10 +108,15 @@ impl SenderShell {
                     net::dial(&address, &secret, Purpose::writes_to(&address)).await?;
                 let agreed = terms.agree(&mut connection).await;
                 agreed.inspect_err(|error| net::report(&address, error))?;
-                let Connection { stream, session } = connection;
+                let Connection { mut stream, session } = connection;
                 SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
                 let cipher = (terms.encryption == Encryption::On).then_some(session.sending);
-                Writer { id, stream, cipher, memory, driver: &driver }.run(&has_work).await
+                let (reader, stream) = stream.split();
+                let writer = Writer { id, stream, cipher, memory, driver: &driver };
+                tokio::select! {
+                    end = writer.run(&has_work) => end,
+                    end = read_acknowledgements(id, reader, session.receiving, &driver) => end,
+                }
             };
             tokio::select! {
                 _ = stopped => {}
@@ -125,9 +131,24 @@ impl SenderShell {
     }
 }
 
+async fn read_acknowledgements(
+    id: ConnectionId,
+    reader: ReadHalf<'_>,
+    mut cipher: Cipher,
+    driver: &Driver<SenderShell>,
+) -> io::Result<()> {
+    let mut reader = BufReader::with_capacity(16 * size_of::<Acknowledgement>(), reader);
+    loop {
+        let mut acknowledgement = Acknowledgement::default();
+        reader.read_exact(acknowledgement.as_mut_bytes()).await?;
+        let bytes = acknowledgement.open(&mut cipher)?;
+        driver.with(|shell, now| shell.queue.acknowledged(now, id, bytes));
+    }
+}
+
 struct Writer<'a> {
     id: ConnectionId,
-    stream: TcpStream,
+    stream: WriteHalf<'a>,
     cipher: Option<Cipher>,
     memory: SharedMemory,
     driver: &'a Driver<SenderShell>,
@@ -136,14 +157,9 @@ struct Writer<'a> {
 impl Writer<'_> {
     async fn run(mut self, has_work: &Notify) -> io::Result<()> {
         loop {
-            tokio::select! {
-                () = has_work.notified() => {}
-                // A NIC says nothing after its terms, so this is the end of the connection.
-                end = self.stream.read_u8() => return end.map(drop),
-            }
             // Not kept while idle, because a node may have hundreds of connections.
             let mut staging = Vec::new();
-            let mut next = self.driver.inspect(|shell| shell.queue.take_batch(self.id));
+            let mut next = self.driver.with(|shell, now| shell.queue.take_batch(now, self.id));
             while let Some(batch) = next {
                 if self.cipher.is_none() && is_large(batch.page_bytes) {
                     self.write_from_pool(&batch).await?;
@@ -152,20 +168,22 @@ impl Writer<'_> {
                 }
                 next = self.driver.with(|shell, now| {
                     shell.queue.batch_left(now, self.id);
-                    shell.queue.take_batch(self.id)
+                    shell.queue.take_batch(now, self.id)
                 });
                 if batch.len() >= BATCH_BYTES {
                     yield_now().await;
                 }
             }
+            drop(staging);
+            has_work.notified().await;
         }
     }
 
     async fn write_from_pool(&mut self, batch: &Batch) -> io::Result<()> {
         let mut sent = 0;
         while sent < batch.len() {
-            let send = || self.memory.send(&self.stream, batch.segments(sent));
-            sent += self.stream.async_io(Interest::WRITABLE, send).await?;
+            let send = || self.memory.send(self.stream.as_ref(), batch.segments(sent));
+            sent += self.stream.as_ref().async_io(Interest::WRITABLE, send).await?;
             self.moved();
         }
         Ok(())

@@ -31,6 +31,7 @@ const TENANTS_MAX: usize = 4096;
 const MISS_SLACK: Duration = Duration::from_millis(700);
 const PROMPTS_AVERAGED: f32 = 64.0;
 
+#[derive(Clone, Copy)]
 pub(super) struct Applicant<'a> {
     pub(super) waiting: &'a Waiting,
     pub(super) priority: Priority,
@@ -86,11 +87,16 @@ impl Admission {
             }
             Priority::Running => {}
         }
+        Ok(())
+    }
+
+    /// Adds a prompt that has been admitted to its tenant's share.
+    pub(super) fn charge(&mut self, now: Duration, new: &Waiting) {
+        self.decay(now);
         if self.recent_seconds.len() < TENANTS_MAX || self.recent_seconds.contains_key(&new.tenant)
         {
             *self.recent_seconds.entry(new.tenant).or_default() += new.work.as_secs_f64();
         }
-        Ok(())
     }
 
     fn admit_when_short(

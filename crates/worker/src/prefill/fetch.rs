@@ -17,9 +17,9 @@ use crate::outbox::Owner;
 use crate::pace::WORK;
 use crate::sequence::Sequence;
 
-/// What a fetch is taken to cost: its round trips, and each byte.
+/// What a fetch is taken to cost at the least: its round trips, and each byte.
 const FETCH_TIME: Duration = Duration::from_millis(2);
-const BYTES_PER_SECOND: f64 = 1e9;
+const BYTE_TIME: Duration = Duration::from_nanos(1);
 
 #[derive(Default)]
 pub(crate) struct Fetches(BTreeMap<Owner, Fetch>);
@@ -32,33 +32,32 @@ pub(crate) struct Fetch {
 }
 
 impl Fetches {
-    /// Returns what to open a ticket for, or the order if nothing is worth fetching.
+    /// Returns what to open a ticket for, or the order if nothing is worth fetching. The way here is
+    /// taken to be as fast as the way back, on which a page takes `page_time`.
     pub(crate) fn begin(
         &mut self,
         now: Duration,
         owner: Owner,
         order: Prefill,
+        page_time: Duration,
         cache: &mut Cache<impl Memory>,
     ) -> Result<Expected, Box<Prefill>> {
         let theirs = order.destination.held_pages as usize;
-        let is_worth_it = |ours: usize, page_bytes: usize| {
+        let page_time = page_time.max(BYTE_TIME * cache.page_bytes() as u32);
+        let is_worth_it = |ours: usize| {
             let pages = theirs.saturating_sub(ours);
-            let copy_time = Duration::from_secs_f64((pages * page_bytes) as f64 / BYTES_PER_SECOND);
-            WORK.chunk(pages * PAGE_TOKENS, ours * PAGE_TOKENS) > FETCH_TIME + copy_time
+            WORK.chunk(pages * PAGE_TOKENS, ours * PAGE_TOKENS)
+                > FETCH_TIME + page_time * pages as u32
         };
         let is_sound = order.destination.is_for(order.tokens.len(), &order.blocks)
             && !self.0.contains_key(&owner);
-        let Some(source) =
-            order.may_fetch_from.filter(|_| is_sound && is_worth_it(0, cache.page_bytes()))
-        else {
+        let Some(source) = order.may_fetch_from.filter(|_| is_sound && is_worth_it(0)) else {
             return Err(order.into());
         };
         let mut cached = Sequence::default();
         cached.reuse(cache, &order.blocks);
         let ours = cached.pages().len();
-        if !is_worth_it(ours, cache.page_bytes())
-            || pages_for(order.tokens.len()) - ours > cache.pool.available()
-        {
+        if !is_worth_it(ours) || pages_for(order.tokens.len()) - ours > cache.pool.available() {
             cached.release(cache);
             return Err(order.into());
         }

@@ -1,6 +1,7 @@
 //! The first stage: prompts become pages, which leave under a decode worker's ticket.
 
 mod admission;
+mod backlog;
 mod fetch;
 mod passes;
 mod queue;

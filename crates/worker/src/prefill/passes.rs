@@ -14,6 +14,7 @@ use baton_transport::Memory;
 use baton_transport::send::TransferId;
 
 use super::admission::{Admission, Applicant};
+use super::backlog::Backlog;
 use super::queue::{Forecast, Queue, Waiting};
 use crate::lending::Loan;
 use crate::outbox::{Action, Outbox, Owner};
@@ -37,6 +38,7 @@ pub(crate) struct Prefill {
     queue: Queue,
     pass: Option<Pass>,
     admission: Admission,
+    backlog: Backlog,
     pace: Pace,
     /// What it may have of each round of steps, if the machine has streams.
     loan: Option<Loan>,
@@ -73,6 +75,7 @@ impl Prefill {
             queue: Queue::default(),
             pass: None,
             admission: Admission::default(),
+            backlog: Backlog::default(),
             pace,
             loan: None,
             utilisation: Utilisation::default(),
@@ -86,6 +89,16 @@ impl Prefill {
     /// How long until everything that a new prompt might wait for is computed.
     pub(crate) fn queue_time(&self, now: Duration) -> Duration {
         self.forecast(now).done_at(self.queue.timely_work()) - now
+    }
+
+    /// How long until every page that has been promised has left.
+    pub(crate) fn link_time(&self, now: Duration, outgoing: &Outgoing) -> Duration {
+        self.backlog.time(now, outgoing)
+    }
+
+    /// That many of the transfer's pages have yet to leave.
+    pub(crate) fn sent(&mut self, owner: Owner, id: TransferId, pages_left: usize) {
+        self.backlog.update(owner, id, pages_left);
     }
 
     pub(crate) fn token_time(&self, now: Duration) -> Duration {
@@ -125,7 +138,7 @@ impl Prefill {
             || !order.destination.is_for(order.tokens.len(), &order.blocks)
         {
             return Err(Refusal::TooLarge);
-        } else if self.prompts.contains_key(&owner) {
+        } else if self.backlog.contains(owner) {
             return Err(Refusal::Busy);
         }
         let mut sequence = Sequence::default();
@@ -157,7 +170,12 @@ impl Prefill {
                 },
                 self.forecast(now),
             );
-            self.admission.admit(now, new, forecast, &mut self.queue, &mut outbox.counters)
+            let computed_at = forecast.done_at(self.queue.timely_work() + waiting.work);
+            self.backlog
+                .admit(now, new, &order.destination, computed_at, outgoing, outbox)
+                .and_then(|()| {
+                    self.admission.admit(now, new, forecast, &mut self.queue, &mut outbox.counters)
+                })
         };
         if admitted.is_err() {
             sequence.release(cache);
@@ -173,12 +191,13 @@ impl Prefill {
             blocks: mem::take(&mut order.blocks),
             sequence,
             blank,
-            transfer: outgoing.open(now, owner, order.destination.clone(), outbox),
+            transfer: self.backlog.open(now, &waiting, &order.destination, outgoing, outbox),
             next_to_send: order.destination.held_pages as usize,
             due_at: waiting.due_at,
             told_at: now,
         };
         self.prompts.insert(owner, prompt);
+        self.admission.charge(now, &waiting);
         self.queue.push(waiting);
         let (attempt, cached_tokens) = (owner.attempt, cached_tokens as u32);
         outbox.reply(owner.caller, Reply::Accepted { attempt, cached_tokens });
@@ -196,6 +215,7 @@ impl Prefill {
             cache.pool.release(prompt.blank);
             prompt.sequence.release(cache);
         }
+        self.backlog.cancel(&is_cancelled);
         if let Some(pass) = &mut self.pass {
             pass.chunks.retain(|&(owner, _)| !is_cancelled(owner));
         }

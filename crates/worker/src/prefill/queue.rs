@@ -1,4 +1,4 @@
-//! Prompts that are waiting for a pass, earliest deadline first.
+//! Prompts that are waiting for a pass, or for the link, earliest deadline first.
 //!
 //! A long prompt has a later deadline, so short ones slip in between its chunks. The same order
 //! tells admission exactly whether one more prompt would make any other late.
@@ -67,12 +67,16 @@ impl Queue {
         self.timely.values().chain(self.deferred.values()).next().copied()
     }
 
-    pub(super) fn remove(&mut self, due_at: Duration, owner: Owner) {
+    pub(super) fn remove(&mut self, due_at: Duration, owner: Owner) -> Option<Waiting> {
         let due_at = self.postponed.remove(&owner).map_or(due_at, |waiting| waiting.due_at);
-        match self.timely.remove(&(due_at, owner)) {
-            Some(waiting) => self.timely_work -= waiting.work,
-            None => _ = self.deferred.remove(&(due_at, owner)),
-        }
+        let timely = self.timely.remove(&(due_at, owner));
+        self.timely_work -= timely.map_or(Duration::ZERO, |waiting| waiting.work);
+        timely.or_else(|| self.deferred.remove(&(due_at, owner)))
+    }
+
+    /// Those that have been postponed or deferred.
+    pub(super) fn put_off(&self) -> impl Iterator<Item = Waiting> {
+        self.postponed.values().chain(self.deferred.values()).copied()
     }
 
     /// All that a new prompt might have to wait for.
@@ -81,10 +85,7 @@ impl Queue {
     }
 
     pub(super) fn has_deferred(&self, tenant: Tenant) -> bool {
-        self.deferred
-            .values()
-            .chain(self.postponed.values())
-            .any(|waiting| waiting.tenant == tenant)
+        self.put_off().any(|waiting| waiting.tenant == tenant)
     }
 
     /// Puts off the tenant's largest prompt. False if it has none. In steady overload a prompt with

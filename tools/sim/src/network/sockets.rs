@@ -50,6 +50,8 @@ pub(crate) enum Frame {
     Call(Call),
     Reply(Reply),
     Bytes(Vec<u8>),
+    /// A NIC has read that many more.
+    Acknowledged(usize),
     Command(verbs::Command),
     Event(verbs::Event),
     Ended {
@@ -235,7 +237,7 @@ impl Network {
     fn flip_a_bit(&mut self, socket: Socket, frame: Frame) -> Frame {
         match frame {
             // These are authenticated, so the receiver ends the link and reads no further.
-            Frame::Call(_) | Frame::Reply(_) => {
+            Frame::Call(_) | Frame::Reply(_) | Frame::Acknowledged(_) => {
                 self.hits.frames_damaged += 1;
                 self.close(socket);
                 Frame::Ended { refused: false }

@@ -322,7 +322,10 @@ impl Rig {
         loop {
             for action in Vec::from_iter(sender.actions()) {
                 match action {
-                    send::Action::Connect(id, _) => outlets.push(Outlet(role, id)),
+                    send::Action::Connect(id, _) => {
+                        outlets.push(Outlet(role, id));
+                        messages.push(Message::Room(Outlet(role, id)));
+                    }
                     send::Action::Flush(id) => messages.push(Message::Room(Outlet(role, id))),
                     send::Action::Disconnect(id) => sender.closed(id),
                 }

@@ -42,11 +42,13 @@ impl Machine {
         self.worker.job_done(now, done);
     }
 
-    /// The connection's next packets. The worker has yet to hear that they have left.
+    /// The connection's next packets. The worker has yet to hear that they have left. Its window is
+    /// never the limit.
     pub fn fill(&mut self, now: Duration, connection: ConnectionId) -> Vec<u8> {
         let (view, mut bytes) = (ThreadView::new(&mut self.ram, self.worker.pool()), Vec::new());
         self.sender.fill(now, connection, &view, &mut bytes);
         self.unpinned_uses += view.unpinned_uses();
+        self.sender.acknowledged(now, connection, bytes.len());
         bytes
     }
 

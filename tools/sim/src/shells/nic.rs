@@ -19,6 +19,7 @@ pub(crate) struct NicShell {
     senders: FxHashMap<Socket, Sender>,
     /// Connections that brought a malformed packet, and are to be closed.
     garbled: Vec<Socket>,
+    unacknowledged: Vec<(Socket, usize)>,
 }
 
 struct Sender {
@@ -36,6 +37,7 @@ impl NicShell {
             accepted: Vec::new(),
             senders: FxHashMap::default(),
             garbled: Vec::new(),
+            unacknowledged: Vec::new(),
         }
     }
 
@@ -57,6 +59,7 @@ impl NicShell {
 
     fn receive(&mut self, now: Duration, socket: Socket, mut bytes: Vec<u8>) {
         let Some(sender) = self.senders.get_mut(&socket) else { return };
+        self.unacknowledged.push((socket, bytes.len()));
         bytes.splice(..0, sender.unread.drain(..));
         let mut rest = bytes.as_slice();
         loop {
@@ -72,6 +75,9 @@ impl NicShell {
 
     pub(super) fn settle(&mut self, network: &mut Network) -> Option<Duration> {
         self.nic.events().for_each(|event| network.send(self.owner, Frame::Event(event)));
+        for (socket, bytes) in self.unacknowledged.drain(..) {
+            network.send(socket, Frame::Acknowledged(bytes));
+        }
         for number in self.nic.connections_to_break() {
             network.reset(self.accepted[number as usize]);
         }

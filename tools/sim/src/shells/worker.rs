@@ -97,6 +97,11 @@ impl WorkerShell {
             Input::NicExited => self.worker.nic_replaced(now),
             Input::Job(job) => self.run(job),
             Input::Writable(socket) | Input::Frame(socket, Frame::Connected) => self.fill(socket),
+            Input::Frame(socket, Frame::Acknowledged(bytes)) => {
+                if let Some(writer) = self.writers.get(&socket) {
+                    self.sender.acknowledged(now, writer.connection, bytes);
+                }
+            }
             Input::Frame(_, Frame::Event(event)) => self.worker.nic_event(now, event),
             Input::Frame(socket, Frame::Ended { .. }) if self.verbs == Some(socket) => {
                 self.has_lost_nic = true;

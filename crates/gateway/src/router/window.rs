@@ -1,0 +1,95 @@
+//! How many transfers a worker may have under way: TCP's congestion window, in attempts.
+//!
+//! A sender admits against its own link. This covers what no one worker can measure, such as a
+//! receiver that is short of CPU, a NIC that holds its writes, or a link that many share.
+
+use std::time::Duration;
+
+use super::health::decay;
+
+/// A transfer is late once it has been silent for this long beyond the base delay.
+pub(super) const QUEUE_TIME_MAX: Duration = Duration::from_millis(400);
+
+/// A worker's window has no limit until something goes wrong.
+pub(super) struct Window {
+    size: f32,
+    slow_start_until: f32,
+    cut_at: Duration,
+    /// A transfer that it took part in went wrong, and none has gone right since.
+    is_probing: bool,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        let (size, cut_at) = (f32::INFINITY, Duration::ZERO);
+        Self { size, slow_start_until: size, cut_at, is_probing: false }
+    }
+}
+
+impl Window {
+    pub(super) fn has_room(&self, transfers: u32) -> bool {
+        (transfers + 1) as f32 <= self.size
+    }
+
+    pub(super) fn is_probing(&self) -> bool {
+        self.is_probing
+    }
+
+    pub(super) fn succeeded(&mut self, is_on_time: bool) {
+        let is_slow_start = self.size < self.slow_start_until;
+        if is_on_time || self.is_probing {
+            self.size += if is_slow_start { 1.0 } else { self.size.recip() };
+        }
+        self.is_probing = false;
+    }
+
+    /// Halves it, once for all the transfers that are late together.
+    pub(super) fn late(&mut self, now: Duration, transfers: u32) {
+        if now - self.cut_at > QUEUE_TIME_MAX && !self.is_probing {
+            self.size = (self.size.min(transfers as f32) / 2.0).max(1.0);
+            (self.slow_start_until, self.cut_at) = (self.size, now);
+        }
+    }
+
+    /// One at a time, until one gets through.
+    pub(super) fn failed(&mut self) {
+        (self.size, self.is_probing) = (1.0, true);
+    }
+}
+
+/// The time from when a prompt's last page was ready and due to its first token.
+pub(super) struct Delivery {
+    /// A decaying maximum.
+    slowest: Duration,
+    /// A running tenth percentile. As in LEDBAT, only the delay above it is a sign of a queue.
+    base: Duration,
+}
+
+impl Default for Delivery {
+    fn default() -> Self {
+        Self { slowest: QUEUE_TIME_MAX / 2, base: Duration::ZERO }
+    }
+}
+
+impl Delivery {
+    const HALF_LIFE: Duration = Duration::from_secs(5);
+
+    pub(super) fn observe(&mut self, time: Duration) {
+        let (time, step) = (time.min(Self::HALF_LIFE), QUEUE_TIME_MAX / 100);
+        let base =
+            if time > self.base { self.base + step } else { self.base.saturating_sub(9 * step) };
+        (self.slowest, self.base) = (self.slowest.max(time), base.min(QUEUE_TIME_MAX));
+    }
+
+    pub(super) fn review(&mut self, elapsed: Duration) {
+        self.slowest = self.slowest.mul_f32(decay(elapsed, Self::HALF_LIFE));
+    }
+
+    pub(super) fn slowest(&self) -> Duration {
+        self.slowest
+    }
+
+    pub(super) fn late_after(&self) -> Duration {
+        self.base + QUEUE_TIME_MAX
+    }
+}

@@ -1,0 +1,293 @@
+//! Congestion control for pages: how much may be unacknowledged, and how fast each path is.
+//!
+//! As in BBR, a window is a measured rate times the base round trip, and a little more. So a backlog
+//! waits in the pool, where it can be reordered, cancelled and admitted against, and not in the network.
+//!
+//! This machine's own link is first in, first out, and that tells it from a slow path. Once later
+//! bytes have been acknowledged, earlier ones have left it. They then fill only their own connection's
+//! window, and hold up nobody else.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::{ConnectionId, Event};
+
+/// How long bytes may queue on the link. A path may have twice that, so one alone can fill it.
+const QUEUE_TARGET: Duration = Duration::from_millis(20);
+
+/// A connection's smallest window, and half of the link's. With less than this in flight, a late
+/// acknowledgement shows latency, and says nothing of bandwidth.
+const WINDOW_BYTES_MIN: usize = 128 << 10;
+
+/// With no acknowledgement for this long, what is in flight is stuck somewhere beyond the link.
+const PROBE_AFTER: Duration = Duration::from_millis(100);
+
+const RATE_HALF_LIFE: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(super) struct Pacing {
+    /// In the order in which they were sent.
+    flights: VecDeque<Flight>,
+    connections: BTreeMap<ConnectionId, Connection>,
+    paths: BTreeMap<Arc<str>, Path>,
+    /// The median path, by bytes. Every path crosses the link, so that one is as fast as the link allows.
+    link: Path,
+    /// Of the flights that have not been overtaken.
+    link_bytes: usize,
+    /// When the link was last seen to move, or to have nothing to do.
+    heard_at: Duration,
+    reported_at: Duration,
+}
+
+/// A batch, until all of it has been acknowledged.
+struct Flight {
+    connection: ConnectionId,
+    bytes: usize,
+    sent_at: Duration,
+    /// When it last ceased to wait for bytes that were sent before.
+    served_from: Duration,
+    is_overtaken: bool,
+    /// Nothing was ahead of it, and none of it has been acknowledged.
+    shows_round_trip: bool,
+    shows_bandwidth: bool,
+}
+
+struct Connection {
+    nic: Arc<str>,
+    bytes: usize,
+}
+
+/// The way to one NIC.
+#[derive(Clone, Copy, Default)]
+struct Path {
+    round_trip: Option<Duration>,
+    /// Two sums that decay together: bytes, and the time that they took at the bottleneck.
+    bytes: f64,
+    seconds: f64,
+    measured_at: Duration,
+}
+
+impl Pacing {
+    pub(super) fn connect(&mut self, id: ConnectionId, nic: Arc<str>) {
+        self.paths.entry(nic.clone()).or_default();
+        self.connections.insert(id, Connection { nic, bytes: 0 });
+    }
+
+    pub(super) fn closed(&mut self, id: ConnectionId) {
+        let Some(Connection { nic, .. }) = self.connections.remove(&id) else { return };
+        self.flights.iter_mut().filter(|it| it.connection == id).for_each(|flight| {
+            self.link_bytes -= flight.overtake();
+        });
+        self.flights.retain(|flight| flight.connection != id);
+        if self.connections.values().all(|other| other.nic != nic) {
+            self.paths.remove(&nic);
+        }
+    }
+
+    pub(super) fn link_room(&self) -> usize {
+        self.link.window(QUEUE_TARGET).max(2 * WINDOW_BYTES_MIN).saturating_sub(self.link_bytes)
+    }
+
+    pub(super) fn room(&self, id: ConnectionId) -> usize {
+        let Connection { nic, bytes } = &self.connections[&id];
+        self.paths[nic].window(2 * QUEUE_TARGET).max(WINDOW_BYTES_MIN).saturating_sub(*bytes)
+    }
+
+    pub(super) fn is_awaiting(&self, id: ConnectionId) -> bool {
+        self.connections[&id].bytes > 0
+    }
+
+    pub(super) fn sent(&mut self, now: Duration, id: ConnectionId, bytes: usize) {
+        let is_alone = self.link_bytes == 0 && !self.is_awaiting(id);
+        if self.link_bytes == 0 {
+            self.heard_at = now;
+        }
+        let connection = self.connections.get_mut(&id).expect("it has room, so it is open");
+        connection.bytes += bytes;
+        self.link_bytes += bytes;
+        self.flights.push_back(Flight {
+            connection: id,
+            bytes,
+            sent_at: now,
+            served_from: now,
+            is_overtaken: false,
+            shows_round_trip: is_alone,
+            shows_bandwidth: self.link_bytes.max(connection.bytes) >= WINDOW_BYTES_MIN,
+        });
+    }
+
+    /// The NIC has read that many more of the connection's bytes.
+    pub(super) fn acknowledged(&mut self, now: Duration, id: ConnectionId, mut bytes: usize) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        let path = self.paths.get_mut(&connection.nic).expect("a path outlives its connections");
+        while bytes > 0
+            && let Some(place) = self.flights.iter().position(|it| it.connection == id)
+        {
+            self.link_bytes -= self.flights.range_mut(..place).map(Flight::overtake).sum::<usize>();
+            let flight = &mut self.flights[place];
+            let count = bytes.min(flight.bytes);
+            path.measure(now, flight, count);
+            self.link_bytes -= if flight.is_overtaken { 0 } else { count };
+            (flight.bytes, connection.bytes) = (flight.bytes - count, connection.bytes - count);
+            flight.shows_round_trip = false;
+            if flight.bytes == 0 {
+                self.flights.remove(place);
+            }
+            self.flights.range_mut(place..).for_each(|later| later.served_from = now);
+            (bytes, self.heard_at) = (bytes - count, now);
+        }
+    }
+
+    /// As TCP's tail loss probe does, lets other connections try when all has gone quiet.
+    pub(super) fn tick(&mut self, now: Duration) {
+        if now - self.heard_at >= PROBE_AFTER {
+            self.link_bytes -= self.flights.iter_mut().map(Flight::overtake).sum::<usize>();
+        }
+    }
+
+    /// Now and then, works the link's rate out again, and tells of the paths that have been measured.
+    pub(super) fn report(&mut self, now: Duration, packet_bytes: usize, events: &mut Vec<Event>) {
+        let since = self.reported_at;
+        if now - since < QUEUE_TARGET {
+            return;
+        }
+        self.reported_at = now;
+        let is_news = |path: &Path| path.measured_at > since;
+        if !self.paths.values().any(is_news) {
+            return;
+        }
+        let measured = self.paths.values().filter(|path| path.bytes > 0.0);
+        let mut paths = Vec::from_iter(measured.map(|path| path.decayed(now)));
+        paths.sort_by(|one, other| one.byte_seconds().total_cmp(&other.byte_seconds()));
+        let mut half = paths.iter().map(|path| path.bytes).sum::<f64>() / 2.0;
+        let median = paths.into_iter().find(|path| {
+            half -= path.bytes;
+            half <= 0.0
+        });
+        self.link = median.unwrap_or_default();
+        let page_time =
+            |path: &Path| Duration::from_secs_f64(path.byte_seconds() * packet_bytes as f64);
+        events.extend(self.paths.iter().filter(|(_, path)| is_news(path)).map(|(nic, path)| {
+            Event::Measured { nic: nic.clone(), path: page_time(path), link: page_time(&self.link) }
+        }));
+    }
+}
+
+impl Flight {
+    /// Returns how many bytes that takes off the link.
+    fn overtake(&mut self) -> usize {
+        if std::mem::replace(&mut self.is_overtaken, true) { 0 } else { self.bytes }
+    }
+}
+
+impl Path {
+    fn measure(&mut self, now: Duration, flight: &Flight, bytes: usize) {
+        let took = now - flight.sent_at;
+        let base = self.round_trip.map_or(took, |base| base.min(took));
+        // The base falls at once. It rises only on a sample that none of our own bytes delayed.
+        self.round_trip = Some(base + (took - base) / 8 * u32::from(flight.shows_round_trip));
+        let seconds = (now - flight.served_from.max(flight.sent_at + base)).as_secs_f64();
+        // A few bytes can show that a path is faster than it seemed, but not that it is slower.
+        if flight.shows_bandwidth || seconds < self.byte_seconds() * bytes as f64 {
+            *self = self.decayed(now);
+            (self.bytes, self.seconds) = (self.bytes + bytes as f64, self.seconds + seconds);
+        }
+    }
+
+    fn decayed(self, now: Duration) -> Self {
+        let left = 0.5_f64.powf((now - self.measured_at).div_duration_f64(RATE_HALF_LIFE));
+        Self { bytes: self.bytes * left, seconds: self.seconds * left, measured_at: now, ..self }
+    }
+
+    /// It counts a window's worth that took no time, so that one hiccup does not make a path slow.
+    fn byte_seconds(&self) -> f64 {
+        self.seconds / (self.bytes + WINDOW_BYTES_MIN as f64)
+    }
+
+    /// No more than has lately got through, so that a new path's window doubles with each round trip.
+    fn window(&self, queue: Duration) -> usize {
+        let time = self.round_trip.unwrap_or_default() + queue;
+        (time.as_secs_f64() / self.byte_seconds()).min(self.bytes) as usize
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PAGE: usize = 16 << 10;
+
+    /// A link in front of some paths, each a queue with a rate, and all with one delay.
+    struct Network {
+        pacing: Pacing,
+        link_free_at: Duration,
+        paths: Vec<(f64, Duration)>,
+        acknowledgements: BTreeMap<(Duration, u64), ConnectionId>,
+        delivered: Vec<usize>,
+        longest_wait: Duration,
+    }
+
+    /// Keeps every path backlogged for 4 s, the first path first. Rates are in megabytes a second.
+    fn run(link: f64, paths: &[f64], delay: Duration) -> Network {
+        let mut network = Network {
+            pacing: Pacing::default(),
+            link_free_at: Duration::ZERO,
+            paths: paths.iter().map(|&rate| (rate, Duration::ZERO)).collect(),
+            acknowledgements: BTreeMap::new(),
+            delivered: vec![0; paths.len()],
+            longest_wait: Duration::ZERO,
+        };
+        let ids = (0..paths.len() as u64).map(ConnectionId);
+        ids.clone().for_each(|id| network.pacing.connect(id, id.0.to_string().into()));
+        let time = |rate: f64| Duration::from_secs_f64(PAGE as f64 / rate / 1e6);
+        let mut now = Duration::ZERO;
+        while now < Duration::from_secs(4) {
+            for id in ids.clone() {
+                while network.pacing.room(id).min(network.pacing.link_room()) > 0 {
+                    network.pacing.sent(now, id, PAGE);
+                    network.link_free_at = network.link_free_at.max(now) + time(link);
+                    let (rate, free_at) = &mut network.paths[id.0 as usize];
+                    *free_at = network.link_free_at.max(*free_at) + time(*rate);
+                    network.acknowledgements.insert((*free_at + delay, id.0), id);
+                    if now > Duration::from_secs(2) {
+                        network.longest_wait = network.longest_wait.max(*free_at - now);
+                    }
+                }
+            }
+            let ((at, _), id) = network.acknowledgements.pop_first().unwrap();
+            now = at;
+            network.pacing.acknowledged(now, id, PAGE);
+            network.pacing.report(now, PAGE, &mut Vec::new());
+            network.delivered[id.0 as usize] += PAGE;
+        }
+        network
+    }
+
+    fn rate(path: &Path) -> f64 {
+        1e-6 / path.byte_seconds()
+    }
+
+    #[test]
+    fn a_slow_link_is_kept_full_with_a_short_queue_and_the_first_in_line_gets_it_all() {
+        let network = run(50.0, &[1000.0; 3], Duration::from_millis(1));
+        assert!((48.0..52.0).contains(&rate(&network.pacing.link)));
+        assert!(network.delivered[0] > 190_000_000, "{:?}", network.delivered);
+        assert!(network.longest_wait < 2 * QUEUE_TARGET);
+    }
+
+    #[test]
+    fn a_slow_path_holds_up_no_other_and_is_not_taken_for_the_link() {
+        let network = run(100.0, &[5.0, 1000.0], Duration::from_millis(1));
+        assert!((4.5..6.0).contains(&rate(&network.pacing.paths["0"])));
+        assert!(rate(&network.pacing.link) > 90.0);
+        assert!(network.delivered[1] > 350_000_000, "{:?}", network.delivered);
+    }
+
+    #[test]
+    fn a_long_path_is_not_a_slow_one() {
+        let network = run(50.0, &[1000.0], Duration::from_millis(80));
+        assert!(rate(&network.pacing.link) > 45.0);
+        assert!(network.delivered[0] > 150_000_000, "{:?}", network.delivered);
+    }
+}

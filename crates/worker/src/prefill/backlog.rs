@@ -1,0 +1,114 @@
+//! The link as a second queue: every page that has been promised and has not left, computed or not.
+//!
+//! It is admitted against, and shared among tenants, exactly as passes are. Work here is pages, at a
+//! nominal time each, and the pace is what the sender has measured.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_protocol::{Destination, Priority, Refusal};
+use baton_transfer::Outgoing;
+use baton_transport::send::TransferId;
+
+use super::admission::{Admission, Applicant};
+use super::queue::{Forecast, Queue, Waiting};
+use crate::outbox::{Outbox, Owner};
+
+const PAGE_WORK: Duration = Duration::from_micros(100);
+
+#[derive(Default)]
+pub(super) struct Backlog {
+    queue: Queue,
+    admission: Admission,
+    /// With the deadline that each came with.
+    transfers: BTreeMap<Owner, (TransferId, Duration)>,
+}
+
+impl Backlog {
+    pub(super) fn contains(&self, owner: Owner) -> bool {
+        self.transfers.contains_key(&owner)
+    }
+
+    /// How long until all of it has left.
+    pub(super) fn time(&self, now: Duration, outgoing: &Outgoing) -> Duration {
+        forecast(now, outgoing).done_at(self.queue.timely_work()) - now
+    }
+
+    /// The link is asked only if it would finish after the passes do, `computed_at`.
+    pub(super) fn admit(
+        &mut self,
+        now: Duration,
+        prompt: Applicant,
+        destination: &Destination,
+        computed_at: Duration,
+        outgoing: &mut Outgoing,
+        outbox: &mut Outbox,
+    ) -> Result<(), Refusal> {
+        // Other senders may be using that path too.
+        let path_time = outgoing.slow_path_time(now, destination);
+        let time_left = prompt.waiting.due_at.saturating_sub(now);
+        if prompt.priority == Priority::New && path_time.is_some_and(|time| 2 * time > time_left) {
+            return Err(Refusal::SlowPath);
+        }
+        let (waiting, forecast) = (pages_of(prompt.waiting, destination), forecast(now, outgoing));
+        if forecast.done_at(self.queue.timely_work() + waiting.work) <= computed_at {
+            return Ok(());
+        }
+        let pages = destination.ticket.pages.len() as f32;
+        let miss_share = pages / (pages + destination.held_pages as f32);
+        let applicant = Applicant { waiting: &waiting, miss_share, ..prompt };
+        let postponed = outbox.counters.prompts_deferred;
+        self.admission.admit(now, applicant, forecast, &mut self.queue, &mut outbox.counters)?;
+        if outbox.counters.prompts_deferred > postponed {
+            for Waiting { owner, due_at, is_deferred, .. } in self.queue.put_off() {
+                let due_at = if is_deferred { Duration::MAX } else { due_at };
+                outgoing.schedule(self.transfers[&owner].0, due_at, outbox);
+            }
+        }
+        Ok(())
+    }
+
+    /// Opens the transfer of a prompt that has been admitted.
+    pub(super) fn open(
+        &mut self,
+        now: Duration,
+        prompt: &Waiting,
+        destination: &Destination,
+        outgoing: &mut Outgoing,
+        outbox: &mut Outbox,
+    ) -> TransferId {
+        let waiting = pages_of(prompt, destination);
+        let id = outgoing.open(now, waiting.owner, destination.clone(), outbox);
+        outgoing.schedule(id, waiting.due_at, outbox);
+        self.admission.charge(now, &waiting);
+        self.queue.push(waiting);
+        self.transfers.insert(waiting.owner, (id, waiting.due_at));
+        id
+    }
+
+    /// That many of the transfer's pages have yet to leave.
+    pub(super) fn update(&mut self, owner: Owner, id: TransferId, pages: usize) {
+        let Some(&(_, due_at)) = self.transfers.get(&owner).filter(|it| it.0 == id) else { return };
+        let waiting = self.queue.remove(due_at, owner).expect("every transfer is in the queue");
+        if pages == 0 {
+            self.transfers.remove(&owner);
+        } else {
+            self.queue.push(Waiting { work: PAGE_WORK * pages as u32, ..waiting });
+        }
+    }
+
+    pub(super) fn cancel(&mut self, is_cancelled: impl Fn(Owner) -> bool) {
+        for (owner, (_, due_at)) in self.transfers.extract_if(.., |&owner, _| is_cancelled(owner)) {
+            self.queue.remove(due_at, owner);
+        }
+    }
+}
+
+fn pages_of(prompt: &Waiting, destination: &Destination) -> Waiting {
+    Waiting { work: PAGE_WORK * destination.ticket.pages.len() as u32, ..*prompt }
+}
+
+fn forecast(now: Duration, outgoing: &Outgoing) -> Forecast {
+    let pace = outgoing.link().page_time(now).div_duration_f64(PAGE_WORK);
+    Forecast { starts_at: now, pace, is_lending: false }
+}
