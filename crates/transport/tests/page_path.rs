@@ -246,7 +246,8 @@ async fn a_changed_byte_never_reaches_the_pool_and_its_page_does_not_arrive() {
             let mut packet = bench.packet(&mut connection, &ticket);
             *packet.iter_mut().nth_back(20).unwrap() ^= 1;
             connection.stream.write_all(&packet).await.unwrap();
-            connection.stream.read_u8().await.expect_err("the NIC hangs up");
+            // It acknowledges the records before that one. Then it hangs up, or this never ends.
+            _ = connection.stream.read_to_end(&mut Vec::new()).await;
             bench.command(Command::Close(ticket.key));
             assert!(!bench.closes_complete().await);
             assert!(bench.read(ticket.pages[0]).iter().all(|byte| [0, 7].contains(byte)));
