@@ -41,6 +41,9 @@ enum Command {
     Prefill(node::WorkerArgs),
     /// Run one worker and its NIC, for decode: it turns pages into tokens.
     Decode(node::WorkerArgs),
+    /// Run the agent of the vLLM worker that starts this.
+    #[command(hide = true)]
+    Agent(node::AgentArgs),
     /// Run the NIC of the worker that starts this.
     #[command(hide = true)]
     Nic,
@@ -62,6 +65,7 @@ fn run() -> Result<ExitCode> {
         Command::Gateway(args) => node::gateway(args)?,
         Command::Prefill(args) => node::worker(Role::Prefill, args)?,
         Command::Decode(args) => node::worker(Role::Decode, args)?,
+        Command::Agent(args) => node::agent(args)?,
         Command::Nic => node::nic()?,
         // These judge a fleet, and the exit code is their verdict.
         Command::Status(args) => return status::run(args),

@@ -32,6 +32,7 @@ fn may_depend(user: &str, used: &str) -> Result<bool> {
         // Nodes know each other only by their messages, and no crate below them knows any.
         "protocol" | "cluster" => is_below_nodes,
         "transfer" => is_below_nodes && used != "model",
+        "vllm" => (is_below_nodes && used != "model") || used == "transfer",
         "worker" => is_below_nodes || used == "transfer",
         // Of a model, they know only a tokenizer.
         "gateway" => is_below_nodes && used != "model",

@@ -1,6 +1,7 @@
 //! One node as a process: how each role starts, and how it drains.
 
 mod address;
+mod agent;
 mod announce;
 mod args;
 mod config;
@@ -15,6 +16,7 @@ use std::time::Duration;
 use baton_protocol::Role;
 
 pub use address::Advertised;
+pub use agent::{AgentArgs, agent};
 pub use announce::{Addresses, Announcement};
 pub use args::{GatewayArgs, Model, Ttft, WorkerArgs, slowdown};
 pub use config::with_settings;

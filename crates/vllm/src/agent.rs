@@ -1,0 +1,226 @@
+//! An agent's inputs and outputs. It routes each order, call and event to the part that it concerns.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_pool::{Incarnation, Pool};
+use baton_protocol::{Call, CallerId, Member, Reply, Role, WorkerInfo};
+use baton_runtime::Metrics;
+use baton_transfer::devices::Event;
+use baton_transfer::{
+    self as transfer, Cache, Incoming, Outbox, Outgoing, Owner, Purpose, SEAL_BYTES, SLOTS,
+    Sabotage,
+};
+use baton_transport::Memory;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use serde_json::{Value, json};
+
+use crate::engine::{Answer, Id, Order};
+use crate::fetches::{ENGINE, Fetches, Outcome};
+use crate::source::{Ask, Source};
+
+/// The size of a page that holds one of the engine's blocks, together with its seal.
+pub const fn sealed_bytes(block_bytes: usize) -> usize {
+    block_bytes.next_multiple_of(SLOTS * size_of::<u64>()) + SEAL_BYTES
+}
+
+/// An agent's name is its address, which is all that a caller knows of it.
+pub(crate) fn member_at(address: SocketAddr) -> Member {
+    let address: Arc<str> = address.to_string().into();
+    Member { name: address.clone(), role: Role::Decode, address }
+}
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Everything but the prompt that decides a page's bytes, as `key=value` with spaces between.
+    /// Pages go only between agents that agree on it.
+    pub layout: Arc<str>,
+    /// Where senders reach this agent's NIC.
+    pub nic_address: Arc<str>,
+    pub sabotage: Sabotage,
+}
+
+#[derive(Debug)]
+pub enum Action {
+    Transfer(transfer::Action),
+    /// To the engine.
+    Answer(Answer),
+    /// Open a link and say hello. Bring what follows to [`Agent::reply`] and [`Agent::link_lost`].
+    Dial(SocketAddr),
+    /// Drop it if there is no such link.
+    Call(SocketAddr, Call),
+}
+
+/// Feed it events and the time, and then carry out each [`Agent::poll_action`].
+pub struct Agent<M> {
+    layout: Arc<str>,
+    cache: Cache<M>,
+    incoming: Incoming,
+    outgoing: Outgoing,
+    source: Source,
+    fetches: Fetches,
+    outbox: Outbox,
+}
+
+impl<M: Memory> Agent<M> {
+    /// `memory` must be fresh: no NIC of an earlier incarnation may have mapped it. The incarnation
+    /// and every key come from `seed`.
+    pub fn new(settings: Settings, memory: M, seed: [u8; 32]) -> Self {
+        let Settings { layout, nic_address, sabotage } = settings;
+        let mut keys = StdRng::from_seed(seed);
+        let pool = Pool::new(Incarnation(keys.random()), memory.pages() as u32);
+        Self {
+            cache: Cache::new(pool, memory, sabotage),
+            incoming: Incoming::new(nic_address, keys, sabotage),
+            outgoing: Outgoing::new(sabotage),
+            source: Source::new(sabotage),
+            fetches: Fetches::new(layout.clone()),
+            outbox: Outbox::default(),
+            layout,
+        }
+    }
+
+    pub fn order(&mut self, now: Duration, order: Order) {
+        match order {
+            Order::Stage { id, names } => {
+                let pages = self.source.stage(id, &names, &mut self.cache);
+                self.fetches.actions.push_back(Action::Answer(Answer::Pages { id, pages }));
+            }
+            Order::Filled { id } => self.source.filled(id, &mut self.cache, &mut self.outbox),
+            Order::Fetch { id, names, source } => self.fetches.begin(now, id, &source, names),
+            Order::Release { id } => {
+                let pins = self.fetches.release(id);
+                // The engine has a cache of its own, so only an agent that is also a source has
+                // a use for them. Freed pages are reused first, and the rest is never touched.
+                if self.source.pages_staged == 0 {
+                    pins.pages().iter().for_each(|&page| self.cache.pool.discard(page));
+                }
+                self.cache.pool.release(pins);
+            }
+        }
+        self.settle(now);
+    }
+
+    /// From an agent that has dialled this one.
+    pub fn call(&mut self, now: Duration, caller: CallerId, call: Call) {
+        match call {
+            Call::Hello(_) => self.outbox.reply(caller, Reply::Welcome(self.info())),
+            Call::SendPages { attempt, blocks: names, destination } => {
+                let owner = Owner { caller, attempt };
+                self.source.ask(Ask { owner, names, destination }, &mut self.outbox);
+            }
+            Call::Abort(attempt) => self.cancel(|owner| owner == Owner { caller, attempt }),
+            Call::Discard(names) => names.into_iter().for_each(|name| self.cache.discard(name)),
+            _ => {}
+        }
+        self.settle(now);
+    }
+
+    pub fn hang_up(&mut self, caller: CallerId) {
+        self.cancel(|owner| owner.caller == caller);
+    }
+
+    /// From an agent that this one has dialled.
+    pub fn reply(&mut self, now: Duration, from: SocketAddr, reply: Reply) {
+        self.fetches.reply(from, reply);
+        self.settle(now);
+    }
+
+    pub fn link_lost(&mut self, now: Duration, peer: SocketAddr, error: &str) {
+        self.fetches.link_lost(peer, error);
+        self.settle(now);
+    }
+
+    pub fn handle(&mut self, now: Duration, event: Event) {
+        let Self { cache, incoming, outgoing, outbox, .. } = self;
+        match event {
+            Event::Job(done) => match cache.job_done(done) {
+                (Purpose::Stage(id), _) => self.source.sealed(Id(id), cache),
+                (Purpose::Arrival(key), verdict) => {
+                    incoming.checked(now, key, verdict, cache, outbox)
+                }
+                (Purpose::Pass, _) => unreachable!("the engine runs the passes"),
+            },
+            Event::Send(event) => _ = outgoing.handle_event(now, event, &mut cache.pool, outbox),
+            Event::Nic(event) => incoming.handle_event(now, event, cache, outbox),
+            Event::NicReplaced => incoming.nic_replaced(now, cache, outbox),
+        }
+        self.settle(now);
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        self.incoming.tick(now, &mut self.cache.pool, &mut self.outbox);
+        self.settle(now);
+    }
+
+    pub fn wake_at(&self) -> Option<Duration> {
+        self.incoming.wake_at().into_iter().chain(self.fetches.wake_at()).min()
+    }
+
+    /// For its own tickets the agent is its own gateway, so those replies go no further.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        while let Some(action) = self.outbox.actions.pop_front() {
+            match action {
+                transfer::Action::Reply(ENGINE, Reply::Granted { attempt, destination }) => {
+                    self.fetches.granted(attempt, destination);
+                }
+                transfer::Action::Reply(ENGINE, _) => {}
+                action => return Some(Action::Transfer(action)),
+            }
+        }
+        self.fetches.actions.pop_front()
+    }
+
+    pub fn pool(&self) -> &Pool {
+        &self.cache.pool
+    }
+
+    pub fn is_ready(&self) -> bool {
+        !self.incoming.is_nic_being_replaced()
+    }
+
+    #[rustfmt::skip]
+    pub(crate) fn metrics(&self, now: Duration, metrics: &mut Metrics) {
+        self.cache.metrics(metrics);
+        self.incoming.metrics(now, metrics);
+        self.outgoing.metrics(metrics);
+        self.outbox.counters.metrics(metrics);
+        metrics.counter("pages_staged", "Pages copied out of the engine and sealed", self.source.pages_staged);
+        metrics.counters("fetches", "outcome", "Prompts asked of another agent", Outcome::NAMES.into_iter().zip(self.fetches.outcomes));
+    }
+
+    pub(crate) fn status(&self, now: Duration) -> Value {
+        json!({
+            "layout": self.layout,
+            "pages": Value::from_iter(self.cache.pages_by_state()),
+            "tickets": self.incoming.status(now, self.pool()),
+        })
+    }
+
+    /// Other agents read only the layout.
+    fn info(&self) -> WorkerInfo {
+        WorkerInfo {
+            model: "".into(),
+            layout: self.layout.clone(),
+            pool_tokens: 0,
+            itl_objective: Default::default(),
+            capabilities: Default::default(),
+        }
+    }
+
+    fn cancel(&mut self, is_cancelled: impl Fn(Owner) -> bool) {
+        self.source.cancel(&is_cancelled);
+        self.outgoing.cancel(&is_cancelled, &mut self.outbox);
+    }
+
+    fn settle(&mut self, now: Duration) {
+        let Self { cache, incoming, outgoing, outbox, .. } = self;
+        while let Some(arrived) = incoming.poll_arrived() {
+            self.fetches.arrived(arrived, &mut cache.pool);
+        }
+        self.source.serve(now, cache, outgoing, outbox);
+        self.fetches.advance(now, incoming, &mut cache.pool, outbox);
+        outbox.counters.count_free_pages(now, cache.pool.counts().free);
+    }
+}

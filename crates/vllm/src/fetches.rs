@@ -1,0 +1,292 @@
+//! Decode's half: pages that the engine wants from another agent.
+//!
+//! ```text
+//! waiting ── a link, and room ──▶ open ── proof, seals ──▶ held, until the engine releases it
+//!    ▲                             │
+//!    └─────── broken, at first ────┘
+//! ```
+//!
+//! A source's address is a client's word. It is told no name, and costs no page, until it has proved
+//! that it knows the secret, and has said that its pages are laid out as ours are.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_pool::{Live, Pool};
+use baton_protocol::{AttemptId, BlockHash, Call, CallerId, Destination, Failure, Refusal, Reply};
+use baton_transfer::{Arrived, Cause, Expected, Incoming, Outbox, Owner, SLOTS};
+
+use crate::agent::{Action, member_at};
+use crate::engine::{Answer, Id};
+
+/// Whom the engine's own tickets belong to. Links are numbered from one.
+pub(crate) const ENGINE: CallerId = CallerId(0);
+
+/// No ticket is opened for a fetch that is older than this. One that is open goes on for as long as
+/// it makes progress.
+const WAIT_MAX: Duration = Duration::from_secs(10);
+
+/// A new ticket outlives a NIC that was replaced, or a connection that broke.
+const ATTEMPTS_MAX: u32 = 3;
+
+pub(crate) struct Fetches {
+    pub(crate) actions: VecDeque<Action>,
+    /// In the order of [`Outcome::NAMES`].
+    pub(crate) outcomes: [u64; Outcome::NAMES.len()],
+    layout: Arc<str>,
+    peers: BTreeMap<SocketAddr, Peer>,
+    waiting: BTreeMap<Id, Fetch>,
+    open: BTreeMap<AttemptId, (Id, Fetch)>,
+    held: BTreeMap<Id, Live>,
+    /// Attempts whose tickets have yet to be cancelled.
+    abandoned: BTreeSet<AttemptId>,
+    attempts: u64,
+}
+
+enum Peer {
+    Dialled,
+    Welcomed { layout: Arc<str> },
+}
+
+struct Fetch {
+    source: SocketAddr,
+    names: Vec<BlockHash>,
+    due_at: Duration,
+    attempts: u32,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Outcome {
+    Arrived,
+    Cancelled,
+    Malformed,
+    Gone,
+    Unreachable,
+    Mismatch,
+    NoRoom,
+    Broken,
+    BadSeal,
+}
+
+impl Outcome {
+    pub(crate) const NAMES: [&str; 9] = [
+        "arrived",
+        "cancelled",
+        "malformed",
+        "gone",
+        "unreachable",
+        "mismatch",
+        "no_room",
+        "broken",
+        "bad_seal",
+    ];
+}
+
+impl Fetches {
+    pub(crate) fn new(layout: Arc<str>) -> Self {
+        Self {
+            actions: VecDeque::new(),
+            outcomes: Default::default(),
+            layout,
+            peers: BTreeMap::new(),
+            waiting: BTreeMap::new(),
+            open: BTreeMap::new(),
+            held: BTreeMap::new(),
+            abandoned: BTreeSet::new(),
+            attempts: 0,
+        }
+    }
+
+    pub(crate) fn begin(&mut self, now: Duration, id: Id, source: &str, names: Vec<BlockHash>) {
+        assert!(!names.is_empty(), "the connector fetched nothing");
+        if let Ok(source) = source.parse() {
+            self.waiting.insert(id, Fetch { source, names, due_at: now + WAIT_MAX, attempts: 0 });
+            return;
+        }
+        self.outcomes[Outcome::Malformed as usize] += 1;
+        let error = "kv_transfer_params does not name an agent for each rank: pass on what prefill \
+            answered, and give both BatonConnector and the same tensor parallelism";
+        self.actions.push_back(Action::Answer(Answer::Failed { id, error: error.into() }));
+    }
+
+    /// Returns its pins, if it has arrived.
+    pub(crate) fn release(&mut self, id: Id) -> Live {
+        let attempt = self.open.iter().find(|(_, open)| open.0 == id).map(|(&attempt, _)| attempt);
+        let open = attempt.and_then(|attempt| self.abandon(attempt));
+        if open.is_some() || self.waiting.remove(&id).is_some() {
+            self.outcomes[Outcome::Cancelled as usize] += 1;
+        }
+        self.held.remove(&id).unwrap_or_default()
+    }
+
+    /// The NIC has bound an attempt's ticket.
+    pub(crate) fn granted(&mut self, attempt: AttemptId, destination: Destination) {
+        if let Some((_, Fetch { source, names, .. })) = self.open.get(&attempt) {
+            let call = Call::SendPages { attempt, blocks: names.clone(), destination };
+            self.actions.push_back(Action::Call(*source, call));
+        }
+    }
+
+    pub(crate) fn reply(&mut self, from: SocketAddr, reply: Reply) {
+        match reply {
+            Reply::Welcome(info) => {
+                self.peers.insert(from, Peer::Welcomed { layout: info.layout });
+            }
+            Reply::Refused { attempt, refusal: Refusal::Gone } => {
+                let Some((id, fetch)) = self.abandon(attempt) else { return };
+                let advice = "it does not have this prompt's pages. If it computed them, it has \
+                    restarted or evicted them since: raise `pages` there, or set \
+                    kv_load_failure_policy to recompute";
+                self.fail(id, &fetch, Outcome::Gone, advice);
+            }
+            Reply::Refused { attempt, .. } | Reply::Failed { attempt, .. } => self.retry(attempt),
+            _ => {}
+        }
+    }
+
+    /// The link has broken, or was never made.
+    pub(crate) fn link_lost(&mut self, peer: SocketAddr, error: &str) {
+        if let Some(Peer::Dialled) = self.peers.remove(&peer) {
+            let advice = format!(
+                "{error}: check that prefill is running, that its `host` can be reached from \
+                 here, and that both have the same BATON_SECRET"
+            );
+            for (id, fetch) in
+                Vec::from_iter(self.waiting.extract_if(.., |_, it| it.source == peer))
+            {
+                self.fail(id, &fetch, Outcome::Unreachable, &advice);
+            }
+        }
+        let open = self.open.iter().filter(|(_, (_, fetch))| fetch.source == peer);
+        for attempt in Vec::from_iter(open.map(|(&attempt, _)| attempt)) {
+            self.retry(attempt);
+        }
+    }
+
+    pub(crate) fn arrived(&mut self, Arrived { owner, pages }: Arrived, pool: &mut Pool) {
+        match pages {
+            Ok(pins) => {
+                let Some((id, _)) = self.open.remove(&owner.attempt) else {
+                    return pool.release(pins);
+                };
+                let pages = pins.pages().iter().map(|page| Some(page.id)).collect();
+                self.held.insert(id, pins);
+                self.outcomes[Outcome::Arrived as usize] += 1;
+                self.actions.push_back(Action::Answer(Answer::Pages { id, pages }));
+            }
+            Err(Failure::BadArrival) => {
+                let Some((id, fetch)) = self.open.remove(&owner.attempt) else { return };
+                let advice = "a page failed its seal: test both machines' memory, and report it";
+                self.fail(id, &fetch, Outcome::BadSeal, advice);
+                self.actions.push_back(Action::Call(fetch.source, Call::Discard(fetch.names)));
+            }
+            Err(_) => self.retry(owner.attempt),
+        }
+    }
+
+    /// Cancels the tickets that nobody wants, and opens those that can be, oldest first.
+    pub(crate) fn advance(
+        &mut self,
+        now: Duration,
+        incoming: &mut Incoming,
+        pool: &mut Pool,
+        outbox: &mut Outbox,
+    ) {
+        if !self.abandoned.is_empty() {
+            let is_abandoned = |owner: Owner| self.abandoned.contains(&owner.attempt);
+            incoming.cancel(now, Cause::Aborted, is_abandoned, pool, outbox);
+            self.abandoned.clear();
+        }
+        let mut may_open = !incoming.is_nic_being_replaced();
+        for (id, mut fetch) in std::mem::take(&mut self.waiting) {
+            if let Some((outcome, advice)) = self.hopeless(now, &fetch, pool) {
+                self.fail(id, &fetch, outcome, &advice);
+                continue;
+            }
+            let is_linked = self.link(fetch.source);
+            // A long prompt is not overtaken by short ones for ever.
+            may_open &= !is_linked || fetch.names.len() <= pool.available();
+            if !(is_linked && may_open) {
+                self.waiting.insert(id, fetch);
+                continue;
+            }
+            (self.attempts, fetch.attempts) = (self.attempts + 1, fetch.attempts + 1);
+            let owner = Owner { caller: ENGINE, attempt: AttemptId(self.attempts) };
+            let (source, blocks) = (member_at(fetch.source).id(), fetch.names.clone());
+            let slots = blocks.len() * SLOTS;
+            incoming.open(
+                now,
+                Expected { owner, source, slots, blocks, held_pages: 0 },
+                pool,
+                outbox,
+            );
+            self.open.insert(owner.attempt, (id, fetch));
+        }
+    }
+
+    pub(crate) fn wake_at(&self) -> Option<Duration> {
+        self.waiting.values().map(|fetch| fetch.due_at).min()
+    }
+
+    /// Why a waiting fetch will get no ticket, if it will not.
+    fn hopeless(&self, now: Duration, fetch: &Fetch, pool: &Pool) -> Option<(Outcome, String)> {
+        let (pages, is_late) = (fetch.names.len(), now >= fetch.due_at);
+        Some(match self.peers.get(&fetch.source) {
+            Some(Peer::Welcomed { layout }) if *layout != self.layout => {
+                let (theirs, ours) = (only_in(layout, &self.layout), only_in(&self.layout, layout));
+                let advice = "start both with the same model, version and settings";
+                (Outcome::Mismatch, format!("it has [{theirs}], and this rank [{ours}]: {advice}"))
+            }
+            _ if fetch.attempts == ATTEMPTS_MAX || (fetch.attempts > 0 && is_late) => {
+                let advice = "the transfer broke or stalled: check that prefill is running, and \
+                    that it can reach this machine's `host`";
+                (Outcome::Broken, advice.into())
+            }
+            _ if pages > pool.size() || (is_late && pages > pool.available()) => {
+                let (available, size) = (pool.available(), pool.size());
+                let pool = format!("this pool has {available} of {size} available");
+                (Outcome::NoRoom, format!("it needs {pages} pages, and {pool}: raise `pages`"))
+            }
+            Some(Peer::Welcomed { .. }) if is_late => {
+                (Outcome::NoRoom, "it waited too long behind other prompts: raise `pages`".into())
+            }
+            _ if is_late => (Outcome::Unreachable, "it does not answer: restart it".into()),
+            _ => return None,
+        })
+    }
+
+    /// Whether there is a link to that agent. Dials it if need be.
+    fn link(&mut self, address: SocketAddr) -> bool {
+        let peer = self.peers.entry(address).or_insert_with(|| {
+            self.actions.push_back(Action::Dial(address));
+            Peer::Dialled
+        });
+        matches!(peer, Peer::Welcomed { .. })
+    }
+
+    fn retry(&mut self, attempt: AttemptId) {
+        let fetch = self.abandon(attempt);
+        self.waiting.extend(fetch);
+    }
+
+    fn abandon(&mut self, attempt: AttemptId) -> Option<(Id, Fetch)> {
+        let (id, fetch) = self.open.remove(&attempt)?;
+        self.abandoned.insert(attempt);
+        self.actions.push_back(Action::Call(fetch.source, Call::Abort(attempt)));
+        Some((id, fetch))
+    }
+
+    fn fail(&mut self, id: Id, fetch: &Fetch, outcome: Outcome, advice: &str) {
+        self.outcomes[outcome as usize] += 1;
+        let error = format!("cannot fetch from {}: {advice}", fetch.source);
+        self.actions.push_back(Action::Answer(Answer::Failed { id, error }));
+    }
+}
+
+/// The fields that one layout has and the other lacks.
+fn only_in(one: &str, other: &str) -> String {
+    let fields = one.split(' ').filter(|&field| !other.split(' ').any(|it| it == field));
+    Vec::from_iter(fields).join(" ")
+}

@@ -1,0 +1,270 @@
+//! An agent on real sockets and threads, between its engine, its NIC and other agents.
+
+use std::io::{self, IoSlice};
+use std::mem::MaybeUninit;
+use std::net::SocketAddr;
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::time::Duration;
+
+use baton_cluster::{Callee, Callers};
+use baton_protocol::{Call, CallerId, Member, Reply};
+use baton_runtime::{Driver, Link, Metrics, Purpose, Secret, Shell, admin::Admin, net};
+use baton_transfer::devices::{Devices, Event, Host, Keeper};
+use baton_transport::process::Setup;
+use baton_transport::{Encryption, FenceKind, SharedMemory};
+use rustc_hash::FxHashMap;
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpListener;
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+use crate::agent::{Action, Agent, Settings, member_at, sealed_bytes};
+use crate::engine::{Answer, Hello};
+
+/// Pages are sealed, sent and checked on other threads, so a busy agent still says that it is alive.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Far more than an engine has requests, and each of those has one answer.
+const ANSWERS_MAX: usize = 1 << 16;
+
+pub struct Options {
+    pub settings: Settings,
+    pub pages: u32,
+    pub block_bytes: usize,
+    pub allow_faults: bool,
+    /// How many agents this engine has had before.
+    pub restarts: u64,
+    pub secret: Secret,
+    /// Where other agents call, and where the admin port is.
+    pub address: SocketAddr,
+    pub admin: SocketAddr,
+    pub nic_listener: TcpListener,
+}
+
+pub struct AgentShell {
+    pub nic_pid: Option<u32>,
+    agent: Agent<SharedMemory>,
+    devices: Devices,
+    callers: Callers,
+    links: FxHashMap<SocketAddr, Link>,
+    answers: mpsc::Sender<Answer>,
+    me: Member,
+    secret: Secret,
+    allow_faults: bool,
+    restarts: u64,
+}
+
+/// The agent's end of the socket to its connector.
+pub struct EngineLink {
+    socket: tokio::net::UnixStream,
+    answers: mpsc::Receiver<Answer>,
+}
+
+/// Starts an agent, and hands its pool to the connector at the other end of `engine`.
+pub fn start(
+    options: Options,
+    engine: UnixStream,
+) -> io::Result<(Driver<AgentShell>, Keeper, EngineLink)> {
+    let Options { settings, secret, address, admin, allow_faults, restarts, .. } = options;
+    let (page_bytes, nic_address) =
+        (sealed_bytes(options.block_bytes), settings.nic_address.clone());
+    let memory = SharedMemory::create(options.pages, page_bytes)?;
+    let agent = Agent::new(settings, memory.clone(), rand::random());
+    let setup = Setup {
+        address: nic_address,
+        incarnation: agent.pool().incarnation(),
+        page_bytes,
+        fence: FenceKind::Revoke,
+        secret: secret.clone(),
+        encryption: Encryption::On,
+    };
+    let (devices, keeper) = Devices::start(&memory, setup, options.nic_listener)?;
+    greet(&engine, &Hello { address, admin, stride: page_bytes }, &memory)?;
+    engine.set_nonblocking(true)?;
+
+    let (sender, answers) = mpsc::channel(ANSWERS_MAX);
+    let driver = Driver::start(AgentShell {
+        nic_pid: None,
+        agent,
+        devices,
+        callers: Callers::default(),
+        links: FxHashMap::default(),
+        answers: sender,
+        me: member_at(address),
+        secret,
+        allow_faults,
+        restarts,
+    })?;
+    Ok((driver, keeper, EngineLink { socket: engine.try_into()?, answers }))
+}
+
+fn greet(engine: &UnixStream, hello: &Hello, memory: &SharedMemory) -> io::Result<()> {
+    let (line, files) = (serde_json::to_string(hello)? + "\n", [memory.as_fd()]);
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut control = SendAncillaryBuffer::new(&mut space);
+    control.push(SendAncillaryMessage::ScmRights(&files));
+    let line = [IoSlice::new(line.as_bytes())];
+    rustix::net::sendmsg(engine, &line, &mut control, SendFlags::empty())
+        .map_err(|_| io::Error::other("an agent is started by vLLM's connector, not by hand"))?;
+    Ok(())
+}
+
+impl EngineLink {
+    /// Returns when the engine has gone.
+    pub async fn run(self, driver: Driver<AgentShell>) -> io::Result<()> {
+        let Self { mut socket, mut answers } = self;
+        let (reader, mut writer) = socket.split();
+        let read = async {
+            let mut lines = BufReader::new(reader).lines();
+            while let Ok(Some(line)) = lines.next_line().await {
+                let order = serde_json::from_str(&line)?;
+                driver.with(|shell, now| shell.agent.order(now, order));
+            }
+            Ok(())
+        };
+        let write = async {
+            loop {
+                let line = match timeout(HEARTBEAT_INTERVAL, answers.recv()).await {
+                    Ok(Some(answer)) => serde_json::to_string(&answer)? + "\n",
+                    _ => "\n".into(),
+                };
+                if writer.write_all(line.as_bytes()).await.is_err() {
+                    return Ok(());
+                }
+            }
+        };
+        tokio::select! {
+            result = read => result,
+            result = write => result,
+        }
+    }
+}
+
+impl AgentShell {
+    /// Who callers expect to find here.
+    pub fn me(&self) -> &Member {
+        &self.me
+    }
+
+    fn carry_out(&mut self, now: Duration, action: Action, driver: &Driver<Self>) {
+        match action {
+            Action::Transfer(action) => {
+                let reply = |caller, reply: &_| self.callers.reply(caller, reply);
+                if let Some(event) = self.devices.carry_out(action, reply) {
+                    self.agent.handle(now, event);
+                }
+            }
+            Action::Answer(answer) => {
+                let is_full = self.answers.try_send(answer).is_err() && !self.answers.is_closed();
+                assert!(!is_full, "the connector gives orders, and reads no answers");
+            }
+            Action::Dial(peer) => self.dial(peer, driver.clone()),
+            Action::Call(peer, call) => self.call_peer(peer, &call),
+        }
+    }
+
+    fn call_peer(&mut self, peer: SocketAddr, call: &Call) {
+        if let Some(link) = self.links.get(&peer) {
+            self.callers.sent.add_call(call);
+            link.send(call);
+        }
+    }
+
+    fn dial(&mut self, peer: SocketAddr, driver: Driver<Self>) {
+        let ((link, pump), secret, member) = (Link::new(), self.secret.clone(), member_at(peer));
+        self.links.insert(peer, link);
+        self.call_peer(peer, &Call::Hello(self.me.clone()));
+        tokio::spawn(async move {
+            let deliver = |replies: Vec<Reply>| {
+                driver.with(|shell, now| {
+                    for reply in replies {
+                        shell.callers.received.add_reply(&reply);
+                        shell.agent.reply(now, peer, reply);
+                    }
+                });
+            };
+            let error =
+                match net::dial(&member.address, &secret, Purpose::Calls(member.id().0)).await {
+                    Ok(connection) => pump.run(connection, deliver).await,
+                    Err(error) => error,
+                };
+            driver.with(|shell, now| {
+                shell.links.remove(&peer);
+                shell.agent.link_lost(now, peer, &error.to_string());
+            });
+        });
+    }
+
+    /// False if the NIC had nothing to say.
+    fn poll_nic(&mut self, now: Duration) -> bool {
+        let events = self.devices.poll_nic(now, false);
+        events.into_iter().map(|(_, event)| self.agent.handle(now, Event::Nic(event))).count() > 0
+    }
+}
+
+impl Shell for AgentShell {
+    fn tick(&mut self, now: Duration) {
+        // If this process was frozen, a transfer that looks stalled may have ended long ago.
+        self.poll_nic(now);
+        self.agent.tick(now);
+    }
+
+    fn settle(&mut self, now: Duration, driver: &Driver<Self>) -> Option<Duration> {
+        loop {
+            while let Some(action) = self.agent.poll_action() {
+                self.carry_out(now, action, driver);
+            }
+            if !self.poll_nic(now) {
+                return self.agent.wake_at();
+            }
+        }
+    }
+}
+
+impl Host for AgentShell {
+    fn devices(&mut self) -> &mut Devices {
+        &mut self.devices
+    }
+
+    fn handle(&mut self, now: Duration, event: Event) {
+        self.agent.handle(now, event);
+    }
+}
+
+impl Callee for AgentShell {
+    fn callers(&mut self) -> &mut Callers {
+        &mut self.callers
+    }
+
+    fn call(&mut self, now: Duration, caller: CallerId, call: Call) {
+        self.agent.call(now, caller, call);
+    }
+
+    fn hang_up(&mut self, _: Duration, caller: CallerId) {
+        self.agent.hang_up(caller);
+    }
+}
+
+impl Admin for AgentShell {
+    fn metrics(&self, now: Duration, metrics: &mut Metrics) {
+        self.agent.metrics(now, metrics);
+        self.callers.metrics(self.links.len() + self.devices.connections(), metrics);
+        metrics.counter("agent_restarts", "Agents that this rank has replaced", self.restarts);
+    }
+
+    fn status(&self, now: Duration) -> serde_json::Value {
+        let mut status = self.agent.status(now);
+        (status["pid"], status["nic_pid"]) = (std::process::id().into(), self.nic_pid.into());
+        status
+    }
+
+    fn is_ready(&self) -> bool {
+        self.agent.is_ready()
+    }
+
+    fn inject(&mut self, json: &[u8]) -> Option<serde_json::Result<()>> {
+        self.allow_faults.then(|| self.devices.inject(json))
+    }
+}

@@ -1,0 +1,166 @@
+//! Prefill's half: pages that the engine copies out, and that other agents ask for by name.
+//!
+//! ```text
+//! stage ─▶ the engine fills ── filled ──▶ jobs seal ── every job done ──▶ cached, until evicted
+//! ```
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::time::Duration;
+
+use baton_pool::{Live, Page, PageId};
+use baton_protocol::{BlockHash, Destination, Refusal, Reply};
+use baton_transfer::{Action, Cache, Outbox, Outgoing, Owner, Sabotage};
+use baton_transport::Memory;
+use rustc_hash::FxHashMap;
+
+use crate::engine::Id;
+
+const ASKS_MAX: usize = 4096;
+
+pub(crate) struct Source {
+    pub(crate) pages_staged: u64,
+    stages: BTreeMap<Id, Stage>,
+    /// Prefill's answer to the router can overtake the seals, so an ask may have to wait for those.
+    asks: Vec<Ask>,
+    /// Only under sabotage: the page that each name was ever given.
+    remembered: Option<FxHashMap<BlockHash, PageId>>,
+}
+
+struct Stage {
+    /// Pages that were here already. Pinning them puts off their eviction.
+    found: Live,
+    blank: Live,
+    /// One for each blank page.
+    names: Vec<BlockHash>,
+    /// None while the engine is writing.
+    jobs_left: Option<usize>,
+}
+
+pub(crate) struct Ask {
+    pub(crate) owner: Owner,
+    pub(crate) names: Vec<BlockHash>,
+    pub(crate) destination: Destination,
+}
+
+impl Source {
+    pub(crate) fn new(sabotage: Sabotage) -> Self {
+        let remembered = sabotage.ignores_generations().then(FxHashMap::default);
+        Self { pages_staged: 0, stages: BTreeMap::new(), asks: Vec::new(), remembered }
+    }
+
+    /// Returns the page to fill for each name, if any.
+    pub(crate) fn stage(
+        &mut self,
+        id: Id,
+        names: &[BlockHash],
+        cache: &mut Cache<impl Memory>,
+    ) -> Vec<Option<PageId>> {
+        let (found, blank) = (Live::default(), Live::default());
+        let mut stage = Stage { found, blank, names: Vec::new(), jobs_left: None };
+        // All of them first, or making room for one would evict another.
+        let mut missing = Vec::new();
+        for (place, &name) in names.iter().enumerate() {
+            let pins = cache.pin_blocks(&[name]);
+            missing.extend(pins.pages().is_empty().then_some(place));
+            stage.found.append(pins);
+        }
+        let mut pages = vec![None; names.len()];
+        for place in missing {
+            let Some(page) = cache.pool.grow(&mut stage.blank) else {
+                tracing::warn!("the pool is full, so a prompt cannot be handed on: raise `pages`");
+                break;
+            };
+            pages[place] = Some(page.id);
+            stage.names.push(names[place]);
+        }
+        assert!(self.stages.insert(id, stage).is_none(), "the connector used an id twice");
+        pages
+    }
+
+    pub(crate) fn filled(&mut self, id: Id, cache: &mut Cache<impl Memory>, outbox: &mut Outbox) {
+        let Some(stage) = self.stages.get_mut(&id).filter(|it| it.jobs_left.is_none()) else {
+            return;
+        };
+        let jobs = cache.stage(id.0, stage.blank.pages(), &stage.names);
+        stage.jobs_left = Some(jobs.len());
+        outbox.actions.extend(jobs.into_iter().map(Action::Job));
+        self.publish(cache);
+    }
+
+    /// One of a stage's jobs is done.
+    pub(crate) fn sealed(&mut self, id: Id, cache: &mut Cache<impl Memory>) {
+        let jobs_left = self.stages.get_mut(&id).and_then(|stage| stage.jobs_left.as_mut());
+        *jobs_left.expect("a stage outlives its jobs") -= 1;
+        self.publish(cache);
+    }
+
+    pub(crate) fn ask(&mut self, ask: Ask, outbox: &mut Outbox) {
+        if ask.names.is_empty() || ask.names.len() != ask.destination.ticket.pages.len() {
+            refuse(ask.owner, Refusal::Gone, outbox);
+        } else if self.asks.len() >= ASKS_MAX {
+            refuse(ask.owner, Refusal::Busy, outbox);
+        } else {
+            self.asks.push(ask);
+        }
+    }
+
+    pub(crate) fn cancel(&mut self, is_cancelled: impl Fn(Owner) -> bool) {
+        self.asks.retain(|ask| !is_cancelled(ask.owner));
+    }
+
+    /// Answers every ask that is not waiting for a stage.
+    pub(crate) fn serve(
+        &mut self,
+        now: Duration,
+        cache: &mut Cache<impl Memory>,
+        outgoing: &mut Outgoing,
+        outbox: &mut Outbox,
+    ) {
+        for ask in mem::take(&mut self.asks) {
+            let pins = self.pin(&ask.names, cache);
+            let missing = ask.names.get(pins.pages().len());
+            if missing.is_none() && !outgoing.is_full() {
+                let id = outgoing.open(now, ask.owner, ask.destination, outbox);
+                outgoing.send(now, id, pins, &mut cache.pool, outbox);
+                continue;
+            }
+            cache.pool.release(pins);
+            match missing {
+                Some(name) if self.stages.values().any(|stage| stage.names.contains(name)) => {
+                    self.asks.push(ask);
+                }
+                Some(_) => refuse(ask.owner, Refusal::Gone, outbox),
+                None => refuse(ask.owner, Refusal::Busy, outbox),
+            }
+        }
+    }
+
+    /// As many as are here, from the first on. A pin fails if its page's generation has changed, so
+    /// the source needs no lease, however late it is asked.
+    fn pin(&self, names: &[BlockHash], cache: &mut Cache<impl Memory>) -> Live {
+        let Some(remembered) = &self.remembered else { return cache.pin_blocks(names) };
+        let (pool, mut pins) = (&mut cache.pool, Live::default());
+        let mut ids = names.iter().map_while(|name| remembered.get(name));
+        ids.all(|&id| pool.pin(&mut pins, Page { id, generation: pool.generation(id) }));
+        pins
+    }
+
+    fn publish(&mut self, cache: &mut Cache<impl Memory>) {
+        for (_, stage) in self.stages.extract_if(.., |_, stage| stage.jobs_left == Some(0)) {
+            let Stage { found, blank, names, .. } = stage;
+            self.pages_staged += names.len() as u64;
+            cache.publish(blank.pages(), &names);
+            if let Some(remembered) = &mut self.remembered {
+                remembered.extend(names.into_iter().zip(blank.pages().iter().map(|it| it.id)));
+            }
+            // The prefix goes last, and so is evicted last.
+            cache.pool.release(blank);
+            cache.pool.release(found);
+        }
+    }
+}
+
+fn refuse(Owner { caller, attempt }: Owner, refusal: Refusal, outbox: &mut Outbox) {
+    outbox.reply(caller, Reply::Refused { attempt, refusal });
+}

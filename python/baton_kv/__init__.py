@@ -1,0 +1,16 @@
+"""Baton's KV cache transfer, as a connector for vLLM.
+
+connector   what vLLM calls, and what goes between its scheduler and its workers
+names       what a page is called, and what two ranks must agree on
+rank        one worker's saves and loads
+agent       the process that owns the pool, and keeping one running
+copy        blocks to pages and back, with nothing but torch
+metrics     the agents' metrics on vLLM's /metrics
+"""
+
+
+def register() -> None:
+    """vLLM calls this in each of its processes. It imports the connector only if that is used."""
+    from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
+
+    KVConnectorFactory.register_connector("BatonConnector", "baton_kv.connector", "BatonConnector")

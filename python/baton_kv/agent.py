@@ -1,0 +1,230 @@
+"""The process that owns a rank's pool, and keeping one running.
+
+It is `baton agent`, which does all the talking to other machines. The messages on its socket are
+those of `crates/vllm/src/engine.rs`.
+"""
+
+import itertools
+import json
+import logging
+import mmap
+import os
+import select
+import shutil
+import socket
+import subprocess
+import sysconfig
+import threading
+import time
+from concurrent.futures import Future
+from contextlib import suppress
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+import torch
+
+# Under vLLM's logger, so that it shares that one's handler and format.
+log = logging.getLogger("vllm.baton")
+
+# An agent speaks twice a second. Silence is counted in waits, and not read from a clock, so that a
+# pause of this process is not held against it.
+WAIT_SECONDS = 0.5
+SILENT_WAITS_MAX = 10
+RESTART_SECONDS = 1.0
+
+Pages = list[int | None]
+
+
+class TransferError(Exception):
+    """Its text says what was wrong, and what to do."""
+
+
+@dataclass(frozen=True)
+class Settings:
+    name: str
+    # IP:PORT for calls, the admin port and the NIC. Port 0 is any free one.
+    listen: str
+    admin: str
+    nic_listen: str
+    pages: int
+    block_bytes: int
+    layout: str
+    faults: bool = False
+    restarts: int = 0
+
+    def command(self) -> list[str]:
+        flags = {**vars(self), "secret_file": os.environ.get("BATON_SECRET_FILE") or None}
+        switches = ["--faults"] if flags.pop("faults") else []
+        words = [f"--{key.replace('_', '-')}={it}" for key, it in flags.items() if it is not None]
+        return [_program(), "agent", *words, *switches]
+
+
+def check_secret() -> None:
+    if not (os.environ.get("BATON_SECRET", "").strip() or os.environ.get("BATON_SECRET_FILE")):
+        raise ValueError(
+            "BatonConnector has no secret: set BATON_SECRET, or BATON_SECRET_FILE, to the same "
+            "long random text for every instance"
+        )
+
+
+def _program() -> str:
+    """The one from this package's own wheel, if it can be found."""
+    places = [
+        str(Path(__file__).parents[1] / "bin"),
+        sysconfig.get_path("scripts"),
+        sysconfig.get_path("scripts", "posix_user"),
+        os.environ.get("PATH", ""),
+    ]
+    program = shutil.which("baton", path=os.pathsep.join(places))
+    if program is None:
+        raise TransferError("the `baton` program is missing: install the baton-kv wheel again")
+    return program
+
+
+class Agent:
+    """One life of an agent. Each has a pool of its own, and answers about no other."""
+
+    def __init__(self, settings: Settings) -> None:
+        """It dies with the calling thread, which must go on to `listen`."""
+        self._socket, theirs = socket.socketpair()
+        # vLLM preloads an allocator and OpenMP, for which the agent has no use.
+        environment = {key: it for key, it in os.environ.items() if key != "LD_PRELOAD"}
+        with theirs:
+            self.process = subprocess.Popen(
+                settings.command(), stdin=theirs.fileno(), env=environment
+            )
+        try:
+            self._wait()
+            line, [memory], _, _ = socket.recv_fds(self._socket, 4096, 1)
+        except (OSError, ValueError) as error:
+            self._end()
+            raise TransferError("Baton's agent did not start: see its error above") from error
+        hello = json.loads(line)
+        self.address: str = hello["address"]
+        self.admin: str = hello["admin"]
+        with open(memory, "r+b") as file:
+            pool = torch.frombuffer(mmap.mmap(file.fileno(), 0), dtype=torch.uint8)
+        self.pool = pool.view(settings.pages, hello["stride"])
+        self._ids = itertools.count()
+        self._lock = threading.Lock()
+        # None once it has died.
+        self._unanswered: dict[int, Future[Pages]] | None = {}
+
+    def stage(self, names: list[str]) -> tuple[int, Future[Pages]]:
+        """Asks for a page to fill for each name that the pool lacks. Follow it with `filled`."""
+        return self._ask(op="stage", names=names)
+
+    def filled(self, id: int) -> None:
+        self._send(op="filled", id=id)
+
+    def fetch(self, names: list[str], source: str) -> tuple[int, Future[Pages]]:
+        """The pages come after their proof and their seals. Follow it with `release`."""
+        return self._ask(op="fetch", names=names, source=source)
+
+    def release(self, id: int) -> None:
+        self._take(id)
+        self._send(op="release", id=id)
+
+    def listen(self) -> str:
+        """Hands out answers until the agent dies or falls silent. Then ends it, and says which."""
+        rest = b""
+        try:
+            while True:
+                self._wait()
+                if not (received := self._socket.recv(1 << 16)):
+                    return "has died"
+                *lines, rest = (rest + received).split(b"\n")
+                for answer in map(json.loads, filter(None, lines)):
+                    if future := self._take(answer["id"]):
+                        if "error" in answer:
+                            future.set_exception(TransferError(answer["error"]))
+                        else:
+                            future.set_result(answer["pages"])
+        except OSError as error:
+            return "is silent" if isinstance(error, TimeoutError) else "has died"
+        finally:
+            self._end()
+            with self._lock:
+                unanswered, self._unanswered = self._unanswered or {}, None
+            for future in unanswered.values():
+                future.set_exception(_dead())
+
+    def _ask(self, **order: object) -> tuple[int, Future[Pages]]:
+        id, future = next(self._ids), Future[Pages]()
+        with self._lock:
+            if self._unanswered is None:
+                future.set_exception(_dead())
+            else:
+                self._unanswered[id] = future
+        self._send(id=id, **order)
+        return id, future
+
+    def _take(self, id: int) -> Future[Pages] | None:
+        with self._lock:
+            return (self._unanswered or {}).pop(id, None)
+
+    def _send(self, **order: object) -> None:
+        # If the agent has gone or is frozen, `listen` deals with it, and ends this wait.
+        with suppress(OSError):
+            self._socket.sendall(json.dumps(order).encode() + b"\n")
+
+    def _wait(self) -> None:
+        poll = select.poll()
+        poll.register(self._socket, select.POLLIN)
+        if not any(poll.poll(WAIT_SECONDS * 1000) for _ in range(SILENT_WAITS_MAX)):
+            raise TimeoutError
+
+    def _end(self) -> None:
+        self.process.kill()
+        self._socket.shutdown(socket.SHUT_RDWR)
+        self.process.wait()
+
+
+def _dead() -> TransferError:
+    return TransferError("this rank's agent has died, and is being replaced: try again")
+
+
+class Supervisor:
+    """Keeps an agent running, always at the same addresses. `agent` is the latest, dead or alive."""
+
+    def __init__(self, settings: Settings) -> None:
+        self._is_stopping = False
+        first = Future[None]()
+        thread = threading.Thread(target=self._run, args=(settings, first), name="baton")
+        thread.daemon = True
+        thread.start()
+        first.result()
+
+    def stop(self) -> None:
+        self._is_stopping = True
+        self.agent.process.kill()
+
+    def _run(self, settings: Settings, first: Future[None]) -> None:
+        while not self._is_stopping:
+            began = time.monotonic()
+            try:
+                self.agent = agent = Agent(settings)
+            except Exception as error:  # noqa: BLE001 - the thread must not end unheard
+                if not first.done():
+                    return first.set_exception(error)
+                log.error("%s. Transfers fail until one starts", error)
+            else:
+                log.info(
+                    "Baton's agent for %s: pid %d, calls %s, admin %s, %d pages of %d bytes",
+                    *(settings.name.replace("-", " "), agent.process.pid, agent.address),
+                    *(agent.admin, settings.pages, settings.block_bytes),
+                )
+                if not first.done():
+                    first.set_result(None)
+                fate = agent.listen()
+                if not self._is_stopping:
+                    log.error(
+                        "Baton's agent (pid %d) %s. Its transfers fail, and another starts with an "
+                        "empty pool. If this recurs, check the machine's memory and load",
+                        *(agent.process.pid, fate),
+                    )
+                restarts = settings.restarts + 1
+                settings = replace(
+                    settings, listen=agent.address, admin=agent.admin, restarts=restarts
+                )
+            time.sleep(max(0.0, began + RESTART_SECONDS - time.monotonic()))

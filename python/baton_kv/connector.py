@@ -1,0 +1,297 @@
+"""`BatonConnector`: what vLLM calls, in its scheduler and in each of its workers.
+
+Prefill copies a prompt's blocks into Baton's pool in the step that ends the prompt, so vLLM holds
+no block for anyone. Decode names the pages from its own prompt, and copies them in once they have
+been checked. `kv_transfer_params` is a client's word, and decides only whom to ask.
+"""
+
+import os
+import re
+import secrets
+import socket
+from dataclasses import dataclass, field
+from typing import Any
+
+import torch
+from vllm import envs
+from vllm.config import VllmConfig
+from vllm.distributed import get_tensor_model_parallel_rank
+from vllm.distributed.kv_transfer.kv_connector.v1.base import (
+    KVConnectorBase_V1,
+    KVConnectorHandshakeMetadata,
+    KVConnectorMetadata,
+    KVConnectorRole,
+    KVConnectorTransferResults,
+)
+from vllm.v1.core.kv_cache_manager import KVCacheBlocks
+from vllm.v1.core.sched.output import SchedulerOutput
+from vllm.v1.kv_cache_interface import (
+    FullAttentionSpec,
+    KVCacheConfig,
+    MLAAttentionSpec,
+    UniformTypeKVCacheSpecs,
+)
+from vllm.v1.request import Request, RequestStatus
+
+from .agent import Settings, Supervisor, check_secret
+from .copy import Blocks
+from .metrics import AdminPorts, AgentMetrics
+from .names import layout, page_names
+from .rank import Load, Rank
+
+# What may be passed on of a client's word. The agent parses the address.
+ADDRESS = re.compile(r"[0-9a-f.:\[\]]{1,64}")
+SALT = re.compile(r"[0-9a-f]{0,64}")
+
+
+@dataclass
+class Addresses(KVConnectorHandshakeMetadata):
+    """From each worker to the scheduler, at the start."""
+
+    calls: str
+    admin: str
+
+
+@dataclass
+class Step(KVConnectorMetadata):
+    """From the scheduler to every worker."""
+
+    loads: list[Load] = field(default_factory=list)
+    # Blocks that will be sent partly filled, and are cleared of their last owner's bytes first.
+    clears: list[int] = field(default_factory=list)
+    # Blocks by their pages' names.
+    saves: dict[str, int] = field(default_factory=dict)
+
+
+@dataclass
+class _Wanted:
+    sources: list[str]
+    salt: str
+    # What vLLM's own cache has, in whole blocks.
+    cached_tokens: int = 0
+
+
+class BatonConnector(KVConnectorBase_V1):
+    def __init__(self, config: VllmConfig, role: KVConnectorRole, cache: KVCacheConfig) -> None:
+        super().__init__(config, role, cache)
+        check_secret()
+        self._block_tokens = _check_support(config, cache)
+        # The scheduler's.
+        self._agents: list[Addresses] = []
+        self._has_told_of_agents = False
+        self._salt = secrets.token_hex(16)
+        self._wanted: dict[str, _Wanted] = {}
+        self._unsaved: dict[str, Request] = {}
+        self._salts: dict[str, str] = {}
+        self._next_step = Step()
+        # A worker's.
+        self._rank: Rank | None = None
+
+    # The scheduler
+
+    def set_xfer_handshake_metadata(self, metadata: dict[int, Any]) -> None:
+        self._agents = [metadata[rank] for rank in sorted(metadata)]
+
+    def on_new_request(self, request: Request) -> None:
+        params = request.kv_transfer_params
+        if not isinstance(params, dict):
+            return
+        if params.get("do_remote_prefill"):
+            self._wanted[request.request_id] = _read_params(params, len(self._agents))
+        if params.get("do_remote_decode"):
+            # Without a prefix cache, no request may be able to tell what another has asked.
+            shares = self._vllm_config.cache_config.enable_prefix_caching
+            self._salts[request.request_id] = self._salt if shares else secrets.token_hex(16)
+            self._unsaved[request.request_id] = request
+
+    def get_num_new_matched_tokens(
+        self, request: Request, num_computed_tokens: int
+    ) -> tuple[int, bool]:
+        missing = request.num_prompt_tokens - 1 - num_computed_tokens
+        if missing <= 0 or (wanted := self._wanted.get(request.request_id)) is None:
+            return 0, False
+        wanted.cached_tokens = num_computed_tokens
+        return missing, True
+
+    def update_state_after_alloc(
+        self, request: Request, blocks: KVCacheBlocks, num_external_tokens: int
+    ) -> None:
+        # Only once. After a failure or a preemption, vLLM computes the prompt itself.
+        wanted = self._wanted.pop(request.request_id, None)
+        if wanted and num_external_tokens:
+            names = page_names(request, self._block_tokens, wanted.salt)
+            missing = slice(wanted.cached_tokens // self._block_tokens, len(names))
+            ids = blocks.get_block_ids()[0][missing]
+            load = Load(request.request_id, ids, names[missing], wanted.sources)
+            self._next_step.loads.append(load)
+
+    def build_connector_meta(self, scheduler_output: SchedulerOutput) -> Step:
+        step, self._next_step = self._next_step, Step()
+        scheduled, tables = (
+            scheduler_output.num_scheduled_tokens,
+            scheduler_output.kv_connector_block_state,
+        )
+        for id in scheduled.keys() & self._unsaved.keys():
+            assert tables is not None
+            request, blocks = self._unsaved[id], tables.resolve_block_ids(id)[0]
+            start = request.num_computed_tokens
+            computing = range(start, start + scheduled[id])
+            last, filled = divmod(request.num_prompt_tokens, self._block_tokens)
+            if filled and last * self._block_tokens in computing:
+                step.clears.append(blocks[last])
+            if computing.stop >= request.num_prompt_tokens:
+                names = page_names(self._unsaved.pop(id), self._block_tokens, self._salts[id])
+                step.saves.update(zip(names, blocks[: len(names)], strict=True))
+        return step
+
+    def request_finished(
+        self, request: Request, block_ids: list[int]
+    ) -> tuple[bool, dict[str, Any] | None]:
+        self._wanted.pop(request.request_id, None)
+        self._unsaved.pop(request.request_id, None)
+        salt = self._salts.pop(request.request_id, None)
+        successes = RequestStatus.FINISHED_LENGTH_CAPPED, RequestStatus.FINISHED_STOPPED
+        if salt is None or request.status not in successes:
+            return False, None
+        return False, {
+            "do_remote_prefill": True,
+            "do_remote_decode": False,
+            "baton_agents": [agent.calls for agent in self._agents],
+            "baton_salt": salt,
+        }
+
+    def reset_cache(self) -> bool:
+        """The weights may have changed. Under new names, the old pages are only ever evicted."""
+        self._salt = secrets.token_hex(16)
+        return True
+
+    def has_pending_push_work(self) -> bool:
+        """Asks for one step at the start, so that there are metrics before the first request."""
+        return not self._has_told_of_agents
+
+    def get_kv_connector_stats(self) -> AdminPorts | None:
+        if self._has_told_of_agents or self.role != KVConnectorRole.SCHEDULER:
+            return None
+        self._has_told_of_agents = True
+        return AdminPorts({"admin": [agent.admin for agent in self._agents]})
+
+    @classmethod
+    def build_kv_connector_stats(cls, data: dict[str, Any] | None = None) -> AdminPorts:
+        return AdminPorts(data or {})
+
+    @classmethod
+    def build_prom_metrics(cls, *arguments: Any) -> AgentMetrics:
+        return AgentMetrics(*arguments)
+
+    # A worker
+
+    def register_kv_caches(self, kv_caches: dict[str, torch.Tensor]) -> None:
+        number = get_tensor_model_parallel_rank()
+        blocks = Blocks(kv_caches.values(), self._kv_cache_config.num_blocks)
+        self._rank = Rank(number, blocks, Supervisor(self._settings(number, blocks)))
+
+    def get_handshake_metadata(self) -> Addresses:
+        agent = self._own_rank().supervisor.agent
+        return Addresses(agent.address, agent.admin)
+
+    def bind_connector_metadata(self, connector_metadata: KVConnectorMetadata) -> None:
+        """Before the forward pass, so that pages cross while it runs, and can be used in the next."""
+        super().bind_connector_metadata(connector_metadata)
+        for load in self._step().loads:
+            self._own_rank().begin(load)
+        for block in self._step().clears:
+            self._own_rank().blocks.clear(block)
+
+    def wait_for_save(self) -> None:
+        if saves := self._step().saves:
+            self._own_rank().save(saves)
+
+    def get_transfer_results(self, finished_req_ids: set[str]) -> KVConnectorTransferResults:
+        ended, failed = self._own_rank().finish(finished_req_ids)
+        return KVConnectorTransferResults(finished_recving=ended, failed_recving=failed)
+
+    def shutdown(self) -> None:
+        if self._rank:
+            self._rank.supervisor.stop()
+
+    def start_load_kv(self, *_: Any, **__: Any) -> None:
+        pass
+
+    def wait_for_layer_load(self, layer_name: str) -> None:
+        pass
+
+    def save_kv_layer(self, *_: Any, **__: Any) -> None:
+        pass
+
+    def _own_rank(self) -> Rank:
+        assert self._rank is not None
+        return self._rank
+
+    def _step(self) -> Step:
+        step = self._get_connector_metadata()
+        assert isinstance(step, Step)
+        return step
+
+    def _settings(self, rank: int, blocks: Blocks) -> Settings:
+        config, setting = self._vllm_config, self._kv_transfer_config.get_from_extra_config
+        ranks = config.parallel_config.tensor_parallel_size
+        ip = _resolve(setting("host", envs.VLLM_NIXL_SIDE_CHANNEL_HOST))
+        port = int(setting("port", 0))
+        first = port + 3 * (config.parallel_config.data_parallel_index * ranks + rank)
+        listen, admin, nic = (f"{ip}:{first + place if port else 0}" for place in range(3))
+        # A staged prompt must outlast those that are staged while it waits for room at decode.
+        memory = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+        affordable = memory // (4 * ranks * blocks.block_bytes)
+        return Settings(
+            name=f"rank-{rank}",
+            listen=listen,
+            admin=admin,
+            nic_listen=nic,
+            pages=int(setting("pages", min(2 * self._kv_cache_config.num_blocks, affordable))),
+            block_bytes=blocks.block_bytes,
+            layout=layout(config, rank, blocks.describe()),
+            faults=setting("faults", False) is True,
+        )
+
+
+def _read_params(params: dict[str, Any], ranks: int) -> _Wanted:
+    def fits(pattern: re.Pattern[str], value: object) -> bool:
+        return isinstance(value, str) and pattern.fullmatch(value) is not None
+
+    sources, salt = params.get("baton_agents", []), params.get("baton_salt", "")
+    is_complete = isinstance(sources, list) and len(sources) == ranks and fits(SALT, salt)
+    if is_complete and all(fits(ADDRESS, source) for source in sources):
+        return _Wanted(sources, salt)
+    return _Wanted([], "")
+
+
+def _resolve(host: str) -> str:
+    """Agents dial only IP addresses, so that no client can have them look up a name."""
+    found = socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)
+    family, *_, (ip, *_) = min(found, key=lambda it: it[0] != socket.AF_INET)
+    if ip in ("0.0.0.0", "::"):
+        raise ValueError(
+            f"other machines cannot dial {ip}: set BatonConnector's `host` to this one"
+        )
+    return str(ip) if family == socket.AF_INET else f"[{ip}]"
+
+
+def _check_support(config: VllmConfig, cache: KVCacheConfig) -> int:
+    """A block must depend on nothing but the prompt up to its end. Returns its size in tokens."""
+    parallel, spec = config.parallel_config, cache.kv_cache_groups[0].kv_cache_spec
+    specs = spec.kv_cache_specs.values() if isinstance(spec, UniformTypeKVCacheSpecs) else [spec]
+    unsupported = {
+        "pipeline parallelism": parallel.pipeline_parallel_size > 1,
+        "context parallelism": (
+            parallel.decode_context_parallel_size * parallel.prefill_context_parallel_size > 1
+        ),
+        "a KV cache that is not of full attention": (
+            len(cache.kv_cache_groups) > 1
+            or any(type(it) not in (FullAttentionSpec, MLAAttentionSpec) for it in specs)
+        ),
+        "prefix hits within a block": cache.hash_block_size not in (None, spec.block_size),
+    }
+    for what, is_used in unsupported.items():
+        if is_used:
+            raise ValueError(f"BatonConnector cannot serve with {what}: use another connector")
+    return spec.block_size

@@ -1,0 +1,72 @@
+"""The agents' metrics on vLLM's /metrics.
+
+They are read at each scrape. vLLM passes on a connector's figures only when it steps, so an idle
+engine would show pages in quarantine long after they had come back. What it passes on here, once,
+is where the agents are.
+"""
+
+from collections.abc import Iterable
+from contextlib import closing
+from http.client import HTTPConnection, HTTPException
+from typing import Any
+
+from prometheus_client import REGISTRY, Metric
+from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.parser import text_string_to_metric_families
+from prometheus_client.registry import Collector
+from vllm.distributed.kv_transfer.kv_connector.v1.metrics import (
+    KVConnectorPromMetrics,
+    KVConnectorStats,
+)
+
+# A scrape runs on the server's event loop, and a frozen agent must not hold that for long.
+SCRAPE_SECONDS_MAX = 0.5
+
+
+class AdminPorts(KVConnectorStats):
+    """`data["admin"]` has each rank's address."""
+
+    def reset(self) -> None:
+        self.data = {}
+
+    def aggregate(self, other: KVConnectorStats) -> KVConnectorStats:
+        return other
+
+    def reduce(self) -> dict[str, int | float]:
+        return {"baton_agents": len(self.data["admin"])}
+
+    def is_empty(self) -> bool:
+        return not self.data
+
+
+class AgentMetrics(KVConnectorPromMetrics, Collector):
+    def __init__(self, *arguments: Any) -> None:
+        super().__init__(*arguments)
+        self._admin_ports: dict[int, list[str]] = {}
+        REGISTRY.register(self)
+
+    def observe(self, transfer_stats_data: dict[str, Any], engine_idx: int = 0) -> None:
+        self._admin_ports[engine_idx] = transfer_stats_data["admin"]
+
+    def collect(self) -> Iterable[Metric]:
+        up = GaugeMetricFamily("baton_agent_up", "Whether the agent answered this scrape.")
+        families: dict[str, Metric] = {up.name: up}
+        for engine, addresses in list(self._admin_ports.items()):
+            for rank, address in enumerate(addresses):
+                labels, text = {"engine": str(engine), "rank": str(rank)}, _scrape(address)
+                up.add_sample(up.name, labels, bool(text))
+                for family in text_string_to_metric_families(text):
+                    samples, family.samples = family.samples, []
+                    for name, own, value, *_ in samples:
+                        merged = families.setdefault(family.name, family)
+                        merged.add_sample(name, own | labels, value)
+        return families.values() if self._admin_ports else []
+
+
+def _scrape(address: str) -> str:
+    try:
+        with closing(HTTPConnection(address, timeout=SCRAPE_SECONDS_MAX)) as connection:
+            connection.request("GET", "/metrics")
+            return connection.getresponse().read().decode()
+    except (OSError, HTTPException):
+        return ""

@@ -1,0 +1,68 @@
+"""One worker's saves and loads. It runs on the worker's own thread, around each forward pass."""
+
+from concurrent.futures import Future
+from dataclasses import dataclass
+from typing import cast
+
+from .agent import Agent, Pages, Supervisor, TransferError, log
+from .copy import Blocks
+
+
+@dataclass
+class Load:
+    request: str
+    blocks: list[int]
+    names: list[str]
+    # The source's agent for each rank. Empty if the request names none that will do.
+    sources: list[str]
+
+
+@dataclass
+class _Fetch:
+    load: Load
+    # Its pages are in this one's pool, even if another has taken its place.
+    agent: Agent
+    id: int
+    pages: Future[Pages]
+
+
+class Rank:
+    def __init__(self, number: int, blocks: Blocks, supervisor: Supervisor) -> None:
+        self.number, self.blocks, self.supervisor = number, blocks, supervisor
+        self._fetches: dict[str, _Fetch] = {}
+
+    def save(self, blocks_by_name: dict[str, int]) -> None:
+        """Copies out the blocks that the pool lacks. vLLM may reuse them as soon as this returns."""
+        agent = self.supervisor.agent
+        id, answer = agent.stage(list(blocks_by_name))
+        try:
+            places = zip(blocks_by_name.values(), answer.result(), strict=True)
+        except TransferError as error:
+            return log.warning("Baton cannot hand a prompt on: %s", error)
+        wanted = {page: block for block, page in places if page is not None}
+        self.blocks.copy_out(list(wanted.values()), agent.pool, list(wanted))
+        agent.filled(id)
+
+    def begin(self, load: Load) -> None:
+        agent = self.supervisor.agent
+        source = load.sources[self.number] if load.sources else ""
+        self._fetches[load.request] = _Fetch(load, agent, *agent.fetch(load.names, source))
+
+    def finish(self, aborted: set[str]) -> tuple[set[str], set[str]]:
+        """Copies in what has arrived. Returns the loads that have ended, and those that failed.
+
+        Each load ends exactly once. No NIC can reach vLLM's blocks, so an abort waits for nothing.
+        """
+        ended = {it for it, fetch in self._fetches.items() if it in aborted or fetch.pages.done()}
+        failed = set()
+        for request in ended:
+            fetch = self._fetches.pop(request)
+            if request not in aborted:
+                try:
+                    pages = cast(list[int], fetch.pages.result())
+                    self.blocks.copy_in(fetch.load.blocks, fetch.agent.pool, pages)
+                except TransferError as error:
+                    log.warning("Baton did not load %s: %s", request, error)
+                    failed.add(request)
+            fetch.agent.release(fetch.id)
+        return ended, failed
