@@ -158,6 +158,8 @@ would have survived and the API allows.
 
 ## Limits
 
+The first two now bind only [IDs that clients choose](an-id-that-names-its-gateway.md).
+
 - With three gateways or more, one that is cut off from the rest refuses new requests. Round 1 served them, and said 503 to every cancel.
 - IDs with two silent homes get `unavailable` until one answers, refuses a dial or is forgotten: half of all IDs if 2 of 4 gateways are
   silent, and 2.6% if 10 of 100 are. A gateway that starts while two that it knows are silent is not ready.

@@ -23,6 +23,8 @@ pub struct ConnectionId(pub u64);
 pub struct Chat {
     pub tenant: Tenant,
     pub key: RequestKey,
+    /// It brought no ID, and this gateway has just made one up.
+    pub has_new_id: bool,
     pub body: BodyDigest,
     pub prompt: Prompt,
     pub max_tokens: u32,

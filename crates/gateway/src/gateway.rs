@@ -457,6 +457,10 @@ impl Gateway {
         }
     }
 
+    pub fn id(&self) -> NodeId {
+        self.registry.me()
+    }
+
     pub fn is_ready(&self) -> bool {
         !self.is_draining && self.router.is_ready() && self.registry.is_ready()
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use baton_gateway::shell::traces::Parent;
 use baton_gateway::shell::{self, GatewayShell, Subscription};
 use baton_gateway::{Chat, Code, Error, EventId, Prompt};
-use baton_protocol::{BodyDigest, RequestKey, RequestName, Tenant};
+use baton_protocol::{BodyDigest, NodeId, RequestKey, RequestName, Tenant};
 use baton_runtime::Driver;
 use http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use http::request::Parts;
@@ -36,6 +36,7 @@ pub(crate) struct Api {
     pub(crate) keys: ApiKeys,
     pub(crate) model: Arc<Model>,
     pub(crate) gateway: Driver<GatewayShell>,
+    node: NodeId,
     parse_queue: Arc<ParseQueue>,
 }
 
@@ -60,6 +61,7 @@ enum Route {
 struct Generate {
     dialect: &'static dyn Dialect,
     tenant: Tenant,
+    has_new_id: bool,
     arrived: Instant,
     allowed: Option<Duration>,
     resume_after: Option<EventId>,
@@ -77,7 +79,8 @@ struct Parsed {
 
 impl Api {
     pub(crate) fn new(keys: ApiKeys, model: Model, gateway: Driver<GatewayShell>) -> Self {
-        Self { keys, model: Arc::new(model), gateway, parse_queue: Arc::default() }
+        let node = gateway.inspect(|shell| shell.gateway.id());
+        Self { keys, model: Arc::new(model), gateway, node, parse_queue: Arc::default() }
     }
 
     pub(crate) fn route(&self, head: &Parts, connection: &Connection) -> Call {
@@ -89,7 +92,7 @@ impl Api {
             _ => Payer::Strangers,
         };
         let delay = connection.claim(payer);
-        let made_up = || format!("req-{:016x}", rand::random::<u64>());
+        let made_up = || RequestName::make_up(self.node, rand::random());
         let (id, route) = match headers::request_id(&head.headers) {
             Ok(id) => (id.unwrap_or_else(made_up), self.find_route(head, tenant)),
             Err(error) => (made_up(), Err(error)),
@@ -196,6 +199,7 @@ impl Api {
         let chat = Chat {
             tenant,
             key: RequestKey::new(tenant, id),
+            has_new_id: head.has_new_id,
             body: digest,
             prompt,
             max_tokens: ask.max_tokens,
@@ -270,6 +274,7 @@ impl Generate {
         Ok(Box::new(Self {
             dialect,
             tenant: tenant?,
+            has_new_id: headers::request_id(&head.headers)?.is_none(),
             arrived: Instant::now(),
             allowed: headers::allowed_time(&head.headers)?,
             resume_after: headers::last_event_id(&head.headers)?,

@@ -59,6 +59,14 @@ impl RequestName {
     pub const COMPLETION_PREFIX: &str = "cmpl-";
     pub const RESPONSE_PREFIX: &str = "resp_";
 
+    const MADE_UP_PREFIX: &str = "req-";
+
+    /// An ID for a request that brought none. Its name begins with the gateway's id, so that whoever
+    /// gets its cancel knows whom to ask. See [`RequestKey::names`].
+    pub fn make_up(gateway: NodeId, random: u64) -> String {
+        format!("{}{:08x}{random:016x}", Self::MADE_UP_PREFIX, gateway.0 as u32)
+    }
+
     pub fn of(request_id: &str) -> Self {
         Self::spelled_in(request_id)
             .unwrap_or_else(|| Self(digest("name", [request_id.as_bytes()])))
@@ -66,7 +74,12 @@ impl RequestName {
 
     fn spelled_in(id: &str) -> Option<Self> {
         let is_digit = |byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f');
-        let prefixes = [Self::CHAT_PREFIX, Self::COMPLETION_PREFIX, Self::RESPONSE_PREFIX];
+        let prefixes = [
+            Self::CHAT_PREFIX,
+            Self::COMPLETION_PREFIX,
+            Self::RESPONSE_PREFIX,
+            Self::MADE_UP_PREFIX,
+        ];
         let hex = prefixes.iter().find_map(|prefix| id.strip_prefix(prefix))?;
         if hex.len() != 2 * size_of::<Self>() || !hex.bytes().all(is_digit) {
             return None;
@@ -75,13 +88,22 @@ impl RequestName {
     }
 }
 
-/// A hash of a tenant and a [`RequestName`], so no tenant can name another's request.
+/// A hash of a tenant and a [`RequestName`], so no tenant can name another's request. Its last four
+/// bytes are the name's first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RequestKey(pub [u8; 16]);
 
 impl RequestKey {
     pub fn new(tenant: Tenant, request_id: &str) -> Self {
-        Self(digest("request", [&tenant.0, &RequestName::of(request_id).0]))
+        let RequestName(name) = RequestName::of(request_id);
+        let mut key: [u8; 16] = digest("request", [&tenant.0, &name]);
+        key[12..].copy_from_slice(&name[..4]);
+        Self(key)
+    }
+
+    /// True if that gateway made the ID up. A client can choose such an ID too, and gains nothing.
+    pub fn names(self, gateway: NodeId) -> bool {
+        self.0[12..] == (gateway.0 as u32).to_be_bytes()
     }
 }
 

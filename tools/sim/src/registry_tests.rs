@@ -97,6 +97,24 @@ fn cancels_are_confirmed_while_a_machine_that_has_vanished_is_forgotten() {
     scenario.only_at_first().must_confirm_every_cancel();
 }
 
+/// It is cut off from the other gateways and off the list, so they forget it. It still has workers.
+#[test]
+fn no_cancel_is_confirmed_without_the_gateway_that_its_id_names() {
+    let scenario = Scenario::of_gateways(4);
+    let harm = scenario.cut_off(SECOND);
+    let mut scenario =
+        scenario.with(500..100_000, harm).with(500..100_000, Harm::Unlist([SECOND].into()));
+    for at_ms in [1000, 90_000] {
+        scenario = scenario.asking(at_ms..at_ms + 10, Some(500));
+    }
+    let origin = crate::rig::member("gateway-1", Role::Gateway).id();
+    scenario.scripts.iter_mut().for_each(|it| it.made_up_by = Some((SECOND, origin)));
+    let (_, records) = scenario.only_at_first().play();
+    for record in records {
+        assert_eq!((record.fate(), record.cancel.unwrap().status), (Fate::Complete, Some(503)));
+    }
+}
+
 #[test]
 fn cancels_are_confirmed_through_a_rolling_restart() {
     let mut scenario = Scenario::of_gateways(6);

@@ -250,6 +250,34 @@ fn a_cancel_that_a_frozen_gateway_misses_says_so_or_holds() {
 }
 
 #[test]
+fn a_request_with_no_id_is_served_while_every_other_gateway_is_frozen() {
+    let fleet = start("--gateways 4 --decode 1");
+    let alone = gateway(&fleet, 0);
+    let others = [1, 2, 3].map(|index| fleet.node(&format!("gateway-{index}")).unwrap().pid);
+    others.iter().for_each(|&pid| signal(pid, Signal::STOP).unwrap());
+    // The first find the links still up, and the last find them down.
+    let answers = [(); 20].map(|()| {
+        let chat = Chat::new(1, 3).without("x-request-id");
+        let answer = alone.ask(&chat);
+        let retry = alone.ask(&chat.header("x-request-id", &answer.id));
+        (chat, [answer, retry])
+    });
+    let (health, chosen) = (alone.get("/health").status, alone.ask(&Chat::new(1, 1)));
+    let endless = Chat::new(1, ENDLESS).without("x-request-id");
+    let reply = alone.open(&endless);
+    others.iter().for_each(|&pid| signal(pid, Signal::CONT).unwrap());
+
+    for (chat, answers) in answers {
+        answers.iter().for_each(|answer| chat.assert_answered(answer));
+    }
+    assert_eq!((health, &*chosen.ending), (200, "unavailable"));
+    // The others have heard nothing of it.
+    let endless = endless.header("x-request-id", reply.header("x-request-id").unwrap());
+    wait_until("the cancel to get through", || gateway(&fleet, 1).cancel(&endless) == 200);
+    endless.assert_cut_short(&reply.answer(), "cancelled");
+}
+
+#[test]
 fn an_answer_ends_before_its_stop_string_at_every_resume_and_replay() {
     let fleet = start(THREE_GATEWAYS);
     for (first, next) in routes(&fleet) {

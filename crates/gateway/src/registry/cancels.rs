@@ -1,7 +1,7 @@
 //! The cancels that this gateway's clients are waiting for.
 //!
 //! A cancel is answered 200 once every gateway is *cleared*: it has answered itself, two homes have
-//! vouched for it, or it is dead. Only homes, and the gateways that they name, are asked.
+//! vouched for it, or it is dead. Only homes, and the gateways that they or the ID name, are asked.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -162,15 +162,18 @@ impl PendingCancel {
         let believes_homes = view.majority_margin() > 0
             && self.homes.iter().filter(|home| is_reachable(home)).count() >= VOUCHERS;
         let answers = Vec::from_iter(self.homes.iter().filter_map(|home| self.unvouched_by(*home)));
-        let named = BTreeSet::from_iter(answers.iter().copied().flatten().copied());
+        let origins = Vec::from_iter(view.origins(self.key));
+        let named = answers.iter().copied().flatten().chain(&origins);
+        let named = BTreeSet::from_iter(named.copied());
 
         let is_cleared = |node: NodeId| {
-            let was_known = self.gateways.binary_search(&node).is_ok();
+            let is_vouchable =
+                self.gateways.binary_search(&node).is_ok() && !origins.contains(&node);
             let vouchers = answers.iter().filter(|unvouched| !unvouched.contains(&node)).count();
             self.unvouched_by(node).is_some()
                 || view.was_dead_since(node, self.remembered_at)
-                || (was_known && !view.contains(node))
-                || (was_known && believes_homes && vouchers >= VOUCHERS)
+                || (is_vouchable && !view.contains(node))
+                || (is_vouchable && believes_homes && vouchers >= VOUCHERS)
         };
         let everyone = self.gateways.iter().chain(&named).copied();
         let uncleared = Vec::from_iter(everyone.filter(|&node| !is_cleared(node)));

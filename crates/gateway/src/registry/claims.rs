@@ -46,7 +46,7 @@ pub(super) struct Claims {
 
 #[derive(Clone, Copy, Hash)]
 pub(super) struct OpenClaim {
-    claim: ClaimRecord,
+    pub(super) claim: ClaimRecord,
     /// This gateway has admitted a request for the ID, now or before, so it is to be remembered.
     pub(super) is_kept: bool,
 }
@@ -63,6 +63,8 @@ struct WaitingClaim {
     /// It came before the others knew this gateway, so any of them may confirm a cancel without
     /// asking here. No quorum will do: it needs the word of them all.
     is_early: bool,
+    /// The ID names this gateway, so it needs no quorum.
+    is_own: bool,
     holders: Vec<NodeId>,
 }
 
@@ -91,17 +93,18 @@ impl Claims {
     pub(super) fn open(
         &mut self,
         now: Duration,
-        claim: ClaimRecord,
-        is_kept: bool,
+        open: OpenClaim,
+        is_own: bool,
         holders: Vec<NodeId>,
         view: &View,
         out: &mut Vec<Output>,
     ) {
-        let ClaimRecord { serial, key, .. } = claim;
-        self.open.insert(key, OpenClaim { claim, is_kept });
+        let claim @ ClaimRecord { serial, key, .. } = open.claim;
+        self.open.insert(key, open);
         let (recorded, lost) = Default::default();
         let is_early = !view.is_known();
-        let mut waiting = WaitingClaim { key, since: now, recorded, lost, is_early, holders };
+        let mut waiting =
+            WaitingClaim { key, since: now, recorded, lost, is_early, is_own, holders };
         waiting.note_lost(view);
         self.waiting.insert(serial, waiting);
         let homes = view.homes(key.shard());
@@ -219,7 +222,7 @@ impl Claims {
             match &self.waiting[&serial] {
                 waiting if waiting.has_quorum(view) => self.grant(serial, out),
                 waiting if waiting.is_early => failed.push((waiting.key, NOT_KNOWN)),
-                waiting if view.is_ready() => failed.push((waiting.key, SLOW_HOMES)),
+                waiting if view.has_a_quorum() => failed.push((waiting.key, SLOW_HOMES)),
                 waiting => failed.push((waiting.key, NO_QUORUM)),
             }
         }
@@ -266,9 +269,10 @@ impl Claims {
 
 impl WaitingClaim {
     fn has_quorum(&self, view: &View) -> bool {
-        view.is_quorum(self.lost.len() + self.awaited(view).count())
-            && (!self.is_early || view.has_all_tombstones())
-            && (!view.is_recovering() || !self.recorded.is_empty())
+        self.is_own
+            || (view.is_quorum(self.lost.len() + self.awaited(view).count())
+                && (!self.is_early || view.has_all_tombstones())
+                && (!view.is_recovering() || !self.recorded.is_empty()))
     }
 
     fn note_lost(&mut self, view: &View) {

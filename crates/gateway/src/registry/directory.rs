@@ -55,11 +55,13 @@ impl Directory {
         self.home.holders(self.view.me, key)
     }
 
+    /// `is_new`: this gateway has just made the ID up.
     pub(super) fn claim(
         &mut self,
         now: Duration,
         (tenant, key): (Tenant, RequestKey),
         body: BodyDigest,
+        is_new: bool,
         out: &mut Vec<Output>,
     ) {
         if self.claims.contains(key) {
@@ -69,9 +71,18 @@ impl Directory {
         }
         let me = self.view.me;
         let is_kept = self.home.has_held(me, key);
+        // Every cancel of it comes here, and none can have come before this process began.
+        let is_own = key.names(me) && (is_new || is_kept) && self.view.is_known();
         let claim = ClaimRecord { serial: self.claims.next_serial(), tenant, key, body };
         match holders(self.home.open(now, me, claim)) {
-            Ok(holders) => self.claims.open(now, claim, is_kept, holders, &self.view, out),
+            Ok(holders) => self.claims.open(
+                now,
+                OpenClaim { claim, is_kept },
+                is_own,
+                holders,
+                &self.view,
+                out,
+            ),
             Err(error) => {
                 self.home.close(now, me, key, is_kept);
                 out.push(Output::Event(Event::Revoked { key, error }));
@@ -165,6 +176,11 @@ impl Directory {
             self.view.refused(gateway, dialled_at);
         }
         self.review(now, out);
+    }
+
+    /// It is about to be forgotten, with no proof that it has stopped.
+    pub(super) fn handle_vanished(&mut self, gateway: NodeId) {
+        self.view.note_vanished(gateway);
     }
 
     /// Perhaps one that this gateway has never heard of.

@@ -17,6 +17,9 @@
 //! for it, after it has sent them its claims. It is then granted a claim only if at most one gateway
 //! that may still have that right has not recorded the claim. A cancel believes two.
 //!
+//! An ID that a gateway makes up names that gateway, and nobody vouches for it there: a cancel must
+//! hear from the gateway itself. So such a claim needs no quorum, and is granted whoever is silent.
+//!
 //! [`directory`] is that protocol. This file puts it on links, among the gateways of a [`roster`].
 
 mod cancels;
@@ -96,8 +99,9 @@ impl Registry {
         tenant: Tenant,
         key: RequestKey,
         body: BodyDigest,
+        is_new: bool,
     ) {
-        self.directory.claim(now, (tenant, key), body, &mut self.outputs);
+        self.directory.claim(now, (tenant, key), body, is_new, &mut self.outputs);
         self.settle(now);
     }
 
@@ -286,7 +290,9 @@ impl Registry {
         for silent in self.roster.links.tick(now, |_| false) {
             self.handle_link_down(now, silent, false);
         }
-        self.roster.forget_departed(now);
+        for vanished in self.roster.forget_departed(now) {
+            self.directory.handle_vanished(vanished);
+        }
         self.update_view(now);
         self.directory.tick(now, &mut self.outputs);
         self.settle(now);
@@ -309,7 +315,11 @@ impl Registry {
     }
 
     pub(crate) fn is_ready(&self) -> bool {
-        self.directory.view().is_ready()
+        self.directory.view().is_known()
+    }
+
+    pub(crate) fn me(&self) -> NodeId {
+        self.directory.view().me
     }
 
     pub(crate) fn ids(&self) -> usize {

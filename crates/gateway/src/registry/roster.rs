@@ -104,12 +104,17 @@ impl Roster {
         None
     }
 
-    pub(super) fn forget_departed(&mut self, now: Duration) {
+    /// Returns those that are forgotten for their silence alone.
+    pub(super) fn forget_departed(&mut self, now: Duration) -> Vec<NodeId> {
+        let mut vanished = Vec::new();
         self.links.retain(|link| {
             let Contact { is_listed, seen_at, has_said_goodbye, .. } = link.node;
-            let has_ended = link.is_dead || has_said_goodbye || now - seen_at > SILENCE_MAX;
-            is_listed || link.is_up() || !has_ended
+            let has_ended = link.is_dead || has_said_goodbye;
+            let stays = is_listed || link.is_up() || (!has_ended && now - seen_at <= SILENCE_MAX);
+            vanished.extend((!stays && !has_ended).then_some(link.id.node));
+            stays
         });
+        vanished
     }
 
     /// Those that another gateway may have forgotten already, with good reason.

@@ -8,13 +8,14 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_protocol::NodeId;
 use baton_protocol::directory::{Shard, Shards};
+use baton_protocol::{NodeId, RequestKey};
 use smallvec::SmallVec;
 
 use crate::hash::mix;
 
 const HOMES: usize = 3;
+const VANISHED_MAX: usize = 1024;
 
 /// A cancel believes this many homes. A claim is granted only if fewer than this many of the homes
 /// that may vouch for its gateway lack it. So one of those that a cancel believes has the claim.
@@ -30,6 +31,8 @@ pub(super) struct View {
     homes: HomesByShard,
     my_shards: Shards,
     peers: BTreeMap<NodeId, Peer>,
+    /// Forgotten for their silence, latest first. They may yet be serving the IDs that name them.
+    vanished: Vec<NodeId>,
     summary: Summary,
     /// No gateway is missing that was running when this one started.
     is_complete: bool,
@@ -91,6 +94,7 @@ impl View {
             gateways,
             my_shards: Shards::ALL,
             peers,
+            vanished: Vec::new(),
             is_complete: false,
             is_announced: false,
             has_lost_a_gateway: false,
@@ -108,6 +112,7 @@ impl View {
         }
         (self.homes, self.gateways) = (HomesByShard::among(&gateways), gateways);
         self.peers.retain(|node, _| self.gateways.binary_search(node).is_ok());
+        self.vanished.retain(|node| self.gateways.binary_search(node).is_err());
         // An earlier process of this name may have delegated anything to those that it knew.
         let may_vouch = if self.is_complete { Shards::NONE } else { Shards::ALL };
         for &node in self.gateways.iter().filter(|&&node| node != self.me) {
@@ -149,6 +154,16 @@ impl View {
 
     pub(super) fn contains(&self, node: NodeId) -> bool {
         self.gateways.binary_search(&node).is_ok()
+    }
+
+    /// The gateway that made the ID up, unless it is known to have stopped. A hash may match several.
+    pub(super) fn origins(&self, key: RequestKey) -> impl Iterator<Item = NodeId> {
+        self.gateways.iter().chain(&self.vanished).copied().filter(move |&it| key.names(it))
+    }
+
+    pub(super) fn note_vanished(&mut self, node: NodeId) {
+        self.vanished.insert(0, node);
+        self.vanished.truncate(VANISHED_MAX);
     }
 
     pub(super) fn homes(&self, shard: Shard) -> Homes {
@@ -255,7 +270,7 @@ impl View {
     }
 
     /// Whether claims can be granted, in some shards at least.
-    pub(super) fn is_ready(&self) -> bool {
+    pub(super) fn has_a_quorum(&self) -> bool {
         let missing = |shard| self.vouchers(shard).filter(|&node| !self.is_up(node)).count();
         self.is_known() && Shards::ALL.iter().any(|shard| self.is_quorum(missing(shard)))
     }

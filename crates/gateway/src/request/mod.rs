@@ -232,8 +232,8 @@ impl Request {
         }
         if self.has_readers() && self.claim == Claim::NotMade {
             self.claim = Claim::Awaited;
-            let Chat { tenant, key, body, .. } = self.details.chat;
-            context.registry.claim(context.now, tenant, key, body);
+            let Chat { tenant, key, body, has_new_id, .. } = self.details.chat;
+            context.registry.claim(context.now, tenant, key, body, has_new_id);
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_gateway::{Chat, EventId, Prompt};
 use baton_lab::traffic::Plan;
 use baton_model::TokenId;
-use baton_protocol::{BodyDigest, RequestKey, Sampling, Tenant};
+use baton_protocol::{BodyDigest, NodeId, RequestKey, RequestName, Sampling, Tenant};
 
 use crate::agenda::ProcessId;
 
@@ -21,18 +21,31 @@ pub(crate) struct Script {
     pub(crate) duplicates: u32,
     /// None for a different one each time.
     pub(crate) gateway: Option<ProcessId>,
+    /// Its first connection brings no ID, and goes to this gateway.
+    pub(crate) made_up_by: Option<(ProcessId, NodeId)>,
 }
 
 impl From<Plan> for Script {
     fn from(plan: Plan) -> Self {
-        Self { request_id: plan.id.0, plan, aim: None, duplicates: 1, gateway: None }
+        Self {
+            request_id: plan.id.0,
+            plan,
+            aim: None,
+            duplicates: 1,
+            gateway: None,
+            made_up_by: None,
+        }
     }
 }
 
 impl Script {
     pub(crate) fn names(&self) -> (Tenant, RequestKey) {
         let tenant = Tenant::named(&self.plan.tenant.0.to_le_bytes());
-        (tenant, RequestKey::new(tenant, &self.request_id.to_string()))
+        let id = match self.made_up_by {
+            Some((_, gateway)) => RequestName::make_up(gateway, self.request_id),
+            None => self.request_id.to_string(),
+        };
+        (tenant, RequestKey::new(tenant, &id))
     }
 
     /// What a gateway would parse from it. No two plans have the same body.
@@ -50,6 +63,7 @@ impl Script {
             sampling: Sampling { ignore_eos, ..Sampling::default() },
             stop: None,
             wants_transcript: false,
+            has_new_id: false,
             resume_after,
             timeout,
         }

@@ -3,7 +3,7 @@
 use std::mem;
 use std::time::Duration;
 
-use baton_gateway::ClientId;
+use baton_gateway::{Chat, ClientId};
 use baton_lab::record::{ErrorCode, Outcome};
 use baton_model::TokenId;
 
@@ -32,7 +32,8 @@ impl Clients {
         network: &mut Network,
     ) {
         let (gateway, now) = (self.choose_gateway(request, network), network.now());
-        let Request { script, recorder, .. } = self.request(request);
+        let Request { script, recorder, clients, .. } = self.request(request);
+        let gateway = script.made_up_by.filter(|_| clients.is_empty()).map_or(gateway, |it| it.0);
         let connection = recorder.lock().open(now, gateway.0);
         let stream = Stream {
             request,
@@ -64,8 +65,9 @@ impl Clients {
     fn connect(&mut self, stream: Stream, prompt: Vec<TokenId>, network: &mut Network) {
         let (client, gateway, trip) = (ClientId(self.number()), stream.gateway, network.trip());
         let Request { script, clients, .. } = self.request(stream.request);
+        let has_new_id = script.made_up_by.is_some() && clients.is_empty();
         clients.push((gateway, client));
-        let chat = script.chat(prompt, stream.last_event);
+        let chat = Chat { has_new_id, ..script.chat(prompt, stream.last_event) };
         network.post(gateway, trip, Input::Open(client, chat));
         let stream = Stream { reaches_at: network.now() + trip, ..stream };
         self.desk(gateway).streams.insert(client, stream);

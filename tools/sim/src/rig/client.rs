@@ -19,6 +19,7 @@ pub fn chat(name: &str, pages: usize) -> Chat {
         sampling: Sampling { ignore_eos: true, ..Sampling::default() },
         stop: None,
         wants_transcript: false,
+        has_new_id: false,
         resume_after: None,
         timeout: None,
     }

@@ -12,7 +12,7 @@ mod world;
 use std::collections::BTreeSet;
 use std::{env, thread};
 
-use baton_protocol::NodeId;
+use baton_protocol::{NodeId, RequestKey};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use super::view::View;
@@ -46,6 +46,8 @@ struct Fleet {
     claims: u8,
     /// If not, the request is served to its end.
     cancels: bool,
+    /// The holder makes the ID up. A second claim is a retry.
+    makes_id_up: bool,
     mistake: Option<Mistake>,
 }
 
@@ -73,8 +75,17 @@ impl Fleet {
             faults,
             claims: 1,
             cancels: true,
+            makes_id_up: false,
             mistake: None,
         }
+    }
+
+    fn key(&self) -> RequestKey {
+        let mut key = KEY;
+        if self.makes_id_up {
+            key.0[12..].copy_from_slice(&(self.holder.0 as u32).to_be_bytes());
+        }
+        key
     }
 
     fn is_pair(&self) -> bool {
@@ -134,15 +145,21 @@ impl Model for Fleet {
                     || world.is_in_the_dark
             }),
             Property::sometimes("a 200 ends a stream", |_, world: &World| world.was_revoked),
+            Property::sometimes(
+                "an ID that is made up needs nobody",
+                |fleet: &Self, world: &World| {
+                    !fleet.makes_id_up || world.is_served_alone(fleet.holder)
+                },
+            ),
         ]
     }
 }
 
 /// `BATON_FLEETS` and `BATON_FAULTS` replace the arguments.
-fn holds(fleets: &str, faults: u8, claims: u8) {
+fn holds(fleets: &str, faults: u8, claims: u8, makes_id_up: bool) {
     let faults = env::var("BATON_FAULTS").map_or(faults, |it| it.parse().unwrap());
     for letters in env::var("BATON_FLEETS").unwrap_or(fleets.into()).split_whitespace() {
-        let checker = Fleet { claims, ..Fleet::new(letters, faults) }.check();
+        let checker = Fleet { claims, makes_id_up, ..Fleet::new(letters, faults) }.check();
         println!("{letters}, {faults} faults: {} states", checker.unique_state_count());
         for promise in [NO_SURVIVOR, NO_LATECOMER] {
             if let Some(path) = checker.discovery(promise) {
@@ -163,18 +180,25 @@ fn is_found_out(mistake: Mistake, letters: &str, faults: u8, promise: &'static s
 
 #[test]
 fn no_order_of_events_gets_a_stream_past_a_200() {
-    holds("hc hcg gghc Gghc Ghgc Hgc Hggc Cggh", 1, 1);
+    holds("hc hcg gghc Gghc Ghgc Hgc Hggc Cggh", 1, 1, false);
 }
 
 #[test]
 fn nor_does_a_death_before_the_holder_is_known() {
-    holds("Hc hc", 2, 1);
+    holds("Hc hc", 2, 1, false);
     is_found_out(Mistake::NoWordOfDeaths, "Hc", 2, NO_SURVIVOR);
 }
 
 #[test]
+fn nor_does_an_id_that_was_made_up_and_served_with_no_quorum() {
+    holds("hc hcg gghc Hgc Hggc Cggh", 1, 1, true);
+    holds("hc", 1, 2, true);
+    holds("hcg", 0, 2, true);
+}
+
+#[test]
 fn a_late_answer_to_an_earlier_claim_grants_nothing() {
-    holds("gghc", 0, 2);
+    holds("gghc", 0, 2, false);
 }
 
 #[test]

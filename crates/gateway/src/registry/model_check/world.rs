@@ -19,7 +19,7 @@ use crate::registry::directory::Directory;
 use crate::registry::output::{Event, Output};
 
 pub(super) const KEY: RequestKey = RequestKey([0; 16]);
-const ID: (Tenant, RequestKey) = (Tenant([0; 16]), KEY);
+const TENANT: Tenant = Tenant([0; 16]);
 const STEP: Duration = Duration::from_nanos(1);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -57,6 +57,7 @@ pub(super) struct World {
     links: BTreeMap<(NodeId, NodeId), Link>,
     faults_left: u8,
     claims_left: u8,
+    is_id_used: bool,
     pub(super) claim: ClaimState,
     /// The claim was made before the cancel was sent.
     pub(super) is_claim_older: bool,
@@ -113,11 +114,13 @@ impl World {
     pub(super) fn moves(&self, fleet: &Fleet) -> Vec<Move> {
         let is_running = |node| self.running.contains_key(&node);
         let is_claimed = self.claim != ClaimState::None;
-        let may_cancel = fleet.cancels && self.cancel == CancelState::NotSent;
+        // Nobody can guess an ID that has yet to be made up.
+        let is_id_known = !fleet.makes_id_up || self.is_id_used;
+        let may_cancel = fleet.cancels && self.cancel == CancelState::NotSent && is_id_known;
         let mut moves = vec![
             (Move::Claim, self.claims_left > 0 && !is_claimed && is_running(fleet.holder)),
             (Move::Release, self.claims_left > 0 && is_claimed),
-            (Move::End, !fleet.cancels && self.claim == ClaimState::Granted),
+            (Move::End, (!fleet.cancels || fleet.makes_id_up) && self.claim == ClaimState::Granted),
             (Move::Cancel, may_cancel && is_running(fleet.canceller)),
             (Move::TimeOut, self.claim == ClaimState::Waiting),
         ];
@@ -144,6 +147,7 @@ impl World {
     }
 
     pub(super) fn play(&mut self, fleet: &Fleet, next: Move) {
+        let key = fleet.key();
         if matches!(next, Move::Break(..) | Move::Kill(_) | Move::Join(_) | Move::Leave(_)) {
             self.faults_left -= 1;
         }
@@ -151,17 +155,20 @@ impl World {
             Move::Claim => {
                 self.is_claim_older = self.cancel == CancelState::NotSent;
                 (self.claim, self.claims_left) = (ClaimState::Waiting, self.claims_left - 1);
-                self.act(fleet.holder, |it, now, out| it.claim(now, ID, BodyDigest([0; 16]), out));
+                let is_new = fleet.makes_id_up && !mem::replace(&mut self.is_id_used, true);
+                self.act(fleet.holder, |it, now, out| {
+                    it.claim(now, (TENANT, key), BodyDigest([0; 16]), is_new, out)
+                });
             }
             Move::Release => {
                 self.claim = ClaimState::None;
-                self.act(fleet.holder, |it, now, out| _ = it.release(now, KEY, out));
+                self.act(fleet.holder, |it, now, out| _ = it.release(now, key, out));
             }
             Move::End => {
-                (self.claim, self.has_ended) = (ClaimState::None, true);
+                (self.claim, self.has_ended) = (ClaimState::None, !fleet.cancels);
                 self.act(fleet.holder, |it, now, out| {
-                    it.keep(KEY);
-                    it.release(now, KEY, out);
+                    it.keep(key);
+                    it.release(now, key, out);
                 });
             }
             Move::Cancel => {
@@ -173,7 +180,9 @@ impl World {
                     && !self.running.contains_key(&fleet.holder)
                     && !fleet.is_pair();
                 self.is_in_the_dark = !view.contains(fleet.holder);
-                self.act(fleet.canceller, |it, now, out| it.cancel(now, ClientId(0), ID, out));
+                self.act(fleet.canceller, |it, now, out| {
+                    it.cancel(now, ClientId(0), (TENANT, key), out)
+                });
             }
             Move::TimeOut => {
                 self.act(fleet.holder, |it, _, out| it.tick(Duration::from_secs(1), out))
@@ -340,6 +349,16 @@ impl World {
 
     fn link(&mut self, from: NodeId, to: NodeId) -> &mut Link {
         self.links.get_mut(&(from, to)).expect("nothing is sent before a hello")
+    }
+
+    /// Its claim is granted, and all that it has said of it is still on its way.
+    pub(super) fn is_served_alone(&self, holder: NodeId) -> bool {
+        let is_untold = |&home: &NodeId| {
+            let mut calls = self.links.get(&(holder, home)).into_iter().flat_map(|it| &it.calls);
+            home == holder || calls.any(|call| matches!(call, Call::Claims(_)))
+        };
+        self.claim == ClaimState::Granted
+            && self.running[&holder].view().homes(KEY.shard()).iter().all(is_untold)
     }
 
     pub(super) fn is_confirmed(&self) -> bool {
