@@ -1,4 +1,4 @@
-//! The door. Every client passes it, whether it asks for a new answer, a resume or a replay.
+//! Admission. Every client passes it, whether it asks for a new answer, a resume or a replay.
 //!
 //! It shares out what belongs to this gateway: its memory, its processor and its waiting room. While
 //! any of them is short, only tenants that have less than an equal share of it get more. The fleet's
@@ -12,27 +12,9 @@ use rustc_hash::FxHashMap;
 
 use crate::{ClientId, Error};
 
-/// Past the first it is short, and past both together it takes nobody.
-const CLIENTS_SHARED: usize = 64_000;
-const CLIENTS_SPARE: usize = CLIENTS_SHARED / 2;
-
-/// Likewise for prompts and answers, alone and with the connections that carry them.
-const BYTES_SHARED: usize = 352 << 20;
-const BYTES_SHARED_WITH_CONNECTIONS: usize = 448 << 20;
-const BYTES_SPARE: usize = 64 << 20;
-
-/// Answers go on growing after new clients are refused. This much later, those of a tenant over its
-/// share are paused, until half of it is free again.
-const GROWTH_BYTES_MAX: usize = 24 << 20;
-
-/// A paused answer frees nothing, so a few are charged for all that they can become, and finish.
-const PREPAID_BYTES_MAX: usize = 8 << 20;
-
-/// A gateway whose work keeps starting later than this has no time to spare. With few clients they
-/// are not the cause, and refusing would not help.
-const LAG_MAX: Duration = Duration::from_millis(15);
-const LAG_SAMPLE_MAX: Duration = Duration::from_millis(50);
-const CROWDED_CLIENTS_MIN: usize = 2000;
+/// The gateway is behind once a token waits this long in it. Tokens are the only work that it lets wait,
+/// so whatever is short of CPU shows there.
+const TOKEN_DELAY_MAX: Duration = Duration::from_millis(150);
 
 /// How many requests may look for new workers in one tick. Thousands can lose theirs at once, and a
 /// cancel must not wait behind them all.
@@ -61,16 +43,40 @@ const LONG_ADMITTED_MIN: f32 = 0.8;
 const LONG_PROMPT_TOKENS: usize = 8192;
 const LONG_OUTCOMES_AVERAGED: f32 = 16.0;
 
+/// The memory for prompts and answers.
+#[derive(Clone, Copy)]
+pub(crate) struct MemoryLimits {
+    /// Above this, admit only tenants under their share.
+    soft: usize,
+    /// Above this, admit none.
+    hard: usize,
+    /// Answers go on growing after new clients are refused. This far above the soft limit, those of a
+    /// tenant over its share are paused, until half of it is free again.
+    growth: usize,
+    /// A paused answer frees nothing, so a few are charged for all that they can become, and finish.
+    prepaid: usize,
+}
+
+impl MemoryLimits {
+    pub(crate) fn of(bytes: usize) -> Self {
+        Self { soft: bytes - bytes / 6, hard: bytes, growth: bytes / 16, prepaid: bytes / 48 }
+    }
+}
+
+impl Default for MemoryLimits {
+    fn default() -> Self {
+        Self::of(384 << 20)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Admission {
+    pub(crate) limits: MemoryLimits,
     /// Tenants are keyed hashes, so no client can make them collide.
     tenants: FxHashMap<Tenant, Usage>,
     total: Usage,
     charges: FxHashMap<ClientId, Charge>,
     prepaid_bytes: usize,
-    connection_bytes: usize,
-    /// A moving average of how late ticks are.
-    lag: Duration,
     moves_this_tick: u32,
     /// One long stream can cost more than a tick allows, and later ticks pay for it.
     moves_owed: u32,
@@ -98,28 +104,27 @@ struct Charge {
 }
 
 impl Admission {
-    /// Charges the client to its tenant until it is [released](Admission::release). `is_behind`:
-    /// tokens are queueing up in this gateway.
+    /// Charges the client to its tenant until it is [released](Admission::release). It is to be
+    /// sent `replayed_tokens` at once, and the gateway's oldest token has waited for `token_delay`.
     pub(crate) fn admit(
         &mut self,
         client: ClientId,
         tenant: Tenant,
         bytes: usize,
-        is_behind: bool,
+        replayed_tokens: usize,
+        token_delay: Duration,
     ) -> Result<(), Error> {
         let (own, total) = (self.usage(tenant), self.total);
         let tenants = self.tenants.len() + usize::from(own == Usage::default());
-        let has_room = |own: usize, total: usize, shared: usize, spare: usize| {
-            total <= shared || (own <= shared / tenants && total <= shared + spare)
-        };
-        let is_saturated =
-            is_behind || (self.lag > LAG_MAX && total.clients >= CROWDED_CLIENTS_MIN);
-        if !has_room(own.clients + 1, total.clients + 1, CLIENTS_SHARED, CLIENTS_SPARE)
-            || !has_room(own.bytes + bytes, total.bytes + bytes, self.bytes_shared(), BYTES_SPARE)
-            || (is_saturated && self.has_its_share(tenant))
-        {
+        let MemoryLimits { soft, hard, .. } = self.limits;
+        let bytes_max = if own.bytes + bytes <= soft / tenants { hard } else { soft };
+        let is_behind = token_delay > TOKEN_DELAY_MAX
+            || (replayed_tokens > LONG_LOG_TOKENS
+                && self.replayed_tokens_this_tick >= REPLAYED_TOKENS_PER_TICK_MAX);
+        if total.bytes + bytes > bytes_max || (is_behind && self.has_its_share(tenant)) {
             return Err(Error::BUSY);
         }
+        self.replayed_tokens_this_tick += replayed_tokens;
         self.charges.insert(client, Charge { tenant, bytes, prepaid_bytes: 0 });
         self.change(tenant, |usage| {
             (usage.clients, usage.bytes) = (usage.clients + 1, usage.bytes + bytes)
@@ -137,18 +142,15 @@ impl Admission {
     ) -> bool {
         let charges = clients.clone().filter_map(|client| self.charges.get(&client));
         let Some(unpaid) = charges.clone().find(|it| it.prepaid_bytes == 0) else { return true };
-        let shared = self.bytes_shared();
-        let over = if self.usage(unpaid.tenant).bytes <= shared / self.tenants.len() {
-            BYTES_SPARE
-        } else {
-            GROWTH_BYTES_MAX >> u32::from(is_paused)
-        };
-        if self.total.bytes < shared + over {
+        let MemoryLimits { soft, hard, growth, .. } = self.limits;
+        let is_under_share = self.usage(unpaid.tenant).bytes <= soft / self.tenants.len();
+        let limit = if is_under_share { hard } else { soft + (growth >> u32::from(is_paused)) };
+        if self.total.bytes < limit {
             clients.for_each(|client| self.recharge(client, bytes));
             return true;
         }
         let own_prepaid: usize = charges.map(|it| it.prepaid_bytes).sum();
-        let may_prepay = self.prepaid_bytes - own_prepaid < PREPAID_BYTES_MAX;
+        let may_prepay = self.prepaid_bytes - own_prepaid < self.limits.prepaid;
         for client in clients.filter(|_| may_prepay) {
             self.recharge(client, bytes_max);
             if let Some(charge) = self.charges.get_mut(&client) {
@@ -165,10 +167,6 @@ impl Admission {
         let (tenant, more) = (charge.tenant, bytes.saturating_sub(charge.bytes));
         charge.bytes += more;
         self.change(tenant, |usage| usage.bytes += more);
-    }
-
-    pub(crate) fn set_connection_bytes(&mut self, bytes: usize) {
-        self.connection_bytes = bytes;
     }
 
     pub(crate) fn release(&mut self, client: ClientId) {
@@ -269,18 +267,7 @@ impl Admission {
         !is_long || has_room
     }
 
-    /// Whether a replay of that length would come behind too many others.
-    pub(crate) fn is_behind_for_replay(&self, tokens: usize) -> bool {
-        tokens > LONG_LOG_TOKENS && self.replayed_tokens_this_tick >= REPLAYED_TOKENS_PER_TICK_MAX
-    }
-
-    pub(crate) fn count_replay(&mut self, tokens: usize) {
-        self.replayed_tokens_this_tick += tokens;
-    }
-
-    /// One long stall counts for little. Ticks must keep coming late.
-    pub(crate) fn tick(&mut self, late_by: Duration) {
-        self.lag = (7 * self.lag + late_by.min(LAG_SAMPLE_MAX)) / 8;
+    pub(crate) fn tick(&mut self) {
         (self.replayed_tokens_this_tick, self.long_log_tokens_this_tick) = (0, 0);
         self.moves_owed = self.moves_owed.saturating_sub(MOVES_PER_TICK_MAX);
         self.moves_this_tick = self.moves_owed;
@@ -288,10 +275,6 @@ impl Admission {
             *own = self.moves_owed.min(*own);
             *own > 0
         });
-    }
-
-    fn bytes_shared(&self) -> usize {
-        BYTES_SHARED.min(BYTES_SHARED_WITH_CONNECTIONS.saturating_sub(self.connection_bytes))
     }
 
     pub(crate) fn has_its_share(&self, tenant: Tenant) -> bool {
@@ -322,55 +305,56 @@ mod tests {
 
     #[test]
     fn a_tenant_that_takes_all_the_memory_keeps_out_only_itself() {
-        let mut door = Admission::default();
-        let admitted =
-            (0..).take_while(|&it| door.admit(ClientId(it), HOG, 1 << 20, false).is_ok());
-        assert_eq!(admitted.count(), BYTES_SHARED >> 20);
-        assert!(door.admit(ClientId(1000), BYSTANDER, 1 << 20, false).is_ok());
+        let mut admission = Admission::default();
+        let admitted = (0..).take_while(|&it| {
+            admission.admit(ClientId(it), HOG, 1 << 20, 0, Duration::ZERO).is_ok()
+        });
+        assert_eq!(admitted.count(), admission.limits.soft >> 20);
+        assert!(admission.admit(ClientId(1000), BYSTANDER, 1 << 20, 0, Duration::ZERO).is_ok());
 
-        (0..=1000).for_each(|client| door.release(ClientId(client)));
-        assert!(door.tenants.is_empty() && door.total == Usage::default());
+        (0..=1000).for_each(|client| admission.release(ClientId(client)));
+        assert!(admission.tenants.is_empty() && admission.total == Usage::default());
     }
 
     #[test]
     fn answers_that_outgrow_the_memory_are_paused_and_all_finish_in_turn() {
         const STEP: usize = 64 << 10;
         const WHOLE: usize = 2 << 20;
-        let mut door = Admission::default();
-        door.set_connection_bytes(200 << 20);
-        door.admit(ClientId(1000), BYSTANDER, STEP, false).unwrap();
+        let mut admission = Admission::default();
+        admission.admit(ClientId(1000), BYSTANDER, STEP, 0, Duration::ZERO).unwrap();
         let mut answers = Vec::from_iter((0..1000).map(|it| (ClientId(it), STEP, false)));
-        answers.iter().for_each(|it| door.admit(it.0, HOG, STEP, false).unwrap());
+        answers.iter().for_each(|it| admission.admit(it.0, HOG, STEP, 0, Duration::ZERO).unwrap());
         while !answers.is_empty() {
             let mut has_grown = false;
             answers.retain_mut(|(client, bytes, is_paused)| {
-                *is_paused = !door.grow([*client].into_iter(), *bytes + STEP, WHOLE, *is_paused);
+                *is_paused =
+                    !admission.grow([*client].into_iter(), *bytes + STEP, WHOLE, *is_paused);
                 *bytes += if *is_paused { 0 } else { STEP };
                 has_grown |= !*is_paused;
                 if *bytes == WHOLE {
-                    door.release(*client);
+                    admission.release(*client);
                 }
                 *bytes < WHOLE
             });
-            assert!(has_grown && door.bytes() < (248 << 20) + BYTES_SPARE - WHOLE);
-            assert!(door.grow([ClientId(1000)].into_iter(), STEP, WHOLE, false));
+            assert!(has_grown && admission.bytes() < admission.limits.hard - WHOLE);
+            assert!(admission.grow([ClientId(1000)].into_iter(), STEP, WHOLE, false));
         }
-        assert_eq!((door.bytes(), door.prepaid_bytes), (STEP, 0));
+        assert_eq!((admission.bytes(), admission.prepaid_bytes), (STEP, 0));
     }
 
     #[test]
     fn long_streams_move_seldom_and_others_move_between_them() {
-        let mut door = Admission::default();
-        door.admit(ClientId(0), HOG, 1, false).unwrap();
-        door.admit(ClientId(1), BYSTANDER, 1, false).unwrap();
+        let mut admission = Admission::default();
+        admission.admit(ClientId(0), HOG, 1, 0, Duration::ZERO).unwrap();
+        admission.admit(ClientId(1), BYSTANDER, 1, 0, Duration::ZERO).unwrap();
         let (mut moved, mut passed, mut blocked_for) = (0, 0, 0);
         for _ in 0..100 {
-            while door.take_move(HOG) {
-                door.count_move(HOG, 0, 250_000);
+            while admission.take_move(HOG) {
+                admission.count_move(HOG, 0, 250_000);
                 moved += 1;
             }
-            door.tick(Duration::ZERO);
-            blocked_for = if door.take_move(BYSTANDER) { 0 } else { blocked_for + 1 };
+            admission.tick();
+            blocked_for = if admission.take_move(BYSTANDER) { 0 } else { blocked_for + 1 };
             passed += u32::from(blocked_for == 0);
             assert!(blocked_for <= 2);
         }
@@ -379,34 +363,42 @@ mod tests {
 
     #[test]
     fn a_gateway_that_is_behind_refuses_only_those_who_have_their_share() {
-        let mut door = Admission::default();
-        (0..100).for_each(|client| door.admit(ClientId(client), HOG, 1, false).unwrap());
-        assert!(door.admit(ClientId(100), HOG, 1, true).is_err());
-        assert!(door.admit(ClientId(101), BYSTANDER, 1, true).is_ok());
+        let mut admission = Admission::default();
+        (0..100).for_each(|client| {
+            admission.admit(ClientId(client), HOG, 1, 0, Duration::ZERO).unwrap()
+        });
+        assert!(admission.admit(ClientId(100), HOG, 1, 0, Duration::MAX).is_err());
+        assert!(admission.admit(ClientId(101), BYSTANDER, 1, 0, Duration::MAX).is_ok());
     }
 
     #[test]
     fn a_tenant_whose_streams_find_no_room_does_not_use_up_anothers_moves() {
-        let mut door = Admission::default();
-        door.admit(ClientId(0), HOG, 1, false).unwrap();
-        door.admit(ClientId(1), BYSTANDER, 1, false).unwrap();
-        assert_eq!((0..1000).filter(|_| door.take_move(HOG)).count(), MOVES_PER_TICK_MAX as usize);
-        assert!(door.take_move(BYSTANDER));
+        let mut admission = Admission::default();
+        admission.admit(ClientId(0), HOG, 1, 0, Duration::ZERO).unwrap();
+        admission.admit(ClientId(1), BYSTANDER, 1, 0, Duration::ZERO).unwrap();
+        assert_eq!(
+            (0..1000).filter(|_| admission.take_move(HOG)).count(),
+            MOVES_PER_TICK_MAX as usize
+        );
+        assert!(admission.take_move(BYSTANDER));
     }
 
     #[test]
     fn a_full_waiting_room_still_has_a_seat_for_a_tenant_with_none() {
-        let mut door = Admission::default();
-        assert_eq!((0..100).filter(|_| door.take_seat(HOG, 8)).count(), 8);
-        assert!(door.take_seat(BYSTANDER, 8));
+        let mut admission = Admission::default();
+        assert_eq!((0..100).filter(|_| admission.take_seat(HOG, 8)).count(), 8);
+        assert!(admission.take_seat(BYSTANDER, 8));
     }
 
     #[test]
     fn a_burst_of_long_replays_is_spread_over_ticks() {
-        let mut door = Admission::default();
-        door.count_replay(REPLAYED_TOKENS_PER_TICK_MAX);
-        assert!(door.is_behind_for_replay(200_000) && !door.is_behind_for_replay(1000));
-        door.tick(Duration::ZERO);
-        assert!(!door.is_behind_for_replay(200_000));
+        let mut admission = Admission::default();
+        let replays = |admission: &mut Admission, client, tokens| {
+            admission.admit(ClientId(client), HOG, 1, tokens, Duration::ZERO).is_ok()
+        };
+        assert!(replays(&mut admission, 0, REPLAYED_TOKENS_PER_TICK_MAX));
+        assert!(!replays(&mut admission, 1, 200_000) && replays(&mut admission, 2, 1000));
+        admission.tick();
+        assert!(replays(&mut admission, 3, 200_000));
     }
 }

@@ -13,7 +13,7 @@ use baton_protocol::{
 use baton_runtime::{Metrics, Secret, prefetch, prefetch_line};
 use serde_json::{Value, json};
 
-use crate::admission::Admission;
+use crate::admission::{Admission, MemoryLimits};
 use crate::clients::Clients;
 use crate::inbox::{Inbox, WorkerEvent};
 use crate::links::PAUSE_MIN;
@@ -99,11 +99,23 @@ impl Gateway {
         }
     }
 
-    /// A client asks for an answer: a new one, or one that it has asked for before. `is_behind`:
-    /// tokens are queueing up on their way to its connection.
-    pub fn handle_request(&mut self, now: Duration, client: ClientId, chat: Chat, is_behind: bool) {
+    /// Sets how much its clients' prompts and answers may hold.
+    pub fn with_memory(mut self, bytes: usize) -> Self {
+        self.admission.limits = MemoryLimits::of(bytes);
+        self
+    }
+
+    /// A client asks for an answer: a new one, or one that it has asked for before. `write_delay`: how
+    /// long tokens are waiting, after they leave here, to be written by its connection's thread.
+    pub fn handle_request(
+        &mut self,
+        now: Duration,
+        client: ClientId,
+        chat: Chat,
+        write_delay: Duration,
+    ) {
         let Chat { key, body, resume_after, timeout, .. } = chat;
-        if let Err(error) = self.admit(now, client, &chat, is_behind) {
+        if let Err(error) = self.admit(now, client, &chat, write_delay) {
             return self.updates.push((client, Update::Failed(error)));
         }
         self.clients.add(client, key, timeout.map(|timeout| now.saturating_add(timeout)));
@@ -183,7 +195,7 @@ impl Gateway {
         now: Duration,
         client: ClientId,
         chat: &Chat,
-        is_behind: bool,
+        write_delay: Duration,
     ) -> Result<(), Error> {
         let open = self.requests.find(chat.key).and_then(|slot| self.requests.get(slot));
         self.registry.check(chat.key, chat.body)?;
@@ -200,11 +212,8 @@ impl Gateway {
         let bytes = bytes_held(chat.prompt.tokens().len(), answered);
         let replayed =
             answered.saturating_sub(chat.resume_after.map_or(0, |id| id.tokens as usize));
-        let is_behind =
-            is_behind || self.inbox.is_behind(now) || self.admission.is_behind_for_replay(replayed);
-        self.admission.admit(client, chat.tenant, bytes, is_behind)?;
-        self.admission.count_replay(replayed);
-        Ok(())
+        let token_delay = self.inbox.delay(now) + write_delay;
+        self.admission.admit(client, chat.tenant, bytes, replayed, token_delay)
     }
 
     fn detach(&mut self, now: Duration, client: ClientId, key: RequestKey) {
@@ -244,11 +253,6 @@ impl Gateway {
             self.lose_workers(now, vec![link], was_refused);
         }
         self.settle(now);
-    }
-
-    /// The workers' links are not being read or written, so their silence is no fault of theirs.
-    pub fn handle_links_stalled(&mut self, now: Duration) {
-        self.router.excuse_silence(now);
     }
 
     pub fn handle_reply(&mut self, now: Duration, link: LinkId, reply: Reply) {
@@ -341,7 +345,7 @@ impl Gateway {
     }
 
     fn read_inbox(&mut self, now: Duration) {
-        while let Some((link, event)) = self.inbox.pop(now) {
+        while let Some((link, event)) = self.inbox.pop() {
             match event {
                 WorkerEvent::Step(step) => self.take_step(now, link, &step),
                 WorkerEvent::Failed(attempt, failure) => {
@@ -469,17 +473,6 @@ impl Gateway {
         self.requests.len()
     }
 
-    /// Takes note of what the connections that carry answers hold, and says what prompts and answers do.
-    pub fn share_memory(&mut self, connection_bytes: usize) -> usize {
-        self.admission.set_connection_bytes(connection_bytes);
-        self.admission.bytes()
-    }
-
-    /// How many it links to.
-    pub(crate) fn workers(&self) -> usize {
-        self.router.workers()
-    }
-
     pub fn counters(&self) -> &Counters {
         &self.telemetry.counters
     }
@@ -510,7 +503,7 @@ impl Gateway {
 
     /// Looks at every deadline, and begins a round of the waits unless one is under way.
     fn review(&mut self, now: Duration) {
-        self.admission.tick(now - self.wake_at());
+        self.admission.tick();
         self.clock.ticked_at = now;
         while let Some((deadline, client, key)) = self.clients.pop_overdue(now) {
             self.telemetry.counters.cancel_seconds.observe(now - deadline);

@@ -11,13 +11,9 @@ use baton_protocol::{AttemptId, Failure, Step};
 
 use crate::LinkId;
 
-/// One run of one token is one unit of work.
-const WORK_PER_TURN: usize = 512;
+/// One run of one token is one unit of work, and a turn takes about a millisecond.
+const WORK_PER_TURN: usize = 2048;
 const TOKENS_PER_WORK: usize = 32;
-
-/// A gateway whose tokens wait longer is behind. It takes longer turns, and fewer new clients.
-const WAIT_MAX: Duration = Duration::from_millis(250);
-const WORK_PER_TURN_WHEN_BEHIND: usize = 4 * WORK_PER_TURN;
 
 /// Several seconds of work. What is over goes ahead regardless, as a last bound on memory.
 const WORK_WAITING_MAX: usize = 1 << 21;
@@ -56,9 +52,8 @@ impl Inbox {
     }
 
     /// The oldest, unless this turn is over.
-    pub(crate) fn pop(&mut self, now: Duration) -> Option<(LinkId, WorkerEvent)> {
-        let turn = if self.is_behind(now) { WORK_PER_TURN_WHEN_BEHIND } else { WORK_PER_TURN };
-        if self.work_this_turn >= turn && self.work_waiting <= WORK_WAITING_MAX {
+    pub(crate) fn pop(&mut self) -> Option<(LinkId, WorkerEvent)> {
+        if self.work_this_turn >= WORK_PER_TURN && self.work_waiting <= WORK_WAITING_MAX {
             return None;
         }
         let (_, link, event) = self.waiting.pop_front()?;
@@ -74,9 +69,5 @@ impl Inbox {
     /// How long the oldest has waited.
     pub(crate) fn delay(&self, now: Duration) -> Duration {
         self.waiting_since().map_or(Duration::ZERO, |since| now - since)
-    }
-
-    pub(crate) fn is_behind(&self, now: Duration) -> bool {
-        self.delay(now) > WAIT_MAX
     }
 }

@@ -5,7 +5,7 @@
 //!
 //! | | |
 //! |---|---|
-//! | `admission` | the door: who is let in, and what each tenant holds |
+//! | `admission` | who is let in, and what each tenant holds |
 //! | `router` | the workers: their load, their health, and which to ask |
 //! | `registry` | the other gateways: who serves which ID, and cancels |
 //! | `request` | one request's life, which uses those three |

@@ -112,10 +112,6 @@ impl<T: Default> Links<T> {
         link
     }
 
-    pub(crate) fn len(&self) -> usize {
-        self.links.len()
-    }
-
     /// Skips the backoff, if the link is down.
     pub(crate) fn dial_now(&mut self, now: Duration, node: NodeId) {
         if let Some(link @ Link { state: State::Down { .. }, .. }) = self.links.get_mut(&node) {
@@ -169,7 +165,7 @@ impl<T: Default> Links<T> {
     }
 
     /// We have not been listening, so every wait for an answer begins again.
-    pub(crate) fn excuse_silence(&mut self, now: Duration) {
+    fn excuse_silence(&mut self, now: Duration) {
         for link in self.links.values_mut() {
             if let State::Up { asked_at: Some(at), .. } = &mut link.state {
                 *at = now;

@@ -49,10 +49,6 @@ impl Tokenizer for FakeTokenizer {
     fn decode(&self, token: TokenId, bytes: &mut Vec<u8>) {
         bytes.extend(Word::with_id(token).iter().flat_map(|word| word.text()));
     }
-
-    fn entry_of(&self, token: TokenId) -> Option<*const u8> {
-        slots_for(token).next().map(|slot| std::ptr::from_ref(&WORDS_BY_ID[slot]).cast())
-    }
 }
 
 /// Turns chat messages into tokens.

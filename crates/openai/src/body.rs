@@ -12,7 +12,7 @@ use hyper::body::Body;
 use memmap2::MmapMut;
 use tokio::time::timeout;
 
-use crate::door::Lease;
+use crate::limits::Lease;
 
 const BODY_BYTES_MAX: usize = 8 << 20;
 

@@ -1,54 +1,88 @@
-//! The body of a response, in pieces of whatever size the connection has room for.
+//! The body of a response, one piece at a time.
 
+use std::convert::Infallible;
+use std::io::Cursor;
+use std::mem;
+use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use baton_gateway::shell::Preview;
 use bytes::Buf;
+use hyper::body::{Body, Frame, SizeHint};
 
 use crate::answer::Answer;
-use crate::door::Lease;
-use crate::piece::Piece;
+use crate::limits::Lease;
+
+/// Hyper keeps a buffer as large as the largest piece, for as long as the connection lasts.
+const PIECE_BYTES_MAX: usize = 4 << 10;
+
+pub(crate) type Piece = Cursor<Vec<u8>>;
 
 pub(crate) struct Content {
     rendered: Piece,
     rest: Option<Answer>,
     /// For `rendered`, if that is more than an event.
-    _lease: Option<Box<Lease>>,
+    _lease: Option<Lease>,
 }
 
 impl Content {
     pub(crate) fn whole(text: String) -> Self {
-        Self { rendered: text.into_bytes().into(), rest: None, _lease: None }
+        Self { rendered: Piece::new(text.into_bytes()), rest: None, _lease: None }
     }
 
-    pub(crate) fn answer(start: Piece, rest: Answer, lease: Option<Lease>) -> Self {
+    pub(crate) fn answer(start: Vec<u8>, rest: Answer, lease: Option<Lease>) -> Self {
         let rest = (!rest.has_ended()).then_some(rest);
-        Self { rendered: start, rest, _lease: lease.map(Box::new) }
+        Self { rendered: Piece::new(start), rest, _lease: lease }
     }
 
     pub(crate) fn has_ended(&self) -> bool {
-        self.length() == Some(0)
+        !self.rendered.has_remaining() && self.rest.is_none()
     }
 
-    pub(crate) fn preview(&self) -> Option<&Preview> {
-        self.rest.as_ref().map(Answer::preview)
+    /// Ready when the next piece may be [taken](Content::take).
+    pub(crate) fn poll_ready(&self, context: &Context<'_>) -> Poll<()> {
+        match &self.rest {
+            Some(answer) if !self.rendered.has_remaining() => answer.poll_ready(context),
+            _ => Poll::Ready(()),
+        }
     }
 
-    /// What is left, once it has all been rendered.
-    pub(crate) fn length(&self) -> Option<usize> {
-        self.rest.is_none().then_some(self.rendered.remaining())
-    }
-
-    /// Ready when there is something to [take](Content::take).
-    pub(crate) fn poll_ready(&mut self, context: &Context<'_>) -> Poll<()> {
+    /// It is empty if the tokens have no text yet.
+    pub(crate) fn take(&mut self, bytes_max: usize) -> Piece {
         if let Some(answer) = self.rest.as_mut().filter(|_| !self.rendered.has_remaining()) {
-            self.rendered = ready!(answer.poll_render(context));
+            self.rendered = Piece::default();
+            answer.render(self.rendered.get_mut());
             self.rest.take_if(|answer| answer.has_ended());
         }
-        Poll::Ready(())
+        if self.rendered.remaining() <= bytes_max {
+            return mem::take(&mut self.rendered);
+        }
+        let front = self.rendered.chunk()[..bytes_max].to_vec();
+        self.rendered.advance(bytes_max);
+        Piece::new(front)
+    }
+}
+
+impl Body for Content {
+    type Data = Piece;
+    type Error = Infallible;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Piece>, Infallible>>> {
+        ready!(self.poll_ready(context));
+        Poll::Ready((!self.has_ended()).then(|| Ok(Frame::data(self.take(PIECE_BYTES_MAX)))))
     }
 
-    pub(crate) fn take(&mut self, bytes_max: usize) -> Piece {
-        self.rendered.split_to(bytes_max)
+    fn is_end_stream(&self) -> bool {
+        self.has_ended()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        if self.rest.is_none() {
+            SizeHint::with_exact(self.rendered.remaining() as u64)
+        } else {
+            SizeHint::new()
+        }
     }
 }

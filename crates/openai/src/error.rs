@@ -1,7 +1,8 @@
-//! An error as a client sees it: a status, a header of advice, and OpenAI's JSON.
+//! An error as a client sees it: a status, headers of advice, and OpenAI's JSON.
 
 use baton_gateway::{Code, Error};
-use http::StatusCode;
+use http::header::RETRY_AFTER;
+use http::{HeaderMap, HeaderValue, StatusCode};
 use serde_json::{Value, json};
 
 const fn row(code: Code) -> (u16, &'static str) {
@@ -23,12 +24,18 @@ pub fn status(code: Code) -> StatusCode {
     StatusCode::from_u16(row(code).0).expect("the table holds valid codes")
 }
 
-/// OpenAI's clients retry 409 and 504 by themselves unless they are told not to.
-pub(crate) const fn advice(code: Code) -> Option<(&'static str, &'static str)> {
+pub(crate) fn advise(code: Code, headers: &mut HeaderMap) {
     match code {
-        Code::Busy => Some(("retry-after", "1")),
-        Code::Conflict | Code::Superseded | Code::Timeout => Some(("x-should-retry", "false")),
-        _ => None,
+        // OpenAI's clients add no jitter to a wait that they are told, and would all come back at once.
+        Code::Busy => {
+            headers.insert(RETRY_AFTER, HeaderValue::from(1));
+            headers.insert("retry-after-ms", rand::random_range(500..1500).into());
+        }
+        // They retry 409 and 504 by themselves unless they are told not to.
+        Code::Conflict | Code::Superseded | Code::Timeout => {
+            headers.insert("x-should-retry", HeaderValue::from_static("false"));
+        }
+        _ => {}
     }
 }
 

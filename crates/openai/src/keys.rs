@@ -20,24 +20,7 @@ impl ApiKeys {
     }
 
     pub(crate) fn tenant(&self, headers: &HeaderMap) -> Result<Tenant, Error> {
-        self.tenant_of(headers.get(AUTHORIZATION).map(|value| value.as_bytes()))
-    }
-
-    /// Whether an HTTP/1.1 head that has not been parsed shows a key. That decides only how soon it is
-    /// read. Where any key will do, it is whether the head is a cancel's.
-    pub(crate) fn vouch_for(&self, head: &[u8]) -> bool {
-        const NAME: &[u8] = b"authorization:";
-        if self.tenants.is_none() {
-            return head.starts_with(b"POST /v1/requests/");
-        }
-        let value = memchr::memchr_iter(b'\n', head).find_map(|end| {
-            let (name, rest) = head[end + 1..].split_at_checked(NAME.len())?;
-            name.eq_ignore_ascii_case(NAME).then(|| rest.split(|&byte| byte == b'\n').next())?
-        });
-        self.tenant_of(value.map(<[u8]>::trim_ascii)).is_ok()
-    }
-
-    fn tenant_of(&self, authorization: Option<&[u8]>) -> Result<Tenant, Error> {
+        let authorization = headers.get(AUTHORIZATION).map(|value| value.as_bytes());
         let refusal =
             Code::InvalidApiKey.because("Send a valid key as `Authorization: Bearer KEY`.");
         let key = match authorization {
@@ -82,19 +65,4 @@ impl ApiKeys {
 /// ids are all hashed from the tenant, so no client can work one out, or search for a collision.
 fn tenant_named(secret: &Secret, name: &[u8]) -> Tenant {
     Tenant::named(secret.sign(name).as_bytes())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn an_unparsed_head_is_vouched_for_only_by_a_real_key() {
-        let keys = ApiKeys::parse(Secret::new("secret"), "acme sesame").unwrap();
-        let head =
-            |line| format!("POST /v1/requests/a/cancel HTTP/1.1\r\nCookie: c\r\n{line}\r\n\r\n");
-        assert!(keys.vouch_for(head("AUTHORIZATION: Bearer sesame").as_bytes()));
-        assert!(!keys.vouch_for(head("Authorization: Bearer wrong").as_bytes()));
-        assert!(!keys.vouch_for(head("Accept: */*").as_bytes()));
-    }
 }

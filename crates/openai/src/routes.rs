@@ -3,49 +3,44 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_gateway::shell::Dispatcher;
 use baton_gateway::shell::traces::Parent;
-use baton_gateway::shell::{self, GatewayShell, Subscription};
 use baton_gateway::{Chat, Code, Error, EventId, Prompt};
 use baton_protocol::{BodyDigest, NodeId, RequestKey, RequestName, Tenant};
-use baton_runtime::Driver;
 use http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use http::request::Parts;
 use http::{HeaderValue, Method, Version};
 use percent_encoding::percent_decode_str;
 use serde_json::{Value, json};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use crate::answer::{Answer, EVENT_BYTES, Renderer};
 use crate::body::{self, RequestBody};
 use crate::content::Content;
 use crate::dialect::{Ask, DIALECTS, Dialect, Envelope, Framing, check_model};
-use crate::door::Connection;
-use crate::parse_queue::ParseQueue;
-use crate::piece::Piece;
-use crate::{ApiKeys, Model, Payer, error, headers};
-
-/// A body of up to this size is parsed in its connection's turn, which wakes no thread.
-const INLINE_BODY_BYTES_MAX: usize = 64 << 10;
+use crate::limits::Connection;
+use crate::parsers::Parsers;
+use crate::{ApiKeys, Model, error, headers};
 
 /// A whole answer of up to this size is rendered before its head, and so gets a `Content-Length`.
 const WHOLE_ANSWER_BYTES: usize = 64 << 10;
 
 type Response = http::Response<Content>;
 
+/// Each thread has one.
 pub(crate) struct Api {
-    pub(crate) keys: ApiKeys,
+    pub(crate) keys: Arc<ApiKeys>,
     pub(crate) model: Arc<Model>,
-    pub(crate) gateway: Driver<GatewayShell>,
-    node: NodeId,
-    parse_queue: Arc<ParseQueue>,
+    pub(crate) parsers: Arc<Parsers>,
+    pub(crate) gateway: Arc<Dispatcher>,
+    pub(crate) node: NodeId,
 }
 
 /// A request, without its body.
 pub(crate) struct Call {
-    pub(crate) payer: Payer,
-    pub(crate) is_head: bool,
+    /// None if it has no valid key, or needs none.
+    pub(crate) tenant: Option<Tenant>,
     id: String,
-    delay: Duration,
     route: Result<Route, Error>,
 }
 
@@ -78,30 +73,16 @@ struct Parsed {
 }
 
 impl Api {
-    pub(crate) fn new(keys: ApiKeys, model: Model, gateway: Driver<GatewayShell>) -> Self {
-        let node = gateway.inspect(|shell| shell.gateway.id());
-        Self { keys, model: Arc::new(model), gateway, node, parse_queue: Arc::default() }
-    }
-
-    pub(crate) fn route(&self, head: &Parts, connection: &Connection) -> Call {
+    pub(crate) fn route(&self, head: &Parts) -> Call {
         let tenant = self.keys.tenant(&head.headers);
         // With no keys configured, a health check would otherwise pass for the tenant with no key.
-        let is_public = !head.uri.path().starts_with("/v1/");
-        let payer = match tenant {
-            Ok(tenant) if !is_public => Payer::Tenant(tenant),
-            _ => Payer::Strangers,
-        };
-        let delay = connection.claim(payer);
+        let payer = tenant.as_ref().ok().copied().filter(|_| head.uri.path().starts_with("/v1/"));
         let made_up = || RequestName::make_up(self.node, rand::random());
         let (id, route) = match headers::request_id(&head.headers) {
             Ok(id) => (id.unwrap_or_else(made_up), self.find_route(head, tenant)),
             Err(error) => (made_up(), Err(error)),
         };
-        // An HTTP/2 connection's next request may be a cancel.
-        if matches!(route, Ok(Route::Cancel(..))) || head.version == Version::HTTP_2 {
-            connection.task.skip_opening_lane();
-        }
-        Call { payer, is_head: head.method == Method::HEAD, id, delay, route }
+        Call { tenant: payer, id, route }
     }
 
     fn find_route(&self, head: &Parts, tenant: Result<Tenant, Error>) -> Result<Route, Error> {
@@ -130,13 +111,10 @@ impl Api {
 
     pub(crate) async fn respond(
         &self,
-        Call { id, delay, route, .. }: Call,
+        Call { id, route, .. }: Call,
         body: &mut impl RequestBody,
         connection: &Arc<Connection>,
     ) -> Response {
-        if !delay.is_zero() {
-            body::discard_during(body, sleep(delay)).await;
-        }
         let result = match route {
             Ok(Route::Generate(head)) => self.generate(&id, head, body, connection).await,
             Ok(Route::Cancel(tenant, target)) => {
@@ -146,7 +124,7 @@ impl Api {
                 Ok(json(json!({"object": "list", "data": [self.card()]}).to_string()))
             }
             Ok(Route::Model) => Ok(json(self.card().to_string())),
-            Ok(Route::Health) => self.health(),
+            Ok(Route::Health) => body::discard_during(body, self.health()).await,
             Err(error) => Err(error),
         };
         let mut response = result.unwrap_or_else(|error| refusal(&error));
@@ -164,18 +142,19 @@ impl Api {
     ) -> Result<Response, Error> {
         let opened = async { self.open(id, *head?, body, connection).await }.await;
         let (mut answer, tenant, framing) =
-            opened.inspect_err(|error| shell::turn_away(&self.gateway, id, error))?;
+            opened.inspect_err(|error| self.gateway.count_failure(id, error))?;
         // The status line waits, so that an early failure gets a true status code.
         answer.status().await?;
         if framing == Framing::Whole {
-            let lease = connection.budget().lease(Payer::Tenant(tenant), WHOLE_ANSWER_BYTES).ok();
+            let lease = connection.memory().lease(Some(tenant), WHOLE_ANSWER_BYTES).ok();
             let bytes = if lease.is_some() { WHOLE_ANSWER_BYTES } else { EVENT_BYTES };
             let start = answer.render_start(bytes).await?;
             return Ok(typed("application/json", Content::answer(start, answer, lease)));
         }
-        let mut response =
-            typed("text/event-stream", Content::answer(Piece::default(), answer, None));
+        let mut response = typed("text/event-stream", Content::answer(Vec::new(), answer, None));
         response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-cache"));
+        // Or nginx would hold tokens back until its buffer was full.
+        response.headers_mut().insert("x-accel-buffering", HeaderValue::from_static("no"));
         Ok(response)
     }
 
@@ -195,7 +174,7 @@ impl Api {
             None => read.await,
         }?;
 
-        let serving = connection.serve()?;
+        let serving = connection.serve(tenant)?;
         let chat = Chat {
             tenant,
             key: RequestKey::new(tenant, id),
@@ -210,8 +189,7 @@ impl Api {
             timeout: time_left(),
             connection: head.is_multiplexed.then(|| connection.number()),
         };
-        let is_behind = connection.task.is_behind();
-        let subscription = Subscription::open(&self.gateway, id, head.parent, chat, is_behind);
+        let subscription = self.gateway.subscribe(id, head.parent, chat);
         let framing = if ask.stream { head.stream_framing } else { Framing::Whole };
         let skipped = head.resume_after.map_or(0, |id| id.tokens);
         let envelope = Envelope::new(RequestName::of(id), skipped, framing, ask.include_usage);
@@ -226,27 +204,24 @@ impl Api {
         body: &mut impl RequestBody,
         connection: &Connection,
     ) -> Result<Parsed, Error> {
-        let mut lease = connection.budget().lease(Payer::Tenant(tenant), 0)?;
+        let mut lease = connection.memory().lease(Some(tenant), 0)?;
         let bytes = body::read(body, &mut lease).await?;
-        let model = self.model.clone();
-        let parse = move |bytes: &[u8]| {
-            let mut ask = dialect.parse(&model, bytes)?;
+        let (model, length) = (self.model.clone(), bytes.len());
+        let parse = move || {
+            let (mut ask, _lease) = (dialect.parse(&model, &bytes)?, lease);
             let (salt, tokens) =
                 (std::mem::take(&mut ask.cache_salt), std::mem::take(&mut ask.prompt));
             Ok(Parsed {
                 prompt: Prompt::new(tenant, &salt, tokens),
-                digest: BodyDigest::of(dialect.route(), bytes),
+                digest: BodyDigest::of(dialect.route(), &bytes),
                 ask,
             })
         };
-        if bytes.len() <= INLINE_BODY_BYTES_MAX {
-            return parse(&bytes);
-        }
-        self.parse_queue.submit(bytes, lease, parse).await.unwrap_or(Err(Error::STOPPING))
+        self.parsers.run(tenant, length, parse).await.unwrap_or(Err(Error::STOPPING))
     }
 
     async fn cancel(&self, tenant: Tenant, id: &str) -> Result<Response, Error> {
-        shell::cancel(&self.gateway, tenant, RequestKey::new(tenant, id)).await?;
+        self.gateway.cancel(tenant, RequestKey::new(tenant, id)).await?;
         Ok(json(json!({"id": id, "cancelled": true}).to_string()))
     }
 
@@ -254,8 +229,8 @@ impl Api {
         json!({"id": self.model.name, "object": "model", "created": 0, "owned_by": "baton"})
     }
 
-    fn health(&self) -> Result<Response, Error> {
-        if self.gateway.inspect(|shell| shell.gateway.is_ready()) {
+    async fn health(&self) -> Result<Response, Error> {
+        if self.gateway.is_ready().await {
             Ok(json(r#"{"status":"ok"}"#.into()))
         } else {
             Err(Code::Unavailable
@@ -288,9 +263,7 @@ impl Generate {
 fn refusal(error: &Error) -> Response {
     let mut response = json(error::to_json(error).to_string());
     *response.status_mut() = error::status(error.code);
-    if let Some((name, value)) = error::advice(error.code) {
-        response.headers_mut().insert(name, HeaderValue::from_static(value));
-    }
+    error::advise(error.code, response.headers_mut());
     response
 }
 

@@ -59,9 +59,4 @@ pub trait Tokenizer: Send + Sync {
     /// Appends the bytes of an answer's token. They may be none or many, and may end inside a UTF-8
     /// character.
     fn decode(&self, token: TokenId, bytes: &mut Vec<u8>);
-
-    /// An address that [`Tokenizer::decode`] will read for this token, so that it can be prefetched.
-    fn entry_of(&self, _token: TokenId) -> Option<*const u8> {
-        None
-    }
 }

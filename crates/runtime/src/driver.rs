@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use tokio::net::unix::pipe;
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Notify;
 
 use crate::Mutex;
@@ -14,6 +15,12 @@ use crate::Mutex;
 /// With a short queue, the shell's slow turns would set the pace of every other thread.
 const POSTED_EVENTS_MAX: usize = 1024;
 const LOCK_RETRY: Duration = Duration::from_millis(1);
+
+/// By default, a busy thread would look at its sockets only after every 61 tasks, and at tasks that other
+/// threads have woken after every 31. A cancel waits for several of each.
+pub fn single_threaded_runtime() -> io::Result<Runtime> {
+    Builder::new_current_thread().enable_all().event_interval(8).global_queue_interval(1).build()
+}
 
 /// A state machine together with its sockets. Times count from the start of the process.
 pub trait Shell: Sized + Send + 'static {

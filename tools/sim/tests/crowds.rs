@@ -39,7 +39,7 @@ fn list(gateway: &mut Gateway, nodes: &[(&str, Role)], capabilities: Capabilitie
 
 /// Opens a request, and says whether it was turned away at once.
 fn is_refused(gateway: &mut Gateway, now: Duration, number: u64) -> bool {
-    gateway.handle_request(now, ClientId(number), chat(&number.to_string(), 1), false);
+    gateway.handle_request(now, ClientId(number), chat(&number.to_string(), 1), Duration::ZERO);
     gateway.poll_updates().any(|(client, _)| client == ClientId(number))
 }
 
@@ -48,7 +48,7 @@ fn gateway_asked(requests: u64, pages: usize) -> Gateway {
     let mut gateway = gateway_among(&[("prefill", Role::Prefill), ("decode", Role::Decode)]);
     for number in 0..requests {
         let chat = chat(&number.to_string(), pages);
-        gateway.handle_request(Duration::ZERO, ClientId(number), chat, false);
+        gateway.handle_request(Duration::ZERO, ClientId(number), chat, Duration::ZERO);
     }
     gateway
 }
@@ -87,7 +87,7 @@ fn requests_that_lose_their_worker_together_move_a_few_at_a_time() {
             Duration::ZERO,
             ClientId(number),
             chat(&number.to_string(), 1),
-            false,
+            Duration::ZERO,
         );
     }
     let links = reservations(&mut gateway);
@@ -158,7 +158,7 @@ fn a_tenants_longest_prompts_go_to_the_workers_a_few_at_a_time() {
     assert_eq!(gateway.poll_actions().filter(is_reservation).count(), 2);
 
     let bystanders = Chat { tenant: Tenant::named(b"bystander"), ..chat("short", 1) };
-    gateway.handle_request(Duration::ZERO, ClientId(20), bystanders, false);
+    gateway.handle_request(Duration::ZERO, ClientId(20), bystanders, Duration::ZERO);
     assert_eq!(gateway.poll_actions().filter(is_reservation).count(), 1);
 }
 
@@ -230,7 +230,7 @@ fn if_it_finds_no_room_it_ends_as_superseded() {
 /// A gateway with one request open, which has just been sent 100 steps of 256 tokens.
 fn gateway_with_a_backlog() -> Gateway {
     let mut gateway = gateway_among(&[("prefill", Role::Prefill), ("decode", Role::Decode)]);
-    gateway.handle_request(Duration::ZERO, ClientId(0), chat("first", 1), false);
+    gateway.handle_request(Duration::ZERO, ClientId(0), chat("first", 1), Duration::ZERO);
     let Some(Action::Call(decode, _)) = gateway.poll_actions().next() else {
         panic!("no reservation")
     };

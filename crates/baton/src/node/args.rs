@@ -152,10 +152,14 @@ pub struct GatewayArgs {
     /// What clients call the model.
     #[arg(long, value_name = "NAME", default_value = baton_model::NAME)]
     pub(super) served_model_name: String,
-    /// The most threads to serve clients on. Only one runs while the load is light. [default: one
-    /// for each core, up to 8]
+    /// How many threads serve clients. With 1, the gateway's main thread does. [default: one for each
+    /// core, up to 8]
     #[arg(long, value_name = "N")]
     pub(super) threads: Option<NonZero<usize>>,
+    /// How much memory clients may make it hold. An ordinary stream needs about 25 KiB of this.
+    #[arg(long, value_name = "MIB", default_value_t = 768)]
+    #[arg(value_parser = clap::value_parser!(u32).range(64..))]
+    pub(super) memory_mib: u32,
     /// One `TENANT KEY` a line.
     #[arg(long, value_name = "FILE")]
     pub(super) api_keys: Option<PathBuf>,

@@ -8,12 +8,12 @@ use std::thread;
 
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use baton_cluster::membership::{Etcd, Membership};
+use baton_gateway::Gateway;
 use baton_gateway::shell::{self, traces::Tracer};
 use baton_model::FakeTokenizer;
-use baton_openai::{ApiKeys, Model, Server, Tls, otlp};
+use baton_openai::{ApiKeys, Model, Server, Settings, Tls, otlp};
 use baton_protocol::Role;
 use baton_runtime::Secret;
-use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::process::{Node, run};
@@ -23,9 +23,6 @@ const HTTP_PORT: u16 = 8000;
 
 /// By then the one thread that has the links is the limit.
 const THREADS_BY_DEFAULT_MAX: NonZero<usize> = NonZero::new(8).unwrap();
-
-/// Clients can make it hold 672 MiB, and what they have let go of must not come on top of that.
-const UNTRIMMED_BYTES_MAX: usize = 640 << 20;
 
 pub fn gateway(args: GatewayArgs) -> Result<()> {
     run(args.common.supervised, async {
@@ -41,18 +38,21 @@ pub fn gateway(args: GatewayArgs) -> Result<()> {
             tokio::spawn(otlp::export(collector, name, model, queue));
             tracer
         });
-        let (me, secret) = (node.me.clone(), node.secret.clone());
         let threads =
             args.threads.unwrap_or(thread::available_parallelism()?.min(THREADS_BY_DEFAULT_MAX));
+        // Half is for prompts and answers, and half for connections and bodies.
+        let memory_bytes = (args.memory_mib as usize) << 20;
+        let gateway =
+            Gateway::new(node.me.clone(), baton_model::NAME, args.ttft.objective(), &node.secret);
         let driver =
-            shell::start(me, baton_model::NAME, args.ttft.objective(), secret, tracer, threads)?;
+            shell::start(gateway.with_memory(memory_bytes / 2), node.secret.clone(), tracer)?;
         baton_transport::with_huge_pages(FakeTokenizer::load);
         let model = Model::new(&args.served_model_name, Arc::new(FakeTokenizer));
-        let server = Server::start(http, tls, keys, model, driver.clone(), threads)?;
-        baton_transport::heap::trim_above(UNTRIMMED_BYTES_MAX)?;
+        let settings = Settings { tls, keys, model, threads, memory_bytes: memory_bytes / 2 };
+        let server = Server::start(http, &driver, settings)?;
+        // What clients have let go of must not come on top of what they hold.
+        baton_transport::heap::trim_above(memory_bytes - memory_bytes / 6)?;
         node.announce();
-        let (close, closing) = oneshot::channel();
-        let api = tokio::spawn(server.serve(closing));
         let watcher = driver.clone();
         tokio::spawn(membership.watch(move |members| {
             watcher.with(|shell, now| shell.gateway.handle_members(now, &members));
@@ -63,8 +63,7 @@ pub fn gateway(args: GatewayArgs) -> Result<()> {
         let finish = async {
             driver.until(|shell| shell.gateway.open_requests() == 0).await;
             // Every answer has been made, but a slow reader does not have all of it yet.
-            _ = close.send(());
-            api.await
+            server.close().await;
         };
         _ = timeout(args.common.drain_timeout, finish).await;
         driver.with(|shell, now| shell.gateway.stop(now));

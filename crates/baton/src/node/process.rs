@@ -11,7 +11,6 @@ use baton_runtime::{Driver, Secret, admin, net};
 use rustix::process::{self, Resource, Rlimit, Signal};
 use serde_json::json;
 use tokio::net::TcpListener;
-use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::address::Advertised;
@@ -34,7 +33,7 @@ pub(super) fn run(dies_with_parent: bool, node: impl Future<Output = Result<()>>
     }));
     let files = process::getrlimit(Resource::Nofile);
     _ = process::setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
-    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let runtime = baton_runtime::single_threaded_runtime()?;
     runtime.spawn(baton_transport::heap::keep_trimmed());
     let outcome = runtime.block_on(node);
     // A look-up of a host name cannot be interrupted, and must not hold up the exit.

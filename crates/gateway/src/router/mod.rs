@@ -161,16 +161,8 @@ impl Router {
         self.links.tick(now, is_watched)
     }
 
-    pub(crate) fn excuse_silence(&mut self, now: Duration) {
-        self.links.excuse_silence(now);
-    }
-
     pub(crate) fn poll_actions(&mut self) -> impl Iterator<Item = Action> {
         self.links.poll_actions()
-    }
-
-    pub(crate) fn workers(&self) -> usize {
-        self.links.len()
     }
 
     pub(crate) fn is_ready(&self) -> bool {

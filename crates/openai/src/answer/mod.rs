@@ -4,24 +4,22 @@ mod epilogue;
 
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 
-use baton_gateway::shell::{Preview, Subscription, Unread};
+use baton_gateway::shell::{Subscription, Unread};
 use baton_gateway::{Cursor, Ending, Error, StopMatcher};
 use baton_protocol::TokenId;
-use bytes::Buf;
 use smallvec::SmallVec;
 
 use self::epilogue::Epilogue;
 use crate::Model;
 use crate::detokenizer::Detokenizer;
 use crate::dialect::{Dialect, Envelope, Framing};
-use crate::door::Serving;
-use crate::piece::Piece;
-use crate::scheduler::poll_bulk_turn;
+use crate::limits::Serving;
 
 /// The text in one event, roughly. An error cannot overtake an event that has been rendered.
 pub(crate) const EVENT_BYTES: usize = 1750;
+const ONE_TOKEN_EVENT_BYTES: usize = 320;
 
 /// Dropping it tells the gateway that the client has gone.
 pub(crate) struct Answer {
@@ -52,18 +50,13 @@ impl Answer {
     }
 
     /// Waits until the status is known: for a stream's first token, or for all of a whole answer.
-    pub(crate) async fn status(&mut self) -> Result<(), Error> {
+    pub(crate) async fn status(&self) -> Result<(), Error> {
         let is_stream = self.renderer.envelope.framing != Framing::Whole;
-        let mut status = |unread: &mut Unread| match unread.end.as_deref() {
-            Some(Err(error)) => Some(Err(error.clone())),
-            None if !is_stream || unread.tokens.is_empty() => None,
-            _ => self.renderer.take(unread).then_some(Ok(())),
+        let status = |unread: &Unread| match unread.end.as_deref() {
+            Some(end) => Some(end.as_ref().map(drop).map_err(Error::clone)),
+            None => (is_stream && !unread.tokens.is_empty()).then_some(Ok(())),
         };
-        poll_fn(|context| self.subscription.poll(context, &mut status)).await
-    }
-
-    pub(crate) fn preview(&self) -> &Preview {
-        self.subscription.preview()
+        poll_fn(|context| self.subscription.poll_turn(context, status)).await
     }
 
     pub(crate) fn has_ended(&self) -> bool {
@@ -71,35 +64,32 @@ impl Answer {
     }
 
     /// The first `bytes` or so of a whole answer. Its status has not been sent, so it can still fail.
-    pub(crate) async fn render_start(&mut self, bytes: usize) -> Result<Piece, Error> {
+    pub(crate) async fn render_start(&mut self, bytes: usize) -> Result<Vec<u8>, Error> {
+        let failure = |unread: &Unread| unread.end.as_deref()?.as_ref().err().cloned();
         let mut start = Vec::new();
         while !self.has_ended() && start.len() < bytes {
-            let next = poll_fn(|context| {
-                let failure = |unread: &mut Unread| unread.end.as_deref()?.as_ref().err().cloned();
-                match self.subscription.poll(context, failure) {
-                    Poll::Ready(error) => Poll::Ready(Err(error)),
-                    Poll::Pending => self.poll_render(context).map(Ok),
-                }
-            });
-            start.extend_from_slice(next.await?.chunk());
+            let go_on = |unread: &Unread| Some(failure(unread).map_or(Ok(()), Err));
+            poll_fn(|context| self.subscription.poll_turn(context, go_on)).await?;
+            self.render(&mut start);
         }
-        Ok(start.into())
+        Ok(start)
     }
 
-    /// What comes next, with about [`EVENT_BYTES`] of text at most. A backlog takes several turns.
-    pub(crate) fn poll_render(&mut self, context: &Context<'_>) -> Poll<Piece> {
-        loop {
-            ready!(
-                self.subscription.poll(context, |unread| self.renderer.take(unread).then_some(()))
-            );
-            if self.renderer.rendered > 0 {
-                ready!(poll_bulk_turn(context));
+    /// Ready when it has something to render, and its turn has come.
+    pub(crate) fn poll_ready(&self, context: &Context<'_>) -> Poll<()> {
+        self.subscription.poll_turn(context, |_| Some(()))
+    }
+
+    /// Uses the turn to add what comes next, with about [`EVENT_BYTES`] of text at most.
+    pub(crate) fn render(&mut self, bytes: &mut Vec<u8>) {
+        let Self { subscription, renderer, .. } = self;
+        bytes.reserve(ONE_TOKEN_EVENT_BYTES);
+        subscription.use_turn(|unread| {
+            if renderer.take(unread) {
+                renderer.render(EVENT_BYTES, bytes);
             }
-            let piece = Piece::write(|bytes| self.renderer.render(EVENT_BYTES, bytes));
-            if piece.has_remaining() {
-                return Poll::Ready(piece);
-            }
-        }
+            !renderer.has_ended && renderer.take(unread)
+        });
     }
 }
 
@@ -167,7 +157,6 @@ impl Renderer {
         }
     }
 
-    #[inline(never)]
     fn render_end(&mut self, text_bytes: usize, bytes: &mut Vec<u8>) {
         let Self { model, dialect, envelope, detokenizer, epilogue, .. } = self;
         self.has_ended = match self.end.as_deref_mut() {

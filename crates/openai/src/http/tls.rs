@@ -1,5 +1,6 @@
 //! TLS, by rustls. The handshake chooses between HTTP/2 and HTTP/1.1.
 
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -7,11 +8,11 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObj
 use tokio_rustls::rustls::{ServerConfig, crypto::ring};
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
-use super::socket::Socket;
-use crate::door::Connection;
+use super::BUFFER_BYTES_MAX;
+use crate::limits::Connection;
+use crate::socket::Socket;
 
-/// What rustls holds for a slow reader, and for everything.
-const UNSENT_BYTES_MAX: usize = 16 << 10;
+/// What rustls holds.
 const CONNECTION_BYTES: usize = 32 << 10;
 
 #[derive(Clone)]
@@ -43,13 +44,13 @@ impl Tls {
     /// Also returns whether the client chose HTTP/2.
     pub(super) async fn accept(
         self,
-        socket: Socket,
         connection: &Connection,
-    ) -> Option<(Box<TlsStream<Socket>>, bool)> {
-        connection.grow(CONNECTION_BYTES).then_some(())?;
-        let accept = self.0.accept_with(socket, |tls| tls.set_buffer_limit(Some(UNSENT_BYTES_MAX)));
-        let stream = accept.await.ok()?;
+    ) -> io::Result<(Box<TlsStream<Socket>>, bool)> {
+        connection.grow(CONNECTION_BYTES);
+        let socket = connection.socket.clone();
+        let stream =
+            self.0.accept_with(socket, |tls| tls.set_buffer_limit(Some(BUFFER_BYTES_MAX))).await?;
         let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
-        Some((Box::new(stream), is_http2))
+        Ok((Box::new(stream), is_http2))
     }
 }

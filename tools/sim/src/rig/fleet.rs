@@ -82,7 +82,7 @@ impl Rig {
     pub fn open(&mut self, chat: Chat) -> ClientId {
         let client = ClientId(self.next_serial());
         self.answers.insert(client, Answer::to(chat.clone()));
-        self.gateway.handle_request(self.now, client, chat, false);
+        self.gateway.handle_request(self.now, client, chat, Duration::ZERO);
         self.settle();
         client
     }

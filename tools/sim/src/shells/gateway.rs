@@ -48,7 +48,7 @@ impl GatewayShell {
             Input::Drain => gateway.drain(),
             Input::Stop => gateway.stop(now),
             Input::Members(members) => gateway.handle_members(now, &members),
-            Input::Open(client, chat) => gateway.handle_request(now, client, chat, false),
+            Input::Open(client, chat) => gateway.handle_request(now, client, chat, Duration::ZERO),
             Input::Close(client) => gateway.handle_close(now, client),
             Input::Cancel(client, tenant, key) => gateway.handle_cancel(now, client, tenant, key),
             Input::Frame(socket, frame) => match (self.links.get(&socket), frame) {

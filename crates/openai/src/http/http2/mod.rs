@@ -1,49 +1,62 @@
-//! HTTP/2, by h2. A connection and its streams are one task, so a step's tokens are queued on their
-//! streams and then leave in one write.
+//! HTTP/2, by h2. Each stream is a task on its connection's thread, so a batch of tokens is queued
+//! before the connection runs, and leaves in one write.
 
-mod metered;
+mod read_budget;
 mod stream;
-mod stream_set;
 
 use std::future::poll_fn;
-use std::pin::{Pin, pin};
+use std::pin::pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
+use std::time::Duration;
 
+use baton_protocol::Tenant;
 use h2::server::{self, Builder, SendResponse};
 use h2::{Reason, RecvStream};
-use http::Request;
+use http::{Method, Request, Response};
+use hyper::body::Body;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, Sleep, sleep};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
 
-use self::metered::{Backlog, Cork, Metered};
-use self::stream::{Data, Stream};
-use self::stream_set::StreamSet;
-use super::socket::Socket;
-use super::{CLIENT_SILENCE_MAX, Io, opening};
-use crate::Payer;
-use crate::door::{Connection, Lease};
+use self::read_budget::ReadBudget;
+use self::stream::{Data, RequestBody, Sender};
+use super::{BUFFER_BYTES_MAX, CLIENT_SILENCE_MAX, Io, opening, pause};
+use crate::body;
+use crate::content::Content;
+use crate::limits::{Connection, Lease};
 use crate::routes::Api;
 
 /// An edge proxy should put many streams on few connections: one write then carries them all.
 const STREAMS_MAX: u32 = 10_000;
 
-/// Our buffers and h2's, its tables, and the first [`SEND_QUEUE_BYTES_MIN`].
-const CONNECTION_BYTES: usize = 88 << 10;
+/// h2's buffers and tables, and the spare streams.
+const CONNECTION_BYTES: usize = 48 << 10;
 
-/// h2's tables never shrink, so a connection pays for the most streams that it has had at once.
-/// Half of that goes to its send queue.
-const SLOT_BYTES: usize = 2 << 10;
-const SEND_QUEUE_BYTES_MIN: usize = 16 << 10;
+/// A stream's task, and one piece of its response.
+const STREAM_BYTES: usize = 4 << 10;
 
-/// A stream's own state, and one piece of its response.
-const STREAM_BYTES: usize = 3 << 10;
+/// h2's tables never shrink, so the stream that makes them grow pays this until the connection ends.
+const TABLE_ENTRY_BYTES: usize = 1 << 10;
 
-/// These are served even if their payer can afford nothing, so that health checks and cancels are.
+/// These are served even if their tenant can afford nothing, so that health checks and cancels are.
 const SPARE_STREAMS: usize = 4;
 
 /// For a client that reads nothing, and so does not hear that it is refused.
 const UNSENT_REFUSALS_MAX: usize = 128;
+
+/// How long a gateway that is stopping waits for a client to hang up first.
+const LINGER_MAX: Duration = Duration::from_secs(2);
+
+/// A connection's streams. Dropping it stops their work.
+struct Streams {
+    connection: Arc<Connection>,
+    api: Arc<Api>,
+    tasks: JoinSet<Option<()>>,
+    table_entries: Vec<Lease>,
+    spare: Arc<Semaphore>,
+    unsent_refusals: usize,
+}
 
 /// What pays for a stream, until the socket has taken its last frame.
 #[expect(dead_code, reason = "they are only held")]
@@ -52,124 +65,111 @@ enum Deposit {
     Spare(OwnedSemaphorePermit),
 }
 
-struct Session<T> {
-    h2: server::Connection<Metered<T>, Data>,
-    backlog: Backlog,
-    cork: Cork,
-    api: Arc<Api>,
-    connection: Arc<Connection>,
-    /// Dropping them stops their work.
-    streams: StreamSet<Deposit>,
-    slots: usize,
-    spare_streams: Arc<Semaphore>,
-    /// h2 queues whatever it is given, so every frame first takes its bytes from this.
-    send_queue: Arc<Semaphore>,
-    socket: Socket,
-    unsent: Vec<Deposit>,
-    unsent_refusals: usize,
-    is_closing: bool,
+pub(super) async fn serve(io: impl Io, connection: Arc<Connection>, api: Arc<Api>) {
+    connection.grow(CONNECTION_BYTES);
+    let ((reader, writer), budget) = (tokio::io::split(io), ReadBudget::default());
+    let io = tokio::io::join(budget.limit(reader), writer);
+    budget.renew_for_each_poll(pin!(run(io, &connection, api))).await;
+    // Its window updates would reset a closed socket, and it would lose the end of its answers.
+    if connection.closing.is_cancelled() {
+        _ = timeout(LINGER_MAX, connection.socket.hung_up()).await;
+    }
 }
 
-pub(super) async fn serve(
-    io: impl Io,
-    socket: Socket,
-    api: Arc<Api>,
-    connection: Arc<Connection>,
-) -> Option<()> {
-    connection.grow(CONNECTION_BYTES).then_some(())?;
-    let (backlog, cork) = (Backlog::default(), Cork::default());
+async fn run(io: impl Io, connection: &Arc<Connection>, api: Arc<Api>) -> Option<()> {
     let handshake = Builder::new()
         .max_concurrent_streams(STREAMS_MAX)
         .max_pending_accept_reset_streams(1024)
         .max_concurrent_reset_streams(1024)
-        .max_header_list_size(16 << 10)
+        .max_header_list_size(BUFFER_BYTES_MAX as u32)
         .initial_window_size(1 << 20)
         .initial_connection_window_size(16 << 20)
-        .handshake(Metered::new(io, backlog.clone(), cork.clone()));
-    let mut session = Session {
-        h2: Box::pin(opening(&connection, handshake)).await?.ok()?,
-        backlog,
-        cork,
-        api,
-        connection,
-        streams: StreamSet::new(),
-        slots: 0,
-        spare_streams: Arc::new(Semaphore::new(SPARE_STREAMS)),
-        send_queue: Arc::new(Semaphore::new(SEND_QUEUE_BYTES_MIN)),
-        socket,
-        unsent: Vec::new(),
-        unsent_refusals: 0,
-        is_closing: false,
-    };
-    let mut idle = pin!(sleep(CLIENT_SILENCE_MAX));
-    poll_fn(|context| session.poll(context, idle.as_mut())).await
+        .handshake(io);
+    let mut h2 = opening(connection, handshake).await?;
+    let (mut streams, mut is_closing) = (Streams::new(connection.clone(), api), false);
+    loop {
+        let is_idle = streams.tasks.is_empty();
+        tokio::select! {
+            biased;
+            delay = poll_fn(|context| streams.poll_accept(&mut h2, context)) => pause(delay?).await,
+            () = connection.closing.cancelled(), if !is_closing => {
+                is_closing = true;
+                h2.graceful_shutdown();
+            }
+            () = sleep(CLIENT_SILENCE_MAX), if is_idle => return None,
+        }
+    }
 }
 
-impl<T: Io> Session<T> {
-    fn poll(&mut self, context: &mut Context<'_>, mut idle: Pin<&mut Sleep>) -> Poll<Option<()>> {
-        let waker = self.streams.connection_waker();
-        if !self.is_closing && self.connection.is_closing() {
-            self.is_closing = true;
-            self.h2.graceful_shutdown();
-            waker.wake_by_ref();
-        }
-        loop {
-            let had_streams = self.streams.len() > 0;
-            // Whatever h2 has to report, it reports again in the connection's turn.
-            let encode = || {
-                self.cork.during(|| _ = self.h2.poll_closed(&mut Context::from_waker(&waker)));
-                waker.wake_by_ref();
-            };
-            let is_connections_turn =
-                self.streams.poll(context, &self.api.model, encode, &mut self.unsent);
-            if self.streams.len() == 0 {
-                if had_streams {
-                    idle.as_mut().reset(Instant::now() + CLIENT_SILENCE_MAX);
-                }
-                if idle.as_mut().poll(context).is_ready() {
-                    return Poll::Ready(None);
-                }
-            }
-            ready!(is_connections_turn);
-            self.backlog.clear();
-            while let Poll::Ready(accepted) = self.h2.poll_accept(&mut Context::from_waker(&waker))
-            {
-                let Some(Ok((request, reply))) = accepted else { return Poll::Ready(None) };
-                self.accept(request, reply);
-            }
-            if !self.socket.is_blocked() {
-                self.unsent.clear();
-                self.unsent_refusals = 0;
-            } else if self.unsent_refusals > UNSENT_REFUSALS_MAX {
-                return Poll::Ready(None);
-            }
-        }
+impl Streams {
+    fn new(connection: Arc<Connection>, api: Arc<Api>) -> Self {
+        let (tasks, spare) = (JoinSet::new(), Arc::new(Semaphore::new(SPARE_STREAMS)));
+        Self { connection, api, tasks, table_entries: Vec::new(), spare, unsent_refusals: 0 }
     }
 
-    fn accept(&mut self, request: Request<RecvStream>, mut reply: SendResponse<Data>) {
+    /// Drives the connection. Ready when streams have begun or ended, with how long it is to wait
+    /// before it goes on, or with `None` if it is over.
+    fn poll_accept(
+        &mut self,
+        h2: &mut server::Connection<impl Io, Data>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Duration>> {
+        let mut delay = None;
+        while let Poll::Ready(accepted) = h2.poll_accept(context) {
+            let Some(Ok((request, reply))) = accepted else { return Poll::Ready(None) };
+            delay = Some(self.begin(request, reply));
+        }
+        if !self.connection.socket.is_blocked() {
+            self.unsent_refusals = 0;
+        } else if self.unsent_refusals > UNSENT_REFUSALS_MAX {
+            return Poll::Ready(None);
+        }
+        while let Poll::Ready(Some(_)) = self.tasks.poll_join_next(context) {
+            delay.get_or_insert_default();
+        }
+        if delay.is_some() { Poll::Ready(delay) } else { Poll::Pending }
+    }
+
+    fn begin(&mut self, request: Request<RecvStream>, mut reply: SendResponse<Data>) -> Duration {
         let (head, body) = request.into_parts();
-        let call = self.api.route(&head, &self.connection);
-        let Some(deposit) = self.take_deposit(call.payer) else {
+        let (call, is_head) = (self.api.route(&head), head.method == Method::HEAD);
+        let delay = self.connection.count_request(call.tenant);
+        let Some(deposit) = self.take_deposit(call.tenant) else {
             self.unsent_refusals += 1;
-            return reply.send_reset(Reason::REFUSED_STREAM);
+            reply.send_reset(Reason::REFUSED_STREAM);
+            return delay;
         };
         let (api, connection) = (self.api.clone(), self.connection.clone());
-        let stream = Stream::new(call, body, reply, self.send_queue.clone(), api, connection);
-        self.streams.spawn(stream, deposit);
+        self.tasks.spawn(async move {
+            let _deposit = deposit;
+            let mut body = RequestBody(body);
+            let respond = Box::pin(api.respond(call, &mut body, &connection));
+            let (head, content) = tokio::select! {
+                biased;
+                response = respond => response.into_parts(),
+                _ = poll_fn(|context| reply.poll_reset(context)) => return None,
+            };
+            let stream = reply.send_response(Response::from_parts(head, ()), false).ok()?;
+            let content = if is_head { Content::whole(String::new()) } else { content };
+            let send = Sender::new(stream).send(content);
+            if body.is_end_stream() {
+                return send.await;
+            }
+            // The response may wait for a window that never opens, while h2 buffers the rest of the body.
+            Box::pin(async { tokio::join!(send, body::discard(body)).0 }).await
+        });
+        delay
     }
 
-    fn take_deposit(&mut self, payer: Payer) -> Option<Deposit> {
-        let deposit = match self.connection.budget().lease(payer, STREAM_BYTES) {
-            Ok(lease) => Deposit::Leased(lease),
-            Err(_) => Deposit::Spare(self.spare_streams.clone().try_acquire_owned().ok()?),
-        };
-        if self.streams.len() + self.unsent.len() >= self.slots + SPARE_STREAMS {
-            if !self.connection.grow(SLOT_BYTES) {
-                return self.spare_streams.clone().try_acquire_owned().ok().map(Deposit::Spare);
+    fn take_deposit(&mut self, tenant: Option<Tenant>) -> Option<Deposit> {
+        let mut lease = || {
+            let memory = self.connection.memory();
+            let lease = memory.lease(tenant, STREAM_BYTES).ok()?;
+            if self.tasks.len() >= SPARE_STREAMS + self.table_entries.len() {
+                self.table_entries.push(memory.lease(tenant, TABLE_ENTRY_BYTES).ok()?);
             }
-            self.slots += 1;
-            self.send_queue.add_permits(SLOT_BYTES / 2);
-        }
-        Some(deposit)
+            Some(Deposit::Leased(lease))
+        };
+        lease().or_else(|| self.spare.clone().try_acquire_owned().ok().map(Deposit::Spare))
     }
 }

@@ -1,0 +1,173 @@
+//! Between the state machine's thread and a thread that serves clients.
+//!
+//! Requests go one way as posted events, and updates come back in batches. The two threads share
+//! nothing else, so a token costs the state machine one push, and a step wakes a thread at most once.
+
+use std::mem;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
+use std::time::Instant;
+
+use baton_protocol::{RequestKey, Tenant};
+use baton_runtime::{Driver, Mutex};
+use tokio::sync::{Notify, oneshot};
+use tokio::task::yield_now;
+
+use super::GatewayShell;
+use super::mailboxes::{Mailboxes, Unread};
+use super::request_log::log_failure;
+use super::traces::Parent;
+use crate::{Chat, ClientId, Error, Update};
+
+type Updates = Vec<(ClientId, Update)>;
+
+/// The state machine's end. Of `n` dispatchers, client `c` belongs to the one at `c % n`.
+#[derive(Default)]
+pub(super) struct Outboxes(Vec<(Updates, Arc<Incoming>)>);
+
+/// It is emptied in every round of its thread, so it holds no more than one round's updates.
+#[derive(Default)]
+struct Incoming {
+    updates: Mutex<Updates>,
+    has_work: Notify,
+}
+
+/// One thread's end.
+pub struct Dispatcher {
+    driver: Driver<GatewayShell>,
+    incoming: Arc<Incoming>,
+    mailboxes: Mutex<Mailboxes>,
+    next_client: AtomicU64,
+    dispatchers: u64,
+}
+
+/// A client's end of its answer. Dropping it tells the gateway that the client has gone.
+pub struct Subscription {
+    dispatcher: Arc<Dispatcher>,
+    client: ClientId,
+}
+
+impl Outboxes {
+    pub(super) fn push(&mut self, client: ClientId, update: Update) {
+        let index = client.0 as usize % self.0.len();
+        self.0[index].0.push((client, update));
+    }
+
+    pub(super) fn flush(&mut self) {
+        for (updates, incoming) in self.0.iter_mut().filter(|(updates, _)| !updates.is_empty()) {
+            incoming.updates.lock().append(updates);
+            incoming.has_work.notify_one();
+        }
+    }
+}
+
+impl Dispatcher {
+    /// All of a gateway's dispatchers. Each is to be [run](Dispatcher::run) beside its clients.
+    pub fn for_threads(driver: &Driver<GatewayShell>, threads: usize) -> Vec<Arc<Self>> {
+        let new = |index| {
+            let incoming = Arc::<Incoming>::default();
+            driver.inspect(|shell| shell.outboxes.0.push((Vec::new(), incoming.clone())));
+            Arc::new(Self {
+                driver: driver.clone(),
+                incoming,
+                mailboxes: Mutex::default(),
+                next_client: AtomicU64::new(index),
+                dispatchers: threads as u64,
+            })
+        };
+        (0..threads as u64).map(new).collect()
+    }
+
+    /// Never returns. Once in each round of the run queue, it delivers updates and gives out turns.
+    pub async fn run(self: Arc<Self>) {
+        let mut updates = Updates::new();
+        loop {
+            if !self.mailboxes.lock().has_waiters() {
+                self.incoming.has_work.notified().await;
+            }
+            mem::swap(&mut updates, &mut self.incoming.updates.lock());
+            {
+                let (mut mailboxes, now) = (self.mailboxes.lock(), Instant::now());
+                updates.drain(..).for_each(|(client, it)| mailboxes.deliver(now, client, it));
+                mailboxes.give_turns();
+            }
+            yield_now().await;
+        }
+    }
+
+    /// Hands a request to the gateway.
+    pub fn subscribe(
+        self: &Arc<Self>,
+        request_id: &str,
+        parent: Option<Parent>,
+        chat: Chat,
+    ) -> Subscription {
+        let (client, request_id) = (self.new_client(), Box::from(request_id));
+        self.mailboxes.lock().open(client);
+        let delay = self.mailboxes.lock().delay();
+        self.driver.post(move |shell, now| {
+            shell.request_log.begin(now, client, request_id, parent);
+            shell.gateway.handle_request(now, client, chat, delay);
+        });
+        Subscription { dispatcher: self.clone(), client }
+    }
+
+    /// Cancels a request, wherever it is running.
+    pub async fn cancel(&self, tenant: Tenant, key: RequestKey) -> Result<(), Error> {
+        let (client, (sender, done)) = (self.new_client(), oneshot::channel());
+        self.driver.post(move |shell, now| {
+            shell.cancels.insert(client, sender);
+            shell.gateway.handle_cancel(now, client, tenant, key);
+        });
+        done.await.unwrap_or(Err(Error::STOPPING))
+    }
+
+    /// Notes a request that failed before the state machine could hear of it.
+    pub fn count_failure(&self, request_id: &str, error: &Error) {
+        let outcome = error.code.as_str();
+        self.driver.post(move |shell, _| shell.gateway.telemetry.counters.count(outcome));
+        log_failure(request_id, None, error);
+    }
+
+    pub async fn is_ready(&self) -> bool {
+        let (sender, is_ready) = oneshot::channel();
+        self.driver.post(|shell, _| _ = sender.send(shell.gateway.is_ready()));
+        is_ready.await.unwrap_or(false)
+    }
+
+    fn new_client(&self) -> ClientId {
+        ClientId(self.next_client.fetch_add(self.dispatchers, Relaxed))
+    }
+}
+
+impl Subscription {
+    /// Ready once it is this client's turn, and `look` finds what it is waiting for. The turn is kept.
+    pub fn poll_turn<T>(
+        &self,
+        context: &Context<'_>,
+        look: impl FnOnce(&Unread) -> Option<T>,
+    ) -> Poll<T> {
+        let mut mailboxes = self.dispatcher.mailboxes.lock();
+        let unread = ready!(mailboxes.poll_turn(self.client, context.waker()));
+        look(unread).map_or(Poll::Pending, Poll::Ready)
+    }
+
+    /// Uses up the turn. `write` says whether it has more to write.
+    pub fn use_turn(&self, write: impl FnOnce(&mut Unread) -> bool) {
+        if self.dispatcher.mailboxes.lock().use_turn(self.client, write) {
+            self.dispatcher.incoming.has_work.notify_one();
+        }
+    }
+}
+
+impl Drop for Subscription {
+    fn drop(&mut self) {
+        let client = self.client;
+        self.dispatcher.mailboxes.lock().close(client);
+        self.dispatcher.driver.post(move |shell, now| {
+            shell.request_log.end(now, client, None);
+            shell.gateway.handle_close(now, client);
+        });
+    }
+}

@@ -1,0 +1,64 @@
+//! Makes h2 give way to other tasks. Left alone, it handles frames for as long as any are waiting.
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
+
+use baton_runtime::Mutex;
+use tokio::io::{AsyncBufRead, AsyncRead, BufReader, ReadBuf};
+
+/// Enough for a hundred requests' heads, or a few hundred KB of their bodies.
+const READ_TIME_MAX: Duration = Duration::from_micros(250);
+
+/// h2 handles all that it is given, and 15 bytes of SETTINGS make it visit every stream.
+const READ_BYTES_MAX: usize = 512;
+
+/// When the connection began to read, in this poll of its task.
+#[derive(Clone, Default)]
+pub(super) struct ReadBudget(Arc<Mutex<Option<Instant>>>);
+
+pub(super) struct Budgeted<R> {
+    reader: BufReader<R>,
+    budget: ReadBudget,
+}
+
+impl ReadBudget {
+    pub(super) fn limit<R: AsyncRead>(&self, reader: R) -> Budgeted<R> {
+        Budgeted { reader: BufReader::new(reader), budget: self.clone() }
+    }
+
+    pub(super) async fn renew_for_each_poll<F: Future>(&self, mut task: Pin<&mut F>) -> F::Output {
+        poll_fn(|context| {
+            *self.0.lock() = None;
+            task.as_mut().poll(context)
+        })
+        .await
+    }
+
+    fn is_spent(&self) -> bool {
+        let now = Instant::now();
+        now > *self.0.lock().get_or_insert(now) + READ_TIME_MAX
+    }
+}
+
+impl<R: AsyncRead + Unpin> AsyncRead for Budgeted<R> {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let Self { reader, budget } = self.get_mut();
+        let bytes = ready!(Pin::new(&mut *reader).poll_fill_buf(context))?;
+        if budget.is_spent() {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let length = bytes.len().min(buffer.remaining()).min(READ_BYTES_MAX);
+        buffer.put_slice(&bytes[..length]);
+        Pin::new(reader).consume(length);
+        Poll::Ready(Ok(()))
+    }
+}

@@ -1,0 +1,103 @@
+//! Accepts connections, and deals them out to the threads.
+//!
+//! Each thread is a plain single-threaded tokio runtime, and a connection stays on its own. So a step's
+//! tokens wake a thread once, and not once each, and nothing that a token touches is shared.
+
+use std::future::pending;
+use std::num::NonZero;
+use std::sync::Arc;
+use std::{io, thread};
+
+use baton_gateway::shell::{Dispatcher, GatewayShell};
+use baton_runtime::{Driver, net, single_threaded_runtime};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::task::{JoinHandle, yield_now};
+
+use crate::limits::{Connection, Limits};
+use crate::parsers::Parsers;
+use crate::routes::Api;
+use crate::socket::Socket;
+use crate::{ApiKeys, Model, Tls, http};
+
+/// In one round of the run queue. The rest of a flood waits in the kernel, where it delays nothing else.
+const ACCEPTS_PER_ROUND: usize = 32;
+
+pub struct Settings {
+    pub tls: Option<Tls>,
+    pub keys: ApiKeys,
+    pub model: Model,
+    /// With only one, clients are served on the gateway's own thread.
+    pub threads: NonZero<usize>,
+    /// For connections, and for requests until they are admitted.
+    pub memory_bytes: usize,
+}
+
+pub struct Server {
+    accepting: JoinHandle<io::Result<()>>,
+    limits: Arc<Limits>,
+}
+
+impl Server {
+    pub fn start(
+        listener: TcpListener,
+        gateway: &Driver<GatewayShell>,
+        Settings { tls, keys, model, threads, memory_bytes }: Settings,
+    ) -> io::Result<Self> {
+        http::prepare(&listener)?;
+        let limits = Limits::new(memory_bytes);
+        let reported = limits.clone();
+        gateway.inspect(|shell| shell.report_also(move |metrics| reported.metrics(metrics)));
+
+        let (keys, model, parsers) = (Arc::new(keys), Arc::new(model), Arc::new(Parsers::new()));
+        let node = gateway.inspect(|shell| shell.gateway.id());
+        let start = |gateway: Arc<Dispatcher>| {
+            let runtime = if threads.get() == 1 { Handle::current() } else { start_thread()? };
+            runtime.spawn(gateway.clone().run());
+            let (keys, model, parsers) = (keys.clone(), model.clone(), parsers.clone());
+            Ok((runtime, Arc::new(Api { keys, model, parsers, gateway, node })))
+        };
+        let threads = Dispatcher::for_threads(gateway, threads.get()).into_iter().map(start);
+        let threads = threads.collect::<io::Result<Vec<_>>>()?;
+        let first = threads[0].0.clone();
+        let accepting = first.spawn(accept(listener.into_std()?, tls, limits.clone(), threads));
+        Ok(Self { accepting, limits })
+    }
+
+    /// Takes no more connections, and returns when every response has been written.
+    pub async fn close(self) {
+        self.accepting.abort();
+        self.limits.close_all().await;
+    }
+}
+
+fn start_thread() -> io::Result<Handle> {
+    let runtime = single_threaded_runtime()?;
+    let handle = runtime.handle().clone();
+    thread::Builder::new()
+        .name("clients".into())
+        .spawn(move || runtime.block_on(pending::<()>()))?;
+    Ok(handle)
+}
+
+async fn accept(
+    listener: std::net::TcpListener,
+    tls: Option<Tls>,
+    limits: Arc<Limits>,
+    threads: Vec<(Handle, Arc<Api>)>,
+) -> io::Result<()> {
+    let (listener, mut threads) = (TcpListener::from_std(listener)?, threads.iter().cycle());
+    loop {
+        for (runtime, api) in threads.by_ref().take(ACCEPTS_PER_ROUND) {
+            // A socket is watched by one runtime, so it leaves this one and joins its own.
+            let Ok(stream) = net::accept(&listener).await.into_std() else { continue };
+            let file = limits.reserve_file().await;
+            let (tls, limits, api) = (tls.clone(), limits.clone(), api.clone());
+            runtime.spawn(async move {
+                let socket = Socket::new(TcpStream::from_std(stream).ok()?);
+                http::serve(Connection::new(limits, socket, file), tls, api).await
+            });
+        }
+        yield_now().await;
+    }
+}
