@@ -1,6 +1,5 @@
 //! What only a large fleet showed, set out on one gateway.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use baton_gateway::{Action, Chat, ClientId, Code, Gateway, LinkId, Update};
@@ -119,36 +118,13 @@ fn a_crowd_of_waiting_requests_is_reviewed_in_short_turns() {
 }
 
 #[test]
-fn workers_are_not_given_up_while_our_end_of_their_links_is_stalled() {
+fn a_gateway_refuses_new_requests_for_as_long_as_tokens_wait_to_be_written() {
     let mut gateway = gateway_asked(1, 1);
-    let mut hangs_up_during = |tenths: Range<u64>, is_stalled| {
-        for now in tenths.map(|tenths| Duration::from_millis(100 * tenths)) {
-            if is_stalled {
-                gateway.handle_links_stalled(now);
-            }
-            tick(&mut gateway, now);
-        }
-        gateway.poll_actions().any(|action| matches!(action, Action::HangUp(_)))
-    };
-    assert!(!hangs_up_during(1..30, true));
-    assert!(hangs_up_during(30..40, false));
-}
-
-#[test]
-fn a_crowded_gateway_refuses_new_requests_for_as_long_as_it_lags() {
-    let mut gateway = gateway_asked(2000, 1);
-    let mut clients = 2000..;
-    let mut is_refused_after = |lags_ms: &[u64]| {
-        let mut now = Duration::ZERO;
-        for &lag_ms in lags_ms {
-            now = gateway.wake_at() + Duration::from_millis(lag_ms);
-            tick(&mut gateway, now);
-        }
-        is_refused(&mut gateway, now, clients.next().unwrap())
-    };
-    assert!(!is_refused_after(&[100]));
-    assert!(is_refused_after(&[40; 3]));
-    assert!(!is_refused_after(&[0; 5]));
+    for (number, delay_ms, is_behind) in [(1, 100, false), (2, 300, true), (3, 0, false)] {
+        let (chat, delay) = (chat(&number.to_string(), 1), Duration::from_millis(delay_ms));
+        gateway.handle_request(Duration::ZERO, ClientId(number), chat, delay);
+        assert_eq!(gateway.poll_updates().any(|(client, _)| client == ClientId(number)), is_behind);
+    }
 }
 
 #[test]
@@ -251,13 +227,13 @@ fn a_cancel_does_not_wait_behind_a_backlog_of_tokens() {
     let (mut gateway, chat) = (gateway_with_a_backlog(), chat("first", 1));
     gateway.handle_cancel(Duration::ZERO, ClientId(1), chat.tenant, chat.key);
     assert!(gateway.poll_actions().any(|action| matches!(action, Action::CancelDone(_, Ok(())))));
-    assert_eq!(turns_to_catch_up(&mut gateway, Duration::ZERO), 49);
+    assert_eq!(turns_to_catch_up(&mut gateway, Duration::ZERO), 12);
 }
 
 #[test]
 fn a_gateway_that_is_far_behind_refuses_new_requests_and_still_takes_turns() {
     let (mut gateway, now) = (gateway_with_a_backlog(), Duration::from_millis(300));
     assert!(is_refused(&mut gateway, now, 1));
-    assert_eq!(turns_to_catch_up(&mut gateway, now), 13);
+    assert_eq!(turns_to_catch_up(&mut gateway, now), 12);
     assert!(!is_refused(&mut gateway, now, 2));
 }
