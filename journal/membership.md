@@ -40,7 +40,7 @@ has open streams until then, and a gateway that joins must know to send it cance
 2,600 members register at once, each on its own connection, while 64 gateways watch. All are tasks in one
 process, and etcd 3.5.1 is one server on the same machine, whose 32 cores were busy with other work.
 
-    cargo run --profile test -p baton-cluster --example crowd -- http://127.0.0.1:2379
+    cargo run --profile test -p baton-cluster --example crowd -- --etcd http://127.0.0.1:2379
 
 | | Run 1 | Run 2 | Run 3 |
 |---|---|---|---|
@@ -58,3 +58,14 @@ directory. No gateway's list ever got shorter. What clients see is in [operating
 - A gateway with no list yet answered a cancel with 200, having told nobody. It now says 503.
 - A draining gateway exited once its last answer had been *made*, though a slow reader might not have it
   yet. It now waits for its connections to finish.
+
+## TLS and a login
+
+A production etcd has both, and our client had neither. We looked again for a library. `etcd-client` 0.21.1 and `etcd-rs` 1.0.1 both run `protoc` from their own build
+scripts, which a crate that depends on them cannot configure, so `cargo build` would fail on a machine without it. We kept our client. TLS is `tokio-rustls`, which the public port
+already uses, and a login is one more JSON call. With the flags that is one file of 170 lines.
+
+There is no code to renew a token or a certificate. Any failed call already ends its connection, and each new connection reads the files and logs in again.
+
+`baton status --etcd` needs each node's admin port, so records now have it. Status does not check their signatures. We first meant it to, but the node that an operator most
+needs to see is the one with the wrong secret, and no gateway will ever mention that one.

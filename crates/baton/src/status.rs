@@ -4,7 +4,8 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use baton_cluster::membership::{Record, Servers};
 use baton_lab::fleet::Fleet;
 use baton_lab::status::{Contact, FleetStatus};
 
@@ -16,9 +17,12 @@ pub struct Args {
     #[arg(value_name = "ADMIN_URL", value_delimiter = ',', conflicts_with = "state_dir")]
     admin: Vec<String>,
 
-    /// The directory that `baton up` was given.
-    #[arg(long, value_name = "DIR", default_value_os_t = state_dir::default_path())]
-    state_dir: PathBuf,
+    /// The directory that `baton up` was given, if it was given one.
+    #[arg(long, value_name = "DIR")]
+    state_dir: Option<PathBuf>,
+
+    #[command(flatten)]
+    etcd: Servers,
 
     /// Print everything, as JSON.
     #[arg(long)]
@@ -27,17 +31,29 @@ pub struct Args {
 
 /// Fails unless every node is ready.
 pub fn run(args: Args) -> Result<ExitCode> {
-    let contacts: Vec<Contact> = if args.admin.is_empty() {
-        let fleet = Fleet::attach(&args.state_dir)
-            .context("no fleet is running there (start one with `baton up`, or give admin URLs)")?;
-        fleet.nodes()?.into_iter().map(Contact::from).collect()
-    } else {
+    let contacts: Vec<Contact> = if !args.admin.is_empty() {
         let contact = |admin: String| Contact { name: admin.clone(), role: None, admin };
         args.admin.into_iter().map(contact).collect()
+    } else if let (None, Some(etcd)) = (&args.state_dir, args.etcd.checked()?) {
+        listed_in(etcd)?
+    } else {
+        let fleet = Fleet::attach(&args.state_dir.unwrap_or_else(state_dir::default_path))
+            .context("no fleet is running there (start one with `baton up`, or give --etcd)")?;
+        fleet.nodes()?.into_iter().map(Contact::from).collect()
     };
     let status = FleetStatus::take(&contacts);
     let text = if args.json { serde_json::to_string(&status)? } else { status.to_string() };
     // Whoever is reading may have seen enough.
     _ = writeln!(io::stdout(), "{text}");
     Ok(if status.ready() == contacts.len() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn listed_in(etcd: Servers) -> Result<Vec<Contact>> {
+    let mut records = etcd.records().await.context("cannot read the list in --etcd")?;
+    ensure!(!records.is_empty(), "--etcd lists no node");
+    records.sort_by_key(|record| record.member.role as u8);
+    let contact =
+        |Record { member, admin, .. }| Contact { name: member.name.to_string(), role: None, admin };
+    Ok(records.into_iter().map(contact).collect())
 }

@@ -1,12 +1,12 @@
-//! What a whole fleet's membership costs an etcd: `crowd URL` registers 2,600 members at once, while
+//! What a whole fleet's membership costs an etcd: `crowd --etcd URL` registers 2,600 members at once, while
 //! 64 gateways watch. Restart that etcd empty while it runs, to see the fleet come back.
 
-use std::env;
 use std::time::{Duration, Instant};
 
-use baton_cluster::membership::{Etcd, Membership};
+use baton_cluster::membership::{Etcd, Membership, Servers};
 use baton_protocol::{Member, Role};
 use baton_runtime::Secret;
+use clap::{Args, Command, FromArgMatches};
 use tokio::{sync::mpsc, time::sleep};
 
 const MEMBERS: usize = 2600;
@@ -14,9 +14,9 @@ const GATEWAYS: usize = 64;
 
 #[tokio::main(worker_threads = 4)]
 async fn main() {
-    let url = env::args().nth(1).expect("usage: crowd URL");
-    let endpoints = vec![url.parse().expect("the URL of an etcd")];
-    let etcd = Etcd::new(endpoints, Secret::new("crowd")).expect("there is an endpoint");
+    let flags = Servers::augment_args(Command::new("crowd").arg_required_else_help(true));
+    let servers = Servers::from_arg_matches(&flags.get_matches()).expect("they are its own flags");
+    let etcd = Etcd::new(servers, Secret::new("crowd"));
 
     let (complete, mut completed) = mpsc::channel(GATEWAYS);
     for _ in 0..GATEWAYS {
@@ -33,7 +33,7 @@ async fn main() {
     let register = |index| {
         let (name, address) =
             (format!("decode-{index}").into(), format!("host-{index}:7300").into());
-        etcd.clone().register(Member { name, role: Role::Decode, address })
+        etcd.clone().register(Member { name, role: Role::Decode, address }, String::new())
     };
     let _registrations: Vec<_> = (0..MEMBERS).map(register).collect();
     let mut lists_max = 0;

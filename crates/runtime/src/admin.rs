@@ -55,8 +55,8 @@ pub trait Admin: Shell {
     }
 }
 
-/// `about` is a JSON object of what never changes, for `/status`.
-pub async fn serve<S: Admin>(listener: TcpListener, about: Value, driver: Driver<S>) {
+/// `about` makes a JSON object of what every kind of node has in its `/status`.
+pub async fn serve<S: Admin>(listener: TcpListener, about: impl Fn() -> Value, driver: Driver<S>) {
     let mut hyper = http1::Builder::new();
     hyper.timer(TokioTimer::new()).keep_alive(false).max_buf_size(HEAD_BYTES_MAX);
     let service = service_fn(|request| answer(request, &about, driver.clone()));
@@ -90,7 +90,7 @@ pub async fn serve<S: Admin>(listener: TcpListener, about: Value, driver: Driver
 
 async fn answer<S: Admin>(
     request: Request<Incoming>,
-    about: &Value,
+    about: &impl Fn() -> Value,
     driver: Driver<S>,
 ) -> Result<Response<Full<Bytes>>, Infallible> {
     Ok(match (request.method(), request.uri().path()) {
@@ -103,7 +103,7 @@ async fn answer<S: Admin>(
         (&Method::GET, "/status") => {
             let (mut status, ready) =
                 driver.with(|shell, now| (shell.status(now), shell.is_ready()));
-            for (field, value) in about.as_object().into_iter().flatten() {
+            for (field, value) in about().as_object().into_iter().flatten() {
                 status[field] = value.clone();
             }
             status["ready"] = ready.into();

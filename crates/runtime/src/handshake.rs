@@ -18,6 +18,7 @@ use crate::Secret;
 use crate::cipher::{Cipher, Session, TAG_BYTES};
 
 const PATTERN: &str = "Noise_NNpsk2_25519_AESGCM_SHA256";
+const KEY_PURPOSE: &str = "baton handshake";
 const MAGIC: &[u8; 5] = b"baton";
 
 /// Covers every message between nodes. Change it whenever one of them changes.
@@ -89,9 +90,19 @@ pub(crate) fn answer(
 }
 
 impl Challenged {
-    pub(crate) fn confirm(self, answer: &KeyShare) -> io::Result<(Session, Confirmation)> {
+    /// The secret comes in last, so the answer can be tried against each.
+    pub(crate) fn confirm(
+        self,
+        secret: &Secret,
+        answer: &KeyShare,
+    ) -> io::Result<(Session, Confirmation)> {
         let Self(mut noise, purpose) = self;
-        noise.read_message(answer, &mut []).map_err(|_| mismatch())?;
+        let fits = |key: &[u8; 32]| {
+            noise.set_psk(2, key).and_then(|()| noise.read_message(answer, &mut [])).is_ok()
+        };
+        if !secret.keys(KEY_PURPOSE).iter().any(fits) {
+            return Err(mismatch());
+        }
         let (mut session, mut identity) = (split(noise), purpose.identity());
         let tag = session.sending.encrypt(&mut identity);
         Ok((session, [&identity[..], &tag].concat().try_into().expect("that is its length")))
@@ -136,7 +147,8 @@ fn start(
     purpose: Purpose,
     build: fn(Builder) -> Result<HandshakeState, snow::Error>,
 ) -> HandshakeState {
-    let (key, prologue) = (secret.pre_shared_key(), [greeting(), vec![purpose.kind()]].concat());
+    let (key, prologue) =
+        (secret.keys(KEY_PURPOSE)[0], [greeting(), vec![purpose.kind()]].concat());
     let state = || build(Builder::new(PATTERN.parse()?).prologue(&prologue)?.psk(2, &key)?);
     state().expect("the pattern's algorithms are compiled in")
 }

@@ -12,6 +12,7 @@ mod metrics;
 mod mutex;
 pub mod net;
 mod prefetch;
+pub mod reload;
 mod secret;
 
 pub use cipher::{

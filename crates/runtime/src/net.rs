@@ -128,7 +128,7 @@ async fn challenge(
 ) -> io::Result<Session> {
     let (challenged, message) = handshake::challenge(secret, purpose);
     stream.write_all(&message).await?;
-    let verdict = challenged.confirm(&read_key_share(stream).await?);
+    let verdict = challenged.confirm(secret, &read_key_share(stream).await?);
     stream.write_all(verdict.as_ref().map_or(&handshake::REJECTION, |(_, it)| it)).await?;
     verdict.map(|(session, _)| session)
 }

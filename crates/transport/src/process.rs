@@ -69,6 +69,7 @@ pub async fn run() -> io::Result<()> {
     let driver = Driver::start(NicShell { nic, queues, connections, connections_opened: 0 })?;
 
     let (listener, table) = (TcpListener::from_std(listener.into())?, driver.clone());
+    tokio::spawn(secret.clone().follow());
     let purpose = Purpose::writes_to(&address);
     tokio::spawn(net::serve(listener, secret, purpose, move |connection| async move {
         serve_sender(connection, Terms { page_bytes, encryption }, table).await
@@ -84,7 +85,7 @@ pub async fn run() -> io::Result<()> {
 
 /// What [`crate::NicKeeper`] has sent.
 fn inherit(owner: &UnixStream) -> Option<(Setup, [OwnedFd; 5])> {
-    let mut setup = [0; 1024];
+    let mut setup = [0; 16 << 10];
     let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(5))];
     let mut control = RecvAncillaryBuffer::new(&mut space);
     let buffers = &mut [IoSliceMut::new(&mut setup)];

@@ -5,7 +5,7 @@ use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use baton_cluster::membership::Endpoint;
+use baton_cluster::membership::Servers;
 use baton_model::{PageLayout, Profile};
 use baton_openai::otlp::Collector;
 use baton_protocol::{ItlObjective, TtftObjective};
@@ -32,10 +32,10 @@ pub(super) struct Common {
     /// Where /metrics, /health and /status are served. [default: the port after --listen]
     #[arg(long, value_name = "IP:PORT")]
     pub admin: Option<SocketAddr>,
-    /// Join the fleet that is listed in this etcd.
-    #[arg(long, value_name = "URL,…", value_delimiter = ',')]
-    pub etcd: Vec<Endpoint>,
-    /// Holds the cluster secret, which otherwise comes from BATON_SECRET.
+    #[command(flatten)]
+    pub etcd: Servers,
+    /// Holds the cluster secret, which otherwise comes from BATON_SECRET. It is read again when it
+    /// changes.
     #[arg(long, value_name = "FILE")]
     pub secret_file: Option<PathBuf>,
     /// Listen beyond loopback with no cluster secret, so that anyone can join and write pages.

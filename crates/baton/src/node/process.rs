@@ -1,9 +1,9 @@
 //! What every role has: a name, the cluster secret, its ports, and a place in the list.
 
+use std::env;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::{env, fs};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use baton_cluster::membership::{Etcd, Registration};
 use baton_cluster::{Callee, answer_calls};
 use baton_protocol::{Member, Role};
@@ -35,6 +35,8 @@ pub(super) fn run(dies_with_parent: bool, node: impl Future<Output = Result<()>>
     _ = process::setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files });
     let runtime = baton_runtime::single_threaded_runtime()?;
     runtime.spawn(baton_transport::heap::keep_trimmed());
+    // It means "read your files again", and must not end a node that has none.
+    let _ignored = runtime.block_on(async { signal(SignalKind::hangup()) })?;
     let outcome = runtime.block_on(node);
     // A look-up of a host name cannot be interrupted, and must not hold up the exit.
     runtime.shutdown_background();
@@ -49,6 +51,8 @@ pub(super) struct Node {
     pub addresses: Addresses,
     calls: TcpListener,
     admin: TcpListener,
+    /// Where `baton status` is told to ask.
+    admin_url: String,
     supervised: bool,
 }
 
@@ -88,14 +92,13 @@ pub(super) fn advertise(listener: &TcpListener, given: Option<&Advertised>) -> R
     }
 }
 
-fn read_secret(common: &Common) -> Result<String> {
+fn read_secret(common: &Common) -> Result<Option<Secret>> {
     let Some(path) = &common.secret_file else {
-        return Ok(env::var("BATON_SECRET").unwrap_or_default());
+        let text = env::var("BATON_SECRET").unwrap_or_default();
+        return Ok((!text.trim().is_empty()).then(|| Secret::new(text.trim())));
     };
-    let flag = || format!("--secret-file {}", path.display());
-    let text = fs::read_to_string(path).with_context(flag)?;
-    ensure!(!text.trim().is_empty(), "{}: is empty: write a long random secret there", flag());
-    Ok(text)
+    let secret = Secret::read(path.clone());
+    secret.map(Some).map_err(|error| anyhow!("--secret-file {}: {error}", path.display()))
 }
 
 impl Node {
@@ -108,17 +111,25 @@ impl Node {
         let secret = read_secret(common)?;
         let ports = Ports {
             first: common.listen.unwrap_or((Ipv4Addr::LOCALHOST, port).into()),
-            may_leave_loopback: !secret.trim().is_empty() || common.insecure_without_secret,
+            may_leave_loopback: secret.is_some() || common.insecure_without_secret,
         };
         let calls = ports.listen("--listen", ports.first)?;
         let admin = ports.listen("--admin", common.admin.unwrap_or(ports.after_first(1)))?;
         let address = advertise(&calls, common.advertise.as_ref())?;
+        let bound = admin.local_addr()?;
+        let host = common
+            .advertise
+            .as_ref()
+            .map(Advertised::without_port)
+            .filter(|_| bound.ip().is_unspecified());
+        let admin_url = format!("http://{}", host.map_or(bound.to_string(), |host| host.of(bound)));
         let name = common.name.clone().unwrap_or_else(|| format!("{}@{address}", subcommand(role)));
         log::start(&name, common.log_format);
-        let secret = Secret::new(secret.trim());
+        let secret = secret.unwrap_or_else(|| Secret::new(""));
+        tokio::spawn(secret.clone().follow());
         Ok(Self {
             me: Member { name: name.into(), role, address: address.into() },
-            etcd: Etcd::new(common.etcd.clone(), secret.clone()),
+            etcd: common.etcd.checked()?.map(|servers| Etcd::new(servers, secret.clone())),
             secret,
             ports,
             addresses: Addresses {
@@ -129,6 +140,7 @@ impl Node {
             },
             calls,
             admin,
+            admin_url,
             supervised: common.supervised,
         })
     }
@@ -158,10 +170,14 @@ impl Node {
     ) -> Result<Listed> {
         let (mut terminate, mut interrupt) =
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let (me, secret) = (self.me.clone(), self.secret.clone());
+        let about = move || {
+            let (pid, secrets) = (std::process::id(), secret.fingerprints());
+            json!({"name": me.name, "role": me.role, "pid": pid, "secrets": secrets})
+        };
         tokio::spawn(answer_calls(self.calls, self.me.id(), self.secret, driver.clone()));
-        let about = json!({"name": self.me.name, "role": self.me.role, "pid": std::process::id()});
         tokio::spawn(admin::serve(self.admin, about, driver.clone()));
-        let listed = Listed(self.etcd.map(|etcd| etcd.register(self.me.clone())));
+        let listed = Listed(self.etcd.map(|etcd| etcd.register(self.me.clone(), self.admin_url)));
         tokio::select! {
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Context, Result};
-use baton_cluster::membership::Endpoint;
+use baton_cluster::membership::Servers;
 use baton_protocol::Role;
 
 use crate::node::{Addresses, Advertised};
@@ -18,9 +18,8 @@ const PORTS_PER_NODE: usize = 3;
 #[derive(clap::Args)]
 #[command(next_help_heading = "One host of a larger fleet")]
 pub struct Host {
-    /// List the nodes in this etcd, and work with all that are listed there. A count may then be 0.
-    #[arg(long, value_name = "URL,…", value_delimiter = ',', env = "BATON_ETCD")]
-    etcd: Vec<Endpoint>,
+    #[command(flatten)]
+    etcd: Servers,
 
     /// Listen on every interface, advertise this name or IP, and start each node's name with it.
     #[arg(long = "host", value_name = "HOST")]
@@ -46,7 +45,7 @@ pub struct Host {
 
 impl Host {
     pub fn is_one_of_many(&self) -> bool {
-        !self.etcd.is_empty()
+        self.etcd.is_given()
     }
 
     pub fn advertised(&self) -> Option<Advertised> {
@@ -90,7 +89,7 @@ impl Host {
     }
 
     pub fn flags(&self, command: &mut Command) {
-        command.args(self.etcd.iter().map(|endpoint| format!("--etcd={endpoint}")));
+        command.args(self.etcd.flags());
         command.args(self.advertised().map(|host| format!("--advertise={host}")));
         if let Some(file) = &self.secret_file {
             command.arg("--secret-file").arg(file);

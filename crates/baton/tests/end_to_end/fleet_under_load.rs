@@ -4,19 +4,23 @@
 //! on 4 prefill and 16 decode nodes, judge speed too, and print the figures in
 //! `docs/operating.md`.
 
-use std::env;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
+use std::{env, fs};
 
 use baton_lab::check::Status;
 use baton_lab::client::{Protocol, Target};
 use baton_lab::fleet::{Fleet, Node, Role, Signal, signal};
 use baton_lab::load::{Load, Tally};
 use baton_lab::traffic::{Lane, Mix, PEAK_RATE, Traffic};
+use baton_runtime::{Purpose, Secret, net};
 
-use crate::support::{Etcd, Lone, peers_up, start, wait_for, wait_until, wait_until_idle};
+use crate::support::{
+    Chat, ENDLESS, Etcd, Lone, SECRET, gateway, peers_up, start, wait_for, wait_until,
+    wait_until_idle,
+};
 
 fn is_full_length() -> bool {
     env::var_os("BATON_FULL_LENGTH").is_some()
@@ -186,4 +190,59 @@ fn a_new_machine_takes_its_share() {
         newcomer.drain();
         newcomer.wait_for_exit();
     });
+}
+
+#[test]
+fn the_secret_is_changed_and_no_request_fails_or_loses_its_name() {
+    let (etcd, fleet) = start_on_etcd();
+    let write = |text: &str| {
+        fs::write(etcd.file("next"), text).unwrap();
+        fs::rename(etcd.file("next"), etcd.file("secret")).unwrap();
+    };
+    let secrets = |node: &Node| node.status().unwrap()["secrets"].clone();
+    under_load(&fleet, Clients::GiveUp, || {
+        let chat = Chat::new(1, ENDLESS);
+        let stream = gateway(&fleet, 0).open(&chat);
+        let mut previous = SECRET.to_owned();
+        for lines in [format!("{SECRET}\nnew"), format!("new\n{SECRET}"), "new".into()] {
+            let (nodes, text) = (fleet.nodes().unwrap(), format!("salt {SECRET}\n{lines}"));
+            let before = secrets(&nodes[0]);
+            write(&text);
+            nodes.iter().for_each(|node| signal(node.pid, Signal::HUP).unwrap());
+            wait_until("every node to have it", || nodes.iter().all(|it| secrets(it) != before));
+            // A NIC has not been signalled, and sees for itself.
+            sleep(Duration::from_secs(2));
+            // Old connections would prove nothing, so each step makes new ones.
+            restart(&fleet, &fleet.node("prefill-0").unwrap());
+
+            // A node that is still a step behind.
+            fs::write(etcd.file("behind"), std::mem::replace(&mut previous, text)).unwrap();
+            let flags =
+                format!("{} --secret-file {}", etcd.access(), etcd.file("behind").display());
+            let mut behind = Lone::start(&format!("gateway {flags}"));
+            wait_until("every link", || peers_up(&behind).len() == nodes.len());
+            behind.ready_api().assert_answers(&Chat::new(2, 4));
+            behind.drain();
+            behind.wait_for_exit();
+        }
+
+        let newcomer = Lone::start(&format!("gateway {}", etcd.flags()));
+        wait_until("the cancel to be heard by all", || newcomer.ready_api().cancel(&chat) == 200);
+        chat.assert_cut_short(&stream.answer(), "cancelled");
+
+        let kept = secrets(&newcomer);
+        write("no salt");
+        newcomer.wait_for_log("the salt cannot change");
+        assert_eq!(secrets(&newcomer), kept);
+        let outdated = Lone::start(&format!("gateway {}", etcd.access()));
+        outdated.wait_for_log("not signed with the cluster secret");
+        assert!(peers_up(&outdated).is_empty());
+    });
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    write(&format!("salt {SECRET}\nnew"));
+    for nic in fleet.nodes().unwrap().iter().filter_map(|node| node.nic_address.as_deref()) {
+        let admits =
+            |secret| runtime.block_on(net::dial(nic, &secret, Purpose::writes_to(nic))).is_ok();
+        assert!(admits(Secret::read(etcd.file("secret")).unwrap()) && !admits(Secret::new(SECRET)));
+    }
 }

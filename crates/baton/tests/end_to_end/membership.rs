@@ -177,3 +177,27 @@ fn a_host_that_is_told_to_stop_hands_its_streams_to_another() {
     assert_eq!(etcd.members(), Some(3));
     chat.assert_answered(&stream.answer());
 }
+
+#[test]
+fn a_fleet_runs_on_an_etcd_that_demands_tls_and_a_login_and_status_finds_it_there() {
+    let (etcd, stranger) = (Etcd::guarded(), Etcd::guarded());
+    let _workers = start(&format!("--gateways 0 --decode 2 {}", etcd.flags()));
+    let gateway = Lone::start(&format!("gateway {}", etcd.flags()));
+    gateway.ready_api().assert_answers(&Chat::new(2, 4));
+    let status = |access: &str| baton(&format!("status {access}"));
+    wait_until("status to find every node", || {
+        let said = status(&etcd.access()).output().unwrap().stdout;
+        String::from_utf8(said).unwrap().contains("4 of 4 nodes ready")
+    });
+
+    fs::write(stranger.file("login"), "baton:a guess").unwrap();
+    for (file, reason) in [
+        ("login", "authentication failed"),
+        ("client.pem", "invalid peer certificate"),
+        ("server.", ""),
+    ] {
+        let [ours, theirs] = [&etcd, &stranger].map(|it| it.file(file).display().to_string());
+        let said = complaint(&mut status(&etcd.access().replace(&ours, &theirs)));
+        assert!(said.contains("cannot read the list") && said.contains(reason), "{said}");
+    }
+}

@@ -44,7 +44,8 @@ fn a_bad_setting_is_named_and_a_misplaced_secret_is_not_repeated() {
     for (text, reason) in [
         ("pgaes = 1", "`pgaes`"),
         ("page-bytes = 100", "multiple of 128"),
-        ("etcd = 'https://etcd'", "must be like http://"),
+        ("etcd = 'grpc://etcd'", "must be like http://"),
+        ("listen = '127.0.0.1:0'\netcd = 'https://etcd'", "needs --etcd-ca"),
         ("secret = 'hunter2'", "`secret`"),
         ("\nsecret = hunter2", "line 2"),
         ("listen = '0.0.0.0:0'", "--advertise"),

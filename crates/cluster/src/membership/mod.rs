@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use baton_protocol::Member;
 
-pub use etcd::{Endpoint, Etcd, Registration};
+pub use etcd::{Etcd, Record, Registration, Servers};
 
 /// Until its first list has come a gateway is of no use, so it looks often.
 const FIRST_LIST_INTERVAL: Duration = Duration::from_millis(10);

@@ -1,14 +1,13 @@
 //! The little of etcd's API that membership needs, as JSON over HTTP.
 //!
-//! By hand, because `etcd-client` cannot be built without `protoc`.
+//! By hand, because neither `etcd-client` nor `etcd-rs` can be built without `protoc`.
 
-use std::str::FromStr;
+use std::io;
 use std::time::Duration;
-use std::{fmt, io};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use http::header::HOST;
-use http::{Request, Uri};
+use http::Request;
+use http::header::{AUTHORIZATION, HOST};
 use http_body_util::{BodyExt, Limited};
 use hyper::body::Incoming;
 use hyper::client::conn::http1;
@@ -16,34 +15,15 @@ use hyper_util::rt::TokioIo;
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
-use tokio::net::TcpStream;
 use tokio::time::timeout;
+
+use super::servers::{Endpoint, Servers};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const CALL_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Room for a listing of some 100,000 members.
 const MESSAGE_BYTES_MAX: usize = 64 << 20;
-
-/// One etcd server, as `HOST:PORT`.
-#[derive(Clone, Debug)]
-pub struct Endpoint(String);
-
-impl FromStr for Endpoint {
-    type Err = &'static str;
-
-    fn from_str(url: &str) -> Result<Self, Self::Err> {
-        let uri = url.parse::<Uri>().ok().filter(|uri| uri.scheme_str() == Some("http"));
-        let uri = uri.ok_or("must be like http://HOST:2379")?;
-        Ok(Self(format!("{}:{}", uri.host().unwrap_or_default(), uri.port_u16().unwrap_or(2379))))
-    }
-}
-
-impl fmt::Display for Endpoint {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "http://{}", self.0)
-    }
-}
 
 /// etcd writes 64-bit numbers as strings, and leaves out every field that is zero or empty.
 #[derive(Clone, Deserialize)]
@@ -73,16 +53,23 @@ struct Header {
 pub(super) struct Connection {
     endpoint: Endpoint,
     sender: http1::SendRequest<String>,
+    /// From the login. When it expires a call fails, and the next connection logs in again.
+    token: Option<String>,
 }
 
 impl Connection {
-    pub(super) async fn open(endpoint: &Endpoint) -> io::Result<Self> {
-        let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(&endpoint.0)).await??;
-        stream.set_nodelay(true)?;
+    pub(super) async fn open(servers: &Servers, endpoint: &Endpoint) -> io::Result<Self> {
+        let stream = timeout(CONNECT_TIMEOUT, servers.connect(endpoint)).await??;
         let (sender, connection) =
             http1::handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
         tokio::spawn(connection);
-        Ok(Self { endpoint: endpoint.clone(), sender })
+        let mut etcd = Self { endpoint: endpoint.clone(), sender, token: None };
+        if let Some((name, password)) = servers.login()? {
+            let login = json!({"name": name, "password": password});
+            let mut reply: Value = etcd.call("auth/authenticate", login).await?;
+            etcd.token = serde_json::from_value(reply["token"].take())?;
+        }
+        Ok(etcd)
     }
 
     pub(super) async fn grant(&mut self, lifetime: Duration) -> io::Result<Lease> {
@@ -130,7 +117,11 @@ impl Connection {
     }
 
     async fn send(&mut self, method: &str, body: Value) -> io::Result<Incoming> {
-        let request = Request::post(format!("/v3/{method}")).header(HOST, &self.endpoint.0);
+        let mut request =
+            Request::post(format!("/v3/{method}")).header(HOST, self.endpoint.authority());
+        if let Some(token) = &self.token {
+            request = request.header(AUTHORIZATION, token);
+        }
         let request = request.body(body.to_string()).map_err(io::Error::other)?;
         self.sender.ready().await.map_err(io::Error::other)?;
         let response = self.sender.send_request(request).await.map_err(io::Error::other)?;

@@ -4,6 +4,7 @@
 
 mod client;
 mod register;
+mod servers;
 mod watch;
 
 use std::io;
@@ -14,8 +15,10 @@ use baton_runtime::Secret;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-pub use client::Endpoint;
-pub use register::Registration;
+use self::client::Connection;
+pub use self::register::Registration;
+use self::servers::Endpoint;
+pub use self::servers::Servers;
 
 const DIRECTORY: &str = "baton/members";
 
@@ -27,43 +30,63 @@ const SETTLED: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub struct Etcd {
-    endpoints: Vec<Endpoint>,
+    servers: Servers,
     secret: Secret,
 }
 
 #[derive(Serialize, Deserialize)]
-struct Record {
+pub struct Record {
     #[serde(flatten)]
-    member: Member,
+    pub member: Member,
+    /// The URL of its admin port. It is only for operators, and is not signed.
+    pub admin: String,
     signature: String,
 }
 
+impl Servers {
+    /// Every record, whoever signed it: an operator must also see a node with the wrong secret.
+    pub async fn records(&self) -> io::Result<Vec<Record>> {
+        let mut listing = Err(io::Error::other("no --etcd"));
+        for endpoint in &self.endpoints {
+            if listing.is_err() {
+                listing =
+                    async { Connection::open(self, endpoint).await?.list(DIRECTORY).await }.await;
+            }
+        }
+        Ok(listing?
+            .entries
+            .iter()
+            .filter_map(|it| serde_json::from_slice(&it.value).ok())
+            .collect())
+    }
+}
+
 impl Etcd {
-    /// `None` if there are no endpoints.
-    pub fn new(endpoints: Vec<Endpoint>, secret: Secret) -> Option<Self> {
-        (!endpoints.is_empty()).then_some(Self { endpoints, secret })
+    pub fn new(servers: Servers, secret: Secret) -> Self {
+        Self { servers, secret }
     }
 
-    /// It depends on the secret, so a node of another fleet cannot overwrite its namesake here.
+    /// It depends on the salt, so a node of another fleet cannot overwrite its namesake here.
     fn key(&self, member: &Member) -> String {
         let tag = self.secret.sign(format!("key {}", member.name).as_bytes());
         format!("{DIRECTORY}/{}/{}", member.name, &tag.to_hex()[..8])
     }
 
-    fn record(&self, member: &Member) -> Vec<u8> {
-        let record = Record { member: member.clone(), signature: self.sign(member).to_string() };
+    fn record(&self, member: &Member, admin: &str) -> Vec<u8> {
+        let signature = self.signatures(member)[0].to_string();
+        let record = Record { member: member.clone(), admin: admin.into(), signature };
         serde_json::to_vec(&record).expect("a record is plain data")
     }
 
-    /// The member in a record, if a holder of the secret wrote it under that key.
+    /// The member in a record, if a holder of either secret wrote it under that key.
     fn verify(&self, key: &[u8], record: &[u8]) -> Option<Member> {
-        let Record { member, signature } = serde_json::from_slice(record).ok()?;
-        let is_signed = signature.parse().is_ok_and(|it: blake3::Hash| it == self.sign(&member));
+        let Record { member, signature, .. } = serde_json::from_slice(record).ok()?;
+        let is_signed = signature.parse().is_ok_and(|it| self.signatures(&member).contains(&it));
         (is_signed && key == self.key(&member).as_bytes()).then_some(member)
     }
 
-    fn sign(&self, Member { name, role, address }: &Member) -> blake3::Hash {
-        self.secret.sign(&serde_json::to_vec(&(name, role, address)).expect("plain data"))
+    fn signatures(&self, Member { name, role, address }: &Member) -> Vec<blake3::Hash> {
+        self.secret.proofs(&serde_json::to_vec(&(name, role, address)).expect("plain data"))
     }
 }
 
@@ -112,15 +135,15 @@ mod tests {
 
     #[test]
     fn a_record_is_believed_only_as_a_holder_of_the_secret_wrote_it() {
-        let etcd = |secret| Etcd { endpoints: Vec::new(), secret: Secret::new(secret) };
+        let etcd = |secret| Etcd::new(Servers::default(), Secret::new(secret));
         let (ours, theirs) = (etcd("ours"), etcd("theirs"));
         let member = Member { name: "d".into(), role: Role::Decode, address: "here:1".into() };
-        let (key, record) = (ours.key(&member).into_bytes(), ours.record(&member));
+        let (key, record) = (ours.key(&member).into_bytes(), ours.record(&member, ""));
         let altered = String::from_utf8_lossy(&record).replace("here", "evil");
 
         assert_eq!(ours.verify(&key, &record).as_ref(), Some(&member));
         assert_eq!(ours.verify(&key, altered.as_bytes()), None);
-        assert_eq!(ours.verify(&key, &theirs.record(&member)), None);
+        assert_eq!(ours.verify(&key, &theirs.record(&member, "")), None);
         assert_eq!(ours.verify(b"baton/members/other", &record), None);
         assert_ne!(ours.key(&member), theirs.key(&member));
     }

@@ -7,10 +7,10 @@ use std::time::Duration;
 use baton_protocol::Member;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
-use super::client::{Connection, Endpoint, Lease};
-use super::{Etcd, Rota, jittered};
+use super::client::{Connection, Lease};
+use super::{Endpoint, Etcd, Rota, jittered};
 
 /// It can be long, because it only tidies up: gateways see a death on their own links.
 const LEASE_LIFETIME: Duration = Duration::from_secs(20);
@@ -37,13 +37,14 @@ impl Registration {
 
 impl Etcd {
     /// Returns at once: a node that gateways already know must serve while etcd is down.
-    pub fn register(self, me: Member) -> Registration {
+    pub fn register(self, me: Member, admin: String) -> Registration {
         let (leave, leaving) = oneshot::channel();
         let task = tokio::spawn(async move {
-            let (mut rota, mut lease) = (Rota::new(&self.endpoints), None);
+            let (mut rota, mut lease) = (Rota::new(&self.servers.endpoints), None);
             let stay = async {
                 loop {
-                    let Err(error) = self.stay_listed(rota.endpoint(), &me, &mut lease).await;
+                    let Err(error) =
+                        self.stay_listed(rota.endpoint(), &me, &admin, &mut lease).await;
                     rota.failed(error).await;
                 }
             };
@@ -52,8 +53,8 @@ impl Etcd {
                 () = stay => {}
             }
             // A successor of the same name has put the record under its own lease, and keeps it.
-            if let Some(lease) = lease
-                && let Ok(mut etcd) = Connection::open(rota.endpoint()).await
+            if let Some((lease, _)) = lease
+                && let Ok(mut etcd) = Connection::open(&self.servers, rota.endpoint()).await
             {
                 _ = etcd.revoke(&lease).await;
             }
@@ -61,29 +62,33 @@ impl Etcd {
         Registration { leave, task }
     }
 
+    /// `held`: the lease, and the record that has been put under it.
     async fn stay_listed(
         &self,
         endpoint: &Endpoint,
         me: &Member,
-        held: &mut Option<Lease>,
+        admin: &str,
+        held: &mut Option<(Lease, Vec<u8>)>,
     ) -> io::Result<Infallible> {
-        let (mut etcd, key) = (Connection::open(endpoint).await?, self.key(me));
-        let mut renewals = 0;
+        let (mut etcd, key) = (Connection::open(&self.servers, endpoint).await?, self.key(me));
+        let (mut renewals, mut secrets) = (0, self.secret.changes());
         loop {
+            let record = self.record(me, admin);
             let is_listed = match held {
-                Some(lease) => {
+                Some((lease, put)) if *put == record => {
                     etcd.renew(lease).await?
                         && (renewals % RENEWALS_PER_CHECK != 0 || etcd.contains(&key).await?)
                 }
-                None => false,
+                _ => false,
             };
             if !is_listed {
-                let lease = held.insert(etcd.grant(LEASE_LIFETIME).await?);
-                etcd.put(&key, &self.record(me), lease).await?;
+                let (lease, put) = held.insert((etcd.grant(LEASE_LIFETIME).await?, Vec::new()));
+                etcd.put(&key, &record, lease).await?;
+                *put = record;
                 tracing::debug!(%endpoint, "registered");
             }
             renewals += 1;
-            sleep(jittered(RENEWAL_INTERVAL_MAX)).await;
+            _ = timeout(jittered(RENEWAL_INTERVAL_MAX), secrets.changed()).await;
         }
     }
 }

@@ -9,8 +9,8 @@ use baton_protocol::Member;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use super::client::{Connection, Endpoint, Entry};
-use super::{DIRECTORY, Etcd, Rota};
+use super::client::{Connection, Entry};
+use super::{DIRECTORY, Endpoint, Etcd, Rota};
 use crate::membership::FIRST_LIST_INTERVAL;
 
 /// Thousands of nodes may start at once, and a gateway should not redraw its topology for each.
@@ -72,10 +72,14 @@ impl Etcd {
     pub(in crate::membership) async fn watch(self, mut changed: impl FnMut(Vec<Member>)) {
         let list = Mutex::new(List::default());
         let follow = async {
-            let mut rota = Rota::new(&self.endpoints);
+            let mut rota = Rota::new(&self.servers.endpoints);
+            let mut secrets = self.secret.changes();
             loop {
-                let Err(error) = self.follow(rota.endpoint(), &list).await;
-                rota.failed(error).await;
+                tokio::select! {
+                    Err(error) = self.follow(rota.endpoint(), &list) => rota.failed(error).await,
+                    // Every record is judged again.
+                    _ = secrets.changed() => {}
+                }
             }
         };
         let deliver = async {
@@ -95,9 +99,10 @@ impl Etcd {
     /// Every connection starts with a listing. An old revision may have been compacted away, or
     /// may mean something else to an etcd that has started again from nothing.
     async fn follow(&self, endpoint: &Endpoint, list: &Mutex<List>) -> io::Result<Infallible> {
-        let mut etcd = Connection::open(endpoint).await?;
+        let mut etcd = Connection::open(&self.servers, endpoint).await?;
         let listing = etcd.list(DIRECTORY).await?;
-        let mut watch = Connection::open(endpoint).await?.watch(DIRECTORY, &listing).await?;
+        let mut watch =
+            Connection::open(&self.servers, endpoint).await?.watch(DIRECTORY, &listing).await?;
         list.lock().start_afresh(Instant::now());
         list.lock().apply(self, listing.entries);
 
@@ -129,11 +134,13 @@ mod tests {
 
     #[test]
     fn a_member_missing_from_a_listing_has_its_grace_and_a_deleted_one_has_none() {
-        let etcd = Etcd { endpoints: Vec::new(), secret: Secret::new("secret") };
+        let etcd = Etcd::new(Default::default(), Secret::new("secret"));
         let member =
             |name: &str| Member { name: name.into(), role: Role::Decode, address: "".into() };
-        let put =
-            |name| Entry { key: etcd.key(&member(name)).into(), value: etcd.record(&member(name)) };
+        let put = |name| Entry {
+            key: etcd.key(&member(name)).into(),
+            value: etcd.record(&member(name), ""),
+        };
         let (mut list, now) = (List::default(), Instant::now());
         assert_eq!(list.take_news(now), None);
         list.apply(&etcd, vec![put("back"), put("deleted"), put("missing")]);
