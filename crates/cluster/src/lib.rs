@@ -1,6 +1,7 @@
 //! Who is in the fleet, and the links between them.
 
 mod callers;
+pub mod links;
 pub mod membership;
 pub mod topology;
 

@@ -2,23 +2,10 @@
 
 use std::sync::Arc;
 
-use baton_protocol::{Call, CallerId, NodeId, Reply, Role};
+use baton_cluster::links::{self, LinkId};
+use baton_protocol::{Call, CallerId, Reply};
 
 use crate::{ClientId, Error};
-
-/// One connection to one node. What comes in over an earlier one is ignored.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct LinkId {
-    pub node: NodeId,
-    pub(crate) is_to_gateway: bool,
-    pub(crate) dial: u64,
-}
-
-impl LinkId {
-    pub(crate) fn before_any_dial(node: NodeId, role: Role) -> Self {
-        Self { node, is_to_gateway: role == Role::Gateway, dial: 0 }
-    }
-}
 
 #[derive(Debug)]
 pub enum Action {
@@ -29,4 +16,14 @@ pub enum Action {
     Reply(CallerId, Reply),
     /// The answer to a client's cancel.
     CancelDone(ClientId, Result<(), Error>),
+}
+
+impl From<links::Action> for Action {
+    fn from(action: links::Action) -> Self {
+        match action {
+            links::Action::Dial(link, address) => Self::Dial(link, address),
+            links::Action::HangUp(link) => Self::HangUp(link),
+            links::Action::Call(link, call) => Self::Call(link, call),
+        }
+    }
 }

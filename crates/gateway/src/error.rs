@@ -77,3 +77,24 @@ impl Error {
         Self { code: Code::InvalidRequest, message: message.into(), param }
     }
 }
+
+impl From<baton_registry::Error> for Error {
+    fn from(error: baton_registry::Error) -> Self {
+        use baton_registry::Error::*;
+        match error {
+            Cancelled => Self::CANCELLED,
+            Conflict => Self::OTHER_BODY,
+            NoQuorum => Code::Unavailable.because(
+                "This gateway is starting, or is cut off from the others. Retry through another.",
+            ),
+            SlowHomes => Code::Busy
+                .because("The gateways that keep this request's ID are slow. Try again shortly."),
+            Unconfirmed => Code::Unavailable.because(
+                "A gateway that may be running the request did not answer. Cancel it again.",
+            ),
+            TooManyCancels => {
+                Code::Busy.because("Too many cancels of unknown request IDs. Try again shortly.")
+            }
+        }
+    }
+}

@@ -10,6 +10,7 @@ use baton_protocol::{
     BodyDigest, Call, CallerId, Member, NodeId, Reply, RequestKey, Role, Step, Tenant,
     TtftObjective,
 };
+use baton_registry::{self as registry, CancelId, Registry};
 use baton_runtime::{Metrics, Secret, prefetch, prefetch_line};
 use serde_json::{Value, json};
 
@@ -18,7 +19,6 @@ use crate::clients::Clients;
 use crate::inbox::{Inbox, WorkerEvent};
 use crate::links::PAUSE_MIN;
 use crate::log_cipher::LogCipher;
-use crate::registry::{self, Registry};
 use crate::request::{Context, Request, Requests, Slot, bytes_held};
 use crate::retry_cache::RetryCache;
 use crate::router::{Ailment, Router};
@@ -152,7 +152,7 @@ impl Gateway {
         tenant: Tenant,
         key: RequestKey,
     ) {
-        self.registry.cancel(now, client, tenant, key);
+        self.registry.cancel(now, CancelId(client.0), tenant, key);
         self.settle(now);
     }
 
@@ -293,7 +293,8 @@ impl Gateway {
     }
 
     pub fn poll_actions(&mut self) -> impl Iterator<Item = Action> {
-        self.router.poll_actions().chain(self.registry.poll_actions()).chain(self.actions.drain(..))
+        let to_gateways = self.registry.poll_actions().map(Action::from);
+        self.router.poll_actions().chain(to_gateways).chain(self.actions.drain(..))
     }
 
     fn handle_worker_reply(&mut self, now: Duration, link: LinkId, reply: Reply) {
@@ -452,6 +453,7 @@ impl Gateway {
     pub fn drain(&mut self) {
         self.is_draining = true;
         self.registry.drain();
+        self.settle(self.clock.seen_at);
     }
 
     /// Ends every open request with an error that tells its client to resume elsewhere.
@@ -493,7 +495,9 @@ impl Gateway {
     }
 
     pub(crate) fn status(&self, now: Duration) -> Value {
-        let peers = Value::from_iter(self.registry.status().chain(self.router.status(now)));
+        let gateway = |(name, state)| json!({"name": name, "role": Role::Gateway, "state": state});
+        let peers =
+            Value::from_iter(self.registry.status().map(gateway).chain(self.router.status(now)));
         json!({"requests_open": self.requests.len(), "peers": peers})
     }
 
@@ -557,12 +561,16 @@ impl Gateway {
             self.apply_updates();
             let Some(event) = self.registry.poll_event() else { break };
             match event {
+                registry::Event::Reply(caller, reply) => {
+                    self.actions.push(Action::Reply(caller, reply))
+                }
                 registry::Event::Granted { key, holders } => {
                     self.update_key(now, key, |request, context| {
                         request.handle_claimed(context, &holders)
                     });
                 }
                 registry::Event::Revoked { key, error } => {
+                    let error = Error::from(error);
                     if error.code == Code::Cancelled {
                         let unread = self.clients.finished_with(key);
                         self.updates
@@ -570,7 +578,8 @@ impl Gateway {
                     }
                     self.update_key(now, key, |request, context| request.fail(context, &error));
                 }
-                registry::Event::CancelDone { client, result, took } => {
+                registry::Event::CancelDone { id, result, took } => {
+                    let (client, result) = (ClientId(id.0), result.map_err(Error::from));
                     let counters = &mut self.telemetry.counters;
                     let is_unconfirmed =
                         result.as_ref().is_err_and(|it| it.code == Code::Unavailable);

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `admission` | who is let in, and what each tenant holds |
 //! | `router` | the workers: their load, their health, and which to ask |
-//! | `registry` | the other gateways: who serves which ID, and cancels |
+//! | [`baton_registry`] | the other gateways: who serves which ID, and cancels |
 //! | `request` | one request's life, which uses those three |
 
 mod action;
@@ -16,13 +16,10 @@ mod chat;
 mod clients;
 mod error;
 mod event_id;
-mod expiring;
 mod gateway;
 mod hash;
 mod inbox;
-mod links;
 mod log_cipher;
-mod registry;
 mod request;
 mod retry_cache;
 mod router;
@@ -30,10 +27,12 @@ pub mod shell;
 mod stop;
 mod telemetry;
 
-pub use action::{Action, LinkId};
+pub use action::Action;
+use baton_cluster::links;
 pub use chat::{Chat, ClientId, ConnectionId, Ending, Prompt, Update};
 pub use error::{Code, Error};
 pub use event_id::{Cursor, EventId, WorkerHint};
 pub use gateway::Gateway;
+pub use links::LinkId;
 pub use stop::{StopMatcher, Tail};
 pub use telemetry::Counters;

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use baton_protocol::peer::Log;
 use baton_protocol::{BodyDigest, RequestKey};
+use baton_registry::{Expiring, MEMORY};
 
 use crate::event_id::Checkpoints;
-use crate::expiring::{Expiring, MEMORY};
 
 /// A log that is dropped early is still on its worker for a while.
 const TOKENS_MAX: usize = 16 << 20;

@@ -118,6 +118,13 @@ impl BodyDigest {
     }
 }
 
+/// SplitMix64's finaliser, for inputs that are hashes already.
+pub const fn mix(mut x: u64) -> u64 {
+    x = (x ^ (x >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    x = (x ^ (x >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    x ^ (x >> 31)
+}
+
 /// Clients choose most of these inputs, so the hash is one that they cannot make collide.
 pub(crate) fn digest<const BYTES: usize, const PARTS: usize>(
     kind: &str,

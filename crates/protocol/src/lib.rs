@@ -22,7 +22,7 @@ mod worker;
 pub use blocks::{BLOCK_TOKENS, BlockHash};
 pub use counts::MessageCounts;
 pub use ids::{
-    AttemptId, BodyDigest, CallerId, Member, NodeId, RequestKey, RequestName, Role, Tenant,
+    AttemptId, BodyDigest, CallerId, Member, NodeId, RequestKey, RequestName, Role, Tenant, mix,
 };
 pub use objectives::{ItlObjective, TtftObjective};
 pub use tokens::{Finish, Message, Sampling, TokenId, Tokenizer};

@@ -35,7 +35,8 @@ fn may_depend(user: &str, used: &str) -> Result<bool> {
         "vllm" => (is_below_nodes && used != "model") || used == "transfer",
         "worker" => is_below_nodes || used == "transfer",
         // Of a model, they know only a tokenizer.
-        "gateway" => is_below_nodes && used != "model",
+        "gateway" => (is_below_nodes && used != "model") || used == "registry",
+        "registry" => matches!(used, "cluster" | "protocol"),
         "openai" => matches!(used, "gateway" | "protocol" | "runtime"),
         // It judges a fleet from outside, so it must not share the fleet's mistakes.
         "lab" => used == "model",

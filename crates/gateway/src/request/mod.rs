@@ -24,6 +24,7 @@ use std::time::Duration;
 
 use baton_protocol::peer::Log;
 use baton_protocol::{AttemptId, BodyDigest, NodeId, Priority, RequestKey, TtftObjective};
+use baton_registry::Registry;
 use smallvec::SmallVec;
 
 use self::answer::Answer;
@@ -32,7 +33,6 @@ use self::patience::Retries;
 pub(crate) use self::table::{Requests, Slot};
 use crate::admission::Admission;
 use crate::log_cipher::LogCipher;
-use crate::registry::Registry;
 use crate::retry_cache::Remains;
 use crate::router::{Affinity, Route, Router};
 use crate::telemetry::Telemetry;

@@ -301,16 +301,23 @@ impl<'a> Choice<'a> {
     }
 }
 
-impl Link<Worker> {
-    pub(super) fn takes_work(&self) -> bool {
+/// What follows from a worker and its link together.
+pub(super) trait WorkerLink {
+    fn takes_work(&self) -> bool;
+    fn is_elastic(&self) -> bool;
+    fn stage(&self) -> Role;
+}
+
+impl WorkerLink for Link<Worker> {
+    fn takes_work(&self) -> bool {
         self.is_up() && !self.is_draining && self.node.is_neighbour && self.node.info.is_some()
     }
 
-    pub(super) fn is_elastic(&self) -> bool {
+    fn is_elastic(&self) -> bool {
         self.node.info.as_ref().is_some_and(|info| info.capabilities.is_elastic)
     }
 
-    pub(super) fn stage(&self) -> Role {
+    fn stage(&self) -> Role {
         match (self.member.role, self.node.has_changed_role) {
             (Role::Prefill, true) => Role::Decode,
             (Role::Decode, true) => Role::Prefill,

@@ -24,7 +24,7 @@ use baton_protocol::{
 
 pub(crate) use self::affinity::Affinity;
 use self::affinity::Popularity;
-use self::choice::Choice;
+use self::choice::{Choice, WorkerLink};
 pub(crate) use self::choice::{Demand, NoRoute, Route};
 pub(crate) use self::health::Ailment;
 use self::health::Typical;
@@ -162,7 +162,7 @@ impl Router {
     }
 
     pub(crate) fn poll_actions(&mut self) -> impl Iterator<Item = Action> {
-        self.links.poll_actions()
+        self.links.poll_actions().map(Action::from)
     }
 
     pub(crate) fn is_ready(&self) -> bool {

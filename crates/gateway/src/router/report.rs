@@ -6,6 +6,7 @@ use std::time::Duration;
 use baton_protocol::{Member, Role};
 use serde_json::{Value, json};
 
+use super::choice::WorkerLink;
 use super::{Ailment, Router};
 use crate::LinkId;
 use crate::links::Link;

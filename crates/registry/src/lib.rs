@@ -25,6 +25,7 @@
 mod cancels;
 mod claims;
 mod directory;
+mod expiring;
 mod handover;
 mod home;
 #[cfg(test)]
@@ -38,21 +39,19 @@ use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
-use baton_protocol::{
-    BodyDigest, Call, CallerId, Member, NodeId, Reply, RequestKey, Role, Tenant, peer,
-};
-use serde_json::{Value, json};
+use baton_cluster::links::{Action, LinkId};
+use baton_protocol::{BodyDigest, Call, CallerId, Member, NodeId, Reply, RequestKey, Tenant, peer};
 
-use self::directory::Directory;
-pub(crate) use self::output::Event;
-use self::output::Output;
-use self::roster::Roster;
-use crate::{Action, ClientId, Error, LinkId};
+use crate::directory::Directory;
+pub use crate::expiring::{Expiring, MEMORY};
+use crate::output::Output;
+pub use crate::output::{CancelId, Error, Event};
+use crate::roster::Roster;
 
 /// Ticks come far more often than this, unless the process is paused or starved.
 const STALL_MIN: Duration = Duration::from_millis(60);
 
-pub(crate) struct Registry {
+pub struct Registry {
     roster: Roster,
     directory: Directory,
     has_introductions: bool,
@@ -60,7 +59,6 @@ pub(crate) struct Registry {
     ticked_at: Duration,
     outputs: Vec<Output>,
     events: VecDeque<Event>,
-    replies: Vec<Action>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -73,7 +71,7 @@ enum DrainStage {
 
 /// For this gateway's requests.
 impl Registry {
-    pub(crate) fn new(me: Member) -> Self {
+    pub fn new(me: Member) -> Self {
         Self {
             directory: Directory::new(me.id()),
             roster: Roster::new(me),
@@ -82,18 +80,17 @@ impl Registry {
             ticked_at: Duration::ZERO,
             outputs: Vec::new(),
             events: VecDeque::new(),
-            replies: Vec::new(),
         }
     }
 
     /// Turns a request away if what this gateway knows is enough for that.
-    pub(crate) fn check(&self, key: RequestKey, body: BodyDigest) -> Result<(), Error> {
+    pub fn check(&self, key: RequestKey, body: BodyDigest) -> Result<(), Error> {
         self.directory.check(key, body)
     }
 
     /// A client is waiting for `key`. It is [granted](Event::Granted) or [revoked](Event::Revoked).
     /// This must follow the client's arrival at once, or a cancel could miss it for too long.
-    pub(crate) fn claim(
+    pub fn claim(
         &mut self,
         now: Duration,
         tenant: Tenant,
@@ -106,82 +103,76 @@ impl Registry {
     }
 
     /// The request was admitted, so its ID is to be remembered after its release.
-    pub(crate) fn keep(&mut self, key: RequestKey) {
+    pub fn keep(&mut self, key: RequestKey) {
         self.directory.keep(key);
     }
 
     /// The last of its clients has gone.
-    pub(crate) fn release(&mut self, now: Duration, key: RequestKey) {
+    pub fn release(&mut self, now: Duration, key: RequestKey) {
         self.directory.release(now, key, &mut self.outputs);
         self.settle(now);
     }
 
     /// The other gateways that this one knows to have run the request.
-    pub(crate) fn holders(&self, key: RequestKey) -> Vec<NodeId> {
+    pub fn holders(&self, key: RequestKey) -> Vec<NodeId> {
         self.directory.holders(key)
     }
 
-    pub(crate) fn cancel(
-        &mut self,
-        now: Duration,
-        client: ClientId,
-        tenant: Tenant,
-        key: RequestKey,
-    ) {
-        self.directory.cancel(now, client, (tenant, key), &mut self.outputs);
+    pub fn cancel(&mut self, now: Duration, id: CancelId, tenant: Tenant, key: RequestKey) {
+        self.directory.cancel(now, id, (tenant, key), &mut self.outputs);
         self.settle(now);
     }
 
     /// Nothing is sent if the link is down.
-    pub(crate) fn ask(&mut self, now: Duration, node: NodeId, call: peer::Call) {
+    pub fn ask(&mut self, now: Duration, node: NodeId, call: peer::Call) {
         if let Some(link) = self.roster.links.up(node) {
             self.roster.links.ask(now, link, Call::Peer(call));
         }
     }
 
-    pub(crate) fn is_linked_to(&self, node: NodeId) -> bool {
+    pub fn is_linked_to(&self, node: NodeId) -> bool {
         self.roster.links.up(node).is_some()
     }
 
-    pub(crate) fn poll_event(&mut self) -> Option<Event> {
+    pub fn poll_event(&mut self) -> Option<Event> {
         self.events.pop_front()
     }
 }
 
 /// From other nodes.
 impl Registry {
-    pub(crate) fn handle_members(&mut self, now: Duration, members: &[Member]) {
+    pub fn handle_members(&mut self, now: Duration, members: &[Member]) {
         self.roster.handle_members(now, members);
         self.update_view(now);
     }
 
     /// A worker names gateways that call it.
-    pub(crate) fn handle_introductions(&mut self, now: Duration, gateways: Vec<Member>) {
+    pub fn handle_introductions(&mut self, now: Duration, gateways: Vec<Member>) {
         if self.roster.handle_introductions(now, gateways) {
             self.update_view(now);
         }
     }
 
     /// A worker says that another gateway has just hung up on it.
-    pub(crate) fn handle_gateway_gone(&mut self) {
+    pub fn handle_gateway_gone(&mut self) {
         self.directory.handle_gateway_gone();
     }
 
     /// Every worker that can has named its callers. The list alone may be wiped, or half rebuilt.
-    pub(crate) fn handle_all_introduced(&mut self, now: Duration) {
+    pub fn handle_all_introduced(&mut self, now: Duration) {
         self.has_introductions = true;
         self.update_view(now);
     }
 
     /// The directory hears of the link once the hello has been answered. By then the far end has
     /// put this link after every earlier one, so their stragglers cannot undo what is said on it.
-    pub(crate) fn handle_link_up(&mut self, now: Duration, link: LinkId) {
+    pub fn handle_link_up(&mut self, now: Duration, link: LinkId) {
         if let Some(link) = self.roster.links.handle_up(now, link) {
             link.node.has_said_goodbye = false;
         }
     }
 
-    pub(crate) fn handle_link_down(&mut self, now: Duration, link: LinkId, was_refused: bool) {
+    pub fn handle_link_down(&mut self, now: Duration, link: LinkId, was_refused: bool) {
         if self.roster.links.get(link.node).is_some_and(|current| current.id == link) {
             self.roster.links.handle_down(now, link, was_refused);
             let refused_at = self.roster.refused_at(now, link.node);
@@ -191,7 +182,7 @@ impl Registry {
     }
 
     /// Returns a reply that is not the registry's own, unless it came over an earlier link.
-    pub(crate) fn handle_reply(
+    pub fn handle_reply(
         &mut self,
         now: Duration,
         link: LinkId,
@@ -215,7 +206,7 @@ impl Registry {
         None
     }
 
-    pub(crate) fn handle_call(&mut self, now: Duration, caller: CallerId, call: Call) {
+    pub fn handle_call(&mut self, now: Duration, caller: CallerId, call: Call) {
         match (self.roster.handle_call(now, caller), call) {
             (_, Call::Hello(member)) => self.handle_hello(now, caller, member),
             (Some(_), Call::Ping) => self.reply(caller, Reply::Peer(peer::Reply::Pong)),
@@ -229,12 +220,12 @@ impl Registry {
         self.settle(now);
     }
 
-    pub(crate) fn handle_hang_up(&mut self, caller: CallerId) {
+    pub fn handle_hang_up(&mut self, caller: CallerId) {
         self.roster.handle_hang_up(caller);
     }
 
-    pub(crate) fn poll_actions(&mut self) -> impl Iterator<Item = Action> {
-        self.roster.links.poll_actions().chain(self.replies.drain(..))
+    pub fn poll_actions(&mut self) -> impl Iterator<Item = Action> {
+        self.roster.links.poll_actions()
     }
 
     fn handle_hello(&mut self, now: Duration, caller: CallerId, member: Member) {
@@ -277,13 +268,13 @@ impl Registry {
     }
 
     fn reply(&mut self, caller: CallerId, reply: Reply) {
-        self.replies.push(Action::Reply(caller, reply));
+        self.events.push_back(Event::Reply(caller, reply));
     }
 }
 
 /// The time, and the gateway's own life.
 impl Registry {
-    pub(crate) fn tick(&mut self, now: Duration) {
+    pub fn tick(&mut self, now: Duration) {
         if now - mem::replace(&mut self.ticked_at, now) > STALL_MIN {
             self.directory.forgive_stall(now);
         }
@@ -301,34 +292,34 @@ impl Registry {
         }
     }
 
-    pub(crate) fn wake_at(&self) -> Option<Duration> {
+    pub fn wake_at(&self) -> Option<Duration> {
         self.directory.wake_at()
     }
 
     /// There must be no claim after this.
-    pub(crate) fn drain(&mut self) {
+    pub fn drain(&mut self) {
         self.enter(DrainStage::Draining);
     }
 
-    pub(crate) fn has_introductions(&self) -> bool {
+    pub fn has_introductions(&self) -> bool {
         self.has_introductions
     }
 
-    pub(crate) fn is_ready(&self) -> bool {
+    pub fn is_ready(&self) -> bool {
         self.directory.view().is_known()
     }
 
-    pub(crate) fn me(&self) -> NodeId {
+    pub fn me(&self) -> NodeId {
         self.directory.view().me
     }
 
-    pub(crate) fn ids(&self) -> usize {
+    pub fn ids(&self) -> usize {
         self.directory.known_ids()
     }
 
-    pub(crate) fn status(&self) -> impl Iterator<Item = Value> {
-        let links = self.roster.links.iter();
-        links.map(|it| json!({"name": it.member.name, "role": Role::Gateway, "state": it.state()}))
+    /// Each other gateway's name, and the state of the link to it.
+    pub fn status(&self) -> impl Iterator<Item = (&str, &'static str)> {
+        self.roster.links.iter().map(|it| (&*it.member.name, it.state()))
     }
 
     fn enter(&mut self, stage: DrainStage) {

@@ -1,10 +1,10 @@
-//! Every order of events among a few real [`Directory`](super::directory::Directory)s, through
+//! Every order of events among a few real [`Directory`](crate::directory::Directory)s, through
 //! restarts, broken links, partitions and changes of membership.
 //!
 //! The tests allow one fault among up to four gateways. For more:
 //!
 //! ```text
-//! BATON_FAULTS=2 BATON_FLEETS="gghc GGhc" cargo test -p baton-gateway past_a_200 -- --nocapture
+//! BATON_FAULTS=2 BATON_FLEETS="gghc GGhc" cargo test -p baton-registry past_a_200 -- --nocapture
 //! ```
 
 mod world;
@@ -15,7 +15,7 @@ use std::{env, thread};
 use baton_protocol::{NodeId, RequestKey};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use super::view::View;
+use crate::view::View;
 use world::{ClaimState, KEY, Move, World};
 
 const NO_SURVIVOR: &str = "no request that came before its cancel is served after a 200";

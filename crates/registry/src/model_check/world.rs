@@ -14,9 +14,9 @@ use baton_protocol::directory::{Call, ClaimChange, Reply};
 use baton_protocol::{BodyDigest, NodeId, RequestKey, Tenant};
 
 use super::{Fleet, Mistake};
-use crate::ClientId;
-use crate::registry::directory::Directory;
-use crate::registry::output::{Event, Output};
+use crate::CancelId;
+use crate::directory::Directory;
+use crate::output::{Event, Output};
 
 pub(super) const KEY: RequestKey = RequestKey([0; 16]);
 const TENANT: Tenant = Tenant([0; 16]);
@@ -181,7 +181,7 @@ impl World {
                     && !fleet.is_pair();
                 self.is_in_the_dark = !view.contains(fleet.holder);
                 self.act(fleet.canceller, |it, now, out| {
-                    it.cancel(now, ClientId(0), (TENANT, key), out)
+                    it.cancel(now, CancelId(0), (TENANT, key), out)
                 });
             }
             Move::TimeOut => {

@@ -9,9 +9,9 @@ use std::time::Duration;
 use baton_protocol::directory::{Call, ClaimChange, ClaimRecord, Shards};
 use baton_protocol::{NodeId, RequestKey};
 
-use super::output::{Event, Output};
-use super::view::{Homes, View};
-use crate::{Code, Error};
+use crate::Error;
+use crate::output::{Event, Output};
+use crate::view::{Homes, View};
 
 /// Until it is granted, a request can be missed by a cancel that gets 200. It must then end within
 /// 200 ms: this, and its client's round trip.
@@ -25,17 +25,8 @@ const HEDGE_AFTER: Duration = Duration::from_millis(10);
 const BATCH_WAIT_MAX: Duration = Duration::from_millis(200);
 const BATCH_CHANGES_MAX: usize = 1024;
 
-const NO_QUORUM: Error =
-    Code::Unavailable.because("This gateway is cut off from the others. Retry through another.");
-const NOT_KNOWN: Error =
-    Code::Unavailable.because("The other gateways did not know this one yet. Try again shortly.");
-
-/// No other gateway would do better, since the ID has the same homes everywhere.
-const SLOW_HOMES: Error =
-    Code::Busy.because("The gateways that keep this request's ID are slow. Try again shortly.");
-
 #[derive(Clone, Default, Hash)]
-pub(super) struct Claims {
+pub(crate) struct Claims {
     open: BTreeMap<RequestKey, OpenClaim>,
     /// Those that are not granted yet, by serial, and so oldest first.
     waiting: BTreeMap<u64, WaitingClaim>,
@@ -45,10 +36,10 @@ pub(super) struct Claims {
 }
 
 #[derive(Clone, Copy, Hash)]
-pub(super) struct OpenClaim {
-    pub(super) claim: ClaimRecord,
+pub(crate) struct OpenClaim {
+    pub(crate) claim: ClaimRecord,
     /// This gateway has admitted a request for the ID, now or before, so it is to be remembered.
-    pub(super) is_kept: bool,
+    pub(crate) is_kept: bool,
 }
 
 #[derive(Clone, Hash)]
@@ -69,28 +60,28 @@ struct WaitingClaim {
 }
 
 impl Claims {
-    pub(super) fn next_serial(&mut self) -> u64 {
+    pub(crate) fn next_serial(&mut self) -> u64 {
         self.serials += 1;
         self.serials
     }
 
-    pub(super) fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.open.len()
     }
 
-    pub(super) fn contains(&self, key: RequestKey) -> bool {
+    pub(crate) fn contains(&self, key: RequestKey) -> bool {
         self.open.contains_key(&key)
     }
 
-    pub(super) fn is_waiting(&self, key: RequestKey) -> bool {
+    pub(crate) fn is_waiting(&self, key: RequestKey) -> bool {
         self.open.get(&key).is_some_and(|open| self.waiting.contains_key(&open.claim.serial))
     }
 
-    pub(super) fn is_current(&self, serial: u64, key: RequestKey) -> bool {
+    pub(crate) fn is_current(&self, serial: u64, key: RequestKey) -> bool {
         self.open.get(&key).is_some_and(|open| open.claim.serial == serial)
     }
 
-    pub(super) fn open(
+    pub(crate) fn open(
         &mut self,
         now: Duration,
         open: OpenClaim,
@@ -118,19 +109,19 @@ impl Claims {
         self.grant_if_ready(serial, view, out);
     }
 
-    pub(super) fn keep(&mut self, key: RequestKey) {
+    pub(crate) fn keep(&mut self, key: RequestKey) {
         if let Some(open) = self.open.get_mut(&key) {
             open.is_kept = true;
         }
     }
 
-    pub(super) fn remove(&mut self, key: RequestKey) -> Option<OpenClaim> {
+    pub(crate) fn remove(&mut self, key: RequestKey) -> Option<OpenClaim> {
         let open = self.open.remove(&key)?;
         self.waiting.remove(&open.claim.serial);
         Some(open)
     }
 
-    pub(super) fn push(
+    pub(crate) fn push(
         &mut self,
         now: Duration,
         home: NodeId,
@@ -145,7 +136,7 @@ impl Claims {
     }
 
     /// Sends `home` every open claim in `shards`, after whatever was waiting for it.
-    pub(super) fn resend(
+    pub(crate) fn resend(
         &mut self,
         now: Duration,
         home: NodeId,
@@ -163,16 +154,16 @@ impl Claims {
     }
 
     #[cfg(test)]
-    pub(super) fn flush_all(&mut self, out: &mut Vec<Output>) {
+    pub(crate) fn flush_all(&mut self, out: &mut Vec<Output>) {
         let batches = self.batches.extract_if(.., |_, _| true);
         out.extend(batches.map(|(home, (_, batch))| Output::Call(home, Call::Claims(batch))));
     }
 
-    pub(super) fn drop_batches(&mut self, view: &View) {
+    pub(crate) fn drop_batches(&mut self, view: &View) {
         self.batches.retain(|&home, _| view.is_up(home));
     }
 
-    pub(super) fn recorded(
+    pub(crate) fn recorded(
         &mut self,
         serial: u64,
         home: NodeId,
@@ -188,19 +179,19 @@ impl Claims {
         self.grant_if_ready(serial, view, out);
     }
 
-    pub(super) fn note_lost(&mut self, view: &View) {
+    pub(crate) fn note_lost(&mut self, view: &View) {
         self.waiting.values_mut().for_each(|waiting| waiting.note_lost(view));
     }
 
     /// The view has changed, in a way that may let claims through.
-    pub(super) fn review(&mut self, view: &View, out: &mut Vec<Output>) {
+    pub(crate) fn review(&mut self, view: &View, out: &mut Vec<Output>) {
         for serial in Vec::from_iter(self.waiting.keys().copied()) {
             self.grant_if_ready(serial, view, out);
         }
     }
 
     /// Returns the claims whose time is up, and that cannot be granted.
-    pub(super) fn tick(
+    pub(crate) fn tick(
         &mut self,
         now: Duration,
         view: &View,
@@ -221,21 +212,21 @@ impl Claims {
         for serial in Vec::from_iter(overdue.map(|(&serial, _)| serial)) {
             match &self.waiting[&serial] {
                 waiting if waiting.has_quorum(view) => self.grant(serial, out),
-                waiting if waiting.is_early => failed.push((waiting.key, NOT_KNOWN)),
-                waiting if view.has_a_quorum() => failed.push((waiting.key, SLOW_HOMES)),
-                waiting => failed.push((waiting.key, NO_QUORUM)),
+                waiting if waiting.is_early => failed.push((waiting.key, Error::NoQuorum)),
+                waiting if view.has_a_quorum() => failed.push((waiting.key, Error::SlowHomes)),
+                waiting => failed.push((waiting.key, Error::NoQuorum)),
             }
         }
         failed
     }
 
-    pub(super) fn wake_at(&self) -> Option<Duration> {
+    pub(crate) fn wake_at(&self) -> Option<Duration> {
         self.waiting.values().next().map(|oldest| oldest.since + GRANT_WAIT_MAX)
     }
 
     /// We were paused, and the homes' answers may be waiting unread. An early claim gets no more
     /// time, since workers soon forget a gateway that has gone.
-    pub(super) fn restart_waits(&mut self, now: Duration) {
+    pub(crate) fn restart_waits(&mut self, now: Duration) {
         self.waiting.values_mut().filter(|it| !it.is_early).for_each(|it| it.since = now);
     }
 
@@ -260,7 +251,7 @@ impl Claims {
         out.push(Output::Event(Event::Granted { key, holders }));
     }
 
-    pub(super) fn flush(&mut self, home: NodeId, out: &mut Vec<Output>) {
+    pub(crate) fn flush(&mut self, home: NodeId, out: &mut Vec<Output>) {
         if let Some((_, batch)) = self.batches.remove(&home) {
             out.push(Output::Call(home, Call::Claims(batch)));
         }

@@ -6,12 +6,12 @@ use std::time::Duration;
 use baton_protocol::RequestKey;
 
 /// For how long an ID is remembered: a minute, and a little for the reply to reach the client.
-pub(crate) const MEMORY: Duration = Duration::from_secs(61);
+pub const MEMORY: Duration = Duration::from_secs(61);
 
 /// It is made of trees, because a hash table of this size stops the gateway whenever it grows, and a
 /// cancel cannot wait for that.
 #[derive(Clone, Hash)]
-pub(crate) struct Expiring<V> {
+pub struct Expiring<V> {
     entries: BTreeMap<RequestKey, (Milliseconds, V)>,
     expiries: BTreeSet<(Milliseconds, RequestKey)>,
 }
@@ -34,30 +34,27 @@ impl<V> Expiring<V> {
         self.entries.len()
     }
 
-    pub(crate) fn get(&self, key: RequestKey) -> Option<&V> {
+    pub fn get(&self, key: RequestKey) -> Option<&V> {
         self.entries.get(&key).map(|(_, value)| value)
     }
 
-    pub(crate) fn get_mut(&mut self, key: RequestKey) -> Option<&mut V> {
+    pub fn get_mut(&mut self, key: RequestKey) -> Option<&mut V> {
         self.entries.get_mut(&key).map(|(_, value)| value)
     }
 
     /// Each with the time at which it expires.
-    pub(crate) fn iter(&self) -> impl Iterator<Item = (RequestKey, Duration, &V)> {
+    pub fn iter(&self) -> impl Iterator<Item = (RequestKey, Duration, &V)> {
         self.iter_from(RequestKey([0; 16]))
     }
 
-    pub(crate) fn iter_from(
-        &self,
-        first: RequestKey,
-    ) -> impl Iterator<Item = (RequestKey, Duration, &V)> {
+    pub fn iter_from(&self, first: RequestKey) -> impl Iterator<Item = (RequestKey, Duration, &V)> {
         self.entries
             .range(first..)
             .map(|(&key, (until, value))| (key, Duration::from_millis(*until), value))
     }
 
     /// Returns the value that was there.
-    pub(crate) fn insert(&mut self, until: Duration, key: RequestKey, value: V) -> Option<V> {
+    pub fn insert(&mut self, until: Duration, key: RequestKey, value: V) -> Option<V> {
         let earlier = self.entries.insert(key, (milliseconds(until), value));
         if let Some(&(until, _)) = earlier.as_ref() {
             self.expiries.remove(&(until, key));
@@ -67,7 +64,7 @@ impl<V> Expiring<V> {
     }
 
     /// Never shortens an entry's life.
-    pub(crate) fn extend(&mut self, until: Duration, key: RequestKey) -> Option<&mut V> {
+    pub fn extend(&mut self, until: Duration, key: RequestKey) -> Option<&mut V> {
         let (expiry, value) = self.entries.get_mut(&key)?;
         if milliseconds(until) > *expiry {
             self.expiries.remove(&(*expiry, key));
@@ -77,18 +74,18 @@ impl<V> Expiring<V> {
         Some(value)
     }
 
-    pub(crate) fn remove(&mut self, key: RequestKey) -> Option<V> {
+    pub fn remove(&mut self, key: RequestKey) -> Option<V> {
         let (until, value) = self.entries.remove(&key)?;
         self.expiries.remove(&(until, key));
         Some(value)
     }
 
     /// The entry that expires first, if it has by `now`.
-    pub(crate) fn expired(&self, now: Duration) -> Option<RequestKey> {
+    pub fn expired(&self, now: Duration) -> Option<RequestKey> {
         self.expiries.first().filter(|(until, _)| *until <= milliseconds(now)).map(|&(_, key)| key)
     }
 
-    pub(crate) fn pop(&mut self, now: Duration) -> Option<V> {
+    pub fn pop(&mut self, now: Duration) -> Option<V> {
         self.remove(self.expired(now)?)
     }
 }

@@ -5,11 +5,10 @@
 //! all that have been as quiet are pinged at once, and are in doubt until they answer.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use baton_protocol::{Call, Member, NodeId};
-
-use crate::{Action, LinkId};
+use baton_protocol::{Call, Member, NodeId, Role};
 
 const PING_AFTER: Duration = Duration::from_millis(100);
 const IDLE_PING_AFTER: Duration = Duration::from_millis(1500);
@@ -22,10 +21,24 @@ const REDIAL_MAX: Duration = Duration::from_millis(500);
 const REFUSAL_WAIT_MAX: Duration = Duration::from_millis(60);
 
 /// A longer gap between two ticks means that this process was paused.
-pub(crate) const PAUSE_MIN: Duration = Duration::from_millis(200);
+pub const PAUSE_MIN: Duration = Duration::from_millis(200);
+
+/// One connection to one node. What comes in over an earlier one is ignored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId {
+    pub node: NodeId,
+    pub is_to_gateway: bool,
+    dial: u64,
+}
+
+pub enum Action {
+    Dial(LinkId, Arc<str>),
+    HangUp(LinkId),
+    Call(LinkId, Call),
+}
 
 /// A set of links, each with the `T` that its owner keeps about that node.
-pub(crate) struct Links<T> {
+pub struct Links<T> {
     me: Member,
     links: BTreeMap<NodeId, Link<T>>,
     dials: u64,
@@ -33,20 +46,20 @@ pub(crate) struct Links<T> {
     actions: Vec<Action>,
 }
 
-pub(crate) struct Link<T> {
-    pub(crate) member: Member,
-    pub(crate) id: LinkId,
+pub struct Link<T> {
+    pub member: Member,
+    pub id: LinkId,
     state: State,
     failed_dials: u32,
     /// When the latest dial began. A refusal says nothing of any later time.
-    pub(crate) dialled_at: Duration,
+    pub dialled_at: Duration,
     /// Its address has changed since then.
     has_moved: bool,
     /// A dial was refused, so its process has ended.
-    pub(crate) is_dead: bool,
-    pub(crate) is_draining: bool,
-    pub(crate) is_in_doubt: bool,
-    pub(crate) node: T,
+    pub is_dead: bool,
+    pub is_draining: bool,
+    pub is_in_doubt: bool,
+    pub node: T,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,17 +70,17 @@ enum State {
 }
 
 impl<T> Link<T> {
-    pub(crate) fn is_up(&self) -> bool {
+    pub fn is_up(&self) -> bool {
         matches!(self.state, State::Up { .. })
     }
 
     /// It has been lost, or could not be dialled, and has not been up since.
-    pub(crate) fn has_failed(&self) -> bool {
+    pub fn has_failed(&self) -> bool {
         self.failed_dials > 0
     }
 
     /// For an operator.
-    pub(crate) fn state(&self) -> &'static str {
+    pub fn state(&self) -> &'static str {
         match (self.is_up(), self.is_draining, self.is_dead) {
             (true, false, _) => "up",
             (true, true, _) => "draining",
@@ -85,16 +98,16 @@ impl<T> Link<T> {
 }
 
 impl<T: Default> Links<T> {
-    pub(crate) fn new(me: Member) -> Self {
+    pub fn new(me: Member) -> Self {
         let (links, dials, ticked_at, actions) = Default::default();
         Self { me, links, dials, ticked_at, actions }
     }
 
     /// Starts to keep a link to that node, or learns its new address, which the next tick dials.
-    pub(crate) fn add(&mut self, now: Duration, member: Member) -> &mut Link<T> {
+    pub fn add(&mut self, now: Duration, member: Member) -> &mut Link<T> {
         let node = member.id();
         let link = self.links.entry(node).or_insert_with(|| Link {
-            id: LinkId::before_any_dial(node, member.role),
+            id: LinkId { node, is_to_gateway: member.role == Role::Gateway, dial: 0 },
             member: member.clone(),
             state: State::Down { redial_at: now },
             failed_dials: 0,
@@ -113,24 +126,20 @@ impl<T: Default> Links<T> {
     }
 
     /// Skips the backoff, if the link is down.
-    pub(crate) fn dial_now(&mut self, now: Duration, node: NodeId) {
+    pub fn dial_now(&mut self, now: Duration, node: NodeId) {
         if let Some(link @ Link { state: State::Down { .. }, .. }) = self.links.get_mut(&node) {
             self.actions.push(link.dial(now, &mut self.dials));
         }
     }
 
     /// Hangs up on the others, and forgets them.
-    pub(crate) fn retain(&mut self, mut is_needed: impl FnMut(&Link<T>) -> bool) {
+    pub fn retain(&mut self, mut is_needed: impl FnMut(&Link<T>) -> bool) {
         let unneeded = self.links.extract_if(.., |_, link| !is_needed(link));
         self.actions.extend(unneeded.map(|(_, link)| Action::HangUp(link.id)));
     }
 
     /// Dials and pings. Returns the links to take down: silent for too long, or to an old address.
-    pub(crate) fn tick(
-        &mut self,
-        now: Duration,
-        is_watched: impl Fn(&Link<T>) -> bool,
-    ) -> Vec<LinkId> {
+    pub fn tick(&mut self, now: Duration, is_watched: impl Fn(&Link<T>) -> bool) -> Vec<LinkId> {
         if now - std::mem::replace(&mut self.ticked_at, now) > PAUSE_MIN {
             self.excuse_silence(now);
         }
@@ -174,7 +183,7 @@ impl<T: Default> Links<T> {
     }
 
     /// Says hello, unless that dial has been given up.
-    pub(crate) fn handle_up(&mut self, now: Duration, id: LinkId) -> Option<&mut Link<T>> {
+    pub fn handle_up(&mut self, now: Duration, id: LinkId) -> Option<&mut Link<T>> {
         let link = self.links.get_mut(&id.node);
         let link = link.filter(|link| link.id == id && link.state == State::Dialling)?;
         link.state = State::Up { heard_at: now, asked_at: Some(now) };
@@ -184,7 +193,7 @@ impl<T: Default> Links<T> {
     }
 
     /// Returns the link if it was up, and so may have had work.
-    pub(crate) fn handle_down(
+    pub fn handle_down(
         &mut self,
         now: Duration,
         id: LinkId,
@@ -201,7 +210,7 @@ impl<T: Default> Links<T> {
     }
 
     /// A frame has come. Returns its link if that is current, and how long an answer was awaited.
-    pub(crate) fn hear(&mut self, now: Duration, id: LinkId) -> Option<(&mut Link<T>, Duration)> {
+    pub fn hear(&mut self, now: Duration, id: LinkId) -> Option<(&mut Link<T>, Duration)> {
         let link = self.links.get_mut(&id.node).filter(|link| link.id == id)?;
         let State::Up { heard_at, asked_at } = &mut link.state else { return None };
         (*heard_at, link.is_in_doubt) = (now, false);
@@ -210,7 +219,7 @@ impl<T: Default> Links<T> {
     }
 
     /// Makes a call that has a reply. If none comes, the link is given up.
-    pub(crate) fn ask(&mut self, now: Duration, id: LinkId, call: Call) {
+    pub fn ask(&mut self, now: Duration, id: LinkId, call: Call) {
         let link = self.links.get_mut(&id.node).filter(|link| link.id == id);
         if let Some(Link { state: State::Up { asked_at, .. }, .. }) = link {
             asked_at.get_or_insert(now);
@@ -218,42 +227,40 @@ impl<T: Default> Links<T> {
         }
     }
 
-    pub(crate) fn tell(&mut self, id: LinkId, call: Call) {
+    pub fn tell(&mut self, id: LinkId, call: Call) {
         if self.up(id.node) == Some(id) {
             self.actions.push(Action::Call(id, call));
         }
     }
 
     /// The link to that node, if it is up.
-    pub(crate) fn up(&self, node: NodeId) -> Option<LinkId> {
+    pub fn up(&self, node: NodeId) -> Option<LinkId> {
         self.get(node).filter(|link| link.is_up()).map(|link| link.id)
     }
 
-    pub(crate) fn get(&self, node: NodeId) -> Option<&Link<T>> {
+    pub fn get(&self, node: NodeId) -> Option<&Link<T>> {
         self.links.get(&node)
     }
 
-    pub(crate) fn get_mut(&mut self, node: NodeId) -> Option<&mut Link<T>> {
+    pub fn get_mut(&mut self, node: NodeId) -> Option<&mut Link<T>> {
         self.links.get_mut(&node)
     }
 
-    pub(crate) fn iter(&self) -> impl Iterator<Item = &Link<T>> + Clone {
+    pub fn iter(&self) -> impl Iterator<Item = &Link<T>> + Clone {
         self.links.values()
     }
 
-    pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Link<T>> {
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Link<T>> {
         self.links.values_mut()
     }
 
-    pub(crate) fn poll_actions(&mut self) -> impl Iterator<Item = Action> {
+    pub fn poll_actions(&mut self) -> impl Iterator<Item = Action> {
         self.actions.drain(..)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use baton_protocol::Role;
-
     use super::*;
 
     #[test]

@@ -7,19 +7,19 @@ use baton_protocol::directory::{
 };
 use baton_protocol::{BodyDigest, NodeId, RequestKey, Tenant};
 
-use super::cancels::Cancels;
-use super::claims::{Claims, OpenClaim};
-use super::handover::Handover;
-use super::home::Home;
-use super::output::{Event, Output};
-use super::view::View;
+use crate::cancels::Cancels;
+use crate::claims::{Claims, OpenClaim};
 use crate::expiring::MEMORY;
-use crate::{ClientId, Code, Error};
+use crate::handover::Handover;
+use crate::home::Home;
+use crate::output::{Event, Output};
+use crate::view::View;
+use crate::{CancelId, Error};
 
 const TOMBSTONES_PER_FRAME_MAX: usize = 4096;
 
 #[derive(Clone, Hash)]
-pub(super) struct Directory {
+pub(crate) struct Directory {
     view: View,
     home: Home,
     claims: Claims,
@@ -31,7 +31,7 @@ pub(super) struct Directory {
 }
 
 impl Directory {
-    pub(super) fn new(me: NodeId) -> Self {
+    pub(crate) fn new(me: NodeId) -> Self {
         let mut home = Home::default();
         home.begin_session(me);
         home.delegate(me, Shards::ALL, vec![me]);
@@ -47,16 +47,16 @@ impl Directory {
     }
 
     /// What this gateway can tell by itself, before it does any work for a request.
-    pub(super) fn check(&self, key: RequestKey, body: BodyDigest) -> Result<(), Error> {
+    pub(crate) fn check(&self, key: RequestKey, body: BodyDigest) -> Result<(), Error> {
         holders(self.home.verdict(self.view.me, key, body)).map(drop)
     }
 
-    pub(super) fn holders(&self, key: RequestKey) -> Vec<NodeId> {
+    pub(crate) fn holders(&self, key: RequestKey) -> Vec<NodeId> {
         self.home.holders(self.view.me, key)
     }
 
     /// `is_new`: this gateway has just made the ID up.
-    pub(super) fn claim(
+    pub(crate) fn claim(
         &mut self,
         now: Duration,
         (tenant, key): (Tenant, RequestKey),
@@ -90,12 +90,12 @@ impl Directory {
         }
     }
 
-    pub(super) fn keep(&mut self, key: RequestKey) {
+    pub(crate) fn keep(&mut self, key: RequestKey) {
         self.claims.keep(key);
     }
 
     /// False if there was no claim.
-    pub(super) fn release(
+    pub(crate) fn release(
         &mut self,
         now: Duration,
         key: RequestKey,
@@ -109,20 +109,20 @@ impl Directory {
         true
     }
 
-    pub(super) fn cancel(
+    pub(crate) fn cancel(
         &mut self,
         now: Duration,
-        client: ClientId,
+        id: CancelId,
         (tenant, key): (Tenant, RequestKey),
         out: &mut Vec<Output>,
     ) {
         let me = self.view.me;
         let is_home = self.view.shards_of(me).contains(key.shard());
         let here = self.cancel_here(now, me, (tenant, key), is_home, out);
-        self.cancels.begin(now, client, (tenant, key), here, &self.view, out);
+        self.cancels.begin(now, id, (tenant, key), here, &self.view, out);
     }
 
-    pub(super) fn set_gateways(
+    pub(crate) fn set_gateways(
         &mut self,
         now: Duration,
         others: impl IntoIterator<Item = NodeId>,
@@ -137,13 +137,13 @@ impl Directory {
         }
     }
 
-    pub(super) fn set_departing(&mut self, departing: Vec<NodeId>) {
+    pub(crate) fn set_departing(&mut self, departing: Vec<NodeId>) {
         self.departing = departing;
     }
 
     /// `is_complete`: the view has every gateway that was running when this one started, so cancels
     /// can be confirmed. `is_announced`: they can know of this one too, so claims can be granted.
-    pub(super) fn establish(
+    pub(crate) fn establish(
         &mut self,
         now: Duration,
         is_complete: bool,
@@ -156,14 +156,14 @@ impl Directory {
     }
 
     /// That gateway has answered our hello.
-    pub(super) fn handle_link_up(&mut self, now: Duration, gateway: NodeId, out: &mut Vec<Output>) {
+    pub(crate) fn handle_link_up(&mut self, now: Duration, gateway: NodeId, out: &mut Vec<Output>) {
         self.view.link_up(gateway);
         self.delegate(now, gateway, out);
         self.review(now, out);
     }
 
     /// `refused_at`: when the dial began, if its machine said that nothing listens there.
-    pub(super) fn handle_link_down(
+    pub(crate) fn handle_link_down(
         &mut self,
         now: Duration,
         gateway: NodeId,
@@ -179,21 +179,21 @@ impl Directory {
     }
 
     /// It is about to be forgotten, with no proof that it has stopped.
-    pub(super) fn handle_vanished(&mut self, gateway: NodeId) {
+    pub(crate) fn handle_vanished(&mut self, gateway: NodeId) {
         self.view.note_vanished(gateway);
     }
 
     /// Perhaps one that this gateway has never heard of.
-    pub(super) fn handle_gateway_gone(&mut self) {
+    pub(crate) fn handle_gateway_gone(&mut self) {
         self.view.lose_a_gateway();
     }
 
     /// Calls on that gateway's earlier links must not be passed on after this.
-    pub(super) fn handle_hello(&mut self, gateway: NodeId) {
+    pub(crate) fn handle_hello(&mut self, gateway: NodeId) {
         self.home.begin_session(gateway);
     }
 
-    pub(super) fn handle_call(
+    pub(crate) fn handle_call(
         &mut self,
         now: Duration,
         from: NodeId,
@@ -234,7 +234,7 @@ impl Directory {
         }
     }
 
-    pub(super) fn handle_reply(
+    pub(crate) fn handle_reply(
         &mut self,
         now: Duration,
         from: NodeId,
@@ -248,8 +248,7 @@ impl Directory {
                         _ if !self.claims.is_current(serial, key) => {}
                         Ok(holders) => self.claims.recorded(serial, from, holders, &self.view, out),
                         // A majority has granted it, so the other body is the one that loses.
-                        Err(error)
-                            if error.code == Code::Conflict && !self.claims.is_waiting(key) => {}
+                        Err(Error::Conflict) if !self.claims.is_waiting(key) => {}
                         Err(error) => self.revoke(now, key, error, out),
                     }
                 }
@@ -258,7 +257,7 @@ impl Directory {
                 let mine = self.view.shards_of(self.view.me);
                 for tombstone in tombstones {
                     self.home.keep_tombstone(now, tombstone, mine.contains(tombstone.key.shard()));
-                    self.revoke(now, tombstone.key, Error::CANCELLED, out);
+                    self.revoke(now, tombstone.key, Error::Cancelled, out);
                 }
             }
             Reply::Delegated => {
@@ -271,7 +270,7 @@ impl Directory {
         }
     }
 
-    pub(super) fn tick(&mut self, now: Duration, out: &mut Vec<Output>) {
+    pub(crate) fn tick(&mut self, now: Duration, out: &mut Vec<Output>) {
         if now > *self.started_at.get_or_insert(now) + MEMORY {
             self.view.outlive_cancels();
         }
@@ -285,28 +284,28 @@ impl Directory {
 
     /// Sends every batch of claims now.
     #[cfg(test)]
-    pub(super) fn flush(&mut self, now: Duration, out: &mut Vec<Output>) {
+    pub(crate) fn flush(&mut self, now: Duration, out: &mut Vec<Output>) {
         self.handover.tick(now, &self.home, &self.view, &mut self.claims, out);
         self.claims.flush_all(out);
     }
 
-    pub(super) fn wake_at(&self) -> Option<Duration> {
+    pub(crate) fn wake_at(&self) -> Option<Duration> {
         self.claims.wake_at().into_iter().chain(self.cancels.wake_at()).min()
     }
 
-    pub(super) fn forgive_stall(&mut self, now: Duration) {
+    pub(crate) fn forgive_stall(&mut self, now: Duration) {
         self.claims.restart_waits(now);
     }
 
-    pub(super) fn view(&self) -> &View {
+    pub(crate) fn view(&self) -> &View {
         &self.view
     }
 
-    pub(super) fn open_claims(&self) -> usize {
+    pub(crate) fn open_claims(&self) -> usize {
         self.claims.len()
     }
 
-    pub(super) fn known_ids(&self) -> usize {
+    pub(crate) fn known_ids(&self) -> usize {
         self.home.ids()
     }
 
@@ -335,7 +334,7 @@ impl Directory {
         out: &mut Vec<Output>,
     ) -> CancelOutcome {
         let has_room = self.home.has_room_for_cancel(tenant, key);
-        self.revoke(now, key, Error::CANCELLED, out);
+        self.revoke(now, key, Error::Cancelled, out);
         if !has_room {
             return CancelOutcome::TooMany;
         }
@@ -355,7 +354,7 @@ impl Directory {
 fn holders(verdict: ClaimVerdict) -> Result<Vec<NodeId>, Error> {
     match verdict {
         ClaimVerdict::Granted(holders) => Ok(holders),
-        ClaimVerdict::Conflict => Err(Error::OTHER_BODY),
-        ClaimVerdict::Cancelled => Err(Error::CANCELLED),
+        ClaimVerdict::Conflict => Err(Error::Conflict),
+        ClaimVerdict::Cancelled => Err(Error::Cancelled),
     }
 }

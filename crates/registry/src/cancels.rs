@@ -9,10 +9,10 @@ use std::time::Duration;
 use baton_protocol::directory::{Call, CancelOutcome};
 use baton_protocol::{NodeId, RequestKey, Tenant};
 
-use super::output::{Event, Output};
-use super::tenant_counts::TenantCounts;
-use super::view::{Homes, VOUCHERS, View};
-use crate::{ClientId, Code, Error};
+use crate::output::{Event, Output};
+use crate::tenant_counts::TenantCounts;
+use crate::view::{Homes, VOUCHERS, View};
+use crate::{CancelId, Error};
 
 /// The client has its answer within 200 ms: this, and its own round trip through a busy machine.
 const CANCEL_WAIT_MAX: Duration = Duration::from_millis(110);
@@ -21,14 +21,8 @@ const CANCEL_WAIT_MAX: Duration = Duration::from_millis(110);
 const PENDING_MAX: usize = 16_384;
 const PENDING_PER_TENANT_MAX: usize = 4096;
 
-const UNCONFIRMED: Error = Code::Unavailable
-    .because("A gateway that may be running the request did not answer. Cancel it again.");
-const NOT_READY: Error = Code::Unavailable.because("This gateway does not know the others yet.");
-const TOO_MANY: Error =
-    Code::Busy.because("Too many cancels of unknown request IDs. Try again shortly.");
-
 #[derive(Clone, Default, Hash)]
-pub(super) struct Cancels {
+pub(crate) struct Cancels {
     /// By serial, and so oldest first.
     pending: BTreeMap<u64, PendingCancel>,
     counts: TenantCounts,
@@ -37,7 +31,7 @@ pub(super) struct Cancels {
 
 #[derive(Clone, Hash)]
 struct PendingCancel {
-    client: ClientId,
+    id: CancelId,
     tenant: Tenant,
     key: RequestKey,
     since: Duration,
@@ -54,10 +48,10 @@ struct PendingCancel {
 
 impl Cancels {
     /// `here` is this gateway's own answer.
-    pub(super) fn begin(
+    pub(crate) fn begin(
         &mut self,
         now: Duration,
-        client: ClientId,
+        id: CancelId,
         (tenant, key): (Tenant, RequestKey),
         here: CancelOutcome,
         view: &View,
@@ -65,7 +59,7 @@ impl Cancels {
     ) {
         self.serials += 1;
         let mut cancel = PendingCancel {
-            client,
+            id,
             tenant,
             key,
             since: now,
@@ -78,19 +72,19 @@ impl Cancels {
         let may_wait =
             self.pending.len() < PENDING_MAX && self.counts.get(tenant) < PENDING_PER_TENANT_MAX;
         let result = match cancel.advance(self.serials, view, out) {
-            _ if !view.is_complete() => Err(NOT_READY),
+            _ if !view.is_complete() => Err(Error::NoQuorum),
             Some(result) => result,
-            None if !may_wait => Err(UNCONFIRMED),
+            None if !may_wait => Err(Error::Unconfirmed),
             None => {
                 self.counts.add(tenant);
                 self.pending.insert(self.serials, cancel);
                 return;
             }
         };
-        out.push(Output::Event(Event::CancelDone { client, result, took: Duration::ZERO }));
+        out.push(Output::Event(Event::CancelDone { id, result, took: Duration::ZERO }));
     }
 
-    pub(super) fn answered(
+    pub(crate) fn answered(
         &mut self,
         now: Duration,
         serial: u64,
@@ -110,22 +104,22 @@ impl Cancels {
     }
 
     /// A link has come up or gone down, or the view has changed.
-    pub(super) fn review(&mut self, now: Duration, view: &View, out: &mut Vec<Output>) {
+    pub(crate) fn review(&mut self, now: Duration, view: &View, out: &mut Vec<Output>) {
         self.pending.values_mut().for_each(|it| it.asked.retain(|&node| view.is_up(node)));
         for serial in Vec::from_iter(self.pending.keys().copied()) {
             self.advance(now, serial, view, out);
         }
     }
 
-    pub(super) fn tick(&mut self, now: Duration, out: &mut Vec<Output>) {
+    pub(crate) fn tick(&mut self, now: Duration, out: &mut Vec<Output>) {
         while let Some((&serial, oldest)) = self.pending.first_key_value()
             && now >= oldest.since + CANCEL_WAIT_MAX
         {
-            self.finish(now, serial, Err(UNCONFIRMED), out);
+            self.finish(now, serial, Err(Error::Unconfirmed), out);
         }
     }
 
-    pub(super) fn wake_at(&self) -> Option<Duration> {
+    pub(crate) fn wake_at(&self) -> Option<Duration> {
         self.pending.values().next().map(|oldest| oldest.since + CANCEL_WAIT_MAX)
     }
 
@@ -143,10 +137,10 @@ impl Cancels {
         result: Result<(), Error>,
         out: &mut Vec<Output>,
     ) {
-        let PendingCancel { client, tenant, since, .. } =
+        let PendingCancel { id, tenant, since, .. } =
             self.pending.remove(&serial).expect("it is pending");
         self.counts.remove(tenant);
-        out.push(Output::Event(Event::CancelDone { client, result, took: now - since }));
+        out.push(Output::Event(Event::CancelDone { id, result, took: now - since }));
     }
 }
 
@@ -195,7 +189,7 @@ impl PendingCancel {
             return Some(Ok(()));
         }
         // Everyone who could help has answered, so some of them had no room for it.
-        (!is_waiting).then_some(Err(TOO_MANY))
+        (!is_waiting).then_some(Err(Error::TooManyCancels))
     }
 
     /// None unless that gateway has answered, and remembers the cancel.

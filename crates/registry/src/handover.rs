@@ -9,26 +9,26 @@ use std::time::Duration;
 use baton_protocol::directory::{ClaimChange, Shards};
 use baton_protocol::{NodeId, RequestKey};
 
-use super::claims::Claims;
-use super::home::Home;
-use super::output::Output;
-use super::view::View;
+use crate::claims::Claims;
+use crate::home::Home;
+use crate::output::Output;
+use crate::view::View;
 
 const IDS_PER_TICK_MAX: usize = 2048;
 
 #[derive(Clone, Default, Hash)]
-pub(super) struct Handover {
+pub(crate) struct Handover {
     /// That home is still to be told of the IDs from this key to the end of its shard.
     cursors: BTreeSet<(NodeId, RequestKey)>,
 }
 
 impl Handover {
-    pub(super) fn begin(&mut self, home: NodeId, shards: Shards) {
+    pub(crate) fn begin(&mut self, home: NodeId, shards: Shards) {
         self.cursors.extend(shards.iter().map(|shard| (home, RequestKey::first_in(shard))));
     }
 
     /// `own` is this gateway's table, which has every ID that it has served.
-    pub(super) fn tick(
+    pub(crate) fn tick(
         &mut self,
         now: Duration,
         own: &Home,

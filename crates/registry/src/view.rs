@@ -9,23 +9,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::directory::{Shard, Shards};
-use baton_protocol::{NodeId, RequestKey};
+use baton_protocol::{NodeId, RequestKey, mix};
 use smallvec::SmallVec;
-
-use crate::hash::mix;
 
 const HOMES: usize = 3;
 const VANISHED_MAX: usize = 1024;
 
 /// A cancel believes this many homes. A claim is granted only if fewer than this many of the homes
 /// that may vouch for its gateway lack it. So one of those that a cancel believes has the claim.
-pub(super) const VOUCHERS: usize = 2;
+pub(crate) const VOUCHERS: usize = 2;
 
-pub(super) type Homes = SmallVec<[NodeId; HOMES]>;
+pub(crate) type Homes = SmallVec<[NodeId; HOMES]>;
 
 #[derive(Clone, Hash)]
-pub(super) struct View {
-    pub(super) me: NodeId,
+pub(crate) struct View {
+    pub(crate) me: NodeId,
     /// In order, and with this one.
     gateways: Vec<NodeId>,
     homes: HomesByShard,
@@ -85,7 +83,7 @@ enum Reachability {
 }
 
 impl View {
-    pub(super) fn new(me: NodeId) -> Self {
+    pub(crate) fn new(me: NodeId) -> Self {
         let (gateways, peers) = (vec![me], BTreeMap::new());
         Self {
             me,
@@ -103,7 +101,7 @@ impl View {
     }
 
     /// False if nothing has changed.
-    pub(super) fn set_gateways(&mut self, others: impl IntoIterator<Item = NodeId>) -> bool {
+    pub(crate) fn set_gateways(&mut self, others: impl IntoIterator<Item = NodeId>) -> bool {
         let mut gateways = Vec::from_iter(others.into_iter().chain([self.me]));
         gateways.sort_unstable();
         gateways.dedup();
@@ -137,67 +135,67 @@ impl View {
     }
 
     /// Neither can be undone. False if nothing has changed.
-    pub(super) fn establish(&mut self, is_complete: bool, is_announced: bool) -> bool {
+    pub(crate) fn establish(&mut self, is_complete: bool, is_announced: bool) -> bool {
         let before = (self.is_complete, self.is_announced);
         self.is_complete |= is_complete;
         self.is_announced |= is_announced;
         before != (self.is_complete, self.is_announced)
     }
 
-    pub(super) fn is_complete(&self) -> bool {
+    pub(crate) fn is_complete(&self) -> bool {
         self.is_complete
     }
 
-    pub(super) fn gateways(&self) -> &[NodeId] {
+    pub(crate) fn gateways(&self) -> &[NodeId] {
         &self.gateways
     }
 
-    pub(super) fn contains(&self, node: NodeId) -> bool {
+    pub(crate) fn contains(&self, node: NodeId) -> bool {
         self.gateways.binary_search(&node).is_ok()
     }
 
     /// The gateway that made the ID up, unless it is known to have stopped. A hash may match several.
-    pub(super) fn origins(&self, key: RequestKey) -> impl Iterator<Item = NodeId> {
+    pub(crate) fn origins(&self, key: RequestKey) -> impl Iterator<Item = NodeId> {
         self.gateways.iter().chain(&self.vanished).copied().filter(move |&it| key.names(it))
     }
 
-    pub(super) fn note_vanished(&mut self, node: NodeId) {
+    pub(crate) fn note_vanished(&mut self, node: NodeId) {
         self.vanished.insert(0, node);
         self.vanished.truncate(VANISHED_MAX);
     }
 
-    pub(super) fn homes(&self, shard: Shard) -> Homes {
+    pub(crate) fn homes(&self, shard: Shard) -> Homes {
         self.homes.0[usize::from(shard)].clone()
     }
 
-    pub(super) fn shards_of(&self, node: NodeId) -> Shards {
+    pub(crate) fn shards_of(&self, node: NodeId) -> Shards {
         self.peers.get(&node).map_or(self.my_shards, |peer| peer.shards)
     }
 
-    pub(super) fn link_up(&mut self, node: NodeId) {
+    pub(crate) fn link_up(&mut self, node: NodeId) {
         if let Some(peer) = self.peers.get_mut(&node) {
             peer.link = Reachability::Up { delegated: Shards::NONE, unconfirmed: 0 };
         }
         self.summarise();
     }
 
-    pub(super) fn link_down(&mut self, node: NodeId) {
+    pub(crate) fn link_down(&mut self, node: NodeId) {
         if let Some(peer) = self.peers.get_mut(&node) {
             (peer.link, self.has_lost_a_gateway) = (Reachability::Down, true);
         }
         self.summarise();
     }
 
-    pub(super) fn lose_a_gateway(&mut self) {
+    pub(crate) fn lose_a_gateway(&mut self) {
         self.has_lost_a_gateway = true;
     }
 
-    pub(super) fn outlive_cancels(&mut self) {
+    pub(crate) fn outlive_cancels(&mut self) {
         self.has_outlived_cancels = true;
     }
 
     /// Its process is dead, and the next one starts with nothing delegated to it.
-    pub(super) fn refused(&mut self, node: NodeId, dialled_at: Duration) {
+    pub(crate) fn refused(&mut self, node: NodeId, dialled_at: Duration) {
         if let Some(peer) = self.peers.get_mut(&node) {
             (peer.refused_at, peer.may_vouch) = (Some(dialled_at), Shards::NONE);
         }
@@ -205,7 +203,7 @@ impl View {
     }
 
     /// Notes that `node` is being delegated its shards. Returns those that are new on this link.
-    pub(super) fn delegate(&mut self, node: NodeId) -> Option<Shards> {
+    pub(crate) fn delegate(&mut self, node: NodeId) -> Option<Shards> {
         let peer = self.peers.get_mut(&node)?;
         let Reachability::Up { delegated, unconfirmed } = peer.link else { return None };
         peer.link = Reachability::Up { delegated: peer.shards, unconfirmed: unconfirmed + 1 };
@@ -215,7 +213,7 @@ impl View {
     }
 
     /// Only now has it given up what it was delegated before.
-    pub(super) fn confirm_delegation(&mut self, node: NodeId) {
+    pub(crate) fn confirm_delegation(&mut self, node: NodeId) {
         if let Some(peer) = self.peers.get_mut(&node)
             && let Reachability::Up { delegated, unconfirmed } = &mut peer.link
         {
@@ -227,20 +225,20 @@ impl View {
         self.summarise();
     }
 
-    pub(super) fn is_up(&self, node: NodeId) -> bool {
+    pub(crate) fn is_up(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_some_and(Peer::is_up)
     }
 
-    pub(super) fn is_down(&self, node: NodeId) -> bool {
+    pub(crate) fn is_down(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_none_or(|peer| peer.link == Reachability::Down)
     }
 
-    pub(super) fn was_dead_since(&self, node: NodeId, time: Duration) -> bool {
+    pub(crate) fn was_dead_since(&self, node: NodeId, time: Duration) -> bool {
         self.peers.get(&node).is_some_and(|peer| peer.refused_at >= Some(time))
     }
 
     /// The gateways that may vouch for this one in `shard`.
-    pub(super) fn vouchers(&self, shard: Shard) -> impl Iterator<Item = NodeId> {
+    pub(crate) fn vouchers(&self, shard: Shard) -> impl Iterator<Item = NodeId> {
         let homes = &self.homes.0[usize::from(shard)];
         let former = self.summary.former_homes.iter().filter(|node| !homes.contains(node));
         let may_vouch = move |node: &NodeId| {
@@ -250,34 +248,34 @@ impl View {
     }
 
     /// Whether no cancel can miss a claim, if so many vouchers may not have it.
-    pub(super) fn is_quorum(&self, missing: usize) -> bool {
+    pub(crate) fn is_quorum(&self, missing: usize) -> bool {
         missing < VOUCHERS && self.is_complete && self.is_announced && self.majority_margin() >= 0
     }
 
     /// Whether another gateway may know of a cancel that this one has lost in a restart.
-    pub(super) fn is_recovering(&self) -> bool {
+    pub(crate) fn is_recovering(&self) -> bool {
         self.summary.awaits_tombstones && !self.has_outlived_cancels
     }
 
     /// Whether every gateway that was there at the start has answered a hello, or failed to.
-    pub(super) fn is_known(&self) -> bool {
+    pub(crate) fn is_known(&self) -> bool {
         self.is_complete && self.is_announced && !self.summary.has_untried
     }
 
     /// Whether this gateway has heard of every cancel that was confirmed before it was known.
-    pub(super) fn has_all_tombstones(&self) -> bool {
+    pub(crate) fn has_all_tombstones(&self) -> bool {
         !self.has_lost_a_gateway && self.peers.values().all(|peer| peer.has_handed_over)
     }
 
     /// Whether claims can be granted, in some shards at least.
-    pub(super) fn has_a_quorum(&self) -> bool {
+    pub(crate) fn has_a_quorum(&self) -> bool {
         let missing = |shard| self.vouchers(shard).filter(|&node| !self.is_up(node)).count();
         self.is_known() && Shards::ALL.iter().any(|shard| self.is_quorum(missing(shard)))
     }
 
     /// The gateways that this one is in touch with, less those that are silent. The other side of a
     /// long partition will give up on this one, so a minority neither serves nor believes homes.
-    pub(super) fn majority_margin(&self) -> isize {
+    pub(crate) fn majority_margin(&self) -> isize {
         1 + self.summary.votes
     }
 

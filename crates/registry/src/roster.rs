@@ -7,9 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_cluster::links::{Link, Links};
 use baton_protocol::{CallerId, Member, NodeId, Role};
-
-use crate::links::{Link, Links};
 
 /// A gateway that is off the list and has been silent for this long is taken for dead. It is the one
 /// thing here that is assumed and not proved: without it, a machine that vanished would count for ever.
@@ -18,31 +17,31 @@ const SILENCE_MAX: Duration = Duration::from_secs(60);
 /// Gateways reach that limit at slightly different times.
 const SILENCE_SKEW_MAX: Duration = Duration::from_secs(5);
 
-pub(super) struct Roster {
+pub(crate) struct Roster {
     me: NodeId,
-    pub(super) links: Links<Contact>,
+    pub(crate) links: Links<Contact>,
     /// The latest link from each gateway that calls this one.
     callers: BTreeMap<CallerId, NodeId>,
     is_listed: bool,
 }
 
 #[derive(Default)]
-pub(super) struct Contact {
+pub(crate) struct Contact {
     is_listed: bool,
     /// Where the list last said it was.
     listed_address: Option<Arc<str>>,
     /// When it was last on the list, called, or was named by a worker.
     seen_at: Duration,
     greeted_at: Option<Duration>,
-    pub(super) has_said_goodbye: bool,
+    pub(crate) has_said_goodbye: bool,
 }
 
 impl Roster {
-    pub(super) fn new(me: Member) -> Self {
+    pub(crate) fn new(me: Member) -> Self {
         Self { me: me.id(), links: Links::new(me), callers: BTreeMap::new(), is_listed: false }
     }
 
-    pub(super) fn handle_members(&mut self, now: Duration, members: &[Member]) {
+    pub(crate) fn handle_members(&mut self, now: Duration, members: &[Member]) {
         for Link { node: contact, .. } in self.links.iter_mut().filter(|it| it.node.is_listed) {
             (contact.is_listed, contact.seen_at) = (false, now);
         }
@@ -58,7 +57,7 @@ impl Roster {
     }
 
     /// False if they were all known, as they nearly always are.
-    pub(super) fn handle_introductions(&mut self, now: Duration, gateways: Vec<Member>) -> bool {
+    pub(crate) fn handle_introductions(&mut self, now: Duration, gateways: Vec<Member>) -> bool {
         let mut has_met_any = false;
         for member in gateways {
             let is_known = |link: &Link<Contact>| link.is_up() || link.node.is_listed;
@@ -71,7 +70,7 @@ impl Roster {
     }
 
     /// False if that gateway has dialled again since.
-    pub(super) fn handle_hello(&mut self, now: Duration, caller: CallerId, member: Member) -> bool {
+    pub(crate) fn handle_hello(&mut self, now: Duration, caller: CallerId, member: Member) -> bool {
         let node = member.id();
         let is_latest = self.callers.range(caller..).all(|(_, &other)| other != node);
         if is_latest && node != self.me {
@@ -83,18 +82,18 @@ impl Roster {
     }
 
     /// Who is calling, unless the link has been replaced.
-    pub(super) fn handle_call(&mut self, now: Duration, caller: CallerId) -> Option<NodeId> {
+    pub(crate) fn handle_call(&mut self, now: Duration, caller: CallerId) -> Option<NodeId> {
         let node = *self.callers.get(&caller)?;
         self.links.get_mut(node)?.node.seen_at = now;
         Some(node)
     }
 
-    pub(super) fn handle_hang_up(&mut self, caller: CallerId) {
+    pub(crate) fn handle_hang_up(&mut self, caller: CallerId) {
         self.callers.remove(&caller);
     }
 
     /// When the dial began, if it was refused and the gateway has given no sign of life since.
-    pub(super) fn refused_at(&mut self, now: Duration, node: NodeId) -> Option<Duration> {
+    pub(crate) fn refused_at(&mut self, now: Duration, node: NodeId) -> Option<Duration> {
         let link = self.links.get_mut(node).filter(|link| link.is_dead)?;
         if link.node.greeted_at <= Some(link.dialled_at) {
             return Some(link.dialled_at);
@@ -105,7 +104,7 @@ impl Roster {
     }
 
     /// Returns those that are forgotten for their silence alone.
-    pub(super) fn forget_departed(&mut self, now: Duration) -> Vec<NodeId> {
+    pub(crate) fn forget_departed(&mut self, now: Duration) -> Vec<NodeId> {
         let mut vanished = Vec::new();
         self.links.retain(|link| {
             let Contact { is_listed, seen_at, has_said_goodbye, .. } = link.node;
@@ -118,7 +117,7 @@ impl Roster {
     }
 
     /// Those that another gateway may have forgotten already, with good reason.
-    pub(super) fn departing(&self, now: Duration) -> impl Iterator<Item = NodeId> {
+    pub(crate) fn departing(&self, now: Duration) -> impl Iterator<Item = NodeId> {
         let is_departing = move |link: &&Link<Contact>| {
             let Contact { is_listed, seen_at, has_said_goodbye, .. } = link.node;
             let is_nearly_over = now - seen_at > SILENCE_MAX - SILENCE_SKEW_MAX;
@@ -127,16 +126,16 @@ impl Roster {
         self.links.iter().filter(is_departing).map(|link| link.id.node)
     }
 
-    pub(super) fn gateways(&self) -> impl Iterator<Item = NodeId> {
+    pub(crate) fn gateways(&self) -> impl Iterator<Item = NodeId> {
         self.links.iter().map(|link| link.id.node)
     }
 
-    pub(super) fn callers(&self) -> impl Iterator<Item = CallerId> {
+    pub(crate) fn callers(&self) -> impl Iterator<Item = CallerId> {
         self.callers.keys().copied()
     }
 
     /// Whether this gateway is on the list. If not, the list is wrong, or is being rebuilt.
-    pub(super) fn is_listed(&self) -> bool {
+    pub(crate) fn is_listed(&self) -> bool {
         self.is_listed
     }
 

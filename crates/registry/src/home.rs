@@ -7,8 +7,8 @@ use baton_protocol::directory::{ClaimRecord, ClaimVerdict, EndedId, Shards, Tomb
 use baton_protocol::{BodyDigest, NodeId, RequestKey, Tenant};
 use smallvec::SmallVec;
 
-use super::tenant_counts::TenantCounts;
 use crate::expiring::{Expiring, MEMORY};
+use crate::tenant_counts::TenantCounts;
 
 /// A minute of 32,000 claims a second. Beyond it there is room only for tenants that have few.
 const IDS_CROWDED: usize = 2_000_000;
@@ -25,7 +25,7 @@ const TOMBSTONES_MAX: usize = 2_000_000;
 const EXPIRIES_PER_TICK_MAX: usize = 4096;
 
 #[derive(Clone, Default, Hash)]
-pub(super) struct Home {
+pub(crate) struct Home {
     /// One for each gateway that has said hello, and one for this gateway. A session outlasts its
     /// link: that is how a home can speak for a gateway that is frozen.
     sessions: BTreeMap<NodeId, HolderSession>,
@@ -62,29 +62,29 @@ struct KnownId {
 
 impl Home {
     /// Changes may have been lost with the old link, so nothing from before it counts.
-    pub(super) fn begin_session(&mut self, gateway: NodeId) {
+    pub(crate) fn begin_session(&mut self, gateway: NodeId) {
         self.sessions.insert(gateway, HolderSession::default());
     }
 
     /// The rest go in a minute. Until then, others may still need this home to vouch for them.
-    pub(super) fn retain_sessions(&mut self, now: Duration, is_known: impl Fn(NodeId) -> bool) {
+    pub(crate) fn retain_sessions(&mut self, now: Duration, is_known: impl Fn(NodeId) -> bool) {
         for (&gateway, session) in &mut self.sessions {
             session.forgotten_at =
                 (!is_known(gateway)).then(|| session.forgotten_at.unwrap_or(now));
         }
     }
 
-    pub(super) fn has_session(&self, gateway: NodeId) -> bool {
+    pub(crate) fn has_session(&self, gateway: NodeId) -> bool {
         self.sessions.contains_key(&gateway)
     }
 
-    pub(super) fn delegate(&mut self, gateway: NodeId, shards: Shards, gateways: Vec<NodeId>) {
+    pub(crate) fn delegate(&mut self, gateway: NodeId, shards: Shards, gateways: Vec<NodeId>) {
         let session = self.session(gateway);
         session.open.retain(|key| shards.contains(key.shard()));
         (session.shards, session.gateways) = (shards, gateways);
     }
 
-    pub(super) fn verdict(
+    pub(crate) fn verdict(
         &self,
         gateway: NodeId,
         key: RequestKey,
@@ -98,16 +98,16 @@ impl Home {
     }
 
     /// Those other than `gateway`.
-    pub(super) fn holders(&self, gateway: NodeId, key: RequestKey) -> Vec<NodeId> {
+    pub(crate) fn holders(&self, gateway: NodeId, key: RequestKey) -> Vec<NodeId> {
         others(self.ids.get(key), gateway)
     }
 
-    pub(super) fn has_held(&self, gateway: NodeId, key: RequestKey) -> bool {
+    pub(crate) fn has_held(&self, gateway: NodeId, key: RequestKey) -> bool {
         self.ids.get(key).is_some_and(|known| known.holders.contains(&gateway))
     }
 
     /// The claim is open whatever the verdict, because other homes may have granted it.
-    pub(super) fn open(
+    pub(crate) fn open(
         &mut self,
         now: Duration,
         gateway: NodeId,
@@ -128,7 +128,7 @@ impl Home {
         verdict
     }
 
-    pub(super) fn close(&mut self, now: Duration, gateway: NodeId, key: RequestKey, is_kept: bool) {
+    pub(crate) fn close(&mut self, now: Duration, gateway: NodeId, key: RequestKey, is_kept: bool) {
         self.session(gateway).open.remove(&key);
         if is_kept {
             self.ids.extend(now + MEMORY, key);
@@ -141,7 +141,7 @@ impl Home {
     }
 
     /// If the ID is known with another body, that one stays.
-    pub(super) fn remember_id(&mut self, now: Duration, gateway: NodeId, id: EndedId) {
+    pub(crate) fn remember_id(&mut self, now: Duration, gateway: NodeId, id: EndedId) {
         let (EndedId { tenant, key, body, .. }, until) = (id, now + id.lasts.min(MEMORY));
         match self.ids.get_mut(key) {
             Some(known) if known.body != body => {}
@@ -162,7 +162,7 @@ impl Home {
     }
 
     /// The IDs from `first` to the end of its shard, with a record of each that `gateway` has ended.
-    pub(super) fn ended_ids(
+    pub(crate) fn ended_ids(
         &self,
         now: Duration,
         gateway: NodeId,
@@ -179,7 +179,7 @@ impl Home {
     }
 
     /// Whether a cancel can be remembered. That of a known ID always can, up to the last limit.
-    pub(super) fn has_room_for_cancel(&self, tenant: Tenant, key: RequestKey) -> bool {
+    pub(crate) fn has_room_for_cancel(&self, tenant: Tenant, key: RequestKey) -> bool {
         let is_within_quota = self.tombstones.len() < TOMBSTONES_CROWDED
             && self.tombstone_counts.get(tenant) < TOMBSTONES_PER_TENANT_MAX;
         let is_known = || {
@@ -189,7 +189,7 @@ impl Home {
             || (self.tombstones.len() < TOMBSTONES_MAX && (is_within_quota || is_known()))
     }
 
-    pub(super) fn remember_cancel(
+    pub(crate) fn remember_cancel(
         &mut self,
         now: Duration,
         tenant: Tenant,
@@ -199,7 +199,7 @@ impl Home {
         self.keep_tombstone(now, Tombstone { tenant, key, lasts: MEMORY }, is_home);
     }
 
-    pub(super) fn keep_tombstone(&mut self, now: Duration, tombstone: Tombstone, is_home: bool) {
+    pub(crate) fn keep_tombstone(&mut self, now: Duration, tombstone: Tombstone, is_home: bool) {
         let (Tombstone { tenant, key, .. }, until) = (tombstone, now + tombstone.lasts.min(MEMORY));
         if let Some(cancelled) = self.tombstones.extend(until, key) {
             cancelled.is_home |= is_home;
@@ -210,7 +210,7 @@ impl Home {
     }
 
     /// All those in `all`, and those in `as_home` that are kept as a home.
-    pub(super) fn tombstones(&self, now: Duration, all: Shards, as_home: Shards) -> Vec<Tombstone> {
+    pub(crate) fn tombstones(&self, now: Duration, all: Shards, as_home: Shards) -> Vec<Tombstone> {
         let wanted = self.tombstones.iter().filter(|(key, _, it)| {
             all.contains(key.shard()) || (it.is_home && as_home.contains(key.shard()))
         });
@@ -222,7 +222,7 @@ impl Home {
 
     /// The gateways that may be serving `key`, for all that this home can tell `asker`. They include
     /// those that only `mine`, the gateways known here, has.
-    pub(super) fn unvouched(
+    pub(crate) fn unvouched(
         &self,
         asker: NodeId,
         key: RequestKey,
@@ -237,7 +237,7 @@ impl Home {
         theirs.iter().filter(|gateway| !vouches_for(gateway)).copied().chain(strangers).collect()
     }
 
-    pub(super) fn forget_expired(&mut self, now: Duration) {
+    pub(crate) fn forget_expired(&mut self, now: Duration) {
         self.sessions.retain(|_, session| session.forgotten_at.is_none_or(|at| now < at + MEMORY));
         for _ in 0..EXPIRIES_PER_TICK_MAX {
             let Some(cancelled) = self.tombstones.pop(now) else { break };
@@ -254,7 +254,7 @@ impl Home {
         }
     }
 
-    pub(super) fn ids(&self) -> usize {
+    pub(crate) fn ids(&self) -> usize {
         self.ids.len()
     }
 

@@ -1,0 +1,55 @@
+//! What the directory wants done.
+
+use std::time::Duration;
+
+use baton_protocol::directory::Call;
+use baton_protocol::{CallerId, NodeId, Reply, RequestKey};
+
+/// The caller's own number for a cancel.
+#[derive(Clone, Copy, Debug, Hash)]
+pub struct CancelId(pub u64);
+
+/// Why a claim is revoked, or a cancel is not confirmed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Error {
+    Cancelled,
+    /// The ID is known with another body.
+    Conflict,
+    /// This gateway is starting, or is cut off from most of the others.
+    NoQuorum,
+    /// No other gateway would do better, since the ID has the same homes everywhere.
+    SlowHomes,
+    /// A gateway that must hear of the cancel has not answered.
+    Unconfirmed,
+    TooManyCancels,
+}
+
+pub(crate) enum Output {
+    Call(NodeId, Call),
+    /// Dial that gateway now, unless a dial has begun since then, to learn whether it is dead.
+    Probe {
+        gateway: NodeId,
+        since: Duration,
+    },
+    Event(Event),
+}
+
+pub enum Event {
+    /// Tokens may go to the ID's clients. `holders` are other gateways that may have its log.
+    Granted {
+        key: RequestKey,
+        holders: Vec<NodeId>,
+    },
+    /// The ID's streams must end now, and the claim is gone. Only a cancel revokes a granted claim.
+    Revoked {
+        key: RequestKey,
+        error: Error,
+    },
+    CancelDone {
+        id: CancelId,
+        result: Result<(), Error>,
+        took: Duration,
+    },
+    /// For a gateway that calls this one.
+    Reply(CallerId, Reply),
+}
