@@ -37,5 +37,5 @@ mod world;
 
 pub use hits::Hits;
 pub use judge::Run;
-pub use scenario::{BIT_FLIP_SEEDS_FROM, ELASTIC_SEEDS_FROM, Scenario};
+pub use scenario::{BIT_FLIP_SEEDS_FROM, ELASTIC_SEEDS_FROM, SLOW_LINK_SEEDS_FROM, Scenario};
 pub use sweep::{Sweep, sweep};

@@ -16,7 +16,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use crate::agenda::ProcessId;
 use crate::clients::Script;
 use crate::faults::{Fault, Harm};
-use crate::network::Conditions;
+use crate::network::{Conditions, Speed};
 use crate::setup::Setup;
 
 const NIC_FAULTS: [FaultKind; 8] = [
@@ -68,6 +68,9 @@ pub const BIT_FLIP_SEEDS_FROM: u64 = 1_000_000_000;
 /// From this seed on, roles are elastic. Bits flip in every other thousand million.
 pub const ELASTIC_SEEDS_FROM: u64 = 2 * BIT_FLIP_SEEDS_FROM;
 
+/// From this seed on, some workers' links are slow for a while, and one world in four has fixed roles.
+pub const SLOW_LINK_SEEDS_FROM: u64 = 4 * BIT_FLIP_SEEDS_FROM;
+
 /// A world, what its clients do, and what goes wrong in it.
 pub struct Scenario {
     pub(crate) seed: u64,
@@ -80,7 +83,8 @@ impl Scenario {
     pub fn from_seed(seed: u64) -> Self {
         let mut dice = Dice(SmallRng::seed_from_u64(seed));
         let mut setup = dice.setup();
-        if seed >= ELASTIC_SEEDS_FROM {
+        let has_slow_links = seed >= SLOW_LINK_SEEDS_FROM;
+        if seed >= ELASTIC_SEEDS_FROM && !(has_slow_links && dice.one_in(4)) {
             setup = dice.elastic(setup);
         }
         // Now and then long enough for leases, renewals and memories of IDs to run out.
@@ -90,8 +94,11 @@ impl Scenario {
         if (seed / BIT_FLIP_SEEDS_FROM) % 2 == 1 {
             setup.conditions.is_noisy = true;
             faults.extend(dice.bit_flips(&setup, span));
-            faults.sort_by_key(|fault| fault.during.start);
         }
+        if has_slow_links {
+            faults.extend(dice.slow_links(&setup, span));
+        }
+        faults.sort_by_key(|fault| fault.during.start);
         Self { seed, setup, scripts, faults }
     }
 
@@ -270,6 +277,23 @@ impl Dice {
             let during = start..start + self.time(span.min(milliseconds(5000)));
             let (node, one_in) = (self.process(setup.nodes()), self.pick([2, 10, 100]));
             Fault { during, harm: Harm::FlipBits { node, one_in } }
+        };
+        (0..count).map(fault).collect()
+    }
+
+    /// From ten of these small pages a second to ten thousand. Some workers share theirs.
+    fn slow_links(&mut self, setup: &Setup, span: Duration) -> Vec<Fault> {
+        let count = self.pick([1, 2, 4, 8]);
+        let fault = |_| {
+            let start = if self.one_in(2) { Duration::ZERO } else { self.time(span) };
+            let during = start..start + self.time(2 * span);
+            let one = [self.process(setup.workers())].into();
+            let machines = if self.one_in(3) { self.some(setup.workers()) } else { one };
+            let speed = Speed {
+                bytes_per_s: self.pick([2000, 20_000, 200_000, 2_000_000]),
+                delay: milliseconds(self.pick([0, 5, 50])),
+            };
+            Fault { during, harm: Harm::SlowLink { machines, speed } }
         };
         (0..count).map(fault).collect()
     }

@@ -2,7 +2,9 @@
 
 use std::{panic, thread};
 
-use baton_sim::{BIT_FLIP_SEEDS_FROM, ELASTIC_SEEDS_FROM, Hits, Scenario, sweep};
+use baton_sim::{
+    BIT_FLIP_SEEDS_FROM, ELASTIC_SEEDS_FROM, Hits, SLOW_LINK_SEEDS_FROM, Scenario, sweep,
+};
 
 #[test]
 fn a_thousand_seeds_keep_every_promise() {
@@ -45,6 +47,15 @@ fn promises_hold_while_roles_change_and_prefixes_are_in_flight() {
             sweep.hits;
         let hits = [role_changes, passes_lent, pages_fetched, stale_writes_refused];
         assert!(hits.iter().all(|&count| count > 50), "too little was elastic: {}", sweep.hits);
+    }
+}
+
+#[test]
+fn promises_hold_behind_slow_links() {
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    for first in [SLOW_LINK_SEEDS_FROM, SLOW_LINK_SEEDS_FROM + BIT_FLIP_SEEDS_FROM] {
+        let sweep = sweep(first..first + 300, threads, || ());
+        assert!(sweep.failures.is_empty(), "{:?}", sweep.failures);
     }
 }
 

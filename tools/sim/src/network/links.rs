@@ -65,9 +65,9 @@ impl Links {
     /// Queues a segment on the path's links, and says when it will have crossed them.
     pub(super) fn offer(&mut self, now: Duration, path: Path, bytes: usize) -> Duration {
         let cross = |(link, direction): (usize, usize)| {
-            let Link { speed, free_at, .. } = &mut self.links[link];
+            let Link { speed, until, free_at } = &mut self.links[link];
             let time = Duration::from_nanos(bytes as u64 * 1_000_000_000 / speed.bytes_per_s);
-            free_at[direction] = free_at[direction].max(now) + time;
+            free_at[direction] = (free_at[direction].max(now) + time).min(*until);
             free_at[direction]
         };
         path.hops().map(cross).fold(now, Duration::max)
