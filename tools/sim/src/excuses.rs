@@ -50,8 +50,24 @@ impl Scenario {
         };
         let restarts = self.faults.iter().filter(|it| it.restarts(gateway)).map(|it| it.during.end);
         let mut starts = restarts.chain([Duration::ZERO]).filter(|&start| start <= time.end);
-        time.start < INTRODUCTION
-            || (is_hindered(time.clone()) && starts.any(|at| is_hindered(at..at + INTRODUCTION)))
+        let is_dark_since = |at| {
+            let slow = self.slow_introduction(at);
+            slow.is_some_and(|takes| time.start < at + takes)
+                || (is_hindered(time.clone()) && is_hindered(at..at + slow.unwrap_or(INTRODUCTION)))
+        };
+        time.start < INTRODUCTION || starts.any(is_dark_since)
+    }
+
+    /// How long one that begins then takes, if a prefill node's link is slow: a round trip to
+    /// connect, and one to be named.
+    fn slow_introduction(&self, at: Duration) -> Option<Duration> {
+        let delays = self.faults.iter().filter_map(|Fault { during, harm }| {
+            let Harm::SlowLink { machines, speed } = harm else { return None };
+            let is_met = during.start <= at + INTRODUCTION && at <= during.end;
+            let has_prefill = self.setup.with_role(Role::Prefill).any(|it| machines.contains(&it));
+            (is_met && has_prefill).then_some(speed.delay)
+        });
+        delays.max().filter(|delay| !delay.is_zero()).map(|delay| INTRODUCTION + 4 * delay)
     }
 
     /// The record with only those connections that its cancel must end.
