@@ -34,15 +34,6 @@ const LONG_LOG_TOKENS_PER_TICK_MAX: usize = 1 << 18;
 /// A replay copies its tokens into fresh memory. So many take about 10 ms, and deadlines wait for the next tick.
 const REPLAYED_TOKENS_PER_TICK_MAX: usize = 1 << 22;
 
-/// The fleet is overloaded if it has refused this share of about that many requests.
-const REFUSED_SHARE_IN_OVERLOAD: f32 = 0.15;
-const OUTCOMES_AVERAGED: f32 = 128.0;
-
-/// Long prompts are to be admitted at least this often, as a share of how often any request is.
-const LONG_ADMITTED_MIN: f32 = 0.8;
-const LONG_PROMPT_TOKENS: usize = 8192;
-const LONG_OUTCOMES_AVERAGED: f32 = 16.0;
-
 /// The memory for prompts and answers.
 #[derive(Clone, Copy)]
 pub(crate) struct MemoryLimits {
@@ -83,9 +74,6 @@ pub(crate) struct Admission {
     moves_by_tenant: FxHashMap<Tenant, u32>,
     long_log_tokens_this_tick: usize,
     replayed_tokens_this_tick: usize,
-    /// A moving average of the share of requests for which no worker had room.
-    refused_share: f32,
-    long_refused_share: f32,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -190,27 +178,6 @@ impl Admission {
 
     pub(crate) fn leave_seat(&mut self, tenant: Tenant) {
         self.change(tenant, |usage| usage.waiting -= 1);
-    }
-
-    /// Workers have taken a new request, or none had room.
-    pub(crate) fn count_outcome(&mut self, tokens: usize, is_admitted: bool) {
-        if tokens > LONG_PROMPT_TOKENS {
-            self.long_refused_share +=
-                (f32::from(!is_admitted) - self.long_refused_share) / LONG_OUTCOMES_AVERAGED;
-        }
-        self.refused_share += (f32::from(!is_admitted) - self.refused_share) / OUTCOMES_AVERAGED;
-    }
-
-    pub(crate) fn refused_share(&self) -> f32 {
-        self.refused_share
-    }
-
-    /// Whether a request is held to the stricter terms of an overloaded fleet. A tenant under its share
-    /// never is. They favour cheap requests, so long prompts are spared while they are admitted less often.
-    pub(crate) fn rations(&self, tenant: Tenant, tokens: usize) -> bool {
-        let is_starved = tokens > LONG_PROMPT_TOKENS
-            && 1.0 - self.long_refused_share < LONG_ADMITTED_MIN * (1.0 - self.refused_share);
-        self.refused_share > REFUSED_SHARE_IN_OVERLOAD && !is_starved && self.has_its_share(tenant)
     }
 
     pub(crate) fn waiting(&self) -> usize {

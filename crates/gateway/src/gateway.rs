@@ -489,7 +489,8 @@ impl Gateway {
         metrics.gauge("request_bytes", "Memory charged to clients for prompts and answers", self.admission.bytes());
         metrics.gauge("request_ids_known", "IDs remembered for retries", self.registry.ids());
         metrics.gauges("workers", "stage", "Workers of this gateway's, by what they are doing", [("prefill", Role::Prefill), ("decode", Role::Decode)].map(|(name, stage)| (name, self.router.count_doing(stage))));
-        metrics.gauge("workers_wanted", "How many more workers the fleet needs, or could spare if negative", self.router.workers_wanted(self.admission.refused_share()));
+        metrics.gauge("workers_wanted", "How many more workers the fleet needs, or could spare if negative", self.router.workers_wanted());
+        metrics.gauges("workers_short", "of", "Workers that have run short, by what they are short of", self.router.shortages());
         metrics.gauges("workers_unhealthy", "reason", "Workers that this gateway is avoiding", ailing);
         self.telemetry.counters.metrics(metrics);
     }

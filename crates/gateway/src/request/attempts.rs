@@ -59,7 +59,7 @@ impl Request {
                 priority: self.priority,
                 tenant: chat.tenant,
                 due_in: self.pages_due_in(context),
-                prefers_hits: self.is_rationed(context),
+                prefers_hits: self.is_shedding(context),
                 tokens: [chat.prompt.tokens(), log].concat(),
                 blocks,
                 // After a fault, the fewer transfers the better.
@@ -348,7 +348,7 @@ impl Request {
                 .counters
                 .queue_seconds
                 .observe(context.awake - self.details.opened_at);
-            context.admission.count_outcome(self.answer.position(), true);
+            context.router.count_outcome(self.answer.position(), true);
             self.leave_seat(context);
         }
     }
@@ -373,7 +373,7 @@ impl Request {
             tokens_max: (self.answer.prompt_tokens + details.chat.max_tokens - 1) as usize,
             objective: context.objective,
             due_in: self.pages_due_in(context),
-            is_rationed: self.is_rationed(context),
+            is_shedding: self.is_shedding(context),
             can_wait: (priority == Priority::New || self.answer.log.tokens.is_empty())
                 && context.admission.has_its_share(details.chat.tenant),
             affinity: details.affinity,

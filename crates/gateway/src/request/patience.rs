@@ -117,17 +117,19 @@ impl Request {
             }
     }
 
-    /// A new request is held to stricter terms while the fleet is overloaded.
-    pub(super) fn is_rationed(&self, context: &Context) -> bool {
+    /// A new request is held to stricter terms while the fleet is overloaded, unless its tenant is
+    /// under its share.
+    pub(super) fn is_shedding(&self, context: &Context) -> bool {
         self.priority == Priority::New
-            && context.admission.rations(self.details.chat.tenant, self.answer.position())
+            && context.router.is_shedding(self.answer.position())
+            && context.admission.has_its_share(self.details.chat.tenant)
     }
 
     /// How soon the pages must leave prefill for the first token to meet its objective.
     pub(super) fn pages_due_in(&self, context: &Context) -> Duration {
         // A prompt needs only a third of its allowance. In overload the rest would let long prompts in
         // where short ones are refused, and the fleet would serve a few instead of many.
-        let tokens = self.answer.position() / if self.is_rationed(context) { 3 } else { 1 };
+        let tokens = self.answer.position() / if self.is_shedding(context) { 3 } else { 1 };
         let objective = context.objective.for_prompt(tokens);
         let margin = context.router.delivery_time() * 4 / 3 + CLIENT_MARGIN;
         (self.details.opened_at + objective - margin).saturating_sub(context.awake)
@@ -160,8 +162,9 @@ impl Request {
     }
 
     fn refuse(&mut self, context: &mut Context) {
-        context.admission.count_outcome(self.answer.position(), false);
-        self.turn_away(context, &Error::BUSY);
+        context.router.count_outcome(self.answer.position(), false);
+        let is_stalled = context.router.are_transfers_stalled();
+        self.turn_away(context, &if is_stalled { Error::STALLED } else { Error::BUSY });
     }
 
     /// A new request has readers with tokens only if another gateway has taken their stream over.
@@ -175,7 +178,7 @@ impl Request {
     /// After a refusal.
     pub(super) fn back_off(&mut self, context: &mut Context, would_be_late: bool) {
         self.details.retries.prompt_refusals += u32::from(would_be_late);
-        let tries = if self.is_rationed(context) { 1 } else { PROMPT_REFUSALS_MAX };
+        let tries = if self.is_shedding(context) { 1 } else { PROMPT_REFUSALS_MAX };
         let is_hopeless = self.details.retries.prompt_refusals >= tries;
         if self.priority == Priority::New
             && (is_hopeless || context.awake - self.details.opened_at > room_wait_max(context))
@@ -237,13 +240,18 @@ impl Request {
         let may_run_on = may_overrun && is_progressing && faults == 0;
         let objective = context.objective.for_prompt(self.answer.prompt_tokens as usize);
         let (now, limit) = (context.awake + LIMIT_MARGIN, FIRST_TOKEN_LIMIT.max(objective));
+        let mut is_refused = false;
         self.answer.fail(context, |newcomer| {
             let newcomer = newcomer.filter(|it| now - it.since > BUSY_LIMIT)?;
             if !std::mem::replace(&mut newcomer.is_past_refusal, true) && !is_on_its_way {
-                return Some(Error::BUSY);
+                is_refused = true;
+                return Some(if faults > 0 { Error::STALLED } else { Error::BUSY });
             }
             (now - newcomer.since > limit && !may_run_on).then_some(Error::NO_FIRST_TOKEN)
         });
+        if is_refused {
+            context.router.count_outcome(self.answer.position(), false);
+        }
     }
 }
 

@@ -48,7 +48,7 @@ pub(crate) struct Demand {
     /// How soon its pages should exist.
     pub(crate) due_in: Duration,
     /// The fleet is overloaded, and time that is lent to it would be taken from streams.
-    pub(crate) is_rationed: bool,
+    pub(crate) is_shedding: bool,
     /// It waits while windows are full. A stream in mid-answer does not, nor a tenant under its share.
     pub(crate) can_wait: bool,
     pub(crate) affinity: Affinity,
@@ -142,7 +142,7 @@ impl<'a> Choice<'a> {
 
         let surcharge = detour + LENDING_COST;
         // In overload, lent time is taken from streams. A lent link is not.
-        let may_borrow = !self.demand.is_rationed || self.are_links_short;
+        let may_borrow = !self.demand.is_shedding || self.are_links_short;
         let is_lender_wanted = match best {
             Some(((penalty, time, _), _)) => penalty > 0 || (time > surcharge && may_borrow),
             None => no_route != NoRoute::Busy || may_borrow,

@@ -5,6 +5,7 @@
 mod affinity;
 mod choice;
 mod health;
+mod overload;
 mod report;
 mod roles;
 mod teams;
@@ -28,6 +29,7 @@ use self::choice::{Choice, WorkerLink};
 pub(crate) use self::choice::{Demand, NoRoute, Route};
 pub(crate) use self::health::Ailment;
 use self::health::Typical;
+use self::overload::Overload;
 use self::roles::{Census, Roles};
 use self::teams::Teams;
 use self::window::{Delivery, QUEUE_TIME_MAX, Window};
@@ -61,6 +63,7 @@ pub(crate) struct Router {
     teams: Teams,
     role_changes: u64,
     delivery: Delivery,
+    overload: Overload,
     /// The prefilling workers' links are busier than their passes.
     are_links_short: bool,
     links: Links<Worker>,
@@ -99,6 +102,7 @@ impl Router {
             teams: Teams::default(),
             role_changes: 0,
             delivery: Delivery::default(),
+            overload: Overload::default(),
             are_links_short: false,
             links: Links::new(me),
             popularity: Popularity::default(),
@@ -276,6 +280,7 @@ impl Router {
         }
         self.assign_roles(now, elapsed);
         self.delivery.review(elapsed);
+        self.overload.review(elapsed);
         self.over_share_until.retain(|_, until| now < *until);
         self.has_met_everyone = self.has_met_everyone || self.has_tried_everyone();
 
@@ -297,7 +302,7 @@ impl Router {
             && self.links.iter().all(|it| has_tried(it) || it.is_up())
     }
 
-    fn with_role(&self, role: Role) -> impl Iterator<Item = &Link<Worker>> {
+    fn with_role(&self, role: Role) -> impl Iterator<Item = &Link<Worker>> + Clone {
         self.links.iter().filter(move |link| link.member.role == role)
     }
 }
@@ -392,6 +397,23 @@ impl Router {
 
     fn is_late(&self, route: Route, silence: Duration) -> bool {
         silence > self.delivery.late_after().max(3 * self.step_time(route.decode))
+    }
+
+    /// Workers have taken a new request, or none had room.
+    pub(crate) fn count_outcome(&mut self, tokens: usize, is_admitted: bool) {
+        self.overload.count(tokens, is_admitted);
+    }
+
+    /// Whether a new prompt of that length is held to the stricter terms of an overloaded fleet.
+    pub(crate) fn is_shedding(&self, tokens: usize) -> bool {
+        self.overload.sheds(tokens)
+    }
+
+    /// Most workers that decode are waiting for one transfer to show that any can get through.
+    pub(crate) fn are_transfers_stalled(&self) -> bool {
+        let decodes =
+            || self.links.iter().filter(|it| it.takes_work() && it.stage() == Role::Decode);
+        2 * decodes().filter(|it| it.node.window.is_probing()).count() > decodes().count()
     }
 
     /// How many new requests may wait for room.

@@ -7,12 +7,20 @@ use baton_protocol::{Member, Role};
 use serde_json::{Value, json};
 
 use super::choice::WorkerLink;
+use super::worker::Worker;
 use super::{Ailment, Router};
 use crate::LinkId;
 use crate::links::Link;
 
 /// What an autoscaler is told to aim for. The rest is for bursts and failures.
 const TARGET_UTILISATION: f32 = 0.8;
+
+/// With more refused than this, no worker can be spared. It is half of the 1% that is documented.
+const REFUSED_SHARE_MAX: f32 = 0.005;
+
+/// From this much of it in use, a worker is short of a resource.
+const SHORT_FROM_SHARE: f32 = 0.9;
+const RESOURCES: [&str; 5] = ["transfers", "pages", "steps", "passes", "link"];
 
 impl Router {
     pub(crate) fn name(&self, link: LinkId) -> Arc<str> {
@@ -29,21 +37,29 @@ impl Router {
 
     /// How many more workers the fleet needs, or with a minus how many it could spare, to serve its
     /// traffic and what it has been refusing.
-    pub(crate) fn workers_wanted(&self, refused_share: f32) -> i64 {
+    pub(crate) fn workers_wanted(&self) -> i64 {
         // A gateway hears from every prefill node, but in a grid from only some decode nodes.
-        let needed_of = |role| {
-            let loads =
-                self.with_role(role).filter(|it| it.takes_work()).map(|it| it.node.load.reported);
-            let (heard, busy) = loads.fold((0.0, 0.0), |(heard, busy), load| {
-                (heard + 1.0, busy + load.decode_share + load.prefill_share)
-            });
+        let [prefill, decode] = [Role::Prefill, Role::Decode].map(|role| {
+            let heard = self.with_role(role).filter(|link| link.takes_work());
+            let shares = heard
+                .map(|link| link.node.load.reported)
+                .map(|load| (load.decode_share + load.prefill_share).max(load.link_share));
             let listed = self.listed.values().filter(|member| member.role == role).count() as f32;
-            (listed, busy * listed / f32::max(heard, 1.0))
-        };
-        let [(prefills, their_load), (decodes, load)] =
-            [Role::Prefill, Role::Decode].map(needed_of);
-        let needed = (their_load + load) / (1.0 - refused_share.min(0.9)) / TARGET_UTILISATION;
-        (needed.ceil().max(2.0) - prefills - decodes) as i64
+            (listed, shares.clone().sum::<f32>() * listed / shares.count().max(1) as f32)
+        });
+        let (workers, refused) = (prefill.0 + decode.0, self.overload.refused_share().min(0.9));
+        let mut needed = (prefill.1 + decode.1) / TARGET_UTILISATION;
+        // Then something is short, be it one stage's workers or what no worker reports.
+        if refused > REFUSED_SHARE_MAX {
+            needed = needed.max(workers);
+        }
+        ((needed / (1.0 - refused)).ceil().max(2.0) - workers) as i64
+    }
+
+    /// How many workers are short of each thing.
+    pub(crate) fn shortages(&self) -> [(&'static str, usize); 5] {
+        let count = |of| self.links.iter().filter(|link| short_of(link) == Some(of)).count();
+        RESOURCES.map(|of| (of, count(of)))
     }
 
     pub(crate) fn count_with(&self, now: Duration, ailment: Ailment) -> usize {
@@ -54,7 +70,21 @@ impl Router {
         self.links.iter().map(move |link| {
             let Link { member: Member { name, role, .. }, node: worker, .. } = link;
             let health = worker.health.ailment(now).map_or("healthy", Ailment::as_str);
-            json!({"name": name, "role": role, "stage": link.stage(), "state": link.state(), "health": health, "attempts": worker.attempts})
+            json!({"name": name, "role": role, "stage": link.stage(), "state": link.state(), "health": health, "short_of": short_of(link), "attempts": worker.attempts})
         })
     }
+}
+
+fn short_of(link: &Link<Worker>) -> Option<&'static str> {
+    let Worker { info, load, window, transfers, .. } = &link.node;
+    let (pool_tokens, load) = (info.as_ref()?.pool_tokens, load.reported);
+    let shares = [
+        f32::from(!window.has_room(*transfers)),
+        1.0 - load.free_tokens as f32 / pool_tokens as f32,
+        load.decode_share,
+        load.prefill_share,
+        load.link_share,
+    ];
+    let place = shares.iter().position(|&share| share >= SHORT_FROM_SHARE)?;
+    link.is_up().then_some(RESOURCES[place])
 }

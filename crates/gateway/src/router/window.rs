@@ -93,3 +93,37 @@ impl Delivery {
         self.base + QUEUE_TIME_MAX
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_worker_that_has_failed_gets_one_transfer_and_twice_as_many_with_each_round_that_succeeds()
+    {
+        let mut window = Window::default();
+        assert!(window.has_room(100_000));
+        window.failed();
+        for size in [1, 2, 4, 8, 16] {
+            assert!(window.has_room(size - 1) && !window.has_room(size));
+            (0..size).for_each(|_| window.succeeded(true));
+        }
+    }
+
+    #[test]
+    fn transfers_that_are_late_together_halve_it_once_and_it_grows_back_by_one_a_round() {
+        let (mut window, now) = (Window::default(), Duration::from_secs(1));
+        (0..40).for_each(|_| window.late(now, 40));
+        (0..40).for_each(|_| window.succeeded(false));
+        assert!(window.has_room(19) && !window.has_room(20));
+        (0..21).for_each(|_| window.succeeded(true));
+        assert!(window.has_room(20) && !window.has_room(21));
+    }
+
+    #[test]
+    fn a_delay_that_every_transfer_has_is_no_sign_of_a_queue() {
+        let mut delivery = Delivery::default();
+        (0..200).for_each(|_| delivery.observe(QUEUE_TIME_MAX + Duration::from_millis(50)));
+        assert!(delivery.late_after() > QUEUE_TIME_MAX * 3 / 2);
+    }
+}
