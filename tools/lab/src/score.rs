@@ -52,6 +52,8 @@ pub struct Score {
     pub good_long: Share,
     /// Likewise, but without those that got `busy`.
     pub good_admitted: Share,
+    /// Those of them that had their first token late.
+    pub late_admitted: Share,
     pub good_by_tenant: BTreeMap<Tenant, Share>,
     /// Of the prompt tokens of complete requests.
     pub cached: Share,
@@ -327,6 +329,9 @@ impl Score {
         self.good.merge(good);
         if fate != Fate::Busy {
             self.good_admitted.merge(good);
+            let limit = record.due + first_token_limit(record.prompt_tokens);
+            let is_late = record.first_token().is_some_and(|at| at > limit);
+            self.late_admitted.merge(Share { part: good.whole * u64::from(is_late), ..good });
         }
         self.good_by_tenant.entry(record.tenant).or_default().merge(good);
         if record.prompt_tokens > LONG_PROMPT_TOKENS {
@@ -367,6 +372,7 @@ impl Score {
         self.good.merge(other.good);
         self.good_long.merge(other.good_long);
         self.good_admitted.merge(other.good_admitted);
+        self.late_admitted.merge(other.late_admitted);
         self.longest_pause = self.longest_pause.max(other.longest_pause);
         for (&tenant, &good) in &other.good_by_tenant {
             self.good_by_tenant.entry(tenant).or_default().merge(good);

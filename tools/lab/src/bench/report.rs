@@ -42,6 +42,7 @@ pub struct Report<'a> {
     good_without_busiest_tenant_percent: Option<f64>,
     /// Of the requests that did not get `busy`.
     good_admitted_percent: Option<f64>,
+    late_admitted_percent: Option<f64>,
     failed_percent: Option<f64>,
     offered_per_s: f64,
     goodput_per_s: f64,
@@ -152,6 +153,7 @@ impl<'a> Report<'a> {
             good_long_percent: score.good_long.percent(),
             good_without_busiest_tenant_percent: good_without_busiest_tenant(score).percent(),
             good_admitted_percent: score.good_admitted.percent(),
+            late_admitted_percent: score.late_admitted.percent(),
             failed_percent: Share { part: score.failed.values().sum(), whole: score.requests }
                 .percent(),
             offered_per_s: score.requests as f64 / seconds,
@@ -223,6 +225,7 @@ impl<'a> Report<'a> {
             format!("busy={}", self.busy),
             format!("failed={}", self.failed.values().sum::<u64>()),
             format!("good_admitted={:.2}%", Figure(self.good_admitted_percent)),
+            format!("late_admitted={:.2}%", Figure(self.late_admitted_percent)),
             format!("failed_share={:.2}%", Figure(self.failed_percent)),
             format!("pause_max={}ms", self.longest_pause_ms),
             format!("offered={:.1}/s", self.offered_per_s),
@@ -296,7 +299,13 @@ impl Report<'_> {
         );
         row("good", good)?;
         let (good, failed) = (Figure(self.good_admitted_percent), Figure(self.failed_percent));
-        row("", format!("{good:.2}% of the admitted; {failed:.2}% of all failed"))?;
+        let late = Figure(self.late_admitted_percent);
+        row(
+            "",
+            format!(
+                "{good:.2}% of the admitted, of which {late:.2}% began late; {failed:.2}% of all failed"
+            ),
+        )?;
         let (good, offered) = (self.goodput_per_s, self.offered_per_s);
         row("goodput", format!("{good:.1} requests a second, of {offered:.1} offered"))?;
         let (tokens, streams) = (self.tokens_per_s, self.open_streams);
