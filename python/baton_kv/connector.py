@@ -249,7 +249,7 @@ class BatonConnector(KVConnectorBase_V1):
             nic_listen=nic,
             pages=int(setting("pages", min(2 * self._kv_cache_config.num_blocks, affordable))),
             block_bytes=blocks.block_bytes,
-            layout=layout(config, rank, blocks.describe()),
+            layout=layout(config, rank, blocks.describe(), setting("weights", None)),
             faults=setting("faults", False) is True,
         )
 

@@ -6,14 +6,14 @@ from array import array
 from pathlib import Path
 
 import vllm
+from blake3 import blake3
 from vllm.config import ModelConfig, VllmConfig
 from vllm.distributed.kv_transfer.kv_connector.utils import get_current_attn_backends
 from vllm.v1.core.kv_cache_utils import generate_block_hash_extra_keys
 from vllm.v1.request import Request
 
-WEIGHT_SUFFIXES = {".safetensors", ".bin", ".pt", ".pth", ".gguf"}
-SAMPLES_A_FILE = 256
-SAMPLE_BYTES = 4096
+# As vLLM does, the first of these that matches any file.
+WEIGHT_FILES = "*.safetensors", "*.bin", "*.pt", "*.gguf"
 
 
 def page_names(request: Request, block_tokens: int, salt: str) -> list[str]:
@@ -35,14 +35,14 @@ def page_names(request: Request, block_tokens: int, salt: str) -> list[str]:
     return names
 
 
-def layout(config: VllmConfig, rank: int, shape: str) -> str:
+def layout(config: VllmConfig, rank: int, shape: str, weights: str | None) -> str:
     """Everything but the prompt that decides a page's bytes, as `key=value` with spaces between."""
     model, cache, speculation = config.model_config, config.cache_config, config.speculative_config
     layers = config.compilation_config.static_forward_context.values()
     fields = {
         "vllm": vllm.__version__,
         "config": _config_digest(model),
-        "weights": _weights_digest(model),
+        "weights": weights or _weights_digest(model),
         "load_format": "dummy" if config.load_config.load_format == "dummy" else "real",
         "dtype": model.dtype,
         "quantization": model.quantization,
@@ -67,16 +67,14 @@ def _config_digest(model: ModelConfig) -> str:
 
 
 def _weights_digest(model: ModelConfig) -> str:
-    """Samples of local files, since hashing them whole would take minutes. Or else the revision."""
+    """Of every byte, as two models may differ in one row. Without local files, of the revision."""
     path = Path(model.model)
-    if not path.exists():
-        return f"{model.model}@{getattr(model.hf_config, '_commit_hash', None) or model.revision}"
-    digest = hashlib.sha256()
-    for file in sorted(path.iterdir()) if path.is_dir() else [path]:
-        if file.suffix in WEIGHT_SUFFIXES:
-            size = file.stat().st_size
-            with file.open("rb") as weights:
-                for sample in range(SAMPLES_A_FILE):
-                    weights.seek(size * sample // SAMPLES_A_FILE)
-                    digest.update(weights.read(SAMPLE_BYTES))
-    return digest.hexdigest()[:16]
+    kinds = (sorted(path.glob(pattern)) for pattern in WEIGHT_FILES)
+    files = [path] if path.is_file() else next(filter(None, kinds), [])
+    if not files:
+        revision = getattr(model.hf_config, "_commit_hash", None) or model.revision
+        return f"{model.model_weights or model.model}@{revision}"
+    digest = blake3(max_threads=blake3.AUTO)
+    for file in files:
+        digest.update_mmap(file)
+    return digest.hexdigest(8)
