@@ -3,6 +3,7 @@
 //! They wait for conditions and measure nothing, so that they pass on a slow, busy machine. How
 //! quickly things happen is for `baton bench` and `baton chaos` to judge.
 
+mod agents;
 mod bad_input;
 mod chat;
 mod demo;

@@ -1,6 +1,7 @@
 //! Starts fleets, and talks to them as a strict client.
 
 mod chat;
+mod engine;
 mod etcd;
 mod http;
 mod lone;
@@ -19,6 +20,7 @@ use hyper::Version;
 use serde_json::Value;
 
 pub use self::chat::{Answer, Chat};
+pub use self::engine::Engine;
 pub use self::etcd::Etcd;
 pub use self::http::Gateway;
 pub use self::lone::{Lone, SECRET, baton, peers_up};
