@@ -27,7 +27,9 @@ impl MessageCounts {
             Call::Ping => Kind::Ping,
             Call::Hello(_) => Kind::Membership,
             Call::Peer(peer::Call::Directory(call)) => match call {
-                directory::Call::Claims(_) => Kind::Claim,
+                directory::Call::Open(_)
+                | directory::Call::Close { .. }
+                | directory::Call::Ended(_) => Kind::Claim,
                 directory::Call::Cancel { .. } => Kind::Cancel,
                 directory::Call::Delegate { .. } => Kind::Membership,
             },

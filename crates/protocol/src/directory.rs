@@ -1,4 +1,4 @@
-//! What gateways say to each other about request IDs: claims, cancels, and who may vouch for whom.
+//! What gateways say to each other about request IDs: claims, cancels, and who may speak for whom.
 
 use std::time::Duration;
 
@@ -9,11 +9,15 @@ use crate::{BodyDigest, NodeId, RequestKey, Tenant};
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub enum Call {
     /// To the homes of these IDs. Answered with [`Reply::Claimed`].
-    Claims(Vec<ClaimChange>),
-    /// "You have all my claims in these shards, and may vouch for me in them and in no others."
+    Open(Vec<ClaimRecord>),
+    /// Unless `is_kept`, the request was turned away, and its ID is not remembered.
+    Close { key: RequestKey, is_kept: bool },
+    /// For a home that may have missed these requests, or forgotten them in a restart.
+    Ended(Vec<EndedId>),
+    /// "You have all my claims in these shards, and may speak for me in them and in no others."
     /// `gateways` are all that the caller knows of. Answered with [`Reply::Delegated`].
     Delegate { shards: Shards, gateways: Vec<NodeId> },
-    /// To an ID's homes, and to any gateway that they do not vouch for.
+    /// To an ID's homes, and to any gateway that they do not speak for.
     Cancel { serial: u64, tenant: Tenant, key: RequestKey, is_home: bool },
 }
 
@@ -28,18 +32,6 @@ pub enum Reply {
         serial: u64,
         outcome: CancelOutcome,
     },
-}
-
-#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
-pub enum ClaimChange {
-    Open(ClaimRecord),
-    /// Unless `is_kept`, the request was turned away, and its ID is not remembered.
-    Close {
-        key: RequestKey,
-        is_kept: bool,
-    },
-    /// For a home that may have missed the request, or forgotten it in a restart.
-    Ended(EndedId),
 }
 
 /// "I have served this ID, and it is to be known for that much longer."
@@ -79,9 +71,9 @@ pub struct Tombstone {
 
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub enum CancelOutcome {
-    /// The ID has no stream here, and will get none. A home vouches for the same at every gateway
+    /// The ID has no stream here, and will get none. A home speaks for the same at every gateway
     /// that the caller knows of, other than these.
-    Remembered { unvouched: Vec<NodeId> },
+    Remembered { to_ask: Vec<NodeId> },
     /// The ID is unknown here, and its tenant has too many tombstones.
     TooMany,
 }

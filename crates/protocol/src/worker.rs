@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AttemptId, BLOCK_TOKENS, BlockHash, BodyDigest, Finish, ItlObjective, Member, NodeId,
-    RequestKey, Sampling, Tenant, TokenId, packed, peer,
+    RequestKey, Sampling, Tenant, TokenId, directory, packed, peer,
 };
 
 /// From a gateway.
@@ -61,10 +61,12 @@ impl Call {
     /// gateway is such a call. One that comes through another may find the answer's pages unnamed,
     /// so only those that are quick to compute again are kept waiting.
     pub fn delay_max(&self) -> Duration {
-        match self {
-            Self::Cache { blocks, .. } if blocks.len() <= 64 => Duration::from_millis(200),
-            _ => Duration::ZERO,
-        }
+        let can_wait = match self {
+            Self::Cache { blocks, .. } => blocks.len() <= 64,
+            Self::Peer(peer::Call::Directory(directory::Call::Close { .. })) => true,
+            _ => false,
+        };
+        if can_wait { Duration::from_millis(200) } else { Duration::ZERO }
     }
 }
 

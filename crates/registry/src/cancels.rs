@@ -1,7 +1,7 @@
 //! The cancels that this gateway's clients are waiting for.
 //!
 //! A cancel is answered 200 once every gateway is *cleared*: it has answered itself, two homes have
-//! vouched for it, or it is dead. Only homes, and the gateways that they or the ID name, are asked.
+//! spoken for it, or it is dead. Only homes, and the gateways that they or the ID name, are asked.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,22 +10,16 @@ use baton_protocol::directory::{Call, CancelOutcome};
 use baton_protocol::{NodeId, RequestKey, Tenant};
 
 use crate::output::{Event, Output};
-use crate::tenant_counts::TenantCounts;
-use crate::view::{Homes, VOUCHERS, View};
+use crate::view::{Homes, QUORUM, View};
 use crate::{CancelId, Error};
 
 /// The client has its answer within 200 ms: this, and its own round trip through a busy machine.
 const CANCEL_WAIT_MAX: Duration = Duration::from_millis(110);
 
-/// Beyond these, a cancel is still sent on, but its client is not kept waiting for the answers.
-const PENDING_MAX: usize = 16_384;
-const PENDING_PER_TENANT_MAX: usize = 4096;
-
 #[derive(Clone, Default, Hash)]
 pub(crate) struct Cancels {
-    /// By serial, and so oldest first.
+    /// By serial, and so oldest first. There are no more than can be read in [`CANCEL_WAIT_MAX`].
     pending: BTreeMap<u64, PendingCancel>,
-    counts: TenantCounts,
     serials: u64,
 }
 
@@ -69,14 +63,10 @@ impl Cancels {
             asked: BTreeSet::new(),
             outcomes: [(view.me, here)].into(),
         };
-        let may_wait =
-            self.pending.len() < PENDING_MAX && self.counts.get(tenant) < PENDING_PER_TENANT_MAX;
         let result = match cancel.advance(self.serials, view, out) {
             _ if !view.is_complete() => Err(Error::NoQuorum),
             Some(result) => result,
-            None if !may_wait => Err(Error::Unconfirmed),
             None => {
-                self.counts.add(tenant);
                 self.pending.insert(self.serials, cancel);
                 return;
             }
@@ -94,8 +84,8 @@ impl Cancels {
         out: &mut Vec<Output>,
     ) {
         if let Some(cancel) = self.pending.get_mut(&serial) {
-            let remembering = cancel.homes.iter().filter_map(|&home| cancel.unvouched_by(home));
-            if cancel.homes.contains(&gateway) && remembering.count() < VOUCHERS {
+            let remembering = cancel.homes.iter().filter_map(|&home| cancel.named_by(home));
+            if cancel.homes.contains(&gateway) && remembering.count() < QUORUM {
                 cancel.remembered_at = now;
             }
             cancel.outcomes.entry(gateway).or_insert(outcome);
@@ -137,9 +127,7 @@ impl Cancels {
         result: Result<(), Error>,
         out: &mut Vec<Output>,
     ) {
-        let PendingCancel { id, tenant, since, .. } =
-            self.pending.remove(&serial).expect("it is pending");
-        self.counts.remove(tenant);
+        let PendingCancel { id, since, .. } = self.pending.remove(&serial).expect("it is pending");
         out.push(Output::Event(Event::CancelDone { id, result, took: now - since }));
     }
 }
@@ -154,20 +142,20 @@ impl PendingCancel {
     ) -> Option<Result<(), Error>> {
         let is_reachable = |&home: &NodeId| self.outcomes.contains_key(&home) || view.is_up(home);
         let believes_homes = view.majority_margin() > 0
-            && self.homes.iter().filter(|home| is_reachable(home)).count() >= VOUCHERS;
-        let answers = Vec::from_iter(self.homes.iter().filter_map(|home| self.unvouched_by(*home)));
+            && self.homes.iter().filter(|home| is_reachable(home)).count() >= QUORUM;
+        let answers = Vec::from_iter(self.homes.iter().filter_map(|home| self.named_by(*home)));
         let origins = Vec::from_iter(view.origins(self.key));
         let named = answers.iter().copied().flatten().chain(&origins);
         let named = BTreeSet::from_iter(named.copied());
 
         let is_cleared = |node: NodeId| {
-            let is_vouchable =
+            let is_ordinary =
                 self.gateways.binary_search(&node).is_ok() && !origins.contains(&node);
-            let vouchers = answers.iter().filter(|unvouched| !unvouched.contains(&node)).count();
-            self.unvouched_by(node).is_some()
+            let speakers = answers.iter().filter(|to_ask| !to_ask.contains(&node)).count();
+            self.named_by(node).is_some()
                 || view.was_dead_since(node, self.remembered_at)
-                || (is_vouchable && !view.contains(node))
-                || (is_vouchable && believes_homes && vouchers >= VOUCHERS)
+                || (is_ordinary && !view.contains(node))
+                || (is_ordinary && believes_homes && speakers >= QUORUM)
         };
         let everyone = self.gateways.iter().chain(&named).copied();
         let uncleared = Vec::from_iter(everyone.filter(|&node| !is_cleared(node)));
@@ -193,9 +181,9 @@ impl PendingCancel {
     }
 
     /// None unless that gateway has answered, and remembers the cancel.
-    fn unvouched_by(&self, gateway: NodeId) -> Option<&[NodeId]> {
+    fn named_by(&self, gateway: NodeId) -> Option<&[NodeId]> {
         match self.outcomes.get(&gateway)? {
-            CancelOutcome::Remembered { unvouched } => Some(unvouched),
+            CancelOutcome::Remembered { to_ask } => Some(to_ask),
             CancelOutcome::TooMany => None,
         }
     }

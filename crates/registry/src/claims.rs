@@ -1,37 +1,24 @@
-//! This gateway's claims, and their way to their homes.
-//!
-//! A claim goes at once to as few homes as can grant it. It reaches the third with the next batch
-//! for that gateway, as its end reaches all three, and so wakes nobody else.
+//! This gateway's claims, and when each is granted.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_protocol::directory::{Call, ClaimChange, ClaimRecord, Shards};
+use baton_protocol::directory::{Call, ClaimRecord, Shards};
 use baton_protocol::{NodeId, RequestKey};
 
 use crate::Error;
 use crate::output::{Event, Output};
-use crate::view::{Homes, View};
+use crate::view::{Homes, QUORUM, View};
 
 /// Until it is granted, a request can be missed by a cancel that gets 200. It must then end within
 /// 200 ms: this, and its client's round trip.
 const GRANT_WAIT_MAX: Duration = Duration::from_millis(160);
-
-/// Two majorities of three homes meet, so two bodies are never both granted.
-const GRANTORS: usize = 2;
-
-/// A claim that has waited this long is hurried to all its homes.
-const HEDGE_AFTER: Duration = Duration::from_millis(10);
-const BATCH_WAIT_MAX: Duration = Duration::from_millis(200);
-const BATCH_CHANGES_MAX: usize = 1024;
 
 #[derive(Clone, Default, Hash)]
 pub(crate) struct Claims {
     open: BTreeMap<RequestKey, OpenClaim>,
     /// Those that are not granted yet, by serial, and so oldest first.
     waiting: BTreeMap<u64, WaitingClaim>,
-    /// For gateways whose links are up, each with the time of its first change.
-    batches: BTreeMap<NodeId, (Duration, Vec<ClaimChange>)>,
     serials: u64,
 }
 
@@ -48,7 +35,7 @@ struct WaitingClaim {
     since: Duration,
     /// The other gateways that have recorded it.
     recorded: Homes,
-    /// Vouchers whose links have been down meanwhile. One may have vouched for a cancel, and then
+    /// Delegates whose links have been down meanwhile. One may have spoken for a cancel, and then
     /// died with its tombstone, so neither its death nor its next life's answer counts.
     lost: Homes,
     /// It came before the others knew this gateway, so any of them may confirm a cancel without
@@ -98,14 +85,8 @@ impl Claims {
             WaitingClaim { key, since: now, recorded, lost, is_early, is_own, holders };
         waiting.note_lost(view);
         self.waiting.insert(serial, waiting);
-        let homes = view.homes(key.shard());
-        let needed = GRANTORS - usize::from(homes.contains(&view.me));
-        for (rank, &home) in homes.iter().filter(|&&home| view.is_up(home)).enumerate() {
-            self.push(now, home, ClaimChange::Open(claim), out);
-            if rank < needed {
-                self.flush(home, out);
-            }
-        }
+        let homes = view.homes(key.shard()).into_iter().filter(|&home| view.is_up(home));
+        out.extend(homes.map(|home| Output::Call(home, Call::Open(vec![claim]))));
         self.grant_if_ready(serial, view, out);
     }
 
@@ -121,46 +102,12 @@ impl Claims {
         Some(open)
     }
 
-    pub(crate) fn push(
-        &mut self,
-        now: Duration,
-        home: NodeId,
-        change: ClaimChange,
-        out: &mut Vec<Output>,
-    ) {
-        let (_, batch) = self.batches.entry(home).or_insert((now, Vec::new()));
-        batch.push(change);
-        if batch.len() == BATCH_CHANGES_MAX {
-            self.flush(home, out);
-        }
-    }
-
-    /// Sends `home` every open claim in `shards`, after whatever was waiting for it.
-    pub(crate) fn resend(
-        &mut self,
-        now: Duration,
-        home: NodeId,
-        shards: Shards,
-        out: &mut Vec<Output>,
-    ) {
-        for shard in shards.iter() {
-            let first = RequestKey::first_in(shard);
-            let in_shard = self.open.range(first..).take_while(|(key, _)| key.shard() == shard);
-            for claim in Vec::from_iter(in_shard.map(|(_, open)| open.claim)) {
-                self.push(now, home, ClaimChange::Open(claim), out);
-            }
-        }
-        self.flush(home, out);
-    }
-
-    #[cfg(test)]
-    pub(crate) fn flush_all(&mut self, out: &mut Vec<Output>) {
-        let batches = self.batches.extract_if(.., |_, _| true);
-        out.extend(batches.map(|(home, (_, batch))| Output::Call(home, Call::Claims(batch))));
-    }
-
-    pub(crate) fn drop_batches(&mut self, view: &View) {
-        self.batches.retain(|&home, _| view.is_up(home));
+    pub(crate) fn in_shards(&self, shards: Shards) -> Vec<ClaimRecord> {
+        let in_shard = |shard| {
+            let rest = self.open.range(RequestKey::first_in(shard)..);
+            rest.take_while(move |(key, _)| key.shard() == shard)
+        };
+        shards.iter().flat_map(in_shard).map(|(_, open)| open.claim).collect()
     }
 
     pub(crate) fn recorded(
@@ -197,24 +144,16 @@ impl Claims {
         view: &View,
         out: &mut Vec<Output>,
     ) -> Vec<(RequestKey, Error)> {
-        let is_slow = |waiting: &&WaitingClaim| now >= waiting.since + HEDGE_AFTER;
-        let mut slow = Shards::NONE;
-        self.waiting.values().take_while(is_slow).for_each(|it| slow.insert(it.key.shard()));
-        let is_due = |home, since| {
-            now >= since + BATCH_WAIT_MAX || slow.without(view.shards_of(home)) != slow
-        };
-        let due = self.batches.extract_if(.., |&home, (since, _)| is_due(home, *since));
-        out.extend(due.map(|(home, (_, batch))| Output::Call(home, Call::Claims(batch))));
-
         let is_overdue = |(_, it): &(&u64, &WaitingClaim)| now >= it.since + GRANT_WAIT_MAX;
         let overdue = self.waiting.iter().take_while(is_overdue);
         let mut failed = Vec::new();
         for serial in Vec::from_iter(overdue.map(|(&serial, _)| serial)) {
             match &self.waiting[&serial] {
                 waiting if waiting.has_quorum(view) => self.grant(serial, out),
-                waiting if waiting.is_early => failed.push((waiting.key, Error::NoQuorum)),
-                waiting if view.has_a_quorum() => failed.push((waiting.key, Error::SlowHomes)),
-                waiting => failed.push((waiting.key, Error::NoQuorum)),
+                waiting if waiting.is_early || !view.may_serve() => {
+                    failed.push((waiting.key, Error::NoQuorum))
+                }
+                waiting => failed.push((waiting.key, Error::SlowHomes)),
             }
         }
         failed
@@ -236,7 +175,7 @@ impl Claims {
         let waiting @ WaitingClaim { key, recorded, .. } = &self.waiting[&serial];
         let homes = view.homes(key.shard());
         let has_it = |home: &&NodeId| **home == view.me || recorded.contains(home);
-        let is_checked = homes.iter().filter(has_it).count() >= GRANTORS
+        let is_checked = homes.iter().filter(has_it).count() >= QUORUM
             || homes.iter().all(|home| has_it(&home) || view.is_down(*home));
         if is_checked && waiting.has_quorum(view) {
             self.grant(serial, out);
@@ -250,20 +189,15 @@ impl Claims {
         holders.dedup();
         out.push(Output::Event(Event::Granted { key, holders }));
     }
-
-    pub(crate) fn flush(&mut self, home: NodeId, out: &mut Vec<Output>) {
-        if let Some((_, batch)) = self.batches.remove(&home) {
-            out.push(Output::Call(home, Call::Claims(batch)));
-        }
-    }
 }
 
 impl WaitingClaim {
     fn has_quorum(&self, view: &View) -> bool {
         self.is_own
-            || (view.is_quorum(self.lost.len() + self.awaited(view).count())
+            || (view.may_serve()
+                && self.lost.len() + self.awaited(view).count() < QUORUM
                 && (!self.is_early || view.has_all_tombstones())
-                && (!view.is_recovering() || !self.recorded.is_empty()))
+                && (!self.recorded.is_empty() || !view.is_recovering()))
     }
 
     fn note_lost(&mut self, view: &View) {
@@ -272,7 +206,7 @@ impl WaitingClaim {
     }
 
     fn awaited(&self, view: &View) -> impl Iterator<Item = NodeId> {
-        let vouchers = view.vouchers(self.key.shard());
-        vouchers.filter(|node| !self.recorded.contains(node) && !self.lost.contains(node))
+        let delegates = view.delegates(self.key.shard());
+        delegates.filter(|node| !self.recorded.contains(node) && !self.lost.contains(node))
     }
 }

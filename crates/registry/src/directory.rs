@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use baton_protocol::directory::{
-    Call, CancelOutcome, ClaimChange, ClaimRecord, ClaimVerdict, Reply, Shards,
-};
+use baton_protocol::directory::{Call, CancelOutcome, ClaimRecord, ClaimVerdict, Reply, Shards};
 use baton_protocol::{BodyDigest, NodeId, RequestKey, Tenant};
 
 use crate::cancels::Cancels;
@@ -16,7 +14,7 @@ use crate::output::{Event, Output};
 use crate::view::View;
 use crate::{CancelId, Error};
 
-const TOMBSTONES_PER_FRAME_MAX: usize = 4096;
+const RECORDS_PER_FRAME_MAX: usize = 4096;
 
 #[derive(Clone, Hash)]
 pub(crate) struct Directory {
@@ -104,7 +102,7 @@ impl Directory {
         let Some(OpenClaim { is_kept, .. }) = self.claims.remove(key) else { return false };
         self.home.close(now, self.view.me, key, is_kept);
         for home in self.view.homes(key.shard()).into_iter().filter(|&it| self.view.is_up(it)) {
-            self.claims.push(now, home, ClaimChange::Close { key, is_kept }, out);
+            out.push(Output::Call(home, Call::Close { key, is_kept }));
         }
         true
     }
@@ -132,7 +130,7 @@ impl Directory {
             let gateways = self.view.gateways().to_vec();
             self.home.retain_sessions(now, |gateway| self.view.contains(gateway));
             self.home.delegate(self.view.me, Shards::ALL, gateways.clone());
-            gateways.into_iter().for_each(|gateway| self.delegate(now, gateway, out));
+            gateways.into_iter().for_each(|gateway| self.delegate(gateway, out));
             self.review(now, out);
         }
     }
@@ -158,7 +156,7 @@ impl Directory {
     /// That gateway has answered our hello.
     pub(crate) fn handle_link_up(&mut self, now: Duration, gateway: NodeId, out: &mut Vec<Output>) {
         self.view.link_up(gateway);
-        self.delegate(now, gateway, out);
+        self.delegate(gateway, out);
         self.review(now, out);
     }
 
@@ -202,21 +200,17 @@ impl Directory {
     ) -> Vec<Reply> {
         match call {
             _ if !self.home.has_session(from) => Vec::new(),
-            Call::Claims(changes) => {
-                let verdicts = changes.into_iter().filter_map(|change| match change {
-                    ClaimChange::Open(claim) => {
-                        Some((claim.serial, claim.key, self.home.open(now, from, claim)))
-                    }
-                    ClaimChange::Close { key, is_kept } => {
-                        self.home.close(now, from, key, is_kept);
-                        None
-                    }
-                    ClaimChange::Ended(id) => {
-                        self.home.remember_id(now, from, id);
-                        None
-                    }
-                });
-                vec![Reply::Claimed(verdicts.collect())]
+            Call::Open(claims) => {
+                let open = |it: ClaimRecord| (it.serial, it.key, self.home.open(now, from, it));
+                vec![Reply::Claimed(claims.into_iter().map(open).collect())]
+            }
+            Call::Close { key, is_kept } => {
+                self.home.close(now, from, key, is_kept);
+                Vec::new()
+            }
+            Call::Ended(ids) => {
+                ids.into_iter().for_each(|id| self.home.remember_id(now, from, id));
+                Vec::new()
             }
             Call::Delegate { shards, gateways } => {
                 self.home.delegate(from, shards, gateways);
@@ -224,7 +218,7 @@ impl Directory {
                 // that it will no longer ask us about.
                 let (its_own, unasked) = (self.view.shards_of(from), Shards::ALL.without(shards));
                 let tombstones = self.home.tombstones(now, its_own, unasked);
-                let frames = tombstones.chunks(TOMBSTONES_PER_FRAME_MAX).map(<[_]>::to_vec);
+                let frames = tombstones.chunks(RECORDS_PER_FRAME_MAX).map(<[_]>::to_vec);
                 frames.map(Reply::Tombstones).chain([Reply::Delegated]).collect()
             }
             Call::Cancel { serial, tenant, key, is_home } => {
@@ -279,14 +273,11 @@ impl Directory {
         }
         self.cancels.tick(now, out);
         self.home.forget_expired(now);
-        self.handover.tick(now, &self.home, &self.view, &mut self.claims, out);
+        self.hand_over(now, out);
     }
 
-    /// Sends every batch of claims now.
-    #[cfg(test)]
-    pub(crate) fn flush(&mut self, now: Duration, out: &mut Vec<Output>) {
-        self.handover.tick(now, &self.home, &self.view, &mut self.claims, out);
-        self.claims.flush_all(out);
+    pub(crate) fn hand_over(&mut self, now: Duration, out: &mut Vec<Output>) {
+        self.handover.tick(now, &self.home, &self.view, out);
     }
 
     pub(crate) fn wake_at(&self) -> Option<Duration> {
@@ -309,10 +300,12 @@ impl Directory {
         self.home.ids()
     }
 
-    /// The claims go first, so that a home never vouches for a shard before it has them all.
-    fn delegate(&mut self, now: Duration, home: NodeId, out: &mut Vec<Output>) {
+    /// The claims go first, so that a home never speaks for a shard before it has them all.
+    fn delegate(&mut self, home: NodeId, out: &mut Vec<Output>) {
         if let Some(gained) = self.view.delegate(home) {
-            self.claims.resend(now, home, gained, out);
+            for claims in self.claims.in_shards(gained).chunks(RECORDS_PER_FRAME_MAX) {
+                out.push(Output::Call(home, Call::Open(claims.to_vec())));
+            }
             self.handover.begin(home, gained);
             let (shards, gateways) = (self.view.shards_of(home), self.view.gateways().to_vec());
             out.push(Output::Call(home, Call::Delegate { shards, gateways }));
@@ -320,7 +313,6 @@ impl Directory {
     }
 
     fn review(&mut self, now: Duration, out: &mut Vec<Output>) {
-        self.claims.drop_batches(&self.view);
         self.claims.review(&self.view, out);
         self.cancels.review(now, &self.view, out);
     }
@@ -340,8 +332,8 @@ impl Directory {
         }
         self.home.remember_cancel(now, tenant, key, is_home);
         let mine = self.view.gateways().iter().copied().filter(|it| !self.departing.contains(it));
-        let unvouched = is_home.then(|| self.home.unvouched(asker, key, mine));
-        CancelOutcome::Remembered { unvouched: unvouched.unwrap_or_default() }
+        let to_ask = is_home.then(|| self.home.to_ask(asker, key, mine));
+        CancelOutcome::Remembered { to_ask: to_ask.unwrap_or_default() }
     }
 
     fn revoke(&mut self, now: Duration, key: RequestKey, error: Error, out: &mut Vec<Output>) {

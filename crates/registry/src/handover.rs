@@ -3,13 +3,12 @@
 //! So an ID is known for as long as its own gateway lives, whatever happens to the others. There may
 //! be millions, and a cancel must not wait behind them, so they go a few at each tick.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use baton_protocol::directory::{ClaimChange, Shards};
+use baton_protocol::directory::{Call, Shards};
 use baton_protocol::{NodeId, RequestKey};
 
-use crate::claims::Claims;
 use crate::home::Home;
 use crate::output::Output;
 use crate::view::View;
@@ -28,15 +27,8 @@ impl Handover {
     }
 
     /// `own` is this gateway's table, which has every ID that it has served.
-    pub(crate) fn tick(
-        &mut self,
-        now: Duration,
-        own: &Home,
-        view: &View,
-        claims: &mut Claims,
-        out: &mut Vec<Output>,
-    ) {
-        let (mut budget, mut told) = (IDS_PER_TICK_MAX, BTreeSet::new());
+    pub(crate) fn tick(&mut self, now: Duration, own: &Home, view: &View, out: &mut Vec<Output>) {
+        let (mut budget, mut batches) = (IDS_PER_TICK_MAX, BTreeMap::<_, Vec<_>>::new());
         while budget > 0
             && let Some((home, first)) = self.cursors.pop_first()
         {
@@ -48,19 +40,18 @@ impl Handover {
             for (_, ended) in ids.by_ref().take(budget) {
                 budget -= 1;
                 if let Some(ended) = ended {
-                    claims.push(now, home, ClaimChange::Ended(ended), out);
-                    told.insert(home);
+                    batches.entry(home).or_default().push(ended);
                 }
             }
             self.cursors.extend(ids.next().map(|(next, _)| (home, next)));
         }
-        told.into_iter().for_each(|home| claims.flush(home, out));
+        out.extend(batches.into_iter().map(|(home, ids)| Output::Call(home, Call::Ended(ids))));
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use baton_protocol::directory::{Call, EndedId};
+    use baton_protocol::directory::EndedId;
     use baton_protocol::{BodyDigest, Tenant};
 
     use super::*;
@@ -77,13 +68,13 @@ mod tests {
             let id = EndedId { tenant, key, body: BodyDigest([0; 16]), lasts: Duration::MAX };
             own.remember_id(now, me, id);
         }
-        let (mut handover, mut claims) = (Handover::default(), Claims::default());
+        let mut handover = Handover::default();
         handover.begin(home, Shards::ALL);
         let told = [(); 4].map(|()| {
             let mut out = Vec::new();
-            handover.tick(now, &own, &view, &mut claims, &mut out);
+            handover.tick(now, &own, &view, &mut out);
             let count = |output: &Output| match output {
-                Output::Call(_, Call::Claims(changes)) => changes.len(),
+                Output::Call(_, Call::Ended(ids)) => ids.len(),
                 _ => 0,
             };
             out.iter().map(count).sum::<usize>()

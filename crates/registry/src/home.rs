@@ -1,4 +1,4 @@
-//! A gateway as a home: what it remembers for the others, and whom it can vouch for.
+//! A gateway as a home: what it remembers for the others, and whom it can speak for.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,15 +10,16 @@ use smallvec::SmallVec;
 use crate::expiring::{Expiring, MEMORY};
 use crate::tenant_counts::TenantCounts;
 
-/// A minute of 32,000 claims a second. Beyond it there is room only for tenants that have few.
-const IDS_CROWDED: usize = 2_000_000;
+/// Of each table.
+const TENANT_QUOTA: usize = 100_000;
+
+/// A minute of 32,000 claims a second. Above the soft limit, only tenants within their quota get room.
+const IDS_SOFT_MAX: usize = 2_000_000;
 const IDS_MAX: usize = 3_000_000;
-const IDS_PER_TENANT_WHEN_CROWDED_MAX: usize = 100_000;
 const HOLDERS_MAX: usize = 4;
 
-/// Beyond either of these, a cancel of an unknown ID is refused.
-const TOMBSTONES_PER_TENANT_MAX: usize = 100_000;
-const TOMBSTONES_CROWDED: usize = 500_000;
+/// Above the soft limit or its tenant's quota, a cancel of an unknown ID is refused.
+const TOMBSTONES_SOFT_MAX: usize = 500_000;
 const TOMBSTONES_MAX: usize = 2_000_000;
 
 /// After a long pause everything expires at once, and a cancel must not wait behind it.
@@ -38,7 +39,7 @@ pub(crate) struct Home {
 #[derive(Clone, Default, Hash)]
 struct HolderSession {
     open: BTreeSet<RequestKey>,
-    /// Where this home may vouch for that gateway.
+    /// Where this home may speak for that gateway.
     shards: Shards,
     /// The gateways that it knows of.
     gateways: Vec<NodeId>,
@@ -66,7 +67,7 @@ impl Home {
         self.sessions.insert(gateway, HolderSession::default());
     }
 
-    /// The rest go in a minute. Until then, others may still need this home to vouch for them.
+    /// The rest go in a minute. Until then, others may still need this home to speak for them.
     pub(crate) fn retain_sessions(&mut self, now: Duration, is_known: impl Fn(NodeId) -> bool) {
         for (&gateway, session) in &mut self.sessions {
             session.forgotten_at =
@@ -180,8 +181,8 @@ impl Home {
 
     /// Whether a cancel can be remembered. That of a known ID always can, up to the last limit.
     pub(crate) fn has_room_for_cancel(&self, tenant: Tenant, key: RequestKey) -> bool {
-        let is_within_quota = self.tombstones.len() < TOMBSTONES_CROWDED
-            && self.tombstone_counts.get(tenant) < TOMBSTONES_PER_TENANT_MAX;
+        let is_within_quota = self.tombstones.len() < TOMBSTONES_SOFT_MAX
+            && self.tombstone_counts.get(tenant) < TENANT_QUOTA;
         let is_known = || {
             self.ids.get(key).is_some() || self.sessions.values().any(|it| it.open.contains(&key))
         };
@@ -222,19 +223,19 @@ impl Home {
 
     /// The gateways that may be serving `key`, for all that this home can tell `asker`. They include
     /// those that only `mine`, the gateways known here, has.
-    pub(crate) fn unvouched(
+    pub(crate) fn to_ask(
         &self,
         asker: NodeId,
         key: RequestKey,
         mine: impl Iterator<Item = NodeId>,
     ) -> Vec<NodeId> {
         let theirs = &self.sessions[&asker].gateways;
-        let vouches_for = |gateway: &NodeId| {
+        let speaks_for = |gateway: &NodeId| {
             let session = self.sessions.get(gateway);
             session.is_some_and(|it| it.shards.contains(key.shard()) && !it.open.contains(&key))
         };
-        let strangers = mine.filter(|gateway| theirs.binary_search(gateway).is_err());
-        theirs.iter().filter(|gateway| !vouches_for(gateway)).copied().chain(strangers).collect()
+        let unknown = mine.filter(|gateway| theirs.binary_search(gateway).is_err());
+        theirs.iter().filter(|gateway| !speaks_for(gateway)).copied().chain(unknown).collect()
     }
 
     pub(crate) fn forget_expired(&mut self, now: Duration) {
@@ -265,9 +266,8 @@ impl Home {
     }
 
     fn has_room_for_id(&self, tenant: Tenant) -> bool {
-        self.ids.len() < IDS_CROWDED
-            || (self.ids.len() < IDS_MAX
-                && self.id_counts.get(tenant) < IDS_PER_TENANT_WHEN_CROWDED_MAX)
+        self.ids.len() < IDS_SOFT_MAX
+            || (self.ids.len() < IDS_MAX && self.id_counts.get(tenant) < TENANT_QUOTA)
     }
 
     fn session(&mut self, gateway: NodeId) -> &mut HolderSession {
@@ -320,7 +320,7 @@ mod tests {
     fn one_tenants_flood_of_cancels_uses_up_only_its_own_quota() {
         let (mut home, flooder) = (home_with_a_claim(), Tenant::named(b"tenant"));
         let mut keys = (0..).map(|serial: u128| RequestKey(serial.to_le_bytes()));
-        for key in keys.by_ref().take(TOMBSTONES_PER_TENANT_MAX) {
+        for key in keys.by_ref().take(TENANT_QUOTA) {
             assert!(home.has_room_for_cancel(flooder, key));
             home.remember_cancel(Duration::ZERO, flooder, key, true);
         }

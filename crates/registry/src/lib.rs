@@ -8,19 +8,19 @@
 //!           1 claim                      3 cancel
 //!  holder ───────────▶ home, home, home ◀───────── any gateway
 //!    ▲    ◀───────────                  ─────────▶      │
-//!    │     2 granted               4 "I vouch for all   │
+//!    │     2 granted               4 "I speak for all   │
 //!    │                              but the holder"     │
 //!    └────────────────── 5 cancel ──────────────────────┘
 //! ```
 //!
-//! Gateways need not agree on who the gateways are. Each *delegates* to its homes the right to vouch
+//! Gateways need not agree on who the gateways are. Each *delegates* to its homes the right to speak
 //! for it, after it has sent them its claims. It is then granted a claim only if at most one gateway
 //! that may still have that right has not recorded the claim. A cancel believes two.
 //!
-//! An ID that a gateway makes up names that gateway, and nobody vouches for it there: a cancel must
+//! An ID that a gateway makes up names that gateway, and nobody speaks for it there: a cancel must
 //! hear from the gateway itself. So such a claim needs no quorum, and is granted whoever is silent.
 //!
-//! [`directory`] is that protocol. This file puts it on links, among the gateways of a [`roster`].
+//! [`directory`] is that protocol. This file puts it on links, among its [`peers`].
 
 mod cancels;
 mod claims;
@@ -31,7 +31,7 @@ mod home;
 #[cfg(test)]
 mod model_check;
 mod output;
-mod roster;
+mod peers;
 mod tenant_counts;
 mod view;
 
@@ -40,19 +40,20 @@ use std::mem;
 use std::time::Duration;
 
 use baton_cluster::links::{Action, LinkId};
+use baton_protocol::directory::Call::{Close, Ended};
 use baton_protocol::{BodyDigest, Call, CallerId, Member, NodeId, Reply, RequestKey, Tenant, peer};
 
 use crate::directory::Directory;
 pub use crate::expiring::{Expiring, MEMORY};
 use crate::output::Output;
 pub use crate::output::{CancelId, Error, Event};
-use crate::roster::Roster;
+use crate::peers::Peers;
 
 /// Ticks come far more often than this, unless the process is paused or starved.
 const STALL_MIN: Duration = Duration::from_millis(60);
 
 pub struct Registry {
-    roster: Roster,
+    peers: Peers,
     directory: Directory,
     has_introductions: bool,
     stage: DrainStage,
@@ -74,7 +75,7 @@ impl Registry {
     pub fn new(me: Member) -> Self {
         Self {
             directory: Directory::new(me.id()),
-            roster: Roster::new(me),
+            peers: Peers::new(me),
             has_introductions: false,
             stage: DrainStage::Serving,
             ticked_at: Duration::ZERO,
@@ -125,13 +126,13 @@ impl Registry {
 
     /// Nothing is sent if the link is down.
     pub fn ask(&mut self, now: Duration, node: NodeId, call: peer::Call) {
-        if let Some(link) = self.roster.links.up(node) {
-            self.roster.links.ask(now, link, Call::Peer(call));
+        if let Some(link) = self.peers.links.up(node) {
+            self.peers.links.ask(now, link, Call::Peer(call));
         }
     }
 
     pub fn is_linked_to(&self, node: NodeId) -> bool {
-        self.roster.links.up(node).is_some()
+        self.peers.links.up(node).is_some()
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
@@ -142,13 +143,13 @@ impl Registry {
 /// From other nodes.
 impl Registry {
     pub fn handle_members(&mut self, now: Duration, members: &[Member]) {
-        self.roster.handle_members(now, members);
+        self.peers.handle_members(now, members);
         self.update_view(now);
     }
 
     /// A worker names gateways that call it.
     pub fn handle_introductions(&mut self, now: Duration, gateways: Vec<Member>) {
-        if self.roster.handle_introductions(now, gateways) {
+        if self.peers.handle_introductions(now, gateways) {
             self.update_view(now);
         }
     }
@@ -167,15 +168,15 @@ impl Registry {
     /// The directory hears of the link once the hello has been answered. By then the far end has
     /// put this link after every earlier one, so their stragglers cannot undo what is said on it.
     pub fn handle_link_up(&mut self, now: Duration, link: LinkId) {
-        if let Some(link) = self.roster.links.handle_up(now, link) {
+        if let Some(link) = self.peers.links.handle_up(now, link) {
             link.node.has_said_goodbye = false;
         }
     }
 
     pub fn handle_link_down(&mut self, now: Duration, link: LinkId, was_refused: bool) {
-        if self.roster.links.get(link.node).is_some_and(|current| current.id == link) {
-            self.roster.links.handle_down(now, link, was_refused);
-            let refused_at = self.roster.refused_at(now, link.node);
+        if self.peers.links.get(link.node).is_some_and(|current| current.id == link) {
+            self.peers.links.handle_down(now, link, was_refused);
+            let refused_at = self.peers.refused_at(now, link.node);
             self.directory.handle_link_down(now, link.node, refused_at, &mut self.outputs);
             self.settle(now);
         }
@@ -188,10 +189,10 @@ impl Registry {
         link: LinkId,
         reply: Reply,
     ) -> Option<peer::Reply> {
-        let (contact, _) = self.roster.links.hear(now, link)?;
+        let (peer, _) = self.peers.links.hear(now, link)?;
         match reply {
-            Reply::Draining => contact.is_draining = true,
-            Reply::Peer(peer::Reply::Goodbye) => contact.node.has_said_goodbye = true,
+            Reply::Draining => peer.is_draining = true,
+            Reply::Peer(peer::Reply::Goodbye) => peer.node.has_said_goodbye = true,
             Reply::Peer(reply @ peer::Reply::Recalled { .. }) => return Some(reply),
             Reply::Peer(peer::Reply::Pong) if !self.directory.view().is_up(link.node) => {
                 self.directory.handle_link_up(now, link.node, &mut self.outputs);
@@ -207,7 +208,7 @@ impl Registry {
     }
 
     pub fn handle_call(&mut self, now: Duration, caller: CallerId, call: Call) {
-        match (self.roster.handle_call(now, caller), call) {
+        match (self.peers.handle_call(now, caller), call) {
             (_, Call::Hello(member)) => self.handle_hello(now, caller, member),
             (Some(_), Call::Ping) => self.reply(caller, Reply::Peer(peer::Reply::Pong)),
             (Some(from), Call::Peer(peer::Call::Directory(call))) => {
@@ -221,16 +222,16 @@ impl Registry {
     }
 
     pub fn handle_hang_up(&mut self, caller: CallerId) {
-        self.roster.handle_hang_up(caller);
+        self.peers.handle_hang_up(caller);
     }
 
     pub fn poll_actions(&mut self) -> impl Iterator<Item = Action> {
-        self.roster.links.poll_actions()
+        self.peers.links.poll_actions()
     }
 
     fn handle_hello(&mut self, now: Duration, caller: CallerId, member: Member) {
         let from = member.id();
-        if self.roster.handle_hello(now, caller, member) {
+        if self.peers.handle_hello(now, caller, member) {
             self.update_view(now);
             self.directory.handle_hello(from);
             self.reply(caller, Reply::Peer(peer::Reply::Pong));
@@ -239,13 +240,13 @@ impl Registry {
     }
 
     fn update_view(&mut self, now: Duration) {
-        self.directory.set_gateways(now, self.roster.gateways(), &mut self.outputs);
-        self.directory.set_departing(self.roster.departing(now).collect());
+        self.directory.set_gateways(now, self.peers.gateways(), &mut self.outputs);
+        self.directory.set_departing(self.peers.departing(now).collect());
         // Off the list, this gateway is sure to be known only to those that it has greeted itself.
         let view = self.directory.view();
         let has_greeted_all =
-            || self.roster.links.iter().all(|it| view.is_up(it.id.node) || it.is_dead);
-        let is_announced = self.has_introductions && (self.roster.is_listed() || has_greeted_all());
+            || self.peers.links.iter().all(|it| view.is_up(it.id.node) || it.is_dead);
+        let is_announced = self.has_introductions && (self.peers.is_listed() || has_greeted_all());
         self.directory.establish(now, self.has_introductions, is_announced, &mut self.outputs);
         self.settle(now);
     }
@@ -255,10 +256,15 @@ impl Registry {
         let mut outputs = mem::take(&mut self.outputs);
         for output in outputs.drain(..) {
             match output {
+                Output::Call(node, call @ (Close { .. } | Ended(_))) => {
+                    if let Some(link) = self.peers.links.up(node) {
+                        self.peers.links.tell(link, Call::Peer(peer::Call::Directory(call)));
+                    }
+                }
                 Output::Call(node, call) => self.ask(now, node, peer::Call::Directory(call)),
                 Output::Probe { gateway, since } => {
-                    if self.roster.links.get(gateway).is_some_and(|it| it.dialled_at < since) {
-                        self.roster.links.dial_now(now, gateway);
+                    if self.peers.links.get(gateway).is_some_and(|it| it.dialled_at < since) {
+                        self.peers.links.dial_now(now, gateway);
                     }
                 }
                 Output::Event(event) => self.events.push_back(event),
@@ -278,10 +284,10 @@ impl Registry {
         if now - mem::replace(&mut self.ticked_at, now) > STALL_MIN {
             self.directory.forgive_stall(now);
         }
-        for silent in self.roster.links.tick(now, |_| false) {
+        for silent in self.peers.links.tick(now, |_| false) {
             self.handle_link_down(now, silent, false);
         }
-        for vanished in self.roster.forget_departed(now) {
+        for vanished in self.peers.forget_departed(now) {
             self.directory.handle_vanished(vanished);
         }
         self.update_view(now);
@@ -319,12 +325,12 @@ impl Registry {
 
     /// Each other gateway's name, and the state of the link to it.
     pub fn status(&self) -> impl Iterator<Item = (&str, &'static str)> {
-        self.roster.links.iter().map(|it| (&*it.member.name, it.state()))
+        self.peers.links.iter().map(|it| (&*it.member.name, it.state()))
     }
 
     fn enter(&mut self, stage: DrainStage) {
         self.stage = stage;
-        for caller in Vec::from_iter(self.roster.callers()) {
+        for caller in Vec::from_iter(self.peers.callers()) {
             self.announce_stage(caller);
         }
     }

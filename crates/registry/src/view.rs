@@ -1,11 +1,9 @@
-//! The gateways that this one knows of: which are whose homes, and which may vouch for it.
+//! The gateways that this one knows of: which are whose homes, and which may speak for it.
 //!
 //! Views need not agree. Each gateway answers only for what it has itself delegated.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::hash::{Hash, Hasher};
-use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::directory::{Shard, Shards};
@@ -16,8 +14,9 @@ const HOMES: usize = 3;
 const VANISHED_MAX: usize = 1024;
 
 /// A cancel believes this many homes. A claim is granted only if fewer than this many of the homes
-/// that may vouch for its gateway lack it. So one of those that a cancel believes has the claim.
-pub(crate) const VOUCHERS: usize = 2;
+/// that may speak for its gateway lack it. So one of those that a cancel believes has the claim.
+/// Two claims meet likewise, so two bodies are never both granted.
+pub(crate) const QUORUM: usize = 2;
 
 pub(crate) type Homes = SmallVec<[NodeId; HOMES]>;
 
@@ -26,12 +25,10 @@ pub(crate) struct View {
     pub(crate) me: NodeId,
     /// In order, and with this one.
     gateways: Vec<NodeId>,
-    homes: HomesByShard,
     my_shards: Shards,
     peers: BTreeMap<NodeId, Peer>,
     /// Forgotten for their silence, latest first. They may yet be serving the IDs that name them.
     vanished: Vec<NodeId>,
-    summary: Summary,
     /// No gateway is missing that was running when this one started.
     is_complete: bool,
     /// The others can know of this one: it has been on the list, or has greeted them all.
@@ -42,22 +39,6 @@ pub(crate) struct View {
     has_outlived_cancels: bool,
 }
 
-#[derive(Clone)]
-struct HomesByShard(Arc<[Homes]>);
-
-/// What a claim needs to know of all the peers. It is worked out when one of them changes.
-#[derive(Clone, Default, Hash)]
-struct Summary {
-    /// Those that may still vouch in a shard that they are not a home of. Mostly there are none.
-    former_homes: Vec<NodeId>,
-    /// The peers that are in touch, less those that are silent.
-    votes: isize,
-    /// A gateway that was there at the start has neither answered a hello nor failed to.
-    has_untried: bool,
-    /// One of those has yet to hand its cancels over, and is not known to be dead.
-    awaits_tombstones: bool,
-}
-
 #[derive(Clone, Hash)]
 struct Peer {
     link: Reachability,
@@ -65,8 +46,8 @@ struct Peer {
     refused_at: Option<Duration>,
     /// Those that it is a home of.
     shards: Shards,
-    /// Every shard in which it may believe that it can vouch for this gateway.
-    may_vouch: Shards,
+    /// Every shard in which it may believe that it can speak for this gateway.
+    may_speak: Shards,
     /// It has confirmed a delegation, and so has told of the cancels from before it knew this one.
     has_handed_over: bool,
 }
@@ -84,14 +65,11 @@ enum Reachability {
 
 impl View {
     pub(crate) fn new(me: NodeId) -> Self {
-        let (gateways, peers) = (vec![me], BTreeMap::new());
         Self {
             me,
-            homes: HomesByShard::among(&gateways),
-            summary: Summary::default(),
-            gateways,
+            gateways: vec![me],
             my_shards: Shards::ALL,
-            peers,
+            peers: BTreeMap::new(),
             vanished: Vec::new(),
             is_complete: false,
             is_announced: false,
@@ -108,29 +86,28 @@ impl View {
         if gateways == self.gateways {
             return false;
         }
-        (self.homes, self.gateways) = (HomesByShard::among(&gateways), gateways);
+        self.gateways = gateways;
         self.peers.retain(|node, _| self.gateways.binary_search(node).is_ok());
         self.vanished.retain(|node| self.gateways.binary_search(node).is_err());
         // An earlier process of this name may have delegated anything to those that it knew.
-        let may_vouch = if self.is_complete { Shards::NONE } else { Shards::ALL };
+        let may_speak = if self.is_complete { Shards::NONE } else { Shards::ALL };
         for &node in self.gateways.iter().filter(|&&node| node != self.me) {
             let new = Peer {
                 link: Reachability::Opening,
                 refused_at: None,
                 shards: Shards::NONE,
-                may_vouch,
+                may_speak,
                 has_handed_over: false,
             };
             self.peers.entry(node).or_insert(new).shards = Shards::NONE;
         }
         self.my_shards = Shards::NONE;
         for shard in Shards::ALL.iter() {
-            for home in self.homes(shard) {
+            for home in homes_among(&self.gateways, shard) {
                 let peer = self.peers.get_mut(&home);
                 peer.map_or(&mut self.my_shards, |peer| &mut peer.shards).insert(shard);
             }
         }
-        self.summarise();
         true
     }
 
@@ -165,7 +142,9 @@ impl View {
     }
 
     pub(crate) fn homes(&self, shard: Shard) -> Homes {
-        self.homes.0[usize::from(shard)].clone()
+        let others = self.peers.iter().filter(|(_, peer)| peer.shards.contains(shard));
+        let me = self.my_shards.contains(shard).then_some(self.me);
+        others.map(|(&node, _)| node).chain(me).collect()
     }
 
     pub(crate) fn shards_of(&self, node: NodeId) -> Shards {
@@ -176,14 +155,12 @@ impl View {
         if let Some(peer) = self.peers.get_mut(&node) {
             peer.link = Reachability::Up { delegated: Shards::NONE, unconfirmed: 0 };
         }
-        self.summarise();
     }
 
     pub(crate) fn link_down(&mut self, node: NodeId) {
         if let Some(peer) = self.peers.get_mut(&node) {
             (peer.link, self.has_lost_a_gateway) = (Reachability::Down, true);
         }
-        self.summarise();
     }
 
     pub(crate) fn lose_a_gateway(&mut self) {
@@ -197,9 +174,8 @@ impl View {
     /// Its process is dead, and the next one starts with nothing delegated to it.
     pub(crate) fn refused(&mut self, node: NodeId, dialled_at: Duration) {
         if let Some(peer) = self.peers.get_mut(&node) {
-            (peer.refused_at, peer.may_vouch) = (Some(dialled_at), Shards::NONE);
+            (peer.refused_at, peer.may_speak) = (Some(dialled_at), Shards::NONE);
         }
-        self.summarise();
     }
 
     /// Notes that `node` is being delegated its shards. Returns those that are new on this link.
@@ -207,8 +183,7 @@ impl View {
         let peer = self.peers.get_mut(&node)?;
         let Reachability::Up { delegated, unconfirmed } = peer.link else { return None };
         peer.link = Reachability::Up { delegated: peer.shards, unconfirmed: unconfirmed + 1 };
-        // It is up and these are its own shards, so the summary stands.
-        peer.may_vouch = peer.may_vouch.union(peer.shards);
+        peer.may_speak = peer.may_speak.union(peer.shards);
         Some(peer.shards.without(delegated))
     }
 
@@ -219,10 +194,9 @@ impl View {
         {
             (*unconfirmed, peer.has_handed_over) = (unconfirmed.saturating_sub(1), true);
             if *unconfirmed == 0 {
-                peer.may_vouch = *delegated;
+                peer.may_speak = *delegated;
             }
         }
-        self.summarise();
     }
 
     pub(crate) fn is_up(&self, node: NodeId) -> bool {
@@ -237,29 +211,26 @@ impl View {
         self.peers.get(&node).is_some_and(|peer| peer.refused_at >= Some(time))
     }
 
-    /// The gateways that may vouch for this one in `shard`.
-    pub(crate) fn vouchers(&self, shard: Shard) -> impl Iterator<Item = NodeId> {
-        let homes = &self.homes.0[usize::from(shard)];
-        let former = self.summary.former_homes.iter().filter(|node| !homes.contains(node));
-        let may_vouch = move |node: &NodeId| {
-            self.peers.get(node).is_some_and(|it| it.may_vouch.contains(shard))
-        };
-        homes.iter().chain(former).copied().filter(may_vouch)
+    /// The gateways that may speak for this one in `shard`.
+    pub(crate) fn delegates(&self, shard: Shard) -> impl Iterator<Item = NodeId> {
+        self.peers.iter().filter(move |(_, it)| it.may_speak.contains(shard)).map(|(&node, _)| node)
     }
 
-    /// Whether no cancel can miss a claim, if so many vouchers may not have it.
-    pub(crate) fn is_quorum(&self, missing: usize) -> bool {
-        missing < VOUCHERS && self.is_complete && self.is_announced && self.majority_margin() >= 0
+    /// Whether a quorum of homes is enough to grant a claim.
+    pub(crate) fn may_serve(&self) -> bool {
+        self.is_complete && self.is_announced && self.majority_margin() >= 0
     }
 
     /// Whether another gateway may know of a cancel that this one has lost in a restart.
     pub(crate) fn is_recovering(&self) -> bool {
-        self.summary.awaits_tombstones && !self.has_outlived_cancels
+        !self.has_outlived_cancels
+            && self.peers.values().any(|it| it.is_delegate() && !it.has_handed_over)
     }
 
     /// Whether every gateway that was there at the start has answered a hello, or failed to.
     pub(crate) fn is_known(&self) -> bool {
-        self.is_complete && self.is_announced && !self.summary.has_untried
+        let is_untried = |peer: &Peer| peer.is_delegate() && peer.link == Reachability::Opening;
+        self.is_complete && self.is_announced && !self.peers.values().any(is_untried)
     }
 
     /// Whether this gateway has heard of every cancel that was confirmed before it was known.
@@ -267,56 +238,27 @@ impl View {
         !self.has_lost_a_gateway && self.peers.values().all(|peer| peer.has_handed_over)
     }
 
-    /// Whether claims can be granted, in some shards at least.
-    pub(crate) fn has_a_quorum(&self) -> bool {
-        let missing = |shard| self.vouchers(shard).filter(|&node| !self.is_up(node)).count();
-        self.is_known() && Shards::ALL.iter().any(|shard| self.is_quorum(missing(shard)))
-    }
-
     /// The gateways that this one is in touch with, less those that are silent. The other side of a
     /// long partition will give up on this one, so a minority neither serves nor believes homes.
     pub(crate) fn majority_margin(&self) -> isize {
-        1 + self.summary.votes
-    }
-
-    fn summarise(&mut self) {
-        let mut summary = Summary::default();
-        for (&node, peer) in &self.peers {
-            let is_voucher = peer.may_vouch != Shards::NONE;
-            let is_former_home = peer.may_vouch.without(peer.shards) != Shards::NONE;
-            summary.former_homes.extend(is_former_home.then_some(node));
-            summary.votes += if peer.is_up() { 1 } else { -isize::from(is_voucher) };
-            summary.has_untried |= is_voucher && peer.link == Reachability::Opening;
-            summary.awaits_tombstones |= is_voucher && !peer.has_handed_over;
-        }
-        self.summary = summary;
+        let vote = |peer: &Peer| if peer.is_up() { 1 } else { -isize::from(peer.is_delegate()) };
+        1 + self.peers.values().map(vote).sum::<isize>()
     }
 }
 
-impl HomesByShard {
-    /// Rendezvous hashing, so that a gateway that joins or leaves changes one home at most.
-    fn among(gateways: &[NodeId]) -> Self {
-        let homes = |shard: Shard| {
-            let mut best = [None; HOMES];
-            for &node in gateways {
-                let candidate = Some((mix(node.0 ^ mix(shard.into())), node));
-                if candidate > best[HOMES - 1] {
-                    best[HOMES - 1] = candidate;
-                    best.sort_unstable_by_key(|&it| Reverse(it));
-                }
-            }
-            best.into_iter().flatten().map(|(_, node)| node).collect()
-        };
-        Self((0..=Shard::MAX).map(homes).collect())
-    }
-}
-
-/// It follows from the gateways, so the model check need not read it to tell two views apart.
-impl Hash for HomesByShard {
-    fn hash<H: Hasher>(&self, _: &mut H) {}
+/// Rendezvous hashing, so that a gateway that joins or leaves changes one home at most.
+pub(crate) fn homes_among(gateways: &[NodeId], shard: Shard) -> Vec<NodeId> {
+    let mut ranked = gateways.to_vec();
+    ranked.sort_by_cached_key(|node| Reverse(mix(node.0 ^ mix(shard.into()))));
+    ranked.truncate(HOMES);
+    ranked
 }
 
 impl Peer {
+    fn is_delegate(&self) -> bool {
+        self.may_speak != Shards::NONE
+    }
+
     fn is_up(&self) -> bool {
         matches!(self.link, Reachability::Up { .. })
     }

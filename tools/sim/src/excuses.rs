@@ -37,7 +37,7 @@ impl Scenario {
                 || self.may_be_in_the_dark(gateway, cancel.sent..cancel.answered))
     }
 
-    /// A gateway vouches for no cancel until the prefill nodes have named the others. It can still
+    /// A gateway confirms no cancel until the prefill nodes have named the others. It can still
     /// be waiting only if it was kept from one of them both when it started and in that time.
     fn may_be_in_the_dark(&self, gateway: ProcessId, time: Range<Duration>) -> bool {
         let is_hindered = |time| {

@@ -15,7 +15,7 @@ use std::{env, thread};
 use baton_protocol::{NodeId, RequestKey};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use crate::view::View;
+use crate::view::homes_among;
 use world::{ClaimState, KEY, Move, World};
 
 const NO_SURVIVOR: &str = "no request that came before its cancel is served after a 200";
@@ -29,7 +29,7 @@ enum Mistake {
     NoHandover,
     /// A gateway whose homes change takes it that the old ones know at once.
     TrustUnconfirmedDelegation,
-    /// A gateway that restarts takes it that nobody vouches for it yet.
+    /// A gateway that restarts takes it that nobody speaks for it yet.
     ForgetEarlierLife,
     /// A home that restarts is not told of the IDs that have ended.
     OnlyOpenClaimsAreResent,
@@ -57,9 +57,8 @@ impl Fleet {
     fn new(letters: &str, faults: u8) -> Self {
         let mut rest = BTreeSet::from_iter((1..=letters.len() as u64).map(NodeId));
         let ranked = Vec::from_iter(letters.chars().map(|letter| {
-            let mut view = View::new(*rest.first().unwrap());
-            view.set_gateways(rest.iter().copied());
-            (letter, rest.take(&view.homes(KEY.shard())[0]).unwrap())
+            let first = homes_among(&Vec::from_iter(rest.iter().copied()), KEY.shard())[0];
+            (letter, rest.take(&first).unwrap())
         }));
         let all = |is_it: fn(&char) -> bool| {
             BTreeSet::from_iter(ranked.iter().filter(|it| is_it(&it.0)).map(|it| it.1))

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, mem};
 
-use baton_protocol::directory::{Call, ClaimChange, Reply};
+use baton_protocol::directory::{Call, Reply};
 use baton_protocol::{BodyDigest, NodeId, RequestKey, Tenant};
 
 use super::{Fleet, Mistake};
@@ -223,8 +223,7 @@ impl World {
                 link.replies.retain(|reply| !matches!(reply, Reply::Tombstones(_)));
             }
             if fleet.mistake == Some(Mistake::OnlyOpenClaimsAreResent) {
-                let is_ended = |it: &ClaimChange| matches!(it, ClaimChange::Ended(_));
-                link.calls.retain(|it| !matches!(it, Call::Claims(it) if it.iter().all(is_ended)));
+                link.calls.retain(|call| !matches!(call, Call::Ended(_)));
             }
             let is_prompt = |call: &Call| !matches!(call, Call::Cancel { .. });
             if from != fleet.holder && !link.replies.is_empty() {
@@ -330,7 +329,7 @@ impl World {
         let (now, mut out) = (self.now, Vec::new());
         let directory = Arc::make_mut(self.running.get_mut(&node).expect("it is running"));
         input(directory, now, &mut out);
-        directory.flush(now, &mut out);
+        directory.hand_over(now, &mut out);
         for output in out {
             match output {
                 Output::Call(to, call) => self.link(node, to).calls.push_back(call),
@@ -355,7 +354,7 @@ impl World {
     pub(super) fn is_served_alone(&self, holder: NodeId) -> bool {
         let is_untold = |&home: &NodeId| {
             let mut calls = self.links.get(&(holder, home)).into_iter().flat_map(|it| &it.calls);
-            home == holder || calls.any(|call| matches!(call, Call::Claims(_)))
+            home == holder || calls.any(|call| matches!(call, Call::Open(_)))
         };
         self.claim == ClaimState::Granted
             && self.running[&holder].view().homes(KEY.shard()).iter().all(is_untold)

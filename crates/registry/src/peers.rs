@@ -17,16 +17,16 @@ const SILENCE_MAX: Duration = Duration::from_secs(60);
 /// Gateways reach that limit at slightly different times.
 const SILENCE_SKEW_MAX: Duration = Duration::from_secs(5);
 
-pub(crate) struct Roster {
+pub(crate) struct Peers {
     me: NodeId,
-    pub(crate) links: Links<Contact>,
+    pub(crate) links: Links<Peer>,
     /// The latest link from each gateway that calls this one.
     callers: BTreeMap<CallerId, NodeId>,
     is_listed: bool,
 }
 
 #[derive(Default)]
-pub(crate) struct Contact {
+pub(crate) struct Peer {
     is_listed: bool,
     /// Where the list last said it was.
     listed_address: Option<Arc<str>>,
@@ -36,14 +36,14 @@ pub(crate) struct Contact {
     pub(crate) has_said_goodbye: bool,
 }
 
-impl Roster {
+impl Peers {
     pub(crate) fn new(me: Member) -> Self {
         Self { me: me.id(), links: Links::new(me), callers: BTreeMap::new(), is_listed: false }
     }
 
     pub(crate) fn handle_members(&mut self, now: Duration, members: &[Member]) {
-        for Link { node: contact, .. } in self.links.iter_mut().filter(|it| it.node.is_listed) {
-            (contact.is_listed, contact.seen_at) = (false, now);
+        for Link { node: peer, .. } in self.links.iter_mut().filter(|it| it.node.is_listed) {
+            (peer.is_listed, peer.seen_at) = (false, now);
         }
         self.is_listed = members.iter().any(|member| member.id() == self.me);
         for member in members.iter().filter(|it| it.role == Role::Gateway && it.id() != self.me) {
@@ -51,8 +51,8 @@ impl Roster {
             let address = Some(member.address.clone());
             let known = self.links.get(member.id()).filter(|it| it.node.listed_address == address);
             let member = known.map_or(member, |it| &it.member).clone();
-            let contact = &mut self.links.add(now, member).node;
-            (contact.is_listed, contact.listed_address) = (true, address);
+            let peer = &mut self.links.add(now, member).node;
+            (peer.is_listed, peer.listed_address) = (true, address);
         }
     }
 
@@ -60,7 +60,7 @@ impl Roster {
     pub(crate) fn handle_introductions(&mut self, now: Duration, gateways: Vec<Member>) -> bool {
         let mut has_met_any = false;
         for member in gateways {
-            let is_known = |link: &Link<Contact>| link.is_up() || link.node.is_listed;
+            let is_known = |link: &Link<Peer>| link.is_up() || link.node.is_listed;
             if !self.links.get(member.id()).is_some_and(is_known) {
                 has_met_any |= member.id() != self.me;
                 self.meet(now, member);
@@ -107,7 +107,7 @@ impl Roster {
     pub(crate) fn forget_departed(&mut self, now: Duration) -> Vec<NodeId> {
         let mut vanished = Vec::new();
         self.links.retain(|link| {
-            let Contact { is_listed, seen_at, has_said_goodbye, .. } = link.node;
+            let Peer { is_listed, seen_at, has_said_goodbye, .. } = link.node;
             let has_ended = link.is_dead || has_said_goodbye;
             let stays = is_listed || link.is_up() || (!has_ended && now - seen_at <= SILENCE_MAX);
             vanished.extend((!stays && !has_ended).then_some(link.id.node));
@@ -118,8 +118,8 @@ impl Roster {
 
     /// Those that another gateway may have forgotten already, with good reason.
     pub(crate) fn departing(&self, now: Duration) -> impl Iterator<Item = NodeId> {
-        let is_departing = move |link: &&Link<Contact>| {
-            let Contact { is_listed, seen_at, has_said_goodbye, .. } = link.node;
+        let is_departing = move |link: &&Link<Peer>| {
+            let Peer { is_listed, seen_at, has_said_goodbye, .. } = link.node;
             let is_nearly_over = now - seen_at > SILENCE_MAX - SILENCE_SKEW_MAX;
             has_said_goodbye || link.is_dead || (is_nearly_over && !is_listed && !link.is_up())
         };
