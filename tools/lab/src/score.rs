@@ -192,7 +192,13 @@ fn last_silence(record: &Record) -> Option<Range<Duration>> {
 fn spoiled_at(record: &Record) -> Option<Duration> {
     let began_well = record.first_token()? - record.due <= first_token_limit(record.prompt_tokens);
     let pause = record.connections.iter().map(|it| it.longest_gap).find(|it| it.length > GAP_MAX);
-    pause.map(|it| it.began).or_else(|| Some(last_silence(record)?.start)).filter(|_| began_well)
+    let last_token = pause.map(|it| it.began).or_else(|| Some(last_silence(record)?.start))?;
+    began_well.then(|| overdue_at(last_token))
+}
+
+/// A pause begins when the next token is overdue. The last one came before the fault did.
+fn overdue_at(last_token: Duration) -> Duration {
+    last_token + MEAN_GAP_MAX
 }
 
 impl Score {
@@ -229,7 +235,7 @@ impl Score {
     }
 
     fn add_pause(&mut self, Range { start, end }: Range<Duration>) {
-        let second = self.second(start);
+        let second = self.second(overdue_at(start).min(end));
         second.longest_pause = second.longest_pause.max(end - start);
         if end >= self.window.start {
             self.longest_pause = self.longest_pause.max(end - start);
