@@ -20,6 +20,7 @@ from concurrent.futures import Future
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
+from typing import NamedTuple
 
 import torch
 
@@ -32,7 +33,12 @@ WAIT_SECONDS = 0.5
 SILENT_WAITS_MAX = 10
 RESTART_SECONDS = 1.0
 
-Pages = list[int | None]
+
+class Pages(NamedTuple):
+    """An answer keeps its pool mapped, even if the agent has died since."""
+
+    pool: torch.Tensor
+    ids: list[int | None]
 
 
 class TransferError(Exception):
@@ -104,7 +110,7 @@ class Agent:
         self.admin: str = hello["admin"]
         with open(memory, "r+b") as file:
             pool = torch.frombuffer(mmap.mmap(file.fileno(), 0), dtype=torch.uint8)
-        self.pool = pool.view(settings.pages, hello["stride"])
+        self._pool = pool.view(settings.pages, hello["stride"])
         self._ids = itertools.count()
         self._lock = threading.Lock()
         # None once it has died.
@@ -139,11 +145,13 @@ class Agent:
                         if "error" in answer:
                             future.set_exception(TransferError(answer["error"]))
                         else:
-                            future.set_result(answer["pages"])
+                            future.set_result(Pages(self._pool, answer["pages"]))
         except OSError as error:
             return "is silent" if isinstance(error, TimeoutError) else "has died"
         finally:
             self._end()
+            # The next agent may need the memory.
+            del self._pool
             with self._lock:
                 unanswered, self._unanswered = self._unanswered or {}, None
             for future in unanswered.values():

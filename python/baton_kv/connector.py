@@ -241,7 +241,8 @@ class BatonConnector(KVConnectorBase_V1):
         listen, admin, nic = (f"{ip}:{first + place if port else 0}" for place in range(3))
         # A staged prompt must outlast those that are staged while it waits for room at decode.
         memory = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-        affordable = memory // (4 * ranks * blocks.block_bytes)
+        pools = ranks * max(1, config.parallel_config.data_parallel_size_local)
+        affordable = memory // (4 * pools * blocks.block_bytes)
         return Settings(
             name=f"rank-{rank}",
             listen=listen,

@@ -20,7 +20,7 @@ class Load:
 @dataclass
 class _Fetch:
     load: Load
-    # Its pages are in this one's pool, even if another has taken its place.
+    # The one that was asked, even if another has taken its place.
     agent: Agent
     id: int
     pages: Future[Pages]
@@ -36,11 +36,12 @@ class Rank:
         agent = self.supervisor.agent
         id, answer = agent.stage(list(blocks_by_name))
         try:
-            places = zip(blocks_by_name.values(), answer.result(), strict=True)
+            pool, pages = answer.result()
         except TransferError as error:
             return log.warning("Baton cannot hand a prompt on: %s", error)
+        places = zip(blocks_by_name.values(), pages, strict=True)
         wanted = {page: block for block, page in places if page is not None}
-        self.blocks.copy_out(list(wanted.values()), agent.pool, list(wanted))
+        self.blocks.copy_out(list(wanted.values()), pool, list(wanted))
         agent.filled(id)
 
     def begin(self, load: Load) -> None:
@@ -59,8 +60,8 @@ class Rank:
             fetch = self._fetches.pop(request)
             if request not in aborted:
                 try:
-                    pages = cast(list[int], fetch.pages.result())
-                    self.blocks.copy_in(fetch.load.blocks, fetch.agent.pool, pages)
+                    pool, pages = fetch.pages.result()
+                    self.blocks.copy_in(fetch.load.blocks, pool, cast(list[int], pages))
                 except TransferError as error:
                     log.warning("Baton did not load %s: %s", request, error)
                     failed.add(request)

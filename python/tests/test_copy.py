@@ -7,6 +7,7 @@ import os
 
 import pytest
 import torch
+
 from baton_kv.copy import BLOCKS_AT_ONCE, Blocks
 
 DEVICE = os.environ.get("BATON_TEST_DEVICE", "cpu")
