@@ -222,13 +222,13 @@ impl<'a> Report<'a> {
             format!("workers={:.2}us/token", cpu_us(&["prefill", "decode"])),
             format!("nics={:.2}us/token", cpu_us(&["nic"])),
             format!("client={:.2}us/token", cpu_us(&[CLIENT_ROLE])),
-            format!("busy={}", self.busy),
-            format!("failed={}", self.failed.values().sum::<u64>()),
             format!("good_admitted={:.2}%", Figure(self.good_admitted_percent)),
             format!("late_admitted={:.2}%", Figure(self.late_admitted_percent)),
             format!("failed_share={:.2}%", Figure(self.failed_percent)),
             format!("pause_max={}ms", self.longest_pause_ms),
             format!("offered={:.1}/s", self.offered_per_s),
+            format!("busy={}", self.busy),
+            format!("failed={}", self.failed.values().sum::<u64>()),
             format!("wrong={}", self.wrong),
         ]
         .join(" ")
