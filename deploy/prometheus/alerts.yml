@@ -61,6 +61,21 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer."
 
+      - alert: BatonNodeUnready
+        expr: baton_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} runs, but cannot be used. Its /health says why."
+
+      - alert: BatonTransfersStalled
+        expr: baton_transfers_stalled > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Pages are not reaching the decode workers of {{ $labels.instance }}.
+          description: More workers will not help. Look at the network between them, and at their NICs.
+
       - alert: BatonWorkerUnhealthy
         expr: max by (reason) (avg_over_time(baton_workers_unhealthy[2m])) > 0.25
         labels: {severity: warning}

@@ -14,18 +14,21 @@ use anyhow::Result;
 use baton_protocol::Role;
 use clap::{CommandFactory, FromArgMatches, Parser};
 
+/// The release, and after a `+` the commit.
+const BUILD: &str = env!("BUILD");
+
 #[global_allocator]
 static ALLOCATOR: baton_transport::HugePageAllocator = baton_transport::HugePageAllocator;
 
 /// Two-stage chat serving in which a late write can never land on a reused page.
 #[derive(Parser)]
-#[command(name = "baton", version)]
+#[command(name = "baton", version = format!("{BUILD}, wire version {}", baton_runtime::WIRE_VERSION))]
 enum Command {
     /// Watch a late write meet a reused page, on real processes. It takes a few seconds.
     Demo,
     /// Run a whole fleet on this machine, each node in its own process.
     Up(up::Args),
-    /// Show each node's health and pages, and why any are in quarantine. Fails unless all are ready.
+    /// Show each node's health and pages, and why any are in quarantine. Fails if there is trouble.
     Status(status::Args),
     /// Make the NICs of a running fleet misbehave for a while.
     Fault(fault::Args),

@@ -29,7 +29,7 @@ pub struct Args {
     json: bool,
 }
 
-/// Fails unless every node is ready.
+/// Fails if there is any trouble.
 pub fn run(args: Args) -> Result<ExitCode> {
     let contacts: Vec<Contact> = if !args.admin.is_empty() {
         let contact = |admin: String| Contact { name: admin.clone(), role: None, admin };
@@ -45,7 +45,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let text = if args.json { serde_json::to_string(&status)? } else { status.to_string() };
     // Whoever is reading may have seen enough.
     _ = writeln!(io::stdout(), "{text}");
-    Ok(if status.ready() == contacts.len() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if status.troubles.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 #[tokio::main(flavor = "current_thread")]

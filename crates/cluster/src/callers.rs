@@ -19,17 +19,36 @@ pub trait Callee: Shell {
 
 #[derive(Default)]
 pub struct Callers {
-    links: FxHashMap<CallerId, (Link, Option<Member>)>,
+    links: FxHashMap<CallerId, Caller>,
+    has_been_usable: bool,
     accepted: u64,
     /// A gateway adds those of the links that it has dialled.
     pub sent: MessageCounts,
     pub received: MessageCounts,
 }
 
+struct Caller {
+    link: Link,
+    member: Option<Member>,
+    verdict: Option<Result<(), String>>,
+}
+
 impl Callers {
+    /// Whether some gateway can use this worker. That its gateways have gone is no fault of its own.
+    pub fn verdict(&self) -> Result<(), String> {
+        let verdicts = self.links.values().filter_map(|it| it.verdict.as_ref());
+        match verdicts.max_by_key(|it| it.is_ok()) {
+            Some(verdict) => verdict.clone(),
+            None if self.has_been_usable => Ok(()),
+            None => Err("no gateway has linked to it: it must be listed, and have the fleet's \
+                         secret and wire version"
+                .into()),
+        }
+    }
+
     /// A reply to a caller that has hung up is dropped.
     pub fn reply(&mut self, caller: CallerId, reply: &Reply) {
-        if let Some((link, _)) = self.links.get(&caller) {
+        if let Some(Caller { link, .. }) = self.links.get(&caller) {
             self.sent.add_reply(reply);
             link.send(reply);
         }
@@ -45,15 +64,26 @@ impl Callers {
 
     fn accept(&mut self, link: Link) -> CallerId {
         self.accepted += 1;
-        self.links.insert(CallerId(self.accepted), (link, None));
+        self.links.insert(CallerId(self.accepted), Caller { link, member: None, verdict: None });
         CallerId(self.accepted)
     }
 
-    /// A gateway that dials again has given up on its old link, though a partition may have
-    /// swallowed the news.
-    fn identify(&mut self, caller: CallerId, member: &Member) {
-        self.links.retain(|&other, (_, known)| other >= caller || known.as_ref() != Some(member));
-        self.links.entry(caller).and_modify(|(_, known)| *known = Some(member.clone()));
+    fn note(&mut self, caller: CallerId, call: &Call) {
+        self.received.add_call(call);
+        match call {
+            // A gateway that dials again has given up on its old link, though a partition may have
+            // swallowed the news.
+            Call::Hello(member) => {
+                self.links
+                    .retain(|&other, it| other >= caller || it.member.as_ref() != Some(member));
+                self.links.entry(caller).and_modify(|it| it.member = Some(member.clone()));
+            }
+            Call::Verdict(verdict) => {
+                self.has_been_usable |= verdict.is_ok();
+                self.links.entry(caller).and_modify(|it| it.verdict = Some(verdict.clone()));
+            }
+            _ => {}
+        }
     }
 }
 
@@ -69,10 +99,7 @@ pub async fn answer_calls<S: Callee>(
         let deliver = |calls: Vec<Call>| {
             driver.with(|shell, now| {
                 for call in calls {
-                    shell.callers().received.add_call(&call);
-                    if let Call::Hello(member) = &call {
-                        shell.callers().identify(caller, member);
-                    }
+                    shell.callers().note(caller, &call);
                     shell.call(now, caller, call);
                 }
             });

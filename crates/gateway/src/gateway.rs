@@ -468,7 +468,20 @@ impl Gateway {
     }
 
     pub fn is_ready(&self) -> bool {
-        !self.is_draining && self.router.is_ready() && self.registry.is_ready()
+        self.readiness().is_ok()
+    }
+
+    pub(crate) fn readiness(&self) -> Result<(), String> {
+        if self.is_draining {
+            Err("it is draining".into())
+        } else if !self.router.is_ready() {
+            let workers = self.router.describe_workers();
+            Err(format!("it needs a worker for each stage, with the same pages: {workers}"))
+        } else if !self.registry.is_ready() {
+            Err("it has not heard from the other gateways".into())
+        } else {
+            Ok(())
+        }
     }
 
     pub fn open_requests(&self) -> usize {
@@ -486,6 +499,7 @@ impl Gateway {
         metrics.gauge("requests_open", "Requests that have a client", self.requests.len());
         metrics.gauge("requests_waiting", "New requests that are waiting for room", self.admission.waiting());
         metrics.gauge("requests_stuck", "Requests with two faults or more since their last token", stuck);
+        metrics.gauge("transfers_stalled", "Whether transfers are failing, so that requests are refused for it", u8::from(self.router.are_transfers_stalled()));
         metrics.gauge("request_bytes", "Memory charged to clients for prompts and answers", self.admission.bytes());
         metrics.gauge("request_ids_known", "IDs remembered for retries", self.registry.ids());
         metrics.gauges("workers", "stage", "Workers of this gateway's, by what they are doing", [("prefill", Role::Prefill), ("decode", Role::Decode)].map(|(name, stage)| (name, self.router.count_doing(stage))));

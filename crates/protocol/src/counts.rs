@@ -25,7 +25,7 @@ impl MessageCounts {
     pub fn add_call(&mut self, call: &Call) {
         let kind = match call {
             Call::Ping => Kind::Ping,
-            Call::Hello(_) => Kind::Membership,
+            Call::Hello(_) | Call::Verdict(_) => Kind::Membership,
             Call::Peer(peer::Call::Directory(call)) => match call {
                 directory::Call::Open(_)
                 | directory::Call::Close { .. }

@@ -19,6 +19,8 @@ pub enum Call {
     Hello(Member),
     /// A worker answers with [`Reply::Load`].
     Ping,
+    /// Whether the gateway can use this worker, and if not, why. It is only for the health check.
+    Verdict(Result<(), String>),
 
     Reserve(Reserve),
     Prefill(Prefill),

@@ -19,12 +19,12 @@ use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::net::TcpListener;
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
-use crate::{Driver, Metrics, Shell, link, net};
+use crate::{Driver, Metrics, Mutex, Secret, Shell, WIRE_VERSION, link, net};
 
 const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
 const HEAD_BYTES_MAX: usize = 16 << 10;
@@ -40,14 +40,16 @@ const WORK_BETWEEN_RESTS: Duration = Duration::from_millis(1);
 const REST_PER_WORK: u32 = 4;
 const REST_MAX: Duration = Duration::from_millis(50);
 
+const WARNING_LIFETIME: Duration = Duration::from_secs(600);
+
 /// What an operator can ask of a node.
 pub trait Admin: Shell {
     fn metrics(&self, now: Duration, metrics: &mut Metrics);
 
     fn status(&self, now: Duration) -> Value;
 
-    /// Whether the node would take new work.
-    fn is_ready(&self) -> bool;
+    /// Whether the node could be given new work, and if not, why.
+    fn readiness(&self) -> Result<(), String>;
 
     /// Starts the fault that `json` describes. `None` if this node takes no faults.
     fn inject(&mut self, _json: &[u8]) -> Option<serde_json::Result<()>> {
@@ -55,8 +57,31 @@ pub trait Admin: Shell {
     }
 }
 
-/// `about` makes a JSON object of what every kind of node has in its `/status`.
-pub async fn serve<S: Admin>(listener: TcpListener, about: impl Fn() -> Value, driver: Driver<S>) {
+/// What every kind of node says of itself.
+pub struct About {
+    pub name: String,
+    pub role: &'static str,
+    pub build: &'static str,
+    pub secret: Secret,
+}
+
+static LAST_WARNING: Mutex<Option<(Instant, String)>> = Mutex::new(None);
+
+/// A node that is not ready repeats its last warning, which often names the cause.
+pub fn note_warning(text: String) {
+    *LAST_WARNING.lock() = Some((Instant::now(), text));
+}
+
+fn readiness<S: Admin>(driver: &Driver<S>) -> Result<(), String> {
+    driver.with(|shell, _| shell.readiness()).map_err(|reason| match &*LAST_WARNING.lock() {
+        Some((at, text)) if at.elapsed() < WARNING_LIFETIME => {
+            format!("{reason}. Last warning: {text}")
+        }
+        _ => reason,
+    })
+}
+
+pub async fn serve<S: Admin>(listener: TcpListener, about: About, driver: Driver<S>) {
     let mut hyper = http1::Builder::new();
     hyper.timer(TokioTimer::new()).keep_alive(false).max_buf_size(HEAD_BYTES_MAX);
     let service = service_fn(|request| answer(request, &about, driver.clone()));
@@ -90,7 +115,7 @@ pub async fn serve<S: Admin>(listener: TcpListener, about: impl Fn() -> Value, d
 
 async fn answer<S: Admin>(
     request: Request<Incoming>,
-    about: &impl Fn() -> Value,
+    About { name, role, build, secret }: &About,
     driver: Driver<S>,
 ) -> Result<Response<Full<Bytes>>, Infallible> {
     Ok(match (request.method(), request.uri().path()) {
@@ -98,21 +123,31 @@ async fn answer<S: Admin>(
             let mut metrics = Metrics::default();
             driver.with(|shell, now| shell.metrics(now, &mut metrics));
             link::metrics(&mut metrics);
+            metrics.gauge("ready", "Whether /health passes", u8::from(readiness(&driver).is_ok()));
+            metrics.build_info(build);
             respond(StatusCode::OK, PROMETHEUS_TEXT, metrics.into_text())
         }
         (&Method::GET, "/status") => {
-            let (mut status, ready) =
-                driver.with(|shell, now| (shell.status(now), shell.is_ready()));
-            for (field, value) in about().as_object().into_iter().flatten() {
-                status[field] = value.clone();
+            let (mut status, reason) =
+                (driver.with(|shell, now| shell.status(now)), readiness(&driver).err());
+            for (field, value) in [
+                ("name", json!(name)),
+                ("role", json!(role)),
+                ("pid", json!(std::process::id())),
+                ("build", json!(build)),
+                ("wire_version", json!(WIRE_VERSION)),
+                ("secrets", json!(secret.fingerprints())),
+                ("ready", json!(reason.is_none())),
+                ("reason", json!(reason)),
+            ] {
+                status[field] = value;
             }
-            status["ready"] = ready.into();
             respond(StatusCode::OK, "application/json", status.to_string())
         }
-        (&Method::GET, "/health") if driver.with(|shell, _| shell.is_ready()) => {
-            say(StatusCode::OK, "ready")
-        }
-        (&Method::GET, "/health") => say(StatusCode::SERVICE_UNAVAILABLE, "not ready"),
+        (&Method::GET, "/health") => match readiness(&driver) {
+            Ok(()) => say(StatusCode::OK, "ready"),
+            Err(reason) => say(StatusCode::SERVICE_UNAVAILABLE, &format!("not ready: {reason}")),
+        },
         (&Method::POST, _) if request.headers().contains_key(ORIGIN) => {
             say(StatusCode::FORBIDDEN, "a web page may not post here")
         }

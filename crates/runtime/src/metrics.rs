@@ -95,6 +95,16 @@ impl Metrics {
         self.family(name, "histogram", help, samples);
     }
 
+    pub(crate) fn build_info(&mut self, build: &str) {
+        let labels = format!("{{build={build:?},wire_version=\"{}\"}}", crate::WIRE_VERSION);
+        self.family(
+            "build_info",
+            "gauge",
+            "Always 1; the labels say what is running",
+            [(labels, 1)],
+        );
+    }
+
     fn family(
         &mut self,
         name: &str,

@@ -260,8 +260,8 @@ impl Admin for AgentShell {
         status
     }
 
-    fn is_ready(&self) -> bool {
-        self.agent.is_ready()
+    fn readiness(&self) -> Result<(), String> {
+        self.agent.is_ready().then_some(()).ok_or_else(|| "its NIC is being replaced".into())
     }
 
     fn inject(&mut self, json: &[u8]) -> Option<serde_json::Result<()>> {

@@ -118,7 +118,7 @@ impl<M: Memory> Worker<M> {
             Call::SendPrefix { attempt, destination } => {
                 self.send_prefix(now, owner(attempt), destination)
             }
-            Call::SendPages { .. } | Call::Peer(_) => {}
+            Call::SendPages { .. } | Call::Peer(_) | Call::Verdict(_) => {}
         }
         self.settle(now);
     }
@@ -202,8 +202,12 @@ impl<M: Memory> Worker<M> {
             && self.fetches.is_empty()
     }
 
-    pub fn is_ready(&self) -> bool {
-        self.takes(self.settings.role).is_ok()
+    pub fn readiness(&self) -> Result<(), &'static str> {
+        self.takes(self.settings.role).map_err(|_| match self.settings.role {
+            _ if self.is_draining => "it is draining",
+            Role::Decode => "its NIC is being replaced",
+            _ => "it has all the transfers that it can hold",
+        })
     }
 
     /// A step is under way, so a tick will come soon whatever else happens.

@@ -121,8 +121,9 @@ impl Admin for WorkerShell {
         self.worker.status(now)
     }
 
-    fn is_ready(&self) -> bool {
-        self.worker.is_ready()
+    fn readiness(&self) -> Result<(), String> {
+        self.worker.readiness()?;
+        self.callers.verdict()
     }
 
     fn inject(&mut self, json: &[u8]) -> Option<serde_json::Result<()>> {

@@ -92,6 +92,11 @@ where
     ) -> fmt::Result {
         let level = *event.metadata().level();
         let Some(dropped) = self.admit(event.metadata()) else { return Ok(()) };
+        if level <= Level::WARN {
+            let mut text = String::new();
+            context.format_fields(Writer::new(&mut text), event)?;
+            baton_runtime::admin::note_warning(text);
+        }
         let time = humantime::format_rfc3339_millis(SystemTime::now());
         match self.format {
             Format::Text => {

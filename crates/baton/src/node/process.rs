@@ -170,10 +170,11 @@ impl Node {
     ) -> Result<Listed> {
         let (mut terminate, mut interrupt) =
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-        let (me, secret) = (self.me.clone(), self.secret.clone());
-        let about = move || {
-            let (pid, secrets) = (std::process::id(), secret.fingerprints());
-            json!({"name": me.name, "role": me.role, "pid": pid, "secrets": secrets})
+        let about = admin::About {
+            name: self.me.name.to_string(),
+            role: subcommand(self.me.role),
+            build: crate::BUILD,
+            secret: self.secret.clone(),
         };
         tokio::spawn(answer_calls(self.calls, self.me.id(), self.secret, driver.clone()));
         tokio::spawn(admin::serve(self.admin, about, driver.clone()));

@@ -1,7 +1,9 @@
 """Uses the live page as a person would. `live_page.rs` starts the fleet and runs this."""
 
 import json
+import os
 import re
+import signal
 import sys
 
 from playwright.sync_api import expect, sync_playwright
@@ -36,17 +38,26 @@ def held_writes_are_refused_or_waited_for(page):
     press(page, "Hold writes in mid-copy")
     expect(page.locator("#quarantined b")).to_have_text(ABOVE_ZERO)
     expect(page.locator("#held")).to_contain_text("the NIC's word")
+    expect(page.locator("#errors b")).to_have_text(ABOVE_ZERO)
+    expect(page.locator("#verdict.bad")).to_contain_text("refused or fail")
     page.screenshot(path=f"{SCREENSHOTS}/live-quarantine.png")
     expect(page.locator("#quarantined b")).to_have_text("0")
     expect(page.locator("#held")).to_contain_text("None are")
 
-    refused = page.locator("#refused b").text_content()
+    expect(page.locator("#verdict")).to_have_text("All is well")
+    refused = page.locator("#refused small").text_content()
     press(page, "Hold writes on the wire")
-    expect(page.locator("#refused b")).not_to_have_text(refused)
+    expect(page.locator("#verdict.bad")).to_contain_text("transfers between workers are stalled")
+    expect(page.locator("#decode")).to_contain_text("short of transfers")
+    expect(page.locator("#events")).to_contain_text(re.compile("tried again: [1-9]"))
+    expect(page.locator("#errors small")).to_have_text(re.compile(r"[1-9]\d* (busy|unavailable)"))
+    page.screenshot(path=f"{SCREENSHOTS}/live-stall.png")
+    expect(page.locator("#refused small")).not_to_have_text(refused)
     press(page, "Stop load")
     expect(page.locator("#summary")).to_contain_text(" 0 streams")
     expect(page.locator("#quarantined b")).to_have_text("0")
     expect(page.locator("#refused")).to_contain_text(" 0 seals broken")
+    expect(page.locator("#verdict")).to_have_text("All is well")
     page.screenshot(path=f"{SCREENSHOTS}/live-drained.png")
 
 
@@ -55,6 +66,20 @@ def a_killed_node_comes_back_empty(page):
     expect(page.locator("#detail")).to_contain_text(re.compile(r" [1-9][\d,]* cached"))
     press(page, "Kill prefill-0")
     expect(page.locator("#detail")).to_contain_text(re.compile("is ready.* 0 cached"))
+    expect(page.locator("#events")).to_contain_text("prefill-0 ended, and has restarted")
+    page.screenshot(path=f"{SCREENSHOTS}/live-kill.png")
+
+
+def another_worker_takes_over_from_a_frozen_one(page):
+    fleet = page.evaluate("fetch('fleet').then(response => response.json())")
+    pid = next(node["pid"] for node in fleet["nodes"] if node["name"] == "prefill-0")
+    os.kill(pid, signal.SIGSTOP)
+    expect(page.locator("#verdict.bad")).to_contain_text("prefill-0 is down")
+    expect(page.locator("#prefill .ready .name")).to_have_text(re.compile("decode-"))
+    expect(page.locator("#events")).to_contain_text(re.compile(r"decode-\d changed role, to prefill"))
+    page.screenshot(path=f"{SCREENSHOTS}/live-roles.png")
+    os.kill(pid, signal.SIGCONT)
+    expect(page.locator("#verdict")).to_have_text("All is well")
 
 
 def markup_stays_text(page):
@@ -74,7 +99,7 @@ def hundreds_of_nodes_fit_on_one_screen(page):
     fleet["nodes"] = [
         {**node, "name": f"{node['name']}-{copy}"} for node in fleet["nodes"] for copy in range(75)
     ]
-    fleet["nodes"][200].update(health="down", error="connection refused", pages={})
+    fleet["nodes"][200].update(health="down", reason="connection refused", pages={})
     page.route("**/fleet", lambda route: route.fulfill(json=fleet))
     page.reload()
     expect(page.locator("#summary")).to_contain_text("449 of 450 nodes ready")
@@ -92,7 +117,7 @@ def a_hidden_tab_asks_for_nothing(page):
 with sync_playwright() as playwright:
     expect.set_options(timeout=60_000)
     browser = playwright.chromium.launch(executable_path=CHROMIUM, args=["--no-proxy-server"])
-    page = browser.new_page(viewport={"width": 1280, "height": 820})
+    page = browser.new_page(viewport={"width": 1280, "height": 960})
     complaints = []
     page.on("pageerror", complaints.append)
     page.on("console", complaints.append)
@@ -103,6 +128,7 @@ with sync_playwright() as playwright:
     a_stream_can_be_stopped(page)
     held_writes_are_refused_or_waited_for(page)
     a_killed_node_comes_back_empty(page)
+    another_worker_takes_over_from_a_frozen_one(page)
     markup_stays_text(page)
     hundreds_of_nodes_fit_on_one_screen(page)
     a_hidden_tab_asks_for_nothing(page)

@@ -201,3 +201,29 @@ fn a_fleet_runs_on_an_etcd_that_demands_tls_and_a_login_and_status_finds_it_ther
         assert!(said.contains("cannot read the list") && said.contains(reason), "{said}");
     }
 }
+
+#[test]
+fn a_node_with_other_pages_or_another_secret_is_never_ready_and_says_why() {
+    let [etcd] = Etcd::cluster();
+    let node = |flags: &str| Lone::start(&format!("{flags} {}", etcd.flags()));
+    let (gateway, decode) = (node("gateway"), node("decode"));
+    let odd = node("prefill --page-bytes 512");
+    let reason = "no worker for the other stage has 512 bytes a page; others have 256 bytes a page";
+    odd.assert_unready(reason);
+    gateway.assert_unready("1 linked with 256 bytes a page, 1 linked with 512 bytes a page");
+
+    let stranger = |role| {
+        let mut command = baton(&format!("{role} --listen 127.0.0.1:0 {}", etcd.access()));
+        Lone::run(command.envs([("BATON_SECRET", role), ("BATON_HTTP", "127.0.0.1:0")]))
+    };
+    let strangers = [
+        (stranger("decode"), "the fleet's secret"),
+        (stranger("gateway"), "not signed with the cluster secret"),
+    ];
+
+    let _prefill = node("prefill");
+    wait_until("decode to be ready", || decode.status().unwrap()["ready"] == true);
+    (0..20).for_each(|_| gateway.ready_api().assert_answers(&Chat::new(2, 2)));
+    odd.assert_unready(reason);
+    strangers.iter().for_each(|(node, reason)| node.assert_unready(reason));
+}

@@ -147,6 +147,7 @@ fn a_listed_node_with_another_secret_gets_no_link_and_both_ends_say_why() {
     gateway.wait_for_log("another cluster secret");
     decode.wait_for_log("another cluster secret");
     assert!(peers_up(&gateway).is_empty());
+    [gateway, decode].iter().for_each(|node| node.assert_unready("another cluster secret"));
 }
 
 #[test]
@@ -162,6 +163,7 @@ fn another_wire_version_is_a_clear_error_whoever_dials() {
     let mut dialler = TcpStream::connect(prefill.address("listen")).unwrap();
     dialler.write_all(&greeting).unwrap();
     prefill.wait_for_log("the peer speaks wire version 999");
+    [gateway, prefill].iter().for_each(|node| node.assert_unready("wire version 999"));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use baton_lab::fleet::{NicFaultKind, Signal, signal};
 
 use crate::support::{
-    BATON, Chat, ENDLESS, PATIENCE, gateway, heal, inject, start, wait_for,
+    BATON, Chat, ENDLESS, PATIENCE, gateway, heal, inject, output, start, wait_for,
     wait_for_delayed_writes, wait_until,
 };
 
@@ -39,6 +39,34 @@ fn status_says_why_a_ticket_is_held_and_which_node_is_down() {
     signal(fleet.node("gateway-0").unwrap().pid, Signal::KILL).unwrap();
     wait_to_be_told(&directory, "in quarantine: 0 pages");
     assert!(!wait_to_be_told(&directory, "gateway-0  down"));
+}
+
+#[test]
+fn status_fails_while_every_transfer_is_stalled() {
+    let fleet = start("--decode 2 --faults");
+    let directory = ["--state-dir", fleet.state_dir().to_str().unwrap()];
+    let version = output(Command::new(BATON).arg("--version"));
+    let release = version.trim().strip_prefix("baton ").unwrap();
+    assert!(release.contains("wire version"), "{release}");
+    wait_to_be_told(&directory, &format!("build {release}"));
+
+    inject(&fleet, NicFaultKind::HoldWrites, None);
+    let is_over = AtomicBool::new(false);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            let began = Instant::now();
+            while !is_over.load(Relaxed) && began.elapsed() < PATIENCE {
+                gateway(&fleet, 0).ask(&Chat::new(2, 1));
+            }
+        });
+        assert!(!wait_to_be_told(&directory, "TROUBLE: transfers between workers are stalled"));
+        is_over.store(true, Relaxed);
+        heal(&fleet, NicFaultKind::HoldWrites);
+    });
+    wait_until("all to be well", || {
+        gateway(&fleet, 0).ask(&Chat::new(2, 1));
+        wait_to_be_told(&directory, "4 of 4 nodes ready")
+    });
 }
 
 #[test]

@@ -5,6 +5,7 @@
 mod affinity;
 mod choice;
 mod health;
+mod layouts;
 mod overload;
 mod report;
 mod roles;
@@ -143,8 +144,14 @@ impl Router {
         let Some((link, waited)) = self.links.hear(now, link) else { return false };
         link.node.health.answered_after(waited);
         match reply {
+            Reply::Welcome(info) if info.model == self.model => {
+                (link.node.info, link.node.verdict) = (Some(info.clone()), None);
+                self.send_verdicts();
+            }
             Reply::Welcome(info) => {
-                link.node.info = (info.model == self.model).then(|| info.clone())
+                let objection = format!("it runs {}, and the gateway {}", info.model, self.model);
+                let link = link.id;
+                self.links.tell(link, Call::Verdict(Err(objection)));
             }
             Reply::Gateways(_) => link.node.has_introduced = true,
             Reply::Load(load) => link.node.load.report(now, *load),
@@ -167,15 +174,6 @@ impl Router {
 
     pub(crate) fn poll_actions(&mut self) -> impl Iterator<Item = Action> {
         self.links.poll_actions().map(Action::from)
-    }
-
-    pub(crate) fn is_ready(&self) -> bool {
-        let working = || self.links.iter().filter(|link| link.takes_work());
-        let can_be = |role| working().any(|link| link.member.role == role || link.is_elastic());
-        (self.has_met_everyone || self.has_tried_everyone())
-            && can_be(Role::Prefill)
-            && can_be(Role::Decode)
-            && working().nth(1).is_some()
     }
 
     /// Whether every prefill node that can be reached has named the gateways that call it. One is not
@@ -282,6 +280,7 @@ impl Router {
         self.delivery.review(elapsed);
         self.overload.review(elapsed);
         self.over_share_until.retain(|_, until| now < *until);
+        self.send_verdicts();
         self.has_met_everyone = self.has_met_everyone || self.has_tried_everyone();
 
         let mut has_lost_a_neighbour = false;

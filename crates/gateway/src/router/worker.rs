@@ -21,6 +21,8 @@ const REPORTED_TIME_MAX: Duration = Duration::from_secs(3600);
 pub(super) struct Worker {
     /// What it said of itself on the current link.
     pub(super) info: Option<WorkerInfo>,
+    /// What it has been told there of whether it can be used.
+    pub(super) verdict: Option<Result<(), String>>,
     pub(super) load: WorkerLoad,
     pub(super) health: Health,
     /// Attempts of ours that depend on it, and those among them that have no token yet.

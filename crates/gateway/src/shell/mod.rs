@@ -161,7 +161,7 @@ impl Admin for GatewayShell {
         self.gateway.status(now)
     }
 
-    fn is_ready(&self) -> bool {
-        self.gateway.is_ready()
+    fn readiness(&self) -> Result<(), String> {
+        self.gateway.readiness()
     }
 }

@@ -6,6 +6,9 @@ export const HISTORY_MS = 60_000;
 // Rates and percentiles are taken over this long, or a quiet fleet's would only jump about.
 const WINDOW_MS = 3_000;
 
+// The endings that are Baton's fault. The rest are a client's own doing, or `busy`.
+const FAILURES = ['unavailable', 'integrity'];
+
 export const samples = [];
 const lastSeen = new Map();
 
@@ -16,18 +19,23 @@ function gain(node, figure) {
 }
 
 export function sample(nodes, at) {
-  const gains = { at, since: samples.at(-1)?.at ?? at, firstTokens: {} };
-  const answering = nodes.filter(node => !node.error);
+  const gains = { at, since: samples.at(-1)?.at ?? at, firstTokens: {}, failures: {}, totals: {} };
+  const answering = nodes.filter(node => node.health !== 'down');
   const gained = figure => sum(answering, node => gain(node, figure));
   gains.complete = gained(node => node.outcomes.ok);
   gains.busy = gained(node => node.outcomes.busy);
+  FAILURES.forEach(code => (gains.failures[code] = gained(node => node.outcomes[code])));
+  gains.errors = gains.busy + sum(FAILURES, code => gains.failures[code]);
+  gains.moved = gained(node => node.streams_moved);
   gains.tokens = gained(node => node.tokens);
   gains.refused = gained(node => node.stale_writes_refused);
   // Carried on from the last sample, so that they outlive a node that restarts.
-  for (const name of ['stale_writes_refused', 'seal_failures']) {
-    const figure = node => node[name];
-    gains[name] = samples.length ? samples.at(-1)[name] + gained(figure) : sum(nodes, figure);
-  }
+  const total = (name, figure) =>
+    (gains.totals[name] = samples.length
+      ? samples.at(-1).totals[name] + gained(figure)
+      : sum(nodes, figure));
+  ['stale_writes_refused', 'seal_failures'].forEach(name => total(name, node => node[name]));
+  ['busy', ...FAILURES].forEach(code => total(code, node => node.outcomes[code]));
   for (const bound of new Set(nodes.flatMap(node => Object.keys(node.first_tokens)))) {
     gains.firstTokens[bound] = gained(node => node.first_tokens[bound]);
   }
@@ -39,7 +47,8 @@ export function sample(nodes, at) {
   const rate = figure => (sum(recent, it => it[figure]) * 1000) / (at - recent[0].since);
   return Object.assign(gains, {
     goodput: rate('complete'),
-    busyRate: rate('busy'),
+    errorRate: rate('errors'),
+    refusedRate: rate('refused'),
     tokenRate: rate('tokens'),
     firstTokenMs: p99(recent) * 1000,
     quarantined: sum(nodes, node => node.pages.quarantined),

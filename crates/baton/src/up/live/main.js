@@ -3,10 +3,12 @@
 import { drawChart, marks } from './chart.js';
 import { chat } from './chat.js';
 import { $, element, failure, number, post, sum } from './common.js';
+import { logEvents } from './events.js';
 import { sample } from './history.js';
 import { drawNodes, picked } from './nodes.js';
 
 const POLL_MS = 500;
+const TROUBLES_SHOWN_MAX = 3;
 
 function drawQuarantine({ quarantine, tickets }) {
   const row = ({ node, page_count, age_ms, cause, waiting_for }) => {
@@ -20,25 +22,34 @@ function drawQuarantine({ quarantine, tickets }) {
   $('#held p').textContent = tickets ? rest : none;
 }
 
+function drawTroubles(troubles, now) {
+  const lines = [...troubles];
+  if (now.errorRate) lines.push(`${now.errorRate.toFixed(1)} requests a second are refused or fail`);
+  const more = lines.splice(TROUBLES_SHOWN_MAX).length;
+  if (more) lines.push(`and ${more} more`);
+  $('#verdict').className = lines.length ? 'bad' : 'good';
+  $('#verdict').textContent = lines.length ? `Trouble: ${lines.join(' · ')}` : 'All is well';
+}
+
 function draw(fleet) {
   const { nodes } = fleet;
   const now = sample(nodes, performance.now());
-  drawChart('goodput', 'goodput', now.goodput, ', late ones included');
-  drawChart('first-token', 'firstTokenMs', now.firstTokenMs, ' in the last minute');
-  drawChart('quarantined', 'quarantined', now.quarantined, ' in the last minute');
-  drawChart(
-    'refused',
-    'refused',
-    now.stale_writes_refused,
-    ` at once, ${now.seal_failures} seals broken`,
-  );
+  const { stale_writes_refused, seal_failures, ...errors } = now.totals;
+  const counts = Object.entries(errors).map(([code, count]) => `${number(count)} ${code}`);
+  drawChart('goodput', 'goodput', 'late answers included');
+  drawChart('errors', 'errorRate', counts.join(', '));
+  drawChart('first-token', 'firstTokenMs', 'of requests that got one');
+  drawChart('quarantined', 'quarantined', `${number(fleet.tickets)} tickets wait for proof`);
+  const refused = `${number(stale_writes_refused)} in all, ${seal_failures} seals broken`;
+  drawChart('refused', 'refusedRate', refused);
+  drawTroubles(fleet.troubles, now);
+  logEvents(nodes, now);
   drawNodes(nodes);
   drawQuarantine(fleet);
   $('#summary').textContent = [
     `${nodes.filter(node => node.health === 'ready').length} of ${nodes.length} nodes ready`,
     `${number(sum(nodes, node => node.streams))} streams`,
     `${number(now.tokenRate)} tokens/s`,
-    `${number(now.busyRate)} busy/s`,
   ].join(' · ');
   $('#no-faults').hidden = fleet.faults;
   $('fieldset').disabled = !fleet.faults;

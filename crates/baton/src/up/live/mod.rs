@@ -123,12 +123,13 @@ impl Site {
     async fn status(&self, fleet: &Fleet) -> Result<Response<Body>> {
         let _turn = self.polling.lock().await;
         let contacts = Vec::from_iter(fleet.nodes()?.into_iter().map(Contact::from));
-        let FleetStatus { nodes, quarantine } =
+        let FleetStatus { nodes, troubles, quarantine } =
             spawn_blocking(move || FleetStatus::take(&contacts)).await?;
         let mut loads = self.loads.lock().await;
         while loads.try_join_next().is_some() {}
         let all = json!({
             "nodes": nodes,
+            "troubles": troubles,
             "quarantine": quarantine[..quarantine.len().min(TICKETS_SHOWN_MAX)],
             "tickets": quarantine.len(),
             "faults": self.allow_faults,
@@ -187,6 +188,7 @@ fn file(path: &str) -> Option<Response<Body>> {
         "/chart.js" => script(include_str!("chart.js")),
         "/chat.js" => script(include_str!("chat.js")),
         "/common.js" => script(include_str!("common.js")),
+        "/events.js" => script(include_str!("events.js")),
         "/history.js" => script(include_str!("history.js")),
         "/main.js" => script(include_str!("main.js")),
         "/nodes.js" => script(include_str!("nodes.js")),

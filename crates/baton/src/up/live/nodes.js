@@ -15,14 +15,15 @@ function describe(node) {
   const states = STATES.filter(state => state in node.pages);
   const pages = states.map(state => `${number(node.pages[state])} ${state}`);
   const work = Object.values(WORK).filter(kind => node[kind] !== null);
-  const figures = node.error ?? [...work.map(kind => `${node[kind]} ${kind}`), ...pages].join(', ');
-  return `${node.name} is ${node.health}: ${figures}`;
+  const figures = [...work.map(kind => `${node[kind]} ${kind}`), ...pages].join(', ');
+  const parts = [node.reason, figures, node.release].filter(Boolean);
+  return `${node.name} is ${node.health}: ${parts.join('. ')}`;
 }
 
 // Tiles are kept, so that a redraw loses neither a click nor the focus.
 function addTile({ name }) {
   const tile = element('button', '', element('span', 'name', name));
-  tile.append(element('span', 'quiet'), element('span', 'pool'));
+  tile.append(element('span', 'quiet'), element('span', 'pool'), element('small', 'short'));
   tile.onclick = () => {
     picked = name;
     drawNodes(nodes);
@@ -34,13 +35,14 @@ function addTile({ name }) {
 function drawNode(node) {
   const tile = tiles.get(node.name) ?? addTile(node);
   if (tile.parentNode?.id !== node.stage) $(`#${node.stage}`).append(tile);
-  const [, work, pool] = tile.children;
+  const [, work, pool, short] = tile.children;
   Object.assign(tile, {
     className: `node ${node.health}`,
     title: describe(node),
     ariaPressed: node.name === picked,
   });
   work.textContent = node.health === 'ready' ? number(node[WORK[node.stage]]) : node.health;
+  short.textContent = node.short_of ? `short of ${node.short_of}` : '';
   pool.replaceChildren(
     ...STATES.filter(state => node.pages[state]).map(state => {
       const part = element('i', state);

@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader};
 use std::ops::Deref;
 use std::process::{Child, Command, Stdio};
 
-use baton_lab::fleet::{Node, Signal, signal};
+use baton_lab::fleet::{Node, Signal, call_admin, signal};
 use hyper::Version;
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
@@ -72,6 +72,15 @@ impl Lone {
     #[track_caller]
     pub fn wait_for_log(&self, words: &str) {
         wait_until(&format!("`{words}` in the log"), || self.log().contains(words));
+    }
+
+    /// Waits until its health check gives this reason. It must not pass meanwhile.
+    #[track_caller]
+    pub fn assert_unready(&self, reason: &str) {
+        wait_until(&format!("`{reason}` from /health"), || {
+            let said = call_admin(&self.admin, "GET /health", "").expect_err("it is ready");
+            said.to_string().contains(reason)
+        });
     }
 
     pub fn drain(&self) {

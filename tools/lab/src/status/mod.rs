@@ -1,6 +1,8 @@
 //! A look at every node of a fleet, through its admin port. `baton status` prints it, and the live
 //! page draws it.
 
+mod print;
+
 use std::{cmp::Reverse, collections::BTreeMap, fmt, thread};
 
 use anyhow::Result;
@@ -9,16 +11,20 @@ use serde::{Deserialize, Serialize};
 
 use crate::fleet::{
     Metrics, Node, Role, call_admin,
-    metrics::{SEAL_FAILURES, STALE_WRITES_REFUSED},
+    metrics::{NIC_RESTARTS, SEAL_FAILURES, STALE_WRITES_REFUSED, STREAMS_MOVED},
 };
 
 /// A frozen node keeps its caller waiting, so many are asked at once.
 const THREADS_MAX: usize = 32;
-const TICKETS_PRINTED_MAX: usize = 20;
+
+/// A NIC gives its word within milliseconds, or a second under the drain fence.
+const QUARANTINE_MS_MAX: u64 = 10_000;
 
 #[derive(Serialize)]
 pub struct FleetStatus {
     pub nodes: Vec<NodeStatus>,
+    /// Empty if all is well.
+    pub troubles: Vec<String>,
     /// The oldest first.
     pub quarantine: Vec<Ticket>,
 }
@@ -30,14 +36,24 @@ pub struct NodeStatus {
     /// What it does now, as most gateways see it. With elastic roles a worker may do either stage.
     pub stage: Option<Role>,
     pub health: Health,
-    /// Why it did not answer.
-    pub error: Option<String>,
+    /// Why it is unready or down.
+    pub reason: Option<String>,
+    /// What most gateways say that it has run short of.
+    pub short_of: Option<String>,
+    pub pid: Option<u32>,
+    /// Its build, wire version and secrets.
+    pub release: Option<String>,
     /// A gateway has the first, and any worker may have both of the others.
     pub requests: Option<u64>,
     pub prompts: Option<u64>,
     pub streams: Option<u64>,
     pub pages: BTreeMap<String, u64>,
     pub tokens: f64,
+    pub requests_stuck: f64,
+    pub are_transfers_stalled: bool,
+    /// After a fault, or to leave a worker.
+    pub streams_moved: f64,
+    pub nic_restarts: f64,
     pub stale_writes_refused: f64,
     pub seal_failures: f64,
     /// How many requests have ended in each way.
@@ -51,9 +67,9 @@ pub struct NodeStatus {
 pub enum Health {
     #[serde(alias = "healthy")]
     Ready,
-    /// It is draining, or lacks workers or a NIC.
     Unready,
-    /// These three say that it is ready, and that half or more of the gateways that use it are avoiding it.
+    /// These four say that it is ready, and that half or more of the gateways that use it are avoiding it.
+    Unreachable,
     Slow,
     Flapping,
     Corrupting,
@@ -75,7 +91,11 @@ pub struct Ticket {
 /// What any role's `/status` may hold.
 #[derive(Deserialize)]
 struct StatusBody {
-    ready: bool,
+    reason: Option<String>,
+    pid: u32,
+    build: String,
+    wire_version: u16,
+    secrets: Vec<String>,
     requests_open: Option<u64>,
     prompts: Option<u64>,
     streams: Option<u64>,
@@ -95,6 +115,17 @@ struct Peer {
     name: String,
     health: Option<Health>,
     stage: Option<Role>,
+    state: String,
+    short_of: Option<String>,
+}
+
+impl Peer {
+    fn health(&self) -> Health {
+        match self.state.as_str() {
+            "unreachable" | "dead" => Health::Unreachable,
+            _ => self.health.unwrap_or(Health::Ready),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -142,16 +173,43 @@ impl FleetStatus {
         }
         for node in nodes.iter_mut().filter(|node| node.health == Health::Ready) {
             let opinions = opinions.get(&node.name).map_or(&[][..], Vec::as_slice);
-            node.health = overrule(Health::Ready, opinions.iter().filter_map(|it| it.health));
+            node.health = overrule(Health::Ready, opinions.iter().map(Peer::health));
+            node.short_of = overrule(None, opinions.iter().map(|it| it.short_of.clone()));
             node.stage = overrule(node.stage, opinions.iter().filter_map(|it| it.stage).map(Some));
         }
         quarantine.sort_by_key(|ticket| Reverse(ticket.age_ms));
-        Self { nodes, quarantine }
+        Self { troubles: troubles(&nodes, &quarantine), nodes, quarantine }
     }
 
     /// How many nodes are ready.
     pub fn ready(&self) -> usize {
         self.nodes.iter().filter(|node| node.health == Health::Ready).count()
+    }
+}
+
+/// A fleet that is merely full is not in trouble.
+fn troubles(nodes: &[NodeStatus], quarantine: &[Ticket]) -> Vec<String> {
+    let mut troubles = Vec::new();
+    if nodes.iter().any(|node| node.are_transfers_stalled) {
+        troubles.push("transfers between workers are stalled".into());
+    }
+    let stuck: f64 = nodes.iter().map(|node| node.requests_stuck).sum();
+    if stuck > 0.0 {
+        troubles.push(format!("requests are meeting one fault after another ({stuck} now)"));
+    }
+    if let Some(oldest) = quarantine.first().filter(|it| it.age_ms > QUARANTINE_MS_MAX) {
+        troubles.push(format!("pages of {} are stuck in quarantine", oldest.node));
+    }
+    for node in nodes.iter().filter(|node| node.health != Health::Ready) {
+        let reason = node.reason.as_deref().unwrap_or("the gateways are avoiding it");
+        troubles.push(format!("{} is {}: {reason}", node.name, node.health));
+    }
+    troubles
+}
+
+impl fmt::Display for Health {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.pad(&format!("{self:?}").to_lowercase())
     }
 }
 
@@ -170,13 +228,25 @@ impl Contact {
         let node = NodeStatus {
             name: status.name,
             stage: Some(status.role),
-            health: if status.ready { Health::Ready } else { Health::Unready },
-            error: None,
+            health: if status.reason.is_none() { Health::Ready } else { Health::Unready },
+            reason: status.reason,
+            short_of: None,
+            pid: Some(status.pid),
+            release: Some(format!(
+                "build {}, wire version {}, secrets {}",
+                status.build,
+                status.wire_version,
+                status.secrets.join(" ")
+            )),
             requests: status.requests_open,
             prompts: status.prompts,
             streams: status.streams,
             pages: status.pages,
             tokens: metrics.get("baton_generation_tokens_total"),
+            requests_stuck: metrics.get("baton_requests_stuck"),
+            are_transfers_stalled: metrics.get("baton_transfers_stalled") > 0.0,
+            streams_moved: metrics.get(STREAMS_MOVED) + metrics.get("baton_streams_migrated_total"),
+            nic_restarts: metrics.get(NIC_RESTARTS),
             stale_writes_refused: metrics.get(STALE_WRITES_REFUSED),
             seal_failures: metrics.get(SEAL_FAILURES),
             outcomes: metrics.by_label("baton_requests_total", "outcome"),
@@ -188,61 +258,8 @@ impl Contact {
     }
 
     fn down(&self, error: &anyhow::Error) -> Answer {
-        let (name, error) = (self.name.clone(), Some(format!("{error:#}")));
-        let node = NodeStatus { name, stage: self.role, error, ..NodeStatus::default() };
+        let (name, reason) = (self.name.clone(), Some(error.to_string()));
+        let node = NodeStatus { name, stage: self.role, reason, ..NodeStatus::default() };
         Answer { node, ..Answer::default() }
-    }
-}
-
-impl fmt::Display for FleetStatus {
-    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let width = self.nodes.iter().map(|node| node.name.len()).fold(4, usize::max);
-        self.print_nodes(out, width)?;
-        let sum =
-            |figure: fn(&NodeStatus) -> f64| self.nodes.iter().map(figure).sum::<f64>() as u64;
-        let (refused, seals) = (sum(|it| it.stale_writes_refused), sum(|it| it.seal_failures));
-        write!(out, "\n\n{} of {} nodes ready, ", self.ready(), self.nodes.len())?;
-        writeln!(out, "{refused} stale writes refused, {seals} seals broken")?;
-        self.print_quarantine(out, width)
-    }
-}
-
-impl FleetStatus {
-    fn print_nodes(&self, out: &mut fmt::Formatter<'_>, width: usize) -> fmt::Result {
-        const STATES: [&str; 5] = ["free", "receiving", "live", "cached", "quarantined"];
-        write!(out, "{:width$}  health     stage   requests prompts streams", "node")?;
-        STATES.iter().try_for_each(|state| write!(out, "{state:>12}"))?;
-        for node in &self.nodes {
-            let health = format!("{:?}", node.health).to_lowercase();
-            write!(out, "\n{:width$}  {health:<11}", node.name)?;
-            if let Some(error) = &node.error {
-                write!(out, "{error}")?;
-                continue;
-            }
-            let cell = |count: Option<u64>| count.map_or("-".into(), |it| it.to_string());
-            let [requests, prompts, streams] =
-                [node.requests, node.prompts, node.streams].map(cell);
-            let stage = node.stage.map_or("-", Role::name);
-            write!(out, "{stage:<8}{requests:>8}{prompts:>8}{streams:>8}")?;
-            for state in STATES {
-                write!(out, "{:>12}", cell(node.pages.get(state).copied()))?;
-            }
-        }
-        Ok(())
-    }
-
-    fn print_quarantine(&self, out: &mut fmt::Formatter<'_>, width: usize) -> fmt::Result {
-        let pages: u64 = self.quarantine.iter().map(|ticket| ticket.page_count).sum();
-        write!(out, "in quarantine: {pages} pages, under {} tickets", self.quarantine.len())?;
-        for ticket in self.quarantine.iter().take(TICKETS_PRINTED_MAX) {
-            let Ticket { node, page_count, age_ms, cause, waiting_for } = ticket;
-            let seconds = *age_ms as f64 / 1e3;
-            write!(out, "\n  {node:width$} {page_count:>6} pages for {seconds:>5.1} s: ")?;
-            write!(out, "{cause}; waiting for {waiting_for}")?;
-        }
-        match self.quarantine.len().saturating_sub(TICKETS_PRINTED_MAX) {
-            0 => Ok(()),
-            more => write!(out, "\n  and {more} younger ones, which --json lists"),
-        }
     }
 }

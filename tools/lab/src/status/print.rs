@@ -1,0 +1,71 @@
+//! A fleet's status as text.
+
+use std::{collections::BTreeMap, fmt};
+
+use super::{FleetStatus, NodeStatus, Ticket};
+use crate::fleet::Role;
+
+const TICKETS_PRINTED_MAX: usize = 20;
+
+impl fmt::Display for FleetStatus {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let width = self.nodes.iter().map(|node| node.name.len()).fold(4, usize::max);
+        self.print_nodes(out, width)?;
+        let sum =
+            |figure: fn(&NodeStatus) -> f64| self.nodes.iter().map(figure).sum::<f64>() as u64;
+        let (refused, seals) = (sum(|it| it.stale_writes_refused), sum(|it| it.seal_failures));
+        write!(out, "\n\n{} of {} nodes ready, ", self.ready(), self.nodes.len())?;
+        writeln!(out, "{refused} stale writes refused, {seals} seals broken")?;
+        self.print_releases(out)?;
+        self.print_quarantine(out, width)?;
+        self.troubles.iter().try_for_each(|trouble| write!(out, "\nTROUBLE: {trouble}"))
+    }
+}
+
+impl FleetStatus {
+    fn print_nodes(&self, out: &mut fmt::Formatter<'_>, width: usize) -> fmt::Result {
+        const STATES: [&str; 5] = ["free", "receiving", "live", "cached", "quarantined"];
+        write!(out, "{:width$}  health       stage   requests prompts streams", "node")?;
+        STATES.iter().try_for_each(|state| write!(out, "{state:>12}"))?;
+        write!(out, "  short of")?;
+        for node in &self.nodes {
+            write!(out, "\n{:width$}  {:<13}", node.name, node.health)?;
+            let cell = |count: Option<u64>| count.map_or("-".into(), |it| it.to_string());
+            let [requests, prompts, streams] =
+                [node.requests, node.prompts, node.streams].map(cell);
+            let stage = node.stage.map_or("-", Role::name);
+            write!(out, "{stage:<8}{requests:>8}{prompts:>8}{streams:>8}")?;
+            for state in STATES {
+                write!(out, "{:>12}", cell(node.pages.get(state).copied()))?;
+            }
+            write!(out, "  {}", node.short_of.as_deref().unwrap_or("-"))?;
+        }
+        Ok(())
+    }
+
+    fn print_releases(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut names = BTreeMap::<_, Vec<_>>::new();
+        for node in &self.nodes {
+            node.release.iter().for_each(|it| names.entry(it).or_default().push(&node.name));
+        }
+        names.iter().try_for_each(|(release, names)| match names.len() - 1 {
+            0 => writeln!(out, "{release}: {}", names[0]),
+            more => writeln!(out, "{release}: {} and {more} more", names[0]),
+        })
+    }
+
+    fn print_quarantine(&self, out: &mut fmt::Formatter<'_>, width: usize) -> fmt::Result {
+        let pages: u64 = self.quarantine.iter().map(|ticket| ticket.page_count).sum();
+        write!(out, "in quarantine: {pages} pages, under {} tickets", self.quarantine.len())?;
+        for ticket in self.quarantine.iter().take(TICKETS_PRINTED_MAX) {
+            let Ticket { node, page_count, age_ms, cause, waiting_for } = ticket;
+            let seconds = *age_ms as f64 / 1e3;
+            write!(out, "\n  {node:width$} {page_count:>6} pages for {seconds:>5.1} s: ")?;
+            write!(out, "{cause}; waiting for {waiting_for}")?;
+        }
+        match self.quarantine.len().saturating_sub(TICKETS_PRINTED_MAX) {
+            0 => Ok(()),
+            more => write!(out, "\n  and {more} younger ones, which --json lists"),
+        }
+    }
+}
