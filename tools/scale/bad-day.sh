@@ -61,9 +61,9 @@ if ((prefill)); then
     at 100 && pids prefill | sed -n "1,$(((prefill + 7) / 8))p" | xargs kill -KILL
 fi
 if [[ $part == slow ]] && ((gateways)); then
-    # The gateways had about five eighths of the host, and lose half of that. Their control shares
-    # their cores, and the load generator has the others.
-    last=$(($(nproc) - 1)) split=$(($(nproc) * 5 / 8))
+    # Half the cores at half speed is what gateways have of a halved host that they share with
+    # their generator and a tunnel. Their control shares those cores, and the generator has the rest.
+    last=$(($(nproc) - 1)) split=$(($(nproc) / 2))
     mapfile -t servers < <(pids gateway && cat control.pid)
     at 169 && pin "0-$((split - 1))" "${servers[@]}" && pin "$split-$last" "$generator"
     at 170 && taskset --cpu-list "0-$((split - 1))" "$half_speed" 60

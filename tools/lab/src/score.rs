@@ -154,6 +154,11 @@ pub fn is_enough(good: Share, good_long: Share) -> bool {
     is_most(good) && (good_long.whole < LONG_PROMPTS_MIN || is_most(good_long))
 }
 
+/// Whether so many seconds are void that their timings are neither a pass nor a failure.
+pub fn is_too_void(void_seconds: Share) -> bool {
+    void_seconds.percent().is_some_and(|percent| percent > VOID_PERCENT_MAX)
+}
+
 /// How long after it was due a good request's first token may come.
 pub fn first_token_limit(prompt_tokens: u32) -> Duration {
     FIRST_TOKEN_BASE + FIRST_TOKEN_PER_PROMPT_TOKEN * prompt_tokens
@@ -279,7 +284,7 @@ impl Score {
     }
 
     pub fn is_inconclusive(&self) -> bool {
-        self.void_share().percent().is_some_and(|percent| percent > VOID_PERCENT_MAX)
+        is_too_void(self.void_share())
     }
 
     /// Takes a request that has ended. Its tokens were added as they came.

@@ -7,7 +7,7 @@ use serde::Serialize;
 use super::results::Results;
 use crate::{
     plot::Mark,
-    score::{Second, Share},
+    score::{Second, Share, is_too_void},
 };
 
 #[derive(Serialize)]
@@ -22,8 +22,10 @@ pub struct Episode<'a> {
     longest_pause_ms: u128,
     slowest_cancel_ms: u128,
     cancels_refused: u64,
-    /// Each machine's seconds count. Empty without a control.
+    /// Of each machine's seconds while the fault lasted. Empty without a control.
     void_seconds: Share,
+    /// A short fault could be void throughout, and still be under 5% of the run.
+    pub unproven: bool,
     slowest_void_cancel_ms: u128,
     slowest_control_ms: u128,
     generator_lag_ms: u128,
@@ -47,6 +49,8 @@ pub fn episodes<'a>(results: &Results, marks: &'a [Mark]) -> Vec<Episode<'a>> {
         let emptied = readings.find(|&(pools, after)| {
             pools.count > 0 && pools.quarantine_oldest_seconds < after as f64
         });
+        let lasting = if during.is_empty() { &period } else { during };
+        let void_seconds = score.seconds(lasting).map(|it| it.void).sum();
         Episode {
             label,
             seconds: [period.start.as_secs(), period.end.as_secs()],
@@ -61,7 +65,8 @@ pub fn episodes<'a>(results: &Results, marks: &'a [Mark]) -> Vec<Episode<'a>> {
             longest_pause_ms: worst(|it| it.longest_pause).as_millis(),
             slowest_cancel_ms: worst(|it| it.slowest_cancel).as_millis(),
             cancels_refused: sum(|it| it.cancels_refused),
-            void_seconds: seconds().map(|it| it.void).sum(),
+            void_seconds,
+            unproven: is_too_void(void_seconds),
             slowest_void_cancel_ms: worst(|it| it.slowest_void_cancel).as_millis(),
             slowest_control_ms: worst(|it| it.control).as_millis(),
             generator_lag_ms: worst(|it| it.generator_lag).as_millis(),
@@ -89,8 +94,9 @@ impl fmt::Display for Episode<'_> {
             writeln!(
                 formatter,
                 "  slowest control {slowest_control_ms} ms, generator {generator_lag_ms} ms behind; \
-                 {void_seconds} void seconds, whose slowest cancel took {} ms",
-                self.slowest_void_cancel_ms
+                 slowest cancel in a void second {} ms\n  {void_seconds} of the fault's seconds void{}",
+                self.slowest_void_cancel_ms,
+                if self.unproven { ": UNPROVEN" } else { "" },
             )?;
         }
         write!(

@@ -58,7 +58,7 @@ pub struct Report<'a> {
     lateness: Percentiles,
     /// Each machine's seconds count. Empty without a control.
     void_seconds: Share,
-    /// So many were void that the timings are neither a pass nor a failure.
+    /// So many were void, of the run or of one fault, that the timings are neither a pass nor a failure.
     inconclusive: bool,
     cached_percent: Option<f64>,
     ideal_cached_percent: Option<f64>,
@@ -137,6 +137,14 @@ impl<'a> Report<'a> {
         let roles = results.usage.by_role();
         let servers = roles.iter().filter(|(role, _)| **role != CLIENT_ROLE);
 
+        let episodes = episodes(results, marks);
+        let inconclusive = score.is_inconclusive() || episodes.iter().any(|it| it.unproven);
+        let mut promises = checker.verdicts();
+        let [_, cancels, _, _, answers] = &mut promises;
+        for timed in [cancels, answers].into_iter().filter(|it| it.status == Status::Held) {
+            timed.status = if inconclusive { Status::Unproven } else { Status::Held };
+        }
+
         Self {
             seed: results.seed,
             shards: results.shards.len(),
@@ -173,15 +181,15 @@ impl<'a> Report<'a> {
             },
             lateness: score.lateness.percentiles(),
             void_seconds: score.void_share(),
-            inconclusive: score.is_inconclusive(),
+            inconclusive,
             cached_percent: score.cached.percent(),
             ideal_cached_percent: results.ideal_cache.percent(),
             cost: servers.map(|(_, &cost)| cost).reduce(Cost::plus).map(unit_cost),
             cost_by_role: roles.iter().map(|(&role, &cost)| (role, unit_cost(cost))).collect(),
-            promises: checker.verdicts(),
+            promises,
             violations: &checker.examples,
             connection_errors: &results.tally.errors,
-            episodes: episodes(results, marks),
+            episodes,
             timeline: score.timeline.iter().map(Moment::from).collect(),
             pools: &results.pools,
         }
@@ -341,7 +349,7 @@ impl Report<'_> {
             row("void seconds", self.void_seconds.to_string())?;
         }
         if self.inconclusive {
-            row("warning", "over 5% are void, so P2 and P5 neither passed nor failed".into())?;
+            row("warning", "over 5% of the run or of a fault is void".into())?;
         }
         for (error, count) in self.connection_errors {
             row("broken", format!("{count}: {error}"))?;

@@ -91,6 +91,9 @@ impl fmt::Display for Limited {
             all.p99_ms, all.max_ms
         )?;
         let Timings { count: count @ 1.., late, slowest } = self.void else { return Ok(()) };
-        write!(formatter, " (and {late} of {count} in void seconds, up to {slowest:.0?})")
+        write!(
+            formatter,
+            " (unproven: {late} of {count} late in void seconds, up to {slowest:.1?})"
+        )
     }
 }

@@ -21,6 +21,8 @@ pub enum Status {
     Broken,
     /// Nothing put it to the test, or it does not bind here.
     Unjudged,
+    /// Nothing broke it, but too many seconds were void.
+    Unproven,
 }
 
 impl Checker {
@@ -105,6 +107,7 @@ impl fmt::Display for Verdict {
             Status::Held => "held",
             Status::Broken => "BROKEN",
             Status::Unjudged => "unjudged",
+            Status::Unproven => "UNPROVEN",
         };
         write!(formatter, "{:<16}{status:<10}{}", self.name, self.figures)
     }
