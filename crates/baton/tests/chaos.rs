@@ -65,5 +65,7 @@ scenarios! {
     a_decode_that_corrupts_its_pages_gives_no_wrong_token: "decode-corrupt",
     a_flipped_bit_in_the_cache_gives_no_wrong_token: "cache-corrupt",
     unread_replays_fail_no_bystander: "unread-replays",
+    slow_links_give_no_wrong_token_and_leave_nothing_behind: "slow-links",
+    a_move_that_meets_held_writes_fails_no_stream: "stalled-moves",
     a_drained_decode_fails_no_request: "decode-drain",
 }

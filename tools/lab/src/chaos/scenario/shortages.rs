@@ -51,7 +51,7 @@ impl ScriptBuilder {
             let (frozen, period, lasts) = (ms(120), ms(150), held * 3 / 10);
             self.add(at, FaultKind::Limp { victim, frozen, period, lasts });
         }
-        vec![Expect::RefusedWrites, PAUSE_MAX, Expect::AnsweredInTime]
+        vec![Expect::LateWrites, Expect::MovedStreams, PAUSE_MAX, Expect::AnsweredInTime]
     }
 
     /// A third of the run each at the usual load, twice it and four times it.
