@@ -45,11 +45,6 @@ fn status_says_why_a_ticket_is_held_and_which_node_is_down() {
 fn status_fails_while_every_transfer_is_stalled() {
     let fleet = start("--decode 2 --faults");
     let directory = ["--state-dir", fleet.state_dir().to_str().unwrap()];
-    let version = output(Command::new(BATON).arg("--version"));
-    let release = version.trim().strip_prefix("baton ").unwrap();
-    assert!(release.contains("wire version"), "{release}");
-    wait_to_be_told(&directory, &format!("build {release}"));
-
     inject(&fleet, NicFaultKind::HoldWrites, None);
     let is_over = AtomicBool::new(false);
     thread::scope(|scope| {
@@ -109,4 +104,16 @@ fn a_worker_that_limps_is_shown_as_slow_until_it_recovers() {
         is_limping.store(false, Relaxed);
     });
     assert!(wait_to_be_told(&directory, "4 of 4 nodes ready"));
+}
+
+#[test]
+fn status_and_metrics_name_the_build_that_version_does() {
+    let fleet = start("--decode 1");
+    let directory = ["--state-dir", fleet.state_dir().to_str().unwrap()];
+    let version = output(Command::new(BATON).arg("--version"));
+    let release = version.trim().strip_prefix("baton ").unwrap();
+    wait_to_be_told(&directory, &format!("build {release}"));
+    let (build, wire) = release.split_once(", wire version ").unwrap();
+    let series = format!(r#"baton_build_info{{build="{build}",wire_version="{wire}"}}"#);
+    assert!(fleet.nodes().unwrap().iter().all(|it| it.metrics().unwrap().get(&series) == 1.0));
 }

@@ -32,9 +32,10 @@ function addTile({ name }) {
   return tile;
 }
 
-function drawNode(node) {
+function drawNode(node, place) {
   const tile = tiles.get(node.name) ?? addTile(node);
   if (tile.parentNode?.id !== node.stage) $(`#${node.stage}`).append(tile);
+  tile.style.order = place;
   const [, work, pool, short] = tile.children;
   Object.assign(tile, {
     className: `node ${node.health}`,
