@@ -2,6 +2,8 @@
 FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY . .
+# The commit, for `baton --version`: --build-arg BATON_BUILD=$(git rev-parse --short HEAD)
+ARG BATON_BUILD
 RUN cargo build --release --locked
 
 FROM debian:bookworm-slim
