@@ -81,7 +81,8 @@ pub(crate) async fn read(body: &mut impl RequestBody, lease: &mut Lease) -> Resu
             if announced.saturating_add(bytes.len() + chunk.len()) > BODY_BYTES_MAX {
                 return Err(Code::TooLarge.because("The body is over 8 MiB."));
             }
-            lease.grow(chunk.len())?;
+            // As much again is for the room that a buffer grows into, and then for parsing.
+            lease.grow(2 * chunk.len())?;
             bytes.append(&chunk).map_err(|_| Error::BUSY)?;
         }
         Ok(bytes)

@@ -34,7 +34,7 @@ pub struct Settings {
 }
 
 pub struct Server {
-    accepting: JoinHandle<io::Result<()>>,
+    accepting: JoinHandle<()>,
     limits: Arc<Limits>,
 }
 
@@ -59,8 +59,7 @@ impl Server {
         };
         let threads = Dispatcher::for_threads(gateway, threads.get()).into_iter().map(start);
         let threads = threads.collect::<io::Result<Vec<_>>>()?;
-        let first = threads[0].0.clone();
-        let accepting = first.spawn(accept(listener.into_std()?, tls, limits.clone(), threads));
+        let accepting = tokio::spawn(accept(listener, tls, limits.clone(), threads));
         Ok(Self { accepting, limits })
     }
 
@@ -81,12 +80,12 @@ fn start_thread() -> io::Result<Handle> {
 }
 
 async fn accept(
-    listener: std::net::TcpListener,
+    listener: TcpListener,
     tls: Option<Tls>,
     limits: Arc<Limits>,
     threads: Vec<(Handle, Arc<Api>)>,
-) -> io::Result<()> {
-    let (listener, mut threads) = (TcpListener::from_std(listener)?, threads.iter().cycle());
+) {
+    let mut threads = threads.iter().cycle();
     loop {
         for (runtime, api) in threads.by_ref().take(ACCEPTS_PER_ROUND) {
             // A socket is watched by one runtime, so it leaves this one and joins its own.
