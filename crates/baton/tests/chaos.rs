@@ -32,6 +32,11 @@ fn flipped_bits_in_unencrypted_pages_give_no_wrong_answer_and_no_hang() {
     passes("bit-flips", &["--duration=8s", "--gateways=3", "--prefill=2", "--decode=3", plain]);
 }
 
+#[test]
+fn a_gateway_that_loses_half_of_its_core_fails_no_request() {
+    passes("gateway-starved", &["--duration=6s", "--rated-load=40"]);
+}
+
 macro_rules! scenarios {
     ($($claim:ident: $scenario:literal,)*) => {$(
         #[test]

@@ -58,6 +58,11 @@ pub struct Args {
     #[arg(long, value_parser = rate, requires = "trace")]
     pub(super) rate: Option<f64>,
 
+    /// The requests a second that keep a gateway's one core 65% busy, for `gateway-starved` and
+    /// `rated-load-2x`. [default: found by a few short runs]
+    #[arg(long, value_name = "RATE", value_parser = rate)]
+    pub(super) rated_load: Option<f64>,
+
     /// Start the fleet from another build of `baton`, to compare with it. [default: this one]
     #[arg(long, value_name = "FILE")]
     pub(super) baton: Option<PathBuf>,

@@ -14,7 +14,7 @@ use baton_model::{PageLayout, TokenId};
 use rand::{SeedableRng, rngs::SmallRng};
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 
-use super::{args::name_of, attack::Attack, tamper::Pool};
+use super::{args::name_of, attack::Attack, lone_core::LoneCore, tamper::Pool};
 use crate::{
     clock::sleep_until,
     fleet::{
@@ -79,6 +79,10 @@ pub enum FaultKind {
     },
     /// From then on, all the workers and their NICs share one core.
     OneCore,
+    /// Of the core that the first gateway has.
+    TakeHalfOfCore {
+        lasts: Duration,
+    },
     /// A process is frozen for part of every period.
     Limp {
         victim: Victim,
@@ -151,6 +155,7 @@ impl Injected {
             }
             FaultKind::FlipBits { link, .. } => format!("flip bits {}", link.name()),
             FaultKind::SlowLinks { mbit_per_s, .. } => format!("{mbit_per_s} Mbit/s"),
+            FaultKind::TakeHalfOfCore { .. } => "starve gateway-0".into(),
             FaultKind::OneCore => "workers on one core".into(),
             FaultKind::Limp { victim, .. } => format!("{} limps", victim.node_name()),
             FaultKind::Drain(_) => format!("drain {}", self.drained.as_deref().unwrap_or_default()),
@@ -196,6 +201,7 @@ impl Victim {
 pub struct Subject<'a> {
     pub fleet: &'a Fleet,
     pub relays: Option<&'a Relays>,
+    pub lone_core: Option<&'a LoneCore>,
     pub layout: PageLayout,
     /// In each pool.
     pub pages: u32,
@@ -226,6 +232,9 @@ impl Fault {
             }
             FaultKind::SlowLinks { only, mbit_per_s, lasts } => {
                 count("waits", slow_links(relays.context("no relays")?, only, mbit_per_s, lasts))
+            }
+            FaultKind::TakeHalfOfCore { lasts } => {
+                subject.lone_core.context("no lone core")?.take_half(lasts)?
             }
             FaultKind::OneCore => count("threads", one_core(fleet)?),
             FaultKind::Limp { victim, frozen, period, lasts } => {

@@ -11,6 +11,7 @@ mod args;
 mod attack;
 mod fault;
 mod judge;
+mod lone_core;
 mod report;
 mod scenario;
 mod script;
@@ -21,6 +22,7 @@ use std::{
     env,
     fs::{self, File},
     io::{self, BufWriter, Write},
+    ops::Range,
     path::Path,
     process::ExitCode,
     sync::atomic::{AtomicBool, Ordering},
@@ -28,7 +30,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
 use tempfile::NamedTempFile;
 
@@ -42,12 +44,13 @@ use crate::{
     load::{Load, Running, Tally},
     plot::Plot,
     traffic::Plans,
-    usage::{Meter, Usage},
+    usage::{Meter, Process, Usage},
 };
 use args::name_of;
 use attack::{ATTACKER, accomplices};
 use fault::{Injected, Subject};
 use judge::Judge;
+use lone_core::LoneCore;
 use report::Report;
 use scenario::{PEAK, Scenario};
 use script::Script;
@@ -56,8 +59,11 @@ use watch::{Leftovers, Log, Sample};
 /// Time for the clients and the watchers to start before the first request is due.
 const HEAD_START: Duration = Duration::from_millis(200);
 
-/// Longer than any answer takes, so a stream that is still open after it has hung.
-const DRAIN: Duration = Duration::from_secs(120);
+/// A gateway's rated load is the one that keeps it this busy.
+const RATED_BUSY: f64 = 0.65;
+
+/// A run that is neither a pass nor a failure.
+const VOID: u8 = 2;
 
 /// Everything that a run leaves to be judged.
 struct History {
@@ -66,10 +72,14 @@ struct History {
     flips: Vec<(LinkKind, Flips)>,
     logs: Vec<Log>,
     usage: Usage,
+    /// The CPU time of the first gateway, at each second.
+    gateway_cpu: Vec<Duration>,
+    /// Those in which the control, if there was one, or the load generator was late.
+    void_seconds: Vec<u64>,
     leftovers: Leftovers,
 }
 
-/// Fails if any verdict is `broken`.
+/// Exits with 1 if any verdict is `broken`, or else with 2 if any run was void.
 pub fn run(args: Args) -> Result<ExitCode> {
     if let Some(order) = &args.attacker {
         return attack::run(order).map(|()| ExitCode::SUCCESS);
@@ -78,17 +88,28 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let all = Scenario::value_variants().iter().filter(|&&scenario| scenario != Scenario::Soak);
     let all: Vec<_> = all.copied().collect();
-    let mut passed = true;
+    let (mut has_failed, mut is_void) = (false, false);
     for &scenario in if args.scenarios.is_empty() { &all } else { &args.scenarios } {
-        passed &= run_scenario(&args, scenario, seed)?;
+        let report = run_scenario(&args, scenario, seed)?;
+        has_failed |= !report.passed && !report.is_void;
+        is_void |= report.is_void;
     }
-    Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if has_failed {
+        ExitCode::FAILURE
+    } else if is_void {
+        VOID.into()
+    } else {
+        ExitCode::SUCCESS
+    })
 }
 
-/// Whether it passed.
-fn run_scenario(args: &Args, scenario: Scenario, seed: u64) -> Result<bool> {
+fn run_scenario(args: &Args, scenario: Scenario, seed: u64) -> Result<Report> {
     let name = name_of(scenario);
-    let (script, lanes) = scenario.script(args, seed)?;
+    let rated = match args.rated_load {
+        None if scenario.needs_rated_load() => find_rated_load(args, scenario, seed)?,
+        given => given.unwrap_or_default(),
+    };
+    let (script, lanes) = scenario.script(args, seed, rated)?;
     let history = play(args, &name, &script, lanes, seed).with_context(|| name.clone())?;
     if let Some(directory) = &args.records {
         let path = directory.join(format!("{name}.jsonl"));
@@ -103,12 +124,31 @@ fn run_scenario(args: &Args, scenario: Scenario, seed: u64) -> Result<bool> {
         println!("{report}");
     }
     if let Some(path) = &args.plot {
-        let verdict = if report.passed { "passed" } else { "FAILED" };
+        let verdict = report.outcome();
         let plot = history.plot(format!("baton chaos {name}, seed {seed}: {verdict}"));
         let own_path = path.with_extension(format!("{name}.svg"));
         plot.save(if args.scenarios.len() == 1 { path } else { &own_path })?;
     }
-    Ok(report.passed)
+    Ok(report)
+}
+
+/// Plays the scenario's calm first third at one rate after another.
+fn find_rated_load(args: &Args, scenario: Scenario, seed: u64) -> Result<f64> {
+    let mut rate = 100.0;
+    for _ in 0..8 {
+        let (script, lanes) = scenario.script(args, seed, rate)?;
+        let duration = script.duration / 3;
+        let calm = Script { duration, drain: Duration::ZERO, faults: Vec::new(), ..script };
+        let busy =
+            play(args, "rated load", &calm, lanes, seed)?.gateway_busy(duration * 3 / 4..duration);
+        eprintln!("{rate:.0} requests a second keep the gateway {:.0}% busy", 100.0 * busy);
+        // Runs differ, and a little too much load proves more than a little too little.
+        if (RATED_BUSY - 0.02..RATED_BUSY + 0.07).contains(&busy) {
+            return Ok(rate);
+        }
+        rate = (rate * (RATED_BUSY + 0.02) / busy.max(0.05)).round();
+    }
+    bail!("the gateway's use of CPU does not repeat: use a quieter machine, or give --rated-load")
 }
 
 /// Starts a fleet and runs the script against it, with a thread for each fault and each node.
@@ -120,14 +160,19 @@ fn play(args: &Args, name: &str, script: &Script, lanes: Vec<Plans>, seed: u64) 
     arguments.extend(keys.iter().map(|file| format!("--api-keys={}", file.path().display())));
     let program = args.baton.clone().map_or_else(env::current_exe, Ok)?;
     let arguments = arguments.iter().chain(&args.up_arg);
+    let lone_core = script.has_lone_core.then(LoneCore::reserve).transpose()?;
+    let lone_core = lone_core.as_ref();
     let (fleet, relays) = if script.needs_relays() {
         Relays::start_fleet(&program, arguments, seed)
             .map(|(fleet, relays)| (fleet, Some(relays)))?
     } else {
-        (Fleet::start(&program, arguments)?, None)
+        let threads = lone_core.map(|_| ("BATON_THREADS", "1"));
+        (Fleet::start_with(&program, arguments, threads.as_slice())?, None)
     };
     let (fleet, relays) = (&fleet, relays.as_ref());
     let nodes = fleet.nodes()?;
+    let gateway = Process { role: "gateway".into(), pid: fleet.node("gateway-0")?.pid };
+    lone_core.map(|core| core.give_to(gateway.pid)).transpose()?;
     let http2 = Protocol::Http2 { streams_per_connection: 100 };
     let mut gateways = fleet.gateways()?;
     gateways.truncate(gateways.len() - script.idle_gateways);
@@ -141,15 +186,17 @@ fn play(args: &Args, name: &str, script: &Script, lanes: Vec<Plans>, seed: u64) 
         skip_broken: script.clients_skip_broken,
         retry_unavailable: false,
         failover: Default::default(),
-        control_port: None,
+        control_port: lone_core.map(|core| core.control_port),
     };
     let start = Instant::now() + HEAD_START;
     let window = Duration::ZERO..script.duration;
-    let load = Load { target, start, window, drain: DRAIN, concurrency: None, keep_records: true };
+    let load =
+        Load { target, start, window, drain: script.drain, concurrency: None, keep_records: true };
     let mut meter = Meter::idle(fleet.processes()?);
     let running = load.start(lanes)?;
 
-    let subject = Subject { fleet, relays, layout: script.layout, pages: script.pages, seed };
+    let subject =
+        Subject { fleet, relays, lone_core, layout: script.layout, pages: script.pages, seed };
     let stop = &AtomicBool::new(false);
     thread::scope(|scope| {
         let watch = |node| scope.spawn(move || Log::keep(fleet, node, start, stop));
@@ -157,12 +204,15 @@ fn play(args: &Args, name: &str, script: &Script, lanes: Vec<Plans>, seed: u64) 
         let injectors =
             script.faults.iter().map(|fault| scope.spawn(move || fault.inject(subject, start)));
         let injectors: Vec<_> = injectors.collect();
+        let mut gateway_cpu = Vec::new();
         show_progress(name, &load, &running, || {
+            gateway_cpu.push(gateway.cpu().unwrap_or_default());
             meter.sample(fleet.processes().unwrap_or_default())
         });
 
         // No error may return before `stop` is set, or the scope would wait for ever.
-        let tally = running.join();
+        let mut tally = running.join();
+        let void_seconds = lone_core.map(|_| tally.score.find_void_seconds()).unwrap_or_default();
         let injected: Result<_> = injectors.into_iter().map(join).collect();
         let leftovers = Leftovers::await_none(fleet, &script.never_back);
         stop.store(true, Ordering::Relaxed);
@@ -174,6 +224,8 @@ fn play(args: &Args, name: &str, script: &Script, lanes: Vec<Plans>, seed: u64) 
             flips: flips.collect(),
             logs,
             usage: meter.finish(),
+            gateway_cpu,
+            void_seconds,
             leftovers: leftovers?,
         })
     })
@@ -228,6 +280,13 @@ impl History {
             quarantine: watch::quarantine(&self.logs),
             stages: Vec::new(),
         }
+    }
+
+    /// The share of a core that the first gateway used, in whole seconds.
+    fn gateway_busy(&self, during: Range<Duration>) -> f64 {
+        let [start, end] = [during.start, during.end].map(|at| at.as_secs() as usize);
+        let used = self.gateway_cpu[end].saturating_sub(self.gateway_cpu[start]);
+        used.as_secs_f64() / (end - start).max(1) as f64
     }
 
     /// Every look at every decode node.

@@ -17,6 +17,8 @@ pub struct Report {
     fence: String,
     seed: u64,
     pub passed: bool,
+    /// The control or the load generator was late too often for a pass, or for a failure of speed.
+    pub is_void: bool,
     verdicts: Vec<Verdict>,
     figures: Vec<(&'static str, String)>,
     violations: Vec<(Promise, Record)>,
@@ -24,14 +26,28 @@ pub struct Report {
 
 impl Report {
     pub(super) fn new(scenario: String, seed: u64, judge: Judge) -> Self {
+        let is_broken = |verdict: &&Verdict| verdict.status == Status::Broken;
+        let broken = Vec::from_iter(judge.verdicts.iter().filter(is_broken).map(|it| &it.name));
+        let is_void = judge.history.tally.score.is_inconclusive()
+            && !judge.args.untimed
+            && broken.iter().all(|name| judge.of_speed.contains(name));
         Self {
             scenario,
             fence: name_of(judge.args.fence),
             seed,
-            passed: judge.verdicts.iter().all(|verdict| verdict.status != Status::Broken),
+            passed: broken.is_empty() && !is_void,
+            is_void,
             figures: figures(&judge),
             verdicts: judge.verdicts,
             violations: judge.checker.examples,
+        }
+    }
+
+    pub fn outcome(&self) -> &'static str {
+        match (self.passed, self.is_void) {
+            (true, _) => "PASSED",
+            (_, true) => "VOID",
+            _ => "FAILED",
         }
     }
 }
@@ -62,6 +78,7 @@ fn figures(judge: &Judge) -> Vec<(&'static str, String)> {
         ("nic_restarts", totals.get(NIC_RESTARTS).to_string()),
         ("ttft_p99", format!("{}ms", score.first_token.percentile(99.0).as_millis())),
         ("late_max", format!("{}ms", score.lateness.max().as_millis())),
+        ("void_seconds", history.void_seconds.len().to_string()),
         ("cpu", format!("{:.1}us/token", cpu.as_secs_f64() * 1e6 / score.tokens() as f64)),
     ]
 }
@@ -76,7 +93,7 @@ impl fmt::Display for Report {
                 writeln!(formatter, "    for example   {record:?}")?;
             }
         }
-        write!(formatter, "{} {scenario}", if self.passed { "PASSED" } else { "FAILED" })?;
+        write!(formatter, "{} {scenario}", self.outcome())?;
         self.figures.iter().try_for_each(|(key, value)| write!(formatter, " {key}={value}"))?;
         writeln!(formatter)
     }

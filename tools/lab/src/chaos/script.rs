@@ -20,6 +20,9 @@ pub const DOOMED_TOKENS: u32 = 128;
 /// With large pages, ten pools of the usual count would not fit in a machine.
 const POOL_BYTES_MAX: usize = 2 << 30;
 
+/// Longer than any answer takes, so a stream that is still open after it has hung.
+const DRAIN: Duration = Duration::from_secs(120);
+
 /// A scenario's own length and fleet, unless flags say otherwise.
 pub struct Defaults {
     pub seconds: u64,
@@ -40,6 +43,10 @@ pub struct Script {
     pub layout: PageLayout,
     pub profile: Profile,
     pub has_api_keys: bool,
+    /// Every gateway has one thread, and the first has a core that only a control shares.
+    pub has_lone_core: bool,
+    /// How long open streams have to finish, after the last request.
+    pub drain: Duration,
     pub is_elastic: bool,
     /// The nodes that are not restarted when they die.
     pub never_back: Vec<String>,
@@ -108,6 +115,11 @@ pub enum Expect {
     /// Through each attack cancels are on time, 95% of requests are good, and the gateway is small.
     Bystander,
     NicReplacedBy(Duration),
+    /// The gateway was at its rated load, and then used nearly all that was left to it of its core.
+    ShortOfCpu {
+        during: Range<Duration>,
+        core_share: f64,
+    },
     /// The nodes that were never killed hold no more memory or files at the end than halfway.
     NoLeaks,
 }
@@ -161,6 +173,8 @@ impl ScriptBuilder {
             layout: args.page_bytes,
             profile: Profile::Quillmark,
             has_api_keys: false,
+            has_lone_core: false,
+            drain: DRAIN,
             is_elastic: args.roles.as_deref() != Some("fixed"),
             never_back: Vec::new(),
             clients_reconnect: false,

@@ -59,7 +59,7 @@ impl Fleet {
         Self::start_with(program, arguments, &[])
     }
 
-    fn start_with(
+    pub(crate) fn start_with(
         program: &Path,
         arguments: impl IntoIterator<Item: Into<OsString>>,
         environment: &[(&str, &str)],

@@ -75,6 +75,7 @@ impl Judge<'_> {
                 self.require_hit(tally.score.busy > 0, format!("{} busy", tally.score.busy));
                 self.surge(surge);
             }
+            Expect::ShortOfCpu { during, core_share } => self.short_of_cpu(during, *core_share),
             Expect::NoLeaks => self.no_leaks(),
             Expect::AnsweredInTime => self.answered_in_time(),
             Expect::Effects => self.effects(),

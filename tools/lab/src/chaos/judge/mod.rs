@@ -5,6 +5,7 @@ mod expect;
 mod flips;
 mod pause;
 mod service;
+mod short_of_cpu;
 mod shortage;
 mod surge;
 
@@ -36,6 +37,8 @@ pub(super) struct Judge<'a> {
     pub totals: Metrics,
     pub checker: Checker,
     pub verdicts: Vec<Verdict>,
+    /// The names of the verdicts that a slow machine could break.
+    pub of_speed: Vec<String>,
 }
 
 impl<'a> Judge<'a> {
@@ -45,8 +48,17 @@ impl<'a> Judge<'a> {
         history.logs.iter().for_each(|log| totals.merge(&log.totals));
         let mut checker = Checker::excusing(outages(history).collect());
         history.tally.records.iter().for_each(|record| checker.add(record));
+        checker.set_aside(&history.void_seconds);
 
-        let mut judge = Self { args, script, history, totals, checker, verdicts: Vec::new() };
+        let mut judge = Self {
+            args,
+            script,
+            history,
+            totals,
+            checker,
+            verdicts: Vec::new(),
+            of_speed: Vec::new(),
+        };
         judge.promises();
         judge.cancels_heard();
         judge.seals();
@@ -63,6 +75,7 @@ impl<'a> Judge<'a> {
 
     /// For what a slow machine could break with no fault of Baton's.
     fn require_speed(&mut self, name: &str, held: bool, figures: String) {
+        self.of_speed.push(name.into());
         let status = if self.args.untimed { Status::Unjudged } else { Status::of(held) };
         self.verdicts.push(Verdict { name: name.into(), status, figures });
     }
@@ -72,6 +85,7 @@ impl<'a> Judge<'a> {
         self.checker.reclaim =
             Some(Reclaim { pages_left: self.history.leftovers.quarantined, after });
         let [p1, mut p2, p3, p4, mut p5] = self.checker.verdicts();
+        self.of_speed.extend([p2.name.clone(), p5.name.clone()]);
         if self.args.untimed {
             p2.status = Status::Unjudged;
             p5.status = Status::Unjudged;

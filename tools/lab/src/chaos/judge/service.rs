@@ -34,7 +34,7 @@ impl<'a> Judge<'a> {
     }
 
     /// For a figure that has no limit.
-    fn report(&mut self, name: &str, figures: String) {
+    pub(super) fn report(&mut self, name: &str, figures: String) {
         self.verdicts.push(Verdict { name: name.into(), status: Status::Unjudged, figures });
     }
 

@@ -3,6 +3,7 @@
 mod attacks;
 mod degraded;
 mod random;
+mod short_of_cpu;
 mod shortages;
 
 use std::{sync::Arc, time::Duration};
@@ -97,6 +98,11 @@ pub enum Scenario {
     StalledMoves,
     /// All the workers share one core, with pages of 16 KiB, while the load rises fourfold.
     OneCore,
+    /// A gateway at its rated load, which keeps its one core 65% busy, loses half of that core.
+    GatewayStarved,
+    /// A gateway on one core gets twice its rated load.
+    #[value(name = "rated-load-2x")]
+    RatedLoad2x,
     /// An attack on a small fleet, like all below: 32 connections with 10,000 streams each ask for /health.
     HealthFlood,
     /// 200 connections leave 401s unread behind a zero HTTP/2 window.
@@ -126,8 +132,12 @@ pub enum Scenario {
 }
 
 impl Scenario {
-    /// The script, and its lanes of traffic.
-    pub fn script(self, args: &Args, seed: u64) -> Result<(Script, Vec<Plans>)> {
+    pub fn needs_rated_load(self) -> bool {
+        matches!(self, Self::GatewayStarved | Self::RatedLoad2x)
+    }
+
+    /// The script, and its lanes of traffic. `rated`: the gateway's rated load, in requests a second.
+    pub fn script(self, args: &Args, seed: u64, rated: f64) -> Result<(Script, Vec<Plans>)> {
         let mut builder = ScriptBuilder::new(args, self.defaults(), seed);
         let freeze = Stop::Freeze((builder.duration() / 12).max(ms(1500)));
         let expects = match self {
@@ -167,6 +177,8 @@ impl Scenario {
             Self::TwoSlowLinks => builder.two_slow_links(),
             Self::StalledMoves => builder.stalled_moves(),
             Self::OneCore => builder.one_core(),
+            Self::GatewayStarved => builder.starve_gateway(rated),
+            Self::RatedLoad2x => builder.double_rated_load(rated),
             Self::HealthFlood => builder.attack(Attack::HealthFlood),
             Self::UnreadRefusals => builder.attack(Attack::UnreadRefusals),
             Self::UnreadReplays => builder.attack(Attack::UnreadReplays),
