@@ -73,7 +73,8 @@ pub(crate) async fn read(body: &mut impl RequestBody, lease: &mut Lease) -> Resu
     let too_slow = |_| Error::invalid(None, "The body came too slowly.");
 
     let read_all = async {
-        let mut bytes = Buffer::Heap(Vec::new());
+        let expected = (body.size_hint().lower() as usize).min(HEAP_BYTES_MAX);
+        let mut bytes = Buffer::Heap(Vec::with_capacity(expected));
         while let Some(frame) = timeout(PAUSE_MAX, body.frame()).await.map_err(too_slow)? {
             let frame = frame.map_err(|_| Error::invalid(None, "The body was cut short."))?;
             let Ok(chunk) = frame.into_data() else { continue };
@@ -81,7 +82,7 @@ pub(crate) async fn read(body: &mut impl RequestBody, lease: &mut Lease) -> Resu
             if announced.saturating_add(bytes.len() + chunk.len()) > BODY_BYTES_MAX {
                 return Err(Code::TooLarge.because("The body is over 8 MiB."));
             }
-            // As much again is for the room that a buffer grows into, and then for parsing.
+            // As much again is for parsing it.
             lease.grow(2 * chunk.len())?;
             bytes.append(&chunk).map_err(|_| Error::BUSY)?;
         }

@@ -2,11 +2,10 @@
 
 use std::convert::Infallible;
 use std::io::Cursor;
-use std::mem;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use bytes::Buf;
+use bytes::{Buf, BufMut};
 use hyper::body::{Body, Frame, SizeHint};
 
 use crate::answer::Answer;
@@ -38,7 +37,7 @@ impl Content {
         !self.rendered.has_remaining() && self.rest.is_none()
     }
 
-    /// Ready when the next piece may be [taken](Content::take).
+    /// Ready when the next piece may be [taken](Content::next_piece).
     pub(crate) fn poll_ready(&self, context: &Context<'_>) -> Poll<()> {
         match &self.rest {
             Some(answer) if !self.rendered.has_remaining() => answer.poll_ready(context),
@@ -46,19 +45,19 @@ impl Content {
         }
     }
 
-    /// It is empty if the tokens have no text yet.
-    pub(crate) fn take(&mut self, bytes_max: usize) -> Piece {
-        if let Some(answer) = self.rest.as_mut().filter(|_| !self.rendered.has_remaining()) {
-            self.rendered = Piece::default();
-            answer.render(self.rendered.get_mut());
-            self.rest.take_if(|answer| answer.has_ended());
+    /// Replaces `piece` with the next. That is empty if the tokens have no text yet.
+    pub(crate) fn next_piece(&mut self, bytes_max: usize, piece: &mut Piece) {
+        piece.set_position(0);
+        let bytes = piece.get_mut();
+        bytes.clear();
+        match &mut self.rest {
+            Some(answer) if !self.rendered.has_remaining() => {
+                answer.render(bytes);
+                self.rendered = Piece::new(bytes.split_off(bytes.len().min(bytes_max)));
+                self.rest.take_if(|answer| answer.has_ended());
+            }
+            _ => bytes.put((&mut self.rendered).take(bytes_max)),
         }
-        if self.rendered.remaining() <= bytes_max {
-            return mem::take(&mut self.rendered);
-        }
-        let front = self.rendered.chunk()[..bytes_max].to_vec();
-        self.rendered.advance(bytes_max);
-        Piece::new(front)
     }
 }
 
@@ -71,7 +70,12 @@ impl Body for Content {
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Piece>, Infallible>>> {
         ready!(self.poll_ready(context));
-        Poll::Ready((!self.has_ended()).then(|| Ok(Frame::data(self.take(PIECE_BYTES_MAX)))))
+        if self.has_ended() {
+            return Poll::Ready(None);
+        }
+        let mut piece = Piece::default();
+        self.next_piece(PIECE_BYTES_MAX, &mut piece);
+        Poll::Ready(Some(Ok(Frame::data(piece))))
     }
 
     fn is_end_stream(&self) -> bool {

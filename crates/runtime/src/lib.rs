@@ -25,5 +25,5 @@ pub use memory::check_memory;
 pub use metrics::{Histogram, Metrics};
 pub use mutex::Mutex;
 pub use net::Connection;
-pub use prefetch::{prefetch, prefetch_line};
+pub use prefetch::{prefetch, prefetch_bytes, prefetch_line};
 pub use secret::Secret;

@@ -8,9 +8,12 @@ const BYTES_MAX: usize = 16 * LINE_BYTES;
 
 /// Begins to load `value` for writing, and does not wait for it.
 pub fn prefetch<T: ?Sized>(value: &T) {
-    let start = std::ptr::from_ref(value).cast::<u8>();
-    let end = start.addr() % LINE_BYTES + size_of_val(value).min(BYTES_MAX);
-    (0..end).step_by(LINE_BYTES).for_each(|offset| prefetch_line(start.wrapping_add(offset)));
+    prefetch_bytes(std::ptr::from_ref(value).cast(), size_of_val(value).min(BYTES_MAX));
+}
+
+pub fn prefetch_bytes(start: *const (), bytes: usize) {
+    let end = start.addr() % LINE_BYTES + bytes;
+    (0..end).step_by(LINE_BYTES).for_each(|offset| prefetch_line(start.wrapping_byte_add(offset)));
 }
 
 /// Any address will do, even one that is not mapped.

@@ -6,8 +6,8 @@
 
 #![allow(unsafe_code)]
 
+use std::fs;
 use std::time::{Duration, Instant};
-use std::{fs, io, thread};
 
 use rustix::param::page_size;
 use tokio::runtime::Handle;
@@ -20,9 +20,6 @@ const REST_MAX: Duration = Duration::from_secs(10);
 /// Trimming a larger heap can take 100 ms, so it waits until the thread has little else to do.
 const SMALL_HEAP_BYTES_MAX: usize = 128 << 20;
 const QUIET_LOAD_MAX: f32 = 0.2;
-
-const URGENT_REST_PER_TRIM: u32 = 10;
-const URGENT_REST_MIN: Duration = Duration::from_millis(250);
 
 /// Never returns. Every node's process runs this.
 pub async fn keep_trimmed() {
@@ -39,24 +36,6 @@ pub async fn keep_trimmed() {
             rest = (began.elapsed() * REST_PER_TRIM).clamp(REST_MIN, REST_MAX);
         }
     }
-}
-
-/// glibc has a heap for each thread, and none can use what is free in another. So a process whose
-/// work moves between threads grows to the sum of their peaks, and a busy one is never trimmed above.
-/// This trims from a thread of its own whenever more than `bytes` are resident.
-pub fn trim_above(bytes: usize) -> io::Result<()> {
-    let watch = move || {
-        loop {
-            let began = Instant::now();
-            if heap_bytes().is_some_and(|it| it > bytes) {
-                trim();
-            }
-            thread::sleep(
-                (began.elapsed() * URGENT_REST_PER_TRIM).clamp(URGENT_REST_MIN, REST_MIN),
-            );
-        }
-    };
-    thread::Builder::new().name("trim".into()).spawn(watch).map(drop)
 }
 
 /// What is resident, less what is shared.

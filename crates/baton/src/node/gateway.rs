@@ -50,8 +50,6 @@ pub fn gateway(args: GatewayArgs) -> Result<()> {
         let model = Model::new(&args.served_model_name, Arc::new(FakeTokenizer));
         let settings = Settings { tls, keys, model, threads, memory_bytes: memory_bytes / 2 };
         let server = Server::start(http, &driver, settings)?;
-        // What clients have let go of must not come on top of what they hold.
-        baton_transport::heap::trim_above(memory_bytes - memory_bytes / 6)?;
         node.announce();
         let watcher = driver.clone();
         tokio::spawn(membership.watch(move |members| {

@@ -13,6 +13,7 @@ use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
 use baton_protocol::TokenId;
+use baton_runtime::prefetch_bytes;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -23,6 +24,9 @@ const TURNS_PER_BATCH: usize = 128;
 
 /// A turn that works through a backlog renders hundreds of tokens, and counts as this many.
 const BACKLOG_WEIGHT: usize = 8;
+
+/// Roughly. A tokio waker points to its task, which holds all of a stream's state.
+const TASK_BYTES: usize = 1 << 10;
 
 /// What a client has been told, and has not taken yet.
 #[derive(Default)]
@@ -100,6 +104,11 @@ impl Mailboxes {
 
     /// Gives out one batch of turns.
     pub(super) fn give_turns(&mut self) {
+        // Nothing of a stream is in the processor's cache by its next token. Misses are cheaper together.
+        let batch = self.queue.iter().take(TURNS_PER_BATCH);
+        for mailbox in batch.filter_map(|waiter| self.by_client.get(&waiter.client)) {
+            prefetch_bytes(mailbox.reader.data(), TASK_BYTES);
+        }
         let mut given = 0;
         while given < TURNS_PER_BATCH
             && let Some(Waiter { client, weight, .. }) = self.queue.pop_front()

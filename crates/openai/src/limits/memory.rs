@@ -2,10 +2,10 @@
 //!
 //! Requests lease from it under dynamic thresholds (Choudhury and Hahne), as in a switch's shared
 //! buffer: a tenant may hold as much as is still free. One alone gets half, several get equal parts,
-//! and there is always some left for one more. Idle connections have what is not leased, and the
-//! least recently used are closed to make room.
+//! and there is always some left for one more. Idle connections have what is not leased. Room is made
+//! by closing the least recently used of whoever has the most.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use baton_gateway::Error;
@@ -14,10 +14,15 @@ use baton_runtime::{Metrics, Mutex};
 use rustc_hash::FxHashMap;
 
 /// This part is never leased, so that a new connection lasts until it has said what it wants.
-const UNLEASED_DIVISOR: usize = 8;
+const UNLEASED_DIVISOR: usize = 4;
 
 /// All requests with no key together get this part of a tenant's threshold.
 const KEYLESS_DIVISOR: usize = 64;
+
+/// A tenant, or all who have shown no key.
+pub(super) type Owner = Option<Tenant>;
+
+type Close = Box<dyn FnOnce() + Send>;
 
 #[derive(Clone)]
 pub(crate) struct Memory(Arc<Mutex<Pool>>);
@@ -25,120 +30,126 @@ pub(crate) struct Memory(Arc<Mutex<Pool>>);
 #[derive(Default)]
 struct Pool {
     bytes_max: usize,
-    leased_bytes: usize,
-    /// Tenants are keyed hashes, so no client can make them collide.
-    by_tenant: FxHashMap<Option<Tenant>, usize>,
-    /// Those that have never shown a key, and those that have. Whichever hold more give way.
-    idle: [IdleList; 2],
+    leased: Ledger,
+    idle: Ledger,
+    /// Each owner's, oldest first, with their bytes.
+    idle_connections: BTreeMap<(Owner, u64), (usize, Close)>,
     serials: u64,
     evicted: u64,
 }
 
+/// Bytes, by their owner.
 #[derive(Default)]
-struct IdleList {
-    bytes: usize,
-    /// Each with its bytes, and how to close it.
-    oldest_first: BTreeMap<u64, (usize, Close)>,
+struct Ledger {
+    total: usize,
+    /// Tenants are keyed hashes, so no client can make them collide.
+    held: FxHashMap<Owner, usize>,
+    ranking: BTreeSet<(usize, Owner)>,
 }
 
-type Close = Box<dyn FnOnce() + Send>;
-
-/// A tenant's bytes, until this is dropped.
+/// A request's bytes, until this is dropped.
 pub(crate) struct Lease {
     memory: Memory,
-    tenant: Option<Tenant>,
+    owner: Owner,
     bytes: usize,
 }
 
 /// An idle connection's bytes, until this is dropped or the connection is evicted.
 pub(super) struct Idle {
     memory: Memory,
-    list: usize,
-    serial: u64,
+    key: (Owner, u64),
 }
 
 impl Memory {
-    pub(super) fn new(bytes_max: usize) -> Self {
+    pub(crate) fn new(bytes_max: usize) -> Self {
         Self(Arc::new(Mutex::new(Pool { bytes_max, ..Pool::default() })))
     }
 
-    pub(crate) fn lease(&self, tenant: Option<Tenant>, bytes: usize) -> Result<Lease, Error> {
-        let mut lease = Lease { memory: self.clone(), tenant, bytes: 0 };
-        lease.grow(bytes).map(|()| lease)
+    pub(crate) fn lease(&self, owner: Owner, bytes: usize) -> Result<Lease, Error> {
+        self.0.lock().lease(owner, bytes)?;
+        Ok(Lease { memory: self.clone(), owner, bytes })
     }
 
     /// There is always room for it, since nobody knows what its next request will be.
-    pub(super) fn idle(
-        &self,
-        has_key: bool,
-        bytes: usize,
-        close: impl FnOnce() + Send + 'static,
-    ) -> Idle {
-        let (pool, list) = (&mut *self.0.lock(), usize::from(has_key));
+    pub(super) fn idle(&self, owner: Owner, bytes: usize, close: Close) -> Idle {
+        let pool = &mut *self.0.lock();
         pool.serials += 1;
-        pool.idle[list].bytes += bytes;
-        pool.idle[list].oldest_first.insert(pool.serials, (bytes, Box::new(close)));
-        pool.evict();
-        Idle { memory: self.clone(), list, serial: pool.serials }
+        pool.idle.change(owner, |held| held + bytes);
+        pool.idle_connections.insert((owner, pool.serials), (bytes, close));
+        pool.make_room();
+        Idle { memory: self.clone(), key: (owner, pool.serials) }
     }
 
     #[rustfmt::skip]
     pub(super) fn metrics(&self, metrics: &mut Metrics) {
         let pool = self.0.lock();
-        let held = [("idle", pool.idle_bytes()), ("requests", pool.leased_bytes)];
+        let held = [("idle", pool.idle.total), ("requests", pool.leased.total)];
         metrics.gauges("http_charged_bytes", "kind", "Memory that clients are charged for", held);
         metrics.counter("http_connections_evicted", "Idle connections closed to make room", pool.evicted);
     }
 }
 
 impl Pool {
-    fn idle_bytes(&self) -> usize {
-        self.idle.iter().map(|list| list.bytes).sum()
+    fn lease(&mut self, owner: Owner, bytes: usize) -> Result<(), Error> {
+        let leasable = self.bytes_max - self.bytes_max / UNLEASED_DIVISOR;
+        let free = leasable.saturating_sub(self.leased.total + bytes);
+        let threshold = if owner.is_some() { free } else { free / KEYLESS_DIVISOR };
+        if self.leased.held.get(&owner).unwrap_or(&0) + bytes > threshold {
+            return Err(Error::BUSY);
+        }
+        self.leased.change(owner, |held| held + bytes);
+        self.make_room();
+        Ok(())
     }
 
-    fn evict(&mut self) {
-        while self.leased_bytes + self.idle_bytes() > self.bytes_max
-            && let Some(list) = self.idle.iter_mut().max_by_key(|list| list.bytes)
-            && let Some((_, (bytes, close))) = list.oldest_first.pop_first()
+    fn make_room(&mut self) {
+        while self.leased.total + self.idle.total > self.bytes_max
+            && let Some(&(_, owner)) = self.idle.ranking.last()
+            && let Some((&oldest, _)) = self.idle_connections.range((owner, 0)..).next()
+            && let Some(close) = self.remove_idle(oldest)
         {
-            list.bytes -= bytes;
             self.evicted += 1;
             close();
+        }
+    }
+
+    fn remove_idle(&mut self, key: (Owner, u64)) -> Option<Close> {
+        let (bytes, close) = self.idle_connections.remove(&key)?;
+        self.idle.change(key.0, |held| held - bytes);
+        Some(close)
+    }
+}
+
+impl Ledger {
+    fn change(&mut self, owner: Owner, change: impl FnOnce(usize) -> usize) {
+        let before = self.held.remove(&owner).unwrap_or(0);
+        self.ranking.remove(&(before, owner));
+        let after = change(before);
+        self.total = self.total - before + after;
+        if after > 0 {
+            self.held.insert(owner, after);
+            self.ranking.insert((after, owner));
         }
     }
 }
 
 impl Lease {
     pub(crate) fn grow(&mut self, bytes: usize) -> Result<(), Error> {
-        let pool = &mut *self.memory.0.lock();
-        let leasable = pool.bytes_max - pool.bytes_max / UNLEASED_DIVISOR;
-        let free = leasable.saturating_sub(pool.leased_bytes + bytes);
-        let threshold = if self.tenant.is_some() { free } else { free / KEYLESS_DIVISOR };
-        let held = pool.by_tenant.entry(self.tenant).or_default();
-        if *held + bytes > threshold {
-            return Err(Error::BUSY);
-        }
-        *held += bytes;
+        self.memory.0.lock().lease(self.owner, bytes)?;
         self.bytes += bytes;
-        pool.leased_bytes += bytes;
-        pool.evict();
         Ok(())
     }
 }
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        let pool = &mut *self.memory.0.lock();
-        pool.leased_bytes -= self.bytes;
-        let left = pool.by_tenant.remove(&self.tenant).unwrap_or(0) - self.bytes;
-        pool.by_tenant.extend((left > 0).then_some((self.tenant, left)));
+        self.memory.0.lock().leased.change(self.owner, |held| held - self.bytes);
     }
 }
 
 impl Drop for Idle {
     fn drop(&mut self) {
-        let list = &mut self.memory.0.lock().idle[self.list];
-        list.bytes -= list.oldest_first.remove(&self.serial).map_or(0, |(bytes, _)| bytes);
+        self.memory.0.lock().remove_idle(self.key);
     }
 }
 
@@ -155,20 +166,24 @@ mod tests {
             Vec::from_iter(std::iter::from_fn(|| memory.lease(Some(Tenant::named(name)), 1).ok()))
         };
         let held = [fill(b"first"), fill(b"second"), fill(b"third")];
-        assert_eq!(held.each_ref().map(Vec::len), [350, 175, 87]);
+        assert_eq!(held.each_ref().map(Vec::len), [300, 150, 75]);
         drop(held);
-        assert!(memory.0.lock().by_tenant.is_empty());
+        assert!(memory.0.lock().leased.held.is_empty());
     }
 
     #[test]
-    fn room_is_made_by_closing_the_oldest_idle_connections_of_the_larger_kind() {
+    fn room_is_made_by_closing_the_oldest_idle_connections_of_whoever_has_most() {
         let (memory, (sender, closed)) = (Memory::new(100), sync_channel(100));
-        let connect = |has_key, number| {
+        let connect = |owner, number| {
             let sender = sender.clone();
-            memory.idle(has_key, 1, move || sender.send(number).unwrap())
+            memory.idle(
+                Some(Tenant::named(owner)),
+                1,
+                Box::new(move || sender.send(number).unwrap()),
+            )
         };
-        let _bystander = connect(true, 0);
-        let _flood = Vec::from_iter((1..=100).map(|number| connect(false, number)));
+        let _bystander = connect(b"one", 0);
+        let _flood = Vec::from_iter((1..=100).map(|number| connect(b"hog", number)));
         let _request = memory.lease(Some(Tenant::named(b"any")), 2).unwrap();
         assert_eq!(Vec::from_iter(closed.try_iter()), [1, 2, 3]);
     }

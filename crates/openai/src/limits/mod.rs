@@ -3,7 +3,7 @@
 //! | What | Charged to | When it is short |
 //! |---|---|---|
 //! | a request: its body, its HTTP/2 stream, and the connection while it carries an answer | its tenant | [`memory`] refuses it |
-//! | an idle connection | nobody | [`memory`] closes it |
+//! | an idle connection | the first tenant that used it | [`memory`] closes it |
 //! | a request on a connection that has shown no key | all of those together | the [`pacer`] delays it |
 
 mod memory;
@@ -54,7 +54,7 @@ pub(crate) struct Connection {
 #[derive(Default)]
 struct State {
     bytes: usize,
-    has_key: bool,
+    tenant: Option<Tenant>,
     answers: usize,
     idle: Option<Idle>,
     lease: Option<Lease>,
@@ -121,8 +121,8 @@ impl Connection {
     /// A request has come. Returns how long the connection is to wait before it goes on.
     pub(crate) fn count_request(&self, tenant: Option<Tenant>) -> Duration {
         let has_key = self.change(|state| {
-            state.has_key |= tenant.is_some();
-            state.has_key
+            state.tenant = state.tenant.or(tenant);
+            state.tenant.is_some()
         });
         if has_key { Duration::ZERO } else { self.limits.pacer.lock().delay(Instant::now()) }
     }
@@ -155,8 +155,8 @@ impl Connection {
         if state.answers == 0 {
             state.lease = None;
             let socket = self.socket.clone();
-            state.idle =
-                Some(self.memory().idle(state.has_key, state.bytes, move || socket.close()));
+            let close = Box::new(move || socket.close());
+            state.idle = Some(self.memory().idle(state.tenant, state.bytes, close));
         }
         result
     }

@@ -62,3 +62,32 @@ impl<R: AsyncRead + Unpin> AsyncRead for Budgeted<R> {
         Poll::Ready(Ok(()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+    use std::task::Waker;
+    use std::thread;
+
+    use tokio::io::{AsyncReadExt, repeat};
+
+    use super::*;
+
+    #[test]
+    fn a_reader_that_could_go_on_for_ever_gives_way_and_then_goes_on() {
+        let (budget, reads) = (ReadBudget::default(), Mutex::new(0));
+        let (mut flood, mut context) =
+            (budget.limit(repeat(0)), Context::from_waker(Waker::noop()));
+        let read = pin!(async {
+            while flood.read(&mut [0; 4096]).await.unwrap() == READ_BYTES_MAX {
+                *reads.lock() += 1;
+                thread::sleep(2 * READ_TIME_MAX);
+            }
+        });
+        let mut task = pin!(budget.renew_for_each_poll(read));
+        for polls in 1..=3 {
+            assert!(task.as_mut().poll(&mut context).is_pending());
+            assert_eq!(*reads.lock(), polls);
+        }
+    }
+}

@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use h2::{Reason, RecvStream, SendStream};
 use hyper::body::{Body, Frame};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::timeout;
 
 use crate::content::{Content, Piece};
@@ -24,20 +24,17 @@ const SCRAPS_WAIT_MAX: Duration = Duration::from_millis(50);
 
 pub(super) struct Sender {
     stream: SendStream<Data>,
-    /// It has one permit, which h2 holds for as long as it holds a piece.
-    unsent: Arc<Semaphore>,
+    /// Its one buffer, which h2 keeps locked until it has sent what is in it.
+    piece: Arc<Mutex<Piece>>,
     /// The most room that there has been.
     window: usize,
 }
 
-pub(super) struct Data {
-    piece: Piece,
-    _permit: OwnedSemaphorePermit,
-}
+pub(super) struct Data(OwnedMutexGuard<Piece>);
 
 impl Sender {
     pub(super) fn new(stream: SendStream<Data>) -> Self {
-        Self { stream, unsent: Arc::new(Semaphore::new(1)), window: 0 }
+        Self { stream, piece: Arc::default(), window: 0 }
     }
 
     /// Returns when the socket has taken the last piece, or the stream is reset.
@@ -53,14 +50,15 @@ impl Sender {
                 Poll::Ready(()) => Poll::Ready(Some(())),
             });
             ready.await?;
-            let _permit = match self.unsent.clone().try_acquire_owned() {
-                Ok(permit) => permit,
+            let mut piece = match self.piece.clone().try_lock_owned() {
+                Ok(piece) => piece,
                 Err(_) => Box::pin(self.wait_until_sent()).await?,
             };
-            let (piece, has_ended) = (content.take(room), content.has_ended());
+            content.next_piece(room, &mut piece);
+            let has_ended = content.has_ended();
             room -= piece.remaining();
             if piece.has_remaining() || has_ended {
-                self.stream.send_data(Data { piece, _permit }, has_ended).ok()?;
+                self.stream.send_data(Data(piece), has_ended).ok()?;
             }
             if has_ended {
                 return Box::pin(self.wait_until_sent()).await.map(drop);
@@ -69,9 +67,9 @@ impl Sender {
     }
 
     /// A stream that is reset drops its piece, so that ends this too.
-    async fn wait_until_sent(&mut self) -> Option<OwnedSemaphorePermit> {
-        let permit = timeout(CLIENT_SILENCE_MAX, self.unsent.clone().acquire_owned()).await;
-        permit.inspect_err(|_| self.stream.send_reset(Reason::CANCEL)).ok()?.ok()
+    async fn wait_until_sent(&mut self) -> Option<OwnedMutexGuard<Piece>> {
+        let piece = timeout(CLIENT_SILENCE_MAX, self.piece.clone().lock_owned()).await;
+        piece.inspect_err(|_| self.stream.send_reset(Reason::CANCEL)).ok()
     }
 
     /// How many bytes flow control would let go now, after everything that is queued.
@@ -104,15 +102,15 @@ impl Sender {
 
 impl Buf for Data {
     fn remaining(&self) -> usize {
-        self.piece.remaining()
+        self.0.remaining()
     }
 
     fn chunk(&self) -> &[u8] {
-        self.piece.chunk()
+        self.0.chunk()
     }
 
     fn advance(&mut self, count: usize) {
-        self.piece.advance(count);
+        self.0.advance(count);
     }
 }
 
