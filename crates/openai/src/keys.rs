@@ -1,22 +1,25 @@
 //! API keys, and the tenants that they name.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use baton_gateway::{Code, Error};
 use baton_protocol::Tenant;
-use baton_runtime::Secret;
+use baton_runtime::{Mutex, Secret};
 use http::{HeaderMap, header::AUTHORIZATION};
 
+/// Clones share their keys.
+#[derive(Clone)]
 pub struct ApiKeys {
     secret: Secret,
     /// From the hash of a key, so that a lookup's timing says nothing about the keys.
-    tenants: Option<HashMap<Tenant, Tenant>>,
+    tenants: Arc<Mutex<Option<HashMap<Tenant, Tenant>>>>,
 }
 
 impl ApiKeys {
     /// Each distinct key is a tenant, and so is no key.
     pub fn none(secret: Secret) -> Self {
-        Self { secret, tenants: None }
+        Self { secret, tenants: Arc::default() }
     }
 
     pub(crate) fn tenant(&self, headers: &HeaderMap) -> Result<Tenant, Error> {
@@ -34,16 +37,18 @@ impl ApiKeys {
                 _ => return Err(refusal),
             },
         };
-        match &self.tenants {
-            None => Ok(tenant_named(&self.secret, key)),
-            Some(tenants) => tenants.get(&tenant_named(&self.secret, key)).copied().ok_or(refusal),
+        let hash = tenant_named(&self.secret, key);
+        match &*self.tenants.lock() {
+            None => Ok(hash),
+            Some(tenants) => tenants.get(&hash).copied().ok_or(refusal),
         }
     }
 
-    /// One `TENANT KEY` a line. An error never quotes a line, because it might hold a key.
-    pub fn parse(secret: Secret, text: &str) -> Result<Self, String> {
+    /// From now on only these are valid: one `TENANT KEY` a line. An error changes nothing, and never
+    /// quotes a line, because it might hold a key.
+    pub fn replace(&self, text: &str) -> Result<(), String> {
         let mut tenants = HashMap::new();
-        let hash = |word: &str| tenant_named(&secret, word.as_bytes());
+        let hash = |word: &str| tenant_named(&self.secret, word.as_bytes());
         for (line, number) in text.lines().map(str::trim).zip(1..) {
             let (tenant, key) = match line.split_whitespace().collect::<Vec<_>>()[..] {
                 _ if line.is_empty() || line.starts_with('#') => continue,
@@ -57,7 +62,8 @@ impl ApiKeys {
         if tenants.is_empty() {
             return Err("has no keys: write one `TENANT KEY` a line".into());
         }
-        Ok(Self { secret, tenants: Some(tenants) })
+        *self.tenants.lock() = Some(tenants);
+        Ok(())
     }
 }
 

@@ -29,7 +29,7 @@ type Response = http::Response<Content>;
 
 /// Each thread has one.
 pub(crate) struct Api {
-    pub(crate) keys: Arc<ApiKeys>,
+    pub(crate) keys: ApiKeys,
     pub(crate) model: Arc<Model>,
     pub(crate) parsers: Arc<Parsers>,
     pub(crate) gateway: Arc<Dispatcher>,

@@ -49,7 +49,7 @@ impl Server {
         let reported = limits.clone();
         gateway.inspect(|shell| shell.report_also(move |metrics| reported.metrics(metrics)));
 
-        let (keys, model, parsers) = (Arc::new(keys), Arc::new(model), Arc::new(Parsers::new()));
+        let (model, parsers) = (Arc::new(model), Arc::new(Parsers::new()));
         let node = gateway.inspect(|shell| shell.gateway.id());
         let start = |gateway: Arc<Dispatcher>| {
             let runtime = if threads.get() == 1 { Handle::current() } else { start_thread()? };

@@ -158,7 +158,7 @@ pub struct GatewayArgs {
     pub(super) threads: Option<NonZero<usize>>,
     /// How much memory clients may make it hold. An ordinary stream needs about 25 KiB of this.
     #[arg(long, value_name = "MIB", default_value_t = 768)]
-    #[arg(value_parser = clap::value_parser!(u32).range(64..))]
+    #[arg(value_parser = clap::value_parser!(u32).range(16..))]
     pub(super) memory_mib: u32,
     /// One `TENANT KEY` a line.
     #[arg(long, value_name = "FILE")]

@@ -13,7 +13,7 @@ use baton_gateway::shell::{self, traces::Tracer};
 use baton_model::FakeTokenizer;
 use baton_openai::{ApiKeys, Model, Server, Settings, Tls, otlp};
 use baton_protocol::Role;
-use baton_runtime::Secret;
+use baton_runtime::{Secret, reload};
 use tokio::time::{sleep, timeout};
 
 use super::process::{Node, run};
@@ -85,26 +85,39 @@ fn membership(args: &GatewayArgs, etcd: Option<Etcd>) -> Result<Membership> {
     }
 }
 
+/// They are read again on SIGHUP, and whenever their file changes.
 fn api_keys(args: &GatewayArgs, address: SocketAddr, secret: Secret) -> Result<ApiKeys> {
-    let Some(path) = &args.api_keys else {
+    let keys = ApiKeys::none(secret);
+    let Some(path) = args.api_keys.clone() else {
         ensure!(
             address.ip().is_loopback() || args.insecure_without_api_keys,
             "--http {address}: other machines could reach it, and there are no API keys: give \
              --api-keys, or say --insecure-without-api-keys"
         );
-        return Ok(ApiKeys::none(secret));
+        return Ok(keys);
     };
     let flag = || format!("--api-keys {}", path.display());
-    let text = fs::read_to_string(path).with_context(flag)?;
-    ApiKeys::parse(secret, &text).map_err(Error::msg).with_context(flag)
+    let text = fs::read_to_string(&path).with_context(flag)?;
+    keys.replace(&text).map_err(Error::msg).with_context(flag)?;
+    let followed = keys.clone();
+    tokio::spawn(async move { reload::follow(&path, |text| followed.replace(text)).await });
+    Ok(keys)
 }
 
+/// Likewise. Until both files have been replaced they do not match, and the old certificate stays.
 fn tls(args: &GatewayArgs) -> Result<Option<Tls>> {
-    match (&args.tls_cert, &args.tls_key) {
-        (None, None) => Ok(None),
-        (Some(chain), Some(key)) => Tls::from_files(chain, key).map(Some).map_err(|error| {
-            anyhow!("--tls-cert {} --tls-key {}: {error}", chain.display(), key.display())
-        }),
+    let (chain, key) = match (args.tls_cert.clone(), args.tls_key.clone()) {
+        (None, None) => return Ok(None),
+        (Some(chain), Some(key)) => (chain, key),
         _ => bail!("TLS needs both --tls-cert and --tls-key"),
-    }
+    };
+    let tls = Tls::from_files(&chain, &key).map_err(|error| {
+        anyhow!("--tls-cert {} --tls-key {}: {error}", chain.display(), key.display())
+    })?;
+    let followed = tls.clone();
+    tokio::spawn(async move {
+        let replace = |_: &str| followed.replace(&chain, &key);
+        tokio::join!(reload::follow(&chain, replace), reload::follow(&key, replace));
+    });
+    Ok(Some(tls))
 }

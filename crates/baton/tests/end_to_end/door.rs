@@ -1,5 +1,6 @@
 //! Connections that do nothing, or have no key, cannot use up a node's files or its time.
 
+use std::collections::BTreeSet;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -47,4 +48,19 @@ fn a_client_with_no_key_that_keeps_reconnecting_is_held_to_five_thousand_a_secon
     }
     // The first 250 are a burst.
     assert!(began.elapsed() >= Duration::from_millis(450));
+}
+
+#[test]
+fn a_gateway_holds_as_many_streams_as_its_memory_allows_and_tells_the_rest_when_to_come_back() {
+    let [etcd] = Etcd::cluster();
+    let _workers = start(&format!("--gateways 0 --decode 1 {}", etcd.flags()));
+    let gateway = Lone::start(&format!("gateway --memory-mib 16 {}", etcd.flags()));
+    let api = gateway.ready_api();
+    let replies = Vec::from_iter((0..200).map(|_| api.send(&Chat::new(1, ENDLESS))));
+    let replies = Vec::from_iter(replies.into_iter().map(|it| it.reply()));
+    let (streams, busy): (Vec<_>, Vec<_>) = replies.iter().partition(|it| it.status == 200);
+    assert!((100..=160).contains(&streams.len()), "{}", streams.len());
+    assert!(streams.iter().all(|it| it.header("x-accel-buffering") == Some("no")));
+    let waits = BTreeSet::from_iter(busy.iter().map(|it| it.header("retry-after-ms").unwrap()));
+    assert!(waits.len() > 10 && waits.iter().all(|it| it.parse::<u32>().unwrap() < 1500));
 }

@@ -246,3 +246,26 @@ fn the_secret_is_changed_and_no_request_fails_or_loses_its_name() {
         assert!(admits(Secret::read(etcd.file("secret")).unwrap()) && !admits(Secret::new(SECRET)));
     }
 }
+
+#[test]
+fn a_key_is_revoked_and_a_bad_file_of_keys_changes_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    let [path, next] = ["keys", "next"].map(|name| directory.path().join(name));
+    let tenants = Traffic::Mix(Mix::Peak).tenants();
+    let write = |last_line: &str| {
+        let lines = String::from_iter(tenants.iter().map(|it| format!("{it} {it}\n")));
+        fs::write(&next, lines + last_line).and_then(|()| fs::rename(&next, &path)).unwrap();
+    };
+    write("acme old");
+    let fleet = start(&format!("--decode 2 --api-keys {}", path.display()));
+    let ending = |key| gateway(&fleet, 0).ask(&Chat::new(1, 2).key(key)).ending;
+    under_load(&fleet, Clients::GiveUp, || {
+        gateway(&fleet, 0).assert_answers(&Chat::new(1, 2).key("old"));
+        write("acme new");
+        signal(fleet.node("gateway-0").unwrap().pid, Signal::HUP).unwrap();
+        wait_until("the old key to fail", || ending("old") == "invalid_api_key");
+        write("three words here");
+        sleep(Duration::from_secs(2));
+        gateway(&fleet, 0).assert_answers(&Chat::new(1, 2).key("new"));
+    });
+}

@@ -1,10 +1,13 @@
 //! TLS on the public port, with a client that shares no code with it.
 
 use std::process::Command;
+use std::time::Duration;
+use std::{fs, thread};
 
+use baton_lab::fleet::Fleet;
 use tempfile::TempDir;
 
-use crate::support::{Chat, baton, complaint, installed, output, script, start};
+use crate::support::{Chat, baton, complaint, installed, output, script, start, wait_until};
 
 /// `server.pem`, `server.key`, and the authority that signed them in `client.pem`.
 fn certificates() -> TempDir {
@@ -14,19 +17,46 @@ fn certificates() -> TempDir {
     directory
 }
 
+fn start_with(certificates: &TempDir) -> Fleet {
+    let path = certificates.path().display();
+    start(&format!("--tls-cert {path}/server.pem --tls-key {path}/server.key"))
+}
+
+/// It succeeds if it gets right answers from a gateway whose certificate one of `trusted` signed.
+fn client(fleet: &Fleet, trusted: &[&TempDir]) -> Command {
+    let authorities = trusted.iter().map(|it| fs::read_to_string(it.path().join("client.pem")));
+    let (chat, mut client) = (Chat::new(300, 20), script("tls_client.py"));
+    client
+        .env("URL", fleet.node("gateway-0").unwrap().url.unwrap())
+        .env("AUTHORITIES", String::from_iter(authorities.map(Result::unwrap)))
+        .envs([("CHAT", chat.body.to_string()), ("ANSWER", chat.expected())]);
+    client
+}
+
 #[test]
 fn answers_stream_over_tls_in_both_protocols_and_plain_text_is_refused() {
     let directory = certificates();
-    let path = directory.path().display();
-    // Tokens come one at a time, as they must to tempt the gateway to write them unencrypted.
-    let fleet = start(&format!("--tls-cert {path}/server.pem --tls-key {path}/server.key"));
-    let chat = Chat::new(300, 20);
-    output(
-        script("tls_client.py")
-            .env("URL", fleet.node("gateway-0").unwrap().url.unwrap())
-            .env("AUTHORITY", format!("{path}/client.pem"))
-            .envs([("CHAT", chat.body.to_string()), ("ANSWER", chat.expected())]),
-    );
+    output(&mut client(&start_with(&directory), &[&directory]));
+}
+
+#[test]
+fn a_certificate_is_replaced_and_no_request_fails() {
+    let (old, new) = (certificates(), certificates());
+    let fleet = start_with(&old);
+    thread::scope(|scope| {
+        let replacing = scope.spawn(|| {
+            // For a while the certificate does not match the key.
+            for name in ["server.pem", "server.key"] {
+                thread::sleep(Duration::from_secs(2));
+                fs::rename(new.path().join(name), old.path().join(name)).unwrap();
+            }
+            let is_trusted = || client(&fleet, &[&new]).output().unwrap().status.success();
+            wait_until("the new certificate", is_trusted);
+        });
+        while !replacing.is_finished() {
+            output(&mut client(&fleet, &[&old, &new]));
+        }
+    });
 }
 
 #[test]

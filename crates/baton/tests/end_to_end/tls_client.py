@@ -10,7 +10,7 @@ URL, CHAT = os.environ["URL"], json.loads(os.environ["CHAT"])
 
 
 def client(**options):
-    trust = ssl.create_default_context(cafile=os.environ["AUTHORITY"])
+    trust = ssl.create_default_context(cadata=os.environ["AUTHORITIES"])
     return httpx.Client(verify=trust, trust_env=False, timeout=60, **options)
 
 

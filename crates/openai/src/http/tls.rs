@@ -4,6 +4,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use baton_runtime::Mutex;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use tokio_rustls::rustls::{ServerConfig, crypto::ring};
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
@@ -15,8 +16,9 @@ use crate::socket::Socket;
 /// What rustls holds.
 const CONNECTION_BYTES: usize = 32 << 10;
 
+/// Clones share their certificate.
 #[derive(Clone)]
-pub struct Tls(TlsAcceptor);
+pub struct Tls(Arc<Mutex<TlsAcceptor>>);
 
 impl Tls {
     /// Both files are PEM. The server's own certificate comes first.
@@ -38,7 +40,13 @@ impl Tls {
             .with_single_cert(chain, key)
             .map_err(|error| format!("they must be a certificate and its key: {error}"))?;
         config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-        Ok(Self(Arc::new(config).into()))
+        Ok(Self(Arc::new(Mutex::new(Arc::new(config).into()))))
+    }
+
+    /// For new connections. An error changes nothing.
+    pub fn replace(&self, certificates: &Path, key: &Path) -> Result<(), String> {
+        *self.0.lock() = Self::from_files(certificates, key)?.0.lock().clone();
+        Ok(())
     }
 
     /// Also returns whether the client chose HTTP/2.
@@ -47,9 +55,10 @@ impl Tls {
         connection: &Connection,
     ) -> io::Result<(Box<TlsStream<Socket>>, bool)> {
         connection.grow(CONNECTION_BYTES);
-        let socket = connection.socket.clone();
-        let stream =
-            self.0.accept_with(socket, |tls| tls.set_buffer_limit(Some(BUFFER_BYTES_MAX))).await?;
+        let (acceptor, socket) = (self.0.lock().clone(), connection.socket.clone());
+        let stream = acceptor
+            .accept_with(socket, |tls| tls.set_buffer_limit(Some(BUFFER_BYTES_MAX)))
+            .await?;
         let is_http2 = stream.get_ref().1.alpn_protocol() == Some(b"h2");
         Ok((Box::new(stream), is_http2))
     }

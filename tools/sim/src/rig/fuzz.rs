@@ -28,7 +28,8 @@ pub fn text(bytes: &[u8]) {
     if let Ok(id) = text.parse::<EventId>() {
         assert_eq!(id.to_string(), text);
     }
-    if let Err(error) = ApiKeys::parse(baton_runtime::Secret::new(""), &text.replace('k', "secret"))
+    if let Err(error) =
+        ApiKeys::none(baton_runtime::Secret::new("")).replace(&text.replace('k', "secret"))
     {
         assert!(!error.contains("secret"));
     }
