@@ -2,7 +2,9 @@
 
 mod layers;
 mod tally;
+mod vllm;
 
+use std::ffi::OsStr;
 use std::path::Path;
 use std::process::{Command, ExitCode};
 use std::{env, fs};
@@ -11,12 +13,18 @@ use anyhow::{Context, Result, bail, ensure};
 
 const USAGE: &str = "\
 usage: cargo xtask TASK
-  test      both tasks below, then every test
-  layers    check what each crate knows, and where `unsafe` is
-  install   put the Python packages that tests use in target/venv";
+  test           `layers` and `install`, then every test that needs no vLLM
+  layers         check what each crate knows, and where `unsafe` is
+  install        put the Python packages that tests use in target/venv
+
+  test-vllm      test the connector on real vLLM processes; arguments go to pytest
+  compare-vllm   show what clients get from NIXL and from Baton, under three faults
+  measure-vllm   time NIXL and Baton on the same cores
+  install-vllm   put vLLM and a small model in ~/.cache/baton, or in $BATON_VLLM_HOME";
 
 fn main() -> ExitCode {
-    match perform(&env::args().skip(1).collect::<Vec<_>>().join(" ")) {
+    let words: Vec<_> = env::args().skip(1).collect();
+    match perform(&words.iter().map(String::as_str).collect::<Vec<_>>()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
@@ -25,13 +33,17 @@ fn main() -> ExitCode {
     }
 }
 
-fn perform(task: &str) -> Result<()> {
+fn perform(task: &[&str]) -> Result<()> {
     env::set_current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."))?;
     match task {
-        "test" => test(),
-        "layers" => layers::check(),
-        "install" => install(),
-        "help" | "--help" | "-h" => {
+        ["test"] => test(),
+        ["layers"] => layers::check(),
+        ["install"] => install(),
+        ["test-vllm", arguments @ ..] => vllm::test(arguments),
+        ["compare-vllm", arguments @ ..] => vllm::script("compare.py", arguments),
+        ["measure-vllm", arguments @ ..] => vllm::script("measure.py", arguments),
+        ["install-vllm"] => vllm::install().map(|home| println!("{}", home.display())),
+        ["help" | "--help" | "-h"] => {
             println!("{USAGE}");
             Ok(())
         }
@@ -68,12 +80,17 @@ fn install() -> Result<()> {
 }
 
 fn run(line: &str) -> Result<()> {
-    eprintln!("$ {line}");
     let (program, arguments) = line.split_once(' ').expect("a program and its arguments");
-    let status = Command::new(program)
-        .args(arguments.split(' '))
-        .status()
-        .with_context(|| format!("cannot run {program}"))?;
+    run_command(Command::new(program).args(arguments.split(' ')))
+}
+
+fn run_command(command: &mut Command) -> Result<()> {
+    let program = command.get_program().display().to_string();
+    let arguments: Vec<_> = command.get_args().collect();
+    let line = format!("{program} {}", arguments.join(OsStr::new(" ")).display());
+    eprintln!("$ {line}");
+    let status = command.status();
+    let status = status.with_context(|| format!("cannot run {program}"))?;
     ensure!(status.success(), "`{line}` failed");
     Ok(())
 }

@@ -1,0 +1,39 @@
+"""Each test file has a fleet of its own, and as many files run at once as the machine can hold."""
+
+import os
+import shutil
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+import psutil
+import pytest
+from clients import Judge
+from fleet import TARGET, Vllm, running
+
+
+def pytest_xdist_auto_num_workers() -> int:
+    memory = psutil.virtual_memory().available
+    with suppress(OSError, ValueError):
+        memory = min(memory, int(Path("/sys/fs/cgroup/memory.max").read_text()))
+    return max(1, min(len(os.sched_getaffinity(0)) // 4, memory // (16 << 30), 7))
+
+
+@pytest.fixture(scope="module")
+def logs(request: pytest.FixtureRequest) -> Path:
+    """Where each process's log goes, and the record of what clients sent and got."""
+    folder = TARGET / "logs" / request.path.stem
+    shutil.rmtree(folder, ignore_errors=True)
+    folder.mkdir(parents=True)
+    return folder
+
+
+@pytest.fixture(scope="session")
+def plain(worker_id: str) -> Iterator[Vllm]:
+    with running(plain := Vllm(f"plain-{worker_id}", TARGET / "logs")):
+        yield plain
+
+
+@pytest.fixture(scope="module")
+def judge(plain: Vllm, logs: Path) -> Judge:
+    return Judge(plain, logs / "record.jsonl")

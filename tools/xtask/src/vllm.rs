@@ -1,0 +1,94 @@
+//! The tasks that run real vLLM processes, on CPU. Their code is in `python/tests`.
+
+use std::fs::{self, File};
+use std::path::{self, Path, PathBuf};
+use std::process::Command;
+use std::{env, iter};
+
+use anyhow::{Context, Result};
+
+use crate::run_command;
+
+const REQUIREMENTS: &str = "python/tests/requirements.txt";
+
+/// Every test, or those that pytest's `arguments` choose.
+pub fn test(arguments: &[&str]) -> Result<()> {
+    let home = install()?;
+    build_wheel(&home, "wheel", &[])?;
+    build_wheel(&home, "sabotaged-wheel", &["--features", "sabotage"])?;
+    run_command(python(&home)?.args(["-m", "pytest"]).args(arguments))
+}
+
+/// One of the programs in `python/tests`.
+pub fn script(name: &str, arguments: &[&str]) -> Result<()> {
+    let home = install()?;
+    build_wheel(&home, "wheel", &[])?;
+    run_command(python(&home)?.arg(format!("tests/{name}")).args(arguments))
+}
+
+/// vLLM and a small model take 7 GB, so every checkout shares one copy.
+pub fn install() -> Result<PathBuf> {
+    let home = home()?;
+    fs::create_dir_all(&home)?;
+    let lock = File::create(home.join("lock"))?;
+    lock.lock()?;
+    let wanted = fs::read(REQUIREMENTS)?;
+    let installed = home.join("requirements.txt");
+    if fs::read(&installed).is_ok_and(|installed| installed == wanted) {
+        return Ok(home);
+    }
+    eprintln!("Installing vLLM in {}: 7 GB, once.", home.display());
+    fs::write(&installed, "")?;
+    let venv = home.join("venv");
+    run_command(Command::new("python3").args(["-m", "venv", "--clear"]).arg(venv))
+        .context("vLLM needs Python 3.11 with `venv`")?;
+    run_command(pip_install(&home)?.args(["--requirement", "tests/requirements.txt"]))?;
+    run_command(python(&home)?.args(["tests/prepare.py"]))?;
+    fs::write(installed, wanted)?;
+    Ok(home)
+}
+
+fn home() -> Result<PathBuf> {
+    if let Some(home) = env::var_os("BATON_VLLM_HOME") {
+        return Ok(path::absolute(home)?);
+    }
+    let cache = env::var_os("XDG_CACHE_HOME").map(PathBuf::from);
+    let cache = cache.or_else(|| Some(env::home_dir()?.join(".cache")));
+    let cache = cache.context("no home directory: set BATON_VLLM_HOME")?;
+    Ok(cache.join("baton/vllm-0.32.0"))
+}
+
+/// Installs the wheel in `target/vllm/NAME`, which a test puts on the path of the vLLMs that it
+/// starts. The shared install never has one.
+fn build_wheel(home: &Path, name: &str, options: &[&str]) -> Result<()> {
+    let folder = path::absolute("target/vllm")?.join(name);
+    if folder.exists() {
+        fs::remove_dir_all(&folder)?;
+    }
+    let dist = folder.join("dist");
+    // Built apart, so that a sabotaged binary never replaces `target/release/baton`.
+    let build = "-m maturin build --locked --release --target-dir ../target/vllm/build --out";
+    run_command(python(home)?.args(build.split(' ')).arg(&dist).args(options))?;
+    let wheel = fs::read_dir(dist)?.next().context("no wheel was built")??;
+    run_command(pip_install(home)?.arg("--target").arg(folder).arg(wheel.path()))
+}
+
+fn pip_install(home: &Path) -> Result<Command> {
+    let mut pip = python(home)?;
+    pip.args("-m pip install --quiet --no-deps --no-cache-dir".split(' '));
+    Ok(pip)
+}
+
+/// The install's Python, in `python/`.
+fn python(home: &Path) -> Result<Command> {
+    let programs = home.join("venv/bin");
+    let inherited = env::var_os("PATH").unwrap_or_default();
+    let search = iter::once(programs.clone()).chain(env::split_paths(&inherited));
+    let mut python = Command::new(programs.join("python"));
+    python
+        .current_dir("python")
+        .env("PATH", env::join_paths(search)?)
+        .env("PYTHONPATH", path::absolute("target/vllm/wheel")?)
+        .env("HF_HUB_OFFLINE", "1");
+    Ok(python)
+}
