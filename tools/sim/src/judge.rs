@@ -190,7 +190,9 @@ impl Scenario {
             ErrorCode::Superseded => {
                 // Another gateway has taken its stream, and there was no room for a second one.
                 let has_taken_over = |it: &Connection| {
-                    it.gateway != connection.gateway && it.sent <= connection.ended
+                    it.gateway != connection.gateway
+                        && it.sent <= connection.ended
+                        && it.ended >= connection.sent
                 };
                 record.connections.len() > READERS_MAX
                     || (record.connections.iter().any(has_taken_over)
