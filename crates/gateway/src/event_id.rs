@@ -107,7 +107,7 @@ impl Checkpoints {
 }
 
 impl EventId {
-    /// As `Display`, which is too slow to run for every token.
+    /// By hand, as `write!` is too slow to run for every token.
     pub fn write(self, bytes: &mut Vec<u8>) {
         bytes.extend_from_slice(itoa::Buffer::new().format(self.tokens).as_bytes());
         bytes.extend_from_slice(b"-");
@@ -121,8 +121,9 @@ fn hex(number: u32) -> [u8; 8] {
 
 impl fmt::Display for EventId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { tokens, digest, worker: WorkerHint(worker), check } = self;
-        write!(formatter, "{tokens}-{digest:08x}{worker:08x}{check:08x}")
+        let mut bytes = Vec::new();
+        self.write(&mut bytes);
+        formatter.write_str(&String::from_utf8_lossy(&bytes))
     }
 }
 

@@ -553,9 +553,9 @@ impl Gateway {
         change(request, &mut context);
         request.advance(&mut context);
         let Some(ended) = requests.file(slot) else { return };
-        let (key, body) = (ended.key(), ended.body());
+        let key = ended.key();
         if let Some(remains) = ended.close(&mut context) {
-            self.retry_cache.insert(now, key, body, remains);
+            self.retry_cache.insert(now, key, remains);
         }
     }
 

@@ -163,12 +163,6 @@ impl Claims {
         self.waiting.values().next().map(|oldest| oldest.since + GRANT_WAIT_MAX)
     }
 
-    /// We were paused, and the homes' answers may be waiting unread. An early claim gets no more
-    /// time, since workers soon forget a gateway that has gone.
-    pub(crate) fn restart_waits(&mut self, now: Duration) {
-        self.waiting.values_mut().filter(|it| !it.is_early).for_each(|it| it.since = now);
-    }
-
     /// A quorum is enough for cancels. To catch a conflict, a claim also waits for a second home if
     /// one can be had.
     fn grant_if_ready(&mut self, serial: u64, view: &View, out: &mut Vec<Output>) {

@@ -284,10 +284,6 @@ impl Directory {
         self.claims.wake_at().into_iter().chain(self.cancels.wake_at()).min()
     }
 
-    pub(crate) fn forgive_stall(&mut self, now: Duration) {
-        self.claims.restart_waits(now);
-    }
-
     pub(crate) fn view(&self) -> &View {
         &self.view
     }

@@ -49,15 +49,11 @@ use crate::output::Output;
 pub use crate::output::{CancelId, Error, Event};
 use crate::peers::Peers;
 
-/// Ticks come far more often than this, unless the process is paused or starved.
-const STALL_MIN: Duration = Duration::from_millis(60);
-
 pub struct Registry {
     peers: Peers,
     directory: Directory,
     has_introductions: bool,
     stage: DrainStage,
-    ticked_at: Duration,
     outputs: Vec<Output>,
     events: VecDeque<Event>,
 }
@@ -78,7 +74,6 @@ impl Registry {
             peers: Peers::new(me),
             has_introductions: false,
             stage: DrainStage::Serving,
-            ticked_at: Duration::ZERO,
             outputs: Vec::new(),
             events: VecDeque::new(),
         }
@@ -281,9 +276,6 @@ impl Registry {
 /// The time, and the gateway's own life.
 impl Registry {
     pub fn tick(&mut self, now: Duration) {
-        if now - mem::replace(&mut self.ticked_at, now) > STALL_MIN {
-            self.directory.forgive_stall(now);
-        }
         for silent in self.peers.links.tick(now, |_| false) {
             self.handle_link_down(now, silent, false);
         }

@@ -170,7 +170,7 @@ impl Request {
     ) -> Self {
         let serial = context.next_serial();
         let is_retry = earlier.is_some();
-        let Remains { log, checkpoints } =
+        let Remains { log, checkpoints, .. } =
             earlier.unwrap_or_else(|| Remains::new(chat.key, chat.body));
         let answer = Answer::new(&chat, log, checkpoints);
         Self {
@@ -247,8 +247,8 @@ impl Request {
         if is_kept {
             context.registry.keep(self.key());
         }
-        let Answer { log, checkpoints, .. } = self.answer;
-        (is_kept || self.details.is_retry).then_some(Remains { log, checkpoints })
+        let (body, Answer { log, checkpoints, .. }) = (self.body(), self.answer);
+        (is_kept || self.details.is_retry).then_some(Remains { body, log, checkpoints })
     }
 
     pub(crate) fn key(&self) -> RequestKey {
