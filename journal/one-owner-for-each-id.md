@@ -69,7 +69,7 @@ gateway lives. There are far more of them than of open claims, so they go 2,048 
 A cancel asks everyone only if two of its homes are out of reach, or in the moment when a home has just restarted. The last two rows are
 from a throwaway loop, at 4,000 requests a second for 4 gateways and 40,000 otherwise, for 80 s. It held all the gateways' tables on
 one thread of a busy machine, so the CPU is on the high side. A claim wakes two homes. The third hears, as all three do of
-its end, with the next batch.
+its end, with the next batch. (The batches have [since gone](a-smaller-registry.md).)
 
 ## The model check
 
