@@ -41,7 +41,11 @@ it only asked that every request end. It now fails a reader that waits 2 s with 
 | Option | |
 |---|---|
 | End the old connection as `superseded` at once | The least code. But a gateway that thaws may adopt for a client that has long gone, and would end the only live connection |
-| Count the deadline from each try | It would ask every 20 ms for as long as an overload lasts, mostly for a client that is reading elsewhere |
-| **Make it a new request in full** | It gets a new deadline and the same 600 ms to find room, and else ends as `superseded`. The flag `asks_as_new` is gone |
+| Make it a new request in full, which ends as `superseded` if it finds no room in 600 ms (a5d9553) | Built first. It has the same flaw, only rarer: see below |
+| **Make it a new request in full, which asks again when it is refused** | Each round has a new deadline, as a client's retry would. It never fails for want of room, and never jumps the queue |
+
+For the second we had let the simulator excuse `superseded` whenever the request had a connection at another gateway. An independent check pointed out that the other connection might have ended. With that
+excluded, one seed in 45,000 failed (601121 at the time): a partition held an `Adopt` for half a second, its client had given up and gone back to the first gateway, and the late call
+robbed it of its stream in a full pool. No gateway knows whether another's client is still there. The excuse is gone again.
 
 [What a worker keeps, and for whom](what-a-worker-keeps-for-a-resume.md), was found wanting twice more.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_gateway::{Action, Chat, ClientId, Code, Gateway, LinkId, Update};
+use baton_gateway::{Action, Chat, ClientId, Gateway, LinkId, Update};
 use baton_protocol::{
     AttemptId, Call, Capabilities, Failure, Priority, Refusal, Reply, Reserve, Role, Run, Step,
     Tenant, TokenId, WorkerInfo,
@@ -183,24 +183,35 @@ fn a_stream_that_another_gateway_adopts_keeps_nobody_out_and_asks_again_as_new()
 }
 
 #[test]
-fn if_it_finds_no_room_it_ends_as_superseded() {
+fn if_it_finds_no_room_it_asks_again_with_a_new_deadline() {
     let mut gateway = gateway_among(&[("prefill", Role::Prefill), ("decode", Role::Decode)]);
     assert!(!is_refused(&mut gateway, Duration::ZERO, 0));
     let (decode, first) = reservation(&mut gateway).unwrap();
     let adopted = Reply::Failed { attempt: first.attempt, failure: Failure::Adopted };
     begin_stream(&mut gateway, decode, first);
     gateway.handle_reply(Duration::ZERO, decode, adopted);
-    for now in (0..700).step_by(20).map(Duration::from_millis) {
+    for now in (0..11_000).step_by(20).map(Duration::from_millis) {
         tick(&mut gateway, now);
-        while let Some((_, Reserve { attempt, .. })) = reservation(&mut gateway) {
-            gateway.handle_reply(now, decode, Reply::Refused { attempt, refusal: Refusal::Busy });
+        assert!(!gateway.poll_updates().any(|(_, update)| matches!(update, Update::Failed(_))));
+        for action in Vec::from_iter(gateway.poll_actions()) {
+            let Action::Call(link, call) = action else { continue };
+            let reply = match call {
+                Call::Reserve(Reserve { attempt, .. }) if now < Duration::from_secs(10) => {
+                    Reply::Refused { attempt, refusal: Refusal::Busy }
+                }
+                Call::Reserve(Reserve { attempt, tokens, .. }) => {
+                    Reply::Granted { attempt, destination: destination(tokens as usize) }
+                }
+                Call::Prefill(order) => {
+                    assert_eq!(order.priority, Priority::New);
+                    return assert!(order.due_in > Duration::from_millis(200), "{order:?}");
+                }
+                _ => Reply::Gateways(Vec::new()),
+            };
+            gateway.handle_reply(now, link, reply);
         }
     }
-    let last = gateway.poll_updates().last();
-    assert!(
-        matches!(&last, Some((_, Update::Failed(it))) if it.code == Code::Superseded),
-        "{last:?}"
-    );
+    panic!("it never asked again");
 }
 
 /// A gateway with one request open, which has just been sent 100 steps of 256 tokens.

@@ -95,6 +95,10 @@ impl Answer {
         !self.readers.is_empty() || !self.newcomers.is_empty()
     }
 
+    pub(super) fn has_any_reader_started(&self) -> bool {
+        !self.readers.is_empty()
+    }
+
     pub(super) fn has_every_reader_started(&self) -> bool {
         self.newcomers.is_empty()
     }

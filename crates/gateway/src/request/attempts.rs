@@ -200,7 +200,7 @@ impl Request {
         self.end_attempt(context);
         match refusal {
             Refusal::Gone => {}
-            Refusal::TooLarge => self.turn_away(context, &Error::TOO_LONG),
+            Refusal::TooLarge => self.fail(context, &Error::TOO_LONG),
             Refusal::Busy | Refusal::NoRoom | Refusal::SlowPath => self.back_off(context, false),
             Refusal::OverShare | Refusal::NoTime => self.back_off(context, stage == Role::Prefill),
         }

@@ -137,6 +137,7 @@ impl Request {
 
     pub(super) fn wait_or_give_up(&mut self, context: &mut Context, no_route: NoRoute) {
         let is_new = self.priority == Priority::New;
+        let may_refuse = is_new && !self.answer.has_any_reader_started();
         let waited = context.awake - self.details.opened_at;
         match no_route {
             NoRoute::Busy if is_new => {
@@ -150,29 +151,28 @@ impl Request {
             }
             // An admitted request never fails for want of room.
             NoRoute::Busy => {}
-            NoRoute::TooLarge if is_new => self.turn_away(context, &Error::TOO_LONG),
+            NoRoute::TooLarge if may_refuse => self.fail(context, &Error::TOO_LONG),
             NoRoute::TooLarge | NoRoute::NoWorkers => {
-                if (is_new && waited > NO_WORKERS_WAIT_MAX)
+                if (may_refuse && waited > NO_WORKERS_WAIT_MAX)
                     || self.is_troubled_for_too_long(context)
                 {
-                    self.turn_away(context, &Error::NO_WORKERS);
+                    self.fail(context, &Error::NO_WORKERS);
                 }
             }
         }
     }
 
+    /// Readers that have had tokens are left only if another gateway has taken their stream over. That
+    /// one's client may have gone, so they stay, and ask again as a client would.
     fn refuse(&mut self, context: &mut Context) {
         context.router.count_outcome(self.answer.position(), false);
-        let is_stalled = context.router.are_transfers_stalled();
-        self.turn_away(context, &if is_stalled { Error::STALLED } else { Error::BUSY });
-    }
-
-    /// A new request has readers with tokens only if another gateway has taken their stream over.
-    pub(super) fn turn_away(&mut self, context: &mut Context, error: &Error) {
-        let is_new = self.priority == Priority::New;
-        self.answer.fail(context, |newcomer| {
-            Some(if is_new && newcomer.is_none() { Error::SUPERSEDED } else { error.clone() })
-        });
+        let error =
+            if context.router.are_transfers_stalled() { Error::STALLED } else { Error::BUSY };
+        self.answer.fail(context, |newcomer| newcomer.map(|_| error.clone()));
+        self.leave_seat(context);
+        self.details.opened_at = context.awake;
+        self.details.retries.prompt_refusals = 0;
+        self.details.retries.not_before = context.awake + REFUSED_BACKOFF * REFUSALS_IN_A_ROW_MAX;
     }
 
     /// After a refusal.
