@@ -187,17 +187,7 @@ impl Scenario {
             }
             ErrorCode::Cancelled => rivals.iter().chain([&record]).any(|it| it.cancel.is_some()),
             ErrorCode::Conflict => !rivals.is_empty() && connection.tokens == 0,
-            ErrorCode::Superseded => {
-                // Another gateway has taken its stream, and there was no room for a second one.
-                let has_taken_over = |it: &Connection| {
-                    it.gateway != connection.gateway
-                        && it.sent <= connection.ended
-                        && it.ended >= connection.sent
-                };
-                record.connections.len() > READERS_MAX
-                    || (record.connections.iter().any(has_taken_over)
-                        && (faults.next().is_some() || self.was_loaded(connection, all)))
-            }
+            ErrorCode::Superseded => record.connections.len() > READERS_MAX,
             ErrorCode::TooLarge => {
                 let tokens = record.prompt_tokens + self.script(record).plan.max_tokens - 1;
                 pages_for(tokens as usize) > self.setup.decode_pages as usize
