@@ -309,7 +309,7 @@ pub struct Step {
     pub tokens: Vec<TokenId>,
 }
 
-/// Consecutive tokens of one attempt. A run of none says that its stream is being held back.
+/// Consecutive tokens of one attempt.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Run {
     pub attempt: AttemptId,

@@ -18,6 +18,22 @@ const CONTENTION_MEMORY: Duration = Duration::from_secs(3);
 /// A tenant with this many times as much as the next is a hog, however little that is.
 const HOG_FACTOR: f64 = 4.0;
 
+pub(crate) fn trial(name: &str, default: f64) -> f64 {
+    std::env::var(name).map_or(default, |it| it.parse().unwrap())
+}
+pub(crate) static SLACK_SHARE: std::sync::LazyLock<f64> =
+    std::sync::LazyLock::new(|| 1.0 / trial("ALPHA", 32.0));
+pub(crate) static SHARE: std::sync::LazyLock<f64> =
+    std::sync::LazyLock::new(|| trial("SHARE", 0.0));
+pub(crate) static PSLACK: std::sync::LazyLock<f64> =
+    std::sync::LazyLock::new(|| trial("PSLACK", 0.25));
+pub(crate) static RESERVE: std::sync::LazyLock<f64> =
+    std::sync::LazyLock::new(|| trial("RESERVE", 0.0));
+pub(crate) static LEND: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| trial("LEND", 2.0));
+pub(crate) static DEBT: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| trial("DEBT", 1.0));
+pub(crate) static ORDINARY: std::sync::LazyLock<f64> =
+    std::sync::LazyLock::new(|| trial("ORDINARY", 0.5));
+
 /// What each active tenant holds, in any one unit.
 pub(crate) struct Shares {
     usage: BTreeMap<Tenant, f64>,
@@ -65,6 +81,11 @@ impl Shares {
     pub(crate) fn claimable(&self, tenant: Tenant, more: f64) -> f64 {
         let surplus = self.usage.values().map(|usage| (usage - self.level).max(0.0)).sum();
         if self.is_within_level(tenant, more) { surplus } else { 0.0 }
+    }
+
+    /// How much a new request of the tenant's must leave free.
+    pub(crate) fn slack(&self, tenant: Tenant) -> f64 {
+        (self.of(tenant) - self.equal).max(0.0) * *SLACK_SHARE
     }
 
     /// Over an equal share, and with no hog that should give way first.

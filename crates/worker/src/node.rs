@@ -325,7 +325,10 @@ impl<M: Memory> Worker<M> {
         }
         let counters = &mut self.outbox.counters;
         if let Some(pass) = self.prefill.pass_span() {
-            counters.passes_lent += u64::from(step_time.is_some());
+            if step_time.is_some() {
+                counters.passes_lent += 1;
+                self.turns.lent();
+            }
             counters.pass_seconds += self.turns.occupy(pass).as_secs_f64();
         } else if let Some(step) = self.decode.begin_step(step_at) {
             counters.step_seconds += self.turns.occupy(step).as_secs_f64();
@@ -333,7 +336,12 @@ impl<M: Memory> Worker<M> {
     }
 
     fn loan(&self, now: Duration) -> Option<Loan> {
-        (self.decode.len() > 0).then(|| self.turns.loan_beside(self.decode.step_time(now)))
+        (self.decode.len() > 0).then(|| {
+            self.turns.loan_beside(
+                self.decode.step_time(now),
+                1.0 - self.pool().available() as f32 / self.pool().size() as f32,
+            )
+        })
     }
 
     fn queue_order(&mut self, now: Duration, owner: Owner, mut order: protocol::Prefill) {
@@ -351,7 +359,8 @@ impl<M: Memory> Worker<M> {
 
     fn migrate(&mut self, now: Duration, owner: Owner, migrate: Migrate) {
         let is_link_short = self.outgoing.link().utilisation(now) > LINK_SHARE_FOR_MOVES_MAX
-            || self.outgoing.slow_path_time(now, &migrate.destination).is_some();
+            || self.outgoing.slow_path_time(now, &migrate.destination)
+                > Some(self.settings.itl_objective.0);
         if migrate.urgency == Urgency::Optional && is_link_short {
             self.outgoing.decline(migrate.destination, &mut self.outbox);
             return self.refuse(owner, Refusal::Busy);

@@ -38,7 +38,7 @@ impl<M: Memory> Worker<M> {
         metrics.counter("streams_preempted", "Streams stopped for want of pages", counters.streams_preempted);
         metrics.counter("streams_migrated", "Streams whose pages were sent to another worker", counters.streams_migrated);
         metrics.counter("streams_adopted", "Parked streams that went on for another gateway", counters.streams_adopted);
-        metrics.counter("streams_held_back", "Streams paused, for a tenant with a smaller share", counters.streams_held_back);
+        metrics.counter("streams_held_back", "Times that a stream sat out a few steps, for a tenant with a smaller share", counters.streams_held_back);
     }
 
     pub(crate) fn status(&self, now: Duration) -> Value {

@@ -147,20 +147,28 @@ impl<'a> Choice<'a> {
             Some(((penalty, time, _), _)) => penalty > 0 || (time > surcharge && may_borrow),
             None => no_route != NoRoute::Busy || may_borrow,
         };
-        match is_lender_wanted
-            .then(|| self.lender())
-            .flatten()
-            .map(|it| self.price(it, None, surcharge))
-        {
-            Some(Ok(offer @ ((_, time, _), _))) => {
-                let is_late =
-                    self.demand.priority == Priority::New && time > surcharge + self.demand.due_in;
-                best = best.filter(|(lowest, _)| is_late || *lowest <= offer.0).or(Some(offer));
+        if let Some(lender) = is_lender_wanted.then(|| self.lender()).flatten() {
+            let surcharge = detour + self.lending_cost(lender);
+            match self.price(lender, None, surcharge) {
+                Ok(offer @ ((_, time, _), _)) => {
+                    let is_late = self.demand.priority == Priority::New
+                        && time > surcharge + self.demand.due_in;
+                    best = best.filter(|(lowest, _)| is_late || *lowest <= offer.0).or(Some(offer));
+                }
+                Err(why) => no_route = no_route.max(why),
             }
-            Some(Err(why)) => no_route = no_route.max(why),
-            None => {}
         }
         best.map(|(_, route)| route).ok_or(no_route)
+    }
+
+    /// Slower tokens keep pages for longer. So a worker that is short of pages lends only to a prompt
+    /// that would otherwise be close to late.
+    fn lending_cost(self, (lender, _): Candidate<'a>) -> Duration {
+        if lender.node.is_short_of_pages() {
+            self.demand.objective.base * 3 / 4
+        } else {
+            LENDING_COST
+        }
     }
 
     /// The decoding worker that would be done with the prompt soonest.

@@ -246,6 +246,7 @@ impl Router {
             // Prefill has other workers in a grid, so all of these may decode.
             workers: order.len() + usize::from(!is_full_mesh),
             started_as_decode,
+            prefill_load: loads.clone().map(|load| load.reported.prefill_share).sum(),
             decode_load: loads.map(|load| load.decode_demand(now)).sum(),
             queue_time: median(prefilling.clone().map(|load| load.pass_time(now, 0))),
             prefill_share: median_f32(prefilling.clone().map(|load| load.reported.prefill_share)),
@@ -340,7 +341,9 @@ impl Router {
         let priority = match worker.health.ailment(now) {
             _ if *is_draining => Priority::Running,
             Some(Ailment::Slow) => Priority::New,
-            _ if known.stage() == Role::Prefill => Priority::New,
+            _ if known.stage() == Role::Prefill && std::env::var_os("NOMOVES").is_none() => {
+                Priority::New
+            }
             _ => return None,
         };
         let migrates = self.capabilities(link).migrates;

@@ -45,6 +45,8 @@ pub(super) struct Census {
     pub(super) started_as_decode: usize,
     /// How many workers their streams would fill.
     pub(super) decode_load: f32,
+    /// And their passes, lent ones too.
+    pub(super) prefill_load: f32,
     /// Of the median prefilling worker.
     pub(super) queue_time: Duration,
     pub(super) prefill_share: f32,
@@ -55,6 +57,7 @@ pub(super) struct Roles {
     /// How many more decode than were started to. It stays the same when one comes or goes.
     shift: isize,
     peak_load: f32,
+    prefill_load: f32,
     changed_at: Duration,
     queued_at: Option<Duration>,
 }
@@ -102,8 +105,14 @@ impl Roles {
             (before + usize::from(is_calm && self.shift < 0))
                 .max(with_slack.min(census.started_as_decode))
         };
-        if wanted.max(needed) != before {
-            let decoding = wanted.max(needed).min(census.workers.saturating_sub(1));
+        static CAP: std::sync::LazyLock<f32> =
+            std::sync::LazyLock::new(|| std::env::var("CAP").map_or(0.0, |it| it.parse().unwrap()));
+        self.prefill_load +=
+            (census.prefill_load - self.prefill_load) * (1.0 - decay(elapsed, PEAK_HALF_LIFE));
+        let busy = (self.prefill_load * *CAP) as usize;
+        let most = census.workers.saturating_sub(busy).max(census.started_as_decode);
+        if wanted.max(needed).min(most) != before {
+            let decoding = wanted.max(needed).min(most).min(census.workers.saturating_sub(1));
             self.shift = decoding as isize - census.started_as_decode as isize;
             self.changed_at = now;
         }
@@ -134,6 +143,7 @@ mod tests {
                 workers,
                 started_as_decode: workers * 4 / 5,
                 decode_load: 0.0,
+                prefill_load: 0.0,
                 queue_time: Duration::ZERO,
                 prefill_share: 0.9,
             };

@@ -100,6 +100,10 @@ impl Worker {
         step_time + self.itl_objective().round_max().mul_f32(prefill_share)
     }
 
+    pub(super) fn is_short_of_pages(&self) -> bool {
+        self.info.as_ref().is_some_and(|info| self.load.reported.free_tokens < info.pool_tokens / 8)
+    }
+
     pub(super) fn is_corrupting(&self, now: Duration) -> bool {
         self.health.ailment(now) == Some(Ailment::Corrupting)
     }

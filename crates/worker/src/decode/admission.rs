@@ -11,7 +11,7 @@ use super::arrivals::Arrivals;
 use super::batch::Batch;
 use super::stream::{Stream, stream_work};
 use crate::counters::Counters;
-use crate::fairness::{Contention, Shares};
+use crate::fairness::{SLACK_SHARE, Shares};
 use crate::outbox::Owner;
 use crate::pace::WORK;
 
@@ -21,9 +21,6 @@ const STREAMS_WORK_MIN: Duration = Duration::from_millis(1);
 
 /// For a stream that has lost its machine, slow is better than stopped.
 const RUNNING_STEP_FACTOR: f64 = 1.62;
-
-/// A tenant over its share leaves room for half a dozen streams of the others'.
-const SLACK: Duration = Duration::from_micros(400);
 
 /// The share that is no sign of a hog. It is higher for pages, which a few long streams can fill,
 /// and where giving way means moving to another machine.
@@ -55,15 +52,13 @@ pub(super) struct Admitted<'a> {
 
 #[derive(Default)]
 pub(super) struct Admission {
-    time: Contention,
-    pages: Contention,
     saves_room_until: Duration,
     /// A stream that would take its tenant above the level may keep out only that tenant's requests.
     saves_own_room_until: BTreeMap<Tenant, Duration>,
 }
 
 impl Admission {
-    /// If it is admitted at a hog's expense, [`Admission::balance`] will hold that one back.
+    /// If it is admitted at a hog's expense, [`Admission::balance`] will slow that one.
     pub(super) fn find_time(
         &mut self,
         now: Duration,
@@ -72,27 +67,21 @@ impl Admission {
     ) -> Result<(), Refusal> {
         let (limit, need) = (admitted.work_max(now, priority), stream_work(tokens));
         let work = admitted.work().saturating_add(need);
-        if admitted.batch.held().any(|stream| stream.answer.tenant == tenant) {
+        let is_new = priority == Priority::New;
+        if is_new && admitted.batch.held().any(|stream| stream.answer.tenant == tenant) {
             return Err(Refusal::OverShare);
-        } else if work + SLACK <= limit && admitted.len() < STREAMS_MAX {
+        } else if work + work.mul_f64(*SLACK_SHARE) <= limit && admitted.len() < STREAMS_MAX {
             return Ok(());
         }
         let shares = admitted.time_shares(now, Some(tenant));
         let claimable = Duration::from_secs_f64(shares.claimable(tenant, need.as_secs_f64()));
-        if work <= limit && admitted.len() < STREAMS_MAX {
-            let keeps_slack = self.time.keeps_slack_from(now, &shares, tenant);
-            return if keeps_slack && priority == Priority::New {
-                Err(Refusal::OverShare)
-            } else {
-                Ok(())
-            };
-        }
-        self.time.found_full(now, &shares, tenant);
+        let slack = Duration::from_secs_f64(if is_new { shares.slack(tenant) } else { 0.0 });
         let streams_max = if claimable.is_zero() { STREAMS_MAX } else { STREAMS_BESIDE_A_HOG_MAX };
-        if work <= limit + claimable && admitted.len() < streams_max {
+        if work + slack <= limit + claimable && admitted.len() < streams_max {
             return Ok(());
         }
-        Err(if shares.is_outranked(tenant) { Refusal::OverShare } else { Refusal::Busy })
+        let fits = work <= limit && admitted.len() < STREAMS_MAX;
+        Err(if fits || shares.is_outranked(tenant) { Refusal::OverShare } else { Refusal::Busy })
     }
 
     /// Returns how many pages must be available, which a hog may have to be preempted for.
@@ -113,25 +102,30 @@ impl Admission {
             return Err(Refusal::OverShare);
         }
         let need = new_pages + if is_new { admitted.len().min(pool.size() / 50) } else { 0 };
+        let need = if is_new {
+            need.max((pool.size() as f64 * *crate::fairness::RESERVE) as usize)
+        } else {
+            need
+        };
         let is_door_shut = is_new && now < self.saves_room_until;
-        if need + pool.size() / 100 <= pool.available() && !is_door_shut {
+        let room = if is_door_shut { 0.0 } else { pool.available() as f64 };
+        if need as f64 + pool.size() as f64 * *SLACK_SHARE <= room {
             return Ok(need);
         }
         let (shares, own) = (admitted.page_shares(pool, Some(tenant)), pages_for(tokens) as f64);
         let is_modest = shares.has_one_tenant() || shares.is_within_level(tenant, own);
-        let fits = need <= pool.available() && !is_door_shut;
-        if fits {
-            // Even a hog's running stream leaves slack, or it would take back what it has just lost.
-            if !self.pages.keeps_slack_from(now, &shares, tenant) || (!is_new && is_modest) {
-                return Ok(need);
-            }
+        // Even a hog's running stream leaves slack, or it would take back what it has just lost.
+        let slack = if is_new || !is_modest {
+            shares.slack(tenant) * *crate::fairness::PSLACK
         } else {
-            self.pages.found_full(now, &shares, tenant);
-            let claimable = shares.claimable(tenant, own) as usize;
-            if claimable > 0 && need <= pool.available() + claimable {
-                return Ok(need);
-            }
+            0.0
+        };
+        let claimable = shares.claimable(tenant, own);
+        let room = if claimable > 0.0 { pool.available() as f64 + claimable } else { room };
+        if need as f64 + slack <= room {
+            return Ok(need);
         }
+        let fits = need as f64 <= room;
         if !is_new && is_modest {
             self.save_room(now);
         } else if !is_new {
@@ -151,8 +145,8 @@ impl Admission {
         self.saves_room_until = now + ROOM_SAVED_FOR;
     }
 
-    /// Between steps: holds a hog's streams back while the step is too slow, and releases them
-    /// when there is room. Streams grow, so this is needed even when nobody is asking to join.
+    /// Between steps: has some of a hog's streams sit out while the step is too long. Streams grow, so
+    /// this is needed even when nobody is asking to join.
     pub(super) fn balance(
         &mut self,
         now: Duration,
@@ -160,6 +154,7 @@ impl Admission {
         arriving: &Arrivals,
         counters: &mut Counters,
     ) {
+        batch.release_overdue(now);
         let admitted = Admitted { batch, arriving };
         let (limit, mut work) = (admitted.work_max(now, Priority::New), admitted.work());
         if work <= limit && batch.held().len() == 0 {
@@ -168,7 +163,7 @@ impl Admission {
         let mut shares = admitted.time_shares(now, None);
         while work > limit
             && let Some(hog) = shares.hog()
-            && let Some(saved) = batch.hold_back(hog)
+            && let Some(saved) = batch.hold_back(now, hog)
         {
             shares.add(hog, -saved.as_secs_f64());
             work -= saved;
@@ -176,7 +171,7 @@ impl Admission {
         }
         let first = |batch: &Batch| batch.held().next().map(|it| (it.answer.tenant, it.work()));
         while let Some((tenant, need)) = first(batch)
-            && (work + need + SLACK <= limit
+            && (work + need <= limit
                 || shares.is_within_level(tenant, need.as_secs_f64())
                 || batch.active().next().is_none())
         {
@@ -225,7 +220,7 @@ impl Admitted<'_> {
         };
         let holdings = self
             .holdings(self.batch.active(), applicant, |tokens| stream_work(tokens).as_secs_f64());
-        Shares::new(capacity.as_secs_f64(), ORDINARY_TIME_SHARE, holdings)
+        Shares::new(capacity.as_secs_f64(), *crate::fairness::ORDINARY, holdings)
     }
 
     fn page_shares(self, pool: &Pool, applicant: Option<Tenant>) -> Shares {

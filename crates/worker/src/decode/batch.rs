@@ -25,20 +25,19 @@ const BURST_PAGE_BYTES_MAX: usize = 16 << 20;
 /// A frame starts with room for this many, so that it seldom grows.
 const FRAME_RUNS_EXPECTED: usize = 256;
 
-/// How often a gateway hears that a stream is being held back.
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
+/// For how many inter-token objectives a stream may be held back before it has a step again.
+const HELD_BACK_MAX: u32 = 5;
 
 pub(super) struct Batch {
     /// The streams that were there when the current step began.
     stepping: Vec<Stream>,
     /// Each with the time when it came.
     joining: Vec<(Duration, Stream)>,
-    /// A hog's streams, which keep their pages and take no steps.
-    held: VecDeque<Stream>,
+    /// A hog's streams that are held back from steps, each with the time since when.
+    held: VecDeque<(Duration, Stream)>,
     /// Of the streams that are stepping or joining.
     tokens: usize,
     current: Option<CurrentStep>,
-    heartbeat_at: Duration,
     pace: Pace,
     objective: ItlObjective,
 }
@@ -66,7 +65,6 @@ impl Batch {
             held: VecDeque::new(),
             tokens: 0,
             current: None,
-            heartbeat_at: Duration::ZERO,
             pace,
             objective,
         }
@@ -94,7 +92,7 @@ impl Batch {
     }
 
     pub(super) fn held(&self) -> impl ExactSizeIterator<Item = &Stream> {
-        self.held.iter()
+        self.held.iter().map(|(_, stream)| stream)
     }
 
     pub(super) fn streams(&self) -> impl Iterator<Item = &Stream> {
@@ -115,8 +113,8 @@ impl Batch {
         let mut removed: Vec<Stream> = self.stepping.extract_if(.., |it| is_removed(it)).collect();
         removed.extend(self.joining.extract_if(.., |(_, it)| is_removed(it)).map(|(_, it)| it));
         self.tokens -= removed.iter().map(|stream| stream.sequence.tokens()).sum::<usize>();
-        while let Some(place) = self.held.iter().position(&is_removed) {
-            removed.extend(self.held.remove(place));
+        while let Some(place) = self.held.iter().position(|(_, it)| is_removed(it)) {
+            removed.extend(self.held.remove(place).map(|(_, it)| it));
         }
         if self.active().next().is_none() {
             self.release(now);
@@ -126,19 +124,28 @@ impl Batch {
 
     /// Holds back the tenant's longest stream, which frees the most time for the least harm.
     /// Returns the work that it saves.
-    pub(super) fn hold_back(&mut self, tenant: Tenant) -> Option<Duration> {
+    pub(super) fn hold_back(&mut self, now: Duration, tenant: Tenant) -> Option<Duration> {
         let own = self.stepping.iter().enumerate().filter(|(_, it)| it.answer.tenant == tenant);
         let (place, _) = own.max_by_key(|(_, stream)| stream.sequence.tokens())?;
         let stream = self.stepping.swap_remove(place);
         self.tokens -= stream.sequence.tokens();
-        self.held.push_back(stream);
-        self.held.back().map(Stream::work)
+        let saved = stream.work();
+        self.held.push_back((now, stream));
+        Some(saved)
     }
 
     /// Lets the stream go on that has been held back longest.
     pub(super) fn release(&mut self, now: Duration) {
-        if let Some(stream) = self.held.pop_front() {
+        if let Some((_, stream)) = self.held.pop_front() {
             self.join(now, stream);
+        }
+    }
+
+    /// A stream is slowed, and never paused: it has a step now and then, room or no room.
+    pub(super) fn release_overdue(&mut self, now: Duration) {
+        let held_back_max = self.objective.0 * HELD_BACK_MAX;
+        while self.held.front().is_some_and(|(since, _)| now - *since >= held_back_max) {
+            self.release(now);
         }
     }
 
@@ -193,13 +200,6 @@ impl Batch {
             }
             self.tokens += stream.sequence.tokens();
             place += 1;
-        }
-        if now >= self.heartbeat_at {
-            self.heartbeat_at = now + HEARTBEAT_INTERVAL;
-            for stream in &self.held {
-                let frame = stepped.frames.entry(stream.answer.owner.caller).or_default();
-                frame.runs.push(stream.empty_run());
-            }
         }
         Some(stepped)
     }

@@ -51,22 +51,17 @@ impl Stream {
         cache: &mut Cache<impl Memory>,
         step: &mut Step,
     ) -> Outcome {
-        let (mut run, before) = (self.empty_run(), self.answer.log.tokens.len());
+        let (position, before) = (self.position() as u32, self.answer.log.tokens.len());
         let outcome = (0..steps)
             .map(|_| self.step(cache).unwrap_or(Outcome::BadMemory))
             .find(|outcome| !matches!(outcome, Outcome::GoesOn));
         let tokens = &self.answer.log.tokens[before..];
         if !tokens.is_empty() {
-            (run.count, run.finish) = (tokens.len() as u32, self.answer.log.finish);
+            let (attempt, finish) = (self.answer.owner.attempt, self.answer.log.finish);
             step.tokens.extend(tokens.iter().copied());
-            step.runs.push(run);
+            step.runs.push(Run { attempt, position, count: tokens.len() as u32, finish });
         }
         outcome.unwrap_or(Outcome::GoesOn)
-    }
-
-    pub(super) fn empty_run(&self) -> Run {
-        let position = self.position() as u32;
-        Run { attempt: self.answer.owner.attempt, position, count: 0, finish: None }
     }
 
     /// A token enters the log only once its state is in the pool, so a stream can be moved at any

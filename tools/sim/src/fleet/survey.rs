@@ -16,6 +16,9 @@ pub(super) struct Survey {
     /// Totals of the fewest, the median and the most streams.
     streams: [f64; 3],
     fullest_percent: f64,
+    /// Totals of how many were decoding, and of how full their pools were.
+    decoding: f64,
+    full_percent: f64,
     tokens_per_frame: f64,
     /// At each sample, for each role: what its mean node had sent.
     messages: Vec<[BTreeMap<&'static str, f64>; 3]>,
@@ -33,10 +36,14 @@ impl Survey {
         for (total, rank) in self.streams.iter_mut().zip([0, last / 2, last]) {
             *total += streams[rank] as f64;
         }
-        for pool in world.workers().map(|shell| shell.worker.pool()) {
-            let used = pool.size() - pool.available();
-            self.fullest_percent =
-                self.fullest_percent.max(100.0 * used as f64 / pool.size() as f64);
+        for worker in world.workers().map(|shell| &shell.worker) {
+            let pool = worker.pool();
+            let percent = 100.0 * (pool.size() - pool.available()) as f64 / pool.size() as f64;
+            self.fullest_percent = self.fullest_percent.max(percent);
+            if worker.is_stepping() {
+                self.decoding += 1.0;
+                self.full_percent += percent;
+            }
         }
     }
 
@@ -58,6 +65,7 @@ impl Survey {
             ("step frames", format!("{:.1} tokens each", self.tokens_per_frame)),
             ("decode streams", format!("fewest {fewest:.0}, median {median:.0}, most {most:.0}")),
             ("fullest pool", format!("{:.1}%", self.fullest_percent)),
+            ("decode pools", format!("{:.1}% full on average", self.full_percent / self.decoding)),
             ("time by stage", time_by_stage(world)),
             ("nodes", world.hits().to_string()),
         ]
