@@ -2,10 +2,11 @@
 //!
 //! With room to spare, nobody asks. When room is short there are two remedies:
 //!
-//! 1. Once a tenant under an equal share has found the worker full, those over it are refused a
-//!    little sooner. That leaves slack for the others, and harms nothing that was admitted.
+//! 1. Tenants over an equal share are refused a little sooner. That leaves slack for the others, and
+//!    harms nothing that was admitted.
 //! 2. Slack does not help against work that never ends. So a tenant that holds far more than the
-//!    others, a *hog*, gives up what it has above a level.
+//!    others, a *hog*, gives up what it has above a level: its streams are slowed if time is short,
+//!    and moved if pages are.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,22 +18,6 @@ const CONTENTION_MEMORY: Duration = Duration::from_secs(3);
 
 /// A tenant with this many times as much as the next is a hog, however little that is.
 const HOG_FACTOR: f64 = 4.0;
-
-pub(crate) fn trial(name: &str, default: f64) -> f64 {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
-}
-pub(crate) static SLACK_SHARE: std::sync::LazyLock<f64> =
-    std::sync::LazyLock::new(|| 1.0 / trial("ALPHA", 32.0));
-pub(crate) static SHARE: std::sync::LazyLock<f64> =
-    std::sync::LazyLock::new(|| trial("SHARE", 0.0));
-pub(crate) static PSLACK: std::sync::LazyLock<f64> =
-    std::sync::LazyLock::new(|| trial("PSLACK", 0.25));
-pub(crate) static RESERVE: std::sync::LazyLock<f64> =
-    std::sync::LazyLock::new(|| trial("RESERVE", 0.0));
-pub(crate) static LEND: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| trial("LEND", 2.0));
-pub(crate) static DEBT: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| trial("DEBT", 1.0));
-pub(crate) static ORDINARY: std::sync::LazyLock<f64> =
-    std::sync::LazyLock::new(|| trial("ORDINARY", 0.5));
 
 /// What each active tenant holds, in any one unit.
 pub(crate) struct Shares {
@@ -83,9 +68,9 @@ impl Shares {
         if self.is_within_level(tenant, more) { surplus } else { 0.0 }
     }
 
-    /// How much a new request of the tenant's must leave free.
-    pub(crate) fn slack(&self, tenant: Tenant) -> f64 {
-        (self.of(tenant) - self.equal).max(0.0) * *SLACK_SHARE
+    /// How much the tenant has above an equal share.
+    pub(crate) fn excess(&self, tenant: Tenant) -> f64 {
+        (self.of(tenant) - self.equal).max(0.0)
     }
 
     /// Over an equal share, and with no hog that should give way first.

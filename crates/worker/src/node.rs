@@ -325,10 +325,7 @@ impl<M: Memory> Worker<M> {
         }
         let counters = &mut self.outbox.counters;
         if let Some(pass) = self.prefill.pass_span() {
-            if step_time.is_some() {
-                counters.passes_lent += 1;
-                self.turns.lent();
-            }
+            counters.passes_lent += u64::from(step_time.is_some());
             counters.pass_seconds += self.turns.occupy(pass).as_secs_f64();
         } else if let Some(step) = self.decode.begin_step(step_at) {
             counters.step_seconds += self.turns.occupy(step).as_secs_f64();
@@ -336,12 +333,7 @@ impl<M: Memory> Worker<M> {
     }
 
     fn loan(&self, now: Duration) -> Option<Loan> {
-        (self.decode.len() > 0).then(|| {
-            self.turns.loan_beside(
-                self.decode.step_time(now),
-                1.0 - self.pool().available() as f32 / self.pool().size() as f32,
-            )
-        })
+        (self.decode.len() > 0).then(|| self.turns.loan_beside(self.decode.step_time(now)))
     }
 
     fn queue_order(&mut self, now: Duration, owner: Owner, mut order: protocol::Prefill) {

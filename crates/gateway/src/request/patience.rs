@@ -145,7 +145,7 @@ impl Request {
                 let seats = context.router.waiting_max();
                 details.has_seat =
                     details.has_seat || context.admission.take_seat(details.chat.tenant, seats);
-                if !details.has_seat || waited > room_wait_max(context, self.answer.position()) {
+                if !details.has_seat || waited > room_wait_max(context) {
                     self.refuse(context);
                 }
             }
@@ -181,9 +181,7 @@ impl Request {
         let tries = if self.is_shedding(context) { 1 } else { PROMPT_REFUSALS_MAX };
         let is_hopeless = self.details.retries.prompt_refusals >= tries;
         if self.priority == Priority::New
-            && (is_hopeless
-                || context.awake - self.details.opened_at
-                    > room_wait_max(context, self.answer.position()))
+            && (is_hopeless || context.awake - self.details.opened_at > room_wait_max(context))
         {
             return self.refuse(context);
         }
@@ -258,8 +256,6 @@ impl Request {
 }
 
 /// How long a new request may wait for room. It leaves time to meet the objective.
-fn room_wait_max(context: &Context, tokens: usize) -> Duration {
-    static WAIT: std::sync::LazyLock<bool> =
-        std::sync::LazyLock::new(|| std::env::var_os("WAIT").is_some());
-    context.objective.for_prompt(if *WAIT { tokens } else { 0 }) * 3 / 5
+fn room_wait_max(context: &Context) -> Duration {
+    context.objective.base * 3 / 5
 }

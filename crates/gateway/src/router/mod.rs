@@ -341,9 +341,7 @@ impl Router {
         let priority = match worker.health.ailment(now) {
             _ if *is_draining => Priority::Running,
             Some(Ailment::Slow) => Priority::New,
-            _ if known.stage() == Role::Prefill && std::env::var_os("NOMOVES").is_none() => {
-                Priority::New
-            }
+            _ if known.stage() == Role::Prefill => Priority::New,
             _ => return None,
         };
         let migrates = self.capabilities(link).migrates;

@@ -57,6 +57,7 @@ pub(super) struct Roles {
     /// How many more decode than were started to. It stays the same when one comes or goes.
     shift: isize,
     peak_load: f32,
+    /// A moving average.
     prefill_load: f32,
     changed_at: Duration,
     queued_at: Option<Duration>,
@@ -105,11 +106,11 @@ impl Roles {
             (before + usize::from(is_calm && self.shift < 0))
                 .max(with_slack.min(census.started_as_decode))
         };
-        static CAP: std::sync::LazyLock<f32> =
-            std::sync::LazyLock::new(|| std::env::var("CAP").map_or(0.0, |it| it.parse().unwrap()));
+        // A lent pass is short, and much of it is overhead. So a worker that was started as prefill
+        // does not decode while there are enough passes to keep it busy.
         self.prefill_load +=
             (census.prefill_load - self.prefill_load) * (1.0 - decay(elapsed, PEAK_HALF_LIFE));
-        let busy = (self.prefill_load * *CAP) as usize;
+        let busy = (self.prefill_load / FULL_AFTER_RELEASE) as usize;
         let most = census.workers.saturating_sub(busy).max(census.started_as_decode);
         if wanted.max(needed).min(most) != before {
             let decoding = wanted.max(needed).min(most).min(census.workers.saturating_sub(1));
@@ -177,6 +178,15 @@ mod tests {
         let mut fleet = Fleet::of(10);
         assert_eq!(fleet.after(1, 20.0, 0), 9);
         assert_eq!(fleet.after(60, 3.0, 0), 8);
+    }
+
+    #[test]
+    fn a_prefill_worker_comes_back_when_others_lend_as_much_as_it_could_do() {
+        let mut fleet = Fleet::of(10);
+        fleet.census.prefill_load = 1.5;
+        assert_eq!(fleet.after(60, 9.0, 0), 9);
+        fleet.census.prefill_load = 2.2;
+        assert_eq!(fleet.after(20, 9.0, 0), 8);
     }
 
     #[test]

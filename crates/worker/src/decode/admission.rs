@@ -11,7 +11,7 @@ use super::arrivals::Arrivals;
 use super::batch::Batch;
 use super::stream::{Stream, stream_work};
 use crate::counters::Counters;
-use crate::fairness::{SLACK_SHARE, Shares};
+use crate::fairness::Shares;
 use crate::outbox::Owner;
 use crate::pace::WORK;
 
@@ -22,10 +22,14 @@ const STREAMS_WORK_MIN: Duration = Duration::from_millis(1);
 /// For a stream that has lost its machine, slow is better than stopped.
 const RUNNING_STEP_FACTOR: f64 = 1.62;
 
-/// The share that is no sign of a hog. It is higher for pages, which a few long streams can fill,
-/// and where giving way means moving to another machine.
-const ORDINARY_TIME_SHARE: f64 = 0.25;
-const ORDINARY_PAGE_SHARE: f64 = 0.5;
+/// A popular tenant may have this share and be no hog.
+const ORDINARY_SHARE: f64 = 0.5;
+
+/// Dynamic thresholds, as in a switch's shared buffer: a new request must leave free this part of what
+/// its tenant has above an equal share. So the largest tenant is refused first, and the next one next.
+/// Pages need less, since long requests leave gaps that short ones can use.
+const TIME_SLACK: f64 = 1.0 / 32.0;
+const PAGE_SLACK: f64 = 1.0 / 128.0;
 
 /// A long stream that needs a new home would never find room if short prompts took every page as
 /// it came free. Its gateway asks again well within this time.
@@ -70,12 +74,13 @@ impl Admission {
         let is_new = priority == Priority::New;
         if is_new && admitted.batch.held().any(|stream| stream.answer.tenant == tenant) {
             return Err(Refusal::OverShare);
-        } else if work + work.mul_f64(*SLACK_SHARE) <= limit && admitted.len() < STREAMS_MAX {
+        } else if work + work.mul_f64(TIME_SLACK) <= limit && admitted.len() < STREAMS_MAX {
             return Ok(());
         }
         let shares = admitted.time_shares(now, Some(tenant));
         let claimable = Duration::from_secs_f64(shares.claimable(tenant, need.as_secs_f64()));
-        let slack = Duration::from_secs_f64(if is_new { shares.slack(tenant) } else { 0.0 });
+        let slack =
+            Duration::from_secs_f64(if is_new { shares.excess(tenant) * TIME_SLACK } else { 0.0 });
         let streams_max = if claimable.is_zero() { STREAMS_MAX } else { STREAMS_BESIDE_A_HOG_MAX };
         if work + slack <= limit + claimable && admitted.len() < streams_max {
             return Ok(());
@@ -102,24 +107,15 @@ impl Admission {
             return Err(Refusal::OverShare);
         }
         let need = new_pages + if is_new { admitted.len().min(pool.size() / 50) } else { 0 };
-        let need = if is_new {
-            need.max((pool.size() as f64 * *crate::fairness::RESERVE) as usize)
-        } else {
-            need
-        };
         let is_door_shut = is_new && now < self.saves_room_until;
         let room = if is_door_shut { 0.0 } else { pool.available() as f64 };
-        if need as f64 + pool.size() as f64 * *SLACK_SHARE <= room {
+        if need as f64 + pool.size() as f64 * PAGE_SLACK <= room {
             return Ok(need);
         }
         let (shares, own) = (admitted.page_shares(pool, Some(tenant)), pages_for(tokens) as f64);
         let is_modest = shares.has_one_tenant() || shares.is_within_level(tenant, own);
         // Even a hog's running stream leaves slack, or it would take back what it has just lost.
-        let slack = if is_new || !is_modest {
-            shares.slack(tenant) * *crate::fairness::PSLACK
-        } else {
-            0.0
-        };
+        let slack = if is_new || !is_modest { shares.excess(tenant) * PAGE_SLACK } else { 0.0 };
         let claimable = shares.claimable(tenant, own);
         let room = if claimable > 0.0 { pool.available() as f64 + claimable } else { room };
         if need as f64 + slack <= room {
@@ -145,7 +141,7 @@ impl Admission {
         self.saves_room_until = now + ROOM_SAVED_FOR;
     }
 
-    /// Between steps: has some of a hog's streams sit out while the step is too long. Streams grow, so
+    /// Between steps: holds some of a hog's streams back while the step is too long. Streams grow, so
     /// this is needed even when nobody is asking to join.
     pub(super) fn balance(
         &mut self,
@@ -220,12 +216,12 @@ impl Admitted<'_> {
         };
         let holdings = self
             .holdings(self.batch.active(), applicant, |tokens| stream_work(tokens).as_secs_f64());
-        Shares::new(capacity.as_secs_f64(), *crate::fairness::ORDINARY, holdings)
+        Shares::new(capacity.as_secs_f64(), ORDINARY_SHARE, holdings)
     }
 
     fn page_shares(self, pool: &Pool, applicant: Option<Tenant>) -> Shares {
         let holdings = self.holdings(self.batch.streams(), applicant, |it| pages_for(it) as f64);
-        Shares::new(pool.size() as f64, ORDINARY_PAGE_SHARE, holdings)
+        Shares::new(pool.size() as f64, ORDINARY_SHARE, holdings)
     }
 
     fn holdings<'a>(

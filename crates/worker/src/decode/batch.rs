@@ -26,7 +26,7 @@ const BURST_PAGE_BYTES_MAX: usize = 16 << 20;
 const FRAME_RUNS_EXPECTED: usize = 256;
 
 /// For how many inter-token objectives a stream may be held back before it has a step again.
-const HELD_BACK_MAX: u32 = 5;
+const HELD_BACK_MAX: u32 = 4;
 
 pub(super) struct Batch {
     /// The streams that were there when the current step began.

@@ -241,13 +241,6 @@ impl Decode {
         let pages = 1.0 - pool.available() as f32 / pool.size() as f32;
         let pages = if self.len() == 0 { 0.0 } else { pages };
         let gap = gap.max(self.step_time(now)).max(empty);
-        if *crate::fairness::SHARE > 0.0 {
-            let fixed = self.pace().expected_time(now, empty);
-            let by_pages = (self.step_time(now) - fixed.mul_f32(1.0 - pages)).div_duration_f32(gap);
-            let by_pages = if self.pace().is_instant() { pages } else { by_pages };
-            return by_pages
-                .max(time * self.batch.objective().round_max().div_duration_f32(gap).max(1.0));
-        }
         time.max(pages) * self.batch.objective().round_max().div_duration_f32(gap).max(1.0)
     }
 
