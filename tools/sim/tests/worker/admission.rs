@@ -1,5 +1,6 @@
 //! Who is let in, and who gives way.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use baton_model::Profile;
@@ -34,7 +35,7 @@ fn a_request_that_might_outgrow_the_pool_is_refused_at_once() {
 }
 
 #[test]
-fn a_few_of_a_hogs_streams_are_held_back_for_as_long_as_others_need_the_time() {
+fn a_few_of_a_hogs_streams_are_slowed_and_none_is_paused_for_as_long_as_others_need_the_time() {
     let mut decode = worker(Role::Decode, 4000);
     let hogs = fill(&mut decode, 1);
     let bystanders = Vec::from_iter((1000..1020).map(|number| Request::new(number, 20, 20)));
@@ -42,14 +43,30 @@ fn a_few_of_a_hogs_streams_are_held_back_for_as_long_as_others_need_the_time() {
     decode.replies.clear();
     decode.run_ms(21 * 50);
     bystanders.iter().for_each(|it| assert_eq!(decode.tokens(it.attempt()), it.answer()));
-    let held = decode.machine.worker.counters().streams_held_back;
+    let steps = Vec::from_iter(decode.replies.iter().filter_map(|reply| match reply {
+        Reply::Step(step) => Some(BTreeSet::from_iter(step.runs.iter().map(|run| run.attempt.0))),
+        _ => None,
+    }));
+    let held = steps.iter().map(|step| hogs as usize - step.range(..hogs).count()).max().unwrap();
     assert!((20..25).contains(&held), "{held}");
-    let has_empty_run = |reply: &Reply| matches!(reply, Reply::Step(step) if step.runs.iter().any(|run| run.count == 0));
-    assert!(decode.replies.iter().any(has_empty_run));
+    let has_a_turn = |number| steps.windows(7).all(|few| few.iter().any(|it| it.contains(&number)));
+    assert!((0..hogs).all(has_a_turn));
 
     decode.run_ms(200);
     let Some(Reply::Step(step)) = decode.replies.last() else { panic!("it is stepping") };
     assert_eq!(step.tokens.len() as u64, hogs);
+}
+
+/// It sends two fifths of the requests, and four others the rest.
+#[test]
+fn a_popular_tenant_is_refused_first_and_is_not_slowed() {
+    let mut decode = worker(Role::Decode, 4000);
+    let tenant = |number: u64| [0, 1, 0, 2, 3, 0, 4, 1, 0, 2][number as usize % 10];
+    let request = |number| Request { tenant: tenant(number), ..Request::new(number, 1, 30) };
+    let refused = Vec::from_iter((0..600).filter(|&it| request(it).send_to(&mut decode).is_some()));
+    decode.run_ms(500);
+    assert_eq!([tenant(refused[0]), tenant(refused[1])], [0, 0]);
+    assert_eq!(decode.machine.worker.counters().streams_held_back, 0);
 }
 
 #[test]
