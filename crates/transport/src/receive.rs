@@ -4,6 +4,7 @@
 //! pieces as they come, each under a permit of its own and with the table unlocked. An encrypted
 //! piece passes through a buffer, so that no byte reaches the pool before it is authenticated.
 
+use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use baton_runtime::{Cipher, Connection, Driver, RecordReader};
@@ -24,6 +25,9 @@ const READ_PAGES_MAX: usize = 200;
 /// After this much, the thread's other connections get their turn.
 const TURN_BYTES: usize = 1 << 20;
 
+/// One for each read would cost large pages a tenth of their throughput.
+const ACKNOWLEDGE_INTERVAL: Duration = Duration::from_millis(2);
+
 pub(crate) struct Receiver {
     stream: TcpStream,
     /// What the NIC knows this connection by.
@@ -36,6 +40,7 @@ pub(crate) struct Receiver {
     plain_bytes: usize,
     acknowledgements: Cipher,
     unacknowledged_bytes: usize,
+    acknowledged_at: Instant,
     incoming: Option<Incoming>,
     /// Faults are holding as many bytes as they may.
     is_full: bool,
@@ -74,6 +79,7 @@ impl Receiver {
             plain_bytes: 0,
             acknowledgements: session.sending,
             unacknowledged_bytes: 0,
+            acknowledged_at: Instant::now(),
             incoming: None,
             is_full: false,
         }
@@ -82,9 +88,11 @@ impl Receiver {
     pub(crate) async fn run(mut self) -> io::Result<()> {
         let mut turn_bytes = 0;
         loop {
-            let count = match self.reads_into_pool() {
-                true => self.read_into_pool().await?,
-                false => self.read_into_buffer().await?,
+            let count = match self.incoming {
+                Some(Incoming { route: Route::Pool, .. }) if self.records.is_none() => {
+                    self.read_into_pool().await?
+                }
+                _ => self.read_into_buffer().await?,
             };
             turn_bytes += count;
             self.unacknowledged_bytes += count;
@@ -99,9 +107,9 @@ impl Receiver {
             buffer.drain(..used);
             (self.buffer, self.plain_bytes) = (buffer, self.plain_bytes - used);
 
-            // A read into the pool takes one page at most, and returns with none if it would block.
-            let has_more = count > 0 && self.reads_into_pool();
-            if !has_more || self.unacknowledged_bytes >= READ_BYTES_MAX {
+            // A sender never stops in mid-packet, so its last bytes are always acknowledged.
+            let is_between_packets = self.incoming.is_none() && self.buffer.is_empty();
+            if is_between_packets || self.acknowledged_at.elapsed() >= ACKNOWLEDGE_INTERVAL {
                 self.acknowledge().await?;
             }
             if mem::take(&mut self.is_full) {
@@ -113,12 +121,9 @@ impl Receiver {
         }
     }
 
-    fn reads_into_pool(&self) -> bool {
-        self.records.is_none() && matches!(self.incoming, Some(Incoming { route: Route::Pool, .. }))
-    }
-
     async fn acknowledge(&mut self) -> io::Result<()> {
         if let bytes @ 1.. = mem::take(&mut self.unacknowledged_bytes) {
+            self.acknowledged_at = Instant::now();
             let acknowledgement = Acknowledgement::seal(bytes, &mut self.acknowledgements);
             self.stream.write_all(acknowledgement.as_bytes()).await?;
         }
@@ -155,10 +160,7 @@ impl Receiver {
     /// The permit is taken once bytes are waiting, and the read does not block. It also takes the
     /// next header, which saves a system call for each page.
     async fn read_into_pool(&mut self) -> io::Result<usize> {
-        if self.stream.try_io(Interest::READABLE, || Ok(())).is_err() {
-            self.acknowledge().await?;
-            self.stream.readable().await?;
-        }
+        self.stream.readable().await?;
         let Some((permit, Incoming { write, offset, .. })) = self.admit() else { return Ok(0) };
         let (page, offset, mut header) = (write.page, *offset, [0; HEADER_BYTES]);
         let receive = || self.memory.receive(&self.stream, page, offset, &mut header);
