@@ -8,6 +8,7 @@
 //! window, and hold up nobody else.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,9 +17,9 @@ use super::{ConnectionId, Event};
 /// How long bytes may queue on the link. A path may have twice that, so one alone can fill it.
 const QUEUE_TARGET: Duration = Duration::from_millis(20);
 
-/// A connection's smallest window, and half of the link's. With less than this in flight, a late
-/// acknowledgement shows latency, and says nothing of bandwidth.
-const WINDOW_BYTES_MIN: usize = 128 << 10;
+/// A connection's smallest window, and half of the link's: the second of these, unless that would
+/// be a long queue. With less in flight, a late acknowledgement shows latency, and not bandwidth.
+const FLOOR_BYTES: RangeInclusive<usize> = 32 << 10..=128 << 10;
 
 /// With no acknowledgement for this long, what is in flight is stuck somewhere beyond the link.
 const PROBE_AFTER: Duration = Duration::from_millis(100);
@@ -31,7 +32,7 @@ pub(super) struct Pacing {
     flights: VecDeque<Flight>,
     connections: BTreeMap<ConnectionId, Connection>,
     paths: BTreeMap<Arc<str>, Path>,
-    /// The median path, by bytes. Every path crosses the link, so that one is as fast as the link allows.
+    /// All paths' bytes, at the rate of the median one. They all cross the link, so that is the link's.
     link: Path,
     /// Of the flights that have not been overtaken.
     link_bytes: usize,
@@ -86,12 +87,13 @@ impl Pacing {
     }
 
     pub(super) fn link_room(&self) -> usize {
-        self.link.window(QUEUE_TARGET).max(2 * WINDOW_BYTES_MIN).saturating_sub(self.link_bytes)
+        self.link.window(QUEUE_TARGET).max(2 * self.link.floor()).saturating_sub(self.link_bytes)
     }
 
     pub(super) fn room(&self, id: ConnectionId) -> usize {
         let Connection { nic, bytes } = &self.connections[&id];
-        self.paths[nic].window(2 * QUEUE_TARGET).max(WINDOW_BYTES_MIN).saturating_sub(*bytes)
+        let path = &self.paths[nic];
+        path.window(2 * QUEUE_TARGET).max(path.floor()).saturating_sub(*bytes)
     }
 
     pub(super) fn is_awaiting(&self, id: ConnectionId) -> bool {
@@ -113,7 +115,8 @@ impl Pacing {
             served_from: now,
             is_overtaken: false,
             shows_round_trip: is_alone,
-            shows_bandwidth: self.link_bytes.max(connection.bytes) >= WINDOW_BYTES_MIN,
+            shows_bandwidth: self.link_bytes >= self.link.floor()
+                || connection.bytes >= self.paths[&connection.nic].floor(),
         });
     }
 
@@ -157,15 +160,20 @@ impl Pacing {
         if !self.paths.values().any(is_news) {
             return;
         }
-        let measured = self.paths.values().filter(|path| path.bytes > 0.0);
-        let mut paths = Vec::from_iter(measured.map(|path| path.decayed(now)));
-        paths.sort_by(|one, other| one.byte_seconds().total_cmp(&other.byte_seconds()));
-        let mut half = paths.iter().map(|path| path.bytes).sum::<f64>() / 2.0;
+        let mut paths = Vec::from_iter(self.paths.values().map(|path| path.decayed(now)));
+        paths.retain(|path| path.bytes >= 1.0);
+        paths.sort_by(|one, other| {
+            (one.seconds / one.bytes).total_cmp(&(other.seconds / other.bytes))
+        });
+        let bytes = paths.iter().map(|path| path.bytes).sum::<f64>();
+        let mut half = bytes / 2.0;
         let median = paths.into_iter().find(|path| {
             half -= path.bytes;
             half <= 0.0
         });
-        self.link = median.unwrap_or_default();
+        let scaled =
+            |path: Path| Path { bytes, seconds: path.seconds / path.bytes * bytes, ..path };
+        self.link = median.map(scaled).unwrap_or_default();
         let page_time =
             |path: &Path| Duration::from_secs_f64(path.byte_seconds() * packet_bytes as f64);
         events.extend(self.paths.iter().filter(|(_, path)| is_news(path)).map(|(nic, path)| {
@@ -200,9 +208,14 @@ impl Path {
         Self { bytes: self.bytes * left, seconds: self.seconds * left, measured_at: now, ..self }
     }
 
-    /// It counts a window's worth that took no time, so that one hiccup does not make a path slow.
+    /// It counts some bytes that took no time, so that one hiccup does not make a path slow.
     fn byte_seconds(&self) -> f64 {
-        self.seconds / (self.bytes + WINDOW_BYTES_MIN as f64)
+        self.seconds / (self.bytes + *FLOOR_BYTES.start() as f64)
+    }
+
+    fn floor(&self) -> usize {
+        let bytes = (3 * QUEUE_TARGET).as_secs_f64() / self.byte_seconds();
+        (bytes as usize).clamp(*FLOOR_BYTES.start(), *FLOOR_BYTES.end())
     }
 
     /// No more than has lately got through, so that a new path's window doubles with each round trip.
