@@ -83,7 +83,7 @@ impl Gateway {
             admission: Admission::default(),
             clients: Clients::default(),
             requests: Requests::default(),
-            router: Router::new(me.clone(), model.into()),
+            router: Router::new(me.clone(), model.into(), objective),
             registry: Registry::new(me),
             retry_cache: RetryCache::default(),
             inbox: Inbox::default(),

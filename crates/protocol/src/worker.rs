@@ -290,6 +290,8 @@ pub struct Load {
     /// Until every page that has been promised has left, and what one more token would add to that.
     pub link_time: Duration,
     pub link_token_time: Duration,
+    /// Of the pages that it is waiting for.
+    pub arriving_tokens: u32,
     /// Idle cache counts as free.
     pub free_tokens: u64,
     /// How much of its time or its pool its streams would take, were their tokens just fast enough.

@@ -418,6 +418,7 @@ impl<M: Memory> Worker<M> {
             link_time: self.prefill.link_time(now, &self.outgoing),
             link_token_time: self.outgoing.link().page_time(now) / PAGE_TOKENS as u32,
             link_share: self.outgoing.link().utilisation(now),
+            arriving_tokens: (self.pool().counts().receiving * PAGE_TOKENS) as u32,
             free_tokens: (self.pool().available() * PAGE_TOKENS) as u64,
             decode_share: self.decode.share(now, self.turns.gap(), self.pool()),
             prefill_share: self.prefill.utilisation(now),

@@ -26,6 +26,7 @@ fn an_absurd_load_does_not_end_a_gateway() {
             link_time: Duration::MAX,
             link_token_time: Duration::MAX,
             link_share: f32::NAN,
+            arriving_tokens: u32::MAX,
             free_tokens: u64::MAX,
             decode_share: f32::NAN,
             prefill_share: f32::INFINITY,

@@ -348,7 +348,7 @@ impl Request {
                 .counters
                 .queue_seconds
                 .observe(context.awake - self.details.opened_at);
-            context.router.count_outcome(self.answer.position(), true);
+            context.router.overload.count(self.answer.position(), true);
             self.leave_seat(context);
         }
     }
@@ -443,9 +443,10 @@ impl Request {
         // The first token can overtake all that the source has to say.
         let silence = self.silence(context);
         match fill {
-            Fill::Sent(late_by) => {
-                context.router.delivered_in(late_by.saturating_add(context.awake - self.heard_at))
-            }
+            Fill::Sent(late_by) => context
+                .router
+                .delivery
+                .observe(late_by.saturating_add(context.awake - self.heard_at)),
             _ => self.note(context, Milestone::Transfer, decode),
         }
         self.note(context, Milestone::Decode, decode);
@@ -455,6 +456,10 @@ impl Request {
         if inherited == 0 {
             let waited = context.awake - self.details.opened_at;
             context.telemetry.counters.first_token_seconds.observe(waited);
+            if self.details.retries.faults == 0 {
+                let objective = context.objective.for_prompt(self.answer.position());
+                context.router.delivery.first_token(objective.saturating_sub(waited));
+            }
         }
         self.admit(context);
         self.details.retries.succeeded();

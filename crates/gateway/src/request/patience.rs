@@ -11,9 +11,6 @@ use crate::router::{NoRoute, Route};
 use crate::telemetry::Milestone;
 use crate::{Code, Error};
 
-/// For the way from the client and back, which the gateway cannot time.
-const CLIENT_MARGIN: Duration = Duration::from_millis(30);
-
 /// What clients are promised: busy within 2 s, and a first token or an error within 5 s or the objective.
 const BUSY_LIMIT: Duration = Duration::from_secs(2);
 const FIRST_TOKEN_LIMIT: Duration = Duration::from_secs(5);
@@ -108,7 +105,7 @@ impl Request {
                 State::Filling(_, Fill::Accepted) => QUEUE_PATIENCE,
                 State::Filling(it, Fill::Sent(_)) => {
                     let step_time = context.router.step_time(it.route.decode);
-                    let usual = context.router.slowest_delivery().max(2 * step_time);
+                    let usual = context.router.delivery.slowest().max(2 * step_time);
                     doubled(TRANSFER_PATIENCE.max(usual.saturating_mul(2).min(FIRST_TOKEN_LIMIT)))
                 }
                 State::Streaming(it) => between_tokens(it.decode),
@@ -121,7 +118,7 @@ impl Request {
     /// under its share.
     pub(super) fn is_shedding(&self, context: &Context) -> bool {
         self.priority == Priority::New
-            && context.router.is_shedding(self.answer.position())
+            && context.router.overload.sheds(self.answer.position())
             && context.admission.has_its_share(self.details.chat.tenant)
     }
 
@@ -129,10 +126,14 @@ impl Request {
     pub(super) fn pages_due_in(&self, context: &Context) -> Duration {
         // A prompt needs only a third of its allowance. In overload the rest would let long prompts in
         // where short ones are refused, and the fleet would serve a few instead of many.
-        let tokens = self.answer.position() / if self.is_shedding(context) { 3 } else { 1 };
+        let is_shedding = self.is_shedding(context);
+        let tokens = self.answer.position() / if is_shedding { 3 } else { 1 };
         let objective = context.objective.for_prompt(tokens);
-        let margin = context.router.delivery_time() * 4 / 3 + CLIENT_MARGIN;
-        (self.details.opened_at + objective - margin).saturating_sub(context.awake)
+        let margin = context.router.delivery.margin();
+        let due_in = (self.details.opened_at + objective).saturating_sub(context.awake + margin);
+        // Short prompts would keep every queue too long for a long one to be in time.
+        let yields = is_shedding && context.router.overload.starves_long_prompts();
+        if yields { due_in / 2 } else { due_in }
     }
 
     pub(super) fn wait_or_give_up(&mut self, context: &mut Context, no_route: NoRoute) {
@@ -165,7 +166,7 @@ impl Request {
     /// Readers that have had tokens are left only if another gateway has taken their stream over. That
     /// one's client may have gone, so they stay, and ask again as a client would.
     fn refuse(&mut self, context: &mut Context) {
-        context.router.count_outcome(self.answer.position(), false);
+        context.router.overload.count(self.answer.position(), false);
         let error =
             if context.router.are_transfers_stalled() { Error::STALLED } else { Error::BUSY };
         self.answer.fail(context, |newcomer| newcomer.map(|_| error.clone()));
@@ -250,7 +251,7 @@ impl Request {
             (now - newcomer.since > limit && !may_run_on).then_some(Error::NO_FIRST_TOKEN)
         });
         if is_refused {
-            context.router.count_outcome(self.answer.position(), false);
+            context.router.overload.count(self.answer.position(), false);
         }
     }
 }

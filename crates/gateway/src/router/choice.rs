@@ -218,6 +218,13 @@ impl<'a> Choice<'a> {
             let fitness = (self.penalty(decode), load.reported.free_tokens < tokens as u64);
             (fitness, decode.node.token_gap(), load.reported.streams)
         };
+        // A receiver's link is taken to be like the sender's. One whose queue is far the longer is passed
+        // over. Any finer balance would cost more in lost prefixes than it gained.
+        let token_time = source.0.node.load.reported.link_token_time;
+        let inbound_time = |decode: &Link<Worker>| decode.node.load.inbound_time(token_time);
+        let shortest = decodes.iter().copied().filter(is_willing).map(inbound_time).min();
+        let inbound_max = shortest.unwrap_or_default() + self.demand.objective.base;
+        let is_willing = |it: &&Link<Worker>| is_willing(it) && inbound_time(it) <= inbound_max;
         let willing = decodes.iter().copied().filter(is_willing);
         let lightest = willing.clone().min_by_key(|it| cost(it)).ok_or(NoRoute::Busy)?;
         let (fitness, gap, _) = cost(lightest);

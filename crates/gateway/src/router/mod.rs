@@ -4,6 +4,7 @@
 
 mod affinity;
 mod choice;
+mod delivery;
 mod health;
 mod layouts;
 mod overload;
@@ -21,19 +22,20 @@ use std::time::Duration;
 use baton_cluster::topology::Neighbourhood;
 use baton_protocol::{
     BlockHash, Call, Capabilities, ItlObjective, Member, NodeId, Priority, Refusal, Reply, Role,
-    Tenant,
+    Tenant, TtftObjective,
 };
 
 pub(crate) use self::affinity::Affinity;
 use self::affinity::Popularity;
 use self::choice::{Choice, WorkerLink};
 pub(crate) use self::choice::{Demand, NoRoute, Route};
+use self::delivery::Delivery;
 pub(crate) use self::health::Ailment;
 use self::health::Typical;
 use self::overload::Overload;
 use self::roles::{Census, Roles};
 use self::teams::Teams;
-use self::window::{Delivery, QUEUE_TIME_MAX, Window};
+use self::window::Window;
 use self::worker::{Worker, WorkerLoad};
 use crate::links::{Link, Links};
 use crate::{Action, LinkId, WorkerHint};
@@ -63,8 +65,8 @@ pub(crate) struct Router {
     roles: Roles,
     teams: Teams,
     role_changes: u64,
-    delivery: Delivery,
-    overload: Overload,
+    pub(crate) delivery: Delivery,
+    pub(crate) overload: Overload,
     /// The prefilling workers' links are busier than their passes.
     are_links_short: bool,
     links: Links<Worker>,
@@ -92,7 +94,7 @@ pub(crate) enum Reach {
 
 /// Membership and links.
 impl Router {
-    pub(crate) fn new(me: Member, model: Arc<str>) -> Self {
+    pub(crate) fn new(me: Member, model: Arc<str>, objective: TtftObjective) -> Self {
         Self {
             me: me.id(),
             model,
@@ -102,7 +104,7 @@ impl Router {
             roles: Roles::default(),
             teams: Teams::default(),
             role_changes: 0,
-            delivery: Delivery::default(),
+            delivery: Delivery::new(objective),
             overload: Overload::default(),
             are_links_short: false,
             links: Links::new(me),
@@ -368,45 +370,22 @@ impl Router {
         self.links.get(link.node).map_or(Duration::ZERO, |it| it.node.load.reported.step_time)
     }
 
-    /// How long to allow from the end of a prompt's last pass to its first token.
-    pub(crate) fn delivery_time(&self) -> Duration {
-        self.delivery.slowest().min(QUEUE_TIME_MAX)
-    }
-
-    /// Of the transfers that have lately got through.
-    pub(crate) fn slowest_delivery(&self) -> Duration {
-        self.delivery.slowest()
-    }
-
-    pub(crate) fn delivered_in(&mut self, time: Duration) {
-        self.delivery.observe(time);
-    }
-
     /// Nothing has been heard for that long of a transfer that is in no worker's queue.
     pub(crate) fn transfer_is_silent(&mut self, now: Duration, route: Route, silence: Duration) {
-        if self.is_late(route, silence) {
-            self.with(route.decode, |worker| worker.window.late(now, worker.transfers));
+        let late_after = self.late_after(route);
+        if silence > late_after {
+            self.with(route.decode, |worker| worker.window.late(now, late_after, worker.transfers));
         }
     }
 
     pub(crate) fn transfer_succeeded(&mut self, route: Route, silence: Duration) {
-        let is_on_time = !self.is_late(route, silence);
+        let is_on_time = silence <= self.late_after(route);
         self.with_both(route, |worker| worker.window.succeeded(is_on_time));
         self.transfer_ended(route);
     }
 
-    fn is_late(&self, route: Route, silence: Duration) -> bool {
-        silence > self.delivery.late_after().max(3 * self.step_time(route.decode))
-    }
-
-    /// Workers have taken a new request, or none had room.
-    pub(crate) fn count_outcome(&mut self, tokens: usize, is_admitted: bool) {
-        self.overload.count(tokens, is_admitted);
-    }
-
-    /// Whether a new prompt of that length is held to the stricter terms of an overloaded fleet.
-    pub(crate) fn is_shedding(&self, tokens: usize) -> bool {
-        self.overload.sheds(tokens)
+    fn late_after(&self, route: Route) -> Duration {
+        self.delivery.late_after().max(3 * self.step_time(route.decode))
     }
 
     /// Most workers that decode are waiting for one transfer to show that any can get through.

@@ -16,7 +16,7 @@ const LONG_PROMPT_TOKENS: usize = 8192;
 const HALF_LIFE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
-pub(super) struct Overload {
+pub(crate) struct Overload {
     /// Moving averages over the last requests. Long prompts are fewer, so theirs is over fewer.
     refused_share: f32,
     long_refused_share: f32,
@@ -26,7 +26,8 @@ pub(super) struct Overload {
 }
 
 impl Overload {
-    pub(super) fn count(&mut self, tokens: usize, is_admitted: bool) {
+    /// Workers have taken a new request, or none had room.
+    pub(crate) fn count(&mut self, tokens: usize, is_admitted: bool) {
         let refused = f32::from(!is_admitted);
         if tokens > LONG_PROMPT_TOKENS {
             self.long_refused_share +=
@@ -43,10 +44,13 @@ impl Overload {
 
     /// Whether a prompt is held to stricter terms. They favour cheap ones, so long prompts are spared
     /// while they are admitted less often.
-    pub(super) fn sheds(&self, tokens: usize) -> bool {
-        let is_starved = tokens > LONG_PROMPT_TOKENS
-            && 1.0 - self.long_refused_share < LONG_ADMITTED_MIN * (1.0 - self.refused_share);
-        self.refused_share > REFUSED_SHARE_IN_OVERLOAD && !is_starved
+    pub(crate) fn sheds(&self, tokens: usize) -> bool {
+        let is_spared = tokens > LONG_PROMPT_TOKENS && self.starves_long_prompts();
+        self.refused_share > REFUSED_SHARE_IN_OVERLOAD && !is_spared
+    }
+
+    pub(crate) fn starves_long_prompts(&self) -> bool {
+        1.0 - self.long_refused_share < LONG_ADMITTED_MIN * (1.0 - self.refused_share)
     }
 
     /// Of the last quarter of a minute or so. With no requests, it fades.

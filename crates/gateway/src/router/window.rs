@@ -5,11 +5,6 @@
 
 use std::time::Duration;
 
-use super::health::decay;
-
-/// A transfer is late once it has been silent for this long beyond the base delay.
-pub(super) const QUEUE_TIME_MAX: Duration = Duration::from_millis(400);
-
 /// A worker's window has no limit until something goes wrong.
 pub(super) struct Window {
     size: f32,
@@ -44,8 +39,8 @@ impl Window {
     }
 
     /// Halves it, once for all the transfers that are late together.
-    pub(super) fn late(&mut self, now: Duration, transfers: u32) {
-        if now - self.cut_at > QUEUE_TIME_MAX && !self.is_probing {
+    pub(super) fn late(&mut self, now: Duration, late_after: Duration, transfers: u32) {
+        if now - self.cut_at > late_after && !self.is_probing {
             self.size = (self.size.min(transfers as f32) / 2.0).max(1.0);
             (self.slow_start_until, self.cut_at) = (self.size, now);
         }
@@ -54,43 +49,6 @@ impl Window {
     /// One at a time, until one gets through.
     pub(super) fn failed(&mut self) {
         (self.size, self.is_probing) = (1.0, true);
-    }
-}
-
-/// The time from when a prompt's last page was ready and due to its first token.
-pub(super) struct Delivery {
-    /// A decaying maximum.
-    slowest: Duration,
-    /// A running tenth percentile. As in LEDBAT, only the delay above it is a sign of a queue.
-    base: Duration,
-}
-
-impl Default for Delivery {
-    fn default() -> Self {
-        Self { slowest: QUEUE_TIME_MAX / 2, base: Duration::ZERO }
-    }
-}
-
-impl Delivery {
-    const HALF_LIFE: Duration = Duration::from_secs(5);
-
-    pub(super) fn observe(&mut self, time: Duration) {
-        let (time, step) = (time.min(Self::HALF_LIFE), QUEUE_TIME_MAX / 100);
-        let base =
-            if time > self.base { self.base + step } else { self.base.saturating_sub(9 * step) };
-        (self.slowest, self.base) = (self.slowest.max(time), base.min(QUEUE_TIME_MAX));
-    }
-
-    pub(super) fn review(&mut self, elapsed: Duration) {
-        self.slowest = self.slowest.mul_f32(decay(elapsed, Self::HALF_LIFE));
-    }
-
-    pub(super) fn slowest(&self) -> Duration {
-        self.slowest
-    }
-
-    pub(super) fn late_after(&self) -> Duration {
-        self.base + QUEUE_TIME_MAX
     }
 }
 
@@ -113,17 +71,10 @@ mod tests {
     #[test]
     fn transfers_that_are_late_together_halve_it_once_and_it_grows_back_by_one_a_round() {
         let (mut window, now) = (Window::default(), Duration::from_secs(1));
-        (0..40).for_each(|_| window.late(now, 40));
+        (0..40).for_each(|_| window.late(now, now / 2, 40));
         (0..40).for_each(|_| window.succeeded(false));
         assert!(window.has_room(19) && !window.has_room(20));
         (0..21).for_each(|_| window.succeeded(true));
         assert!(window.has_room(20) && !window.has_room(21));
-    }
-
-    #[test]
-    fn a_delay_that_every_transfer_has_is_no_sign_of_a_queue() {
-        let mut delivery = Delivery::default();
-        (0..200).for_each(|_| delivery.observe(QUEUE_TIME_MAX + Duration::from_millis(50)));
-        assert!(delivery.late_after() > QUEUE_TIME_MAX * 3 / 2);
     }
 }

@@ -148,6 +148,11 @@ impl WorkerLoad {
         link_time.saturating_sub(now - self.reported_at) + link_token_time * tokens as u32
     }
 
+    /// How long until the pages that it is waiting for would all have come, at that speed.
+    pub(super) fn inbound_time(&self, token_time: Duration) -> Duration {
+        token_time * self.reported.arriving_tokens
+    }
+
     /// These two count an attempt into the load until the next report does.
     pub(super) fn add_prompt(&mut self, now: Duration, tokens: usize) {
         (self.reported.queue_time, self.reported.link_time, self.reported_at) =
@@ -158,6 +163,7 @@ impl WorkerLoad {
         let load = &mut self.reported;
         load.step_time += load.stream_time;
         load.streams = load.streams.saturating_add(1);
+        load.arriving_tokens = load.arriving_tokens.saturating_add(tokens as u32);
         load.free_tokens = load.free_tokens.saturating_sub(tokens as u64);
     }
 }

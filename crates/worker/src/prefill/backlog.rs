@@ -44,10 +44,9 @@ impl Backlog {
         outgoing: &mut Outgoing,
         outbox: &mut Outbox,
     ) -> Result<(), Refusal> {
-        // Other senders may be using that path too.
         let path_time = outgoing.slow_path_time(now, destination);
         let time_left = prompt.waiting.due_at.saturating_sub(now);
-        if prompt.priority == Priority::New && path_time.is_some_and(|time| 2 * time > time_left) {
+        if prompt.priority == Priority::New && path_time.is_some_and(|time| time > time_left) {
             return Err(Refusal::SlowPath);
         }
         let (waiting, forecast) = (pages_of(prompt.waiting, destination), forecast(now, outgoing));
