@@ -19,7 +19,7 @@ use crate::clients::Clients;
 use crate::inbox::{Inbox, WorkerEvent};
 use crate::links::PAUSE_MIN;
 use crate::log_cipher::LogCipher;
-use crate::request::{Context, Request, Requests, Slot, bytes_held};
+use crate::request::{Context, REFUSE_AFTER, Request, Requests, Slot, bytes_held};
 use crate::retry_cache::RetryCache;
 use crate::router::{Ailment, Router};
 use crate::telemetry::Telemetry;
@@ -47,6 +47,8 @@ pub struct Gateway {
     retry_cache: RetryCache,
     inbox: Inbox,
     unreviewed: VecDeque<Slot>,
+    /// When each client must be refused if it is to be. Those reviews go before the others.
+    refusals_due: VecDeque<(Duration, Slot)>,
     cipher: LogCipher,
     pub(crate) telemetry: Telemetry,
     clock: Clock,
@@ -88,6 +90,7 @@ impl Gateway {
             retry_cache: RetryCache::default(),
             inbox: Inbox::default(),
             unreviewed: VecDeque::new(),
+            refusals_due: VecDeque::new(),
             cipher: LogCipher::new(secret),
             telemetry: Telemetry::default(),
             clock: Clock::default(),
@@ -127,6 +130,9 @@ impl Gateway {
         self.update(now, slot, |request, context| {
             request.add_reader(context, client, resume_after)
         });
+        if self.requests.get(slot).is_some() {
+            self.refusals_due.push_back((self.clock.awake(now) + REFUSE_AFTER, slot));
+        }
         self.settle(now);
     }
 
@@ -531,14 +537,19 @@ impl Gateway {
         }
         self.tend_links(now);
         self.retry_cache.tick(now);
-        if !self.unreviewed.is_empty() {
-            return;
+        if self.unreviewed.is_empty() {
+            let (requests, context) = self.split(now);
+            let swept = requests.sweep(WATCHDOG_TICKS);
+            let silent =
+                swept.filter(|&slot| requests.get(slot).is_some_and(|it| it.is_silent(&context)));
+            self.unreviewed = requests.unsettled().map(|(slot, _)| slot).chain(silent).collect();
         }
-        let (requests, context) = self.split(now);
-        let swept = requests.sweep(WATCHDOG_TICKS);
-        let silent =
-            swept.filter(|&slot| requests.get(slot).is_some_and(|it| it.is_silent(&context)));
-        self.unreviewed = requests.unsettled().map(|(slot, _)| slot).chain(silent).collect();
+        let awake = self.clock.awake(now);
+        while let Some((_, slot)) = self.refusals_due.pop_front_if(|(at, _)| *at < awake) {
+            if self.requests.get(slot).is_some_and(|request| !request.is_settled()) {
+                self.unreviewed.push_front(slot);
+            }
+        }
     }
 
     /// Every change to a request but its next token goes through here.

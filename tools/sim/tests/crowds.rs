@@ -118,6 +118,24 @@ fn a_crowd_of_waiting_requests_is_reviewed_in_short_turns() {
 }
 
 #[test]
+fn a_refusal_that_is_due_does_not_wait_behind_streams_that_have_lost_their_worker() {
+    let mut gateway = gateway_asked(0, 1);
+    let mut link = None;
+    for number in 0..2000 {
+        assert!(!is_refused(&mut gateway, Duration::ZERO, number));
+        let (decode, reserve) = reservation(&mut gateway).unwrap();
+        begin_stream(&mut gateway, decode, reserve);
+        link = Some(decode);
+    }
+    assert!(!is_refused(&mut gateway, Duration::ZERO, 2000));
+    gateway.handle_link_down(Duration::ZERO, link.unwrap(), false);
+    (1..19).for_each(|tenths| tick(&mut gateway, Duration::from_millis(100 * tenths)));
+    assert!(gateway.poll_updates().all(|(client, _)| client != ClientId(2000)));
+    gateway.tick(Duration::from_millis(1900));
+    assert!(gateway.poll_updates().any(|(client, _)| client == ClientId(2000)));
+}
+
+#[test]
 fn a_gateway_refuses_new_requests_for_as_long_as_tokens_wait_to_be_written() {
     let mut gateway = gateway_asked(1, 1);
     for (number, delay_ms, is_behind) in [(1, 100, false), (2, 300, true), (3, 0, false)] {

@@ -29,6 +29,7 @@ use smallvec::SmallVec;
 
 use self::answer::Answer;
 use self::moves::Move;
+pub(crate) use self::patience::REFUSE_AFTER;
 use self::patience::Retries;
 pub(crate) use self::table::{Requests, Slot};
 use crate::admission::Admission;
@@ -268,7 +269,7 @@ impl Request {
     }
 
     /// It waits for nothing but its next token.
-    fn is_settled(&self) -> bool {
+    pub(crate) fn is_settled(&self) -> bool {
         matches!(self.state, State::Streaming(_)) && self.answer.has_every_reader_started()
     }
 

@@ -12,9 +12,9 @@ use crate::telemetry::Milestone;
 use crate::{Code, Error};
 
 /// What clients are promised: busy within 2 s, and a first token or an error within 5 s or the objective.
-const BUSY_LIMIT: Duration = Duration::from_secs(2);
-const FIRST_TOKEN_LIMIT: Duration = Duration::from_secs(5);
 const LIMIT_MARGIN: Duration = Duration::from_millis(200);
+pub(crate) const REFUSE_AFTER: Duration = Duration::from_secs(2).saturating_sub(LIMIT_MARGIN);
+const FIRST_TOKEN_LIMIT: Duration = Duration::from_secs(5);
 
 /// How long a new request may wait for any worker at all: enough for one to restart.
 const NO_WORKERS_WAIT_MAX: Duration = Duration::from_millis(1500);
@@ -240,10 +240,10 @@ impl Request {
             .is_some_and(|it| context.router.capabilities(it.route.source).may_overrun);
         let may_run_on = may_overrun && is_progressing && faults == 0;
         let objective = context.objective.for_prompt(self.answer.prompt_tokens as usize);
-        let (now, limit) = (context.awake + LIMIT_MARGIN, FIRST_TOKEN_LIMIT.max(objective));
+        let (now, limit) = (context.awake, FIRST_TOKEN_LIMIT.max(objective) - LIMIT_MARGIN);
         let mut is_refused = false;
         self.answer.fail(context, |newcomer| {
-            let newcomer = newcomer.filter(|it| now - it.since > BUSY_LIMIT)?;
+            let newcomer = newcomer.filter(|it| now - it.since > REFUSE_AFTER)?;
             if !std::mem::replace(&mut newcomer.is_past_refusal, true) && !is_on_its_way {
                 is_refused = true;
                 return Some(if faults > 0 { Error::STALLED } else { Error::BUSY });
