@@ -2,12 +2,15 @@
 //! carry its pages.
 
 use std::{
-    fs,
+    fs::{self, File},
+    io::{Read, Write},
     net::SocketAddr,
+    ops::Range,
     time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
+use rustix::net::{self, AddressFamily, SocketType, netlink};
 
 /// What an idle link may send at once. It also makes up for timers that fire late.
 const BURST_BYTES: f64 = (128 << 10) as f64;
@@ -65,15 +68,55 @@ impl Throttle {
 /// Which of `pids` has the connection from `local` to `remote`. All workers dial from one address,
 /// and what they say is encrypted, so only the kernel can tell.
 pub(super) fn dialler(local: SocketAddr, remote: SocketAddr, pids: &[u32]) -> Option<usize> {
-    let ports = [local, remote].map(|address| format!(":{:04X}", address.port()));
-    let table = fs::read_to_string("/proc/net/tcp").ok()?;
-    let socket = table.lines().find_map(|line| {
-        let fields = Vec::from_iter(line.split_whitespace());
-        let is_it = fields[1].ends_with(&ports[0]) && fields[2].ends_with(&ports[1]);
-        (is_it && fields[9] != "0").then(|| format!("socket:[{}]", fields[9]))
-    })?;
+    let socket = format!("socket:[{}]", inode(local, remote)?);
     pids.iter().position(|pid| {
         let mut files = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
         files.any(|file| fs::read_link(file.path()).is_ok_and(|it| it.as_os_str() == &*socket))
     })
+}
+
+/// Asks for that one socket, as in sock_diag(7). On a busy machine, reading all of /proc/net/tcp
+/// takes so long that a sender gives its connection up.
+fn inode(local: SocketAddr, remote: SocketAddr) -> Option<u32> {
+    const SOCK_DIAG_BY_FAMILY: u16 = 20;
+    const REPLY_INODE: Range<usize> = 84..88;
+    let (SocketAddr::V4(local), SocketAddr::V4(remote)) = (local, remote) else { return None };
+    let request: [&[u8]; 12] = [
+        // The header: its length, its kind, the flag of a request, and no sequence number or sender.
+        &72_u32.to_ne_bytes(),
+        &SOCK_DIAG_BY_FAMILY.to_ne_bytes(),
+        &1_u16.to_ne_bytes(),
+        &[0; 8],
+        // IPv4 and TCP, in any state.
+        &[2, 6, 0, 0, 0xff, 0xff, 0xff, 0xff],
+        &local.port().to_be_bytes(),
+        &remote.port().to_be_bytes(),
+        &local.ip().octets(),
+        &[0; 12],
+        &remote.ip().octets(),
+        // With any interface, and any cookie.
+        &[0; 16],
+        &[0xff; 8],
+    ];
+    let kernel = net::socket(AddressFamily::NETLINK, SocketType::DGRAM, Some(netlink::SOCK_DIAG));
+    let (mut kernel, mut reply) = (File::from(kernel.ok()?), [0; 512]);
+    kernel.write_all(&request.concat()).ok()?;
+    let length = kernel.read(&mut reply).ok()?;
+    let is_found = length >= REPLY_INODE.end && reply[4..6] == SOCK_DIAG_BY_FAMILY.to_ne_bytes();
+    Some(u32::from_ne_bytes(reply[REPLY_INODE].try_into().ok()?)).filter(|_| is_found)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[test]
+    fn the_process_that_dialled_is_found() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (local, remote) = (stream.local_addr().unwrap(), stream.peer_addr().unwrap());
+        assert_eq!(dialler(local, remote, &[1, std::process::id()]), Some(1));
+    }
 }
