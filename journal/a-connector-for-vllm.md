@@ -75,7 +75,16 @@ running streams, in three alternating runs of 15 (medians):
 
 The agent is a process of its own, so that its liveness shares nothing with Python's interpreter lock. The connector replaces one that
 dies, or that is silent for ten waits of half a second. It counts waits and reads no clock, so a pause of the whole vLLM kills nobody.
-Each agent has new memory, so no NIC of an earlier one can reach it. A broken transfer gets up to three tickets, which hides a NIC's death.
+Each agent has new memory, so no NIC of an earlier one can reach it.
+
+A broken transfer gets a new ticket, which hides a NIC's death. The first version allowed three, and ignored the source's `Sent`. An
+independent test held decode's writes until its NIC stopped reading for 4 s, and found both wrong:
+
+- The sender gives a connection up after 600 ms, so a short hiccup used all three, and the client got a 500. Now there is no count: a
+  fetch is tried for 20 s, with back-off.
+- `Sent` means handed to the kernel. When such a connection was then given up, nobody told decode, and 4 of 6 fetches sat out their lease of
+  20 s. Now `Sent` shortens the lease to 4 s, which doubles for each new ticket. Having the sender wait for acknowledgements would be
+  exact, but would change `Sent` for the gateway too.
 
 The first version kept the dead agent's pool mapped while it started the next. With a pool of over half the free memory, no agent would
 ever have started again. That was found by reading, and mended in 9f014db.

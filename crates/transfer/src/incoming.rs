@@ -61,6 +61,7 @@ struct Receiving {
     transfer: Transfer,
     since: Duration,
     advanced_at: Duration,
+    lease: Duration,
     told_at: Duration,
 }
 
@@ -118,9 +119,17 @@ impl Incoming {
         }
         let (ticket, sender) = (transfer.ticket().clone(), Sender(expected.source.0));
         outbox.actions.push_back(Action::Nic(Command::Bind { ticket, sender }));
+        let lease = LEASE + LEASE_PER_SLOT * expected.slots as u32;
         let receiving =
-            Receiving { expected, transfer, since: now, advanced_at: now, told_at: now };
+            Receiving { expected, transfer, since: now, advanced_at: now, lease, told_at: now };
         self.receiving.insert(key, receiving);
+    }
+
+    /// Its source has sent every page, so a long silence now means that some were lost.
+    pub fn shorten_lease(&mut self, now: Duration, owner: Owner, lease: Duration) {
+        if let Some(receiving) = self.receiving.values_mut().find(|it| it.expected.owner == owner) {
+            (receiving.advanced_at, receiving.lease) = (now, lease.min(receiving.lease));
+        }
     }
 
     pub fn poll_arrived(&mut self) -> Option<Arrived> {
@@ -274,10 +283,7 @@ impl Incoming {
             return;
         }
         self.leases_checked_at = now;
-        let expired =
-            self.receiving.values().filter(|Receiving { expected, advanced_at, .. }| {
-                now - *advanced_at > LEASE + LEASE_PER_SLOT * expected.slots as u32
-            });
+        let expired = self.receiving.values().filter(|it| now - it.advanced_at > it.lease);
         for owner in expired.map(|receiving| receiving.expected.owner).collect::<Vec<_>>() {
             self.cancel(now, Cause::LeaseExpired, |other| other == owner, pool, outbox);
             self.end(owner, Err(Failure::TransferBroken));

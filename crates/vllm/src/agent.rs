@@ -123,12 +123,12 @@ impl<M: Memory> Agent<M> {
 
     /// From an agent that this one has dialled.
     pub fn reply(&mut self, now: Duration, from: SocketAddr, reply: Reply) {
-        self.fetches.reply(from, reply);
+        self.fetches.reply(now, from, reply, &mut self.incoming);
         self.settle(now);
     }
 
     pub fn link_lost(&mut self, now: Duration, peer: SocketAddr, error: &str) {
-        self.fetches.link_lost(peer, error);
+        self.fetches.link_lost(now, peer, error);
         self.settle(now);
     }
 
@@ -217,7 +217,7 @@ impl<M: Memory> Agent<M> {
     fn settle(&mut self, now: Duration) {
         let Self { cache, incoming, outgoing, outbox, .. } = self;
         while let Some(arrived) = incoming.poll_arrived() {
-            self.fetches.arrived(arrived, &mut cache.pool);
+            self.fetches.arrived(now, arrived, &mut cache.pool);
         }
         self.source.serve(now, cache, outgoing, outbox);
         self.fetches.advance(now, incoming, &mut cache.pool, outbox);

@@ -3,13 +3,14 @@
 //! ```text
 //! waiting ── a link, and room ──▶ open ── proof, seals ──▶ held, until the engine releases it
 //!    ▲                             │
-//!    └─────── broken, at first ────┘
+//!    └────────── broken ───────────┘
 //! ```
 //!
 //! A source's address is a client's word. It is told no name, and costs no page, until it has proved
 //! that it knows the secret, and has said that its pages are laid out as ours are.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,10 +27,15 @@ pub(crate) const ENGINE: CallerId = CallerId(0);
 
 /// No ticket is opened for a fetch that is older than this. One that is open goes on for as long as
 /// it makes progress.
-const WAIT_MAX: Duration = Duration::from_secs(10);
+const WAIT_MAX: Duration = Duration::from_secs(20);
 
-/// A new ticket outlives a NIC that was replaced, or a connection that broke.
-const ATTEMPTS_MAX: u32 = 3;
+/// A new ticket outlives a NIC that was replaced, or a connection that broke. It follows after as
+/// long as the fetch has taken so far, up to this.
+const BACK_OFF_MAX: Duration = Duration::from_secs(1);
+
+/// `Sent` means handed to the kernel, and a connection may break after that. So the rest must come
+/// within this, which doubles each time, in case the pages are only slow.
+const LEASE_AFTER_SENT: Duration = Duration::from_secs(4);
 
 pub(crate) struct Fetches {
     pub(crate) actions: VecDeque<Action>,
@@ -43,6 +49,7 @@ pub(crate) struct Fetches {
     /// Attempts whose tickets have yet to be cancelled.
     abandoned: BTreeSet<AttemptId>,
     attempts: u64,
+    advanced_at: Duration,
 }
 
 enum Peer {
@@ -53,8 +60,10 @@ enum Peer {
 struct Fetch {
     source: SocketAddr,
     names: Vec<BlockHash>,
-    due_at: Duration,
-    attempts: u32,
+    began_at: Duration,
+    /// Set when a transfer has broken.
+    retry_at: Option<Duration>,
+    lease_after_sent: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -96,13 +105,16 @@ impl Fetches {
             held: BTreeMap::new(),
             abandoned: BTreeSet::new(),
             attempts: 0,
+            advanced_at: Duration::ZERO,
         }
     }
 
     pub(crate) fn begin(&mut self, now: Duration, id: Id, source: &str, names: Vec<BlockHash>) {
         assert!(!names.is_empty(), "the connector fetched nothing");
         if let Ok(source) = source.parse() {
-            self.waiting.insert(id, Fetch { source, names, due_at: now + WAIT_MAX, attempts: 0 });
+            let lease_after_sent = LEASE_AFTER_SENT;
+            let fetch = Fetch { source, names, began_at: now, retry_at: None, lease_after_sent };
+            self.waiting.insert(id, fetch);
             return;
         }
         self.outcomes[Outcome::Malformed as usize] += 1;
@@ -129,10 +141,22 @@ impl Fetches {
         }
     }
 
-    pub(crate) fn reply(&mut self, from: SocketAddr, reply: Reply) {
+    pub(crate) fn reply(
+        &mut self,
+        now: Duration,
+        from: SocketAddr,
+        reply: Reply,
+        incoming: &mut Incoming,
+    ) {
         match reply {
             Reply::Welcome(info) => {
                 self.peers.insert(from, Peer::Welcomed { layout: info.layout });
+            }
+            Reply::Sent { attempt, .. } => {
+                let Some((_, fetch)) = self.open.get_mut(&attempt) else { return };
+                let owner = Owner { caller: ENGINE, attempt };
+                incoming.shorten_lease(now, owner, fetch.lease_after_sent);
+                fetch.lease_after_sent = (2 * fetch.lease_after_sent).min(WAIT_MAX);
             }
             Reply::Refused { attempt, refusal: Refusal::Gone } => {
                 let Some((id, fetch)) = self.abandon(attempt) else { return };
@@ -141,13 +165,15 @@ impl Fetches {
                     kv_load_failure_policy to recompute";
                 self.fail(id, &fetch, Outcome::Gone, advice);
             }
-            Reply::Refused { attempt, .. } | Reply::Failed { attempt, .. } => self.retry(attempt),
+            Reply::Refused { attempt, .. } | Reply::Failed { attempt, .. } => {
+                self.retry(now, attempt)
+            }
             _ => {}
         }
     }
 
     /// The link has broken, or was never made.
-    pub(crate) fn link_lost(&mut self, peer: SocketAddr, error: &str) {
+    pub(crate) fn link_lost(&mut self, now: Duration, peer: SocketAddr, error: &str) {
         if let Some(Peer::Dialled) = self.peers.remove(&peer) {
             let advice = format!(
                 "{error}: check that prefill is running, that its `host` can be reached from \
@@ -161,11 +187,16 @@ impl Fetches {
         }
         let open = self.open.iter().filter(|(_, (_, fetch))| fetch.source == peer);
         for attempt in Vec::from_iter(open.map(|(&attempt, _)| attempt)) {
-            self.retry(attempt);
+            self.retry(now, attempt);
         }
     }
 
-    pub(crate) fn arrived(&mut self, Arrived { owner, pages }: Arrived, pool: &mut Pool) {
+    pub(crate) fn arrived(
+        &mut self,
+        now: Duration,
+        Arrived { owner, pages }: Arrived,
+        pool: &mut Pool,
+    ) {
         match pages {
             Ok(pins) => {
                 let Some((id, _)) = self.open.remove(&owner.attempt) else {
@@ -182,7 +213,7 @@ impl Fetches {
                 self.fail(id, &fetch, Outcome::BadSeal, advice);
                 self.actions.push_back(Action::Call(fetch.source, Call::Discard(fetch.names)));
             }
-            Err(_) => self.retry(owner.attempt),
+            Err(_) => self.retry(now, owner.attempt),
         }
     }
 
@@ -199,20 +230,21 @@ impl Fetches {
             incoming.cancel(now, Cause::Aborted, is_abandoned, pool, outbox);
             self.abandoned.clear();
         }
+        self.advanced_at = now;
         let mut may_open = !incoming.is_nic_being_replaced();
-        for (id, mut fetch) in std::mem::take(&mut self.waiting) {
+        for (id, fetch) in mem::take(&mut self.waiting) {
             if let Some((outcome, advice)) = self.hopeless(now, &fetch, pool) {
                 self.fail(id, &fetch, outcome, &advice);
                 continue;
             }
-            let is_linked = self.link(fetch.source);
+            let is_due = fetch.retry_at.is_none_or(|at| at <= now) && self.link(fetch.source);
             // A long prompt is not overtaken by short ones for ever.
-            may_open &= !is_linked || fetch.names.len() <= pool.available();
-            if !(is_linked && may_open) {
+            may_open &= !is_due || fetch.names.len() <= pool.available();
+            if !(is_due && may_open) {
                 self.waiting.insert(id, fetch);
                 continue;
             }
-            (self.attempts, fetch.attempts) = (self.attempts + 1, fetch.attempts + 1);
+            self.attempts += 1;
             let owner = Owner { caller: ENGINE, attempt: AttemptId(self.attempts) };
             let (source, blocks) = (member_at(fetch.source).id(), fetch.names.clone());
             let slots = blocks.len() * SLOTS;
@@ -227,19 +259,22 @@ impl Fetches {
     }
 
     pub(crate) fn wake_at(&self) -> Option<Duration> {
-        self.waiting.values().map(|fetch| fetch.due_at).min()
+        let wake_at = |fetch: &Fetch| {
+            fetch.retry_at.filter(|&at| at > self.advanced_at).unwrap_or(fetch.began_at + WAIT_MAX)
+        };
+        self.waiting.values().map(wake_at).min()
     }
 
     /// Why a waiting fetch will get no ticket, if it will not.
     fn hopeless(&self, now: Duration, fetch: &Fetch, pool: &Pool) -> Option<(Outcome, String)> {
-        let (pages, is_late) = (fetch.names.len(), now >= fetch.due_at);
+        let (pages, is_late) = (fetch.names.len(), now >= fetch.began_at + WAIT_MAX);
         Some(match self.peers.get(&fetch.source) {
             Some(Peer::Welcomed { layout }) if *layout != self.layout => {
                 let (theirs, ours) = (only_in(layout, &self.layout), only_in(&self.layout, layout));
                 let advice = "start both with the same model, version and settings";
                 (Outcome::Mismatch, format!("it has [{theirs}], and this rank [{ours}]: {advice}"))
             }
-            _ if fetch.attempts == ATTEMPTS_MAX || (fetch.attempts > 0 && is_late) => {
+            _ if is_late && fetch.retry_at.is_some() => {
                 let advice = "the transfer broke or stalled: check that prefill is running, and \
                     that it can reach this machine's `host`";
                 (Outcome::Broken, advice.into())
@@ -266,9 +301,11 @@ impl Fetches {
         matches!(peer, Peer::Welcomed { .. })
     }
 
-    fn retry(&mut self, attempt: AttemptId) {
-        let fetch = self.abandon(attempt);
-        self.waiting.extend(fetch);
+    fn retry(&mut self, now: Duration, attempt: AttemptId) {
+        if let Some((id, mut fetch)) = self.abandon(attempt) {
+            fetch.retry_at = Some(now + (now - fetch.began_at).min(BACK_OFF_MAX));
+            self.waiting.insert(id, fetch);
+        }
     }
 
     fn abandon(&mut self, attempt: AttemptId) -> Option<(Id, Fetch)> {

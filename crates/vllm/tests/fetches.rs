@@ -1,0 +1,76 @@
+//! One fetch from a source that misbehaves, on a clock that the test moves.
+
+use std::time::Duration;
+
+use baton_protocol::{AttemptId, BlockHash, Call, CallerId, Failure, Member, Reply, Role};
+use baton_transfer::{Action as Transfer, Sabotage, devices::Event};
+use baton_transport::SharedMemory;
+use baton_transport::verbs::{self, Command, Epoch};
+use baton_vllm::engine::{Answer, Id, Order};
+use baton_vllm::{Action, Agent, Settings, sealed_bytes};
+
+/// No page ever arrives, and `source` answers each ask. Returns when each ask was made, in seconds,
+/// and when the fetch failed.
+fn fetch(source: impl Fn(AttemptId) -> Reply) -> (Vec<f64>, f64) {
+    let (layout, nic_address) = ("model=a".into(), "127.0.0.1:2".into());
+    let settings = Settings { layout, nic_address, sabotage: Sabotage::default() };
+    let memory = SharedMemory::create(1, sealed_bytes(128)).unwrap();
+    let (mut agent, mut now) = (Agent::new(settings, memory, [0; 32]), Duration::ZERO);
+    let (address, mut asks) = ("127.0.0.1:1".parse().unwrap(), Vec::new());
+    let names = vec![BlockHash([1; 16])];
+    agent.order(now, Order::Fetch { id: Id(0), names, source: format!("{address}") });
+    loop {
+        match agent.poll_action() {
+            // The agent's own welcome will do for its source's.
+            Some(Action::Dial(_)) => {
+                let member = Member { name: "".into(), role: Role::Decode, address: "".into() };
+                agent.call(now, CallerId(1), Call::Hello(member));
+            }
+            Some(Action::Transfer(Transfer::Reply(_, welcome))) => {
+                agent.reply(now, address, welcome)
+            }
+            Some(Action::Transfer(Transfer::Nic(command))) => {
+                let event = match command {
+                    Command::Bind { ticket, .. } => {
+                        verbs::Event::Bound { key: ticket.key, epoch: Epoch::NONE }
+                    }
+                    Command::Close(key) => verbs::Event::Closed { key, complete: false },
+                    _ => verbs::Event::Pong,
+                };
+                agent.handle(now, Event::Nic(event));
+            }
+            Some(Action::Call(_, Call::SendPages { attempt, .. })) => {
+                asks.push(now.as_secs_f64());
+                now += Duration::from_millis(1);
+                agent.reply(now, address, source(attempt));
+            }
+            Some(Action::Answer(answer)) => {
+                assert!(
+                    matches!(answer, Answer::Failed { error, .. } if error.contains("stalled"))
+                );
+                return (asks, now.as_secs_f64());
+            }
+            Some(_) => {}
+            None => {
+                now = now.max(agent.wake_at().expect("a fetch waits for nothing"));
+                agent.tick(now);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_transfer_that_keeps_breaking_is_tried_for_twenty_seconds_and_ever_less_often() {
+    let (asks, failed_at) =
+        fetch(|attempt| Reply::Failed { attempt, failure: Failure::TransferBroken });
+    assert!(asks[1] < 0.01 && asks[asks.len() - 1] > 18.0 && asks.len() < 30, "{asks:?}");
+    assert!((20.0..21.0).contains(&failed_at), "{failed_at}");
+}
+
+#[test]
+fn pages_that_are_lost_after_they_were_sent_are_asked_for_again() {
+    let (asks, _) = fetch(|attempt| Reply::Sent { attempt, late_by: Duration::ZERO });
+    let gaps = Vec::from_iter(asks.windows(2).map(|pair| (pair[1] - pair[0]).round()));
+    // Each is a lease, a second until it is checked, and a second of back-off.
+    assert_eq!(gaps, [4.0 + 2.0, 8.0 + 2.0]);
+}
