@@ -6,6 +6,7 @@ rank        one worker's saves and loads
 agent       the process that owns the pool, and keeping one running
 copy        blocks to pages and back, with nothing but torch
 metrics     the agents' metrics on vLLM's /metrics
+routes      what Baton's own gateway and worker ask of a vLLM
 """
 
 

@@ -50,6 +50,9 @@ enum Command {
     /// Run the NIC of the worker that starts this.
     #[command(hide = true)]
     Nic,
+    /// Run the vLLM of the worker that starts this.
+    #[command(hide = true)]
+    Keep { line: Vec<String> },
 }
 
 fn main() -> ExitCode {
@@ -70,6 +73,7 @@ fn run() -> Result<ExitCode> {
         Command::Decode(args) => node::worker(Role::Decode, args)?,
         Command::Agent(args) => node::agent(args)?,
         Command::Nic => node::nic()?,
+        Command::Keep { line } => return node::keep(&line),
         // These judge a fleet, and the exit code is their verdict.
         Command::Status(args) => return status::run(args),
         Command::Bench(args) => return baton_lab::bench::run(*args),

@@ -54,6 +54,11 @@ impl Callers {
         }
     }
 
+    /// Ends every link. Each is followed by its [`Callee::hang_up`].
+    pub fn close_all(&mut self) {
+        self.links.clear();
+    }
+
     /// `dialled`: how many links this node has opened itself.
     pub fn metrics(&self, dialled: usize, metrics: &mut Metrics) {
         metrics.gauge("links", "Connections to other nodes", self.links.len() + dialled);

@@ -1,8 +1,10 @@
 //! Who is in the fleet, and the links between them.
 
 mod callers;
+mod gateways;
 pub mod links;
 pub mod membership;
 pub mod topology;
 
 pub use callers::{Callee, Callers, answer_calls};
+pub use gateways::Gateways;

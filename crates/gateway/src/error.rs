@@ -67,6 +67,8 @@ impl Error {
         Code::Unavailable.because("No prefill or no decode node is working. Try again later.");
     pub(crate) const NO_FIRST_TOKEN: Self =
         Code::Unavailable.because("No token came in time. Retry the request.");
+    pub(crate) const INTERRUPTED: Self = Code::Unavailable
+        .because("This answer was interrupted, and cannot be continued. Ask again with a new ID.");
     pub(crate) const TOO_LONG: Self = Code::TooLarge.because(
         "The prompt and `max_tokens` do not fit in a worker's pool. Ask for fewer tokens.",
     );

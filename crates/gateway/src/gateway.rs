@@ -117,7 +117,7 @@ impl Gateway {
         chat: Chat,
         write_delay: Duration,
     ) {
-        let Chat { key, body, resume_after, timeout, .. } = chat;
+        let Chat { key, body, resume_after, waited, timeout, .. } = chat;
         if let Err(error) = self.admit(now, client, &chat, write_delay) {
             return self.updates.push((client, Update::Failed(error)));
         }
@@ -128,7 +128,7 @@ impl Gateway {
             requests.insert(|slot| Request::new(&mut context, slot, chat, earlier))
         });
         self.update(now, slot, |request, context| {
-            request.add_reader(context, client, resume_after)
+            request.add_reader(context, client, resume_after, waited)
         });
         if self.requests.get(slot).is_some() {
             self.refusals_due.push_back((self.clock.awake(now) + REFUSE_AFTER, slot));
@@ -323,6 +323,16 @@ impl Gateway {
                 self.update(now, Slot::of(attempt), |it, context| {
                     it.handle_sent(context, link, attempt, late_by)
                 })
+            }
+            Reply::Staged { attempt, cached_tokens, handle } => {
+                self.update(now, Slot::of(attempt), |it, context| {
+                    it.handle_staged(context, link, attempt, cached_tokens, handle)
+                });
+            }
+            Reply::Rejected { attempt, why } => {
+                self.update(now, Slot::of(attempt), |it, context| {
+                    it.handle_rejected(context, attempt, why)
+                });
             }
             Reply::Progress { attempt } => {
                 self.update(now, Slot::of(attempt), |it, context| {

@@ -6,11 +6,11 @@
 use std::fmt;
 use std::sync::Arc;
 
-use baton_protocol::{TokenId, Tokenizer};
+use baton_protocol::{TokenId, Vocabulary};
 
 #[derive(Clone)]
 pub struct StopMatcher {
-    tokenizer: Arc<dyn Tokenizer>,
+    vocabulary: Arc<dyn Vocabulary>,
     patterns: Arc<[Pattern]>,
     /// How much of each pattern the text ends with.
     matched: Box<[u16]>,
@@ -35,9 +35,9 @@ pub enum Tail {
 
 impl StopMatcher {
     /// Each string has from 1 to 65,535 bytes.
-    pub fn new(tokenizer: Arc<dyn Tokenizer>, strings: &[String]) -> Self {
+    pub fn new(vocabulary: Arc<dyn Vocabulary>, strings: &[String]) -> Self {
         let patterns = strings.iter().map(|string| Pattern::new(string.as_bytes())).collect();
-        Self { tokenizer, patterns, matched: vec![0; strings.len()].into(), text: Vec::new() }
+        Self { vocabulary, patterns, matched: vec![0; strings.len()].into(), text: Vec::new() }
     }
 
     /// Goes on from the end of `tokens`, which hold no match.
@@ -45,7 +45,7 @@ impl StopMatcher {
         let longest = self.patterns.iter().map(|pattern| pattern.bytes.len()).max().unwrap_or(0);
         self.text.clear();
         let start = tokens.iter().rposition(|&token| {
-            self.tokenizer.decode(token, &mut self.text);
+            self.vocabulary.decode(token, &mut self.text);
             self.text.len() >= longest
         });
         self.matched.fill(0);
@@ -55,7 +55,7 @@ impl StopMatcher {
     /// Returns the token's text too.
     pub fn push(&mut self, token: TokenId) -> (&[u8], Tail) {
         self.text.clear();
-        self.tokenizer.decode(token, &mut self.text);
+        self.vocabulary.decode(token, &mut self.text);
         let (mut partial, mut whole) = (0, None);
         for (pattern, matched) in self.patterns.iter().zip(&mut self.matched) {
             for (index, &byte) in self.text.iter().enumerate() {

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use baton_protocol::{Message, TokenId, Tokenizer};
+use baton_protocol::{Message, TokenId, Tokenizer, Vocabulary};
 use serde::{Deserialize, Serialize};
 
 use crate::CONTEXT_TOKENS_MAX;
@@ -45,7 +45,9 @@ impl Tokenizer for FakeTokenizer {
     fn has_token(&self, _: TokenId) -> bool {
         true
     }
+}
 
+impl Vocabulary for FakeTokenizer {
     fn decode(&self, token: TokenId, bytes: &mut Vec<u8>) {
         bytes.extend(Word::with_id(token).iter().flat_map(|word| word.text()));
     }

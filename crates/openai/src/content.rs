@@ -16,29 +16,40 @@ const PIECE_BYTES_MAX: usize = 4 << 10;
 
 pub(crate) type Piece = Cursor<Vec<u8>>;
 
+/// Bytes that are not known yet.
+pub(crate) type Later = Pin<Box<dyn Future<Output = Vec<u8>> + Send>>;
+
 pub(crate) struct Content {
     rendered: Piece,
     rest: Option<Answer>,
+    later: Option<Later>,
     /// For `rendered`, if that is more than an event.
     _lease: Option<Lease>,
 }
 
 impl Content {
     pub(crate) fn whole(text: String) -> Self {
-        Self { rendered: Piece::new(text.into_bytes()), rest: None, _lease: None }
+        Self::parsed(text.into_bytes(), None, None)
+    }
+
+    pub(crate) fn parsed(start: Vec<u8>, later: Option<Later>, lease: Option<Lease>) -> Self {
+        Self { rendered: Piece::new(start), rest: None, later, _lease: lease }
     }
 
     pub(crate) fn answer(start: Vec<u8>, rest: Answer, lease: Option<Lease>) -> Self {
         let rest = (!rest.has_ended()).then_some(rest);
-        Self { rendered: Piece::new(start), rest, _lease: lease }
+        Self { rendered: Piece::new(start), rest, later: None, _lease: lease }
     }
 
     pub(crate) fn has_ended(&self) -> bool {
-        !self.rendered.has_remaining() && self.rest.is_none()
+        !self.rendered.has_remaining() && self.rest.is_none() && self.later.is_none()
     }
 
     /// Ready when the next piece may be [taken](Content::next_piece).
-    pub(crate) fn poll_ready(&self, context: &Context<'_>) -> Poll<()> {
+    pub(crate) fn poll_ready(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        if let Some(later) = self.later.as_mut().filter(|_| !self.rendered.has_remaining()) {
+            (self.rendered, self.later) = (Piece::new(ready!(later.as_mut().poll(context))), None);
+        }
         match &self.rest {
             Some(answer) if !self.rendered.has_remaining() => answer.poll_ready(context),
             _ => Poll::Ready(()),
@@ -83,7 +94,7 @@ impl Body for Content {
     }
 
     fn size_hint(&self) -> SizeHint {
-        if self.rest.is_none() {
+        if self.rest.is_none() && self.later.is_none() {
             SizeHint::with_exact(self.rendered.remaining() as u64)
         } else {
             SizeHint::new()

@@ -10,7 +10,7 @@
 use std::cell::RefCell;
 
 use baton_gateway::{StopMatcher, Tail};
-use baton_protocol::{TokenId, Tokenizer};
+use baton_protocol::{TokenId, Vocabulary};
 
 thread_local! {
     /// Shared, because a buffer for each stream would be one more cache miss for each token.
@@ -47,7 +47,7 @@ impl Detokenizer {
     /// `is_last`: no tokens come after these, and once they are all taken it is ready for another answer.
     pub(crate) fn decode(
         &mut self,
-        tokenizer: &dyn Tokenizer,
+        vocabulary: &dyn Vocabulary,
         tokens: &[TokenId],
         is_last: bool,
         bytes: usize,
@@ -62,7 +62,7 @@ impl Detokenizer {
             let mut taken = 0;
             // The count is bounded too, because tokens may have no text.
             for &token in tokens.iter().take(bytes) {
-                tokenizer.decode(token, text);
+                vocabulary.decode(token, text);
                 taken += 1;
                 if text.len() >= bytes && !ends_inside_character(text) {
                     break;

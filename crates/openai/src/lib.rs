@@ -2,7 +2,7 @@
 //!
 //! The `server` gives each connection to a thread, within its `limits`. `http` reads its requests,
 //! `routes` answers them, and a `dialect` turns a body into tokens and an answer's text into JSON.
-//! All that it knows of the model is a name and a [`Tokenizer`].
+//! All that it knows of the model is a name and a [`Tokenizer`], or a [`Vllm`] that has one.
 
 mod answer;
 mod body;
@@ -19,28 +19,46 @@ mod parsers;
 mod routes;
 mod server;
 mod socket;
+mod vllm;
 
 use std::sync::Arc;
 
-use baton_protocol::Tokenizer;
+use baton_protocol::{Tokenizer, Vocabulary};
 
 pub use self::dialect::{Ask, DIALECTS, Dialect};
 pub use self::error::status;
 pub use self::http::Tls;
 pub use self::keys::ApiKeys;
 pub use self::server::{Server, Settings};
+pub use self::vllm::Vllm;
 
 /// The model, as clients know it.
 pub struct Model {
     name: String,
     /// With its quotes.
     name_as_json: String,
-    tokenizer: Arc<dyn Tokenizer>,
+    vocabulary: Arc<dyn Vocabulary>,
+    encoder: Encoder,
+}
+
+/// What turns a body into tokens.
+enum Encoder {
+    Local(Arc<dyn Tokenizer>),
+    Vllm(Arc<Vllm>),
 }
 
 impl Model {
     pub fn new(name: &str, tokenizer: Arc<dyn Tokenizer>) -> Self {
+        Self::of(name, tokenizer.clone(), Encoder::Local(tokenizer))
+    }
+
+    pub fn served_by(name: &str, vllm: Vllm) -> Self {
+        let vllm = Arc::new(vllm);
+        Self::of(name, vllm.clone(), Encoder::Vllm(vllm))
+    }
+
+    fn of(name: &str, vocabulary: Arc<dyn Vocabulary>, encoder: Encoder) -> Self {
         let name_as_json = serde_json::Value::from(name).to_string();
-        Self { name: name.into(), name_as_json, tokenizer }
+        Self { name: name.into(), name_as_json, vocabulary, encoder }
     }
 }

@@ -1,5 +1,6 @@
 //! The routes. [`Api::route`] keeps what it needs of a request's head, and [`Api::respond`] does the rest.
 
+use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,13 +15,15 @@ use percent_encoding::percent_decode_str;
 use serde_json::{Value, json};
 use tokio::time::{Instant, timeout};
 
+use crate::answer::parsed::ParsedAnswer;
 use crate::answer::{Answer, EVENT_BYTES, Renderer};
 use crate::body::{self, RequestBody};
 use crate::content::Content;
 use crate::dialect::{Ask, DIALECTS, Dialect, Envelope, Framing, check_model};
-use crate::limits::Connection;
+use crate::limits::{Connection, Lease};
 use crate::parsers::Parsers;
-use crate::{ApiKeys, Model, error, headers};
+use crate::vllm::Parser;
+use crate::{ApiKeys, Encoder, Model, error, headers};
 
 /// A whole answer of up to this size is rendered before its head, and so gets a `Content-Length`.
 const WHOLE_ANSWER_BYTES: usize = 64 << 10;
@@ -70,6 +73,13 @@ struct Parsed {
     ask: Ask,
     prompt: Prompt,
     digest: BodyDigest,
+    parser: Option<Parser>,
+    waited: Duration,
+}
+
+enum Opened {
+    Text(Answer),
+    Parsed(Box<ParsedAnswer>),
 }
 
 impl Api {
@@ -141,17 +151,26 @@ impl Api {
         connection: &Arc<Connection>,
     ) -> Result<Response, Error> {
         let opened = async { self.open(id, *head?, body, connection).await }.await;
-        let (mut answer, tenant, framing) =
+        let (opened, tenant, framing, held) =
             opened.inspect_err(|error| self.gateway.count_failure(id, error))?;
         // The status line waits, so that an early failure gets a true status code.
-        answer.status().await?;
+        let content = match opened {
+            Opened::Parsed(answer) => answer.content(held).await?,
+            Opened::Text(mut answer) if framing == Framing::Whole => {
+                answer.status().await?;
+                let lease = connection.memory().lease(Some(tenant), WHOLE_ANSWER_BYTES).ok();
+                let bytes = if lease.is_some() { WHOLE_ANSWER_BYTES } else { EVENT_BYTES };
+                Content::answer(answer.render_start(bytes).await?, answer, lease)
+            }
+            Opened::Text(answer) => {
+                answer.status().await?;
+                Content::answer(Vec::new(), answer, held)
+            }
+        };
         if framing == Framing::Whole {
-            let lease = connection.memory().lease(Some(tenant), WHOLE_ANSWER_BYTES).ok();
-            let bytes = if lease.is_some() { WHOLE_ANSWER_BYTES } else { EVENT_BYTES };
-            let start = answer.render_start(bytes).await?;
-            return Ok(typed("application/json", Content::answer(start, answer, lease)));
+            return Ok(typed("application/json", content));
         }
-        let mut response = typed("text/event-stream", Content::answer(Vec::new(), answer, None));
+        let mut response = typed("text/event-stream", content);
         response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-cache"));
         // Or nginx would hold tokens back until its buffer was full.
         response.headers_mut().insert("x-accel-buffering", HeaderValue::from_static("no"));
@@ -165,15 +184,19 @@ impl Api {
         head: Generate,
         body: &mut impl RequestBody,
         connection: &Arc<Connection>,
-    ) -> Result<(Answer, Tenant, Framing), Error> {
+    ) -> Result<(Opened, Tenant, Framing, Option<Lease>), Error> {
         let Generate { dialect, tenant, allowed, .. } = head;
         let time_left = || allowed.map(|allowed| allowed.saturating_sub(head.arrived.elapsed()));
         let read = self.read(dialect, tenant, body, connection);
-        let Parsed { ask, prompt, digest } = match time_left() {
+        let Parsed { ask, prompt, digest, parser, waited } = match time_left() {
             Some(time_left) => timeout(time_left, read).await.map_err(|_| Error::TIMEOUT)?,
             None => read.await,
         }?;
 
+        // Admission counts only tokens, and a schema may be far larger.
+        let held = parser.as_ref().map_or(0, Parser::bytes_held);
+        let held = ask.sampling.opaque.as_ref().map(|sampling| held + sampling.len());
+        let held = held.map(|bytes| connection.memory().lease(Some(tenant), bytes)).transpose()?;
         let serving = connection.serve(tenant)?;
         let chat = Chat {
             tenant,
@@ -184,17 +207,33 @@ impl Api {
             max_tokens: ask.max_tokens,
             sampling: ask.sampling,
             stop: ask.stop.clone().map(Box::new),
-            wants_transcript: ask.stream && dialect.has_recaps(),
+            wants_transcript: parser.is_some() || (ask.stream && dialect.has_recaps()),
             resume_after: head.resume_after,
+            waited,
             timeout: time_left(),
             connection: head.is_multiplexed.then(|| connection.number()),
         };
         let subscription = self.gateway.subscribe(id, head.parent, chat);
         let framing = if ask.stream { head.stream_framing } else { Framing::Whole };
         let skipped = head.resume_after.map_or(0, |id| id.tokens);
-        let envelope = Envelope::new(RequestName::of(id), skipped, framing, ask.include_usage);
-        let renderer = Renderer::new(self.model.clone(), dialect, envelope, ask.stop);
-        Ok((Answer::new(subscription, renderer, serving), tenant, framing))
+        let (model, name) = (self.model.clone(), RequestName::of(id));
+        let envelope = Envelope::new(name, skipped, framing, ask.include_usage);
+        let opened = if let Some(parser) = parser {
+            let answer = ParsedAnswer {
+                subscription,
+                parser,
+                model,
+                dialect,
+                name,
+                envelope,
+                _serving: serving,
+            };
+            Opened::Parsed(Box::new(answer))
+        } else {
+            let renderer = Renderer::new(model, dialect, envelope, ask.stop);
+            Opened::Text(Answer::new(subscription, renderer, serving))
+        };
+        Ok((opened, tenant, framing, held))
     }
 
     async fn read(
@@ -206,18 +245,37 @@ impl Api {
     ) -> Result<Parsed, Error> {
         let mut lease = connection.memory().lease(Some(tenant), 0)?;
         let bytes = body::read(body, &mut lease).await?;
-        let (model, length) = (self.model.clone(), bytes.len());
-        let parse = move || {
-            let (mut ask, _lease) = (dialect.parse(&model, &bytes)?, lease);
-            let (salt, tokens) =
-                (std::mem::take(&mut ask.cache_salt), std::mem::take(&mut ask.prompt));
-            Ok(Parsed {
-                prompt: Prompt::new(tenant, &salt, tokens),
-                digest: BodyDigest::of(dialect.route(), &bytes),
-                ask,
-            })
+        let (model, length, route) = (self.model.clone(), bytes.len(), dialect.route());
+        let parsed = match &self.model.encoder {
+            Encoder::Local(tokenizer) => {
+                let tokenizer = tokenizer.clone();
+                let parse = move || {
+                    let (ask, _lease) = (dialect.parse(&model, &*tokenizer, &bytes)?, lease);
+                    Ok(Parsed::new(tenant, route, &bytes, ask, None))
+                };
+                self.parsers.run(tenant, length, parse).await
+            }
+            Encoder::Vllm(vllm) => {
+                // For the copy that vLLM is sent.
+                lease.grow(length)?;
+                let (began, held) = (Instant::now(), (vllm.clone(), model, bytes, lease));
+                let draft = move || (held.0.draft(&held.1, route, &held.2), held);
+                let (draft, (vllm, model, bytes, lease)) =
+                    self.parsers.run(tenant, length, draft).await.ok_or(Error::STOPPING)?;
+                let mut draft = draft?;
+                let rendered = Box::pin(vllm.render(tenant, route, &mut draft)).await?;
+                let parse = move || {
+                    let ((ask, parser), _lease) =
+                        (vllm.ask(&model, route, &bytes, draft, &rendered)?, lease);
+                    Ok(Parsed {
+                        waited: began.elapsed(),
+                        ..Parsed::new(tenant, route, &bytes, ask, parser)
+                    })
+                };
+                self.parsers.run(tenant, length, parse).await
+            }
         };
-        self.parsers.run(tenant, length, parse).await.unwrap_or(Err(Error::STOPPING))
+        parsed.unwrap_or(Err(Error::STOPPING))
     }
 
     async fn cancel(&self, tenant: Tenant, id: &str) -> Result<Response, Error> {
@@ -236,6 +294,14 @@ impl Api {
             Err(Code::Unavailable
                 .because("This gateway is starting or stopping, or has no workers."))
         }
+    }
+}
+
+impl Parsed {
+    fn new(tenant: Tenant, route: &str, body: &[u8], mut ask: Ask, parser: Option<Parser>) -> Self {
+        let (salt, tokens) = (mem::take(&mut ask.cache_salt), mem::take(&mut ask.prompt));
+        let (prompt, digest) = (Prompt::new(tenant, &salt, tokens), BodyDigest::of(route, body));
+        Self { ask, prompt, digest, parser, waited: Duration::ZERO }
     }
 }
 

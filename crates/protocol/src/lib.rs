@@ -8,6 +8,12 @@
 //! gateway ── Reserve ─▶ decode ── Granted(ticket) ─▶ gateway ── Prefill(prompt, ticket) ─▶ prefill
 //! prefill ── page writes ─▶ NIC ── closed, complete ─▶ decode ── Step, Step, … ─▶ gateway
 //! ```
+//!
+//! An engine that opens its own tickets pulls the pages instead:
+//!
+//! ```text
+//! prefill ── Staged(handle) ─▶ gateway ── Pull(prompt, handle) ─▶ decode ── Step, Step, … ─▶ gateway
+//! ```
 
 mod blocks;
 mod counts;
@@ -25,7 +31,7 @@ pub use ids::{
     AttemptId, BodyDigest, CallerId, Member, NodeId, RequestKey, RequestName, Role, Tenant, mix,
 };
 pub use objectives::{ItlObjective, TtftObjective};
-pub use tokens::{Finish, Message, Sampling, TokenId, Tokenizer};
+pub use tokens::{Finish, Message, Recovery, Sampling, TokenId, Tokenizer, Vocabulary};
 pub use worker::{
     Adopt, Call, Capabilities, Destination, Failure, Load, Migrate, ParkedLog, Prefill, Priority,
     Refusal, Reply, Reserve, Run, SealedLog, Step, Urgency, WorkerInfo,

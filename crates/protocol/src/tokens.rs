@@ -1,5 +1,7 @@
 //! Tokens, and all that a gateway knows of a model.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 /// A token of a prompt or of an answer, as the model numbers them.
@@ -23,14 +25,26 @@ impl Finish {
     }
 }
 
-/// How an engine is to choose tokens. What a client left out is the engine's to decide.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// How an engine is to choose tokens.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sampling {
     pub ignore_eos: bool,
-    pub temperature: Option<f32>,
-    pub top_p: Option<f32>,
-    pub top_k: Option<u32>,
-    pub seed: Option<u64>,
+    /// All the rest, in the engine's own terms. A gateway only passes it on.
+    pub opaque: Option<Arc<str>>,
+    pub recovery: Recovery,
+}
+
+/// What may be done for an answer whose stream is lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Recovery {
+    /// The next token depends on the sequence alone, so even a lost log can be generated again.
+    #[default]
+    Regenerate,
+    /// It may go on from its log, as if that were more of the prompt.
+    Continue,
+    /// The engine keeps state beside the sequence, such as its place in a grammar. Another stream
+    /// would start that afresh, so the answer ends with an error.
+    Fail,
 }
 
 /// One message of a chat.
@@ -41,8 +55,15 @@ pub struct Message<'a> {
     pub content: &'a str,
 }
 
-/// Text to tokens and back.
-pub trait Tokenizer: Send + Sync {
+/// Tokens to text.
+pub trait Vocabulary: Send + Sync {
+    /// Appends the bytes of an answer's token. They may be none or many, and may end inside a UTF-8
+    /// character.
+    fn decode(&self, token: TokenId, bytes: &mut Vec<u8>);
+}
+
+/// Text to tokens.
+pub trait Tokenizer: Vocabulary {
     /// The most tokens that a prompt and its answer may have together.
     fn context_tokens_max(&self) -> usize;
 
@@ -55,8 +76,4 @@ pub trait Tokenizer: Send + Sync {
 
     /// Whether a client may put this id in a prompt.
     fn has_token(&self, token: TokenId) -> bool;
-
-    /// Appends the bytes of an answer's token. They may be none or many, and may end inside a UTF-8
-    /// character.
-    fn decode(&self, token: TokenId, bytes: &mut Vec<u8>);
 }

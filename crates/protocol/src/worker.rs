@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_pool::Ticket;
+use baton_pool::{Incarnation, Key, Ticket};
 use baton_transport::verbs::Epoch;
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +55,14 @@ pub enum Call {
         #[serde(with = "packed")]
         blocks: Vec<BlockHash>,
         destination: Destination,
+    },
+
+    /// To an attempt's decode worker, if it [pulls](Capabilities::pulls): the pages are staged.
+    Pull {
+        attempt: AttemptId,
+        #[serde(with = "packed")]
+        tokens: Vec<TokenId>,
+        handle: Arc<str>,
     },
 }
 
@@ -132,6 +140,18 @@ pub enum Reply {
 
     /// From another gateway.
     Peer(peer::Reply),
+
+    /// In place of [`Reply::Sent`]: the pages exist, and decode can [`Call::Pull`] them by `handle`.
+    Staged {
+        attempt: AttemptId,
+        cached_tokens: u32,
+        handle: Arc<str>,
+    },
+    /// The request itself is at fault, so no other worker is tried. The client is told `why`.
+    Rejected {
+        attempt: AttemptId,
+        why: String,
+    },
 }
 
 /// What a worker is, and what it can do.
@@ -157,6 +177,8 @@ pub struct Capabilities {
     pub is_elastic: bool,
     /// Its passes or transfers may need longer than the limit on a first token.
     pub may_overrun: bool,
+    /// It takes [`Call::Pull`]. No other worker is ever told the tokens of what it decodes.
+    pub pulls: bool,
 }
 
 /// Asks for pages for a sequence, and for its next tokens once they have arrived. It says how long
@@ -259,6 +281,12 @@ pub struct Destination {
 }
 
 impl Destination {
+    /// The grant of a worker that [pulls](Capabilities::pulls). It lets nobody write anything.
+    pub fn nowhere() -> Self {
+        let ticket = Ticket { incarnation: Incarnation(0), key: Key([0; 16]), pages: Vec::new() };
+        Self { nic: "".into(), epoch: Epoch(0), ticket, held_pages: 0 }
+    }
+
     /// Whether it has a page for each block of such a sequence that is not held, and at least one.
     pub fn is_for(&self, tokens: usize, blocks: &[BlockHash]) -> bool {
         let (held, wanted) = (self.held_pages as usize, self.ticket.pages.len());

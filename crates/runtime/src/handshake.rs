@@ -22,7 +22,7 @@ const KEY_PURPOSE: &str = "baton handshake";
 const MAGIC: &[u8; 5] = b"baton";
 
 /// Covers every message between nodes. Change it whenever one of them changes.
-pub const WIRE_VERSION: u16 = 7;
+pub const WIRE_VERSION: u16 = 8;
 
 /// The same in every release, so that any two can tell each other their versions.
 pub(crate) type Greeting = [u8; MAGIC.len() + size_of::<u16>()];

@@ -4,6 +4,7 @@
 
 pub mod admin;
 mod cipher;
+pub mod client;
 mod driver;
 mod handshake;
 mod link;

@@ -118,6 +118,11 @@ impl Metrics {
         }
     }
 
+    /// Adds a line of another process's.
+    pub fn relay(&mut self, line: &str) {
+        _ = writeln!(self.0, "{line}");
+    }
+
     pub(crate) fn into_text(self) -> String {
         self.0
     }

@@ -10,12 +10,14 @@
 //! works the names out from its own prompt, so whatever a request says, it gets its own pages or none.
 //! The source holds nothing for anyone: a staged page is only cached, and once evicted it is gone.
 //!
-//! [`Agent`] has no I/O and no clock. [`shell`] puts it on sockets and threads.
+//! [`Agent`] has no I/O and no clock. [`shell`] puts it on sockets and threads. That is all that a stock
+//! router needs. Behind Baton's own gateway, each vLLM also has a [`worker`].
 
 mod agent;
 pub mod engine;
 mod fetches;
 pub mod shell;
 mod source;
+pub mod worker;
 
 pub use agent::{Action, Agent, Settings, sealed_bytes};

@@ -13,7 +13,6 @@
 mod counters;
 mod decode;
 mod fairness;
-mod gateways;
 mod lending;
 mod node;
 mod outbox;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_cluster::Gateways;
 use baton_model::{PAGE_TOKENS, PageLayout, Profile};
 use baton_pool::{Incarnation, Pool};
 use baton_protocol::{
@@ -15,7 +16,6 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::counters::Counters;
 use crate::decode::Decode;
-use crate::gateways::Gateways;
 use crate::lending::{Loan, Turns};
 use crate::outbox::{Action, Outbox, Owner};
 use crate::pace::Pace;
@@ -118,13 +118,13 @@ impl<M: Memory> Worker<M> {
             Call::SendPrefix { attempt, destination } => {
                 self.send_prefix(now, owner(attempt), destination)
             }
-            Call::SendPages { .. } | Call::Peer(_) | Call::Verdict(_) => {}
+            Call::SendPages { .. } | Call::Pull { .. } | Call::Peer(_) | Call::Verdict(_) => {}
         }
         self.settle(now);
     }
 
     pub fn hang_up(&mut self, now: Duration, caller: CallerId) {
-        self.gateways.hang_up(now, caller, &mut self.outbox);
+        self.gateways.hang_up(now, caller, |to, reply| self.outbox.reply(to, reply));
         self.cancel(now, Cause::GatewayLost, |owner| owner.caller == caller);
         self.time_reuse(now);
     }
@@ -192,7 +192,7 @@ impl<M: Memory> Worker<M> {
     /// Takes no more work. Its prompts are finished, and its streams run on until gateways move them.
     pub fn drain(&mut self) {
         self.is_draining = true;
-        self.gateways.tell_all(&Reply::Draining, &mut self.outbox);
+        self.gateways.tell_all(&Reply::Draining, |to, reply| self.outbox.reply(to, reply));
     }
 
     pub fn is_drained(&self) -> bool {
@@ -244,10 +244,11 @@ impl<M: Memory> Worker<M> {
                 caches_answers: true,
                 is_elastic: self.settings.is_elastic,
                 may_overrun: self.settings.layout.page_bytes() > PageLayout::default().page_bytes(),
+                pulls: false,
             },
         };
         self.outbox.reply(caller, Reply::Welcome(info));
-        self.gateways.introduce(now, caller, member, &mut self.outbox);
+        self.gateways.introduce(now, caller, member, |to, reply| self.outbox.reply(to, reply));
         self.report_load(now, caller);
     }
 

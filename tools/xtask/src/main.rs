@@ -17,7 +17,8 @@ usage: cargo xtask TASK
   layers         check what each crate knows, and where `unsafe` is
   install        put the Python packages that tests use in target/venv
 
-  test-vllm      test the connector on real vLLM processes; arguments go to pytest
+  up-vllm        serve a small real model on CPU; arguments go to `baton up`
+  test-vllm      test the connector and the gateway on real vLLM processes; arguments go to pytest
   compare-vllm   show what clients get from NIXL and from Baton, under three faults
   measure-vllm   time NIXL and Baton on the same cores
   install-vllm   put vLLM and a small model in ~/.cache/baton, or in $BATON_VLLM_HOME";
@@ -39,6 +40,7 @@ fn perform(task: &[&str]) -> Result<()> {
         ["test"] => test(),
         ["layers"] => layers::check(),
         ["install"] => install(),
+        ["up-vllm", arguments @ ..] => vllm::up(arguments),
         ["test-vllm", arguments @ ..] => vllm::test(arguments),
         ["compare-vllm", arguments @ ..] => vllm::script("compare.py", arguments),
         ["measure-vllm", arguments @ ..] => vllm::script("measure.py", arguments),

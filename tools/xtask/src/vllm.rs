@@ -1,6 +1,7 @@
 //! The tasks that run real vLLM processes, on CPU. Their code is in `python/tests`.
 
 use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
 use std::path::{self, Path, PathBuf};
 use std::process::Command;
 use std::{env, iter};
@@ -17,6 +18,17 @@ pub fn test(arguments: &[&str]) -> Result<()> {
     build_wheel(&home, "wheel", &[])?;
     build_wheel(&home, "sabotaged-wheel", &["--features", "sabotage"])?;
     run_command(python(&home)?.args(["-m", "pytest"]).args(arguments))
+}
+
+/// Becomes `baton up`, on the small model.
+pub fn up(arguments: &[&str]) -> Result<()> {
+    let home = install()?;
+    build_wheel(&home, "wheel", &[])?;
+    let mut baton = in_install(&home, &path::absolute("target/vllm/wheel/bin/baton")?)?;
+    baton.args("up --engine vllm --served-model-name smollm2 --model".split(' '));
+    baton.arg(home.join("model")).args(arguments).env("VLLM_NO_USAGE_STATS", "1");
+    baton.args((!arguments.contains(&"--")).then_some("--"));
+    Err(baton.args(["--enable-auto-tool-choice", "--tool-call-parser", "hermes"]).exec().into())
 }
 
 /// One of the programs in `python/tests`.
@@ -81,14 +93,20 @@ fn pip_install(home: &Path) -> Result<Command> {
 
 /// The install's Python, in `python/`.
 fn python(home: &Path) -> Result<Command> {
+    let mut python = in_install(home, &home.join("venv/bin/python"))?;
+    python.current_dir("python");
+    Ok(python)
+}
+
+/// A program that finds the install's programs, and the wheel.
+fn in_install(home: &Path, program: &Path) -> Result<Command> {
     let programs = home.join("venv/bin");
     let inherited = env::var_os("PATH").unwrap_or_default();
     let search = iter::once(programs.clone()).chain(env::split_paths(&inherited));
-    let mut python = Command::new(programs.join("python"));
-    python
-        .current_dir("python")
+    let mut command = Command::new(program);
+    command
         .env("PATH", env::join_paths(search)?)
         .env("PYTHONPATH", path::absolute("target/vllm/wheel")?)
         .env("HF_HUB_OFFLINE", "1");
-    Ok(python)
+    Ok(command)
 }

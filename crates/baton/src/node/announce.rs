@@ -39,6 +39,9 @@ pub struct Announcement {
     #[serde(flatten)]
     pub addresses: Addresses,
     pub nic_pid: Option<u32>,
+    /// The process that ends its vLLM when it dies.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub keeper_pid: Option<u32>,
 }
 
 impl Announcement {

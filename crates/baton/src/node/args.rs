@@ -9,6 +9,7 @@ use baton_cluster::membership::Servers;
 use baton_model::{PageLayout, Profile};
 use baton_openai::otlp::Collector;
 use baton_protocol::{ItlObjective, TtftObjective};
+use baton_runtime::client::Server;
 use baton_transport::{Encryption, FenceKind};
 
 use super::address::Advertised;
@@ -70,9 +71,9 @@ pub struct Model {
     #[arg(long, default_value_t)]
     pub(super) profile: Profile,
     /// The mean time between tokens (inter-token latency) that a worker admits streams to keep.
+    /// [default: 50ms, or more if vLLM is measured to need it]
     #[arg(long, value_name = "TIME", value_parser = objective)]
-    #[arg(default_value_t = ItlObjective::default().0.into())]
-    itl_objective: humantime::Duration,
+    itl_objective: Option<humantime::Duration>,
     /// With `fixed`, a worker does only the stage that it was started for. With `elastic`, it
     /// starts with that one, and does whichever the traffic needs.
     #[arg(long, default_value = "elastic", value_parser = ["elastic", "fixed"])]
@@ -90,16 +91,16 @@ impl Model {
             format!("--pages={}", self.pages),
             format!("--page-bytes={}", self.page_bytes),
             format!("--profile={}", self.profile),
-            format!("--itl-objective={}", self.itl_objective),
             format!("--roles={}", self.roles),
         ];
+        flags.extend(self.itl_objective.map(|time| format!("--itl-objective={time}")));
         flags.extend(self.cache_pages.map(|pages| format!("--cache-pages={pages}")));
         flags.extend(self.insecure_plaintext_pages.then(|| "--insecure-plaintext-pages".into()));
         flags
     }
 
-    pub(super) fn itl_objective(&self) -> ItlObjective {
-        ItlObjective(*self.itl_objective)
+    pub(super) fn itl_objective(&self) -> Option<ItlObjective> {
+        self.itl_objective.map(|time| ItlObjective(*time))
     }
 
     pub(super) fn is_elastic(&self) -> bool {
@@ -111,29 +112,32 @@ impl Model {
     }
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, Copy, clap::Args)]
 pub struct Ttft {
     /// The time to first token that a gateway admits requests to keep, for a short prompt.
+    /// [default: 1s, or more if `up` measures vLLM to need it]
     #[arg(long, value_name = "TIME", value_parser = objective)]
-    #[arg(default_value_t = TtftObjective::default().base.into())]
-    ttft_objective: humantime::Duration,
-    /// How much longer that may be for every 1,000 tokens of the prompt.
+    ttft_objective: Option<humantime::Duration>,
+    /// How much longer that may be for every 1,000 tokens of the prompt. [default: 25ms, likewise]
     #[arg(long, value_name = "TIME", value_parser = objective)]
-    #[arg(default_value_t = TtftObjective::default().per_1k_tokens.into())]
-    ttft_objective_per_1k: humantime::Duration,
+    ttft_objective_per_1k: Option<humantime::Duration>,
 }
 
 impl Ttft {
     /// The flags that give another process these settings.
-    pub fn flags(&self) -> [String; 2] {
+    pub fn flags(&self, default: TtftObjective) -> [String; 2] {
+        let TtftObjective { base, per_1k_tokens } = self.or(default);
         [
-            format!("--ttft-objective={}", self.ttft_objective),
-            format!("--ttft-objective-per-1k={}", self.ttft_objective_per_1k),
+            format!("--ttft-objective={}", humantime::format_duration(base)),
+            format!("--ttft-objective-per-1k={}", humantime::format_duration(per_1k_tokens)),
         ]
     }
 
-    pub(super) fn objective(&self) -> TtftObjective {
-        TtftObjective { base: *self.ttft_objective, per_1k_tokens: *self.ttft_objective_per_1k }
+    pub(super) fn or(&self, default: TtftObjective) -> TtftObjective {
+        TtftObjective {
+            base: self.ttft_objective.map_or(default.base, Into::into),
+            per_1k_tokens: self.ttft_objective_per_1k.map_or(default.per_1k_tokens, Into::into),
+        }
     }
 }
 
@@ -149,9 +153,13 @@ pub struct GatewayArgs {
     /// Instead of --etcd, a JSON list of the fleet's nodes. It is read again whenever it changes.
     #[arg(long, value_name = "FILE")]
     pub(super) members: Option<PathBuf>,
-    /// What clients call the model.
-    #[arg(long, value_name = "NAME", default_value = baton_model::NAME)]
-    pub(super) served_model_name: String,
+    /// What clients call the model. [default: baton-fake, or vLLM's name for it]
+    #[arg(long, value_name = "NAME")]
+    pub(super) served_model_name: Option<String>,
+    /// Serve a real model, whose requests these vLLMs turn into tokens. Each is asked only if those
+    /// before it fail or are slow.
+    #[arg(long, value_name = "URL", value_delimiter = ',')]
+    pub(super) vllm: Vec<Server>,
     /// How many threads serve clients. With 1, the gateway's main thread does. [default: one for each
     /// core, up to 8]
     #[arg(long, value_name = "N")]
@@ -221,4 +229,13 @@ pub struct WorkerArgs {
     #[cfg(feature = "sabotage")]
     #[arg(long)]
     pub(super) sabotage: Option<baton_worker::Sabotage>,
+    /// Serve the vLLM at this address, and not the fake model. It has the pool and the NIC.
+    #[arg(long, value_name = "URL")]
+    pub(super) vllm: Option<Server>,
+    /// Start that vLLM too, on this model.
+    #[arg(long, value_name = "DIR", requires = "vllm")]
+    pub(super) vllm_model: Option<PathBuf>,
+    /// More flags for `vllm serve`.
+    #[arg(last = true, value_name = "FLAG")]
+    pub(super) vllm_flags: Vec<String>,
 }

@@ -11,12 +11,13 @@ use baton_cluster::membership::{Etcd, Membership};
 use baton_gateway::Gateway;
 use baton_gateway::shell::{self, traces::Tracer};
 use baton_model::FakeTokenizer;
-use baton_openai::{ApiKeys, Model, Server, Settings, Tls, otlp};
-use baton_protocol::Role;
+use baton_openai::{ApiKeys, Model, Server, Settings, Tls, Vllm, otlp};
+use baton_protocol::{Role, TtftObjective};
 use baton_runtime::{Secret, reload};
 use tokio::time::{sleep, timeout};
 
 use super::process::{Node, run};
+use super::vllm::with_key;
 use super::{GatewayArgs, LINGER};
 
 const HTTP_PORT: u16 = 8000;
@@ -32,22 +33,20 @@ pub fn gateway(args: GatewayArgs) -> Result<()> {
         let http = node.ports.listen("--http", address)?;
         node.addresses.http = Some(http.local_addr()?);
         let membership = membership(&args, node.etcd.clone())?;
+        let (model, model_name, identity) = model(&args).await?;
         let tracer = args.otlp_endpoint.map(|collector| {
             let (tracer, queue) = Tracer::new(args.otlp_percent / 100.0);
-            let (name, model) = (node.me.name.clone(), args.served_model_name.as_str().into());
-            tokio::spawn(otlp::export(collector, name, model, queue));
+            tokio::spawn(otlp::export(collector, node.me.name.clone(), model_name.into(), queue));
             tracer
         });
         let threads =
             args.threads.unwrap_or(thread::available_parallelism()?.min(THREADS_BY_DEFAULT_MAX));
         // Half is for prompts and answers, and half for connections and bodies.
         let memory_bytes = (args.memory_mib as usize) << 20;
-        let gateway =
-            Gateway::new(node.me.clone(), baton_model::NAME, args.ttft.objective(), &node.secret);
+        let objective = args.ttft.or(TtftObjective::default());
+        let gateway = Gateway::new(node.me.clone(), &identity, objective, &node.secret);
         let driver =
             shell::start(gateway.with_memory(memory_bytes / 2), node.secret.clone(), tracer)?;
-        baton_transport::with_huge_pages(FakeTokenizer::load);
-        let model = Model::new(&args.served_model_name, Arc::new(FakeTokenizer));
         let settings = Settings { tls, keys, model, threads, memory_bytes: memory_bytes / 2 };
         let server = Server::start(http, &driver, settings)?;
         node.announce();
@@ -69,6 +68,21 @@ pub fn gateway(args: GatewayArgs) -> Result<()> {
         tokio::join!(listed.leave(), sleep(LINGER));
         Ok(())
     })
+}
+
+/// With what clients call it, and what workers do.
+async fn model(args: &GatewayArgs) -> Result<(Model, String, String)> {
+    let name = |default: &str| args.served_model_name.clone().unwrap_or(default.into());
+    let Some(first) = args.vllm.first() else {
+        baton_transport::with_huge_pages(FakeTokenizer::load);
+        let name = name(baton_model::NAME);
+        return Ok((Model::new(&name, Arc::new(FakeTokenizer)), name, baton_model::NAME.into()));
+    };
+    tracing::info!(vllm = %first, "asking vLLM for its vocabulary");
+    let vllm = Vllm::meet(args.vllm.iter().cloned().map(with_key).collect()).await;
+    let vllm = vllm.map_err(|why| anyhow!("--vllm {first}: {why}"))?;
+    let (name, identity) = (name(&vllm.name), vllm.identity.clone());
+    Ok((Model::served_by(&name, vllm), name, identity))
 }
 
 fn membership(args: &GatewayArgs, etcd: Option<Etcd>) -> Result<Membership> {

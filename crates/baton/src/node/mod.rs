@@ -9,6 +9,7 @@ mod gateway;
 mod log;
 mod nic;
 mod process;
+mod vllm;
 mod worker;
 
 use std::time::Duration;
@@ -22,6 +23,7 @@ pub use args::{GatewayArgs, Model, Ttft, WorkerArgs, slowdown};
 pub use config::with_settings;
 pub use gateway::gateway;
 pub use nic::nic;
+pub use vllm::{check_installed, keep};
 pub use worker::worker;
 
 /// Time for a drained node's last bytes to leave, and to have their effect.

@@ -49,6 +49,7 @@ pub(super) struct Node {
     pub etcd: Option<Etcd>,
     pub ports: Ports,
     pub addresses: Addresses,
+    pub keeper_pid: Option<u32>,
     calls: TcpListener,
     admin: TcpListener,
     /// Where `baton status` is told to ask.
@@ -138,6 +139,7 @@ impl Node {
                 http: None,
                 nic: None,
             },
+            keeper_pid: None,
             calls,
             admin,
             admin_url,
@@ -152,13 +154,13 @@ impl Node {
 
     /// As [`Node::announce`], but a supervisor is told at each call, with the NIC's process id.
     pub fn announcer(&self) -> impl Fn(Option<u32>) + use<> {
-        let Self { addresses, supervised, .. } = *self;
+        let Self { addresses, supervised, keeper_pid, .. } = *self;
         if !supervised {
             tracing::info!(advertised = %self.me.address, "started at {}", json!(addresses));
         }
         move |nic_pid| {
             if supervised {
-                Announcement { addresses, nic_pid }.tell_supervisor();
+                Announcement { addresses, nic_pid, keeper_pid }.tell_supervisor();
             }
         }
     }

@@ -11,6 +11,9 @@ use super::process::{Listed, Node, advertise, run};
 use super::{Advertised, LINGER, Model, WorkerArgs, nic};
 
 pub fn worker(role: Role, args: WorkerArgs) -> Result<()> {
+    if let Some(vllm) = args.vllm.clone() {
+        return super::vllm::worker(role, vllm, args);
+    }
     #[cfg(feature = "sabotage")]
     let sabotage = args.sabotage.unwrap_or_default();
     #[cfg(not(feature = "sabotage"))]
@@ -32,7 +35,7 @@ pub fn worker(role: Role, args: WorkerArgs) -> Result<()> {
                 layout,
                 profile,
                 slowdown: args.slowdown,
-                itl_objective: args.model.itl_objective(),
+                itl_objective: args.model.itl_objective().unwrap_or_default(),
                 cache_pages,
                 nic_address,
                 sabotage,
@@ -63,7 +66,7 @@ pub fn worker(role: Role, args: WorkerArgs) -> Result<()> {
 }
 
 /// A worker leaves the list at once. Gateways keep it for as long as its links answer.
-async fn retire(listed: Listed, limit: Duration, drained: impl Future<Output = ()>) {
+pub(super) async fn retire(listed: Listed, limit: Duration, drained: impl Future<Output = ()>) {
     _ = tokio::join!(listed.leave(), timeout(limit, drained));
     sleep(LINGER).await;
 }

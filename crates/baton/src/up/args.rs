@@ -10,7 +10,8 @@ use baton_protocol::Role;
 
 use super::host::Host;
 use super::supervisor::Supervisor;
-use crate::node::{Model, Ttft, slowdown, subcommand};
+use super::vllm;
+use crate::node::{Model, Ttft, check_installed, slowdown, subcommand};
 use crate::state_dir;
 
 #[derive(clap::Args)]
@@ -23,8 +24,8 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub(super) prefill: u16,
 
-    /// How many decode workers, each with a NIC process.
-    #[arg(long, value_name = "N", default_value_t = 4)]
+    /// How many decode workers, each with a NIC process. With vLLM, the default is 1.
+    #[arg(long, value_name = "N", default_value_t = 4, default_value_if("engine", "vllm", "1"))]
     pub(super) decode: u16,
 
     /// The first gateway's port; the others follow it. 0 picks free ports.
@@ -35,11 +36,23 @@ pub struct Args {
     #[arg(long, value_name = "PORT", default_value_t = 0)]
     pub(super) live_port: u16,
 
+    /// What runs the model. With `vllm`, roles are fixed, and each worker starts a vLLM.
+    #[arg(long, default_value = "fake", value_parser = ["fake", "vllm"])]
+    engine: String,
+
+    /// vLLM's model.
+    #[arg(long = "model", value_name = "DIR", required_if_eq("engine", "vllm"))]
+    pub(super) vllm_model: Option<PathBuf>,
+
+    /// More flags for every `vllm serve`.
+    #[arg(last = true, value_name = "FLAG", requires = "vllm_model")]
+    vllm_flags: Vec<String>,
+
     #[command(flatten)]
     model: Model,
 
     #[command(flatten)]
-    ttft: Ttft,
+    pub(super) ttft: Ttft,
 
     /// Make this worker take so many times as long as --profile says, as in `decode-0=2`.
     #[arg(long, value_name = "NAME=FACTOR", value_parser = slow_worker)]
@@ -53,9 +66,9 @@ pub struct Args {
     #[arg(long, value_name = "DIR", default_value_os_t = state_dir::default_path())]
     pub(super) state_dir: PathBuf,
 
-    /// What clients call the model.
-    #[arg(long, value_name = "NAME", default_value = baton_model::NAME)]
-    pub(super) served_model_name: String,
+    /// What clients call the model. [default: baton-fake, or --model]
+    #[arg(long, value_name = "NAME")]
+    served_model_name: Option<String>,
 
     /// Accept only these keys: one `TENANT KEY` a line.
     #[arg(long, value_name = "FILE")]
@@ -104,7 +117,7 @@ impl Args {
     pub(super) fn supervisors(&self, members: &Path) -> Result<Vec<Supervisor>> {
         let program = env::current_exe().context("cannot find this program's file")?;
         let secret = self.host.made_up_secret();
-        let mut supervisors = Vec::new();
+        let (mut supervisors, vllms) = (Vec::new(), self.vllm_urls()?);
         for (place, (role, index)) in self.nodes()?.into_iter().enumerate() {
             let name = self.host.name(format!("{}-{index}", subcommand(role)));
             let mut command = Command::new(&program);
@@ -116,8 +129,12 @@ impl Args {
                 Role::Gateway => {
                     addresses.http = Some(self.gateway_address(index)?);
                     self.gateway_flags(&mut command, members);
+                    self.renderer_flags(&mut command, &vllms, index);
                 }
-                Role::Prefill | Role::Decode => self.worker_flags(&mut command, &name),
+                Role::Prefill | Role::Decode => {
+                    self.worker_flags(&mut command, &name);
+                    self.engine_flags(&mut command, &vllms, place - usize::from(self.gateways));
+                }
             }
             supervisors.push(Supervisor {
                 restarts: !self.no_restart.contains(&name),
@@ -139,6 +156,41 @@ impl Args {
             ensure!(is_known, "--slow {name}: the fleet has no worker of that name");
         }
         Ok(supervisors)
+    }
+
+    pub(super) fn model_name(&self) -> String {
+        let real = self.vllm_model.as_ref().map(|model| model.display().to_string());
+        self.served_model_name.clone().or(real).unwrap_or(baton_model::NAME.into())
+    }
+
+    /// One for each worker, or none with the fake model.
+    fn vllm_urls(&self) -> Result<Vec<String>> {
+        if self.engine != "vllm" {
+            ensure!(self.vllm_model.is_none(), "--model is for a real engine: add --engine vllm");
+            return Ok(Vec::new());
+        }
+        check_installed()?;
+        let workers = usize::from(self.prefill) + usize::from(self.decode);
+        ensure!(workers > 0, "a gateway needs a vLLM to ask: use `baton gateway --vllm URL`");
+        Ok((0..workers).map(|_| vllm::free_url()).collect::<Result<_, _>>()?)
+    }
+
+    /// Each gateway begins with a prefill of its own. Decode's are last, since a long prompt would
+    /// hold up their tokens.
+    fn renderer_flags(&self, command: &mut Command, vllms: &[String], gateway: u16) {
+        let mut vllms = vllms.to_vec();
+        if let Some(prefills) = vllms.get_mut(..self.prefill.into()).filter(|it| !it.is_empty()) {
+            prefills.rotate_left((gateway % self.prefill).into());
+        }
+        command.args(vllms.iter().map(|url| format!("--vllm={url}")));
+    }
+
+    fn engine_flags(&self, command: &mut Command, vllms: &[String], worker: usize) {
+        let Some(model) = &self.vllm_model else { return };
+        let defaults = vllm::share_machine(command, worker, vllms.len());
+        command.args(["--vllm", &vllms[worker], "--vllm-model"]).arg(model);
+        command.args(["--", "--served-model-name", &self.model_name()]);
+        command.args(defaults).args(&self.vllm_flags);
     }
 
     /// Each node's role, and its number among those of that role.
@@ -178,8 +230,7 @@ impl Args {
         if !self.host.is_one_of_many() {
             command.arg("--members").arg(members);
         }
-        command.arg(format!("--served-model-name={}", self.served_model_name));
-        command.args(self.ttft.flags());
+        command.arg(format!("--served-model-name={}", self.model_name()));
         command.args(self.host.insecure_without_api_keys.then_some("--insecure-without-api-keys"));
         if let Some(file) = &self.api_keys {
             command.arg("--api-keys").arg(file);

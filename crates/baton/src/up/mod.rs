@@ -4,13 +4,14 @@ mod args;
 mod host;
 mod live;
 mod supervisor;
+mod vllm;
 
 use std::io::{self, Write};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use baton_lab::fleet::call_admin;
-use baton_protocol::Role;
+use baton_protocol::{Role, TtftObjective};
 use rustix::process::{Signal, getpid, set_child_subreaper, set_parent_process_death_signal};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
@@ -47,9 +48,29 @@ pub async fn run(args: Args) -> Result<()> {
     let roster = Roster::new(vec![None; supervisors.len()]);
     let stop = watch::Sender::new(());
     let mut running = JoinSet::new();
-    for (place, supervisor) in supervisors.into_iter().enumerate() {
-        running.spawn(supervisor.run(roster.clone(), place, stop.subscribe()));
+    let (objective, workers) =
+        (watch::Sender::new(None), supervisors.len() - usize::from(args.gateways));
+    for (place, mut supervisor) in supervisors.into_iter().enumerate() {
+        let (roster, mut stop, mut objective) =
+            (roster.clone(), stop.subscribe(), objective.subscribe());
+        running.spawn(async move {
+            if supervisor.role == Role::Gateway {
+                let objective = tokio::select! {
+                    Ok(objective) = objective.wait_for(Option::is_some) => objective.unwrap_or_default(),
+                    _ = stop.changed() => return Ok(()),
+                };
+                supervisor.command.args(args.ttft.flags(objective));
+            }
+            supervisor.run(roster, place, stop).await
+        });
     }
+    let serve = async {
+        objective.send_replace(Some(match args.vllm_model {
+            Some(_) => vllm::measure(&roster, workers).await?,
+            None => TtftObjective::default(),
+        }));
+        publish(&args, &directory, &live_url, roster.subscribe()).await
+    };
 
     let outcome = tokio::select! {
         biased;
@@ -67,7 +88,7 @@ pub async fn run(args: Args) -> Result<()> {
             Ok(())
         }
         Some(failure) = running.join_next() => failure?,
-        failure = publish(&args, &directory, &live_url, roster.subscribe()) => failure,
+        failure = serve => failure,
         never = live.serve() => match never {},
     };
     drop(stop);
@@ -128,7 +149,7 @@ fn greet(args: &Args, directory: &StateDir, live_url: &str, nodes: &[Entry]) -> 
     );
     let Some(url) = urls.first() else { return writeln!(io::stdout(), "{listed}") };
     let messages = r#"[{"role": "user", "content": "Hello there"}]"#;
-    let model = &args.served_model_name;
+    let model = args.model_name();
     let body = format!(r#"{{"model": "{model}", "stream": true, "messages": {messages}}}"#);
     writeln!(
         io::stdout(),

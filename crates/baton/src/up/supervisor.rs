@@ -72,7 +72,7 @@ impl Supervisor {
         }
     }
 
-    /// One life of the node. When this returns, its process and its NIC's are both gone.
+    /// One life of the node. When this returns, its process is gone, and its NIC's or its vLLM's.
     async fn run_once(
         &mut self,
         roster: &Roster,
@@ -84,13 +84,14 @@ impl Supervisor {
         let mut announcements = BufReader::new(child.stdout.take().expect("piped")).lines();
         // Left unread until the node has started, because until then it holds the reason why not.
         let mut stderr = child.stderr.take();
-        let mut nic_pid = None;
+        let (mut nic_pid, mut keeper_pid) = (None, None);
 
         let follow = async {
             while let Some(line) = announcements.next_line().await? {
                 let heard: Announcement =
                     serde_json::from_str(&line).context("bad announcement")?;
-                (self.addresses, nic_pid) = (heard.addresses, heard.nic_pid);
+                (self.addresses, nic_pid, keeper_pid) =
+                    (heard.addresses, heard.nic_pid, heard.keeper_pid);
                 roster.send_modify(|nodes| nodes[place] = Some(self.entry(pid, nic_pid)));
                 if let Some(stderr) = stderr.take() {
                     tokio::spawn(relay(self.name.clone(), stderr));
@@ -112,9 +113,10 @@ impl Supervisor {
         // Nodes keep nothing on disk, and a frozen one would heed no gentler signal.
         _ = child.start_kill();
         let status = child.wait().await?;
-        if let Some(nic) = nic_pid.and_then(|pid| Pid::from_raw(pid.cast_signed())) {
-            // The kernel is killing it. This fails, harmlessly, if its worker saw it die first.
-            _ = spawn_blocking(move || waitpid(Some(nic), WaitOptions::empty())).await;
+        let helpers = [keeper_pid, nic_pid].into_iter().flatten();
+        for helper in helpers.filter_map(|pid| Pid::from_raw(pid.cast_signed())) {
+            // It is ending too. This fails, harmlessly, if its worker saw it die first.
+            _ = spawn_blocking(move || waitpid(Some(helper), WaitOptions::empty())).await;
         }
         followed?;
         match stderr {
@@ -125,10 +127,12 @@ impl Supervisor {
 
     fn spawn(&self) -> io::Result<Child> {
         Command::new(self.command.get_program())
-            .args(self.command.get_args())
-            .envs(self.command.get_envs().filter_map(|(name, value)| Some((name, value?))))
+            // Before the rest, which may end with flags for another program.
+            .args(self.command.get_args().take(1))
             .args(self.addresses.flags())
             .arg("--supervised")
+            .args(self.command.get_args().skip(1))
+            .envs(self.command.get_envs().filter_map(|(name, value)| Some((name, value?))))
             // A terminal's Ctrl-C goes to a whole group, and is meant for `up` alone.
             .process_group(0)
             .stdin(Stdio::null())

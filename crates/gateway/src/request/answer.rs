@@ -67,18 +67,14 @@ impl Answer {
         context: &mut Context,
         client: ClientId,
         after: Option<EventId>,
+        since: Duration,
     ) {
         let oldest = self.clients().nth(READERS_MAX - 1).and(self.clients().next());
         if let Some(oldest) = oldest {
             self.remove_reader(oldest);
             context.updates.push((oldest, Update::Failed(Error::SUPERSEDED)));
         }
-        self.newcomers.push(Newcomer {
-            client,
-            after,
-            since: context.awake,
-            is_past_refusal: false,
-        });
+        self.newcomers.push(Newcomer { client, after, since, is_past_refusal: false });
     }
 
     pub(super) fn remove_reader(&mut self, client: ClientId) {
@@ -111,6 +107,13 @@ impl Answer {
     /// The length of the whole sequence.
     pub(super) fn position(&self) -> usize {
         self.prompt_tokens as usize + self.log.tokens.len()
+    }
+
+    /// Only the first attempt to make a token counts.
+    pub(super) fn note_cached(&mut self, tokens: u32) {
+        if self.log.tokens.is_empty() {
+            self.log.cached_tokens = tokens.min(self.prompt_tokens);
+        }
     }
 
     /// Whether a log of that length could be this answer's, with room to go on if it must.
@@ -243,7 +246,7 @@ impl Answer {
 }
 
 impl Newcomer {
-    fn skipped(&self) -> usize {
+    pub(super) fn skipped(&self) -> usize {
         self.after.map_or(0, |id| id.tokens as usize)
     }
 }

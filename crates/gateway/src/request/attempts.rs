@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::mem;
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::{
@@ -82,9 +83,7 @@ impl Request {
     ) {
         let State::Filling(transfer, Fill::Asked | Fill::Fetching) = self.state else { return };
         if transfer.id == id {
-            if self.answer.log.tokens.is_empty() {
-                self.answer.log.cached_tokens = cached_tokens.min(self.answer.prompt_tokens);
-            }
+            self.answer.note_cached(cached_tokens);
             self.admit(context);
             self.enter(context, State::Filling(transfer, Fill::Accepted));
         }
@@ -101,6 +100,29 @@ impl Request {
         if transfer.id == id && transfer.route.source == link {
             self.note(context, Milestone::Transfer, transfer.route.decode);
             self.enter(context, State::Filling(transfer, Fill::Sent(late_by)));
+        }
+    }
+
+    pub(crate) fn handle_staged(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        attempt: AttemptId,
+        cached_tokens: u32,
+        handle: Arc<str>,
+    ) {
+        let State::Filling(Transfer { id, route, .. }, Fill::Accepted) = self.state else { return };
+        if id == attempt && context.router.capabilities(route.decode).pulls {
+            let tokens = [self.details.chat.prompt.tokens(), &self.answer.log.tokens].concat();
+            context.router.tell(route.decode, Call::Pull { attempt, tokens, handle });
+            self.answer.note_cached(cached_tokens);
+            self.handle_sent(context, link, id, Duration::ZERO);
+        }
+    }
+
+    pub(crate) fn handle_rejected(&mut self, context: &mut Context, id: AttemptId, why: String) {
+        if matches!(self.state, State::Filling(transfer, _) if transfer.id == id) {
+            self.fail(context, &Error::invalid(None, why));
         }
     }
 
@@ -266,6 +288,9 @@ impl Request {
 impl Request {
     /// Starts an attempt, or leaves the request to wait for the next tick, or gives it up.
     pub(super) fn start_attempt(&mut self, context: &mut Context) {
+        if !self.may_go_on(context) {
+            return;
+        }
         let (tenant, tokens) = (self.details.chat.tenant, self.answer.position());
         let is_move =
             self.priority == Priority::Running || self.answer.log.tokens.len() > LONG_LOG_TOKENS;
@@ -403,7 +428,7 @@ impl Request {
             tokens: tokens as u32,
             blocks: chat.prompt.blocks_with(log),
             max_tokens: if is_pre_copy { 0 } else { chat.max_tokens - log.len() as u32 },
-            sampling: chat.sampling,
+            sampling: chat.sampling.clone(),
         };
         context.router.ask(context.now, route.decode, Call::Reserve(reserve));
         context.router.transfer_began(context.now, route, tokens);

@@ -183,9 +183,9 @@ impl Request {
             slot,
             details: Box::new(Details {
                 affinity: context.router.affinity(context.now, chat.prompt.blocks(), serial),
+                opened_at: context.awake.saturating_sub(chat.waited),
                 chat,
                 serial,
-                opened_at: context.awake,
                 retries: Retries::default(),
                 left_behind: None,
                 catch_ups_stalled: 0,
@@ -202,8 +202,9 @@ impl Request {
         context: &mut Context,
         client: ClientId,
         after: Option<EventId>,
+        waited: Duration,
     ) {
-        self.answer.add_reader(context, client, after);
+        self.answer.add_reader(context, client, after, context.awake.saturating_sub(waited));
         if let Some(event) = after {
             self.recall_for(context, event);
         }

@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use baton_protocol::{TokenId, Tokenizer};
+use baton_protocol::{TokenId, Vocabulary};
 
 use crate::detokenizer::Detokenizer;
 use crate::dialect::{Recap, escape};
@@ -27,7 +27,7 @@ impl Epilogue {
     /// Fills `bytes` to about `bytes_max`. Returns whether that was all.
     pub(super) fn render(
         &mut self,
-        tokenizer: &dyn Tokenizer,
+        vocabulary: &dyn Vocabulary,
         detokenizer: &mut Detokenizer,
         bytes_max: usize,
         bytes: &mut Vec<u8>,
@@ -38,7 +38,7 @@ impl Epilogue {
                 0
             });
             let tokens = &self.transcript[*rendered..];
-            *rendered += detokenizer.decode(tokenizer, tokens, true, bytes_max, |_, text| {
+            *rendered += detokenizer.decode(vocabulary, tokens, true, bytes_max, |_, text| {
                 escape(text.unwrap_or_default(), bytes);
             });
             if *rendered == self.transcript.len() {

@@ -1,6 +1,7 @@
 //! One client's answer, from the gateway's tokens to the bytes of a response.
 
 mod epilogue;
+pub(crate) mod parsed;
 
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -150,7 +151,7 @@ impl Renderer {
                 }
             };
             self.rendered +=
-                detokenizer.decode(&*model.tokenizer, tokens, is_last, text_bytes, emit);
+                detokenizer.decode(&*model.vocabulary, tokens, is_last, text_bytes, emit);
         }
         if self.end.is_some() && self.rendered == self.tokens.len() {
             self.render_end(text_bytes, bytes);
@@ -165,7 +166,7 @@ impl Renderer {
                     let recaps = dialect.ending(model, envelope, ending, bytes);
                     Box::new(Epilogue::new(recaps, std::mem::take(&mut ending.transcript)))
                 });
-                epilogue.render(&*model.tokenizer, detokenizer, text_bytes, bytes)
+                epilogue.render(&*model.vocabulary, detokenizer, text_bytes, bytes)
             }
             Some(Err(error)) => {
                 dialect.failure(envelope, error, bytes);

@@ -1,7 +1,7 @@
 //! Answers from a tokenizer whose tokens are cut anywhere in text that is hard to write.
 
 use baton_gateway::{EventId, Tail};
-use baton_protocol::{BodyDigest, Finish, Message, RequestKey, RequestName, Tokenizer};
+use baton_protocol::{BodyDigest, Finish, Message, RequestKey, RequestName, Tokenizer, Vocabulary};
 use proptest::prelude::*;
 use serde_json::Value;
 
@@ -29,7 +29,9 @@ impl Tokenizer for Pieces {
     fn has_token(&self, _: TokenId) -> bool {
         false
     }
+}
 
+impl Vocabulary for Pieces {
     fn decode(&self, token: TokenId, bytes: &mut Vec<u8>) {
         bytes.extend_from_slice(&self.0[token.0 as usize]);
     }
@@ -82,7 +84,7 @@ impl Case {
     fn begin(&self, framing: Framing, skipped: usize) -> (Renderer, Unread, Vec<TokenId>) {
         let model = Arc::new(Model::new(MODEL, Arc::new(Pieces(self.pieces.clone()))));
         let stop =
-            (!self.stop.is_empty()).then(|| StopMatcher::new(model.tokenizer.clone(), &self.stop));
+            (!self.stop.is_empty()).then(|| StopMatcher::new(model.vocabulary.clone(), &self.stop));
         let mut log = Vec::from_iter((0..self.pieces.len() as u32).map(TokenId));
         if let Some(mut stop) = stop.clone() {
             // As if each token came to another gateway.

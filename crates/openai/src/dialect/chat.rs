@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use baton_gateway::{Ending, Error, EventId};
-use baton_protocol::RequestName;
+use baton_protocol::{RequestName, Tokenizer};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
@@ -13,6 +13,7 @@ use super::messages::Messages;
 use super::options::{self, forces_a_call, has_items, parsed, refuse};
 use super::{Ask, Dialect, Envelope, Framing, Recap, escape};
 use crate::Model;
+use crate::vllm::Message;
 
 const DEFAULT_MAX_TOKENS: u64 = 4096;
 
@@ -42,8 +43,8 @@ impl Dialect for ChatCompletions {
         "/v1/chat/completions"
     }
 
-    fn parse(&self, model: &Model, bytes: &[u8]) -> Result<Ask, Error> {
-        let (options, body) = options::read::<Body>(model, "a chat request", bytes)?;
+    fn parse(&self, model: &Model, tokenizer: &dyn Tokenizer, bytes: &[u8]) -> Result<Ask, Error> {
+        let (options, body) = options::read_plain::<Body>(model, "a chat request", bytes)?;
         let is_text = |list| parsed::<[String; 1]>(list).is_some_and(|list| list == ["text"]);
         refuse([
             ("logprobs", body.logprobs == Some(true)),
@@ -55,8 +56,14 @@ impl Dialect for ChatCompletions {
         ])?;
         let messages = body.messages.0.map_err(|why| Error::invalid(Some("messages"), why))?;
         let max_tokens = options::max_tokens(body.max_completion_tokens, body.max_tokens);
-        let prompt = model.tokenizer.encode_chat(&mut messages.iter());
-        options.ask(model, ("messages", prompt), max_tokens, DEFAULT_MAX_TOKENS)
+        let prompt = tokenizer.encode_chat(&mut messages.iter());
+        options.ask(
+            model,
+            tokenizer.context_tokens_max(),
+            ("messages", prompt),
+            max_tokens,
+            DEFAULT_MAX_TOKENS,
+        )
     }
 
     fn text(
@@ -102,6 +109,41 @@ impl Dialect for ChatCompletions {
         }
         Vec::new()
     }
+}
+
+/// The first event of a stream whose message comes all at once.
+pub(crate) fn begin_parsed(model: &Model, envelope: &Envelope, bytes: &mut Vec<u8>) {
+    begin_delta(model, envelope, bytes);
+    bytes.extend_from_slice(
+        b"\"role\":\"assistant\",\"content\":\"\"},\"finish_reason\":null}]}\n\n",
+    );
+}
+
+/// The rest of it, or a whole answer. `id` is `None` if the client has had the message.
+pub(crate) fn end_parsed(
+    model: &Model,
+    envelope: &Envelope,
+    id: Option<EventId>,
+    Message { fields, finish_reason }: &Message,
+    ending: &Ending,
+    bytes: &mut Vec<u8>,
+) {
+    if envelope.framing == Framing::Whole {
+        WHOLE.begin(model, envelope, bytes);
+        let mut fields = fields.clone();
+        fields["role"] = "assistant".into();
+        _ = write!(bytes, r#"{{"index":0,"message":{fields},"finish_reason":"{finish_reason}"}}]"#);
+        return usage(ending, bytes);
+    }
+    if let Some(id) = id {
+        envelope.id_line(id, bytes);
+        CHUNK.begin_event(model, envelope, bytes);
+        _ = write!(bytes, r#"{{"index":0,"delta":{fields},"finish_reason":null}}]"#);
+        envelope.id_field(id, bytes);
+    }
+    begin_delta(model, envelope, bytes);
+    _ = write!(bytes, "}},\"finish_reason\":\"{finish_reason}\"}}]}}\n\n");
+    CHUNK.end_stream(model, envelope, ending, bytes);
 }
 
 /// Up to the opening quote of a whole answer's text, unless that has been written.

@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use baton_gateway::{Ending, Error, EventId};
-use baton_protocol::{RequestName, TokenId};
+use baton_protocol::{RequestName, TokenId, Tokenizer};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
@@ -38,8 +38,8 @@ impl Dialect for Completions {
         "/v1/completions"
     }
 
-    fn parse(&self, model: &Model, bytes: &[u8]) -> Result<Ask, Error> {
-        let (options, body) = options::read::<Body>(model, "a completion request", bytes)?;
+    fn parse(&self, model: &Model, tokenizer: &dyn Tokenizer, bytes: &[u8]) -> Result<Ask, Error> {
+        let (options, body) = options::read_plain::<Body>(model, "a completion request", bytes)?;
         refuse([
             ("best_of", body.best_of.is_some_and(|count| count != 1)),
             ("echo", body.echo == Some(true)),
@@ -48,9 +48,15 @@ impl Dialect for Completions {
         ])?;
         let why = "`prompt` must be one string, or one list of the model's token ids.";
         let prompt =
-            encode(model, body.prompt).ok_or_else(|| Error::invalid(Some("prompt"), why))?;
+            encode(tokenizer, body.prompt).ok_or_else(|| Error::invalid(Some("prompt"), why))?;
         let max_tokens = options::max_tokens(body.max_completion_tokens, body.max_tokens);
-        options.ask(model, ("prompt", prompt), max_tokens, DEFAULT_MAX_TOKENS)
+        options.ask(
+            model,
+            tokenizer.context_tokens_max(),
+            ("prompt", prompt),
+            max_tokens,
+            DEFAULT_MAX_TOKENS,
+        )
     }
 
     fn text(
@@ -90,15 +96,15 @@ impl Dialect for Completions {
 }
 
 /// Some clients always send a batch, so a batch of one is taken too.
-fn encode(model: &Model, prompt: &RawValue) -> Option<Vec<TokenId>> {
+fn encode(tokenizer: &dyn Tokenizer, prompt: &RawValue) -> Option<Vec<TokenId>> {
     if let Some(text) =
         parsed::<String>(prompt).or_else(|| parsed(prompt).map(|[text]: [_; 1]| text))
     {
-        return Some(model.tokenizer.encode(&text));
+        return Some(tokenizer.encode(&text));
     }
     let ids: Vec<u32> = parsed(prompt).or_else(|| parsed(prompt).map(|[ids]: [_; 1]| ids))?;
-    let tokens = ids.iter().take(model.tokenizer.context_tokens_max()).map(|&id| TokenId(id));
-    tokens.clone().all(|token| model.tokenizer.has_token(token)).then(|| tokens.collect())
+    let tokens = ids.iter().take(tokenizer.context_tokens_max()).map(|&id| TokenId(id));
+    tokens.clone().all(|token| tokenizer.has_token(token)).then(|| tokens.collect())
 }
 
 /// Up to the text's opening quote, unless this is a whole answer that has had that.

@@ -41,7 +41,7 @@ enum Role {
 }
 
 /// A string, or a list of parts joined by spaces.
-struct Content<'a>(Cow<'a, str>);
+pub(crate) struct Content<'a>(Cow<'a, str>);
 
 #[derive(Deserialize)]
 #[serde(expecting = "a part with a type and text")]
@@ -50,6 +50,8 @@ struct Part<'a> {
     r#type: Cow<'a, str>,
     #[serde(borrow)]
     text: Option<Cow<'a, str>>,
+    /// With this, vLLM looks for an image in a part of any type.
+    uuid: Option<IgnoredAny>,
 }
 
 impl Conversation {
@@ -143,8 +145,9 @@ impl<'de> Visitor<'de> for ContentVisitor {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Self::Value, A::Error> {
         let mut joined = String::new();
-        while let Some(Part { r#type, text }) = parts.next_element()? {
+        while let Some(Part { r#type, text, uuid }) = parts.next_element()? {
             let text = text.filter(|_| matches!(&*r#type, "text" | "input_text" | "output_text"));
+            let text = text.filter(|_| uuid.is_none());
             joined += &text.ok_or_else(|| de::Error::custom("only text parts are supported"))?;
             joined.push(' ');
         }

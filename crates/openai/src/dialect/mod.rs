@@ -3,17 +3,18 @@
 mod chat;
 mod choices;
 mod completions;
-mod messages;
-mod options;
+pub(crate) mod messages;
+pub(crate) mod options;
 mod responses;
 
 use std::io::Write;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use baton_gateway::{Code, Ending, Error, EventId, StopMatcher};
-use baton_protocol::{RequestName, Sampling, TokenId};
+use baton_protocol::{RequestName, Sampling, TokenId, Tokenizer};
 
 use self::chat::ChatCompletions;
+pub(crate) use self::chat::{begin_parsed, end_parsed};
 use self::completions::Completions;
 use self::responses::Responses;
 use crate::{Model, error};
@@ -23,7 +24,7 @@ pub const DIALECTS: [&dyn Dialect; 3] = [&ChatCompletions, &Completions, &Respon
 pub trait Dialect: Sync {
     fn route(&self) -> &'static str;
 
-    fn parse(&self, model: &Model, body: &[u8]) -> Result<Ask, Error>;
+    fn parse(&self, model: &Model, tokenizer: &dyn Tokenizer, body: &[u8]) -> Result<Ask, Error>;
 
     /// Writes the next of the answer's text. `id` is the place just after it.
     fn text(

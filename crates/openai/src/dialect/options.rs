@@ -4,7 +4,6 @@
 //! does not name. `#[serde(flatten)]` would build a tree of them, at a hundred times their size.
 
 use std::io::{Cursor, Write};
-use std::str::FromStr;
 
 use baton_gateway::{Error, StopMatcher};
 use baton_protocol::{Sampling, TokenId};
@@ -24,7 +23,7 @@ const STOP_JSON_BYTES_MAX: usize = 8 * STOP_BYTES_MAX;
 
 #[derive(Deserialize)]
 #[serde(expecting = "a JSON object")]
-pub(super) struct Options<'a> {
+pub(crate) struct Options<'a> {
     model: Option<String>,
     stream: Option<bool>,
     stream_options: Option<StreamOptions>,
@@ -33,21 +32,12 @@ pub(super) struct Options<'a> {
     #[serde(borrow)]
     stop: Option<&'a RawValue>,
 
-    // A value that is out of range, such as vLLM's `top_k` of -1, leaves the choice to the engine.
-    #[serde(borrow)]
-    temperature: Option<&'a RawValue>,
-    #[serde(borrow)]
-    top_p: Option<&'a RawValue>,
-    #[serde(borrow)]
-    top_k: Option<&'a RawValue>,
-    #[serde(borrow)]
-    seed: Option<&'a RawValue>,
-
-    // These would change the answer. They are accepted only when they ask for nothing.
+    // These would change the answer. Without an engine, they are accepted only when they ask for nothing.
     // A `Vec<IgnoredAny>` only counts.
     n: Option<u64>,
     tools: Option<Vec<IgnoredAny>>,
-    tool_choice: Option<String>,
+    #[serde(borrow)]
+    tool_choice: Option<&'a RawValue>,
     response_format: Option<Format>,
 }
 
@@ -65,7 +55,7 @@ pub(super) struct Format {
 pub(super) type Field<T> = (&'static str, T);
 
 /// Reads a body, as the shared fields and a route's own. `kind` is for errors.
-pub(super) fn read<'a, Body: Deserialize<'a>>(
+pub(crate) fn read<'a, Body: Deserialize<'a>>(
     model: &Model,
     kind: &str,
     bytes: &'a [u8],
@@ -73,19 +63,33 @@ pub(super) fn read<'a, Body: Deserialize<'a>>(
     let body = serde_json::from_slice(bytes).map_err(|error| malformed(kind, error))?;
     let options: Options = serde_json::from_slice(bytes).map_err(|error| malformed(kind, error))?;
     check_model(model, options.model.as_deref())?;
+    Ok((options, body))
+}
+
+/// As [`read`], for a model that has no engine to constrain its answers.
+pub(super) fn read_plain<'a, Body: Deserialize<'a>>(
+    model: &Model,
+    kind: &str,
+    bytes: &'a [u8],
+) -> Result<(Options<'a>, Body), Error> {
+    let (options, body) = read(model, kind, bytes)?;
     refuse([
         ("n", options.n.is_some_and(|n| n != 1)),
         ("tools", has_items(&options.tools)),
-        ("tool_choice", forces_a_call(options.tool_choice.as_deref())),
+        (
+            "tool_choice",
+            options.tool_choice.is_some_and(|it| forces_a_call(parsed(it).or(Some("")))),
+        ),
         ("response_format", options.response_format.as_ref().is_some_and(Format::is_structured)),
     ])?;
     Ok((options, body))
 }
 
 impl Options<'_> {
-    pub(super) fn ask(
+    pub(crate) fn ask(
         self,
         model: &Model,
+        context: usize,
         (field, prompt): Field<Vec<TokenId>>,
         max_tokens: Field<Option<u64>>,
         default_max_tokens: u64,
@@ -96,23 +100,17 @@ impl Options<'_> {
                 "The prompt is empty. Send at least one token.",
             ));
         }
-        if prompt.len() >= model.tokenizer.context_tokens_max() {
+        if prompt.len() >= context {
             let why = "The prompt is longer than the model's context. Send fewer tokens.";
             return Err(Error::invalid(Some(field), why));
         }
         let stop = self.stop.map(stop_strings).transpose()?.filter(|strings| !strings.is_empty());
         Ok(Ask {
-            max_tokens: check_length(model, prompt.len(), max_tokens, default_max_tokens)?,
+            max_tokens: check_length(context, prompt.len(), max_tokens, default_max_tokens)?,
             prompt,
             cache_salt: self.cache_salt.unwrap_or_default(),
-            sampling: Sampling {
-                ignore_eos: self.ignore_eos == Some(true),
-                temperature: number(self.temperature).filter(|it: &f32| it.is_finite()),
-                top_p: number(self.top_p).filter(|it: &f32| it.is_finite()),
-                top_k: number(self.top_k),
-                seed: number(self.seed),
-            },
-            stop: stop.map(|strings| StopMatcher::new(model.tokenizer.clone(), &strings)),
+            sampling: Sampling { ignore_eos: self.ignore_eos == Some(true), ..Sampling::default() },
+            stop: stop.map(|strings| StopMatcher::new(model.vocabulary.clone(), &strings)),
             stream: self.stream == Some(true),
             include_usage: self.stream_options.is_some_and(|it| it.include_usage == Some(true)),
         })
@@ -126,7 +124,7 @@ impl Format {
 }
 
 /// Fails on the first field that asks for what is not built.
-pub(super) fn refuse(fields: impl IntoIterator<Item = Field<bool>>) -> Result<(), Error> {
+pub(crate) fn refuse(fields: impl IntoIterator<Item = Field<bool>>) -> Result<(), Error> {
     let Some((field, _)) = fields.into_iter().find(|&(_, is_asked_for)| is_asked_for) else {
         return Ok(());
     };
@@ -142,7 +140,7 @@ pub(super) fn forces_a_call(choice: Option<&str>) -> bool {
     !matches!(choice, None | Some("none" | "auto"))
 }
 
-pub(super) fn parsed<'a, T: Deserialize<'a>>(json: &'a RawValue) -> Option<T> {
+pub(crate) fn parsed<'a, T: Deserialize<'a>>(json: &'a RawValue) -> Option<T> {
     serde_json::from_str(json.get()).ok()
 }
 
@@ -163,18 +161,13 @@ fn stop_strings(json: &RawValue) -> Result<Vec<String>, Error> {
     })
 }
 
-fn number<T: FromStr>(json: Option<&RawValue>) -> Option<T> {
-    json?.get().parse().ok()
-}
-
 /// The default gives way to the context. A limit that the client has named does not.
 fn check_length(
-    model: &Model,
+    context: usize,
     prompt_tokens: usize,
     (field, max_tokens): Field<Option<u64>>,
     default: u64,
 ) -> Result<u32, Error> {
-    let context = model.tokenizer.context_tokens_max();
     let room = context.saturating_sub(prompt_tokens) as u64;
     let max_tokens = max_tokens.unwrap_or(default.min(room));
     if !(1..=room).contains(&max_tokens) {
@@ -187,7 +180,7 @@ fn check_length(
 }
 
 /// The error may quote megabytes of the body, so only its start is copied.
-pub(super) fn malformed(expected: &str, error: serde_json::Error) -> Error {
+pub(crate) fn malformed(expected: &str, error: serde_json::Error) -> Error {
     let mut start = Cursor::new([0; 300]);
     _ = write!(start, "{error}");
     let start = String::from_utf8_lossy(&start.get_ref()[..start.position() as usize]);

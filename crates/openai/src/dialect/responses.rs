@@ -6,7 +6,7 @@
 use std::io::Write;
 
 use baton_gateway::{Ending, Error, EventId};
-use baton_protocol::{Finish, Message, RequestName};
+use baton_protocol::{Finish, Message, RequestName, Tokenizer};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
@@ -54,8 +54,8 @@ impl Dialect for Responses {
         "/v1/responses"
     }
 
-    fn parse(&self, model: &Model, bytes: &[u8]) -> Result<Ask, Error> {
-        let (options, body) = options::read::<Body>(model, KIND, bytes)?;
+    fn parse(&self, model: &Model, tokenizer: &dyn Tokenizer, bytes: &[u8]) -> Result<Ask, Error> {
+        let (options, body) = options::read_plain::<Body>(model, KIND, bytes)?;
         refuse([
             ("previous_response_id", body.previous_response_id.is_some()),
             ("conversation", body.conversation.is_some()),
@@ -67,15 +67,21 @@ impl Dialect for Responses {
         let system = body.instructions.iter().map(|content| Message { role: "system", content });
         let text = parsed::<String>(body.input);
         let prompt = if let Some(content) = &text {
-            model.tokenizer.encode_chat(&mut system.chain([Message { role: "user", content }]))
+            tokenizer.encode_chat(&mut system.chain([Message { role: "user", content }]))
         } else {
             let Messages(messages) =
                 serde_json::from_str(body.input.get()).map_err(|error| malformed(KIND, error))?;
             let messages = messages.map_err(|why| Error::invalid(Some("input"), why))?;
-            model.tokenizer.encode_chat(&mut system.chain(messages.iter()))
+            tokenizer.encode_chat(&mut system.chain(messages.iter()))
         };
         let max_tokens = ("max_output_tokens", body.max_output_tokens);
-        options.ask(model, ("input", prompt), max_tokens, DEFAULT_MAX_TOKENS)
+        options.ask(
+            model,
+            tokenizer.context_tokens_max(),
+            ("input", prompt),
+            max_tokens,
+            DEFAULT_MAX_TOKENS,
+        )
     }
 
     fn text(

@@ -64,6 +64,7 @@ impl Script {
             stop: None,
             wants_transcript: false,
             has_new_id: false,
+            waited: Duration::ZERO,
             resume_after,
             timeout,
         }

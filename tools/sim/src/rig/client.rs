@@ -1,5 +1,7 @@
 //! What a client asks, and what it gets.
 
+use std::time::Duration;
+
 use baton_gateway::{Chat, Code, Cursor, Prompt, Update};
 use baton_model::{Finish, PAGE_TOKENS, Reference, TokenId};
 use baton_protocol::{BodyDigest, RequestKey, Sampling, Tenant};
@@ -20,6 +22,7 @@ pub fn chat(name: &str, pages: usize) -> Chat {
         stop: None,
         wants_transcript: false,
         has_new_id: false,
+        waited: Duration::ZERO,
         resume_after: None,
         timeout: None,
     }

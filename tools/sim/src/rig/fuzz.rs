@@ -16,7 +16,9 @@ use super::{Lane, Message, Rig, chat};
 /// A body that is accepted asks for something that fits the model.
 pub fn chat_body(bytes: &[u8]) {
     let model = Model::new(baton_model::NAME, Arc::new(FakeTokenizer));
-    for ask in DIALECTS.iter().filter_map(|dialect| dialect.parse(&model, bytes).ok()) {
+    for ask in
+        DIALECTS.iter().filter_map(|dialect| dialect.parse(&model, &FakeTokenizer, bytes).ok())
+    {
         assert!(!ask.prompt.is_empty() && ask.max_tokens > 0);
         assert!(ask.prompt.len() + ask.max_tokens as usize <= CONTEXT_TOKENS_MAX);
     }

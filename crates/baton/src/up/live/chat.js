@@ -34,7 +34,8 @@ export async function chat(submission) {
     messages,
     stream: true,
     max_tokens: 500,
-    ignore_eos: true,
+    // The fake model would often stop before anyone could press a button.
+    ignore_eos: $('form').dataset.fake !== 'false',
   });
   const show = (state, isOpen) => {
     $('#ending').textContent = `${id} · ${state}`;

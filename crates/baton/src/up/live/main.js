@@ -51,6 +51,7 @@ function draw(fleet) {
     `${number(sum(nodes, node => node.streams))} streams`,
     `${number(now.tokenRate)} tokens/s`,
   ].join(' · ');
+  $('form').dataset.fake = fleet.fake;
   $('#no-faults').hidden = fleet.faults;
   $('fieldset').disabled = !fleet.faults;
   $('#load').textContent = fleet.load

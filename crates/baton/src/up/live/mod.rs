@@ -50,6 +50,7 @@ pub struct LivePage {
 struct Site {
     state_dir: PathBuf,
     allow_faults: bool,
+    has_fake_model: bool,
     api_keys: Option<PathBuf>,
     loads: Mutex<JoinSet<()>>,
     /// However many browsers there are, the nodes get one poll at a time.
@@ -64,6 +65,7 @@ impl LivePage {
         let site = Site {
             state_dir: args.state_dir.clone(),
             allow_faults: args.faults,
+            has_fake_model: args.vllm_model.is_none(),
             api_keys: args.api_keys.clone(),
             loads: Mutex::default(),
             polling: Mutex::default(),
@@ -133,6 +135,7 @@ impl Site {
             "quarantine": quarantine[..quarantine.len().min(TICKETS_SHOWN_MAX)],
             "tickets": quarantine.len(),
             "faults": self.allow_faults,
+            "fake": self.has_fake_model,
             "load": loads.len() as f64 * LOAD_STEP,
         });
         Ok(respond("application/json", all.to_string()))
@@ -164,6 +167,7 @@ impl Site {
     }
 
     async fn add_load(&self) -> Result<()> {
+        ensure!(self.has_fake_model, "this load is for the fake model: use `vllm bench serve`");
         let mut loads = self.loads.lock().await;
         ensure!(loads.len() < LOAD_STEPS_MAX, "for more load than this, use `baton bench`");
         let mut bench = Command::new(env::current_exe()?)

@@ -1,4 +1,4 @@
-//! The gateways that call this worker.
+//! The gateways that call a worker.
 //!
 //! Every gateway calls every prefill node, and a stream needs a decode node. So gateways hear of each
 //! other here, even if the list of members is wrong.
@@ -8,45 +8,48 @@ use std::time::Duration;
 
 use baton_protocol::{CallerId, Member, NodeId, Reply};
 
-use crate::outbox::Outbox;
-
 /// Well over the time that a request may wait at a gateway that the others do not know yet.
 const HANG_UP_MEMORY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(crate) struct Gateways {
+pub struct Gateways {
     callers: BTreeMap<CallerId, Member>,
     hung_up_at: BTreeMap<NodeId, Duration>,
 }
 
 impl Gateways {
-    pub(crate) fn introduce(
+    pub fn introduce(
         &mut self,
         now: Duration,
         caller: CallerId,
         member: Member,
-        outbox: &mut Outbox,
+        mut send: impl FnMut(CallerId, Reply),
     ) {
-        self.tell_all(&Reply::Gateways(vec![member.clone()]), outbox);
+        self.tell_all(&Reply::Gateways(vec![member.clone()]), &mut send);
         self.forget_hang_ups(now);
         if self.hung_up_at.keys().any(|&gateway| gateway != member.id()) {
-            outbox.reply(caller, Reply::GatewayGone);
+            send(caller, Reply::GatewayGone);
         }
-        outbox.reply(caller, Reply::Gateways(self.callers.values().cloned().collect()));
+        send(caller, Reply::Gateways(self.callers.values().cloned().collect()));
         self.callers.insert(caller, member);
     }
 
-    pub(crate) fn hang_up(&mut self, now: Duration, caller: CallerId, outbox: &mut Outbox) {
+    pub fn hang_up(
+        &mut self,
+        now: Duration,
+        caller: CallerId,
+        mut send: impl FnMut(CallerId, Reply),
+    ) {
         let Some(gone) = self.callers.remove(&caller) else { return };
         self.forget_hang_ups(now);
         self.hung_up_at.insert(gone.id(), now);
         for (&other, _) in self.callers.iter().filter(|(_, member)| **member != gone) {
-            outbox.reply(other, Reply::GatewayGone);
+            send(other, Reply::GatewayGone);
         }
     }
 
-    pub(crate) fn tell_all(&self, reply: &Reply, outbox: &mut Outbox) {
-        self.callers.keys().for_each(|&caller| outbox.reply(caller, reply.clone()));
+    pub fn tell_all(&self, reply: &Reply, mut send: impl FnMut(CallerId, Reply)) {
+        self.callers.keys().for_each(|&caller| send(caller, reply.clone()));
     }
 
     fn forget_hang_ups(&mut self, now: Duration) {

@@ -1,0 +1,114 @@
+//! A worker in front of a vLLM, and the vLLM itself if the worker is to start it.
+
+use std::env;
+use std::io::{self, Read};
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{self, ExitCode, Stdio};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use baton_protocol::Role;
+use baton_runtime::client::Server;
+use baton_vllm::worker::shell;
+use rustix::process::{self as unix, Pid, Signal, WaitOptions};
+use serde_json::json;
+use tokio::process::{Child, Command};
+
+use super::process::{Node, run};
+use super::worker::retire;
+use super::{Advertised, WorkerArgs};
+
+/// What a vLLM needs, beside the connector, to serve behind a gateway.
+const FLAGS: &str =
+    "--enable-scale-out --enable-prompt-tokens-details --middleware baton_kv.routes.Routes";
+
+const KILL_AFTER: Duration = Duration::from_secs(5);
+
+const INSTALL: &str = "install vLLM 0.32 and Baton's wheel (`pip install vllm==0.32.0 ./python`). \
+    Or, in a clone, `cargo xtask up-vllm` installs a build for CPU and a small model, and runs them";
+
+pub(super) fn worker(role: Role, vllm: Server, args: WorkerArgs) -> Result<()> {
+    run(args.common.supervised, async {
+        let mut node = Node::bind(&args.common, role)?;
+        let start = |model| start(role, model, &vllm, &args);
+        let mut keeper = args.vllm_model.as_deref().map(start).transpose()?;
+        node.keeper_pid = keeper.as_ref().and_then(Child::id);
+        // vLLM runs for as long as this is open.
+        let _leash = keeper.as_mut().map(|keeper| keeper.stdin.take());
+        let announce = node.announcer();
+        announce(None);
+
+        let itl_objective = args.model.itl_objective();
+        let driver = shell::start(role, with_key(vllm.clone()), itl_objective, args.faults)?;
+        let serve = async {
+            let listed = node.serve_until_stopped(&driver).await?;
+            driver.with(|shell, _| shell.drain());
+            retire(listed, args.common.drain_timeout, driver.until(|shell| shell.is_idle())).await;
+            Ok(())
+        };
+        tokio::select! {
+            result = serve => result,
+            error = shell::attend(driver.clone(), |pid| announce(Some(pid))) => {
+                bail!("--vllm {vllm}: {error}: start vLLM with BatonConnector, and with {FLAGS}")
+            }
+            // Whatever restarts this process starts another.
+            Some(_) = async { Some(keeper.as_mut()?.wait().await) } => bail!("vLLM has ended"),
+        }
+    })
+}
+
+/// vLLM takes its key from the same variable.
+pub(super) fn with_key(vllm: Server) -> Server {
+    vllm.with_key(env::var("VLLM_API_KEY").ok().map(Into::into))
+}
+
+pub fn check_installed() -> Result<()> {
+    let path = env::var_os("PATH").unwrap_or_default();
+    let is_found = env::split_paths(&path).any(|directory| directory.join("vllm").is_file());
+    ensure!(is_found, "there is no `vllm` on the PATH: {INSTALL}");
+    Ok(())
+}
+
+fn start(role: Role, model: &Path, vllm: &Server, args: &WorkerArgs) -> Result<Child> {
+    check_installed()?;
+    let mut settings = json!({"faults": args.faults});
+    if let Some(host) = args.common.advertise.as_ref().map(Advertised::without_port) {
+        settings["host"] = host.to_string().trim_matches(['[', ']']).into();
+    }
+    let role = if role == Role::Prefill { "kv_producer" } else { "kv_consumer" };
+    let connector = json!({"kv_connector": "BatonConnector", "kv_role": role, "kv_connector_extra_config": settings});
+    let (host, port) = vllm.address().rsplit_once(':').expect("it has a port");
+
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0("baton").args(["keep", "--", "vllm", "serve"]).arg(model);
+    command.args(["--host", host.trim_matches(['[', ']']), "--port", port]).args(FLAGS.split(' '));
+    command.args(["--kv-transfer-config", &connector.to_string(), "--disable-uvicorn-access-log"]);
+    command.args(&args.vllm_flags);
+    command.envs(args.common.secret_file.iter().map(|file| ("BATON_SECRET_FILE", file)));
+    let keeper = command.process_group(0).stdin(Stdio::piped()).stdout(io::stderr()).spawn();
+    keeper.context("cannot start vLLM")
+}
+
+/// Runs a program until it ends or standard input closes, and then ends all that it has started.
+/// vLLM is several processes, and those that hold the model outlive a parent that is killed.
+pub fn keep(line: &[String]) -> Result<ExitCode> {
+    let (program, arguments) = line.split_first().context("no program")?;
+    unix::set_child_subreaper(Some(unix::getpid()))?;
+    let mut command = process::Command::new(program);
+    let child = command.args(arguments).process_group(0).stdin(Stdio::null()).spawn();
+    let mut child = child.map_err(|error| anyhow!("cannot run `{program}`: {error}: {INSTALL}"))?;
+    let group = Pid::from_child(&child);
+    // Gently at first, so that Python removes its shared memory.
+    let end = move || {
+        _ = unix::kill_process_group(group, Signal::TERM);
+        thread::sleep(KILL_AFTER);
+        unix::kill_process_group(group, Signal::KILL)
+    };
+    thread::spawn(move || (io::stdin().read(&mut [0]), end()));
+    let status = child.wait()?;
+    thread::spawn(end);
+    while unix::waitpgid(group, WaitOptions::empty()).is_ok() {}
+    Ok(if status.success() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

@@ -1,0 +1,109 @@
+//! A fleet on a real model. Each worker starts a vLLM, and the gateways follow once those are measured.
+
+use std::io::{self, Write};
+use std::net::{Ipv4Addr, TcpListener};
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+use std::{env, thread};
+
+use anyhow::{Result, bail};
+use baton_lab::fleet::call_admin;
+use baton_protocol::TtftObjective;
+use serde_json::Value;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep};
+
+use super::supervisor::Roster;
+use crate::state_dir::Entry;
+
+const POLL: Duration = Duration::from_millis(250);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The rest of a first token's 5 s is for a tenant that jumps the queue, and for one retry.
+const TTFT_BASE_MAX: Duration = Duration::from_secs(3);
+
+/// vLLM's own defaults would compile the model for minutes, and give each instance most of the memory.
+const CPU_FLAGS: &str =
+    "--enforce-eager --dtype float32 --block-size 32 --kv-cache-memory-bytes 1G";
+
+/// An address of its own, so that nobody takes the port while vLLM is starting.
+pub(super) fn free_url() -> io::Result<String> {
+    let [b, c, d] = [(); 3].map(|()| rand::random_range(2..250));
+    Ok(format!("http://{}", TcpListener::bind((Ipv4Addr::new(127, b, c, d), 0))?.local_addr()?))
+}
+
+/// Gives the worker at `place` its part of the machine: a GPU, or a share of the cores. Returns flags for vLLM.
+pub(super) fn share_machine(
+    command: &mut Command,
+    place: usize,
+    workers: usize,
+) -> Vec<&'static str> {
+    let has_gpus = Path::new("/dev/nvidiactl").exists() || Path::new("/dev/kfd").exists();
+    let threads =
+        (thread::available_parallelism().map_or(1, usize::from) / (2 * workers)).clamp(1, 8);
+    let (place, threads) = (place.to_string(), threads.to_string());
+    let defaults: &[_] = if has_gpus {
+        &[("CUDA_VISIBLE_DEVICES", &*place)]
+    } else {
+        &[
+            ("VLLM_CPU_OMP_THREADS_BIND", "nobind"),
+            ("OMP_NUM_THREADS", &*threads),
+            ("TORCH_COMPILE_DISABLE", "1"),
+        ]
+    };
+    let everywhere = [
+        ("VLLM_LOGGING_LEVEL", "ERROR"),
+        ("PYTHONWARNINGS", "ignore"),
+        ("VLLM_HOST_IP", "127.0.0.1"),
+        ("GLOO_SOCKET_IFNAME", "lo"),
+    ];
+    command.envs(
+        defaults.iter().chain(&everywhere).copied().filter(|(name, _)| env::var_os(name).is_none()),
+    );
+    if has_gpus { Vec::new() } else { CPU_FLAGS.split(' ').collect() }
+}
+
+/// Waits for the last `workers` of the roster, and returns an objective that they can meet.
+pub(super) async fn measure(roster: &Roster, workers: usize) -> Result<TtftObjective> {
+    let latest = || Vec::from_iter(roster.borrow().iter().flatten().cloned());
+    let mut changes = roster.subscribe();
+    changes.wait_for(|nodes| nodes.iter().flatten().count() == workers).await?;
+    let (first, began, mut said_at) = (latest(), Instant::now(), None::<Instant>);
+    loop {
+        let nodes = latest();
+        if let Some((node, _)) = nodes.iter().zip(&first).find(|(now, then)| now.pid != then.pid) {
+            bail!(
+                "{}: vLLM did not start: see its error above. If it does not know BatonConnector, install the baton-kv wheel beside it",
+                node.name
+            );
+        }
+        let ready: Vec<_> =
+            spawn_blocking(|| nodes.into_iter().filter_map(token_time).collect()).await?;
+        if ready.len() == workers {
+            let (per_1k, default) =
+                (ready.into_iter().max().unwrap_or_default() * 1000, TtftObjective::default());
+            let base = (default.base + 2 * per_1k).min(TTFT_BASE_MAX);
+            return Ok(TtftObjective {
+                base,
+                per_1k_tokens: default.per_1k_tokens.max(2 * per_1k),
+            });
+        }
+        if said_at.is_none_or(|at| at.elapsed() >= PROGRESS_INTERVAL) {
+            let (ready, seconds) = (ready.len(), began.elapsed().as_secs());
+            _ = writeln!(
+                io::stderr(),
+                "vLLM is loading the model: {ready} of {workers} ready after {seconds} s"
+            );
+            said_at = Some(Instant::now());
+        }
+        sleep(POLL).await;
+    }
+}
+
+/// What a prompt's token takes, once the worker's vLLM is ready.
+fn token_time(worker: Entry) -> Option<Duration> {
+    let status: Value =
+        serde_json::from_str(&call_admin(&worker.admin, "GET /status", "").ok()?).ok()?;
+    status["engine_pid"].as_u64().and(status["prompt_token_us"].as_u64()).map(Duration::from_micros)
+}

@@ -1,0 +1,293 @@
+//! A real model's tokenizer, chat template and parsers, which stay in a vLLM.
+//!
+//! Its *render* routes turn a request into token ids and sampling parameters, and *derender* finds
+//! the tool calls in a complete answer. Plain text needs no call: each token's bytes are kept here.
+
+mod fields;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use baton_gateway::{Code, Ending, Error};
+use baton_protocol::{Finish, Recovery, RequestName, Tenant, TokenId, Vocabulary};
+use baton_runtime::client::Server;
+use bytes::Bytes;
+use http::StatusCode;
+use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+pub(crate) use self::fields::Draft;
+use self::fields::{CHAT, Fields};
+use crate::Model;
+use crate::dialect::{Ask, options};
+
+const DEFAULT_MAX_TOKENS: u64 = 4096;
+
+/// Renders under way, in all and for the tenants that are hashed to one queue.
+const RENDERS_MAX: usize = 16;
+const RENDERS_PER_QUEUE_MAX: usize = 4;
+
+/// Leaves time to say `busy` within 2 s. An answer that is complete can wait longer.
+const RENDER_WAIT_MAX: Duration = Duration::from_millis(1500);
+const CALL_WAIT_MAX: Duration = Duration::from_secs(30);
+
+/// A server that has taken this long is no longer waited for alone: the next is asked too.
+const HEDGE_AFTER: Duration = Duration::from_millis(400);
+
+/// A long body is allowed this much more, for both.
+const TIME_PER_KIB: Duration = Duration::from_millis(2);
+
+const NO_ANSWER: Error =
+    Code::Unavailable.because("No vLLM is there to read the request. Try again later.");
+
+pub struct Vllm {
+    /// vLLM's own name for the model.
+    pub name: String,
+    /// The name and a digest of the vocabulary. Only workers that have the same are used.
+    pub identity: String,
+    tokens: Vec<Box<[u8]>>,
+    /// In the order in which they are asked.
+    servers: Vec<Server>,
+    renders: Semaphore,
+    queues: [Semaphore; 256],
+}
+
+/// Finds the tool calls and the reasoning in one request's answer.
+pub(crate) struct Parser {
+    vllm: Arc<Vllm>,
+    draft: Draft,
+}
+
+pub(crate) struct Message {
+    pub(crate) fields: Value,
+    pub(crate) finish_reason: &'static str,
+}
+
+#[derive(Deserialize)]
+struct Description {
+    name: String,
+    identity: String,
+    tokens: Vec<String>,
+}
+
+/// vLLM's `GenerateRequest`. What is written of it is a worker's [`baton_protocol::Sampling::opaque`].
+#[derive(Deserialize, Serialize)]
+struct Rendered<'a> {
+    #[serde(skip_serializing)]
+    token_ids: Vec<TokenId>,
+    #[serde(skip_serializing)]
+    features: Option<IgnoredAny>,
+    #[serde(borrow)]
+    sampling_params: &'a RawValue,
+    reasoning_ended: Option<bool>,
+    #[serde(borrow)]
+    reasoning_parser_kwargs: Option<&'a RawValue>,
+}
+
+/// All but the first have state that a new stream would start afresh.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct SamplingParams {
+    max_tokens: Option<u64>,
+    structured_outputs: Option<IgnoredAny>,
+    presence_penalty: f64,
+    frequency_penalty: f64,
+    min_tokens: u64,
+    bad_words: Option<Vec<IgnoredAny>>,
+}
+
+impl Vllm {
+    /// Waits until one of the servers has started.
+    pub async fn meet(servers: Vec<Server>) -> Result<Self, String> {
+        let (status, body) = loop {
+            match call(&servers, "/baton/model", None).await {
+                Ok(answer) => break answer,
+                Err(_) => sleep(HEDGE_AFTER).await,
+            }
+        };
+        let advice = "start it with --enable-scale-out --middleware baton_kv.routes.Routes";
+        let Description { name, identity, tokens } = serde_json::from_slice(&body)
+            .map_err(|_| format!("it answered {status} when asked for its model: {advice}"))?;
+        let tokens = tokens.iter().map(|token| BASE64_STANDARD.decode(token).map(Vec::into));
+        Ok(Self {
+            name,
+            identity,
+            tokens: tokens.collect::<Result<_, _>>().map_err(|error| error.to_string())?,
+            servers,
+            renders: Semaphore::new(RENDERS_MAX),
+            queues: std::array::from_fn(|_| Semaphore::new(RENDERS_PER_QUEUE_MAX)),
+        })
+    }
+
+    /// The first of three steps from a body to an [`Ask`].
+    pub(crate) fn draft(&self, model: &Model, route: &str, body: &[u8]) -> Result<Draft, Error> {
+        let (_, fields) = options::read::<Fields>(model, "a request for text", body)?;
+        fields.draft(route, &serde_json::value::to_raw_value(&self.name).expect("it is a string"))
+    }
+
+    /// The second.
+    pub(crate) async fn render(
+        &self,
+        tenant: Tenant,
+        route: &str,
+        draft: &mut Draft,
+    ) -> Result<Bytes, Error> {
+        let queue = &self.queues[usize::from(tenant.0[0])];
+        let limit = RENDER_WAIT_MAX + TIME_PER_KIB * (draft.request.len() >> 10) as u32;
+        let render = async {
+            let _turn = (queue.acquire().await, self.renders.acquire().await);
+            self.post(&format!("{route}/render"), std::mem::take(&mut draft.request)).await
+        };
+        timeout(limit, render).await.unwrap_or(Err(Error::BUSY))
+    }
+
+    /// The third. The answer needs the parser, if there is one.
+    pub(crate) fn ask(
+        self: Arc<Self>,
+        model: &Model,
+        route: &str,
+        body: &[u8],
+        draft: Draft,
+        rendered: &[u8],
+    ) -> Result<(Ask, Option<Parser>), Error> {
+        let unreadable = |_| Code::Unavailable.because("vLLM's answer to a render is unreadable.");
+        let one = rendered.strip_prefix(b"[").and_then(|list| list.strip_suffix(b"]"));
+        let mut rendered: Rendered =
+            serde_json::from_slice(one.unwrap_or(rendered)).map_err(unreadable)?;
+        let params: SamplingParams =
+            serde_json::from_str(rendered.sampling_params.get()).map_err(unreadable)?;
+        let (options, _) = options::read::<IgnoredAny>(model, "a request for text", body)?;
+
+        // vLLM has checked a limit against its context, or has set one. It leaves out its default.
+        let (prompt, room) =
+            (std::mem::take(&mut rendered.token_ids), params.max_tokens.unwrap_or(16));
+        let context = prompt.len() + room as usize;
+        let mut ask = options.ask(
+            model,
+            context,
+            ("prompt", prompt),
+            draft.max_tokens,
+            DEFAULT_MAX_TOKENS,
+        )?;
+        ask.sampling.opaque = Some(serde_json::to_string(&rendered).map_err(unreadable)?.into());
+        ask.sampling.recovery =
+            if params.has_state() { Recovery::Fail } else { Recovery::Continue };
+
+        let is_parsed = draft.may_call_tools || rendered.reasoning_parser_kwargs.is_some();
+        options::refuse([
+            ("messages", rendered.features.is_some()),
+            ("stop", is_parsed && ask.stop.is_some()),
+            ("model", is_parsed && route != CHAT),
+        ])?;
+        Ok((ask, is_parsed.then_some(Parser { vllm: self, draft })))
+    }
+
+    async fn post(&self, path: &str, json: Vec<u8>) -> Result<Bytes, Error> {
+        let (status, body) = call(&self.servers, path, Some(json.into())).await?;
+        if status.is_success() {
+            return Ok(body);
+        }
+        // It may quote all of the request.
+        let start = String::from_utf8_lossy(&body[..body.len().min(2000)]);
+        let error: Value = serde_json::from_str(&start).unwrap_or_default();
+        let why = error["error"]["message"].as_str().unwrap_or(&start);
+        Err(match status {
+            StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN | StatusCode::NOT_FOUND => {
+                Code::Unavailable.saying(format!("This gateway's vLLM is not set up for it: {why}"))
+            }
+            // What one vLLM cannot render, no other can, whatever status it gives that.
+            _ => Error::invalid(None, why.to_owned()),
+        })
+    }
+}
+
+impl Vocabulary for Vllm {
+    fn decode(&self, token: TokenId, bytes: &mut Vec<u8>) {
+        bytes.extend(self.tokens.get(token.0 as usize).into_iter().flatten());
+    }
+}
+
+impl SamplingParams {
+    fn has_state(&self) -> bool {
+        self.structured_outputs.is_some()
+            || self.presence_penalty != 0.0
+            || self.frequency_penalty != 0.0
+            || self.min_tokens > 0
+            || self.bad_words.as_ref().is_some_and(|words| !words.is_empty())
+    }
+}
+
+impl Parser {
+    pub(crate) fn bytes_held(&self) -> usize {
+        self.draft.options.get().len()
+    }
+
+    pub(crate) async fn parse(&self, name: RequestName, ending: &Ending) -> Result<Message, Error> {
+        // A parser keeps special tokens, so it would leave the end of the turn in the text.
+        let has_stopped = ending.finish == Finish::Stop;
+        let tokens =
+            &ending.transcript[..ending.transcript.len().saturating_sub(has_stopped.into())];
+        let mut fields = json!({"content": ""});
+        if tokens.is_empty() {
+            return Ok(Message { fields, finish_reason: ending.finish.as_str() });
+        }
+        let answer = json!({"choices": [{"index": 0, "token_ids": tokens}]});
+        let request =
+            format!(r#"{{"generate_response":{answer},"chat_request":{}}}"#, self.draft.options);
+        let body = self.vllm.post(&format!("{CHAT}/derender"), request.into()).await?;
+        let mut body: Value = serde_json::from_slice(&body).map_err(|_| NO_ANSWER)?;
+        let mut take =
+            |field| body.pointer_mut(&format!("/choices/0/message/{field}")).map(Value::take);
+
+        fields["content"] = take("content").ok_or(NO_ANSWER)?;
+        if let Some(reasoning @ Value::String(_)) = take("reasoning") {
+            fields["reasoning"] = reasoning;
+        }
+        let calls = take("tool_calls").and_then(|calls| serde_json::from_value(calls).ok());
+        let mut calls: Vec<Value> = calls.unwrap_or_default();
+        calls.truncate(if self.draft.allows_parallel_calls { usize::MAX } else { 1 });
+        // A retry gets the same ids.
+        for (index, call) in calls.iter_mut().enumerate() {
+            let id = format!("call_{}{index}", name.0.map(|byte| format!("{byte:02x}")).concat());
+            *call =
+                json!({"index": index, "id": id, "type": "function", "function": call["function"]});
+        }
+        let has_chosen = !calls.is_empty() && has_stopped && !self.draft.names_a_tool;
+        if !calls.is_empty() {
+            fields["tool_calls"] = calls.into();
+        }
+        let finish_reason = if has_chosen { "tool_calls" } else { ending.finish.as_str() };
+        Ok(Message { fields, finish_reason })
+    }
+}
+
+/// Hedged requests: the first answer of any server. Each is asked once those before it have failed, or are slow.
+async fn call(
+    servers: &[Server],
+    path: &str,
+    json: Option<Bytes>,
+) -> Result<(StatusCode, Bytes), Error> {
+    let kib = json.as_ref().map_or(0, |json| json.len() >> 10);
+    let (hedge_after, mut calls) = (HEDGE_AFTER + TIME_PER_KIB * kib as u32, JoinSet::new());
+    let race = async {
+        for server in servers {
+            let (server, path, json) = (server.clone(), path.to_owned(), json.clone());
+            calls.spawn(async move { server.call(&path, json).await });
+            if let Ok(Some(Ok(Ok(answer)))) = timeout(hedge_after, calls.join_next()).await {
+                return Some(answer);
+            }
+        }
+        loop {
+            if let Ok(Ok(answer)) = calls.join_next().await? {
+                return Some(answer);
+            }
+        }
+    };
+    timeout(CALL_WAIT_MAX, race).await.ok().flatten().ok_or(NO_ANSWER)
+}

@@ -1,0 +1,203 @@
+//! vLLM's HTTP routes, as a worker uses them.
+
+use std::sync::Arc;
+use std::time::Duration;
+use std::{io, iter};
+
+use baton_protocol::{BlockHash, Finish, Role, TokenId};
+use baton_runtime::client::Server;
+use http_body_util::BodyExt;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use super::admission::Cost;
+use super::{Engine, Event};
+
+/// What is timed at the start, beside a prompt of one token and a lone stream.
+const MEASURED_TOKENS: u32 = 256;
+const MEASURED_STREAMS: u32 = 8;
+const MEASURED_STEPS: u32 = 8;
+
+/// `salt` is the name of the first block, which no other tenant or `cache_salt` has.
+#[derive(Debug)]
+pub(super) enum Request {
+    Prefill {
+        tokens: Vec<TokenId>,
+        salt: BlockHash,
+    },
+    Decode {
+        tokens: Vec<TokenId>,
+        salt: BlockHash,
+        max_tokens: u32,
+        /// The part of a `GenerateRequest` that says how to sample.
+        sampling: Option<Arc<str>>,
+        /// Prefill's `kv_transfer_params`.
+        handle: Option<Arc<str>>,
+    },
+}
+
+/// From `python/baton_kv/routes.py`.
+#[derive(Deserialize)]
+pub(super) struct Description {
+    identity: Arc<str>,
+    pub(super) pid: u32,
+    /// Their admin ports, by rank.
+    agents: Vec<String>,
+    pool_tokens: u64,
+    context_tokens: u64,
+    streams_max: usize,
+}
+
+/// A whole answer, or one event of a stream.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Output {
+    choices: Vec<Choice>,
+    usage: Value,
+    kv_transfer_params: Value,
+    error: Value,
+}
+
+#[derive(Deserialize)]
+struct Choice {
+    token_ids: Option<Vec<TokenId>>,
+    finish_reason: Option<String>,
+}
+
+impl Request {
+    fn to_json(&self) -> serde_json::Result<Vec<u8>> {
+        let (mut body, tokens, salt) = match self {
+            Self::Prefill { tokens, salt } => {
+                let sampling = json!({"max_tokens": 1, "temperature": 0});
+                let params = json!({"do_remote_decode": true});
+                (json!({"sampling_params": sampling, "kv_transfer_params": params}), tokens, salt)
+            }
+            Self::Decode { tokens, salt, max_tokens, sampling, handle } => {
+                let mut body: Value = serde_json::from_str(sampling.as_deref().unwrap_or("{}"))?;
+                body["sampling_params"]["max_tokens"] = json!(max_tokens);
+                body["kv_transfer_params"] =
+                    serde_json::from_str(handle.as_deref().unwrap_or("null"))?;
+                body["stream"] = true.into();
+                (body, tokens, salt)
+            }
+        };
+        body["sampling_params"]["detokenize"] = false.into();
+        body["cache_salt"] = format!("{:032x}", u128::from_be_bytes(salt.0)).into();
+        body["token_ids"] = json!(tokens);
+        serde_json::to_vec(&body)
+    }
+}
+
+impl Output {
+    fn into_event(mut self) -> io::Result<Event> {
+        let why = self.error["message"].as_str().unwrap_or("it has no connector, or gave no token");
+        if self.error["code"] == 400 {
+            return Ok(Event::Rejected(why.chars().take(1000).collect()));
+        } else if self.kv_transfer_params.is_object() {
+            let cached = self.usage["prompt_tokens_details"]["cached_tokens"].as_u64();
+            let handle = self.kv_transfer_params.to_string().into();
+            return Ok(Event::Staged { cached_tokens: cached.unwrap_or(0) as u32, handle });
+        }
+        let Choice { token_ids, finish_reason } =
+            self.choices.pop().ok_or_else(|| io::Error::other(why.to_owned()))?;
+        let finish = match finish_reason.as_deref() {
+            None => None,
+            Some("stop") => Some(Finish::Stop),
+            Some("length") => Some(Finish::Length),
+            Some(other) => return Err(io::Error::other(format!("it finished with `{other}`"))),
+        };
+        Ok(Event::Tokens(token_ids.unwrap_or_default(), finish))
+    }
+}
+
+/// Passes on every event up to the last. Dropping it stops vLLM's work.
+pub(super) async fn generate(
+    vllm: &Server,
+    request: &Request,
+    mut tell: impl FnMut(Event),
+) -> io::Result<()> {
+    let response = vllm.open("/inference/v1/generate", Some(request.to_json()?.into())).await?;
+    let (mut body, mut unread) = (response.into_body(), Vec::new());
+    while let Some(frame) = body.frame().await {
+        unread.extend(frame.map_err(io::Error::other)?.into_data().unwrap_or_default());
+        while let Some(end) = unread.iter().position(|&byte| byte == b'\n') {
+            let line = Vec::from_iter(unread.drain(..=end));
+            let Some(json) = line.strip_prefix(b"data: ") else { continue };
+            let event = serde_json::from_slice::<Output>(json)?.into_event()?;
+            let is_last = !matches!(event, Event::Tokens(_, None));
+            tell(event);
+            if is_last {
+                return Ok(());
+            }
+        }
+    }
+    serde_json::from_slice::<Output>(&unread)?.into_event().map(tell)
+}
+
+pub(super) async fn get<T: DeserializeOwned>(server: &Server, path: &str) -> io::Result<T> {
+    let (status, body) = server.call(path, None).await?;
+    serde_json::from_slice(&body).map_err(|_| io::Error::other(format!("{path} answered {status}")))
+}
+
+impl Description {
+    pub(super) fn agents(&self) -> Vec<Server> {
+        self.agents.iter().filter_map(|admin| format!("http://{admin}").parse().ok()).collect()
+    }
+
+    /// Times it, which also warms it up.
+    pub(super) async fn measure(&self, vllm: &Server, role: Role) -> io::Result<Engine> {
+        let agent = self.agents().into_iter().next();
+        let status: Value =
+            get(&agent.ok_or(io::Error::other("it has no agent"))?, "/status").await?;
+        let cost = if role == Role::Decode {
+            // The first grammar takes seconds longer than any other.
+            let grammar = json!({"sampling_params": {"structured_outputs": {"regex": "a+"}}});
+            time_steps(vllm.clone(), grammar).await?;
+            let (one, many) =
+                (time_batch(vllm, 1).await?, time_batch(vllm, MEASURED_STREAMS).await?);
+            Cost::through(one, MEASURED_STREAMS, many)
+        } else {
+            let tokens = MEASURED_TOKENS.min(self.context_tokens as u32 / 2).max(2);
+            time_pass(vllm, tokens).await?;
+            Cost::through(time_pass(vllm, 1).await?, tokens, time_pass(vllm, tokens).await?)
+        };
+        let Self { pool_tokens, streams_max, .. } = *self;
+        let (identity, layout) = (self.identity.clone(), status["layout"].to_string().into());
+        Ok(Engine { identity, layout, pool_tokens, streams_max, cost })
+    }
+}
+
+async fn time_pass(vllm: &Server, tokens: u32) -> io::Result<Duration> {
+    let (tokens, salt) = ((0..tokens).map(TokenId).collect(), BlockHash(rand::random()));
+    let (began, mut is_staged) = (Instant::now(), false);
+    let note = |event| is_staged = matches!(event, Event::Staged { .. });
+    generate(vllm, &Request::Prefill { tokens, salt }, note).await?;
+    is_staged.then(|| began.elapsed()).ok_or(io::Error::other("it staged no pages"))
+}
+
+async fn time_batch(vllm: &Server, streams: u32) -> io::Result<Duration> {
+    let sampling = json!({"sampling_params": {"ignore_eos": true}});
+    let stream = || time_steps(vllm.clone(), sampling.clone());
+    let times =
+        JoinSet::from_iter(iter::repeat_with(stream).take(streams as usize)).join_all().await;
+    Ok(times.into_iter().sum::<io::Result<Duration>>()? / streams)
+}
+
+/// The median gap between one stream's tokens.
+async fn time_steps(vllm: Server, sampling: Value) -> io::Result<Duration> {
+    let request = Request::Decode {
+        tokens: vec![TokenId(0)],
+        salt: BlockHash(rand::random()),
+        max_tokens: MEASURED_STEPS + 1,
+        sampling: Some(sampling.to_string().into()),
+        handle: None,
+    };
+    let (mut gaps, mut last) = (Vec::new(), Instant::now());
+    let note = |_| gaps.push(std::mem::replace(&mut last, Instant::now()).elapsed());
+    generate(&vllm, &request, note).await?;
+    gaps.sort();
+    Ok(gaps[gaps.len() / 2])
+}

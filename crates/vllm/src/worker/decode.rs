@@ -1,0 +1,279 @@
+//! Streams, and the logs that they leave.
+//!
+//! A stream whose gateway has gone is an *orphan*. It runs on while there is room, since vLLM could
+//! not take up a grammar or a seed where it left off. Another gateway may adopt it, or else its log.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_protocol::{
+    Adopt, BlockHash, BodyDigest, CallerId, Destination, Failure, ItlObjective, Load, ParkedLog,
+    Refusal, Reply, RequestKey, Reserve, Run, Step, Tenant, TokenId,
+};
+use baton_runtime::Metrics;
+use baton_transfer::Owner;
+
+use super::admission::{Cost, admit};
+use super::client::Request;
+use super::{Engine, Event, Job, Outbox};
+
+/// With no objective given, a step may take this many times as long as a lone stream's.
+pub(super) const STEPS_PER_OBJECTIVE: u32 = 4;
+
+/// A stream is said to be alive for this long after its last token, or for so many objectives.
+const PATIENCE_MIN: Duration = Duration::from_secs(2);
+const PATIENCE_OBJECTIVES: u32 = 10;
+const SILENCE_MAX: Duration = Duration::from_millis(500);
+
+/// Room is kept for this many of a stream's tokens to come. Beyond that, vLLM preempts.
+const HEADROOM_TOKENS: u32 = 256;
+
+/// A client has 30 s to resume, and may have left its answer unread for 30 s before that.
+const ORPHAN_LIFETIME: Duration = Duration::from_secs(30);
+const LOG_LIFETIME: Duration = Duration::from_secs(65);
+const LOG_BYTES_MAX: usize = 32 << 20;
+
+#[derive(Default)]
+pub(super) struct Decode {
+    cost: Cost,
+    objective: ItlObjective,
+    pool_tokens: u64,
+    streams_max: usize,
+    streams: Vec<Stream>,
+    /// Oldest first, each with when it expires.
+    parked: VecDeque<(Duration, Answer)>,
+    parked_bytes: usize,
+    tokens: u64,
+    adopted: u64,
+}
+
+struct Stream {
+    /// An orphan has the time of its end instead.
+    owner: Result<Owner, Duration>,
+    tenant: Tenant,
+    answer: Answer,
+    /// The length of the sequence that it began with.
+    start: u32,
+    max_tokens: u32,
+    sampling: Option<Arc<str>>,
+    salt: BlockHash,
+    job: Option<Job>,
+    /// Its last token, or its pull.
+    heard_at: Duration,
+}
+
+struct Answer {
+    key: RequestKey,
+    body: BodyDigest,
+    log: ParkedLog,
+}
+
+impl Stream {
+    fn made(&self) -> u32 {
+        self.answer.log.tokens.len() as u32
+    }
+
+    fn room_tokens(&self) -> u64 {
+        u64::from(self.start) + u64::from(self.max_tokens.min(self.made() + HEADROOM_TOKENS))
+    }
+
+    fn send(&self, tokens: Vec<TokenId>, outbox: &mut Outbox) {
+        let Ok(Owner { caller, attempt }) = self.owner else { return };
+        let (count, finish) = (tokens.len() as u32, self.answer.log.finish);
+        let run = Run { attempt, position: self.start + self.made() - count, count, finish };
+        outbox.reply(caller, Reply::Step(Step { runs: vec![run], tokens }));
+    }
+}
+
+impl Answer {
+    fn bytes(&self) -> usize {
+        size_of::<Self>() + self.log.earlier.0.len() + size_of_val(&self.log.tokens[..])
+    }
+}
+
+impl Decode {
+    pub(super) fn set_engine(&mut self, engine: &Engine, objective: ItlObjective) {
+        (self.cost, self.objective) = (engine.cost, objective);
+        (self.pool_tokens, self.streams_max) = (engine.pool_tokens, engine.streams_max);
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.streams.len()
+    }
+
+    pub(super) fn reserve(
+        &mut self,
+        now: Duration,
+        owner: Owner,
+        reserve: Reserve,
+        outbox: &mut Outbox,
+    ) -> Result<(), Refusal> {
+        let Reserve { attempt, priority, tenant, key, body, earlier, .. } = reserve;
+        let stream = Stream {
+            owner: Ok(owner),
+            tenant,
+            answer: Answer { key, body, log: ParkedLog { earlier, ..ParkedLog::default() } },
+            start: reserve.tokens,
+            max_tokens: reserve.max_tokens,
+            sampling: reserve.sampling.opaque,
+            salt: *reserve.blocks.first().ok_or(Refusal::TooLarge)?,
+            job: None,
+            heard_at: now,
+        };
+        let owned = self.streams.iter().filter(|it| it.owner.is_ok());
+        let holdings = owned.map(|it| (it.tenant, self.share_of(it)));
+        admit((tenant, priority, self.share_of(&stream)), holdings, 1.0)?;
+
+        self.end(now, |it| it.owner.is_err() && it.answer.key == key, outbox);
+        self.streams.push(stream);
+        while self.share() > 1.0
+            && let Some(orphan) = self.streams.iter().find(|it| it.owner.is_err()).map(|it| it.job)
+        {
+            self.end(now, |it| it.job == orphan, outbox);
+        }
+        outbox.reply(owner.caller, Reply::Granted { attempt, destination: Destination::nowhere() });
+        Ok(())
+    }
+
+    pub(super) fn pull(
+        &mut self,
+        now: Duration,
+        owner: Owner,
+        tokens: Vec<TokenId>,
+        handle: Arc<str>,
+        outbox: &mut Outbox,
+    ) {
+        let is_waiting = |it: &&mut Stream| it.owner == Ok(owner) && it.job.is_none();
+        let Some(stream) = self.streams.iter_mut().find(is_waiting) else { return };
+        let (sampling, Stream { salt, max_tokens, .. }) = (stream.sampling.take(), &*stream);
+        let request = Request::Decode {
+            tokens,
+            salt: *salt,
+            max_tokens: *max_tokens,
+            sampling,
+            handle: Some(handle),
+        };
+        (stream.job, stream.heard_at) = (Some(outbox.start(request)), now);
+    }
+
+    pub(super) fn handle(&mut self, now: Duration, job: Job, event: Event, outbox: &mut Outbox) {
+        let stepping = self.streams.iter().filter(|it| it.made() > 0).count();
+        let Some(stream) = self.streams.iter_mut().find(|it| it.job == Some(job)) else { return };
+        if let Event::Tokens(tokens, finish) = event {
+            if stream.made() > 0 && !tokens.is_empty() {
+                let gap = (now - stream.heard_at) / tokens.len() as u32;
+                self.cost.observe(stepping, gap, tokens.len() as f64 / stepping as f64);
+            }
+            self.tokens += tokens.len() as u64;
+            stream.answer.log.tokens.extend_from_slice(&tokens);
+            (stream.answer.log.finish, stream.heard_at) = (finish, now);
+            stream.send(tokens, outbox);
+            if finish.is_none() {
+                return;
+            }
+        } else if let Ok(owner) = stream.owner {
+            outbox.give_up(owner, event);
+        }
+        self.end(now, |it| it.job == Some(job), outbox);
+    }
+
+    pub(super) fn adopt(&mut self, caller: CallerId, adopt: Adopt, outbox: &mut Outbox) {
+        let Adopt { attempt, key, body } = adopt;
+        let is_it = |answer: &Answer| (answer.key, answer.body) == (key, body);
+        let running = self.streams.iter_mut().rfind(|it| is_it(&it.answer) && it.made() > 0);
+        let goes_on = running.is_some();
+        let log = if let Some(stream) = running {
+            let former = std::mem::replace(&mut stream.owner, Ok(Owner { caller, attempt }));
+            if let Ok(Owner { caller, attempt }) = former {
+                outbox.reply(caller, Reply::Failed { attempt, failure: Failure::Adopted });
+            }
+            self.adopted += 1;
+            stream.answer.log.clone()
+        } else {
+            let latest = self.parked.iter().rfind(|(_, answer)| is_it(answer));
+            latest.map(|(_, answer)| answer.log.clone()).unwrap_or_default()
+        };
+        outbox.reply(caller, Reply::Adopted { attempt, log, goes_on });
+    }
+
+    pub(super) fn orphan(&mut self, now: Duration, caller: CallerId) {
+        for stream in self.streams.iter_mut().filter(|it| it.made() > 0) {
+            if stream.owner.is_ok_and(|owner| owner.caller == caller) {
+                stream.owner = Err(now + ORPHAN_LIFETIME);
+            }
+        }
+    }
+
+    pub(super) fn cancel(
+        &mut self,
+        now: Duration,
+        is_cancelled: impl Fn(Owner) -> bool,
+        outbox: &mut Outbox,
+    ) {
+        self.end(now, |it| it.owner.is_ok_and(&is_cancelled), outbox);
+    }
+
+    pub(super) fn tick(&mut self, now: Duration, outbox: &mut Outbox) {
+        self.end(now, |it| it.owner.is_err_and(|end| end <= now), outbox);
+        let patience = PATIENCE_MIN.max(PATIENCE_OBJECTIVES * self.objective.0);
+        for stream in
+            self.streams.iter().filter(|it| it.job.is_some() && now - it.heard_at < patience)
+        {
+            match stream.owner {
+                Ok(Owner { caller, attempt }) if stream.made() == 0 => {
+                    outbox.reply(caller, Reply::Progress { attempt });
+                }
+                _ if now - stream.heard_at > SILENCE_MAX => stream.send(Vec::new(), outbox),
+                _ => {}
+            }
+        }
+    }
+
+    pub(super) fn describe(&self, load: &mut Load) {
+        (load.step_time, load.stream_time) = (self.cost.of(self.len()), self.cost.of_one_more());
+        (load.streams, load.decode_share) = (self.len() as u32, self.share() as f32);
+        load.free_tokens =
+            self.pool_tokens.saturating_sub(self.streams.iter().map(Stream::room_tokens).sum());
+    }
+
+    #[rustfmt::skip]
+    pub(super) fn metrics(&self, metrics: &mut Metrics) {
+        metrics.gauge("streams", "Streams in the batch", self.len());
+        metrics.gauge("streams_parked", "Streams that have left, and whose logs are kept", self.parked.len());
+        metrics.counter("generation_tokens", "Tokens produced", self.tokens);
+        metrics.counter("streams_adopted", "Parked streams that went on for another gateway", self.adopted);
+    }
+
+    /// Its dominant share: of the streams that a step has time for, or of vLLM's blocks.
+    fn share_of(&self, stream: &Stream) -> f64 {
+        // Where even a lone stream misses the objective, a few more cost it next to nothing.
+        let step_max = self.objective.step_max().max(self.cost.of(1) * 3 / 2);
+        let streams =
+            step_max.saturating_sub(self.cost.of(0)).div_duration_f64(self.cost.of_one_more());
+        // A hair over, so that exactly that many add up to less than one.
+        let streams = streams.floor().min(self.streams_max as f64).max(1.0) + 1e-6;
+        streams.recip().max(stream.room_tokens() as f64 / self.pool_tokens as f64)
+    }
+
+    fn share(&self) -> f64 {
+        self.streams.iter().map(|it| self.share_of(it)).sum()
+    }
+
+    /// Stops those streams, and parks their logs. Logs leave when they are old, or for want of room.
+    fn end(&mut self, now: Duration, has_ended: impl Fn(&Stream) -> bool, outbox: &mut Outbox) {
+        for Stream { job, mut answer, .. } in self.streams.extract_if(.., |it| has_ended(it)) {
+            outbox.stop(job);
+            if !answer.log.tokens.is_empty() {
+                answer.log.tokens.shrink_to_fit();
+                self.parked_bytes += answer.bytes();
+                self.parked.push_back((now + LOG_LIFETIME, answer));
+            }
+        }
+        while let Some((_, answer)) =
+            self.parked.pop_front_if(|(end, _)| *end <= now || self.parked_bytes > LOG_BYTES_MAX)
+        {
+            self.parked_bytes -= answer.bytes();
+        }
+    }
+}

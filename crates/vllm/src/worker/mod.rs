@@ -1,0 +1,260 @@
+//! A worker whose engine is a vLLM. It holds no pages and runs no model: it admits work, hands it to
+//! vLLM over HTTP, and keeps each answer's log. vLLM batches, and its connector moves the pages.
+//!
+//! ```text
+//! Prefill ─▶ a queue ─▶ vLLM computes, and stages the pages ─▶ Staged(handle)
+//! Reserve ─▶ a place ── Pull(handle) ─▶ vLLM fetches the pages, and steps ─▶ Step, Step, …
+//! ```
+//!
+//! vLLM says nothing between tokens. So the worker tells gateways that an attempt is alive for as long
+//! as it could be, and then falls silent about it. Their own patience does the rest.
+//!
+//! [`Worker`] has no I/O and no clock. [`shell`] puts it on sockets.
+
+mod admission;
+mod client;
+mod decode;
+mod prefill;
+pub mod shell;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_cluster::Gateways;
+use baton_protocol::{
+    Call, CallerId, Capabilities, Failure, Finish, ItlObjective, Load, Refusal, Reply, Role,
+    TokenId, WorkerInfo,
+};
+use baton_runtime::Metrics;
+use baton_transfer::Owner;
+
+use self::admission::Cost;
+use self::client::Request;
+use self::decode::Decode;
+use self::prefill::Prefill;
+
+/// How often gateways hear of the load, and of attempts that are waiting for vLLM.
+const TICK: Duration = Duration::from_millis(100);
+
+/// What a vLLM has said of itself, and what it was measured to do.
+struct Engine {
+    identity: Arc<str>,
+    layout: Arc<str>,
+    pool_tokens: u64,
+    streams_max: usize,
+    /// Of a pass by its tokens, or of a step by its streams.
+    cost: Cost,
+}
+
+/// One request to vLLM.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Job(u64);
+
+#[derive(Debug)]
+enum Action {
+    Reply(CallerId, Reply),
+    Start(Job, Request),
+    Stop(Job),
+}
+
+/// What comes of a job. Only tokens with no `finish` are followed by more.
+#[derive(Debug)]
+enum Event {
+    Staged { cached_tokens: u32, handle: Arc<str> },
+    Tokens(Vec<TokenId>, Option<Finish>),
+    Rejected(String),
+    Failed,
+}
+
+#[derive(Default)]
+struct Outbox {
+    actions: VecDeque<Action>,
+    jobs: u64,
+}
+
+struct Worker {
+    role: Role,
+    itl_objective: Option<ItlObjective>,
+    /// None while vLLM is not there.
+    info: Option<WorkerInfo>,
+    prefill: Prefill,
+    decode: Decode,
+    gateways: Gateways,
+    outbox: Outbox,
+    ticked_at: Duration,
+    is_draining: bool,
+}
+
+impl Outbox {
+    fn reply(&mut self, caller: CallerId, reply: Reply) {
+        self.actions.push_back(Action::Reply(caller, reply));
+    }
+
+    fn start(&mut self, request: Request) -> Job {
+        self.jobs += 1;
+        self.actions.push_back(Action::Start(Job(self.jobs), request));
+        Job(self.jobs)
+    }
+
+    fn stop(&mut self, job: Option<Job>) {
+        self.actions.extend(job.map(Action::Stop));
+    }
+
+    /// For an event that ends an attempt with nothing to show.
+    fn give_up(&mut self, Owner { caller, attempt }: Owner, event: Event) {
+        let reply = match event {
+            Event::Rejected(why) => Reply::Rejected { attempt, why },
+            _ => Reply::Failed { attempt, failure: Failure::TransferBroken },
+        };
+        self.reply(caller, reply);
+    }
+}
+
+impl Worker {
+    fn new(role: Role, itl_objective: Option<ItlObjective>) -> Self {
+        let (info, prefill, decode, gateways, outbox, ticked_at, is_draining) = Default::default();
+        Self {
+            role,
+            itl_objective,
+            info,
+            prefill,
+            decode,
+            gateways,
+            outbox,
+            ticked_at,
+            is_draining,
+        }
+    }
+
+    /// Gateways send no work before their welcome, so that waits for this.
+    fn engine_found(&mut self, engine: Engine) {
+        let measured =
+            ItlObjective::default().0.max(decode::STEPS_PER_OBJECTIVE * engine.cost.of(1));
+        let is_measured = self.role == Role::Decode;
+        let itl_objective = self.itl_objective.or(is_measured.then_some(ItlObjective(measured)));
+        let info = WorkerInfo {
+            model: engine.identity.clone(),
+            layout: engine.layout.clone(),
+            pool_tokens: engine.pool_tokens,
+            itl_objective: itl_objective.unwrap_or_default(),
+            capabilities: Capabilities { parks: true, pulls: true, ..Capabilities::default() },
+        };
+        match self.role {
+            Role::Decode => self.decode.set_engine(&engine, info.itl_objective),
+            _ => self.prefill.cost = engine.cost,
+        }
+        self.tell_all(&Reply::Welcome(info.clone()));
+        self.info = Some(info);
+    }
+
+    /// Hang up on every gateway next, so that they go elsewhere at once.
+    fn engine_lost(&mut self, now: Duration) {
+        self.info = None;
+        self.cancel(now, |_| true);
+    }
+
+    fn call(&mut self, now: Duration, caller: CallerId, call: Call) {
+        let (owner, outbox) = (|attempt| Owner { caller, attempt }, &mut self.outbox);
+        let takes = |stage| self.role == stage && self.info.is_some() && !self.is_draining;
+        let (attempt, admitted) = match call {
+            Call::Hello(member) => {
+                self.info
+                    .iter()
+                    .for_each(|info| outbox.reply(caller, Reply::Welcome(info.clone())));
+                self.gateways.introduce(now, caller, member, |to, reply| outbox.reply(to, reply));
+                return self.report_load(caller);
+            }
+            Call::Ping => return self.report_load(caller),
+            Call::Reserve(it) if takes(Role::Decode) => {
+                (it.attempt, self.decode.reserve(now, owner(it.attempt), it, outbox))
+            }
+            Call::Prefill(it) if takes(Role::Prefill) => {
+                (it.attempt, self.prefill.accept(now, owner(it.attempt), it, outbox))
+            }
+            Call::Reserve(it) => (it.attempt, Err(Refusal::Busy)),
+            Call::Prefill(it) => (it.attempt, Err(Refusal::Busy)),
+            Call::Pull { attempt, tokens, handle } => {
+                return self.decode.pull(now, owner(attempt), tokens, handle, outbox);
+            }
+            Call::Adopt(adopt) => return self.decode.adopt(caller, adopt, outbox),
+            Call::Abort(attempt) => return self.cancel(now, |it| it == owner(attempt)),
+            _ => return,
+        };
+        self.report_load(caller);
+        if let Err(refusal) = admitted {
+            self.outbox.reply(caller, Reply::Refused { attempt, refusal });
+        }
+    }
+
+    fn hang_up(&mut self, now: Duration, caller: CallerId) {
+        self.gateways.hang_up(now, caller, |to, reply| self.outbox.reply(to, reply));
+        self.decode.orphan(now, caller);
+        self.cancel(now, |owner| owner.caller == caller);
+    }
+
+    fn handle(&mut self, now: Duration, job: Job, event: Event) {
+        match self.role {
+            Role::Decode => self.decode.handle(now, job, event, &mut self.outbox),
+            _ => self.prefill.handle(now, job, event, &mut self.outbox),
+        }
+    }
+
+    fn tick(&mut self, now: Duration) {
+        if now < self.wake_at() {
+            return;
+        }
+        self.prefill.tick(now, now - self.ticked_at, &mut self.outbox);
+        self.decode.tick(now, &mut self.outbox);
+        self.ticked_at = now;
+        if !self.is_idle() {
+            self.tell_all(&self.load());
+        }
+    }
+
+    fn wake_at(&self) -> Duration {
+        self.ticked_at + TICK
+    }
+
+    fn drain(&mut self) {
+        self.is_draining = true;
+        self.tell_all(&Reply::Draining);
+    }
+
+    fn is_idle(&self) -> bool {
+        self.prefill.len() + self.decode.len() == 0
+    }
+
+    fn metrics(&self, metrics: &mut Metrics) {
+        metrics.gauge("engine_up", "Whether vLLM answers", u8::from(self.info.is_some()));
+        self.prefill.metrics(metrics);
+        self.decode.metrics(metrics);
+    }
+
+    fn cancel(&mut self, now: Duration, is_cancelled: impl Fn(Owner) -> bool) {
+        self.prefill.cancel(now, &is_cancelled, &mut self.outbox);
+        self.decode.cancel(now, &is_cancelled, &mut self.outbox);
+    }
+
+    fn load(&self) -> Reply {
+        let free_tokens = self.info.as_ref().map_or(0, |info| info.pool_tokens);
+        let mut load = Load { free_tokens, ..Load::default() };
+        match self.role {
+            _ if self.is_draining => return Reply::Draining,
+            Role::Decode => self.decode.describe(&mut load),
+            _ => self.prefill.describe(&mut load),
+        }
+        Reply::Load(load)
+    }
+
+    fn report_load(&mut self, caller: CallerId) {
+        self.outbox.reply(caller, self.load());
+    }
+
+    fn tell_all(&mut self, reply: &Reply) {
+        self.gateways.tell_all(reply, |to, reply| self.outbox.reply(to, reply));
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,159 @@
+//! Prompts wait here, and not in vLLM. It would batch an early prompt with later ones, and finish
+//! them all together, after the early one's deadline.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::time::Duration;
+
+use baton_protocol::{self as protocol, Load, Priority, Refusal, Reply, Tenant};
+use baton_runtime::Metrics;
+use baton_transfer::Owner;
+
+use super::admission::{Admitted, Cost, admit};
+use super::client::Request;
+use super::{Event, Job, Outbox};
+
+/// vLLM has two prompts, so that it never waits for the next, or as many as take this long.
+const BATCH_TIME: Duration = Duration::from_millis(200);
+
+/// A lost stream's deadline may be long past, so it is measured against this.
+const RUNNING_WAIT_MAX: Duration = Duration::from_secs(10);
+
+/// A prompt is said to be alive for this many times its predicted wait.
+const PATIENCE_FACTOR: u32 = 3;
+
+const SHARE_MEMORY: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Prefill {
+    pub(super) cost: Cost,
+    /// Those that vLLM has come first.
+    prompts: VecDeque<Prompt>,
+    /// When vLLM last finished a prompt, or was given one while idle.
+    free_at: Duration,
+    /// Of its time, lately.
+    share: f32,
+    prompt_tokens: u64,
+    cached_tokens: u64,
+}
+
+struct Prompt {
+    owner: Owner,
+    tenant: Tenant,
+    tokens: usize,
+    patient_until: Duration,
+    /// It has the first until it has the second.
+    request: Option<Request>,
+    job: Option<Job>,
+}
+
+impl Prefill {
+    pub(super) fn len(&self) -> usize {
+        self.prompts.len()
+    }
+
+    pub(super) fn accept(
+        &mut self,
+        now: Duration,
+        owner: Owner,
+        order: protocol::Prefill,
+        outbox: &mut Outbox,
+    ) -> Result<(), Refusal> {
+        let protocol::Prefill { attempt, priority, tenant, due_in, tokens, blocks, .. } = order;
+        let salt = *blocks.first().ok_or(Refusal::TooLarge)?;
+        let seconds = |tokens| self.cost.of(tokens).as_secs_f64();
+        let limit = if priority == Priority::New { due_in } else { due_in.max(RUNNING_WAIT_MAX) };
+        let holdings = self.prompts.iter().map(|it| (it.tenant, seconds(it.tokens)));
+        let admitted =
+            admit((tenant, priority, seconds(tokens.len())), holdings, limit.as_secs_f64())?;
+
+        let wait = self.queue_time() + self.cost.of(tokens.len());
+        let prompt = Prompt {
+            owner,
+            tenant,
+            tokens: tokens.len(),
+            patient_until: now + PATIENCE_FACTOR * wait,
+            request: Some(Request::Prefill { tokens, salt }),
+            job: None,
+        };
+        self.prompt_tokens += prompt.tokens as u64;
+        let is_urgent = admitted == Admitted::Overfilling || priority == Priority::Running;
+        self.prompts.insert(if is_urgent { self.started() } else { self.len() }, prompt);
+        outbox.reply(owner.caller, Reply::Accepted { attempt, cached_tokens: 0 });
+        self.start_more(now, outbox);
+        Ok(())
+    }
+
+    pub(super) fn handle(&mut self, now: Duration, job: Job, event: Event, outbox: &mut Outbox) {
+        let place = self.prompts.iter().position(|it| it.job == Some(job));
+        let Some(Prompt { owner, tokens, .. }) = place.and_then(|it| self.prompts.remove(it))
+        else {
+            return;
+        };
+        if let Event::Staged { cached_tokens, handle } = event {
+            let computed = tokens.saturating_sub(cached_tokens as usize).max(1);
+            self.cost.observe(computed, now - mem::replace(&mut self.free_at, now), 1.0);
+            self.cached_tokens += u64::from(cached_tokens);
+            outbox.reply(
+                owner.caller,
+                Reply::Staged { attempt: owner.attempt, cached_tokens, handle },
+            );
+        } else {
+            outbox.give_up(owner, event);
+        }
+        self.start_more(now, outbox);
+    }
+
+    pub(super) fn cancel(
+        &mut self,
+        now: Duration,
+        is_cancelled: impl Fn(Owner) -> bool,
+        outbox: &mut Outbox,
+    ) {
+        self.prompts.iter().filter(|it| is_cancelled(it.owner)).for_each(|it| outbox.stop(it.job));
+        self.prompts.retain(|it| !is_cancelled(it.owner));
+        self.start_more(now, outbox);
+    }
+
+    pub(super) fn tick(&mut self, now: Duration, elapsed: Duration, outbox: &mut Outbox) {
+        let weight = elapsed.div_duration_f32(SHARE_MEMORY).min(1.0);
+        self.share += (f32::from(!self.prompts.is_empty()) - self.share) * weight;
+        for Prompt { owner, .. } in self.prompts.iter().filter(|it| now < it.patient_until) {
+            outbox.reply(owner.caller, Reply::Progress { attempt: owner.attempt });
+        }
+    }
+
+    pub(super) fn describe(&self, load: &mut Load) {
+        (load.queue_time, load.prompt_token_time) = (self.queue_time(), self.cost.of_one_more());
+        load.prefill_share = self.share;
+    }
+
+    #[rustfmt::skip]
+    pub(super) fn metrics(&self, metrics: &mut Metrics) {
+        metrics.gauge("prefill_prompts", "Prompts that are queued or being computed", self.len());
+        metrics.counter("prompt_tokens", "Prompt tokens accepted", self.prompt_tokens);
+        metrics.counter("prefix_cache_hits", "Prompt tokens found in the cache", self.cached_tokens);
+    }
+
+    fn queue_time(&self) -> Duration {
+        self.prompts.iter().map(|it| self.cost.of(it.tokens)).sum()
+    }
+
+    fn started(&self) -> usize {
+        self.prompts.iter().take_while(|it| it.job.is_some()).count()
+    }
+
+    fn start_more(&mut self, now: Duration, outbox: &mut Outbox) {
+        let mut time = Duration::ZERO;
+        for (place, prompt) in self.prompts.iter_mut().enumerate() {
+            if place >= 2 && time >= BATCH_TIME {
+                break;
+            }
+            if let Some(request) = prompt.request.take() {
+                prompt.job = Some(outbox.start(request));
+                self.free_at = if place == 0 { now } else { self.free_at };
+            }
+            time += self.cost.of(prompt.tokens);
+        }
+    }
+}

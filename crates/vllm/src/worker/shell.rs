@@ -1,0 +1,219 @@
+//! A worker on real sockets, between its gateways and its vLLM.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use baton_cluster::{Callee, Callers};
+use baton_protocol::{Call, CallerId, ItlObjective, Role};
+use baton_runtime::client::Server;
+use baton_runtime::{Driver, Metrics, Shell, admin::Admin};
+use serde_json::{Value, json};
+use tokio::task::AbortHandle;
+use tokio::time::{sleep, timeout};
+
+use super::client::{self, Description, Request};
+use super::{Action, Event, Job, Worker};
+
+/// How often vLLM and its agent are looked at, and how long a living one may take to answer.
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const POLL_WAIT_MAX: Duration = Duration::from_secs(10);
+
+/// The agent's metrics that a worker with a pool of its own would have.
+const POOL_METRICS: [&str; 8] =
+    ["pages", "quarantine", "tickets", "stale", "seal", "nic", "fetches", "agent"];
+
+pub struct WorkerShell {
+    worker: Worker,
+    callers: Callers,
+    vllm: Server,
+    jobs: BTreeMap<Job, AbortHandle>,
+    allow_faults: bool,
+    engine_pid: Option<u32>,
+    agents: Vec<Server>,
+    /// The first rank's, as last seen.
+    agent_status: Value,
+    agent_metrics: String,
+}
+
+/// With no `itl_objective`, it picks one that this vLLM can meet.
+pub fn start(
+    role: Role,
+    vllm: Server,
+    itl_objective: Option<ItlObjective>,
+    allow_faults: bool,
+) -> io::Result<Driver<WorkerShell>> {
+    let (callers, jobs, engine_pid, agents, agent_status, agent_metrics) = Default::default();
+    let worker = Worker::new(role, itl_objective);
+    Driver::start(WorkerShell {
+        worker,
+        callers,
+        vllm,
+        jobs,
+        allow_faults,
+        engine_pid,
+        agents,
+        agent_status,
+        agent_metrics,
+    })
+}
+
+/// Serves while vLLM is there, and waits for it while it is not. Returns if it is not set up for Baton.
+pub async fn attend(driver: Driver<WorkerShell>, mut nic_started: impl FnMut(u32)) -> io::Error {
+    let (vllm, role) = driver.inspect(|shell| (shell.vllm.clone(), shell.worker.role));
+    loop {
+        while !is_healthy(&vllm).await {
+            sleep(POLL_INTERVAL).await;
+        }
+        let meet = async {
+            let description: Description = client::get(&vllm, "/baton/engine").await?;
+            io::Result::Ok((description.measure(&vllm, role).await?, description))
+        };
+        let (engine, description) = match meet.await {
+            Ok(found) => found,
+            Err(error) if is_healthy(&vllm).await => return error,
+            Err(_) => continue,
+        };
+        let agent = description.agents().swap_remove(0);
+        look_at(&agent, &driver, &mut nic_started).await;
+        tracing::info!(model = %engine.identity, "vLLM is ready");
+        driver.with(|shell, _| {
+            (shell.engine_pid, shell.agents) = (Some(description.pid), description.agents());
+            shell.worker.engine_found(engine);
+        });
+        while driver.inspect(|shell| shell.worker.info.is_some()) && is_healthy(&vllm).await {
+            tokio::join!(sleep(POLL_INTERVAL), look_at(&agent, &driver, &mut nic_started));
+        }
+        driver.with(WorkerShell::lose_engine);
+    }
+}
+
+async fn is_healthy(vllm: &Server) -> bool {
+    let answer = timeout(POLL_WAIT_MAX, vllm.call("/health", None)).await;
+    matches!(answer, Ok(Ok((status, _))) if status.is_success())
+}
+
+async fn look_at(agent: &Server, driver: &Driver<WorkerShell>, nic_started: &mut impl FnMut(u32)) {
+    let look =
+        async { tokio::try_join!(client::get(agent, "/status"), agent.call("/metrics", None)) };
+    let Ok(Ok((status, (_, metrics)))) = timeout(POLL_INTERVAL, look).await else { return };
+    let nic_pid = |status: &Value| status["nic_pid"].as_u64().map(|pid| pid as u32);
+    let (before, after) = (driver.inspect(|shell| nic_pid(&shell.agent_status)), nic_pid(&status));
+    let metrics = String::from_utf8_lossy(&metrics).into();
+    driver.inspect(|shell| (shell.agent_status, shell.agent_metrics) = (status, metrics));
+    after.filter(|_| after != before).into_iter().for_each(nic_started);
+}
+
+impl WorkerShell {
+    /// Takes no more work. Its prompts are finished, and its streams run on until gateways move them.
+    pub fn drain(&mut self) {
+        self.worker.drain();
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.worker.is_idle()
+    }
+
+    fn lose_engine(&mut self, now: Duration) {
+        if self.worker.info.is_some() {
+            tracing::warn!(vllm = %self.vllm, "vLLM has gone: waiting for it");
+            self.worker.engine_lost(now);
+            self.callers.close_all();
+        }
+    }
+}
+
+async fn run(job: Job, request: Request, vllm: Server, driver: Driver<WorkerShell>) {
+    let tell = |event| driver.with(|shell, now| shell.worker.handle(now, job, event));
+    if let Err(error) = client::generate(&vllm, &request, tell).await {
+        tracing::warn!(%error, "vLLM failed a request");
+        if error.kind() == io::ErrorKind::ConnectionRefused {
+            driver.with(WorkerShell::lose_engine);
+        }
+    }
+    // If it has ended in another way already, this changes nothing.
+    tell(Event::Failed);
+    driver.inspect(|shell| shell.jobs.remove(&job));
+}
+
+impl Shell for WorkerShell {
+    fn tick(&mut self, now: Duration) {
+        self.worker.tick(now);
+    }
+
+    fn settle(&mut self, _: Duration, driver: &Driver<Self>) -> Option<Duration> {
+        while let Some(action) = self.worker.outbox.actions.pop_front() {
+            match action {
+                Action::Reply(caller, reply) => self.callers.reply(caller, &reply),
+                Action::Start(job, request) => {
+                    let task = tokio::spawn(run(job, request, self.vllm.clone(), driver.clone()));
+                    self.jobs.insert(job, task.abort_handle());
+                }
+                Action::Stop(job) => self.jobs.remove(&job).iter().for_each(AbortHandle::abort),
+            }
+        }
+        Some(self.worker.wake_at())
+    }
+}
+
+impl Callee for WorkerShell {
+    fn callers(&mut self) -> &mut Callers {
+        &mut self.callers
+    }
+
+    fn call(&mut self, now: Duration, caller: CallerId, call: Call) {
+        self.worker.call(now, caller, call);
+    }
+
+    fn hang_up(&mut self, now: Duration, caller: CallerId) {
+        self.worker.hang_up(now, caller);
+    }
+}
+
+impl Admin for WorkerShell {
+    fn metrics(&self, _: Duration, metrics: &mut Metrics) {
+        self.worker.metrics(metrics);
+        self.callers.metrics(0, metrics);
+        for line in self.agent_metrics.lines() {
+            let name = line.split_once("baton_").unwrap_or_default().1;
+            if POOL_METRICS.iter().any(|start| name.starts_with(start)) {
+                metrics.relay(line);
+            }
+        }
+    }
+
+    fn status(&self, _: Duration) -> Value {
+        let Worker { prefill, decode, info, .. } = &self.worker;
+        let mut status = json!({
+            "vllm": self.vllm.to_string(),
+            "engine_pid": self.engine_pid,
+            "prompts": prefill.len(),
+            "streams": decode.len(),
+            "prompt_token_us": prefill.cost.of_one_more().as_micros() as u64,
+            "itl_objective_ms": info.as_ref().map(|it| it.itl_objective.0.as_millis() as u64),
+        });
+        for field in ["layout", "pages", "tickets", "nic_pid"] {
+            if let Some(value) = self.agent_status.get(field) {
+                status[field] = value.clone();
+            }
+        }
+        status
+    }
+
+    fn readiness(&self) -> Result<(), String> {
+        if self.worker.is_draining {
+            return Err("it is draining".into());
+        } else if self.worker.info.is_none() {
+            return Err(format!("it is waiting for vLLM at {}", self.vllm));
+        }
+        self.callers.verdict()
+    }
+
+    fn inject(&mut self, json: &[u8]) -> Option<serde_json::Result<()>> {
+        for agent in self.agents.iter().filter(|_| self.allow_faults) {
+            let (agent, json) = (agent.clone(), json.to_vec());
+            tokio::spawn(async move { agent.call("/fault", Some(json.into())).await });
+        }
+        self.allow_faults.then_some(Ok(()))
+    }
+}

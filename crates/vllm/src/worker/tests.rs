@@ -1,0 +1,145 @@
+//! The worker's decisions, with the test in vLLM's place.
+
+use baton_protocol::{
+    Adopt, AttemptId, BlockHash, BodyDigest, Destination, NodeId, Prefill, Priority, RequestKey,
+    Reserve, Sampling, SealedLog, Tenant,
+};
+
+use super::*;
+
+const GATEWAY: CallerId = CallerId(1);
+const OTHER_GATEWAY: CallerId = CallerId(2);
+const NOW: Duration = Duration::ZERO;
+
+const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// A prompt of 100 tokens takes 140 ms, and a step has time for eight streams.
+fn worker(role: Role) -> Worker {
+    let mut worker = Worker::new(role, Some(ItlObjective(ms(125))));
+    let each = if role == Role::Decode { ms(10) } else { ms(1) };
+    worker.engine_found(Engine {
+        identity: "model".into(),
+        layout: "layout".into(),
+        pool_tokens: 100_000,
+        streams_max: 256,
+        cost: Cost::through(ms(40) + each, 11, ms(40) + each * 11),
+    });
+    worker
+}
+
+fn reserve(attempt: u8, tenant: u8) -> Call {
+    Call::Reserve(Reserve {
+        attempt: AttemptId(attempt.into()),
+        priority: Priority::New,
+        tenant: Tenant([tenant; 16]),
+        key: RequestKey([attempt; 16]),
+        body: BodyDigest([0; 16]),
+        earlier: SealedLog::default(),
+        source: NodeId(0),
+        tokens: 1,
+        blocks: vec![BlockHash([tenant; 16])],
+        max_tokens: 100,
+        sampling: Sampling::default(),
+    })
+}
+
+fn prompt(attempt: u8, tenant: u8) -> Call {
+    Call::Prefill(Prefill {
+        attempt: AttemptId(attempt.into()),
+        priority: Priority::New,
+        tenant: Tenant([tenant; 16]),
+        due_in: ms(1000),
+        prefers_hits: false,
+        tokens: vec![TokenId(tenant.into()); 100],
+        blocks: vec![BlockHash([tenant; 16])],
+        may_fetch_from: None,
+        destination: Destination::nowhere(),
+    })
+}
+
+fn actions(worker: &mut Worker) -> Vec<Action> {
+    worker.outbox.actions.drain(..).collect()
+}
+
+fn is_admitted(worker: &mut Worker, call: Call) -> bool {
+    worker.call(NOW, GATEWAY, call);
+    !actions(worker).iter().any(|it| matches!(it, Action::Reply(_, Reply::Refused { .. })))
+}
+
+/// Stream 1, which is job 1, has made a token.
+fn streaming() -> Worker {
+    let mut worker = worker(Role::Decode);
+    worker.call(NOW, GATEWAY, reserve(1, 0));
+    let (attempt, tokens, handle) = (AttemptId(1), vec![TokenId(0)], "{}".into());
+    worker.call(NOW, GATEWAY, Call::Pull { attempt, tokens, handle });
+    worker.handle(NOW, Job(1), Event::Tokens(vec![TokenId(7)], None));
+    actions(&mut worker);
+    worker
+}
+
+fn adopt(worker: &mut Worker) -> (usize, bool) {
+    let (key, body) = (RequestKey([1; 16]), BodyDigest([0; 16]));
+    worker.call(NOW, OTHER_GATEWAY, Call::Adopt(Adopt { attempt: AttemptId(9), key, body }));
+    match actions(worker).pop() {
+        Some(Action::Reply(_, Reply::Adopted { log, goes_on, .. })) => (log.tokens.len(), goes_on),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_tenant_that_fills_the_batch_leaves_room_for_another() {
+    let mut worker = worker(Role::Decode);
+    assert_eq!((0..20).filter(|&it| is_admitted(&mut worker, reserve(it, 0))).count(), 8);
+    assert_eq!((20..40).filter(|&it| is_admitted(&mut worker, reserve(it, 1))).count(), 4);
+    assert!((40..99).all(|it| !is_admitted(&mut worker, reserve(it, it))));
+}
+
+#[test]
+fn a_tenant_that_fills_the_queue_is_overtaken_by_another() {
+    let mut worker = worker(Role::Prefill);
+    assert_eq!((0..20).filter(|&it| is_admitted(&mut worker, prompt(it, 0))).count(), 7);
+    assert!(is_admitted(&mut worker, prompt(20, 1)));
+    worker.handle(ms(140), Job(1), Event::Staged { cached_tokens: 0, handle: "{}".into() });
+    let next = actions(&mut worker).pop();
+    assert!(
+        matches!(next, Some(Action::Start(Job(3), Request::Prefill { salt, .. })) if salt.0[0] == 1)
+    );
+}
+
+#[test]
+fn a_vllm_that_has_slowed_down_is_given_fewer_streams() {
+    let mut worker = streaming();
+    for step in 1..50 {
+        worker.handle(ms(80 * step), Job(1), Event::Tokens(vec![TokenId(7)], None));
+    }
+    assert_eq!((2..20).filter(|&it| is_admitted(&mut worker, reserve(it, 0))).count(), 3);
+}
+
+#[test]
+fn an_orphan_runs_on_until_it_is_adopted() {
+    let mut worker = streaming();
+    worker.hang_up(NOW, GATEWAY);
+    worker.handle(ms(50), Job(1), Event::Tokens(vec![TokenId(8)], None));
+    assert!(actions(&mut worker).is_empty());
+    assert_eq!(adopt(&mut worker), (2, true));
+}
+
+#[test]
+fn an_orphan_gives_way_to_new_streams_and_leaves_its_log() {
+    let mut worker = streaming();
+    worker.hang_up(NOW, GATEWAY);
+    assert!((2..10).all(|it| is_admitted(&mut worker, reserve(it, 0))));
+    assert_eq!(adopt(&mut worker), (1, false));
+}
+
+#[test]
+fn a_silent_stream_is_said_to_be_alive_only_for_a_while() {
+    let mut worker = streaming();
+    let mut is_said_alive = |at| {
+        worker.tick(at);
+        actions(&mut worker).iter().any(|it| matches!(it, Action::Reply(_, Reply::Step(_))))
+    };
+    assert!(is_said_alive(ms(1900)) && !is_said_alive(ms(2100)));
+}
