@@ -31,3 +31,16 @@ requests try again and again: the windows close, and requests get `busy`. So the
 `status` takes one look, and so has no rates. It fails for what is broken, and not for a fleet that is merely full. The page has rates, and is also red while requests are refused.
 
 The page's events are the differences between its looks, so no node keeps a log for it. The first screenshots showed five lines of "short of transfers" pushing everything else out of sight. That is now only on the workers' tiles.
+
+## What it costs a token
+
+`baton bench --duration 60 --warmup 20 --drain 0 --http2 --threads 1`, seeds 811 to 813, with each commit and the one before it running side by side on a busy machine (load average about 40).
+CPU of all servers, in µs a token. Compare only within a row: the last two were built without link-time optimisation, and other work landed between the rows.
+
+| | before | after |
+|---|---|---|
+| the program chooses the allocator (e54d9a3 against eeaf3fa) | 4.78, 4.88, 5.07 | 4.79, 4.89, 5.06 |
+| [two secrets](changing-the-secret.md), and TLS for etcd (4527c79) | 7.66, 7.84, 8.05 | 7.76, 7.81, 8.15 |
+| verdicts and readiness (7b7d902) | 7.76, 7.92, 8.16 | 7.74, 7.89, 8.09 |
+
+No pair differs by more than 1.3%, and no answer was wrong.
