@@ -66,18 +66,28 @@ impl Memory {
     }
 
     pub(crate) fn lease(&self, owner: Owner, bytes: usize) -> Result<Lease, Error> {
-        self.0.lock().lease(owner, bytes)?;
+        self.and_make_room(|pool| pool.lease(owner, bytes))?;
         Ok(Lease { memory: self.clone(), owner, bytes })
     }
 
     /// There is always room for it, since nobody knows what its next request will be.
     pub(super) fn idle(&self, owner: Owner, bytes: usize, close: Close) -> Idle {
-        let pool = &mut *self.0.lock();
-        pool.serials += 1;
-        pool.idle.change(owner, |held| held + bytes);
-        pool.idle_connections.insert((owner, pool.serials), (bytes, close));
-        pool.make_room();
-        Idle { memory: self.clone(), key: (owner, pool.serials) }
+        self.and_make_room(|pool| {
+            pool.serials += 1;
+            pool.idle.change(owner, |held| held + bytes);
+            pool.idle_connections.insert((owner, pool.serials), (bytes, close));
+            Idle { memory: self.clone(), key: (owner, pool.serials) }
+        })
+    }
+
+    fn and_make_room<T>(&self, change: impl FnOnce(&mut Pool) -> T) -> T {
+        let mut pool = self.0.lock();
+        let result = change(&mut pool);
+        let evicted = Vec::from_iter(std::iter::from_fn(|| pool.evict()));
+        // Closing takes far longer than the rest, and every request needs this lock.
+        drop(pool);
+        evicted.into_iter().for_each(|close| close());
+        result
     }
 
     #[rustfmt::skip]
@@ -98,19 +108,16 @@ impl Pool {
             return Err(Error::BUSY);
         }
         self.leased.change(owner, |held| held + bytes);
-        self.make_room();
         Ok(())
     }
 
-    fn make_room(&mut self) {
-        while self.leased.total + self.idle.total > self.bytes_max
-            && let Some(&(_, owner)) = self.idle.ranking.last()
-            && let Some((&oldest, _)) = self.idle_connections.range((owner, 0)..).next()
-            && let Some(close) = self.remove_idle(oldest)
-        {
-            self.evicted += 1;
-            close();
-        }
+    /// A connection to close, if room is needed.
+    fn evict(&mut self) -> Option<Close> {
+        let is_full = self.leased.total + self.idle.total > self.bytes_max;
+        let &(_, owner) = self.idle.ranking.last().filter(|_| is_full)?;
+        let (&oldest, _) = self.idle_connections.range((owner, 0)..).next()?;
+        self.evicted += 1;
+        self.remove_idle(oldest)
     }
 
     fn remove_idle(&mut self, key: (Owner, u64)) -> Option<Close> {
@@ -135,7 +142,7 @@ impl Ledger {
 
 impl Lease {
     pub(crate) fn grow(&mut self, bytes: usize) -> Result<(), Error> {
-        self.memory.0.lock().lease(self.owner, bytes)?;
+        self.memory.and_make_room(|pool| pool.lease(self.owner, bytes))?;
         self.bytes += bytes;
         Ok(())
     }
