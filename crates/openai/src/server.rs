@@ -23,11 +23,14 @@ use crate::{ApiKeys, Model, Tls, http};
 /// In one round of the run queue. The rest of a flood waits in the kernel, where it delays nothing else.
 const ACCEPTS_PER_ROUND: usize = 32;
 
+/// The state machine is over a quarter of a gateway's work. With more threads than this, it keeps its own.
+const SHARED_MAIN_THREADS_MAX: usize = 3;
+
 pub struct Settings {
     pub tls: Option<Tls>,
     pub keys: ApiKeys,
     pub model: Model,
-    /// With only one, clients are served on the gateway's own thread.
+    /// This one included. More than there are cores would take turns with the state machine's.
     pub threads: NonZero<usize>,
     /// For connections, and for requests until they are admitted.
     pub memory_bytes: usize,
@@ -51,14 +54,17 @@ impl Server {
 
         let (model, parsers) = (Arc::new(model), Arc::new(Parsers::new()));
         let node = gateway.inspect(|shell| shell.gateway.id());
-        let start = |gateway: Arc<Dispatcher>| {
-            let runtime = if threads.get() == 1 { Handle::current() } else { start_thread()? };
+        let first = usize::from(threads.get() > SHARED_MAIN_THREADS_MAX);
+        let runtimes = (first..threads.get())
+            .map(|it| if it == 0 { Ok(Handle::current()) } else { start_thread() });
+        let runtimes = runtimes.collect::<io::Result<Vec<_>>>()?;
+        let dispatchers = Dispatcher::for_threads(gateway, runtimes.len());
+        let start = |(runtime, gateway): (Handle, Arc<Dispatcher>)| {
             runtime.spawn(gateway.clone().run());
             let (keys, model, parsers) = (keys.clone(), model.clone(), parsers.clone());
-            Ok((runtime, Arc::new(Api { keys, model, parsers, gateway, node })))
+            (runtime, Arc::new(Api { keys, model, parsers, gateway, node }))
         };
-        let threads = Dispatcher::for_threads(gateway, threads.get()).into_iter().map(start);
-        let threads = threads.collect::<io::Result<Vec<_>>>()?;
+        let threads = runtimes.into_iter().zip(dispatchers).map(start).collect();
         let accepting = tokio::spawn(accept(listener, tls, limits.clone(), threads));
         Ok(Self { accepting, limits })
     }
