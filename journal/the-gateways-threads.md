@@ -1,5 +1,7 @@
 # The gateway's threads
 
+All of this was replaced by [a plainer gateway](a-plainer-gateway.md).
+
 ## The problem
 
 Round 1's gateway had one thread, and shed load at 195,000 tokens a second. But a wake-up costs about 28 µs, and
@@ -55,7 +57,7 @@ The main thread is still always busy, a third of it in the kernel for the links.
 ## A third thread for the workers' links
 
 At full size the main thread's profile was flat, but for the links' system calls at 31%. Handing every message to another thread would cost a wake-up each way,
-which is more than the call. So the thread [naps for half a millisecond](../crates/gateway/src/shell/pumps.rs) before it waits, and while it is busy nobody wakes it.
+which is more than the call. So the thread naps for half a millisecond before it waits, and while it is busy nobody wakes it.
 A small fleet has too few messages for that, so it is used only with more than 40 workers. Links between gateways carry cancels, and stay on the main thread.
 
 `baton bench --http2 --prefill 11 --decode 44 --threads 4 --duration 36 --warmup 20 --drain 0 --seed 1`, both at once on eight cores that were far too few (a load average of 86):

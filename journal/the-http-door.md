@@ -54,7 +54,7 @@ These are from several builds of the same hour:
 ## Clients that keep reconnecting
 
 A client with no key that reconnects all the time is always new, and so was not held to a quarter of a thread. Its head must be read, and that is most of its cost.
-So its first reply is what we [hold back](../crates/openai/src/door/pacer.rs), to 5,000 a second and for at most 1 s (9011bdf). Moving that reply to the strangers' queue
+So its first reply is what we [hold back](../crates/openai/src/limits/pacer.rs), to 5,000 a second and for at most 1 s (9011bdf). Moving that reply to the strangers' queue
 was not built: a pooled connection's cancel would have waited behind it.
 
 A throwaway program asked for `/health` once on each connection, for 9 s, while a bystander cancelled on new ones. One run each, on eight quiet cores:

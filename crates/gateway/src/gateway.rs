@@ -219,6 +219,7 @@ impl Gateway {
         let replayed =
             answered.saturating_sub(chat.resume_after.map_or(0, |id| id.tokens as usize));
         let token_delay = self.inbox.delay(now) + write_delay;
+        self.telemetry.counters.token_delay_seconds.observe(token_delay);
         self.admission.admit(client, chat.tenant, bytes, replayed, token_delay)
     }
 

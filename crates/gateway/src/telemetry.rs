@@ -66,6 +66,7 @@ pub struct Counters {
     pub(crate) queue_seconds: Histogram,
     pub(crate) first_token_seconds: Histogram,
     pub(crate) token_gap_seconds: Histogram,
+    pub(crate) token_delay_seconds: Histogram,
     pub(crate) cancel_seconds: Histogram,
     pub(crate) cancels_unconfirmed: u64,
     pub(crate) runs_out_of_order: u64,
@@ -89,6 +90,7 @@ impl Counters {
         metrics.histogram("cancel_time_seconds", "Time from a cancel or a deadline until its client was told", &self.cancel_seconds);
         metrics.histogram("request_queue_time_seconds", "Time until both workers had admitted a request", &self.queue_seconds);
         metrics.histogram("time_to_first_token_seconds", "Time until a request's first token", &self.first_token_seconds);
+        metrics.histogram("token_delay_seconds", "How long the oldest token had waited for this gateway's CPU, at each admission", &self.token_delay_seconds);
         metrics.histogram("inter_token_latency_seconds", "Time between a request's tokens", &self.token_gap_seconds);
     }
 
