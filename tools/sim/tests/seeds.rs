@@ -25,6 +25,14 @@ fn a_thousand_seeds_keep_every_promise() {
 }
 
 #[test]
+fn seeds_that_once_failed_pass() {
+    for seed in [7_009_449, 2_081_014_295, 3_081_011_401] {
+        let sweep = sweep(seed..seed + 1, 1, || ());
+        assert!(sweep.failures.is_empty(), "{:?}", sweep.failures);
+    }
+}
+
+#[test]
 fn flipped_bits_on_any_link_give_no_wrong_answer_and_no_hang() {
     let threads = thread::available_parallelism().map_or(1, usize::from);
     let sweep = sweep(BIT_FLIP_SEEDS_FROM..BIT_FLIP_SEEDS_FROM + 400, threads, || ());

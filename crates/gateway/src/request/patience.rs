@@ -50,6 +50,8 @@ pub(super) struct Retries {
     prompt_refusals: u32,
     troubled_since: Option<Duration>,
     pub(super) not_before: Duration,
+    /// It gave up a reservation to look for an earlier answer. Those pages may be in quarantine.
+    pub(super) has_given_up_room: bool,
     pub(super) avoid: Option<Route>,
     pub(super) progressed_at: Option<Duration>,
     /// At any time in its life.
@@ -146,7 +148,7 @@ impl Request {
                 let seats = context.router.waiting_max();
                 details.has_seat =
                     details.has_seat || context.admission.take_seat(details.chat.tenant, seats);
-                if !details.has_seat || waited > room_wait_max(context) {
+                if !self.details.has_seat || waited > self.room_wait_max(context) {
                     self.refuse(context);
                 }
             }
@@ -182,7 +184,7 @@ impl Request {
         let tries = if self.is_shedding(context) { 1 } else { PROMPT_REFUSALS_MAX };
         let is_hopeless = self.details.retries.prompt_refusals >= tries;
         if self.priority == Priority::New
-            && (is_hopeless || context.awake - self.details.opened_at > room_wait_max(context))
+            && (is_hopeless || context.awake - self.details.opened_at > self.room_wait_max(context))
         {
             return self.refuse(context);
         }
@@ -254,9 +256,12 @@ impl Request {
             context.router.overload.count(self.answer.position(), false);
         }
     }
-}
 
-/// How long a new request may wait for room. It leaves time to meet the objective.
-fn room_wait_max(context: &Context) -> Duration {
-    context.objective.base * 3 / 5
+    /// How long a new request may wait for room. As a rule that leaves time to meet the objective.
+    fn room_wait_max(&self, context: &Context) -> Duration {
+        match self.details.retries.has_given_up_room {
+            true => REFUSE_AFTER,
+            false => context.objective.base * 3 / 5,
+        }
+    }
 }

@@ -28,6 +28,7 @@ impl Request {
         self.claim = Claim::Granted;
         // What looked like a new request is a retry, and may have been answered already.
         if !holders.is_empty() && self.may_recall() {
+            self.details.retries.has_given_up_room = self.transfer().is_some();
             self.begin_recall(context, Adoption::Over);
         }
         self.ask_peers(context, holders);
