@@ -13,7 +13,7 @@ spec:
       labels: {app: baton, role: gateway}
       annotations: {prometheus.io/scrape: "true", prometheus.io/port: "7001"}
     spec:
-      terminationGracePeriodSeconds: 135
+      terminationGracePeriodSeconds: 315
       automountServiceAccountToken: false
       # They would be variables that begin with BATON_, as settings do.
       enableServiceLinks: false
@@ -32,7 +32,9 @@ spec:
             - --secret-file=/etc/baton/secret
             - --log-format=json
             - --api-keys=/etc/baton/api-keys
-            - --drain-timeout=120s
+            # For this long it serves on, while the Service stops sending it requests.
+            - --drain-delay=5s
+            - --drain-timeout=300s
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
@@ -46,10 +48,6 @@ spec:
           # Not /health, which fails for reasons that a restart would not cure.
           livenessProbe:
             httpGet: {path: /metrics, port: admin}
-          # A draining gateway refuses requests, so the Service must stop sending them first.
-          lifecycle:
-            preStop:
-              sleep: {seconds: 5}
           resources:
             requests: {cpu: 1, memory: 2Gi}
             limits: {memory: 2Gi}

@@ -9,8 +9,8 @@ tests:
       - {series: 'baton_cancel_time_seconds_bucket{le="0.2"}', values: 0+9x10 98+8x10}
       - {series: baton_quarantine_oldest_seconds, values: 60x10 61x10}
       - {series: baton_token_runs_out_of_order_total, values: 0x10 1x10}
-      - {series: baton_time_to_first_token_seconds_count, values: 0+1000x21}
-      - {series: 'baton_time_to_first_token_seconds_bucket{le="5"}', values: 0+991x10 10890+980x10}
+      - {series: 'vllm:time_to_first_token_seconds_count{job="baton"}', values: 0+1000x21}
+      - {series: 'vllm:time_to_first_token_seconds_bucket{job="baton",le="5"}', values: 0+991x10 10890+980x10}
       - {series: baton_time_to_busy_seconds_count, values: 0+1000x21}
       - {series: 'baton_time_to_busy_seconds_bucket{le="2"}', values: 0+991x10 10890+980x10}
     promql_expr_test:

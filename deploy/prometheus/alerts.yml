@@ -34,8 +34,8 @@ groups:
 
       - alert: BatonFirstTokenSlow
         expr: >
-          sum(rate(baton_time_to_first_token_seconds_bucket{le=~"5|5.0"}[5m]))
-          / sum(rate(baton_time_to_first_token_seconds_count[5m])) < 0.99
+          sum(rate(vllm:time_to_first_token_seconds_bucket{job="baton",le=~"5|5.0"}[5m]))
+          / sum(rate(vllm:time_to_first_token_seconds_count{job="baton"}[5m])) < 0.99
         for: 1m
         labels: {severity: critical, promise: P5}
         annotations:

@@ -376,6 +376,7 @@ impl Gateway {
     }
 
     fn take_step(&mut self, now: Duration, link: LinkId, step: &Step) {
+        self.telemetry.counters.tokens += step.tokens.len() as u64;
         let (requests, mut context) = self.split(now);
         // Each loop's cache misses overlap, and the second follows pointers that the first has loaded.
         let running = step.runs.iter().filter_map(|run| requests.get(Slot::of(run.attempt)));
@@ -514,7 +515,9 @@ impl Gateway {
         let stuck = self.requests.unsettled().filter(|(_, request)| request.is_stuck()).count();
         let ailing = Ailment::ALL.map(|ailment| (ailment.as_str(), self.router.count_with(now, ailment)));
         metrics.gauge("requests_open", "Requests that have a client", self.requests.len());
-        metrics.gauge("requests_waiting", "New requests that are waiting for room", self.admission.waiting());
+        metrics.vllm().gauge("num_requests_waiting", "New requests that are waiting for room", self.admission.waiting());
+        metrics.vllm().gauge("num_requests_running", "The other open requests", self.requests.len().saturating_sub(self.admission.waiting()));
+        metrics.vllm().gauge("kv_cache_usage_perc", "The share of its decoding workers' pools that is in use or set aside, from 0 to 1", self.router.pool_usage());
         metrics.gauge("requests_stuck", "Requests with two faults or more since their last token", stuck);
         metrics.gauge("transfers_stalled", "Whether transfers are failing, so that requests are refused for it", u8::from(self.router.are_transfers_stalled()));
         metrics.gauge("request_bytes", "Memory charged to clients for prompts and answers", self.admission.bytes());

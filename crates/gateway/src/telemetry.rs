@@ -63,6 +63,7 @@ pub struct Counters {
     pub migrations_called_off: u64,
     pub streams_adopted: u64,
     pub role_changes: u64,
+    pub(crate) tokens: u64,
     pub(crate) queue_seconds: Histogram,
     pub(crate) first_token_seconds: Histogram,
     pub(crate) token_gap_seconds: Histogram,
@@ -88,10 +89,11 @@ impl Counters {
         metrics.counter("token_runs_out_of_order", "Runs of tokens refused for not being next in their answer", self.runs_out_of_order);
         metrics.counter("cancels_unconfirmed", "Cancels that some gateway did not acknowledge in time", self.cancels_unconfirmed);
         metrics.histogram("cancel_time_seconds", "Time from a cancel or a deadline until its client was told", &self.cancel_seconds);
-        metrics.histogram("request_queue_time_seconds", "Time until both workers had admitted a request", &self.queue_seconds);
-        metrics.histogram("time_to_first_token_seconds", "Time until a request's first token", &self.first_token_seconds);
+        metrics.vllm().counter("generation_tokens", "Tokens that workers have sent", self.tokens);
+        metrics.vllm().histogram("request_queue_time_seconds", "Time until both workers had admitted a request", &self.queue_seconds);
+        metrics.vllm().histogram("time_to_first_token_seconds", "Time until a request's first token", &self.first_token_seconds);
         metrics.histogram("token_delay_seconds", "How long the oldest token had waited for this gateway's CPU, at each admission", &self.token_delay_seconds);
-        metrics.histogram("inter_token_latency_seconds", "Time between a request's tokens", &self.token_gap_seconds);
+        metrics.vllm().histogram("inter_token_latency_seconds", "Time between a request's tokens", &self.token_gap_seconds);
     }
 
     /// A series must be there at zero, or Prometheus misses its first rise.

@@ -12,14 +12,20 @@ use http::{HeaderMap, header::AUTHORIZATION};
 #[derive(Clone)]
 pub struct ApiKeys {
     secret: Secret,
+    file: Arc<Mutex<Option<KeyFile>>>,
+}
+
+#[derive(Default)]
+struct KeyFile {
     /// From the hash of a key, so that a lookup's timing says nothing about the keys.
-    tenants: Arc<Mutex<Option<HashMap<Tenant, Tenant>>>>,
+    tenants: HashMap<Tenant, Tenant>,
+    names: HashMap<Tenant, Arc<str>>,
 }
 
 impl ApiKeys {
     /// Each distinct key is a tenant, and so is no key.
     pub fn none(secret: Secret) -> Self {
-        Self { secret, tenants: Arc::default() }
+        Self { secret, file: Arc::default() }
     }
 
     pub(crate) fn tenant(&self, headers: &HeaderMap) -> Result<Tenant, Error> {
@@ -38,23 +44,29 @@ impl ApiKeys {
             },
         };
         let hash = tenant_named(&self.secret, key);
-        match &*self.tenants.lock() {
+        match &*self.file.lock() {
             None => Ok(hash),
-            Some(tenants) => tenants.get(&hash).copied().ok_or(refusal),
+            Some(file) => file.tenants.get(&hash).copied().ok_or(refusal),
         }
+    }
+
+    /// For logs and metrics. Without a file a tenant's only name is its key, which is never shown.
+    pub(crate) fn name_of(&self, tenant: Tenant) -> Option<Arc<str>> {
+        self.file.lock().as_ref()?.names.get(&tenant).cloned()
     }
 
     /// From now on only these are valid: one `TENANT KEY` a line. An error changes nothing, and never
     /// quotes a line, because it might hold a key.
     pub fn replace(&self, text: &str) -> Result<(), String> {
-        let mut tenants = HashMap::new();
+        let KeyFile { mut tenants, mut names } = KeyFile::default();
         let hash = |word: &str| tenant_named(&self.secret, word.as_bytes());
         for (line, number) in text.lines().map(str::trim).zip(1..) {
-            let (tenant, key) = match line.split_whitespace().collect::<Vec<_>>()[..] {
+            let (name, tenant, key) = match line.split_whitespace().collect::<Vec<_>>()[..] {
                 _ if line.is_empty() || line.starts_with('#') => continue,
-                [tenant, key] => (hash(tenant), hash(key)),
+                [name, key] => (name, hash(name), hash(key)),
                 _ => return Err(format!("line {number}: must be `TENANT KEY`")),
             };
+            names.insert(tenant, name.into());
             if tenants.insert(key, tenant).is_some_and(|other| other != tenant) {
                 return Err(format!("line {number}: that key is another tenant's already"));
             }
@@ -62,7 +74,7 @@ impl ApiKeys {
         if tenants.is_empty() {
             return Err("has no keys: write one `TENANT KEY` a line".into());
         }
-        *self.tenants.lock() = Some(tenants);
+        *self.file.lock() = Some(KeyFile { tenants, names });
         Ok(())
     }
 }

@@ -150,9 +150,10 @@ impl Api {
         body: &mut impl RequestBody,
         connection: &Arc<Connection>,
     ) -> Result<Response, Error> {
-        let opened = async { self.open(id, *head?, body, connection).await }.await;
+        let name = head.as_ref().ok().and_then(|head| self.keys.name_of(head.tenant));
+        let opened = async { self.open(id, name.clone(), *head?, body, connection).await }.await;
         let (opened, tenant, framing, held) =
-            opened.inspect_err(|error| self.gateway.count_failure(id, error))?;
+            opened.inspect_err(|error| self.gateway.count_failure(id, name, error))?;
         // The status line waits, so that an early failure gets a true status code.
         let content = match opened {
             Opened::Parsed(answer) => answer.content(held).await?,
@@ -181,6 +182,7 @@ impl Api {
     async fn open(
         &self,
         id: &str,
+        tenant_name: Option<Arc<str>>,
         head: Generate,
         body: &mut impl RequestBody,
         connection: &Arc<Connection>,
@@ -213,7 +215,7 @@ impl Api {
             timeout: time_left(),
             connection: head.is_multiplexed.then(|| connection.number()),
         };
-        let subscription = self.gateway.subscribe(id, head.parent, chat);
+        let subscription = self.gateway.subscribe(id, tenant_name, head.parent, chat);
         let framing = if ask.stream { head.stream_framing } else { Framing::Whole };
         let skipped = head.resume_after.map_or(0, |id| id.tokens);
         let (model, name) = (self.model.clone(), RequestName::of(id));

@@ -6,6 +6,7 @@
 use std::future::pending;
 use std::num::NonZero;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::{io, thread};
 
 use baton_gateway::shell::{Dispatcher, GatewayShell};
@@ -67,6 +68,12 @@ impl Server {
         let threads = runtimes.into_iter().zip(dispatchers).map(start).collect();
         let accepting = tokio::spawn(accept(listener, tls, limits.clone(), threads));
         Ok(Self { accepting, limits })
+    }
+
+    /// From now on each HTTP/1.1 response closes its connection, so that a balancer can place the
+    /// client's next request elsewhere.
+    pub fn stop_keeping_alive(&self) {
+        self.limits.is_leaving.store(true, Relaxed);
     }
 
     /// Takes no more connections, and returns when every response has been written.

@@ -5,6 +5,7 @@ use std::net::Shutdown;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
@@ -21,6 +22,11 @@ impl Socket {
     /// Whoever is serving it sees the connection end.
     pub(crate) fn close(&self) {
         _ = SockRef::from(&*self.0).shutdown(Shutdown::Both);
+    }
+
+    /// Whether closing it resets the connection. That holds too if the kernel closes it for a dead process.
+    pub(crate) fn reset_on_close(&self, resets: bool) {
+        _ = SockRef::from(&*self.0).set_linger(resets.then_some(Duration::ZERO));
     }
 
     /// Whether the last write found no room.

@@ -23,7 +23,7 @@ pub use driver::{Driver, Shell, single_threaded_runtime};
 pub use handshake::{Purpose, WIRE_VERSION};
 pub use link::{FRAME_BYTES_MAX, Link, Pump, count_bad_frame, decode_frames, encode_frame};
 pub use memory::check_memory;
-pub use metrics::{Histogram, Metrics};
+pub use metrics::{Histogram, Metrics, quoted};
 pub use mutex::Mutex;
 pub use net::Connection;
 pub use prefetch::{prefetch, prefetch_bytes, prefetch_line};

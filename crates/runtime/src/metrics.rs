@@ -46,18 +46,32 @@ impl Histogram {
     }
 }
 
-/// State machines keep plain numbers, and write them in here when scraped. Every name gains
-/// `baton_`, and a counter's gains `_total`.
+/// State machines keep plain numbers, and write them in here when scraped. A name gains `baton_`, unless
+/// it is [one of vLLM's](Metrics::vllm), and a counter's gains `_total`.
 #[derive(Default)]
-pub struct Metrics(String);
+pub struct Metrics {
+    text: String,
+    model_label: String,
+    is_next_vllms: bool,
+}
 
 impl Metrics {
+    pub fn name_model(&mut self, name: &str) {
+        self.model_label = format!("model_name={}", quoted(name));
+    }
+
+    /// The next family is one that vLLM has too. It gets vLLM's prefix, and the label `model_name`.
+    pub fn vllm(&mut self) -> &mut Self {
+        self.is_next_vllms = true;
+        self
+    }
+
     pub fn counter(&mut self, name: &str, help: &str, value: impl Display) {
-        self.family(&format!("{name}_total"), "counter", help, [("", value)]);
+        self.labelled_counters(name, help, [(String::new(), value)]);
     }
 
     pub fn gauge(&mut self, name: &str, help: &str, value: impl Display) {
-        self.family(name, "gauge", help, [("", value)]);
+        self.family(name, "gauge", help, [("", String::new(), value)]);
     }
 
     /// One series for each value of the one label.
@@ -68,7 +82,18 @@ impl Metrics {
         help: &str,
         values: impl IntoIterator<Item = (&'static str, u64)>,
     ) {
-        self.family(&format!("{name}_total"), "counter", help, labelled(label, values));
+        self.labelled_counters(name, help, labelled(label, values));
+    }
+
+    /// Each value comes with its labels, as in `a="1",b="2"`.
+    pub fn labelled_counters(
+        &mut self,
+        name: &str,
+        help: &str,
+        values: impl IntoIterator<Item = (String, impl Display)>,
+    ) {
+        let samples = values.into_iter().map(|(labels, value)| ("", labels, value));
+        self.family(&format!("{name}_total"), "counter", help, samples);
     }
 
     /// As [`Metrics::counters`].
@@ -79,7 +104,8 @@ impl Metrics {
         help: &str,
         values: impl IntoIterator<Item = (&'static str, usize)>,
     ) {
-        self.family(name, "gauge", help, labelled(label, values));
+        let samples = labelled(label, values).map(|(label, value)| ("", label, value));
+        self.family(name, "gauge", help, samples);
     }
 
     pub fn histogram(&mut self, name: &str, help: &str, histogram: &Histogram) {
@@ -88,52 +114,60 @@ impl Metrics {
         let (mut samples, mut count) = (Vec::new(), 0);
         for (bound, within) in bounds.zip(histogram.counts) {
             count += within;
-            samples.push((format!("_bucket{{le=\"{bound}\"}}"), count.to_string()));
+            samples.push(("_bucket", format!("le=\"{bound}\""), count.to_string()));
         }
-        samples.push(("_sum".into(), seconds(histogram.sum_microseconds)));
-        samples.push(("_count".into(), count.to_string()));
+        samples.push(("_sum", String::new(), seconds(histogram.sum_microseconds)));
+        samples.push(("_count", String::new(), count.to_string()));
         self.family(name, "histogram", help, samples);
     }
 
     pub(crate) fn build_info(&mut self, build: &str) {
-        let labels = format!("{{build={build:?},wire_version=\"{}\"}}", crate::WIRE_VERSION);
-        self.family(
-            "build_info",
-            "gauge",
-            "Always 1; the labels say what is running",
-            [(labels, 1)],
-        );
+        let labels = format!("build={},wire_version=\"{}\"", quoted(build), crate::WIRE_VERSION);
+        let help = "Always 1; the labels say what is running";
+        self.family("build_info", "gauge", help, [("", labels, 1)]);
     }
 
+    /// A sample is a suffix for the name, its labels and its value.
     fn family(
         &mut self,
         name: &str,
         kind: &str,
         help: &str,
-        samples: impl IntoIterator<Item = (impl Display, impl Display)>,
+        samples: impl IntoIterator<Item = (&'static str, String, impl Display)>,
     ) {
-        _ = writeln!(self.0, "# HELP baton_{name} {help}.\n# TYPE baton_{name} {kind}");
-        for (suffix, value) in samples {
-            _ = writeln!(self.0, "baton_{name}{suffix} {value}");
+        let is_vllms = std::mem::take(&mut self.is_next_vllms);
+        let (prefix, model) = if is_vllms { ("vllm:", &*self.model_label) } else { ("baton_", "") };
+        _ = writeln!(self.text, "# HELP {prefix}{name} {help}.\n# TYPE {prefix}{name} {kind}");
+        for (suffix, labels, value) in samples {
+            _ = write!(self.text, "{prefix}{name}{suffix}");
+            _ = match (&*labels, model) {
+                ("", "") => writeln!(self.text, " {value}"),
+                ("", labels) | (labels, "") => writeln!(self.text, "{{{labels}}} {value}"),
+                (labels, model) => writeln!(self.text, "{{{labels},{model}}} {value}"),
+            };
         }
     }
 
     /// Adds a line of another process's.
     pub fn relay(&mut self, line: &str) {
-        _ = writeln!(self.0, "{line}");
+        _ = writeln!(self.text, "{line}");
     }
 
     pub(crate) fn into_text(self) -> String {
-        self.0
+        self.text
     }
 }
 
-/// Labels come from the source code, so none needs escaping.
+/// Any text as the value of a label.
+pub fn quoted(text: &str) -> String {
+    format!("\"{}\"", text.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n"))
+}
+
 fn labelled<T>(
     label: &'static str,
     values: impl IntoIterator<Item = (&'static str, T)>,
 ) -> impl Iterator<Item = (String, T)> {
-    values.into_iter().map(move |(text, value)| (format!("{{{label}=\"{text}\"}}"), value))
+    values.into_iter().map(move |(text, value)| (format!("{label}=\"{text}\""), value))
 }
 
 #[cfg(test)]

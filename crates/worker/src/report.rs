@@ -36,8 +36,8 @@ impl<M: Memory> Worker<M> {
         metrics.counter("pages_served", "Pages of a cached prefix that were sent for another worker's pass", counters.pages_served);
         metrics.counter("pages_reused", "Pages that a new stream found here, and was not sent", counters.pages_reused);
         metrics.counter("streams_preempted", "Streams stopped for want of pages", counters.streams_preempted);
-        metrics.counter("streams_migrated", "Streams whose pages were sent to another worker", counters.streams_migrated);
-        metrics.counter("streams_adopted", "Parked streams that went on for another gateway", counters.streams_adopted);
+        metrics.counter("streams_sent_away", "Streams whose pages were sent to another worker", counters.streams_migrated);
+        metrics.counter("streams_unparked", "Parked streams that went on for another gateway", counters.streams_adopted);
         metrics.counter("streams_held_back", "Times that a stream sat out a few steps, for a tenant with a smaller share", counters.streams_held_back);
     }
 

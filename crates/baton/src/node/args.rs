@@ -42,8 +42,8 @@ pub(super) struct Common {
     /// Listen beyond loopback with no cluster secret, so that anyone can join and write pages.
     #[arg(long)]
     pub insecure_without_secret: bool,
-    /// How long open work has after SIGTERM.
-    #[arg(long, value_name = "TIME", default_value = "30s")]
+    /// How long open work has, once a node has stopped taking more after SIGTERM.
+    #[arg(long, value_name = "TIME", default_value = "5m")]
     #[arg(value_parser = humantime::parse_duration)]
     pub drain_timeout: Duration,
     /// How the log is written. BATON_LOG says how much: `warn`, `info` or `baton=debug`.
@@ -168,6 +168,10 @@ pub struct GatewayArgs {
     #[arg(long, value_name = "MIB", default_value_t = 768)]
     #[arg(value_parser = clap::value_parser!(u32).range(16..))]
     pub(super) memory_mib: u32,
+    /// How long it serves on after SIGTERM with /health failing, so that load balancers can notice.
+    #[arg(long, value_name = "TIME", default_value = "5s")]
+    #[arg(value_parser = humantime::parse_duration)]
+    pub(super) drain_delay: Duration,
     /// One `TENANT KEY` a line.
     #[arg(long, value_name = "FILE")]
     pub(super) api_keys: Option<PathBuf>,

@@ -9,7 +9,7 @@ use std::thread;
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use baton_cluster::membership::{Etcd, Membership};
 use baton_gateway::Gateway;
-use baton_gateway::shell::{self, traces::Tracer};
+use baton_gateway::shell::{self, GatewayShell, traces::Tracer};
 use baton_model::FakeTokenizer;
 use baton_openai::{ApiKeys, Model, Server, Settings, Tls, Vllm, otlp};
 use baton_protocol::{Role, TtftObjective};
@@ -36,7 +36,12 @@ pub fn gateway(args: GatewayArgs) -> Result<()> {
         let (model, model_name, identity) = model(&args).await?;
         let tracer = args.otlp_endpoint.map(|collector| {
             let (tracer, queue) = Tracer::new(args.otlp_percent / 100.0);
-            tokio::spawn(otlp::export(collector, node.me.name.clone(), model_name.into(), queue));
+            tokio::spawn(otlp::export(
+                collector,
+                node.me.name.clone(),
+                model_name.as_str().into(),
+                queue,
+            ));
             tracer
         });
         let threads =
@@ -45,8 +50,12 @@ pub fn gateway(args: GatewayArgs) -> Result<()> {
         let memory_bytes = (args.memory_mib as usize) << 20;
         let objective = args.ttft.or(TtftObjective::default());
         let gateway = Gateway::new(node.me.clone(), &identity, objective, &node.secret);
-        let driver =
-            shell::start(gateway.with_memory(memory_bytes / 2), node.secret.clone(), tracer)?;
+        let driver = shell::start(
+            gateway.with_memory(memory_bytes / 2),
+            &model_name,
+            node.secret.clone(),
+            tracer,
+        )?;
         let settings = Settings { tls, keys, model, threads, memory_bytes: memory_bytes / 2 };
         let server = Server::start(http, &driver, settings)?;
         node.announce();
@@ -56,6 +65,11 @@ pub fn gateway(args: GatewayArgs) -> Result<()> {
         }));
 
         let listed = node.serve_until_stopped(&driver).await?;
+        driver.inspect(GatewayShell::fail_health);
+        server.stop_keeping_alive();
+        if !args.drain_delay.is_zero() {
+            sleep(args.drain_delay).await;
+        }
         driver.with(|shell, _| shell.gateway.drain());
         let finish = async {
             driver.until(|shell| shell.gateway.open_requests() == 0).await;

@@ -151,12 +151,18 @@ fn greet(args: &Args, directory: &StateDir, live_url: &str, nodes: &[Entry]) -> 
     let messages = r#"[{"role": "user", "content": "Hello there"}]"#;
     let model = args.model_name();
     let body = format!(r#"{{"model": "{model}", "stream": true, "messages": {messages}}}"#);
+    // The shell reads the first key, so that none is printed.
+    let key = args.api_keys.as_ref().map(std::path::absolute).transpose()?.map(|file| {
+        let file = file.display().to_string().replace('\'', r"'\''");
+        format!(r#" -H "Authorization: Bearer $(awk '$1 ~ /^[^#]/ {{print $2; exit}}' '{file}')""#)
+    });
+    let key = key.unwrap_or_default();
     writeln!(
         io::stdout(),
         "Baton is serving at {}\n\
          {gateways} gateway, {listed}\n\
          Ctrl-C stops them all. Try:\n\n  \
-         curl -N {url}/v1/chat/completions -H 'Content-Type: application/json' -d '{body}'\n",
+         curl -N {url}/v1/chat/completions{key} -H 'Content-Type: application/json' -d '{body}'\n",
         urls.join(" "),
     )
 }

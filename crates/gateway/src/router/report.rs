@@ -35,6 +35,16 @@ impl Router {
         self.links.iter().filter(|link| link.takes_work() && link.stage() == stage).count()
     }
 
+    pub(crate) fn pool_usage(&self) -> f64 {
+        let (mut free, mut all) = (0.0, 0.0);
+        for link in self.links.iter().filter(|link| link.is_up() && link.stage() == Role::Decode) {
+            let Some(info) = &link.node.info else { continue };
+            free += link.node.load.reported.free_tokens as f64;
+            all += info.pool_tokens as f64;
+        }
+        if all > 0.0 { (1.0 - free / all).max(0.0) } else { 0.0 }
+    }
+
     /// How many more workers the fleet needs, or with a minus how many it could spare, to serve its
     /// traffic and what it has been refusing.
     pub(crate) fn workers_wanted(&self) -> i64 {

@@ -10,13 +10,14 @@ use std::task::{Context, Poll, ready};
 use std::time::Instant;
 
 use baton_protocol::{RequestKey, Tenant};
-use baton_runtime::{Driver, Mutex};
+use baton_runtime::{Driver, Mutex, admin::Admin};
 use tokio::sync::{Notify, oneshot};
 use tokio::task::yield_now;
 
 use super::GatewayShell;
 use super::mailboxes::{Mailboxes, Unread};
 use super::request_log::log_failure;
+use super::tenants::TenantName;
 use super::traces::Parent;
 use crate::{Chat, ClientId, Error, Update};
 
@@ -100,6 +101,7 @@ impl Dispatcher {
     pub fn subscribe(
         self: &Arc<Self>,
         request_id: &str,
+        tenant: TenantName,
         parent: Option<Parent>,
         chat: Chat,
     ) -> Subscription {
@@ -107,7 +109,14 @@ impl Dispatcher {
         self.mailboxes.lock().open(client);
         let delay = self.mailboxes.lock().delay();
         self.driver.post(move |shell, now| {
-            shell.request_log.begin(now, client, request_id, parent);
+            shell.request_log.begin(
+                now,
+                client,
+                request_id,
+                tenant,
+                chat.prompt.tokens().len(),
+                parent,
+            );
             shell.gateway.handle_request(now, client, chat, delay);
         });
         Subscription { dispatcher: self.clone(), client }
@@ -124,15 +133,18 @@ impl Dispatcher {
     }
 
     /// Notes a request that failed before the state machine could hear of it.
-    pub fn count_failure(&self, request_id: &str, error: &Error) {
+    pub fn count_failure(&self, request_id: &str, tenant: TenantName, error: &Error) {
         let outcome = error.code.as_str();
-        self.driver.post(move |shell, _| shell.gateway.telemetry.counters.count(outcome));
-        log_failure(request_id, None, error);
+        log_failure(request_id, tenant.as_deref(), None, error);
+        self.driver.post(move |shell, _| {
+            shell.gateway.telemetry.counters.count(outcome);
+            shell.request_log.tenants.of(&tenant).count(outcome);
+        });
     }
 
     pub async fn is_ready(&self) -> bool {
         let (sender, is_ready) = oneshot::channel();
-        self.driver.post(|shell, _| _ = sender.send(shell.gateway.is_ready()));
+        self.driver.post(|shell, _| _ = sender.send(shell.readiness().is_ok()));
         is_ready.await.unwrap_or(false)
     }
 
@@ -164,9 +176,9 @@ impl Subscription {
 impl Drop for Subscription {
     fn drop(&mut self) {
         let client = self.client;
-        self.dispatcher.mailboxes.lock().close(client);
+        let tokens = self.dispatcher.mailboxes.lock().close(client);
         self.dispatcher.driver.post(move |shell, now| {
-            shell.request_log.end(now, client, None);
+            shell.request_log.close(now, client, tokens);
             shell.gateway.handle_close(now, client);
         });
     }

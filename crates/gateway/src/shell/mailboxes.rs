@@ -49,6 +49,7 @@ pub(super) struct Mailboxes {
 struct Mailbox {
     unread: Unread,
     turn: Turn,
+    tokens_delivered: u32,
     reader: Waker,
 }
 
@@ -68,18 +69,24 @@ struct Waiter {
 impl Mailboxes {
     pub(super) fn open(&mut self, client: ClientId) {
         let reader = Waker::noop().clone();
-        self.by_client
-            .insert(client, Mailbox { unread: Unread::default(), turn: Turn::Given, reader });
+        let (unread, turn) = (Unread::default(), Turn::Given);
+        self.by_client.insert(client, Mailbox { unread, turn, tokens_delivered: 0, reader });
     }
 
-    pub(super) fn close(&mut self, client: ClientId) {
-        self.by_client.remove(&client);
+    /// Returns how many tokens it has had.
+    pub(super) fn close(&mut self, client: ClientId) -> u32 {
+        self.by_client.remove(&client).map_or(0, |mailbox| mailbox.tokens_delivered)
     }
 
     pub(super) fn deliver(&mut self, now: Instant, client: ClientId, update: Update) {
-        let Some(Mailbox { unread, turn, reader }) = self.by_client.get_mut(&client) else {
+        let Some(Mailbox { unread, turn, tokens_delivered, reader }) =
+            self.by_client.get_mut(&client)
+        else {
             return;
         };
+        if let Update::Tokens(tokens) = &update {
+            *tokens_delivered += tokens.len() as u32;
+        }
         match update {
             Update::Start(cursor) => return unread.start = Some(Box::new(cursor)),
             Update::Moved(worker) => return unread.moved_to = Some(worker),

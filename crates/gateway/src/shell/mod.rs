@@ -4,6 +4,7 @@
 mod dispatcher;
 mod mailboxes;
 mod request_log;
+mod tenants;
 pub mod traces;
 
 use std::io;
@@ -26,6 +27,8 @@ use crate::{Action, ClientId, Error, Gateway, LinkId, Update};
 
 pub struct GatewayShell {
     pub gateway: Gateway,
+    model_name: String,
+    is_leaving: bool,
     secret: Secret,
     runtime: Handle,
     links: FxHashMap<LinkId, Link>,
@@ -39,12 +42,15 @@ pub struct GatewayShell {
 /// Runs `gateway` on this thread.
 pub fn start(
     mut gateway: Gateway,
+    model_name: &str,
     secret: Secret,
     tracer: Option<Tracer>,
 ) -> io::Result<Driver<GatewayShell>> {
     (gateway.telemetry.keeps_moves, gateway.telemetry.keeps_stages) = (true, tracer.is_some());
     Driver::start(GatewayShell {
         gateway,
+        model_name: model_name.into(),
+        is_leaving: false,
         secret,
         runtime: Handle::current(),
         links: FxHashMap::default(),
@@ -57,6 +63,11 @@ pub fn start(
 }
 
 impl GatewayShell {
+    /// It serves on, until it is [drained](Gateway::drain).
+    pub fn fail_health(&mut self) {
+        self.is_leaving = true;
+    }
+
     /// Adds the metrics of whatever serves the clients.
     pub fn report_also(&mut self, metrics: impl Fn(&mut Metrics) + Send + 'static) {
         self.other_metrics = Box::new(metrics);
@@ -151,6 +162,7 @@ impl Callee for GatewayShell {
 
 impl Admin for GatewayShell {
     fn metrics(&self, now: Duration, metrics: &mut Metrics) {
+        metrics.name_model(&self.model_name);
         self.gateway.metrics(now, metrics);
         self.request_log.metrics(metrics);
         (self.other_metrics)(metrics);
@@ -162,6 +174,6 @@ impl Admin for GatewayShell {
     }
 
     fn readiness(&self) -> Result<(), String> {
-        self.gateway.readiness()
+        if self.is_leaving { Err("it is draining".into()) } else { self.gateway.readiness() }
     }
 }

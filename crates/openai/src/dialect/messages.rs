@@ -11,6 +11,9 @@ use serde::de::{self, Deserializer, IgnoredAny, SeqAccess, Visitor};
 
 use super::options::has_items;
 
+const NOTHING_STORED: &str = "Nothing is stored, so an `item_reference` cannot be looked up. Send the \
+    message itself, with its `role`. In Vercel's AI SDK, set `providerOptions: {openai: {store: false}}`.";
+
 /// The conversation, or what is wrong with it.
 pub(super) struct Messages(pub(super) Result<Conversation, &'static str>);
 
@@ -24,7 +27,9 @@ pub(super) struct Conversation {
 #[derive(Deserialize)]
 #[serde(expecting = "a message with a role and content")]
 struct Message<'a> {
-    role: Role,
+    role: Option<Role>,
+    /// An `item_reference` has this and no role.
+    id: Option<IgnoredAny>,
     #[serde(borrow)]
     content: Option<Content<'a>>,
     tool_calls: Option<Vec<IgnoredAny>>,
@@ -59,13 +64,17 @@ impl Conversation {
         if has_items(&message.tool_calls) || message.function_call.is_some() {
             return Err("Tool calls are not supported.");
         }
+        let role = message.role.ok_or(match message.id {
+            Some(_) => NOTHING_STORED,
+            None => "A message needs a `role`.",
+        })?;
         let content = match message.content {
             Some(Content(content)) => content,
-            None if message.role == Role::Assistant => Cow::default(),
+            None if role == Role::Assistant => Cow::default(),
             None => return Err("A message needs `content`."),
         };
         self.text += &content;
-        self.messages.push((message.role, content.len() as u32));
+        self.messages.push((role, content.len() as u32));
         Ok(())
     }
 

@@ -2,8 +2,10 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use http::Request;
+use http::header::CONNECTION;
+use http::{HeaderValue, Request, Version};
 use hyper::body::{Body, Incoming};
 use hyper::{server::conn::http1::Builder, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -19,8 +21,15 @@ pub(super) async fn serve(
     api: Arc<Api>,
 ) -> hyper::Result<()> {
     let (connection, api) = (&connection, &api);
+    let is_http10 = AtomicBool::new(false);
     let respond = |request: Request<Incoming>| {
         let (head, mut body) = request.into_parts();
+        // HTTP/1.0, which nginx speaks by default, ends a stream by closing. So only a reset can tell
+        // the reader that a stream was cut short.
+        if head.version == Version::HTTP_10 {
+            is_http10.store(true, Relaxed);
+            connection.socket.reset_on_close(true);
+        }
         let call = api.route(&head);
         let delay = connection.count_request(call.tenant);
         Box::pin(async move {
@@ -29,13 +38,18 @@ pub(super) async fn serve(
                 api.respond(call, &mut body, connection).await
             };
             // Hyper stops looking for the end of the connection once it has read any byte ahead.
-            let response = tokio::select! {
+            let mut response = tokio::select! {
                 biased;
                 response = respond => Ok(response),
                 error = connection.socket.hung_up() => Err(error),
             };
             if !body.is_end_stream() {
                 tokio::spawn(body::discard(body));
+            }
+            if let Ok(response) = &mut response
+                && connection.is_gateway_leaving()
+            {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
             response
         })
@@ -49,8 +63,14 @@ pub(super) async fn serve(
     );
     tokio::select! {
         biased;
-        ended = &mut hyper => return ended,
-        () = connection.closing.cancelled() => hyper.as_mut().graceful_shutdown(),
+        ended = &mut hyper => ended?,
+        () = connection.closing.cancelled() => {
+            hyper.as_mut().graceful_shutdown();
+            hyper.await?;
+        }
     }
-    hyper.await
+    if is_http10.load(Relaxed) {
+        connection.socket.reset_on_close(false);
+    }
+    Ok(())
 }

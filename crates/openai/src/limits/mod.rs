@@ -9,7 +9,7 @@
 mod memory;
 mod pacer;
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -36,6 +36,7 @@ pub(crate) struct Limits {
     /// Enough that memory runs out before files do, so that evictions make room for both.
     connection_bytes: usize,
     next_number: AtomicU64,
+    pub(crate) is_leaving: AtomicBool,
     closing: CancellationToken,
 }
 
@@ -78,6 +79,7 @@ impl Limits {
             connection_bytes: file_bytes.max(CONNECTION_BYTES_MIN),
             // Gateways must not all start at the same decode node.
             next_number: AtomicU64::new(rand::random::<u32>().into()),
+            is_leaving: AtomicBool::new(false),
             closing: CancellationToken::new(),
         })
     }
@@ -141,6 +143,10 @@ impl Connection {
     /// Only those that ask get a number, so that the numbers are consecutive.
     pub(crate) fn number(&self) -> ConnectionId {
         *self.number.get_or_init(|| ConnectionId(self.limits.next_number.fetch_add(1, Relaxed)))
+    }
+
+    pub(crate) fn is_gateway_leaving(&self) -> bool {
+        self.limits.is_leaving.load(Relaxed)
     }
 
     pub(crate) fn memory(&self) -> &Memory {

@@ -242,7 +242,7 @@ impl Decode {
         metrics.gauge("streams", "Streams in the batch", self.len());
         metrics.gauge("streams_parked", "Streams that have left, and whose logs are kept", self.parked.len());
         metrics.counter("generation_tokens", "Tokens produced", self.tokens);
-        metrics.counter("streams_adopted", "Parked streams that went on for another gateway", self.adopted);
+        metrics.counter("streams_unparked", "Parked streams that went on for another gateway", self.adopted);
     }
 
     /// Its dominant share: of the streams that a step has time for, or of vLLM's blocks.

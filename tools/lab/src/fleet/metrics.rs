@@ -16,7 +16,8 @@ pub const PASS_SECONDS: &str = "baton_pass_seconds_total";
 pub const STREAMS: &str = "baton_streams";
 pub const STREAMS_MOVED: &str = "baton_streams_moved_total";
 
-/// Prometheus samples, by name and labels as written: `baton_pages{state="free"}`.
+/// Prometheus samples, by name and labels as written: `baton_pages{state="free"}`. A fleet has
+/// one model, so `model_name` is left out.
 #[derive(Clone, Debug, Default)]
 pub struct Metrics(pub BTreeMap<String, f64>);
 
@@ -24,7 +25,7 @@ impl Metrics {
     pub fn parse(text: &str) -> Self {
         let samples = text.lines().filter(|line| !line.starts_with('#')).filter_map(|line| {
             let (name, value) = line.rsplit_once(' ')?;
-            Some((name.to_owned(), value.parse().ok()?))
+            Some((without_model(name), value.parse().ok()?))
         });
         Self(samples.collect())
     }
@@ -61,5 +62,14 @@ impl Metrics {
         for (name, value) in &other.0 {
             *self.0.entry(name.clone()).or_default() += value;
         }
+    }
+}
+
+/// It is always the last label.
+fn without_model(name: &str) -> String {
+    match (name.split_once("{model_name=\""), name.split_once(",model_name=\"")) {
+        (Some((bare, _)), _) => bare.into(),
+        (None, Some((start, _))) => format!("{start}}}"),
+        (None, None) => name.into(),
     }
 }

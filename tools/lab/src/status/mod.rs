@@ -250,7 +250,7 @@ impl Contact {
             stale_writes_refused: metrics.get(STALE_WRITES_REFUSED),
             seal_failures: metrics.get(SEAL_FAILURES),
             outcomes: metrics.by_label("baton_requests_total", "outcome"),
-            first_tokens: metrics.by_label("baton_time_to_first_token_seconds_bucket", "le"),
+            first_tokens: metrics.by_label("vllm:time_to_first_token_seconds_bucket", "le"),
         };
         let tickets = status.tickets.into_iter().filter(|ticket| !ticket.cause.is_empty());
         let quarantine = tickets.map(|ticket| Ticket { node: node.name.clone(), ..ticket });
