@@ -48,7 +48,10 @@ class Fleet:
         (self.directory / "fleet.json").unlink(missing_ok=True)
         with open(self.directory / "fleet.log", "w") as log:
             self.process = await asyncio.create_subprocess_exec(
-                self.binary, "up", "--port", "0", "--state-dir", self.directory, *flags, stdout=log, stderr=log
+                *(self.binary, "up", "--port", "0", "--state-dir", self.directory, *flags),
+                stdout=log,
+                stderr=log,
+                env={"BATON_DRAIN_DELAY": "0s", "BATON_DRAIN_TIMEOUT": "30s", **os.environ},
             )
         async with asyncio.timeout(60):
             while not (self.directory / "fleet.json").exists():

@@ -49,6 +49,8 @@ impl Pod {
         let mount = container["volumeMounts"][0]["mountPath"].as_str().unwrap();
         let mut changes = vec![
             (format!("={mount}/"), format!("={}/", volume.path().display())),
+            // Or the stream that is to be drained would be over before the drain began.
+            ("--drain-delay=5s".into(), "--drain-delay=0s".into()),
             ("0.0.0.0".into(), ip.to_string()),
             ("//baton-etcd:".into(), format!("//{etcd}:")),
         ];

@@ -37,6 +37,10 @@ const START_PATIENCE: Duration = Duration::from_secs(120);
 const STOP_PATIENCE: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(20);
 
+/// A fleet under test has no balancer to wait for, and its faults are timed by this limit.
+pub const PROMPT_DRAIN: [(&str, &str); 2] =
+    [("BATON_DRAIN_DELAY", "0s"), ("BATON_DRAIN_TIMEOUT", "30s")];
+
 /// Dropping a fleet that was started here stops it. So does the end of the thread that started it.
 pub struct Fleet {
     state_dir: PathBuf,
@@ -71,6 +75,7 @@ impl Fleet {
             .args(arguments.into_iter().map(Into::into))
             // Whoever starts a fleet here sees its requests fail at first hand.
             .env("BATON_LOG", std::env::var_os("BATON_LOG").unwrap_or("warn".into()))
+            .envs(PROMPT_DRAIN)
             .envs(environment.iter().copied())
             .stdin(Stdio::null())
             .stdout(Stdio::null())

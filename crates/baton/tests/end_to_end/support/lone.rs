@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader};
 use std::ops::Deref;
 use std::process::{Child, Command, Stdio};
 
-use baton_lab::fleet::{Node, Signal, call_admin, signal};
+use baton_lab::fleet::{Node, PROMPT_DRAIN, Signal, call_admin, signal};
 use hyper::Version;
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
@@ -17,7 +17,7 @@ pub const SECRET: &str = "correct-horse-battery-staple";
 /// `baton` with these arguments and [`SECRET`].
 pub fn baton(arguments: &str) -> Command {
     let mut command = Command::new(BATON);
-    command.args(arguments.split_whitespace()).env("BATON_SECRET", SECRET);
+    command.args(arguments.split_whitespace()).env("BATON_SECRET", SECRET).envs(PROMPT_DRAIN);
     command
 }
 
