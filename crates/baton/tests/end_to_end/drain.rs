@@ -30,6 +30,20 @@ fn a_draining_gateway_takes_nothing_new_and_finishes_what_it_has() {
 }
 
 #[test]
+fn a_gateway_fails_its_health_check_and_serves_on_before_it_drains() {
+    let [etcd] = Etcd::cluster();
+    let _workers = start(&format!("--gateways 0 --decode 1 {}", etcd.flags()));
+    let gateway = Lone::start(&format!("gateway --drain-delay 1h {}", etcd.flags()));
+    let (api, chat) = (gateway.ready_api(), Chat::new(1, 5));
+    gateway.drain();
+    wait_until("ill health", || api.get("/health").status == 503);
+    gateway.assert_unready("it is draining");
+    let reply = api.open(&chat);
+    assert_eq!(reply.header("connection"), Some("close"));
+    chat.assert_answered(&reply.answer());
+}
+
+#[test]
 fn a_gateway_stays_until_slow_readers_have_their_finished_answers() {
     let (_etcd, _workers, mut gateway) = fleet_with_gateway("instant", "1h");
     let unread = [gateway.api(), gateway.api().over_http2()].map(|api| {

@@ -8,8 +8,8 @@ use std::process::{Command, Stdio};
 use baton_lab::fleet::{Fleet, Role, Signal, signal};
 
 use crate::support::{
-    BATON, Chat, baton, both_protocols, complaint, crash, gateway, metric, start, wait_for,
-    wait_for_delayed_writes, wait_until, wait_until_idle,
+    BATON, Background, Chat, baton, both_protocols, complaint, crash, gateway, metric, output,
+    skip_for_want_of, start, wait_for, wait_for_delayed_writes, wait_until, wait_until_idle,
 };
 
 /// A zombie holds no memory and no socket, and only its parent can do anything about it.
@@ -176,4 +176,19 @@ fn one_worker_can_be_started_slower_than_the_rest() {
     assert_eq!(["decode-0", "decode-1"].map(pace), [1.0, 2.5]);
     let said = complaint(&mut baton("up --port 0 --slow gateway-0=2"));
     assert!(said.contains("--slow gateway-0: the fleet has no worker"), "{said}");
+}
+
+#[test]
+fn the_curl_line_works_with_api_keys_and_prints_none() {
+    if Command::new("curl").arg("--version").output().is_err() {
+        return skip_for_want_of("curl");
+    }
+    let temporary = tempfile::tempdir().unwrap();
+    fs::write(temporary.path().join("Ada's keys"), "# TENANT KEY\n\nada sk-hidden\n").unwrap();
+    let mut up = Command::new(BATON);
+    up.args("up --supervised --port 0 --decode 1 --state-dir . --api-keys".split(' '));
+    let up = Background::start(up.arg("Ada's keys").current_dir(&temporary));
+    let curl = wait_for("the greeting", || Some(up.stdout().split_once("  curl")?.1.to_owned()));
+    assert!(!curl.contains("sk-hidden"));
+    assert!(output(Command::new("sh").arg("-c").arg(format!("curl {curl}"))).contains("[DONE]"));
 }

@@ -104,6 +104,12 @@ impl Reply {
         serde_json::from_slice(&wait((&mut self.body).collect()).unwrap().to_bytes()).unwrap()
     }
 
+    /// Reads to the end, and says whether that was an error of HTTP's.
+    #[track_caller]
+    pub fn breaks(self) -> bool {
+        wait(self.body.collect()).is_err()
+    }
+
     /// The text up to the next empty line, unless the body has ended.
     #[track_caller]
     pub fn paragraph(&mut self) -> Option<String> {
