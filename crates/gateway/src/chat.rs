@@ -39,6 +39,15 @@ pub struct Chat {
     pub connection: Option<ConnectionId>,
 }
 
+/// What is known of a [`Chat`] before it has tokens.
+#[derive(Clone, Copy, Debug)]
+pub struct Early {
+    pub tenant: Tenant,
+    pub key: RequestKey,
+    pub body: BodyDigest,
+    pub has_new_id: bool,
+}
+
 /// Tokens, and the names of their blocks. Hashing takes a while, so the connection's thread does it.
 #[derive(Clone, Debug)]
 pub struct Prompt {

@@ -23,7 +23,7 @@ use crate::request::{Context, REFUSE_AFTER, Request, Requests, Slot, bytes_held}
 use crate::retry_cache::RetryCache;
 use crate::router::{Ailment, Router};
 use crate::telemetry::Telemetry;
-use crate::{Action, Chat, ClientId, Code, Counters, Cursor, Error, LinkId, Update};
+use crate::{Action, Chat, ClientId, Code, Counters, Cursor, Early, Error, LinkId, Update};
 
 /// Every deadline and every wait is looked at this often.
 const TICK: Duration = Duration::from_millis(20);
@@ -133,6 +133,16 @@ impl Gateway {
         if self.requests.get(slot).is_some() {
             self.refusals_due.push_back((self.clock.awake(now) + REFUSE_AFTER, slot));
         }
+        self.settle(now);
+    }
+
+    /// A client's request is not ready yet, as an engine is turning it into tokens. Until the client
+    /// closes, it hears of a cancel as one whose answer is unread does, and of nothing else.
+    pub fn handle_early(&mut self, now: Duration, client: ClientId, early: Early) {
+        let Early { tenant, key, body, has_new_id } = early;
+        self.clients.add(client, key, None);
+        self.clients.finish(client);
+        self.registry.claim(now, tenant, key, body, has_new_id);
         self.settle(now);
     }
 

@@ -29,7 +29,7 @@ mod telemetry;
 
 pub use action::Action;
 use baton_cluster::links;
-pub use chat::{Chat, ClientId, ConnectionId, Ending, Prompt, Update};
+pub use chat::{Chat, ClientId, ConnectionId, Early, Ending, Prompt, Update};
 pub use error::{Code, Error};
 pub use event_id::{Cursor, EventId, WorkerHint};
 pub use gateway::Gateway;

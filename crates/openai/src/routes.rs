@@ -6,27 +6,30 @@ use std::time::Duration;
 
 use baton_gateway::shell::Dispatcher;
 use baton_gateway::shell::traces::Parent;
-use baton_gateway::{Chat, Code, Error, EventId, Prompt};
+use baton_gateway::{Chat, Code, Early, Error, EventId, Prompt};
 use baton_protocol::{BodyDigest, NodeId, RequestKey, RequestName, Tenant};
 use http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use http::request::Parts;
 use http::{HeaderValue, Method, Version};
 use percent_encoding::percent_decode_str;
 use serde_json::{Value, json};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::answer::parsed::ParsedAnswer;
 use crate::answer::{Answer, EVENT_BYTES, Renderer};
-use crate::body::{self, RequestBody};
+use crate::body::{self, Buffer, RequestBody};
 use crate::content::Content;
 use crate::dialect::{Ask, DIALECTS, Dialect, Envelope, Framing, check_model};
 use crate::limits::{Connection, Lease};
 use crate::parsers::Parsers;
-use crate::vllm::Parser;
+use crate::vllm::{Parser, Vllm};
 use crate::{ApiKeys, Encoder, Model, error, headers};
 
 /// A whole answer of up to this size is rendered before its head, and so gets a `Content-Length`.
 const WHOLE_ANSWER_BYTES: usize = 64 << 10;
+
+/// Most renders are over by then, and trouble no other gateway.
+const CANCELS_UNHEARD_MAX: Duration = Duration::from_millis(20);
 
 type Response = http::Response<Content>;
 
@@ -189,7 +192,8 @@ impl Api {
     ) -> Result<(Opened, Tenant, Framing, Option<Lease>), Error> {
         let Generate { dialect, tenant, allowed, .. } = head;
         let time_left = || allowed.map(|allowed| allowed.saturating_sub(head.arrived.elapsed()));
-        let read = self.read(dialect, tenant, body, connection);
+        let key = RequestKey::new(tenant, id);
+        let read = self.read(&head, key, body, connection);
         let Parsed { ask, prompt, digest, parser, waited } = match time_left() {
             Some(time_left) => timeout(time_left, read).await.map_err(|_| Error::TIMEOUT)?,
             None => read.await,
@@ -202,7 +206,7 @@ impl Api {
         let serving = connection.serve(tenant)?;
         let chat = Chat {
             tenant,
-            key: RequestKey::new(tenant, id),
+            key,
             has_new_id: head.has_new_id,
             body: digest,
             prompt,
@@ -240,44 +244,61 @@ impl Api {
 
     async fn read(
         &self,
-        dialect: &'static dyn Dialect,
-        tenant: Tenant,
+        head: &Generate,
+        key: RequestKey,
         body: &mut impl RequestBody,
         connection: &Connection,
     ) -> Result<Parsed, Error> {
+        let (&Generate { dialect, tenant, .. }, model) = (head, self.model.clone());
         let mut lease = connection.memory().lease(Some(tenant), 0)?;
         let bytes = body::read(body, &mut lease).await?;
-        let (model, length, route) = (self.model.clone(), bytes.len(), dialect.route());
-        let parsed = match &self.model.encoder {
-            Encoder::Local(tokenizer) => {
-                let tokenizer = tokenizer.clone();
-                let parse = move || {
-                    let (ask, _lease) = (dialect.parse(&model, &*tokenizer, &bytes)?, lease);
-                    Ok(Parsed::new(tenant, route, &bytes, ask, None))
-                };
-                self.parsers.run(tenant, length, parse).await
-            }
+        let (tokenizer, length) = match &self.model.encoder {
+            Encoder::Local(tokenizer) => (tokenizer.clone(), bytes.len()),
             Encoder::Vllm(vllm) => {
-                // For the copy that vLLM is sent.
-                lease.grow(length)?;
-                let (began, held) = (Instant::now(), (vllm.clone(), model, bytes, lease));
-                let draft = move || (held.0.draft(&held.1, route, &held.2), held);
-                let (draft, (vllm, model, bytes, lease)) =
-                    self.parsers.run(tenant, length, draft).await.ok_or(Error::STOPPING)?;
-                let mut draft = draft?;
-                let rendered = Box::pin(vllm.render(tenant, route, &mut draft)).await?;
-                let parse = move || {
-                    let ((ask, parser), _lease) =
-                        (vllm.ask(&model, route, &bytes, draft, &rendered)?, lease);
-                    Ok(Parsed {
-                        waited: began.elapsed(),
-                        ..Parsed::new(tenant, route, &bytes, ask, parser)
-                    })
-                };
-                self.parsers.run(tenant, length, parse).await
+                return Box::pin(self.render(vllm.clone(), head, key, bytes, lease)).await;
             }
         };
-        parsed.unwrap_or(Err(Error::STOPPING))
+        let parse = move || {
+            let (ask, _lease) = (dialect.parse(&model, &*tokenizer, &bytes)?, lease);
+            Ok(Parsed::new(tenant, ask, BodyDigest::of(dialect.route(), &bytes)))
+        };
+        self.parsers.run(tenant, length, parse).await.unwrap_or(Err(Error::STOPPING))
+    }
+
+    /// Has vLLM turn the body into tokens.
+    async fn render(
+        &self,
+        vllm: Arc<Vllm>,
+        &Generate { dialect, tenant, has_new_id, .. }: &Generate,
+        key: RequestKey,
+        bytes: Buffer,
+        mut lease: Lease,
+    ) -> Result<Parsed, Error> {
+        let (began, length, route) = (Instant::now(), bytes.len(), dialect.route());
+        // For the copy that vLLM is sent.
+        lease.grow(length)?;
+        let (held, model) = ((vllm, bytes, lease), self.model.clone());
+        let draft =
+            move || (held.0.draft(&model, route, &held.1), BodyDigest::of(route, &held.1), held);
+        let (draft, body, (vllm, bytes, lease)) =
+            self.parsers.run(tenant, length, draft).await.ok_or(Error::STOPPING)?;
+
+        let (mut draft, model) = (draft?, self.model.clone());
+        let cancelled = async {
+            sleep(CANCELS_UNHEARD_MAX).await;
+            self.gateway.until_cancelled(Early { tenant, key, body, has_new_id }).await
+        };
+        let rendered = tokio::select! {
+            rendered = vllm.render(tenant, route, &mut draft) => rendered?,
+            error = cancelled => return Err(error),
+        };
+        let parse = move || {
+            let ((mut ask, parser), _lease) =
+                (vllm.ask(&model, route, &bytes, draft, &rendered)?, lease);
+            ask.sampling.seed = (!has_new_id).then_some(u128::from_le_bytes(key.0) as u64);
+            Ok(Parsed { parser, waited: began.elapsed(), ..Parsed::new(tenant, ask, body) })
+        };
+        self.parsers.run(tenant, length, parse).await.unwrap_or(Err(Error::STOPPING))
     }
 
     async fn cancel(&self, tenant: Tenant, id: &str) -> Result<Response, Error> {
@@ -300,10 +321,10 @@ impl Api {
 }
 
 impl Parsed {
-    fn new(tenant: Tenant, route: &str, body: &[u8], mut ask: Ask, parser: Option<Parser>) -> Self {
+    fn new(tenant: Tenant, mut ask: Ask, digest: BodyDigest) -> Self {
         let (salt, tokens) = (mem::take(&mut ask.cache_salt), mem::take(&mut ask.prompt));
-        let (prompt, digest) = (Prompt::new(tenant, &salt, tokens), BodyDigest::of(route, body));
-        Self { ask, prompt, digest, parser, waited: Duration::ZERO }
+        let prompt = Prompt::new(tenant, &salt, tokens);
+        Self { ask, prompt, digest, parser: None, waited: Duration::ZERO }
     }
 }
 

@@ -31,6 +31,8 @@ pub struct Sampling {
     pub ignore_eos: bool,
     /// All the rest, in the engine's own terms. A gateway only passes it on.
     pub opaque: Option<Arc<str>>,
+    /// For a request that names none. It comes from the client's ID, so that duplicates draw alike.
+    pub seed: Option<u64>,
     pub recovery: Recovery,
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use baton_protocol::{
     AttemptId, BLOCK_TOKENS, Call, Destination, Failure, Finish, Migrate, NodeId, Prefill,
-    Priority, Refusal, Reserve, Role, Run, TokenId, Urgency,
+    Priority, Recovery, Refusal, Reserve, Role, Run, TokenId, Urgency,
 };
 
 use super::{Adoption, Context, Fill, Recall, Request, State, Stream, Transfer};
@@ -248,6 +248,10 @@ impl Request {
         }
         match failure {
             Failure::TransferBroken => self.retry_after_fault(context),
+            // A second stream would sample a second answer.
+            Failure::Adopted if self.details.chat.sampling.recovery != Recovery::Regenerate => {
+                self.fail(context, &Error::SUPERSEDED);
+            }
             // Its readers here need a second stream, which is a new request in all but its log.
             Failure::Adopted => {
                 self.note(context, Milestone::Moved("adopted"), link);

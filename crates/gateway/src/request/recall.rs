@@ -41,6 +41,12 @@ impl Request {
             self.answer.log.cached_tokens = log.cached_tokens.min(self.answer.prompt_tokens);
             if let Some(worker) = log.worker {
                 self.answer.move_to(context, worker);
+                // The other gateway may still be reading, and a second stream would sample another answer.
+                if self.details.chat.sampling.recovery != Recovery::Regenerate
+                    && matches!(recall.adoption, Adoption::Over)
+                {
+                    recall.adoption = Adoption::Dialling(WorkerHint::of(worker));
+                }
             }
         }
     }

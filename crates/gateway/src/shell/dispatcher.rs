@@ -3,6 +3,7 @@
 //! Requests go one way as posted events, and updates come back in batches. The two threads share
 //! nothing else, so a token costs the state machine one push, and a step wakes a thread at most once.
 
+use std::future::poll_fn;
 use std::mem;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -19,7 +20,7 @@ use super::mailboxes::{Mailboxes, Unread};
 use super::request_log::log_failure;
 use super::tenants::TenantName;
 use super::traces::Parent;
-use crate::{Chat, ClientId, Error, Update};
+use crate::{Chat, ClientId, Early, Error, Update};
 
 type Updates = Vec<(ClientId, Update)>;
 
@@ -120,6 +121,16 @@ impl Dispatcher {
             shell.gateway.handle_request(now, client, chat, delay);
         });
         Subscription { dispatcher: self.clone(), client }
+    }
+
+    /// Returns if that request is cancelled. Drop it before subscribing.
+    pub async fn until_cancelled(self: &Arc<Self>, early: Early) -> Error {
+        let client = self.new_client();
+        self.mailboxes.lock().open(client);
+        self.driver.post(move |shell, now| shell.gateway.handle_early(now, client, early));
+        let subscription = Subscription { dispatcher: self.clone(), client };
+        let failure = |unread: &Unread| unread.end.clone()?.err();
+        poll_fn(|context| subscription.poll_turn(context, failure)).await
     }
 
     /// Cancels a request, wherever it is running.

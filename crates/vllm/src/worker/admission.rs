@@ -9,7 +9,7 @@ use baton_protocol::{Priority, Refusal, Tenant};
 const MEMORY: Duration = Duration::from_secs(3);
 
 /// How far a worker may be overfilled, by lost streams and by tenants under their share.
-const OVERFILL: f64 = 1.5;
+const OVERFILL: f64 = 1.4;
 
 /// A line through two measurements at the start, times the pace that has been seen since.
 #[derive(Clone, Copy, Debug)]
@@ -52,30 +52,23 @@ impl Cost {
     }
 }
 
-#[derive(Debug, PartialEq)]
-pub(super) enum Admitted {
-    InRoom,
-    /// It is a lost stream, or its tenant has less than an equal share.
-    Overfilling,
-}
-
-/// One rule for both stages, in any one unit. An idle worker takes anything, so that it stays measured.
+/// One rule for both stages. `fill` is how full the worker would be, and `holdings` what each piece
+/// of its work would hold of `capacity`, the new one included. An idle worker takes anything, so that
+/// it stays measured.
 pub(super) fn admit(
-    (tenant, priority, amount): (Tenant, Priority, f64),
-    holdings: impl Iterator<Item = (Tenant, f64)>,
+    tenant: Tenant,
+    priority: Priority,
+    fill: f64,
+    holdings: impl Iterator<Item = (Tenant, f64)> + Clone,
     capacity: f64,
-) -> Result<Admitted, Refusal> {
-    let mut held = BTreeMap::from([(tenant, amount)]);
-    holdings.for_each(|(tenant, amount)| *held.entry(tenant).or_default() += amount);
-    let (total, share) = (held.values().sum::<f64>(), capacity / held.len() as f64);
-    let is_within_share = held[&tenant] <= share;
-    if total <= capacity || total == amount {
-        Ok(Admitted::InRoom)
-    } else if !is_within_share && priority == Priority::New {
-        Err(Refusal::OverShare)
-    } else if total <= OVERFILL * capacity {
-        Ok(Admitted::Overfilling)
-    } else {
-        Err(Refusal::Busy)
+) -> Result<(), Refusal> {
+    if fill <= 1.0 || holdings.clone().count() == 1 {
+        return Ok(());
     }
+    let mut held = BTreeMap::<_, f64>::new();
+    holdings.for_each(|(tenant, amount)| *held.entry(tenant).or_default() += amount);
+    if priority == Priority::New && held[&tenant] > capacity / held.len() as f64 {
+        return Err(Refusal::OverShare);
+    }
+    if fill <= OVERFILL { Ok(()) } else { Err(Refusal::Busy) }
 }

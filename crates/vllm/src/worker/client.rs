@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, iter};
 
-use baton_protocol::{BlockHash, Finish, Role, TokenId};
+use baton_protocol::{BlockHash, Finish, Role, Sampling, TokenId, mix};
 use baton_runtime::client::Server;
 use http_body_util::BodyExt;
 use serde::Deserialize;
@@ -32,8 +32,8 @@ pub(super) enum Request {
         tokens: Vec<TokenId>,
         salt: BlockHash,
         max_tokens: u32,
-        /// The part of a `GenerateRequest` that says how to sample.
-        sampling: Option<Arc<str>>,
+        /// Its opaque part is that of a `GenerateRequest`.
+        sampling: Sampling,
         /// Prefill's `kv_transfer_params`.
         handle: Option<Arc<str>>,
     },
@@ -76,8 +76,14 @@ impl Request {
                 (json!({"sampling_params": sampling, "kv_transfer_params": params}), tokens, salt)
             }
             Self::Decode { tokens, salt, max_tokens, sampling, handle } => {
-                let mut body: Value = serde_json::from_str(sampling.as_deref().unwrap_or("{}"))?;
+                let mut body: Value =
+                    serde_json::from_str(sampling.opaque.as_deref().unwrap_or("{}"))?;
                 body["sampling_params"]["max_tokens"] = json!(max_tokens);
+                // A stream that goes on from a log must not draw the same numbers again.
+                let seed = &mut body["sampling_params"]["seed"];
+                if let Some(own) = sampling.seed.filter(|_| seed.is_null()) {
+                    *seed = json!(mix(own ^ tokens.len() as u64) >> 1);
+                }
                 body["kv_transfer_params"] =
                     serde_json::from_str(handle.as_deref().unwrap_or("null"))?;
                 body["stream"] = true.into();
@@ -192,7 +198,7 @@ async fn time_steps(vllm: Server, sampling: Value) -> io::Result<Duration> {
         tokens: vec![TokenId(0)],
         salt: BlockHash(rand::random()),
         max_tokens: MEASURED_STEPS + 1,
-        sampling: Some(sampling.to_string().into()),
+        sampling: Sampling { opaque: Some(sampling.to_string().into()), ..Sampling::default() },
         handle: None,
     };
     let (mut gaps, mut last) = (Vec::new(), Instant::now());

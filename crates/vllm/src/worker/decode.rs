@@ -4,12 +4,13 @@
 //! not take up a grammar or a seed where it left off. Another gateway may adopt it, or else its log.
 
 use std::collections::VecDeque;
+use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::{
     Adopt, BlockHash, BodyDigest, CallerId, Destination, Failure, ItlObjective, Load, ParkedLog,
-    Refusal, Reply, RequestKey, Reserve, Run, Step, Tenant, TokenId,
+    Refusal, Reply, RequestKey, Reserve, Run, Sampling, Step, Tenant, TokenId,
 };
 use baton_runtime::Metrics;
 use baton_transfer::Owner;
@@ -56,7 +57,7 @@ struct Stream {
     /// The length of the sequence that it began with.
     start: u32,
     max_tokens: u32,
-    sampling: Option<Arc<str>>,
+    sampling: Sampling,
     salt: BlockHash,
     job: Option<Job>,
     /// Its last token, or its pull.
@@ -116,14 +117,15 @@ impl Decode {
             answer: Answer { key, body, log: ParkedLog { earlier, ..ParkedLog::default() } },
             start: reserve.tokens,
             max_tokens: reserve.max_tokens,
-            sampling: reserve.sampling.opaque,
+            sampling: reserve.sampling,
             salt: *reserve.blocks.first().ok_or(Refusal::TooLarge)?,
             job: None,
             heard_at: now,
         };
         let owned = self.streams.iter().filter(|it| it.owner.is_ok());
         let holdings = owned.map(|it| (it.tenant, self.share_of(it)));
-        admit((tenant, priority, self.share_of(&stream)), holdings, 1.0)?;
+        let holdings = holdings.chain([(tenant, self.share_of(&stream))]);
+        admit(tenant, priority, holdings.clone().map(|(_, share)| share).sum(), holdings, 1.0)?;
 
         self.end(now, |it| it.owner.is_err() && it.answer.key == key, outbox);
         self.streams.push(stream);
@@ -146,7 +148,8 @@ impl Decode {
     ) {
         let is_waiting = |it: &&mut Stream| it.owner == Ok(owner) && it.job.is_none();
         let Some(stream) = self.streams.iter_mut().find(is_waiting) else { return };
-        let (sampling, Stream { salt, max_tokens, .. }) = (stream.sampling.take(), &*stream);
+        let (sampling, Stream { salt, max_tokens, .. }) =
+            (mem::take(&mut stream.sampling), &*stream);
         let request = Request::Decode {
             tokens,
             salt: *salt,
@@ -184,7 +187,7 @@ impl Decode {
         let running = self.streams.iter_mut().rfind(|it| is_it(&it.answer) && it.made() > 0);
         let goes_on = running.is_some();
         let log = if let Some(stream) = running {
-            let former = std::mem::replace(&mut stream.owner, Ok(Owner { caller, attempt }));
+            let former = mem::replace(&mut stream.owner, Ok(Owner { caller, attempt }));
             if let Ok(Owner { caller, attempt }) = former {
                 outbox.reply(caller, Reply::Failed { attempt, failure: Failure::Adopted });
             }

@@ -2,14 +2,14 @@
 //! them all together, after the early one's deadline.
 
 use std::collections::VecDeque;
-use std::mem;
 use std::time::Duration;
+use std::{iter, mem};
 
 use baton_protocol::{self as protocol, Load, Priority, Refusal, Reply, Tenant};
 use baton_runtime::Metrics;
 use baton_transfer::Owner;
 
-use super::admission::{Admitted, Cost, admit};
+use super::admission::{Cost, admit};
 use super::client::Request;
 use super::{Event, Job, Outbox};
 
@@ -19,7 +19,7 @@ const BATCH_TIME: Duration = Duration::from_millis(200);
 /// A lost stream's deadline may be long past, so it is measured against this.
 const RUNNING_WAIT_MAX: Duration = Duration::from_secs(10);
 
-/// A prompt is said to be alive for this many times its predicted wait.
+/// A prompt is said to be alive for this many times as long as it should take.
 const PATIENCE_FACTOR: u32 = 3;
 
 const SHARE_MEMORY: Duration = Duration::from_secs(2);
@@ -27,7 +27,7 @@ const SHARE_MEMORY: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(super) struct Prefill {
     pub(super) cost: Cost,
-    /// Those that vLLM has come first.
+    /// Those that vLLM has come first, and the rest by their deadlines.
     prompts: VecDeque<Prompt>,
     /// When vLLM last finished a prompt, or was given one while idle.
     free_at: Duration,
@@ -41,6 +41,9 @@ struct Prompt {
     owner: Owner,
     tenant: Tenant,
     tokens: usize,
+    came_at: Duration,
+    due_at: Duration,
+    allowed: Duration,
     patient_until: Duration,
     /// It has the first until it has the second.
     request: Option<Request>,
@@ -61,24 +64,37 @@ impl Prefill {
     ) -> Result<(), Refusal> {
         let protocol::Prefill { attempt, priority, tenant, due_in, tokens, blocks, .. } = order;
         let salt = *blocks.first().ok_or(Refusal::TooLarge)?;
-        let seconds = |tokens| self.cost.of(tokens).as_secs_f64();
-        let limit = if priority == Priority::New { due_in } else { due_in.max(RUNNING_WAIT_MAX) };
-        let holdings = self.prompts.iter().map(|it| (it.tenant, seconds(it.tokens)));
-        let admitted =
-            admit((tenant, priority, seconds(tokens.len())), holdings, limit.as_secs_f64())?;
-
-        let wait = self.queue_time() + self.cost.of(tokens.len());
-        let prompt = Prompt {
+        let allowed = if priority == Priority::New { due_in } else { due_in.max(RUNNING_WAIT_MAX) };
+        let mut prompt = Prompt {
             owner,
             tenant,
             tokens: tokens.len(),
-            patient_until: now + PATIENCE_FACTOR * wait,
+            came_at: now,
+            due_at: now + due_in,
+            allowed,
+            patient_until: now,
             request: Some(Request::Prefill { tokens, salt }),
             job: None,
         };
+        // Earliest deadline first. The fill is the largest part of its time that any prompt would take.
+        let place = self
+            .prompts
+            .iter()
+            .take_while(|it| it.job.is_some() || it.due_at <= prompt.due_at)
+            .count();
+        let mut done_at = now + self.time_of(self.prompts.range(..place));
+        let fills = iter::once(&prompt).chain(self.prompts.range(place..)).map(|it| {
+            done_at += self.cost.of(it.tokens);
+            (done_at - it.came_at).div_duration_f64(it.allowed)
+        });
+        let fill = fills.fold(0.0, f64::max);
+        let all = self.prompts.iter().chain([&prompt]);
+        let holdings = all.map(|it| (it.tenant, self.cost.of(it.tokens).as_secs_f64()));
+        admit(tenant, priority, fill, holdings, allowed.as_secs_f64())?;
+
+        prompt.patient_until += PATIENCE_FACTOR * (done_at - now).max(due_in);
         self.prompt_tokens += prompt.tokens as u64;
-        let is_urgent = admitted == Admitted::Overfilling || priority == Priority::Running;
-        self.prompts.insert(if is_urgent { self.started() } else { self.len() }, prompt);
+        self.prompts.insert(place, prompt);
         outbox.reply(owner.caller, Reply::Accepted { attempt, cached_tokens: 0 });
         self.start_more(now, outbox);
         Ok(())
@@ -124,7 +140,8 @@ impl Prefill {
     }
 
     pub(super) fn describe(&self, load: &mut Load) {
-        (load.queue_time, load.prompt_token_time) = (self.queue_time(), self.cost.of_one_more());
+        (load.queue_time, load.prompt_token_time) =
+            (self.time_of(self.prompts.iter()), self.cost.of_one_more());
         load.prefill_share = self.share;
     }
 
@@ -135,12 +152,8 @@ impl Prefill {
         metrics.counter("prefix_cache_hits", "Prompt tokens found in the cache", self.cached_tokens);
     }
 
-    fn queue_time(&self) -> Duration {
-        self.prompts.iter().map(|it| self.cost.of(it.tokens)).sum()
-    }
-
-    fn started(&self) -> usize {
-        self.prompts.iter().take_while(|it| it.job.is_some()).count()
+    fn time_of<'a>(&self, prompts: impl Iterator<Item = &'a Prompt>) -> Duration {
+        prompts.map(|it| self.cost.of(it.tokens)).sum()
     }
 
     fn start_more(&mut self, now: Duration, outbox: &mut Outbox) {

@@ -45,12 +45,12 @@ fn reserve(attempt: u8, tenant: u8) -> Call {
     })
 }
 
-fn prompt(attempt: u8, tenant: u8) -> Call {
+fn prompt(attempt: u8, tenant: u8, due_in_ms: u64) -> Call {
     Call::Prefill(Prefill {
         attempt: AttemptId(attempt.into()),
         priority: Priority::New,
         tenant: Tenant([tenant; 16]),
-        due_in: ms(1000),
+        due_in: ms(due_in_ms),
         prefers_hits: false,
         tokens: vec![TokenId(tenant.into()); 100],
         blocks: vec![BlockHash([tenant; 16])],
@@ -66,6 +66,14 @@ fn actions(worker: &mut Worker) -> Vec<Action> {
 fn is_admitted(worker: &mut Worker, call: Call) -> bool {
     worker.call(NOW, GATEWAY, call);
     !actions(worker).iter().any(|it| matches!(it, Action::Reply(_, Reply::Refused { .. })))
+}
+
+fn tenant_of_the_next_prompt(worker: &mut Worker) -> u8 {
+    worker.handle(ms(140), Job(1), Event::Staged { cached_tokens: 0, handle: "{}".into() });
+    match actions(worker).pop() {
+        Some(Action::Start(_, Request::Prefill { salt, .. })) => salt.0[0],
+        other => panic!("{other:?}"),
+    }
 }
 
 /// Stream 1, which is job 1, has made a token.
@@ -92,20 +100,24 @@ fn adopt(worker: &mut Worker) -> (usize, bool) {
 fn a_tenant_that_fills_the_batch_leaves_room_for_another() {
     let mut worker = worker(Role::Decode);
     assert_eq!((0..20).filter(|&it| is_admitted(&mut worker, reserve(it, 0))).count(), 8);
-    assert_eq!((20..40).filter(|&it| is_admitted(&mut worker, reserve(it, 1))).count(), 4);
+    assert_eq!((20..40).filter(|&it| is_admitted(&mut worker, reserve(it, 1))).count(), 3);
     assert!((40..99).all(|it| !is_admitted(&mut worker, reserve(it, it))));
 }
 
 #[test]
-fn a_tenant_that_fills_the_queue_is_overtaken_by_another() {
+fn a_tenant_that_fills_the_queue_leaves_room_for_another_which_does_not_jump_it() {
     let mut worker = worker(Role::Prefill);
-    assert_eq!((0..20).filter(|&it| is_admitted(&mut worker, prompt(it, 0))).count(), 7);
-    assert!(is_admitted(&mut worker, prompt(20, 1)));
-    worker.handle(ms(140), Job(1), Event::Staged { cached_tokens: 0, handle: "{}".into() });
-    let next = actions(&mut worker).pop();
-    assert!(
-        matches!(next, Some(Action::Start(Job(3), Request::Prefill { salt, .. })) if salt.0[0] == 1)
-    );
+    assert_eq!((0..20).filter(|&it| is_admitted(&mut worker, prompt(it, 0, 1000))).count(), 7);
+    assert!(is_admitted(&mut worker, prompt(20, 1, 1000)));
+    assert_eq!(tenant_of_the_next_prompt(&mut worker), 0);
+}
+
+#[test]
+fn prompts_that_are_due_late_give_way() {
+    let mut worker = worker(Role::Prefill);
+    assert!((0..50).all(|it| is_admitted(&mut worker, prompt(it, 0, 20_000))));
+    assert!(is_admitted(&mut worker, prompt(50, 1, 1000)));
+    assert_eq!(tenant_of_the_next_prompt(&mut worker), 1);
 }
 
 #[test]
