@@ -13,15 +13,16 @@ use anyhow::{Context, Result, bail, ensure};
 
 const USAGE: &str = "\
 usage: cargo xtask TASK
-  test           `layers` and `install`, then every test that needs no vLLM
-  layers         check what each crate knows, and where `unsafe` is
-  install        put the Python packages that tests use in target/venv
+  test              `layers` and `install`, then every test that needs no vLLM
+  layers            check what each crate knows, and where `unsafe` is
+  install           put the Python packages that tests use in target/venv
 
-  up-vllm        serve a small real model on CPU; arguments go to `baton up`
-  test-vllm      test the connector and the gateway on real vLLM processes; arguments go to pytest
-  compare-vllm   show what clients get from NIXL and from Baton, under three faults
-  measure-vllm   time NIXL and Baton on the same cores
-  install-vllm   put vLLM and a small model in ~/.cache/baton, or in $BATON_VLLM_HOME";
+  up-vllm           serve a small real model on CPU; arguments go to `baton up`
+  test-vllm         test the connector and the gateway on real vLLM processes; arguments go to pytest
+  compare-vllm      show what clients get from NIXL and from Baton, under three faults
+  measure-vllm      time NIXL and Baton on the same cores
+  measure-gateway   time vllm-router with NIXL, and Baton's gateway
+  install-vllm      put vLLM and a small model in ~/.cache/baton, or in $BATON_VLLM_HOME";
 
 fn main() -> ExitCode {
     let words: Vec<_> = env::args().skip(1).collect();
@@ -44,6 +45,7 @@ fn perform(task: &[&str]) -> Result<()> {
         ["test-vllm", arguments @ ..] => vllm::test(arguments),
         ["compare-vllm", arguments @ ..] => vllm::script("compare.py", arguments),
         ["measure-vllm", arguments @ ..] => vllm::script("measure.py", arguments),
+        ["measure-gateway", arguments @ ..] => vllm::script("measure_gateway.py", arguments),
         ["install-vllm"] => vllm::install().map(|home| println!("{}", home.display())),
         ["help" | "--help" | "-h"] => {
             println!("{USAGE}");

@@ -1,0 +1,118 @@
+"""`cargo xtask measure-gateway`: `vllm bench serve` on vllm-router with NIXL, and on Baton, by turns.
+
+Each has one prefill and two decodes, on the same six cores.
+"""
+
+import argparse
+import json
+import os
+import subprocess
+import time
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from statistics import median
+
+from clients import Json
+from fleet import MODEL, PROGRAMS, TARGET, Router, Vllm, running, wait_until
+from gateway import behind_gateways, engine
+
+LOGS = TARGET / "logs" / "measure-gateway"
+CORES = sorted(os.sched_getaffinity(0))
+ROLES = [("kv_producer", CORES[:2]), ("kv_consumer", CORES[2:3]), ("kv_consumer", CORES[3:4])]
+FRONT, CLIENT = CORES[4:5], CORES[5:6]
+FIGURES = ["completed", "median_ttft_ms", "p99_ttft_ms", "median_tpot_ms", "output_throughput"]
+
+
+@contextmanager
+def nixl(logs: Path) -> Iterator[tuple[str, Vllm]]:
+    vllms = [
+        Vllm(f"vllm-{i}", logs, role, connector="NixlConnector", blocks=400, cores=cores)
+        for i, (role, cores) in enumerate(ROLES)
+    ]
+    router = Router(logs, vllms[0], vllms[1], FRONT)
+    # With its own retries and circuit breaker, as it would be run.
+    router.command = [word for word in router.command if not word.startswith("--disable")]
+    router.command += ["--decode", vllms[2].url]
+    with running(*vllms), running(router):
+        yield router.url, vllms[2]
+
+
+@contextmanager
+def baton(logs: Path) -> Iterator[tuple[str, Vllm]]:
+    vllms = [
+        engine(f"vllm-{i}", logs, role, blocks=400, cores=cores)
+        for i, (role, cores) in enumerate(ROLES)
+    ]
+    # What `baton up` picks on these cores.
+    objective = "--ttft-objective=3s", "--ttft-objective-per-1k=3s"
+    with behind_gateways(vllms, 1, *objective, cores=FRONT) as fleet:
+        yield fleet.gateways[0].api, vllms[2]
+
+
+def bench(url: str, file: Path, flags: str, victim: Vllm | None = None) -> Json:
+    """Prompts of 40 to 260 tokens, and answers of 12 to 84."""
+    command = f"""
+        taskset -c {CLIENT[0]} {PROGRAMS}/vllm bench serve --base-url {url} --model model
+        --tokenizer {MODEL} --backend openai-chat --endpoint /v1/chat/completions --temperature 0
+        --dataset-name random --random-input-len 150 --random-output-len 48 --ignore-eos
+        --random-range-ratio 0.75 --save-result --save-detailed --result-filename {file} {flags}
+    """.split()
+    with file.with_suffix(".log").open("w") as log:
+        client = subprocess.Popen(command, stdout=log, stderr=log)
+        if victim:
+            wait_until(lambda: victim.metrics().sum("vllm:num_requests_running"), "it was busy")
+            time.sleep(5)
+            victim.kill()
+        assert client.wait() == 0, log.name
+    return dict(json.loads(file.read_text()))
+
+
+def describe(result: Json) -> str:
+    errors = Counter(error.strip().splitlines()[-1][:60] for error in result["errors"] if error)
+    pause = max(gap for gaps in result["itls"] for gap in gaps)
+    figures = ", ".join(f"{name} {result[name]:.0f}" for name in FIGURES)
+    return f"{figures}, longest pause {pause:.1f} s, errors {dict(errors)}"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--seed", type=int, default=int(time.time()) % 100_000)
+    options = parser.parse_args()
+    assert CLIENT, "it needs six cores"
+    loads = {
+        "1 client": "--max-concurrency 1 --num-prompts 8 --num-warmups 2",
+        "8 clients": "--max-concurrency 8 --num-prompts 64",
+    }
+    results: dict[tuple[str, str], list[Json]] = {}
+    for run in range(options.runs):
+        for stack in (nixl, baton):
+            logs = LOGS / f"{stack.__name__}-{run}"
+            seeds = (f" --seed {options.seed + 10 * run + number}" for number in range(10))
+            with stack(logs) as (url, victim):
+                todo = [(name, flags, False) for name, flags in loads.items()]
+                if run == options.runs - 1:
+                    todo.append(("overload", "--request-rate 9 --num-prompts 180", False))
+                    todo.append(("a decode killed", "--max-concurrency 8 --num-prompts 40", True))
+                for name, flags, kills in todo:
+                    file = logs / f"{name.replace(' ', '-')}.json"
+                    result = bench(url, file, flags + next(seeds), victim if kills else None)
+                    results.setdefault((name, stack.__name__), []).append(result)
+                    print(f"{stack.__name__}, {name}: {describe(result)}", flush=True)
+
+    print(f"\nSeed {options.seed}\n\n| | NIXL | Baton | Baton / NIXL, median |\n|---|---|---|---|")
+    for name in loads:
+        pairs = list(zip(results[name, "nixl"], results[name, "baton"], strict=True))
+        for figure in FIGURES:
+            cells = ("; ".join(f"{pair[side][figure]:.1f}" for pair in pairs) for side in (0, 1))
+            ratio = median(ours[figure] / theirs[figure] for theirs, ours in pairs)
+            print(f"| {name}: {figure} | {' | '.join(cells)} | {ratio:.2f} |")
+        texts = ([text for pair in pairs for text in pair[i]["generated_texts"]] for i in (0, 1))
+        same = [theirs == ours for theirs, ours in zip(*texts, strict=True)]
+        print(f"| {name}: answers that are the same | | {sum(same)} of {len(same)} | |")
+
+
+if __name__ == "__main__":
+    main()
