@@ -234,7 +234,10 @@ impl Decode {
     }
 
     pub(super) fn describe(&self, load: &mut Load) {
-        (load.step_time, load.stream_time) = (self.cost.of(self.len()), self.cost.of_one_more());
+        // An idle worker looks best, or one that was once slow would never be measured again.
+        load.step_time =
+            if self.streams.is_empty() { Duration::ZERO } else { self.cost.of(self.len()) };
+        load.stream_time = self.cost.of_one_more();
         (load.streams, load.decode_share) = (self.len() as u32, self.share() as f32);
         load.free_tokens =
             self.pool_tokens.saturating_sub(self.streams.iter().map(Stream::room_tokens).sum());

@@ -58,9 +58,10 @@ pub fn start(
     })
 }
 
-/// Serves while vLLM is there, and waits for it while it is not. Returns if it is not set up for Baton.
+/// Serves while vLLM is there, and waits for it while it is not. Returns if it was never set up for Baton.
 pub async fn attend(driver: Driver<WorkerShell>, mut nic_started: impl FnMut(u32)) -> io::Error {
     let (vllm, role) = driver.inspect(|shell| (shell.vllm.clone(), shell.worker.role));
+    let mut has_served = false;
     loop {
         while !is_healthy(&vllm).await {
             sleep(POLL_INTERVAL).await;
@@ -71,9 +72,14 @@ pub async fn attend(driver: Driver<WorkerShell>, mut nic_started: impl FnMut(u32
         };
         let (engine, description) = match meet.await {
             Ok(found) => found,
-            Err(error) if is_healthy(&vllm).await => return error,
-            Err(_) => continue,
+            Err(error) if !has_served && is_healthy(&vllm).await => return error,
+            Err(error) => {
+                tracing::warn!(%error, "cannot use vLLM");
+                sleep(POLL_INTERVAL).await;
+                continue;
+            }
         };
+        has_served = true;
         let agent = description.agents().swap_remove(0);
         look_at(&agent, &driver, &mut nic_started).await;
         tracing::info!(model = %engine.identity, "vLLM is ready");
