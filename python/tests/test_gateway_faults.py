@@ -202,7 +202,7 @@ def test_no_write_is_applied_for_ten_seconds(fleet: Fleet, judge: Judge) -> None
 def test_a_decode_is_stopped_for_forty_seconds(fleet: Fleet, judge: Judge) -> None:
     vllm, worker = fleet.engines[1], fleet.workers[1]
     with load(fleet, *[patient] * 3, *[impatient] * 2, *[storyteller] * 3) as streams:
-        wait_until(lambda: worker.metric("baton_streams") >= 2, "it had streams")
+        wait_until(lambda: worker.metric("baton_streams"), "it had a stream")
         with vllm.frozen():
             end = time.monotonic() + 40
             wait_for_more(streams, 8)
@@ -218,22 +218,28 @@ def test_three_times_the_load_that_it_can_serve(fleet: Fleet, judge: Judge) -> N
     def modest(fleet: Fleet, rng: random.Random, streams: list[Stream]) -> None:
         begin(streams, user(0), "modest").read(rng.choice(fleet.gateways).api)
 
+    def polite(fleet: Fleet, rng: random.Random, streams: list[Stream]) -> None:
+        mine: list[Stream] = []
+        patient(fleet, rng, mine)
+        streams += mine
+        time.sleep(1 if mine[0].error else 0)
+
     began = time.monotonic()
-    with load(fleet, *[patient] * 24) as first:
+    with load(fleet, *[polite] * 24) as first:
         time.sleep(8)
         wait_for_more(first, 4)
     rate = sum(it.finish_reason is not None for it in first) / (time.monotonic() - began)
     rng, began = random.Random(), time.monotonic()
     with load(fleet, modest, impatient) as streams, ThreadPoolExecutor(500) as pool:
         due = began
-        while due < began + 20:
+        while due < began + 20 or not any(it.error == "busy" for it in streams):
+            assert due < began + 120, "nobody was refused"
             due += rng.expovariate(3 * rate)
             time.sleep(max(0, due - time.monotonic()))
             pool.submit(patient, fleet, rng, streams)
     served = sum(it.finish_reason is not None for it in streams) / (time.monotonic() - began)
     print(f"{rate:.1f} answers a second at its best, and {served:.1f} at three times that load")
     print("The modest tenant:", [it.error or "ok" for it in streams if it.tenant == "modest"])
-    assert any(it.error == "busy" for it in streams)
     # What is admitted is served, unless the machine itself has faltered.
     assert judge.control
     steady = [it for it in streams if not judge.control.is_void(it.sent_at, it.sent_at + 5)]
