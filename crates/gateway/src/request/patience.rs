@@ -31,6 +31,10 @@ const TRANSFER_PATIENCE: Duration = Duration::from_millis(500);
 const QUEUE_PATIENCE: Duration = Duration::from_secs(15);
 const STREAM_PATIENCE: Duration = Duration::from_secs(2);
 
+/// An engine that pulls can say only that an attempt is not overdue. That excuses a late first token
+/// only where passes grow faster than the objective does.
+const LONG_PROMPT_TOKENS: usize = 1024;
+
 /// An attempt is making progress for this long after it has said so.
 const PROGRESS_LIFETIME: Duration = Duration::from_millis(500);
 
@@ -237,9 +241,9 @@ impl Request {
             State::Streaming(_) | State::Moving(_) | State::Finished => true,
             _ => false,
         };
-        let may_overrun = self
-            .transfer()
-            .is_some_and(|it| context.router.capabilities(it.route.source).may_overrun);
+        let source = self.transfer().map(|it| context.router.capabilities(it.route.source));
+        let is_long = self.answer.position() >= LONG_PROMPT_TOKENS;
+        let may_overrun = source.is_some_and(|it| it.may_overrun && (is_long || !it.pulls));
         let may_run_on = may_overrun && is_progressing && faults == 0;
         let objective = context.objective.for_prompt(self.answer.prompt_tokens as usize);
         let (now, limit) = (context.awake, FIRST_TOKEN_LIMIT.max(objective) - LIMIT_MARGIN);

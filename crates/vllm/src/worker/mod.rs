@@ -138,7 +138,12 @@ impl Worker {
             layout: engine.layout.clone(),
             pool_tokens: engine.pool_tokens,
             itl_objective: itl_objective.unwrap_or_default(),
-            capabilities: Capabilities { parks: true, pulls: true, ..Capabilities::default() },
+            capabilities: Capabilities {
+                parks: true,
+                may_overrun: true,
+                pulls: true,
+                ..Capabilities::default()
+            },
         };
         match self.role {
             Role::Decode => self.decode.set_engine(&engine, info.itl_objective),

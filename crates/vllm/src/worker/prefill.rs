@@ -22,6 +22,9 @@ const RUNNING_WAIT_MAX: Duration = Duration::from_secs(10);
 /// A prompt is said to be alive for this many times as long as it should take.
 const PATIENCE_FACTOR: u32 = 3;
 
+/// Costs are linear, and attention is not. At most, it doubles the time of a prompt of this length.
+const ATTENTION_TOKENS: u32 = 1024;
+
 const SHARE_MEMORY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -92,7 +95,8 @@ impl Prefill {
         let holdings = all.map(|it| (it.tenant, self.cost.of(it.tokens).as_secs_f64()));
         admit(tenant, priority, fill, holdings, allowed.as_secs_f64())?;
 
-        prompt.patient_until += PATIENCE_FACTOR * (done_at - now).max(due_in);
+        let attention = self.cost.of(prompt.tokens) * prompt.tokens as u32 / ATTENTION_TOKENS;
+        prompt.patient_until += PATIENCE_FACTOR * (done_at - now).max(due_in) + attention;
         self.prompt_tokens += prompt.tokens as u64;
         self.prompts.insert(place, prompt);
         outbox.reply(owner.caller, Reply::Accepted { attempt, cached_tokens: 0 });
