@@ -66,7 +66,8 @@ class Server:
         pinned = ["taskset", "-c", ",".join(map(str, self.cores))] if self.cores else []
         with self.log_file.open("a") as log:
             self.process = subprocess.Popen(
-                pinned + self.command,
+                # It ends even if the tests are killed.
+                ["setpriv", "--pdeathsig", "TERM", *pinned, *self.command],
                 env=self.environment,
                 stdin=subprocess.DEVNULL,
                 stdout=log,
@@ -160,6 +161,8 @@ class Vllm(Server):
         self.environment |= {
             "HF_HUB_OFFLINE": "1",
             "VLLM_NO_USAGE_STATS": "1",
+            # Or the router now and then reuses a connection just as vLLM closes it.
+            "VLLM_HTTP_TIMEOUT_KEEP_ALIVE": "3600",
             "VLLM_HOST_IP": "127.0.0.1",
             "GLOO_SOCKET_IFNAME": "lo",
             "VLLM_CPU_OMP_THREADS_BIND": "nobind",
@@ -237,12 +240,12 @@ class Metrics:
 class Router(Server):
     """The stock router from PyPI. It retries nothing, so that no failure is hidden."""
 
-    def __init__(self, logs: Path, prefill: Vllm, decode: Vllm, cores: Sequence[int] = ()) -> None:
-        super().__init__("router", logs, cores)
+    def __init__(self, logs: Path, prefill: Vllm, decode: Vllm) -> None:
+        super().__init__("router", logs)
         self.command = f"""
             {PROGRAMS}/vllm-router --host {self.host} --port {self.port}
             --prometheus-host {self.host} --prometheus-port {free_port(self.host)}
-            --vllm-pd-disaggregation --policy round_robin --health-check-interval-secs 1
+            --vllm-pd-disaggregation --policy round_robin
             --worker-startup-check-interval 1 --worker-startup-timeout-secs {PATIENCE_S}
             --disable-retries --disable-circuit-breaker
             --prefill {prefill.url} --decode {decode.url}
@@ -269,7 +272,7 @@ class Fleet:
 
 
 @contextmanager
-def behind_a_router(prefill: Vllm, decode: Vllm, cores: Sequence[int] = ()) -> Iterator[Fleet]:
-    router = Router(prefill.log_file.parent, prefill, decode, cores)
+def behind_a_router(prefill: Vllm, decode: Vllm) -> Iterator[Fleet]:
+    router = Router(prefill.log_file.parent, prefill, decode)
     with running(prefill, decode), running(router):
         yield Fleet(prefill, decode, router)

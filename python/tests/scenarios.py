@@ -85,7 +85,7 @@ def pool_full(fleet: Fleet) -> list[Answer]:
     return answers
 
 
-def pause(fleet: Fleet) -> list[Answer]:
+def pause(fleet: Fleet, cancels: int = 20) -> list[Answer]:
     """No write is applied for 10 s, and then all are, out of order.
 
     Newcomers take the pages of those who hung up meanwhile.
@@ -95,14 +95,19 @@ def pause(fleet: Fleet) -> list[Answer]:
         wait_for_more(answers, 2)
         with ExitStack() as newcomers:
             with decode.fault("hold-writes"):
-                cancelled, end = decode.fetches("cancelled"), time.monotonic() + 10
+                enough, end = decode.fetches("cancelled") + cancels, time.monotonic() + 10
                 with load(*impatient(fleet, 6)) as hung_up:
-                    wait_until(lambda: decode.fetches("cancelled") >= cancelled + 20, "20 cancels")
+                    wait_until(lambda: decode.fetches("cancelled") >= enough, "enough had hung up")
                 late = newcomers.enter_context(load(*patient(fleet, 6)))
                 wait_until(lambda: decode.pages_in_use() >= 18, "newcomers had pages")
                 time.sleep(max(0, end - time.monotonic()))
             wait_for_more(late, 6)
     return answers + hung_up + late
+
+
+def crowded_pause(fleet: Fleet) -> list[Answer]:
+    """So many writes are held that the NIC stops reading, and the sender's connections break."""
+    return pause(fleet, cancels=80)
 
 
 def stall(fleet: Fleet) -> list[Answer]:
@@ -149,7 +154,8 @@ def expect_recovery(fleet: Fleet, judge: Judge) -> None:
     """P3: every page is back within 60 s, in Baton's pools and in vLLM's. Then pages cross again."""
 
     def is_idle(vllm: Vllm) -> bool:
-        return vllm.pages_in_use() == 0 == vllm.metrics().sum("vllm:kv_cache_usage_perc")
+        gauges = ["vllm:kv_cache_usage_perc", "vllm:num_requests_waiting"]
+        return not vllm.pages_in_use() and not any(map(vllm.metrics().sum, gauges))
 
     wait_until(lambda: is_idle(fleet.prefill) and is_idle(fleet.decode), "pages were back", 60)
     assert fleet.decode.metrics().sum("baton_seal_failures_total") == 0

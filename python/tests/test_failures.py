@@ -13,6 +13,7 @@ from fleet import BLOCK_TOKENS, WHEEL, Fleet
 from scenarios import (
     DECODE_PAGES,
     cancel_race,
+    crowded_pause,
     expect_recovery,
     pause,
     pool_full,
@@ -28,7 +29,7 @@ def fleet(logs: Path) -> Iterator[Fleet]:
         yield fleet
 
 
-@pytest.mark.parametrize("scenario", [cancel_race, pool_full, pause])
+@pytest.mark.parametrize("scenario", [cancel_race, pool_full, pause, crowded_pause])
 def test_late_writes_are_refused(
     fleet: Fleet, judge: Judge, scenario: Callable[[Fleet], list[Answer]]
 ) -> None:
