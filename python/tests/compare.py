@@ -56,7 +56,7 @@ def line(answer: Answer) -> str:
     name = next(name for name in NAMES if name in answer.request["messages"][0]["content"])
     if answer.was_cancelled:
         return f"{name:<7}no answer in {answer.total_s:.0f} s"
-    mark = "ok" if answer.verdict in ("right", "near tie") else "WRONG" if answer.text else "error"
+    mark = {"right": "ok", "near tie": "ok", "error": "error"}.get(answer.verdict, "WRONG")
     return f"{name:<7}{answer.status} {mark:<6}{repr(answer.text or answer.error)[:56]}"
 
 
@@ -70,7 +70,7 @@ def main() -> None:
     plain = Vllm("plain", LOGS)
     (record := LOGS / "record.jsonl").unlink(missing_ok=True)
     judge = Judge(plain, record)
-    print("This takes about seven minutes, three cores and 10 GB.", flush=True)
+    print("This takes about eight minutes, three cores and 10 GB.", flush=True)
     with running(plain):
         with fleet_of("NixlConnector", judge) as fleet:
             nixl = [lines(stall(fleet), judge), lines(swap(fleet), judge)]

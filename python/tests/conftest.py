@@ -14,8 +14,9 @@ from fleet import TARGET, Vllm, running
 
 def pytest_xdist_auto_num_workers() -> int:
     memory = psutil.virtual_memory().available
-    with suppress(OSError, ValueError):
-        memory = min(memory, int(Path("/sys/fs/cgroup/memory.max").read_text()))
+    for limit in ["memory.max", "memory/memory.limit_in_bytes"]:
+        with suppress(OSError, ValueError):
+            memory = min(memory, int(Path("/sys/fs/cgroup", limit).read_text()))
     return max(1, min(len(os.sched_getaffinity(0)) // 4, memory // (16 << 30), 7))
 
 

@@ -4,6 +4,7 @@ import argparse
 import os
 import random
 import time
+from contextlib import suppress
 from statistics import median, quantiles
 
 from clients import Answer, Json, Judge, ask, at_once, chat, prefill_half, prose, salted
@@ -53,16 +54,23 @@ def measure(fleet: Fleet, rng: random.Random) -> tuple[dict[str, float], list[An
     return figures, alone + crowd + handed_on
 
 
+def unpin(vllm: Vllm) -> None:
+    """On a CPU, NIXL's connector confines its own threads and the model's to one core."""
+    for process in vllm.family():
+        for thread in process.threads():
+            with suppress(ProcessLookupError):
+                os.sched_setaffinity(thread.id, vllm.cores)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))
     options = parser.parse_args()
     allowed = sorted(os.sched_getaffinity(0))
-    assert len(allowed) >= 3, "this needs three cores, and is better with five"
-    each = 2 if len(allowed) >= 5 else 1
-    front, prefill_cores, decode_cores = allowed[:1], allowed[-2 * each : -each], allowed[-each:]
-    os.sched_setaffinity(0, front)
+    # The model has one thread. vLLM's scheduler spins on a second core, and NIXL on a third.
+    assert len(allowed) >= 6, "this needs six cores"
+    prefill_cores, decode_cores = allowed[-6:-3], allowed[-3:]
     print(f"Seed {options.seed}. Cores: prefill {prefill_cores}, decode {decode_cores}.")
 
     runs: dict[str, list[dict[str, float]]] = {name: [] for name in CONNECTORS}
@@ -75,6 +83,8 @@ def main() -> None:
                 for role, cores in [("kv_producer", prefill_cores), ("kv_consumer", decode_cores)]
             )
             with behind_a_router(prefill, decode) as fleet:
+                unpin(prefill)
+                unpin(decode)
                 figures, more = measure(fleet, random.Random(options.seed + run))
             print(name, *(f"{figure:.1f}" for figure in figures.values()), flush=True)
             runs[name].append(figures)
@@ -89,7 +99,7 @@ def main() -> None:
 
     print("\nChecking every answer against one plain vLLM ...", flush=True)
     (record := LOGS / "record.jsonl").unlink(missing_ok=True)
-    with running(plain := Vllm("plain", LOGS, blocks=400, cores=allowed)):
+    with running(plain := Vllm("plain", LOGS, blocks=400)):
         Judge(plain, record).expect(answers)
 
 

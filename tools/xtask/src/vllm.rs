@@ -17,7 +17,8 @@ pub fn test(arguments: &[&str]) -> Result<()> {
     let home = install()?;
     build_wheel(&home, "wheel", &[])?;
     build_wheel(&home, "sabotaged-wheel", &["--features", "sabotage"])?;
-    run_command(python(&home)?.args(["-m", "pytest"]).args(arguments))
+    let pytest = "-m pytest --numprocesses=auto --dist=loadfile --verbose -p no:cacheprovider";
+    run_command(python(&home)?.args(pytest.split(' ')).args(arguments))
 }
 
 /// Becomes `baton up`, on the small model.
