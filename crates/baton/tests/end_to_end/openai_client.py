@@ -112,6 +112,10 @@ class Client(unittest.TestCase):
         self.assertEqual([text, rest[-1].response.output_text], [HELLO["content"][: 6 * 7]] * 2)
         self.assertGreater(rest[0].sequence_number, first.sequence_number)
 
+    def test_a_reference_to_a_stored_item_is_told_what_to_set(self):
+        with self.assertRaisesRegex(openai.BadRequestError, "store: false"):
+            respond([{"role": "user", "content": "Hi"}, {"type": "item_reference", "id": "msg_1"}])
+
     def test_a_cancel_takes_the_id_of_a_completion_or_a_response(self):
         completion = complete(stream=True, **ENDLESS)
         response = respond(stream=True, max_output_tokens=10_000, extra_body={"ignore_eos": True})
