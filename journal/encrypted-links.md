@@ -106,3 +106,13 @@ the address dialled. A wrong NIC was always safe, since it refuses every ticket,
 
 A link now goes to the address last heard of, and is dialled again when that changes. That made a second fault plain: each new copy of a stale list overruled what a gateway had
 said of itself in its hello, and a refusal at the old address would then count as its death. An entry of the list now counts only when it changes.
+
+## A test for the wire version
+
+Postcard sends no names or types, and only a comment said to raise the version. We first traced the messages' schema with `serde-reflection`. It wanted each inner enum listed by hand, and it files types by name, of which
+we have three called `Call`. The test now needs no library and no list: it decodes a million fixed frames as calls and as replies, and hashes what they mean. That takes a second.
+
+With bytes that favoured 0 and 1 throughout, one variant was never reached. With the first byte going round all variants, each of 129 names of fields and variants came up 35 times or more.
+A new variant three levels down, a new field, two variants swapped and a packed list's byte order each changed the hash, and a changed comment did not.
+
+It also fails for a mere change of name. It does not see an integer made wider, a new meaning for an old field, the handshake, or the pages' header beyond its length.

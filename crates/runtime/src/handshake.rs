@@ -21,7 +21,8 @@ const PATTERN: &str = "Noise_NNpsk2_25519_AESGCM_SHA256";
 const KEY_PURPOSE: &str = "baton handshake";
 const MAGIC: &[u8; 5] = b"baton";
 
-/// Covers every message between nodes. Change it whenever one of them changes.
+/// Covers every message between nodes. Change it whenever one of them changes: a test in
+/// `protocol` insists.
 pub const WIRE_VERSION: u16 = 8;
 
 /// The same in every release, so that any two can tell each other their versions.
