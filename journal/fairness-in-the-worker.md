@@ -48,3 +48,34 @@ and all were good.
 ## Not covered
 
 Tenants that each stay under the level, and whose streams never end, leave the others only the slack. Five can do that. Prefill shares its time, and not its pages.
+
+## Refuse first, slow second, never pause
+
+A stream that was held back made no token until there was room, and a tenant was a hog from a quarter of a step. But the first of 50 Zipf tenants averages 22%, and drifts.
+At load 1.55 it paused for 680 ms, and in a flood streams paused for 2 s. Three things changed:
+
+- **A stream is held back for four objectives at most.** Then it takes a step, and another of the hog's sits out in its place. The longest still go first, so few are harmed: at 49 ms a step,
+  any stream that misses one is no longer good, and slowing all of a tenant's streams alike would spoil them all. The heartbeat for held streams is gone.
+- **The mark of a hog is half**, as it already was for pages, and still at most four times the next tenant.
+- **Slack is graded.** With the mark at half, a flood is seldom a hog, and one slack for everyone over an equal share would refuse the second tenant as readily as the flood.
+  So a new request must leave free a part of what its tenant has above an equal share. These are Choudhury and Hahne's dynamic thresholds, and they need no memory of who found the worker full.
+
+`ALPHA` and `ORDINARY` in 2134bb5 switch these. `baton sim --mix flood --duration 180 --seed 7`:
+
+| Roles | Slack | Hog from | Others good | Admitted good | Longest gap |
+|---|---|---|---|---|---|
+| fixed | 400 µs, once missed, with pauses | 1/4 | 99.46% | 99.78% | 1,521 ms |
+| | 1/16 of the excess | 1/4 | 99.63% | 99.94% | 50 ms |
+| | 1/32 | 1/4 | 99.54% | 99.91% | 394 ms |
+| | 1/16 | 1/2 | 99.44% | 99.94% | 50 ms |
+| | **1/32** | **1/2** | 99.53% | 99.94% | 395 ms |
+| elastic | 400 µs, once missed, with pauses | 1/4 | 97.07% | 99.79% | 2,077 ms |
+| | **1/32** | **1/2** | 97.44% | 99.79% | 389 ms |
+
+Those gaps were with five objectives, and we then took four, for a margin under 500 ms. At 1/16 the flood is never even slowed, but a tenant with nearly all the traffic would lose 6% of a worker to slack whenever
+another is active. At load 1.55, 99.63% were good before, and 99.52% now.
+
+**Wrong guess:** that the same part would do for pages. With all the long jobs from one tenant, 1/32 kept 2.7% of every pool empty, and those jobs fell from 93.8% good to 90.5%.
+In another trial, no slack at all had them preempted ten times as often, and took them from 88% to 84%. Pages have 1/128.
+
+Prefill still has the older slack. Its resource is a queue, and not a capacity to take a part of.

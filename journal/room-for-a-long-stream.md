@@ -73,3 +73,31 @@ removed in `6b7eefd`), with seeds 1 and 2:
 
 None cures it. We kept the shortest, which copies the fewest pages for each move, and always lets the longest finish. A cure would have to set pages aside for
 `max_tokens` at admission, and most clients ask for far more than they get.
+
+## New long prompts, with elastic roles
+
+With short chats among unshared jobs of 25,000 tokens that keep the pools 95% full, 99% of the jobs had been good with fixed roles, and 95% were with elastic ones.
+
+**Wrong guess:** that short prompts took each page first, so that the cure was to hold pages back for long ones. Our first workloads had smaller pools, and there elastic roles were *better*
+(99.3% against the first version's 96.0%, on real processes), because a ninth worker brings a ninth pool. The loss appears only when the jobs also keep prefill busy. Then:
+
+- Full pools recruited one of the two prefill workers. The other could not keep up, and the rest was lent in passes of a few milliseconds, 2 ms of each being overhead.
+- Lending stretched every token from 41 ms to 45. By Little's law a stream then holds its pages a tenth longer, which undid the ninth pool.
+
+The workloads are 160 requests a second from 50 Zipf tenants. *Large* has default pools, and jobs of 3,600 tokens out among chats of 50. *Small* has 72,000 pages, and 6 jobs a second of 1,800 out among chats of 150.
+Each cell is % good of the jobs, and of all, in `baton sim`, one seed. The switches are in 2134bb5.
+
+| | Large, 7.7 jobs a second | Large, 8 | Small |
+|---|---|---|---|
+| fixed roles | 98.5, 99.3 | 98.2, 98.8 | 93.4, 99.7 |
+| elastic, before | 95.9, 99.8 | 91.2, 99.6 | 95.9, 99.9 |
+| count a full pool as less demand for workers | | 90.0, 99.5 | 94.5, 99.8 |
+| … and let a long prompt wait longer for room | | | 94.5, 99.8 |
+| keep a prefill worker that has enough to do | | 91.3, 99.4 | 95.1, 99.8 |
+| no loans from a full pool | | 92.6, 94.9 | 96.1, 97.7 |
+| … and never a ninth decode worker | | 97.2, 97.9 | 91.7, 99.3 |
+| loans from a full pool only to gain 500 ms | | 91.1, 99.6 | 94.9, 99.9 |
+| **such loans only to gain 750 ms, and keep a prefill worker that has enough to do** | **100, 100** | **95.4, 99.8** | 94.5, 99.8 |
+
+Neither half does anything alone. Refusing all loans helps the jobs most, but refuses over six chats for each job that it saves. In the last row the pools were 95.1%, 98.5% and 95.0% full.
+It costs the small pools 1.4 points of their jobs. There a job is 2% of a pool, so at 95% full it often fits nowhere.
