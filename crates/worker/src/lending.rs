@@ -17,12 +17,13 @@ const PASS_TIME_MIN: Duration = Duration::from_millis(4);
 pub(crate) struct Loan {
     step_time: Duration,
     round_max: Duration,
+    is_open: bool,
 }
 
 impl Loan {
     /// A pass fits between two steps, and no token is late for it.
     pub(crate) fn has_room(self) -> bool {
-        self.step_time + PASS_TIME_MIN <= self.round_max
+        self.is_open && self.step_time + PASS_TIME_MIN <= self.round_max
     }
 
     pub(crate) fn round(self) -> Duration {
@@ -51,6 +52,10 @@ pub(crate) struct Turns {
     is_after_step: bool,
     /// A moving average of the time between steps.
     gap: Duration,
+    /// A pass has run since that step.
+    has_lent: bool,
+    /// By how much rounds with a pass have overrun, less what later ones have made up.
+    deficit: Duration,
 }
 
 impl Turns {
@@ -59,12 +64,23 @@ impl Turns {
     }
 
     pub(crate) fn loan_beside(&self, step_time: Duration) -> Loan {
-        Loan { step_time, round_max: self.objective.round_max() }
+        let round_max = self.objective.round_max().saturating_sub(self.deficit);
+        Loan { step_time, round_max, is_open: true }
     }
 
     pub(crate) fn step_ended(&mut self, at: Duration) {
-        let gap = at.saturating_sub(self.step_ended_at).min(self.objective.round_max());
-        self.gap = (7 * self.gap + gap) / 8;
+        let (round, round_max) =
+            (at.saturating_sub(self.step_ended_at), self.objective.round_max());
+        self.gap = (7 * self.gap + round.min(round_max)) / 8;
+        self.deficit = if std::mem::take(&mut self.has_lent) && *crate::fairness::DEBT > 0.0 {
+            (self.deficit + round).saturating_sub(round_max).min(4 * round_max)
+        } else {
+            self.deficit.saturating_sub(
+                round_max
+                    .saturating_sub(round)
+                    .max(PASS_TIME_MIN.div_f64(crate::fairness::DEBT.max(1.0))),
+            )
+        };
         (self.step_ended_at, self.is_after_step) = (at, true);
     }
 
@@ -73,6 +89,10 @@ impl Turns {
         assert!(span.start >= self.busy_until, "a machine does one thing at a time");
         self.busy_until = span.end;
         span.end - span.start
+    }
+
+    pub(crate) fn lent(&mut self) {
+        self.has_lent = true;
     }
 
     pub(crate) fn gap(&self) -> Duration {
@@ -88,10 +108,15 @@ impl Turns {
     ) -> (Option<Duration>, Duration) {
         let is_after_step = std::mem::take(&mut self.is_after_step);
         match step_time {
-            None => (Some(Duration::MAX), now),
+            None => {
+                (self.has_lent, self.deficit) = (false, Duration::ZERO);
+                (Some(Duration::MAX), now)
+            }
             Some(step_time) if is_after_step => {
                 let late_by = now - self.step_ended_at;
-                (Some(self.loan_beside(step_time + late_by).pass_time()), self.step_ended_at)
+                let loan = self.loan_beside(step_time + late_by);
+                let may_pass = loan.has_room() || self.deficit < PASS_TIME_MIN;
+                (may_pass.then(|| loan.pass_time()), self.step_ended_at)
             }
             Some(_) => (None, now),
         }

@@ -326,7 +326,10 @@ impl<M: Memory> Worker<M> {
         }
         let counters = &mut self.outbox.counters;
         if let Some(pass) = self.prefill.pass_span() {
-            counters.passes_lent += u64::from(step_time.is_some());
+            if step_time.is_some() {
+                counters.passes_lent += 1;
+                self.turns.lent();
+            }
             counters.pass_seconds += self.turns.occupy(pass).as_secs_f64();
         } else if let Some(step) = self.decode.begin_step(step_at) {
             counters.step_seconds += self.turns.occupy(step).as_secs_f64();
