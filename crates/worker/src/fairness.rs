@@ -19,12 +19,6 @@ const CONTENTION_MEMORY: Duration = Duration::from_secs(3);
 /// A tenant with this many times as much as the next is a hog, however little that is.
 const HOG_FACTOR: f64 = 4.0;
 
-pub(crate) fn trial(name: &str, default: f64) -> f64 {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
-}
-pub(crate) static DEBT: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| trial("DEBT", 0.0));
-pub(crate) static LATE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| trial("LATE", 0.0));
-
 /// What each active tenant holds, in any one unit.
 pub(crate) struct Shares {
     usage: BTreeMap<Tenant, f64>,

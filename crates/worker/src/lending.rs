@@ -17,13 +17,12 @@ const PASS_TIME_MIN: Duration = Duration::from_millis(4);
 pub(crate) struct Loan {
     step_time: Duration,
     round_max: Duration,
-    is_open: bool,
 }
 
 impl Loan {
     /// A pass fits between two steps, and no token is late for it.
     pub(crate) fn has_room(self) -> bool {
-        self.is_open && self.step_time + PASS_TIME_MIN <= self.round_max
+        self.step_time + PASS_TIME_MIN <= self.round_max
     }
 
     pub(crate) fn round(self) -> Duration {
@@ -54,7 +53,8 @@ pub(crate) struct Turns {
     gap: Duration,
     /// A pass has run since that step.
     has_lent: bool,
-    /// By how much rounds with a pass have overrun, less what later ones have made up.
+    /// By how much rounds with a pass have overrun, less what later ones have made up. A pass can take
+    /// longer than was foreseen, as when it waits for a core.
     deficit: Duration,
 }
 
@@ -64,22 +64,18 @@ impl Turns {
     }
 
     pub(crate) fn loan_beside(&self, step_time: Duration) -> Loan {
-        let round_max = self.objective.round_max().saturating_sub(self.deficit);
-        Loan { step_time, round_max, is_open: true }
+        Loan { step_time, round_max: self.objective.round_max().saturating_sub(self.deficit) }
     }
 
     pub(crate) fn step_ended(&mut self, at: Duration) {
         let (round, round_max) =
             (at.saturating_sub(self.step_ended_at), self.objective.round_max());
         self.gap = (7 * self.gap + round.min(round_max)) / 8;
-        self.deficit = if std::mem::take(&mut self.has_lent) && *crate::fairness::DEBT > 0.0 {
+        // It is bounded, and falls with every round that has no pass, so no admitted prompt waits for ever.
+        self.deficit = if std::mem::take(&mut self.has_lent) {
             (self.deficit + round).saturating_sub(round_max).min(4 * round_max)
         } else {
-            self.deficit.saturating_sub(
-                round_max
-                    .saturating_sub(round)
-                    .max(PASS_TIME_MIN.div_f64(crate::fairness::DEBT.max(1.0))),
-            )
+            self.deficit.saturating_sub(round_max.saturating_sub(round).max(PASS_TIME_MIN))
         };
         (self.step_ended_at, self.is_after_step) = (at, true);
     }
@@ -120,5 +116,24 @@ impl Turns {
             }
             Some(_) => (None, now),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pass_that_overruns_is_made_up_for_before_the_next() {
+        let (mut turns, step) = (Turns::new(ItlObjective::default()), Duration::from_millis(40));
+        let mut now = Duration::from_millis(100);
+        turns.lent();
+        turns.step_ended(now);
+        let mut rounds = 1;
+        while turns.next(now, Some(step)).0.is_none() {
+            (now, rounds) = (now + step, rounds + 1);
+            turns.step_ended(now);
+        }
+        assert!(now / rounds <= ItlObjective::default().0 && rounds < 10, "{rounds} in {now:?}");
     }
 }

@@ -179,11 +179,7 @@ impl Batch {
         // An accelerator starts its next step while the host handles the last one's tokens.
         let next_begins_at = ended_at.max(now.saturating_sub(OVERLAP_MAX));
         let burst = self.burst(cache.page_bytes());
-        self.pace.observe(
-            now,
-            work * burst as u32,
-            next_begins_at - began_at + (next_begins_at - ended_at).mul_f64(*crate::fairness::LATE),
-        );
+        self.pace.observe(now, work * burst as u32, next_begins_at - began_at);
 
         let mut stepped = Stepped { next_begins_at, ..Stepped::default() };
         self.prefetch(cache);
