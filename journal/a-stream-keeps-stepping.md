@@ -52,4 +52,4 @@ One stream costs a worker two fifths of its time, and the longest of 300 streams
 
 - That a sender could refuse an optional move whenever the path to its destination measured slower than its link. On fast links that is noise, and in `--mix flood`
   481 and 984 moves were called off where 5 had been. The path must now be slow by more than a step.
-- That moves were why elastic roles do badly with all workers on one core. Without them it was better in one pair of runs, and by less than the runs differ in the next. [That has its own entry](workers-short-of-cpu.md).
+- That moves were all that made elastic roles do badly with all workers on one core. Without them, 98% and 93% of the admitted were good at four times the load, where 90% had been. [That has its own entry](workers-short-of-cpu.md).

@@ -18,6 +18,10 @@ use crate::pace::{Pace, WORK};
 /// How late this process may be without delaying the next step.
 const OVERLAP_MAX: Duration = Duration::from_millis(2);
 
+/// A delay beyond that counts this many times, as a deviation does in TCP's timeout. The model's time
+/// is steady, but a host that is short of CPU is not, so it must keep a margin that others need not.
+const DELAY_WEIGHT: u32 = 4;
+
 /// When steps take no time, several run between two looks at the sockets, within this much writing.
 const BURST_STEPS_MAX: usize = 64;
 const BURST_PAGE_BYTES_MAX: usize = 16 << 20;
@@ -179,7 +183,8 @@ impl Batch {
         // An accelerator starts its next step while the host handles the last one's tokens.
         let next_begins_at = ended_at.max(now.saturating_sub(OVERLAP_MAX));
         let burst = self.burst(cache.page_bytes());
-        self.pace.observe(now, work * burst as u32, next_begins_at - began_at);
+        let took = ended_at - began_at + (next_begins_at - ended_at) * DELAY_WEIGHT;
+        self.pace.observe(now, work * burst as u32, took);
 
         let mut stepped = Stepped { next_begins_at, ..Stepped::default() };
         self.prefetch(cache);
