@@ -99,6 +99,7 @@ On the traces, where under 0.1% are late, it does nothing. A running 90th percen
 
 ## Wrong guesses
 
+- **That a failure should close the window, as a timeout does in TCP.** With pages being spoilt on the only decode worker, the audit's new requests got `busy`. A broken seal is no sign of a shortage. Lateness now refuses, and failure only steers.
 - **That `Sent` should mean acknowledged.** With 20 ms in flight the two hardly differ, and a page is free sooner if it means left.
 - **That a sender should leave half of a slow path for other senders.** It refused long prompts that would have been in time.
 - **That the drop to 90% at 200 Mbit/s was the new margin's doing.** It was as bad with the margin off.

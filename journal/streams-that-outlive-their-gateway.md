@@ -48,8 +48,8 @@ For the second we had let the simulator excuse `superseded` whenever the request
 excluded, one seed in 45,000 failed (601121 at the time): a partition held an `Adopt` for half a second, its client had given up and gone back to the first gateway, and the late call
 robbed it of its stream in a full pool. No gateway knows whether another's client is still there. The excuse is gone again.
 
-**Not mended: duplicates that crowd each other out.** A request that learns of another holder ends its attempt before it asks for the log. Two that arrive together both do, and under the drain fence their
-pages are then in quarantine for longer than they may wait for room (2 seeds of 120,000). Keeping the attempt until a peer shows tokens would mend it, but every retry of a finished answer would then start a pass.
-Holding back the order to prefill until the claim is granted would avoid that, and delay every request while a home is slow. Neither has been tried.
+**Duplicates that crowd each other out.** A request that learns of another holder ends its attempt before it asks for the log. Two that arrive together both do, and under the drain fence their
+pages were then in quarantine for longer than they might wait for room (2 seeds of 120,000). Keeping the attempt until a peer shows tokens would start a pass for every retry of a finished answer.
+Holding back the order to prefill until the claim is granted would delay every request while a home is slow. Instead, a request that has given up a reservation may wait for room until `busy` is due.
 
 [What a worker keeps, and for whom](what-a-worker-keeps-for-a-resume.md), was found wanting twice more.

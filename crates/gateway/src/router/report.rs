@@ -89,7 +89,7 @@ fn short_of(link: &Link<Worker>) -> Option<&'static str> {
     let Worker { info, load, window, transfers, .. } = &link.node;
     let (pool_tokens, load) = (info.as_ref()?.pool_tokens, load.reported);
     let shares = [
-        f32::from(!window.has_room(*transfers)),
+        f32::from(!window.welcomes_more(*transfers)),
         1.0 - load.free_tokens as f32 / pool_tokens as f32,
         load.decode_share,
         load.prefill_share,

@@ -5,19 +5,18 @@
 
 use std::time::Duration;
 
-/// A worker's window has no limit until something goes wrong.
+/// Neither of its limits applies until something goes wrong.
 pub(super) struct Window {
+    /// Lateness shows a shortage. Beyond this, new requests wait.
     size: f32,
-    slow_start_until: f32,
     cut_at: Duration,
-    /// A transfer that it took part in went wrong, and none has gone right since.
-    is_probing: bool,
+    /// A failure shows none. Beyond this, requests only go elsewhere if they can.
+    slow_start: u32,
 }
 
 impl Default for Window {
     fn default() -> Self {
-        let (size, cut_at) = (f32::INFINITY, Duration::ZERO);
-        Self { size, slow_start_until: size, cut_at, is_probing: false }
+        Self { size: f32::INFINITY, cut_at: Duration::ZERO, slow_start: u32::MAX }
     }
 }
 
@@ -26,29 +25,29 @@ impl Window {
         (transfers + 1) as f32 <= self.size
     }
 
+    pub(super) fn welcomes_more(&self, transfers: u32) -> bool {
+        self.has_room(transfers) && transfers < self.slow_start
+    }
+
+    /// A transfer that it took part in went wrong, and none has gone right since.
     pub(super) fn is_probing(&self) -> bool {
-        self.is_probing
+        self.slow_start == 1
     }
 
     pub(super) fn succeeded(&mut self, is_on_time: bool) {
-        let is_slow_start = self.size < self.slow_start_until;
-        if is_on_time || self.is_probing {
-            self.size += if is_slow_start { 1.0 } else { self.size.recip() };
-        }
-        self.is_probing = false;
+        self.size += if is_on_time { self.size.recip() } else { 0.0 };
+        self.slow_start = self.slow_start.saturating_add(1);
     }
 
     /// Halves it, once for all the transfers that are late together.
     pub(super) fn late(&mut self, now: Duration, late_after: Duration, transfers: u32) {
-        if now - self.cut_at > late_after && !self.is_probing {
-            self.size = (self.size.min(transfers as f32) / 2.0).max(1.0);
-            (self.slow_start_until, self.cut_at) = (self.size, now);
+        if now - self.cut_at > late_after {
+            (self.size, self.cut_at) = ((self.size.min(transfers as f32) / 2.0).max(1.0), now);
         }
     }
 
-    /// One at a time, until one gets through.
     pub(super) fn failed(&mut self) {
-        (self.size, self.is_probing) = (1.0, true);
+        self.slow_start = 1;
     }
 }
 
@@ -60,10 +59,11 @@ mod tests {
     fn a_worker_that_has_failed_gets_one_transfer_and_twice_as_many_with_each_round_that_succeeds()
     {
         let mut window = Window::default();
-        assert!(window.has_room(100_000));
+        assert!(window.welcomes_more(100_000));
         window.failed();
         for size in [1, 2, 4, 8, 16] {
-            assert!(window.has_room(size - 1) && !window.has_room(size));
+            assert!(window.welcomes_more(size - 1) && !window.welcomes_more(size));
+            assert!(window.has_room(100_000), "nobody is refused for it");
             (0..size).for_each(|_| window.succeeded(true));
         }
     }

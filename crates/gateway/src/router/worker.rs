@@ -82,7 +82,7 @@ impl Worker {
             Penalty::Failed
         } else if self.health.ailment(now).is_some() {
             Penalty::Ailing
-        } else if !self.window.has_room(self.transfers) || (is_probing && is_retry) {
+        } else if !self.window.welcomes_more(self.transfers) || (is_probing && is_retry) {
             Penalty::WindowFull
         } else {
             Penalty::None
