@@ -161,7 +161,7 @@ Each was looked at by someone who did not write it. [chaos.md](../docs/chaos.md#
 ## Not checked
 
 TLS, etcd of more than one server, goodput and cost, traces and alerts, and the figures in the other documents. A network that
-loses packets. Changes to prefill's memory. Wrong clocks, which [machines.md](../docs/machines.md) covers with Baton's own client. On separate
+loses packets. Changes to prefill's memory. Wrong clocks, which [machines.md](faults-on-separate-machines.md) covers with Baton's own client. On separate
 machines, the attacks, overload and the drain fence. Floods aside, the load is light: 10 to 150 new requests a second on each fleet.
 
 The judge accepts `busy` for any new request, so it would not notice a gateway that refuses too readily under load. Nor does it

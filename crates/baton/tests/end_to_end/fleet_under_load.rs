@@ -2,7 +2,7 @@
 //!
 //! Every day these run small and short, and judge correctness. With `BATON_FULL_LENGTH=1` they run
 //! on 4 prefill and 16 decode nodes, judge speed too, and print the figures in
-//! `docs/operating.md`.
+//! `journal/restarts-under-load.md`.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};

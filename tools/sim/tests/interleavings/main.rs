@@ -1,4 +1,4 @@
-//! The tests for each race in `docs/interleavings.md`, on the real nodes and a simulated clock.
+//! The tests for each race in `README.md` here, on the real nodes and a simulated clock.
 
 mod client;
 mod control;
