@@ -1,0 +1,70 @@
+# The bad day again
+
+[Two bad days](full-size-every-time.md) broke P2, and a surge took goodput from 40,000 a second to 8,000. Since then [links became a resource](links-are-a-resource.md), the gateway's HTTP side was replaced,
+and [the test got a control](measuring-a-shortage.md#a-control-for-the-bad-day). [scale.md](../docs/scale.md) has the tables.
+
+## Every run that was started
+
+| Commit | Cores | Run | What happened |
+|---|---|---|---|
+| 255b9bd | 386 | a cold start and a surge, seed 5101 | 100.00% good in the first 10 s. 70,451 good a second through the surge, and no pause over 446 ms |
+| 255b9bd | 486 | the bad day, seed 1 | No late cancel. P2 and P5 unproven for the remote clients. Pauses of 1.4 s for the lost machine, 3.4 s at half speed and 2.5 s in the surge |
+
+## Why the remote clients are unproven
+
+The cut lasted from 140.1 s to 151.1 s, and 19 of the six clients' 66 seconds in it were void. Seventeen were in the same three seconds, 144, 145 and 148, with a slowest echo of 51 to 84 ms.
+The generators were at most 24 ms behind. The machines that were cut off are not probed meanwhile, so it was not their three cores. No spare's own clients saw an echo over 15 ms in those seconds, so it was probably a spare's tunnel.
+We keep only the slowest echo of each second, and cannot say whose.
+
+In the cut a client probes all 35 spares, and the slowest voids its second at all of them. With a limit of 5% of 11 s, one slow tunnel for one second is then too many. Voiding each pair of client and gateway machine by itself would
+excuse fewer timings and void far fewer seconds. We did not change the rule after seeing the result. It excused nothing: no timing in a void second was late.
+
+The 260 ms cancel ended at 152 s, in a second that was not void. It is not counted because it involved a gateway that had been cut off, inside the window of 139 s to 153 s that the earlier days also had.
+But the cut had healed, and that gateway had passed its health check. We have not found what it waited for.
+
+## The two earlier days, as they were reported
+
+One run of 290 s has every failure but full pools. It was made twice, on 466 and 482 cores. **Neither kept every promise.** P1, P3 and P4 held in both, over
+6.7 billion tokens. The second was much the worse. It drew slower machines, on which a token cost 9.7 µs and not 6.8, and the load generator's cost rose as much. But it was also of a later commit, and **we have not ruled out a regression**, though the two do alike in a small fleet.
+
+One gateway machine's clients ran on other machines, so that it could be cut off. Its figures are [further down](#the-clients-on-other-machines).
+These are for the other 35, whose clients called them on loopback. The first run is before the semicolon, and the second after it.
+
+| At | Failure | Good, % | Longest pause, s | Slowest cancel, ms | Cancels that got 503 | Worst second's p99, s: first token | … busy |
+|---|---|---|---|---|---|---|---|
+| 20 s | none | 99.99; 99.98 | 0.1; 0.1 | 49; 52 | 0; 0 | 0.2; 0.2 | |
+| 40 s | 2,000 more cancels a second, with every write up to 200 ms late | 99.96; 99.85 | 0.2; 0.3 | 99; 53 | 0; 0 | 0.5; 0.6 | 1.8; 1.8 |
+| 70 s | every NIC holds every write for 10 s | 69.8; 68.8 | 0.4; **8.0** | 53; 76 | 0; 0 | 4.8; 4.8 | 1.8; 1.8 |
+| 100 s | 63 prefill nodes killed, with writes up to 50 ms late | 97.9; 97.9 | 0.1; 0.2 | 25; 72 | 0; 0 | 0.2; 0.4 | ; 0.1 |
+| 118 s | one of 21 worker machines destroyed | 99.95; 99.89 | **1.8; 2.1** | 26; 57 | 0; 0 | 0.7; 0.8 | ; 0.7 |
+| 140 s | a gateway machine cut off for 11 s | 99.98; 99.08 | 0.1; 0.2 | 110; 68 | 1; 0 | 0.5; 0.4 | |
+| 170 s | a gateway machine and a worker machine at half speed for 60 s | 99.59; 98.70 | 0.1; 3.5 | 53; **406** | 0; 0 | 0.2; 0.8 | ; 1.8 |
+| 240 s | twice the load for 30 s | 88.2; 46.4 | 6.5; 7.9 | 94; 152 | 0; 5 | 1.4; 1.8 | 1.8; 1.9 |
+| a run of its own | 16,000 pages a pool, 98% full, with writes up to 200 ms late | 98.6 | 3.1 | 59 | 0 | 0.8 | 0.7 |
+
+Each row lasts until the next. In the second run, quarantine had none of a failure's pages left within 1 s of its end. The first measured the time until no pool had any page there, which ordinary cancels prevent, and that took up to 34 s.
+Half speed means that another program took every core for one millisecond in two. The fake model's sleeps were not lengthened.
+
+- **The slowed gateway machine broke P2 in the second run**: 28 of its 7,270 timings were late, and its clients were 87% good. Its gateways' main threads waited for a core for 62% of the time.
+- **In the second run's surge, goodput fell below that of the usual load.** Each gateway gave up and retried 350 to 650 attempts a second. The workers' tunnels took nearly a core each, but so they did in the first run. Of 1.3 million `busy` replies, 41 took over 2 s.
+- Full pools refuse long prompts: 57% of those over 8,192 tokens were good. That run lasted 80 s and had not settled: its last seconds were 96.7% good.
+- While writes are held, a request gets `busy`, or else `unavailable` (769; 2,208). A surge [pauses the streams of a tenant that is over its share](../docs/api.md).
+
+### The clients on other machines
+
+They resumed at 68 other gateways when theirs failed a health check of 400 ms. No token was wrong, missing or repeated. **P2 was broken in both runs, and P5 in the surge.**
+
+| | First run, from one machine | Second, from six |
+|---|---|---|
+| Good in the whole run; of those due in the 22 s before the cut; in the surge | 78%; 60%; 45% | 75%; 60%; 38% |
+| Late timings, and the slowest | 414 of 7,461, 6.3 s | 187 of 7,551, 659 ms |
+| Slowest cancel that was answered, in the cut; in the surge | 990 ms; 5.1 s | 192 ms; 559 ms |
+| Longest pause, in the cut; in the surge | 0.9 s; 10.5 s | 5.7 s; 22 s |
+| Cancels that got 503 in the cut | 20 | 12 |
+| Slowest `busy` and first token on one connection | 2.5 s, 7.6 s | 2.8 s, 4.8 s |
+| Worst second's p99 to a first token, across their retries: writes held; surge | 9.0 s; 5.8 s | 9.4 s; 10.0 s |
+| … and to `busy` | 6.7 s; 6.3 s | 2.0 s; 4.1 s |
+
+The network is the likely cause of the late cancels. In the second run's surge, that machine's tunnel took a whole core, a bare TCP echo to it took up to 863 ms and more than 200 ms from every client, and
+one to an idle machine never took 100 ms. By their own clocks, its two gateways ended all of 4,899 streams within 200 ms. But one cancel took 295 ms before any fault, and we do not know why.
+
