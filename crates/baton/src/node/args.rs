@@ -161,7 +161,7 @@ pub struct GatewayArgs {
     #[arg(long, value_name = "URL", value_delimiter = ',')]
     pub(super) vllm: Vec<Server>,
     /// How many threads it has, the main one included. Give it no more than it has cores. [default: one
-    /// for each core, up to 8]
+    /// for each core, up to 4]
     #[arg(long, value_name = "N")]
     pub(super) threads: Option<NonZero<usize>>,
     /// How much memory clients may make it hold. An ordinary stream needs about 25 KiB of this.

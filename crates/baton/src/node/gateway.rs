@@ -22,8 +22,8 @@ use super::{GatewayArgs, LINGER};
 
 const HTTP_PORT: u16 = 8000;
 
-/// By then the one thread that has the links is the limit.
-const THREADS_BY_DEFAULT_MAX: NonZero<usize> = NonZero::new(8).unwrap();
+/// Enough for the streams that the default memory holds. Every step wakes each of them.
+const THREADS_BY_DEFAULT_MAX: NonZero<usize> = NonZero::new(4).unwrap();
 
 pub fn gateway(args: GatewayArgs) -> Result<()> {
     run(args.common.supervised, async {
