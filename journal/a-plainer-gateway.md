@@ -89,4 +89,16 @@ with `busy` after failed transfers. `overload-3x` passed twice, and once had a p
 
 ## The cost of a token
 
-COST
+The whole fleet's µs a token on 2 + 8, taking turns with a686986 on a machine that ran nothing else, at 70c4734 with 8 threads. The limit is 1.25 times.
+
+    taskset -c 0-7 baton bench --duration 40 --warmup 22 --drain 1    # with and without --http2
+
+| | a686986 | Now | By the medians |
+|---|---|---|---|
+| HTTP/2 | 8.76; 8.39; 6.85 | 9.21; 7.66; 9.03 | 1.08 |
+| HTTP/1.1 | 16.11; 14.27; 15.08 | 21.92; 20.91; 18.28 | **1.39** |
+
+One gateway before 25 + 100 workers was 100% good in all three runs, at 560,000 tokens a second.
+
+Over HTTP/1.1 a step wakes every thread, each for a few writes. Side by side on a second machine, a686986 cost 11.5, 8 threads 15.3 (under the profiler), 4 threads 13.2 and one 14.6. On virtual machines
+of 8 cores both 8 and 4 were within 6% of a686986. So the default is now 4. Over HTTP/2, the hand-off between threads is 0.5 to 1.4 µs, and is most of the rise.
