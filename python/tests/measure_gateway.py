@@ -1,6 +1,6 @@
 """`cargo xtask measure-gateway`: `vllm bench serve` on vllm-router with NIXL, and on Baton, by turns.
 
-Each has one prefill and two decodes, on the same six cores.
+Each has one prefill and one decode, on the same six cores. A second decode is added to be killed.
 """
 
 import argparse
@@ -19,42 +19,42 @@ from fleet import MODEL, PROGRAMS, TARGET, Router, Vllm, running, wait_until
 from gateway import behind_gateways, engine
 
 LOGS = TARGET / "logs" / "measure-gateway"
-CORES = sorted(os.sched_getaffinity(0))
-ROLES = [("kv_producer", CORES[:2]), ("kv_consumer", CORES[2:3]), ("kv_consumer", CORES[3:4])]
-FRONT, CLIENT = CORES[4:5], CORES[5:6]
+CORES = sorted(os.sched_getaffinity(0))[-6:]
+# The model has one thread. vLLM's scheduler spins on a second core, and NIXL on a third.
+PREFILL, DECODE = ("kv_producer", CORES[:3]), ("kv_consumer", CORES[3:])
 FIGURES = ["completed", "median_ttft_ms", "p99_ttft_ms", "median_tpot_ms", "output_throughput"]
 
 
 @contextmanager
-def nixl(logs: Path) -> Iterator[tuple[str, Vllm]]:
+def nixl(logs: Path, decodes: int) -> Iterator[tuple[str, Vllm]]:
     vllms = [
         Vllm(f"vllm-{i}", logs, role, connector="NixlConnector", blocks=400, cores=cores)
-        for i, (role, cores) in enumerate(ROLES)
+        for i, (role, cores) in enumerate([PREFILL, *[DECODE] * decodes])
     ]
-    router = Router(logs, vllms[0], vllms[1], FRONT)
+    router = Router(logs, vllms[0], vllms[1], CORES)
     # With its own retries and circuit breaker, as it would be run.
     router.command = [word for word in router.command if not word.startswith("--disable")]
-    router.command += ["--decode", vllms[2].url]
+    router.command += [f"--decode={vllm.url}" for vllm in vllms[2:]]
     with running(*vllms), running(router):
-        yield router.url, vllms[2]
+        yield router.url, vllms[-1]
 
 
 @contextmanager
-def baton(logs: Path) -> Iterator[tuple[str, Vllm]]:
+def baton(logs: Path, decodes: int) -> Iterator[tuple[str, Vllm]]:
     vllms = [
         engine(f"vllm-{i}", logs, role, blocks=400, cores=cores)
-        for i, (role, cores) in enumerate(ROLES)
+        for i, (role, cores) in enumerate([PREFILL, *[DECODE] * decodes])
     ]
     # What `baton up` picks on these cores.
     objective = "--ttft-objective=3s", "--ttft-objective-per-1k=3s"
-    with behind_gateways(vllms, 1, *objective, cores=FRONT) as fleet:
-        yield fleet.gateways[0].api, vllms[2]
+    with behind_gateways(vllms, 1, *objective, cores=CORES) as fleet:
+        yield fleet.gateways[0].api, vllms[-1]
 
 
 def bench(url: str, file: Path, flags: str, victim: Vllm | None = None) -> Json:
     """Prompts of 40 to 260 tokens, and answers of 12 to 84."""
     command = f"""
-        taskset -c {CLIENT[0]} {PROGRAMS}/vllm bench serve --base-url {url} --model model
+        {PROGRAMS}/vllm bench serve --base-url {url} --model model
         --tokenizer {MODEL} --backend openai-chat --endpoint /v1/chat/completions --temperature 0
         --dataset-name random --random-input-len 150 --random-output-len 48 --ignore-eos
         --random-range-ratio 0.75 --save-result --save-detailed --result-filename {file} {flags}
@@ -81,7 +81,7 @@ def main() -> None:
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--seed", type=int, default=int(time.time()) % 100_000)
     options = parser.parse_args()
-    assert CLIENT, "it needs six cores"
+    assert len(CORES) == 6, "it needs six cores"
     loads = {
         "1 client": "--max-concurrency 1 --num-prompts 8 --num-warmups 2",
         "8 clients": "--max-concurrency 8 --num-prompts 64",
@@ -90,17 +90,23 @@ def main() -> None:
     for run in range(options.runs):
         for stack in (nixl, baton):
             logs = LOGS / f"{stack.__name__}-{run}"
-            seeds = (f" --seed {options.seed + 10 * run + number}" for number in range(10))
-            with stack(logs) as (url, victim):
-                todo = [(name, flags, False) for name, flags in loads.items()]
-                if run == options.runs - 1:
-                    todo.append(("overload", "--request-rate 9 --num-prompts 180", False))
-                    todo.append(("a decode killed", "--max-concurrency 8 --num-prompts 40", True))
-                for name, flags, kills in todo:
-                    file = logs / f"{name.replace(' ', '-')}.json"
-                    result = bench(url, file, flags + next(seeds), victim if kills else None)
+            last = (
+                {"overload": "--request-rate 9 --num-prompts 180"}
+                if run == options.runs - 1
+                else {}
+            )
+            with stack(logs, 1) as (url, _):
+                for number, (name, flags) in enumerate((loads | last).items()):
+                    seed = options.seed + 10 * run + number
+                    result = bench(url, logs / f"{number}.json", f"{flags} --seed {seed}")
                     results.setdefault((name, stack.__name__), []).append(result)
                     print(f"{stack.__name__}, {name}: {describe(result)}", flush=True)
+    for stack in (nixl, baton):
+        logs = LOGS / f"{stack.__name__}-kill"
+        with stack(logs, 2) as (url, victim):
+            flags = f"--max-concurrency 8 --num-prompts 40 --seed {options.seed}"
+            result = bench(url, logs / "kill.json", flags, victim)
+            print(f"{stack.__name__}, a decode killed: {describe(result)}", flush=True)
 
     print(f"\nSeed {options.seed}\n\n| | NIXL | Baton | Baton / NIXL, median |\n|---|---|---|---|")
     for name in loads:
