@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::mem;
-use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::{
@@ -100,29 +99,6 @@ impl Request {
         if transfer.id == id && transfer.route.source == link {
             self.note(context, Milestone::Transfer, transfer.route.decode);
             self.enter(context, State::Filling(transfer, Fill::Sent(late_by)));
-        }
-    }
-
-    pub(crate) fn handle_staged(
-        &mut self,
-        context: &mut Context,
-        link: LinkId,
-        attempt: AttemptId,
-        cached_tokens: u32,
-        handle: Arc<str>,
-    ) {
-        let State::Filling(Transfer { id, route, .. }, Fill::Accepted) = self.state else { return };
-        if id == attempt && context.router.capabilities(route.decode).pulls {
-            let tokens = [self.details.chat.prompt.tokens(), &self.answer.log.tokens].concat();
-            context.router.tell(route.decode, Call::Pull { attempt, tokens, handle });
-            self.answer.note_cached(cached_tokens);
-            self.handle_sent(context, link, id, Duration::ZERO);
-        }
-    }
-
-    pub(crate) fn handle_rejected(&mut self, context: &mut Context, id: AttemptId, why: String) {
-        if matches!(self.state, State::Filling(transfer, _) if transfer.id == id) {
-            self.fail(context, &Error::invalid(None, why));
         }
     }
 

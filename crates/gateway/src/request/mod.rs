@@ -15,6 +15,7 @@
 
 mod answer;
 mod attempts;
+mod engines;
 mod moves;
 mod patience;
 mod recall;

@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 use super::{Adoption, Claim, Context, Recall, Request, State, Stream};
 use crate::router::Reach;
 use crate::telemetry::Milestone;
-use crate::{Error, EventId, WorkerHint};
+use crate::{EventId, WorkerHint};
 
 /// Links give up on a silent node sooner. This is for a dial that hangs.
 const RECALL_WAIT_MAX: Duration = Duration::from_millis(1000);
@@ -127,19 +127,6 @@ impl Request {
         if let Adoption::Asked(stream) = std::mem::replace(adoption, Adoption::Over) {
             self.end_stream(context, stream);
         }
-    }
-
-    /// Turns away the readers for whom a new stream would splice two answers. True if any are left.
-    pub(super) fn may_go_on(&mut self, context: &mut Context) -> bool {
-        let tokens = self.answer.log.tokens.len();
-        match self.details.chat.sampling.recovery {
-            Recovery::Regenerate => {}
-            Recovery::Fail if tokens > 0 => self.fail(context, &Error::INTERRUPTED),
-            Recovery::Continue | Recovery::Fail => self.answer.fail(context, |newcomer| {
-                newcomer.filter(|it| it.skipped() > tokens).map(|_| Error::INTERRUPTED)
-            }),
-        }
-        self.has_readers()
     }
 
     /// Only once, or a client could have its request prefilled again and again without admission.
