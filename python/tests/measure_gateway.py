@@ -31,7 +31,7 @@ def nixl(logs: Path, decodes: int) -> Iterator[tuple[str, Vllm]]:
         Vllm(f"vllm-{i}", logs, role, connector="NixlConnector", blocks=400, cores=cores)
         for i, (role, cores) in enumerate([PREFILL, *[DECODE] * decodes])
     ]
-    router = Router(logs, vllms[0], vllms[1], CORES)
+    router = Router(logs, vllms[0], vllms[1])
     # With its own retries and circuit breaker, as it would be run.
     router.command = [word for word in router.command if not word.startswith("--disable")]
     router.command += [f"--decode={vllm.url}" for vllm in vllms[2:]]
