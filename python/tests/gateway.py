@@ -190,6 +190,10 @@ class Control:
     def is_void(self, began: float, ended: float) -> bool:
         return any(second in self.void for second in range(int(began), int(ended) + 1))
 
+    def void_share(self, began: float, ended: float) -> float:
+        seconds = range(int(began), int(ended) + 1)
+        return sum(second in self.void for second in seconds) / len(seconds)
+
     def _probe(self, link: socket.socket) -> None:
         while True:
             due = time.time() + 0.02

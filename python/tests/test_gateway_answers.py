@@ -58,16 +58,6 @@ def judge(plain: Vllm, logs: Path) -> Judge:
 
 
 def answer_to(up: Up, request: Json, is_streamed: bool = False, tenant: str = "tenant") -> Stream:
-    """A constrained stream is lost if a busy machine breaks a link, and must be asked for again."""
-    try:
-        return ask_once(up, request, is_streamed, tenant)
-    except openai.APIError as error:
-        if error.code != "unavailable":
-            raise
-        return ask_once(up, request, is_streamed, tenant)
-
-
-def ask_once(up: Up, request: Json, is_streamed: bool, tenant: str) -> Stream:
     request = plainly(request)
     completions = up.client(tenant).chat.completions
     options: Json = {"model": "model", "messages": request["messages"], "extra_body": request}
@@ -183,15 +173,11 @@ def test_what_cannot_be_honoured_gets_a_400(up: Up, fields: Json) -> None:
 
 
 def test_only_one_tenant_and_salt_share_a_prefix(up: Up) -> None:
-    def cached(tenant: str, salt: str) -> int:
-        usage = answer_to(up, user(3, max_tokens=1, cache_salt=salt), tenant=tenant).usage
+    def cached(tenant: str, **fields: str) -> int:
+        usage = answer_to(up, user(3, max_tokens=1, **fields), tenant=tenant).usage
         return int(usage["prompt_tokens_details"]["cached_tokens"])
 
-    def trial(salt: str) -> list[int]:
-        return [cached("a", salt), cached("b", salt), cached("a", salt * 2), cached("a", salt)]
-
-    # A request that Baton tried twice finds its own pages. A leak would show in every trial.
-    assert any(trial(salt) == [0, 0, 0, 64] for salt in "xy")
+    assert [cached("a"), cached("b"), cached("a", cache_salt="x"), cached("a")] == [0, 0, 0, 64]
 
 
 def test_a_chat_on_the_live_page(up: Up) -> None:

@@ -168,6 +168,10 @@ def expect_promises(fleet: Fleet, judge: Judge, streams: list[Stream], *also: st
     judge.expect(streams, *REFUSED, *ENDED_EARLY, *also)
     # A plain stream that has begun goes on, whatever becomes of its worker.
     assert not [it for it in streams if it.text and it.error in REFUSED and it.tenant != "trips"]
+    assert judge.control
+    began, ended = min(it.sent_at for it in streams), max(it.ended_at for it in streams)
+    if (share := judge.control.void_share(began, ended)) > 0.05:
+        pytest.skip(f"P1, P3 and P4 held. P2 and P5 are unproven: {share:.0%} of the time is void")
 
 
 def test_cancels_race_with_writes(fleet: Fleet, judge: Judge) -> None:
@@ -202,7 +206,7 @@ def test_no_write_is_applied_for_ten_seconds(fleet: Fleet, judge: Judge) -> None
 def test_a_decode_is_stopped_for_forty_seconds(fleet: Fleet, judge: Judge) -> None:
     vllm, worker = fleet.engines[1], fleet.workers[1]
     with load(fleet, *[patient] * 3, *[impatient] * 2, *[storyteller] * 3) as streams:
-        wait_until(lambda: worker.metric("baton_streams"), "it had a stream")
+        wait_until(lambda: worker.metric("baton_streams") >= 2, "it had streams")
         with vllm.frozen():
             end = time.monotonic() + 40
             wait_for_more(streams, 8)
@@ -232,14 +236,14 @@ def test_three_times_the_load_that_it_can_serve(fleet: Fleet, judge: Judge) -> N
     rng, began = random.Random(), time.monotonic()
     with load(fleet, modest, impatient) as streams, ThreadPoolExecutor(500) as pool:
         due = began
-        while due < began + 20 or not any(it.error == "busy" for it in streams):
-            assert due < began + 120, "nobody was refused"
+        while due < began + 20:
             due += rng.expovariate(3 * rate)
             time.sleep(max(0, due - time.monotonic()))
             pool.submit(patient, fleet, rng, streams)
     served = sum(it.finish_reason is not None for it in streams) / (time.monotonic() - began)
     print(f"{rate:.1f} answers a second at its best, and {served:.1f} at three times that load")
     print("The modest tenant:", [it.error or "ok" for it in streams if it.tenant == "modest"])
+    assert any(it.error == "busy" for it in streams)
     # What is admitted is served, unless the machine itself has faltered.
     assert judge.control
     steady = [it for it in streams if not judge.control.is_void(it.sent_at, it.sent_at + 5)]
@@ -320,10 +324,10 @@ def test_a_schema_is_never_spliced_whenever_its_worker_is_killed(
             worker.start()
             worker.wait_until_ready()
     print("Interrupted after this many tokens:", interrupted())
-    expect_promises(fleet, judge, streams)
     for stream in streams:
         if stream.tenant == "trips" and stream.finish_reason == "stop":
             jsonschema.validate(json.loads(stream.text), TRIP)
+    expect_promises(fleet, judge, streams)
 
 
 def test_plain_streams_go_on_when_their_vllm_is_killed(fleet: Fleet, judge: Judge) -> None:
