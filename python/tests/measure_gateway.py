@@ -36,6 +36,10 @@ def nixl(logs: Path, decodes: int) -> Iterator[tuple[str, Vllm]]:
     router.command = [word for word in router.command if not word.startswith("--disable")]
     router.command += [f"--decode={vllm.url}" for vllm in vllms[2:]]
     with running(*vllms), running(router):
+        # On a CPU, NixlConnector pins its worker to the machine's last core, where all would share one.
+        for vllm in vllms:
+            for thread in (thread for process in vllm.family() for thread in process.threads()):
+                os.sched_setaffinity(thread.id, vllm.cores)
         yield router.url, vllms[-1]
 
 
