@@ -291,6 +291,9 @@ impl Request {
         });
         let prefill = || context.router.route(context.now, &demand).map(|route| (route, None));
         match copy.map_or_else(prefill, Ok) {
+            Ok(_) if demand.is_shedding && !context.router.overload.take_offer() => {
+                self.refuse(context)
+            }
             Ok((route, copies)) => {
                 let transfer = self.reserve(context, route, copies, self.priority, false);
                 self.enter(context, State::Reserving(transfer));

@@ -171,7 +171,7 @@ impl Request {
 
     /// Readers that have had tokens are left only if another gateway has taken their stream over. That
     /// one's client may have gone, so they stay, and ask again as a client would.
-    fn refuse(&mut self, context: &mut Context) {
+    pub(super) fn refuse(&mut self, context: &mut Context) {
         context.router.overload.count(self.answer.position(), false);
         let error =
             if context.router.are_transfers_stalled() { Error::STALLED } else { Error::BUSY };

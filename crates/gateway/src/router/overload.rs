@@ -12,6 +12,11 @@ const OUTCOMES_AVERAGED: f32 = 128.0;
 const LONG_ADMITTED_MIN: f32 = 0.8;
 const LONG_PROMPT_TOKENS: usize = 8192;
 
+/// A refusal costs workers nearly as much as a request, so in overload they are asked only this often
+/// for each one that they admit, and now and then besides. This is client-side adaptive throttling.
+const OFFERS_PER_ADMISSION: f32 = 1.5;
+const OFFERS_PER_REFUSAL: f32 = 0.05;
+
 /// An autoscaler looks seldom, so what it is told must outlast a burst.
 const HALF_LIFE: Duration = Duration::from_secs(10);
 
@@ -20,6 +25,7 @@ pub(crate) struct Overload {
     /// Moving averages over the last requests. Long prompts are fewer, so theirs is over fewer.
     refused_share: f32,
     long_refused_share: f32,
+    offers_left: f32,
     /// Sums that decay with time.
     outcomes: f32,
     refusals: f32,
@@ -35,6 +41,15 @@ impl Overload {
         }
         self.refused_share += (refused - self.refused_share) / OUTCOMES_AVERAGED;
         (self.outcomes, self.refusals) = (self.outcomes + 1.0, self.refusals + refused);
+        let earned = if is_admitted { OFFERS_PER_ADMISSION } else { OFFERS_PER_REFUSAL };
+        self.offers_left = (self.offers_left + earned).min(OUTCOMES_AVERAGED);
+    }
+
+    /// Whether workers may be asked to take a prompt that is being shed.
+    pub(crate) fn take_offer(&mut self) -> bool {
+        let has_one = self.offers_left >= 1.0;
+        self.offers_left -= f32::from(has_one);
+        has_one
     }
 
     pub(super) fn review(&mut self, elapsed: Duration) {
@@ -56,5 +71,26 @@ impl Overload {
     /// Of the last quarter of a minute or so. With no requests, it fades.
     pub(super) fn refused_share(&self) -> f32 {
         self.refusals / (self.outcomes + 1.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn workers_that_refuse_nearly_all_are_seldom_asked_but_never_forgotten() {
+        for (admitted_of_10_000, offers_wanted) in [(0, 450..550), (1000, 1800..2000)] {
+            let (mut overload, mut offers, mut room) = (Overload::default(), 0, 0);
+            for _ in 0..10_000 {
+                room += admitted_of_10_000;
+                let is_offered = overload.take_offer();
+                let is_admitted = is_offered && room >= 10_000;
+                (offers, room) =
+                    (offers + u32::from(is_offered), room - 10_000 * u32::from(is_admitted));
+                overload.count(100, is_admitted);
+            }
+            assert!(offers_wanted.contains(&offers), "{offers}");
+        }
     }
 }
