@@ -169,7 +169,7 @@ two caches, and how much is routing.
 
 ## Page transfer
 
-See [large-pages.md](../docs/large-pages.md#what-it-costs).
+See [large-pages.md](the-page-path.md#what-it-cost-in-the-end).
 
 ## A decode machine killed
 

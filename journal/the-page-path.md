@@ -37,7 +37,7 @@ AVX-512. `pulp` now chooses at run time.
 ## What it reaches
 
 All of this ran on 8 cores of a 32-core virtual machine that others were using, at load averages from 35 to 120. CPU time is the
-steadier figure, and even that moves by a third. [large-pages.md](../docs/large-pages.md#what-it-costs) has the commands.
+steadier figure, and even that moves by a third. [large-pages.md](#what-it-cost-in-the-end) has the commands.
 
 GB for each core-second, both ends together, with 64 KiB pages:
 
@@ -104,3 +104,33 @@ The likeliest cause is ours. While a fault is on, the NIC applies writes on one 
 page's first use there. Once transfers time out, `break-on-refusal` breaks their neighbours too. Now the socket's thread touches
 the page first, and faults share a page's bytes where they had copied them up to three times. **We have not shown that this was the
 cause.**
+
+## What it cost in the end
+
+Three runs each, on loopback, on 8 cores of a busy virtual machine (AMD EPYC, with AVX-512).
+
+Moving 64 KiB pages from one pool to another, with nothing computed:
+
+    taskset -c 0-7 cargo run --release -p baton-transport --example page_path
+
+| | GB for each core-second, both ends together | of a plain TCP copy |
+|---|---|---|
+| unencrypted | 1.23; 1.64; 1.52 | 87; 81; 88% |
+| encrypted | 0.76; 0.81; 0.86 | 53; 40; 50% |
+
+One prefill worker filling and sending 1 MiB pages, and one decode worker checking them. A request is 64 pages, so GB/s is
+goodput × 0.067:
+
+    taskset -c 0-7 baton bench --profile instant --prefill 1 --decode 1 --page-bytes 1048576 --pages 2000 \
+        --mix fixed --input-tokens 1024 --output-tokens 1 --concurrency 12 --duration 12 --warmup 6 --drain 1 \
+        --up-arg=--insecure-plaintext-pages
+
+| | GB/s | CPU of the whole fleet, in core-seconds a GB |
+|---|---|---|
+| unencrypted | 5.74; 5.15; 8.01, and on a quieter day 6.98; 6.67; 7.91 | 0.86; 0.84; 0.83 |
+| encrypted | 3.27; 3.09; 5.40 | 1.46; 1.25; 1.34 |
+
+With the default 256-byte pages, encryption is about 1% of a fleet's CPU. A new pool is slower until each page has been used once,
+because the kernel must first find and clear the memory: about 1 GB for each core-second here.
+
+On loopback in a virtual machine, CUBIC moved about a quarter more unencrypted bytes for each core-second than BBR.

@@ -1,0 +1,97 @@
+# The journal
+
+Each entry is one decision: the problem, the options with their numbers, and the guesses that were wrong. An entry is true of the commits that it names.
+[docs/](../docs/README.md) says what is true now. Round 1 ended at `a686986`, and round 2 at `e54d9a3`.
+
+## Ten decisions that last
+
+1. **[One event is the proof](who-closes-a-ticket.md).** The NIC's `Closed` ends a success and a cancel alike. No timer frees a page, and nor does `Drop`.
+2. **[Revoke one ticket at the receiver](revoke-or-drain.md).** It waits for no sender. Draining a connection is as safe, but took a hundred times as long, and broke bystanders' transfers.
+3. **[A seal is bound to the prompt](seals.md)**, and made when the page is computed. So it catches a stranger's intact page, and a cache can still share it.
+4. **[One kind of worker](one-worker.md)**, with one pool, in which a page without a pin is a weak reference. The prefix cache, resumes and [elastic roles](elastic-roles.md) all rest on that.
+5. **[The simulator runs the real nodes](simulator.md)**, which have no I/O and no clock. A test is trusted once it has been [seen to fail](breaking-the-rules.md).
+6. **[The worker keeps the stream](streams-that-outlive-their-gateway.md)** when its gateway dies. A resume went from 115 s to 130 ms, with no second copy of anything.
+7. **[Each request ID has three homes](one-owner-for-each-id.md)**, and no consensus. A broadcast and a lease both lost.
+8. **[Admit only against measured room](links-are-a-resource.md)**, links included. Refuse first, slow second, and [never stop a stream to move it](a-stream-keeps-stepping.md).
+9. **[Only tokens wait](a-plainer-gateway.md).** That one rule on plain tokio replaced an executor of our own, with its case for each attack.
+10. **[Decode names pages from its own prompt](a-connector-for-vllm.md)**, and copies them into vLLM only after the proof. So stale or forged parameters can only make a fetch fail.
+
+## Every other entry
+
+### Pages and transfers
+
+- [A page path for large pages](the-page-path.md)
+- [Hand-offs that wake nobody](hand-offs-that-wake-nobody.md)
+- [Should decode keep a prefix cache too?](a-cache-on-decode.md)
+- [One cache for the fleet](one-cache-for-the-fleet.md)
+- [What a worker costs](what-a-worker-costs.md)
+- [What a worker keeps for a resume](what-a-worker-keeps-for-a-resume.md)
+
+### Routing, admission and roles
+
+- [Finding a cached prefix from any gateway](prefix-routing.md)
+- [Whom prefill serves first, and who gets the busy replies](prefill-order-and-fairness.md)
+- [Fairness moves into the worker](fairness-in-the-worker.md)
+- [Overload that does not collapse](overload-that-does-not-collapse.md)
+- [Room for a long stream in a full pool](room-for-a-long-stream.md)
+- [The objectives become settings](objectives-as-settings.md)
+- [Workers that are short of CPU](workers-short-of-cpu.md)
+- [Workers that limp](workers-that-limp.md)
+- [How long a request waits](patience.md)
+- [Roles in a grid](roles-in-a-grid.md)
+- [Mesh, cells or grid](topology.md)
+- [What grows with the fleet](what-grows-with-the-fleet.md)
+
+### Requests, retries and cancels
+
+- [A gateway of parts, and a protocol with no model in it](a-gateway-of-parts.md)
+- [Retries and cancels across gateways](retries-and-cancels-across-gateways.md)
+- [An ID that names its gateway](an-id-that-names-its-gateway.md)
+- [A smaller registry](a-smaller-registry.md)
+- [A request forgets its machines](a-request-forgets-its-machines.md)
+- [One door for retries, and a cause for busy](one-door-and-a-cause-for-busy.md)
+- [Where an answer stops, and how a response repeats it](where-an-answer-stops.md)
+- [A lost packet and the 200 ms](a-lost-packet.md)
+
+### The gateway's HTTP side, much of it since replaced
+
+- [The token path, and how many threads a gateway has](the-token-path.md)
+- [Keeping a crowded gateway quick to cancel](a-crowded-gateway.md)
+- [The gateway's threads](the-gateways-threads.md)
+- [A payer for everything that a client can make us hold](the-http-door.md)
+- [Parsing a hostile body](parsing-a-hostile-body.md)
+- [Several attacks at once](several-attacks-at-once.md)
+- [A gateway that is short of cores](a-gateway-short-of-cores.md)
+- [A cancel behind its own tenant's flood](a-tenants-own-flood.md)
+- [A cancel behind its own tenant's refusals](a-flood-of-refusals.md)
+- [A gateway that did not recover](a-gateway-that-did-not-recover.md)
+
+### Operating
+
+- [Membership on etcd](membership.md)
+- [Encrypting a gateway's links](encrypted-links.md)
+- [Changing the secret under load](changing-the-secret.md)
+- [Behind a proxy, and on the second day](behind-a-proxy.md)
+- [Trouble that looked like health](trouble-that-looked-like-health.md)
+- [The gateway tells each request's story](the-gateway-tells-the-story.md)
+- [The image is still unbuilt](the-image.md)
+
+### Tests and tools
+
+- [The exhaustive check, and fuzzing](the-exhaustive-check.md)
+- [What the load generator costs](the-load-generator.md)
+- [Measuring a shortage](measuring-a-shortage.md)
+- [Overload, and how it is judged](overload.md)
+- [Memory in a long run](memory-in-a-long-run.md)
+- [Tests on four cores](tests-on-four-cores.md)
+
+### Runs, the worse ones too
+
+- [The first benchmarks](the-first-benchmarks.md)
+- [The first runs at full size](the-first-full-size-runs.md)
+- [Full size, every time](full-size-every-time.md)
+- [The bad day again](the-bad-day-again.md)
+- [Faults on separate machines](faults-on-separate-machines.md)
+- [Restarts, drains and a lost etcd, under load](restarts-under-load.md)
+- [The first audit](the-first-audit.md)
+- [The second audit](the-second-audit.md)
