@@ -15,7 +15,7 @@ const LONG_PROMPT_TOKENS: usize = 8192;
 /// A refusal costs workers nearly as much as a request, so in overload they are asked only this often
 /// for each one that they admit, and now and then besides. This is client-side adaptive throttling.
 const OFFERS_PER_ADMISSION: f32 = 1.5;
-const OFFERS_PER_REFUSAL: f32 = 0.05;
+const OFFERS_PER_SECOND: f32 = 30.0;
 
 /// An autoscaler looks seldom, so what it is told must outlast a burst.
 const HALF_LIFE: Duration = Duration::from_secs(10);
@@ -41,8 +41,7 @@ impl Overload {
         }
         self.refused_share += (refused - self.refused_share) / OUTCOMES_AVERAGED;
         (self.outcomes, self.refusals) = (self.outcomes + 1.0, self.refusals + refused);
-        let earned = if is_admitted { OFFERS_PER_ADMISSION } else { OFFERS_PER_REFUSAL };
-        self.offers_left = (self.offers_left + earned).min(OUTCOMES_AVERAGED);
+        self.offers_left += OFFERS_PER_ADMISSION * (1.0 - refused);
     }
 
     /// Whether workers may be asked to take a prompt that is being shed.
@@ -53,6 +52,8 @@ impl Overload {
     }
 
     pub(super) fn review(&mut self, elapsed: Duration) {
+        let offers_left = self.offers_left + OFFERS_PER_SECOND * elapsed.as_secs_f32();
+        self.offers_left = offers_left.min(OUTCOMES_AVERAGED);
         let left = decay(elapsed, HALF_LIFE);
         (self.outcomes, self.refusals) = (self.outcomes * left, self.refusals * left);
     }
@@ -80,10 +81,11 @@ mod tests {
 
     #[test]
     fn workers_that_refuse_nearly_all_are_seldom_asked_but_never_forgotten() {
-        for (admitted_of_10_000, offers_wanted) in [(0, 450..550), (1000, 1800..2000)] {
+        for (admitted_of_10_000, offers_wanted) in [(0, 280..320), (1000, 1700..1900)] {
             let (mut overload, mut offers, mut room) = (Overload::default(), 0, 0);
             for _ in 0..10_000 {
                 room += admitted_of_10_000;
+                overload.review(Duration::from_millis(1));
                 let is_offered = overload.take_offer();
                 let is_admitted = is_offered && room >= 10_000;
                 (offers, room) =
