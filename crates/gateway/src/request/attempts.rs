@@ -1,12 +1,12 @@
-//! Attempts: reserve pages on decode, have a source fill them, and take the tokens.
+//! Attempts: reserve pages on decode, and have a source fill them.
 
 use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
 use baton_protocol::{
-    AttemptId, BLOCK_TOKENS, Call, Destination, Failure, Finish, Migrate, NodeId, Prefill,
-    Priority, Recovery, Refusal, Reserve, Role, Run, TokenId, Urgency,
+    AttemptId, Call, Destination, Failure, Migrate, NodeId, Prefill, Priority, Recovery, Refusal,
+    Reserve, Role, Urgency,
 };
 
 use super::{Adoption, Context, Fill, Recall, Request, State, Stream, Transfer};
@@ -111,71 +111,6 @@ impl Request {
         } else {
             self.heard_at = context.awake;
             self.details.retries.progressed_at = Some(context.awake);
-        }
-    }
-
-    /// Nearly every token comes this way. True if that was all, and the request needs no more care.
-    #[inline]
-    pub(crate) fn handle_next_tokens(
-        &mut self,
-        context: &mut Context,
-        link: LinkId,
-        run: &Run,
-        tokens: &[TokenId],
-    ) -> bool {
-        let is_next = matches!(self.state, State::Streaming(it) if it.id == run.attempt && it.decode == link)
-            && self.answer.has_every_reader_started()
-            && run.finish.is_none()
-            && self.follows(run, 0);
-        if is_next {
-            self.take(context, tokens, run.finish);
-            if self.answer.log.finish.is_some() || self.answer.is_paused {
-                // A match of `stop`, or no memory. Once the attempt has ended, its run is not taken again.
-                self.end_attempt(context);
-                return false;
-            }
-            self.answer.deliver(context);
-        }
-        is_next
-    }
-
-    /// The first, the last, and those that are out of place.
-    pub(crate) fn handle_tokens(
-        &mut self,
-        context: &mut Context,
-        link: LinkId,
-        run: &Run,
-        tokens: &[TokenId],
-    ) {
-        let (decode, held) = match &self.state {
-            State::Filling(it, _) if it.id == run.attempt => (it.route.decode, 0),
-            State::Streaming(it) if it.id == run.attempt => (it.decode, 0),
-            State::Moving(it) if it.from.id == run.attempt => (it.from.decode, it.held.len()),
-            State::Moving(it) if it.to.id == run.attempt && it.is_catching_up() => {
-                (it.to.route.decode, 0)
-            }
-            _ => return,
-        };
-        if decode != link || !self.follows(run, held) {
-            context.telemetry.counters.runs_out_of_order += 1;
-            return self.retry_after_fault(context);
-        }
-        match &mut self.state {
-            &mut State::Filling(transfer, fill) => self.begin_stream(context, transfer, fill),
-            State::Moving(it) if it.to.id == run.attempt => {
-                let (from, to) = (it.from, it.to);
-                self.complete_move(context, from, to);
-            }
-            State::Moving(it) if run.finish.is_none() && !self.answer.is_paused => {
-                if it.is_catching_up() {
-                    return it.hold(context.awake, tokens);
-                }
-            }
-            _ => self.call_off_move(context),
-        }
-        self.take(context, tokens, run.finish);
-        if let (State::Streaming(stream), Some(_)) = (&self.state, run.finish) {
-            self.finish(context, *stream);
         }
     }
 
@@ -422,72 +357,6 @@ impl Request {
     pub(super) fn abort(context: &mut Context, transfer: Transfer) {
         context.router.tell(transfer.route.decode, Call::Abort(transfer.id));
         context.router.transfer_ended(transfer.route);
-    }
-
-    /// Whether the run is next after the log and `held` more, and leaves room to go on.
-    #[inline]
-    fn follows(&self, run: &Run, held: usize) -> bool {
-        let tokens = self.answer.log.tokens.len() + held + run.count as usize;
-        run.position as usize == self.answer.position() + held
-            && self.answer.could_be(tokens, run.finish)
-    }
-
-    #[inline]
-    pub(super) fn take(
-        &mut self,
-        context: &mut Context,
-        tokens: &[TokenId],
-        finish: Option<Finish>,
-    ) {
-        if !self.answer.log.tokens.is_empty() {
-            context.telemetry.counters.token_gap_seconds.observe(context.awake - self.heard_at);
-        }
-        self.heard_at = context.awake;
-        self.answer.append(context, tokens, finish);
-    }
-
-    pub(super) fn begin_stream(&mut self, context: &mut Context, transfer: Transfer, fill: Fill) {
-        let Transfer { id, route: route @ Route { decode, .. }, .. } = transfer;
-        // The first token can overtake all that the source has to say.
-        let silence = self.silence(context);
-        match fill {
-            Fill::Sent(late_by) => context
-                .router
-                .delivery
-                .observe(late_by.saturating_add(context.awake - self.heard_at)),
-            _ => self.note(context, Milestone::Transfer, decode),
-        }
-        self.note(context, Milestone::Decode, decode);
-        context.router.stream_began(decode);
-        context.router.transfer_succeeded(route, silence);
-        let inherited = self.answer.log.tokens.len() as u32;
-        if inherited == 0 {
-            let waited = context.awake - self.details.opened_at;
-            context.telemetry.counters.first_token_seconds.observe(waited);
-            if self.details.retries.faults == 0 {
-                let objective = context.objective.for_prompt(self.answer.position());
-                context.router.delivery.first_token(objective.saturating_sub(waited));
-            }
-        }
-        self.admit(context);
-        self.details.retries.succeeded();
-        self.answer.move_to(context, decode.node);
-        self.end_offer(context);
-        self.state = State::Streaming(Stream { id, decode, inherited });
-    }
-
-    /// Names the answer's pages, so that the conversation's next turn can find them.
-    fn finish(&mut self, context: &mut Context, Stream { id, decode, inherited }: Stream) {
-        let began = (self.answer.prompt_tokens + inherited) as usize;
-        let filled = began / BLOCK_TOKENS..self.answer.position() / BLOCK_TOKENS;
-        if !filled.is_empty() && context.router.capabilities(decode).caches_answers {
-            let first_block = filled.start as u32;
-            let blocks =
-                self.details.chat.prompt.blocks_with(&self.answer.log.tokens)[filled].to_vec();
-            context.router.tell(decode, Call::Cache { attempt: id, first_block, blocks });
-        }
-        context.router.stream_ended(decode);
-        self.enter(context, State::Finished);
     }
 
     /// A page is checked before it is used, so no wrong token has left, and the answer can go on. It

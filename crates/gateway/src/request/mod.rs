@@ -20,6 +20,7 @@ mod moves;
 mod patience;
 mod recall;
 mod table;
+mod tokens;
 
 use std::time::Duration;
 

@@ -1,0 +1,149 @@
+//! Events from clients: a request, a close and a cancel.
+
+use std::time::Duration;
+
+use baton_protocol::peer::Log;
+use baton_protocol::{BodyDigest, RequestKey, Tenant};
+use baton_registry::CancelId;
+
+use super::Gateway;
+use crate::request::{REFUSE_AFTER, Request, bytes_held};
+use crate::{Chat, ClientId, Cursor, Early, Error, Update};
+
+impl Gateway {
+    /// A client asks for an answer: a new one, or one that it has asked for before. `write_delay`: how
+    /// long tokens are waiting, after they leave here, to be written by its connection's thread.
+    pub fn handle_request(
+        &mut self,
+        now: Duration,
+        client: ClientId,
+        chat: Chat,
+        write_delay: Duration,
+    ) {
+        let Chat { key, body, resume_after, waited, timeout, .. } = chat;
+        if let Err(error) = self.admit(now, client, &chat, write_delay) {
+            return self.updates.push((client, Update::Failed(error)));
+        }
+        self.clients.add(client, key, timeout.map(|timeout| now.saturating_add(timeout)));
+        let slot = self.requests.find(key).unwrap_or_else(|| {
+            let earlier = self.retry_cache.take(key, body);
+            let (requests, mut context) = self.split(now);
+            requests.insert(|slot| Request::new(&mut context, slot, chat, earlier))
+        });
+        self.update(now, slot, |request, context| {
+            request.add_reader(context, client, resume_after, waited)
+        });
+        if self.requests.get(slot).is_some() {
+            self.refusals_due.push_back((self.clock.awake(now) + REFUSE_AFTER, slot));
+        }
+        self.settle(now);
+    }
+
+    /// Claims the ID of a request that an engine is still tokenizing, so that it can be cancelled.
+    /// A cancel is the only update that this client can get.
+    pub fn handle_early(&mut self, now: Duration, client: ClientId, early: Early) {
+        let Early { tenant, key, body, has_new_id } = early;
+        self.clients.add(client, key, None);
+        self.clients.finish(client);
+        self.registry.claim(now, tenant, key, body, has_new_id);
+        self.settle(now);
+    }
+
+    /// The client has read its answer, or has gone away. The work stops, but the ID is not cancelled.
+    pub fn handle_close(&mut self, now: Duration, client: ClientId) {
+        self.admission.release(client);
+        let Some((key, has_finished)) = self.clients.remove(client) else { return };
+        if !has_finished {
+            self.detach(now, client, key);
+            self.telemetry.counters.count("closed");
+        }
+        if self.clients.with(key).next().is_none() {
+            self.registry.release(now, key);
+        }
+        self.settle(now);
+    }
+
+    /// A client asks to cancel a request, which may be running anywhere.
+    pub fn handle_cancel(
+        &mut self,
+        now: Duration,
+        client: ClientId,
+        tenant: Tenant,
+        key: RequestKey,
+    ) {
+        self.registry.cancel(now, CancelId(client.0), tenant, key);
+        self.settle(now);
+    }
+
+    /// A client is forgotten when it is told that it failed. One that is told that it finished may
+    /// yet fail, until it [closes](Gateway::handle_close).
+    pub fn poll_updates(&mut self) -> impl Iterator<Item = (ClientId, Update)> {
+        self.apply_updates();
+        self.updates_applied = 0;
+        self.updates.drain(..)
+    }
+
+    /// This does not wait for the poll, as a cancel that comes before it must see who has finished.
+    pub(super) fn apply_updates(&mut self) {
+        let applied = std::mem::replace(&mut self.updates_applied, self.updates.len());
+        for &(client, ref update) in &self.updates[applied..] {
+            match update {
+                Update::Start(_) | Update::Tokens(_) | Update::Moved(_) => {}
+                Update::Finished(_) => {
+                    self.clients.finish(client);
+                    self.telemetry.counters.count("ok");
+                }
+                Update::Failed(error) => {
+                    self.admission.release(client);
+                    let removed = self.clients.remove(client);
+                    if removed.is_none_or(|(_, has_finished)| !has_finished) {
+                        self.telemetry.counters.count(error.code.as_str());
+                    }
+                    if let Some((key, _)) = removed
+                        && self.clients.with(key).next().is_none()
+                    {
+                        self.registry.release(self.clock.seen_at, key);
+                    }
+                }
+            }
+        }
+    }
+
+    fn admit(
+        &mut self,
+        now: Duration,
+        client: ClientId,
+        chat: &Chat,
+        write_delay: Duration,
+    ) -> Result<(), Error> {
+        let open = self.requests.find(chat.key).and_then(|slot| self.requests.get(slot));
+        self.registry.check(chat.key, chat.body)?;
+        if open.is_some_and(|request| request.body() != chat.body) {
+            return Err(Error::OTHER_BODY);
+        }
+        if chat.resume_after.is_some_and(|id| !Cursor::start(chat.key, chat.body).recognises(id)) {
+            return Err(Error::FOREIGN_EVENT);
+        }
+        if self.is_draining {
+            return Err(Error::STOPPING);
+        }
+        let answered = self.find(chat.key, chat.body).map_or(0, |log| log.tokens.len());
+        let bytes = bytes_held(chat.prompt.tokens().len(), answered);
+        let replayed =
+            answered.saturating_sub(chat.resume_after.map_or(0, |id| id.tokens as usize));
+        let token_delay = self.inbox.delay(now) + write_delay;
+        self.telemetry.counters.token_delay_seconds.observe(token_delay);
+        self.admission.admit(client, chat.tenant, bytes, replayed, token_delay)
+    }
+
+    pub(super) fn detach(&mut self, now: Duration, client: ClientId, key: RequestKey) {
+        self.update_key(now, key, |request, _| request.remove_reader(client));
+    }
+
+    /// What this gateway has of that answer.
+    pub(super) fn find(&self, key: RequestKey, body: BodyDigest) -> Option<&Log> {
+        let open = self.requests.find(key).and_then(|slot| self.requests.get(slot));
+        let open = open.filter(|it| it.body() == body).map(Request::log);
+        open.or_else(|| self.retry_cache.get(key, body).map(|it| &it.log))
+    }
+}

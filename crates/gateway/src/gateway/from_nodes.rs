@@ -1,0 +1,216 @@
+//! Events from other nodes: membership, links, workers' replies and other gateways' calls.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use baton_protocol::{Call, CallerId, Member, NodeId, Reply, Step, peer};
+use baton_runtime::{prefetch, prefetch_line};
+
+use super::Gateway;
+use crate::inbox::WorkerEvent;
+use crate::request::{Request, Slot};
+use crate::{Action, LinkId};
+
+impl Gateway {
+    pub fn handle_members(&mut self, now: Duration, members: &[Member]) {
+        self.router.handle_members(now, members);
+        self.registry.handle_members(now, members);
+        self.tend_links(now);
+    }
+
+    pub fn handle_link_up(&mut self, now: Duration, link: LinkId) {
+        if link.is_to_gateway {
+            self.registry.handle_link_up(now, link);
+        } else {
+            self.router.handle_link_up(now, link);
+        }
+        self.settle(now);
+    }
+
+    /// `was_refused`: the node's machine said that nothing listens there, so the process is dead.
+    pub fn handle_link_down(&mut self, now: Duration, link: LinkId, was_refused: bool) {
+        if link.is_to_gateway {
+            self.registry.handle_link_down(now, link, was_refused);
+        } else {
+            self.lose_workers(now, vec![link], was_refused);
+        }
+        self.settle(now);
+    }
+
+    pub fn handle_reply(&mut self, now: Duration, link: LinkId, reply: Reply) {
+        if link.is_to_gateway {
+            if let Some(peer::Reply::Recalled { key, body, log }) =
+                self.registry.handle_reply(now, link, reply)
+            {
+                self.update_key(now, key, |request, context| {
+                    // The reply may be to an earlier request under the same ID.
+                    if request.body() == body {
+                        request.handle_recalled(context, link.node, &log);
+                    }
+                });
+            }
+        } else if self.router.handle_reply(now, link, &reply) {
+            self.handle_worker_reply(now, link, reply);
+            self.read_inbox(now);
+        }
+        self.settle(now);
+    }
+
+    /// Another gateway calls.
+    pub fn handle_call(&mut self, now: Duration, caller: CallerId, call: Call) {
+        if let Call::Peer(peer::Call::Recall { key, body }) = call {
+            let tokens = self.find(key, body).map_or(0, |log| log.tokens.len());
+            let found = self.admission.may_send_log(tokens).then(|| self.find(key, body)).flatten();
+            let log = found.cloned().unwrap_or_default();
+            let recalled = peer::Reply::Recalled { key, body, log };
+            self.actions.push(Action::Reply(caller, Reply::Peer(recalled)));
+        } else {
+            self.registry.handle_call(now, caller, call);
+        }
+        self.settle(now);
+    }
+
+    pub fn handle_hang_up(&mut self, caller: CallerId) {
+        self.registry.handle_hang_up(caller);
+    }
+
+    fn handle_worker_reply(&mut self, now: Duration, link: LinkId, reply: Reply) {
+        match reply {
+            Reply::Step(step) => self.inbox.push(now, link, WorkerEvent::Step(step)),
+            Reply::Failed { attempt, failure } => {
+                self.inbox.push(now, link, WorkerEvent::Failed(attempt, failure))
+            }
+            Reply::Granted { attempt, destination } => {
+                self.update(now, Slot::of(attempt), |it, context| {
+                    it.handle_granted(context, link, attempt, destination)
+                });
+            }
+            Reply::Accepted { attempt, cached_tokens } => {
+                self.update(now, Slot::of(attempt), |it, context| {
+                    it.handle_accepted(context, attempt, cached_tokens)
+                });
+            }
+            Reply::Sent { attempt, late_by } => {
+                self.update(now, Slot::of(attempt), |it, context| {
+                    it.handle_sent(context, link, attempt, late_by)
+                })
+            }
+            Reply::Staged { attempt, cached_tokens, handle } => {
+                self.update(now, Slot::of(attempt), |it, context| {
+                    it.handle_staged(context, link, attempt, cached_tokens, handle)
+                });
+            }
+            Reply::Rejected { attempt, why } => {
+                self.update(now, Slot::of(attempt), |it, context| {
+                    it.handle_rejected(context, attempt, why)
+                });
+            }
+            Reply::Progress { attempt } => {
+                self.update(now, Slot::of(attempt), |it, context| {
+                    it.handle_progress(context, attempt)
+                });
+            }
+            Reply::Copied { attempt } => self.update(now, Slot::of(attempt), |it, context| {
+                it.handle_copied(context, link, attempt)
+            }),
+            Reply::Adopted { attempt, log, goes_on } => {
+                self.update(now, Slot::of(attempt), |it, context| {
+                    it.handle_adopted(context, attempt, log, goes_on)
+                });
+            }
+            Reply::Refused { attempt, refusal } => {
+                self.update(now, Slot::of(attempt), |it, context| {
+                    it.handle_refused(context, link, attempt, refusal)
+                });
+            }
+            Reply::Gateways(members) => {
+                self.registry.handle_introductions(now, members);
+                self.count_introductions(now);
+            }
+            Reply::GatewayGone => self.registry.handle_gateway_gone(),
+            Reply::Welcome(_) | Reply::Load(_) | Reply::Draining | Reply::Peer(_) => {}
+        }
+    }
+
+    pub(super) fn read_inbox(&mut self, now: Duration) {
+        while let Some((link, event)) = self.inbox.pop() {
+            match event {
+                WorkerEvent::Step(step) => self.take_step(now, link, &step),
+                WorkerEvent::Failed(attempt, failure) => {
+                    self.update(now, Slot::of(attempt), |it, context| {
+                        it.handle_failed(context, link, attempt, failure)
+                    });
+                }
+            }
+        }
+    }
+
+    fn take_step(&mut self, now: Duration, link: LinkId, step: &Step) {
+        self.telemetry.counters.tokens += step.tokens.len() as u64;
+        let (requests, mut context) = self.split(now);
+        // Each loop's cache misses overlap, and the second follows pointers that the first has loaded.
+        let running = step.runs.iter().filter_map(|run| requests.get(Slot::of(run.attempt)));
+        running.clone().for_each(prefetch);
+        running.for_each(|request| prefetch_line(request.log().tokens.as_ptr_range().end));
+        let (mut rest, mut changed) = (step.tokens.as_slice(), Vec::new());
+        for run in &step.runs {
+            let Some(tokens) = rest.split_off(..run.count as usize) else { break };
+            let slot = Slot::of(run.attempt);
+            let Some(request) = requests.get_mut(slot) else { continue };
+            if !request.handle_next_tokens(&mut context, link, run, tokens) {
+                request.handle_tokens(&mut context, link, run, tokens);
+                changed.push(slot);
+            }
+        }
+        // A step names the streams that are on its worker.
+        if let Some(mut evacuation) = context.router.evacuation(now, link) {
+            let running = step.runs.iter().filter_map(|run| requests.get(Slot::of(run.attempt)));
+            let being_copied = running.map(Request::tokens_being_copied).sum();
+            evacuation.tokens = evacuation.tokens.saturating_sub(being_copied);
+            for run in &step.runs {
+                let slot = Slot::of(run.attempt);
+                let Some(request) = requests.get_mut(slot).filter(|_| evacuation.tokens > 0) else {
+                    continue;
+                };
+                request.advance(&mut context);
+                if let Some(tokens) =
+                    request.begin_move(&mut context, run.attempt, evacuation.priority)
+                {
+                    evacuation.tokens = evacuation.tokens.saturating_sub(tokens);
+                    changed.push(slot);
+                }
+            }
+        }
+        changed.into_iter().for_each(|slot| self.update(now, slot, |_, _| {}));
+    }
+
+    /// A partition takes hundreds of links at once. They cost one look at each request, and no
+    /// request is moved from one of them to another.
+    fn lose_workers(&mut self, now: Duration, links: Vec<LinkId>, was_refused: bool) {
+        let had_work = |&link: &LinkId| self.router.handle_link_down(now, link, was_refused);
+        let lost: BTreeSet<NodeId> =
+            links.into_iter().filter(had_work).map(|link| link.node).collect();
+        if !lost.is_empty() {
+            for slot in self.requests.select(|request| request.depends_on(&lost)) {
+                self.update(now, slot, |request, context| {
+                    request.handle_links_lost(context, &lost)
+                });
+            }
+        }
+    }
+
+    pub(super) fn tend_links(&mut self, now: Duration) {
+        let silent = self.router.tick(now);
+        self.telemetry.counters.role_changes = self.router.role_changes();
+        self.lose_workers(now, silent, false);
+        self.count_introductions(now);
+        self.registry.tick(now);
+        self.settle(now);
+    }
+
+    fn count_introductions(&mut self, now: Duration) {
+        if !self.registry.has_introductions() && self.router.has_all_introductions() {
+            self.registry.handle_all_introduced(now);
+        }
+    }
+}

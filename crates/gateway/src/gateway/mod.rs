@@ -1,0 +1,289 @@
+//! The gateway's state and its timers. `from_clients` and `from_nodes` pass each event to the part
+//! that it concerns.
+//!
+//! It answers a cancel or a deadline by itself. Workers are told afterwards, and never waited for.
+
+mod from_clients;
+mod from_nodes;
+mod report;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use baton_protocol::{Member, NodeId, RequestKey, TtftObjective};
+use baton_registry::{self as registry, Registry};
+use baton_runtime::Secret;
+
+use crate::admission::{Admission, MemoryLimits};
+use crate::clients::Clients;
+use crate::inbox::Inbox;
+use crate::links::PAUSE_MIN;
+use crate::log_cipher::LogCipher;
+use crate::request::{Context, Request, Requests, Slot};
+use crate::retry_cache::RetryCache;
+use crate::router::Router;
+use crate::telemetry::Telemetry;
+use crate::{Action, ClientId, Code, Counters, Error, Update};
+
+/// Every deadline and every wait is looked at this often.
+const TICK: Duration = Duration::from_millis(20);
+
+/// Running streams are looked at once in this many ticks, so that a token need not reset a timer.
+const WATCHDOG_TICKS: usize = 25;
+
+/// Waiting requests are reviewed in batches, between reads of the sockets. Reviewing them all at once
+/// could outlast a tick, and starve the replies that they wait for.
+const REVIEWS_PER_TURN: usize = 64;
+
+/// A gateway. Feed it events and the time, and then pass on its [`Gateway::poll_updates`] and carry
+/// out its [`Gateway::poll_actions`], in that order.
+pub struct Gateway {
+    objective: TtftObjective,
+    admission: Admission,
+    clients: Clients,
+    requests: Requests,
+    router: Router,
+    registry: Registry,
+    retry_cache: RetryCache,
+    inbox: Inbox,
+    unreviewed: VecDeque<Slot>,
+    /// Each new request's deadline for a refusal. These are reviewed before any others.
+    refusals_due: VecDeque<(Duration, Slot)>,
+    cipher: LogCipher,
+    pub(crate) telemetry: Telemetry,
+    clock: Clock,
+    serials: u64,
+    is_draining: bool,
+    actions: Vec<Action>,
+    updates: Vec<(ClientId, Update)>,
+    /// How many of those have been applied to `clients`.
+    updates_applied: usize,
+}
+
+#[derive(Default)]
+struct Clock {
+    ticked_at: Duration,
+    seen_at: Duration,
+    paused_for: Duration,
+}
+
+impl Clock {
+    /// `now`, less the time for which this process has been paused.
+    fn awake(&mut self, now: Duration) -> Duration {
+        let gap = now - std::mem::replace(&mut self.seen_at, now);
+        self.paused_for += gap.saturating_sub(PAUSE_MIN);
+        now - self.paused_for
+    }
+}
+
+impl Gateway {
+    /// Only workers that serve `model` get work.
+    pub fn new(me: Member, model: &str, objective: TtftObjective, secret: &Secret) -> Self {
+        Self {
+            objective,
+            admission: Admission::default(),
+            clients: Clients::default(),
+            requests: Requests::default(),
+            router: Router::new(me.clone(), model.into(), objective),
+            registry: Registry::new(me),
+            retry_cache: RetryCache::default(),
+            inbox: Inbox::default(),
+            unreviewed: VecDeque::new(),
+            refusals_due: VecDeque::new(),
+            cipher: LogCipher::new(secret),
+            telemetry: Telemetry::default(),
+            clock: Clock::default(),
+            serials: 0,
+            is_draining: false,
+            actions: Vec::new(),
+            updates: Vec::new(),
+            updates_applied: 0,
+        }
+    }
+
+    /// Sets how much its clients' prompts and answers may hold.
+    pub fn with_memory(mut self, bytes: usize) -> Self {
+        self.admission.limits = MemoryLimits::of(bytes);
+        self
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        if now >= self.review_at() {
+            self.review(now);
+        }
+        for _ in 0..REVIEWS_PER_TURN {
+            let Some(slot) = self.unreviewed.pop_front() else { break };
+            self.update(now, slot, Request::review);
+        }
+        self.inbox.begin_turn();
+        self.read_inbox(now);
+        self.settle(now);
+    }
+
+    /// When to call [`Gateway::tick`] next. It is in the past while tokens or reviews are queued.
+    pub fn wake_at(&self) -> Duration {
+        let review_at = self.review_at();
+        let turn_at = if self.unreviewed.is_empty() { review_at } else { self.clock.seen_at };
+        self.inbox.waiting_since().unwrap_or(Duration::MAX).min(turn_at).min(review_at)
+    }
+
+    pub fn poll_actions(&mut self) -> impl Iterator<Item = Action> {
+        let to_gateways = self.registry.poll_actions().map(Action::from);
+        self.router.poll_actions().chain(to_gateways).chain(self.actions.drain(..))
+    }
+
+    /// Takes no more requests, and lets the open ones finish.
+    pub fn drain(&mut self) {
+        self.is_draining = true;
+        self.registry.drain();
+        self.settle(self.clock.seen_at);
+    }
+
+    /// Ends every open request with an error that tells its client to resume elsewhere.
+    pub fn stop(&mut self, now: Duration) {
+        for slot in self.requests.select(|_| true) {
+            self.update(now, slot, |request, context| request.fail(context, &Error::STOPPING));
+        }
+    }
+
+    pub fn id(&self) -> NodeId {
+        self.registry.me()
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.readiness().is_ok()
+    }
+
+    pub(crate) fn readiness(&self) -> Result<(), String> {
+        if self.is_draining {
+            Err("it is draining".into())
+        } else if !self.router.is_ready() {
+            let workers = self.router.describe_workers();
+            Err(format!("it needs a worker for each stage, with the same pages: {workers}"))
+        } else if !self.registry.is_ready() {
+            Err("it has not heard from the other gateways".into())
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn open_requests(&self) -> usize {
+        self.requests.len()
+    }
+
+    pub fn counters(&self) -> &Counters {
+        &self.telemetry.counters
+    }
+
+    fn review_at(&self) -> Duration {
+        self.registry.wake_at().unwrap_or(Duration::MAX).min(self.clock.ticked_at + TICK)
+    }
+
+    /// Enforces deadlines, and queues the waiting requests for review once the last batch is done.
+    fn review(&mut self, now: Duration) {
+        self.admission.tick();
+        self.clock.ticked_at = now;
+        while let Some((deadline, client, key)) = self.clients.pop_overdue(now) {
+            self.telemetry.counters.cancel_seconds.observe(now - deadline);
+            self.detach(now, client, key);
+            self.updates.push((client, Update::Failed(Error::TIMEOUT)));
+        }
+        self.tend_links(now);
+        self.retry_cache.tick(now);
+        if self.unreviewed.is_empty() {
+            let (requests, context) = self.split(now);
+            let swept = requests.sweep(WATCHDOG_TICKS);
+            let silent =
+                swept.filter(|&slot| requests.get(slot).is_some_and(|it| it.is_silent(&context)));
+            self.unreviewed = requests.unsettled().map(|(slot, _)| slot).chain(silent).collect();
+        }
+        let awake = self.clock.awake(now);
+        while let Some((_, slot)) = self.refusals_due.pop_front_if(|(at, _)| *at < awake) {
+            if self.requests.get(slot).is_some_and(|request| !request.is_settled()) {
+                self.unreviewed.push_front(slot);
+            }
+        }
+    }
+
+    /// Every change to a request but its next token goes through here.
+    fn update(
+        &mut self,
+        now: Duration,
+        slot: Slot,
+        change: impl FnOnce(&mut Request, &mut Context),
+    ) {
+        let (requests, mut context) = self.split(now);
+        let Some(request) = requests.get_mut(slot) else { return };
+        change(request, &mut context);
+        request.advance(&mut context);
+        let Some(ended) = requests.file(slot) else { return };
+        let key = ended.key();
+        if let Some(remains) = ended.close(&mut context) {
+            self.retry_cache.insert(now, key, remains);
+        }
+    }
+
+    fn update_key(
+        &mut self,
+        now: Duration,
+        key: RequestKey,
+        change: impl FnOnce(&mut Request, &mut Context),
+    ) {
+        if let Some(slot) = self.requests.find(key) {
+            self.update(now, slot, change);
+        }
+    }
+
+    /// Acts on what the registry has decided.
+    fn settle(&mut self, now: Duration) {
+        loop {
+            self.apply_updates();
+            let Some(event) = self.registry.poll_event() else { break };
+            match event {
+                registry::Event::Reply(caller, reply) => {
+                    self.actions.push(Action::Reply(caller, reply))
+                }
+                registry::Event::Granted { key, holders } => {
+                    self.update_key(now, key, |request, context| {
+                        request.handle_claimed(context, &holders)
+                    });
+                }
+                registry::Event::Revoked { key, error } => {
+                    let error = Error::from(error);
+                    if error.code == Code::Cancelled {
+                        let unread = self.clients.finished_with(key);
+                        self.updates
+                            .extend(unread.map(|it| (it, Update::Failed(Error::CANCELLED))));
+                    }
+                    self.update_key(now, key, |request, context| request.fail(context, &error));
+                }
+                registry::Event::CancelDone { id, result, took } => {
+                    let (client, result) = (ClientId(id.0), result.map_err(Error::from));
+                    let counters = &mut self.telemetry.counters;
+                    let is_unconfirmed =
+                        result.as_ref().is_err_and(|it| it.code == Code::Unavailable);
+                    counters.cancels_unconfirmed += u64::from(is_unconfirmed);
+                    counters.cancel_seconds.observe(took);
+                    self.actions.push(Action::CancelDone(client, result));
+                }
+            }
+        }
+    }
+
+    fn split(&mut self, now: Duration) -> (&mut Requests, Context<'_>) {
+        let context = Context {
+            now,
+            awake: self.clock.awake(now),
+            inbox_delay: self.inbox.delay(now),
+            objective: self.objective,
+            admission: &mut self.admission,
+            router: &mut self.router,
+            registry: &mut self.registry,
+            cipher: &self.cipher,
+            telemetry: &mut self.telemetry,
+            updates: &mut self.updates,
+            serials: &mut self.serials,
+        };
+        (&mut self.requests, context)
+    }
+}

@@ -1,0 +1,38 @@
+//! What the gateway shows operators: its metrics and its status.
+
+use std::time::Duration;
+
+use baton_protocol::Role;
+use baton_runtime::Metrics;
+use serde_json::{Value, json};
+
+use super::Gateway;
+use crate::router::Ailment;
+
+impl Gateway {
+    #[rustfmt::skip]
+    pub(crate) fn metrics(&self, now: Duration, metrics: &mut Metrics) {
+        let stuck = self.requests.unsettled().filter(|(_, request)| request.is_stuck()).count();
+        let ailing = Ailment::ALL.map(|ailment| (ailment.as_str(), self.router.count_with(now, ailment)));
+        metrics.gauge("requests_open", "Requests that have a client", self.requests.len());
+        metrics.vllm().gauge("num_requests_waiting", "New requests that are waiting for room", self.admission.waiting());
+        metrics.vllm().gauge("num_requests_running", "The other open requests", self.requests.len().saturating_sub(self.admission.waiting()));
+        metrics.vllm().gauge("kv_cache_usage_perc", "The share of its decoding workers' pools that is in use or set aside, from 0 to 1", self.router.pool_usage());
+        metrics.gauge("requests_stuck", "Requests with two faults or more since their last token", stuck);
+        metrics.gauge("transfers_stalled", "Whether transfers are failing, so that requests are refused for it", u8::from(self.router.are_transfers_stalled()));
+        metrics.gauge("request_bytes", "Memory charged to clients for prompts and answers", self.admission.bytes());
+        metrics.gauge("request_ids_known", "IDs remembered for retries", self.registry.ids());
+        metrics.gauges("workers", "stage", "Workers of this gateway's, by what they are doing", [("prefill", Role::Prefill), ("decode", Role::Decode)].map(|(name, stage)| (name, self.router.count_doing(stage))));
+        metrics.gauge("workers_wanted", "How many more workers the fleet needs, or could spare if negative", self.router.workers_wanted());
+        metrics.gauges("workers_short", "of", "Workers that have run short, by what they are short of", self.router.shortages());
+        metrics.gauges("workers_unhealthy", "reason", "Workers that this gateway is avoiding", ailing);
+        self.telemetry.counters.metrics(metrics);
+    }
+
+    pub(crate) fn status(&self, now: Duration) -> Value {
+        let gateway = |(name, state)| json!({"name": name, "role": Role::Gateway, "state": state});
+        let peers =
+            Value::from_iter(self.registry.status().map(gateway).chain(self.router.status(now)));
+        json!({"requests_open": self.requests.len(), "peers": peers})
+    }
+}

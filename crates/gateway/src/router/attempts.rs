@@ -1,0 +1,208 @@
+//! What a request asks of the router: a route for each attempt, and the accounting of its outcome.
+
+use std::time::Duration;
+
+use baton_protocol::{BlockHash, Call, Capabilities, ItlObjective, Priority, Refusal, Role};
+
+use super::choice::{Choice, WorkerLink};
+use super::worker::Worker;
+use super::{Affinity, Ailment, Demand, NoRoute, Route, Router};
+use crate::LinkId;
+use crate::links::Link;
+
+/// How long a tenant is taken to be over its share after a worker has said so.
+const OVER_SHARE_MEMORY: Duration = Duration::from_secs(1);
+
+/// How many tokens' worth of streams may be on their way from a worker, or begin to leave it after
+/// one step if they must be prefilled again.
+const TOKENS_BEING_COPIED_MAX: usize = 32 << 10;
+const TOKENS_PREFILLED_PER_STEP: usize = 8 << 10;
+
+/// How long a worker keeps its streams after it has refused to send one, or the move has stalled.
+const EVACUATION_PAUSE: Duration = Duration::from_millis(500);
+
+/// How a worker's streams are to leave it.
+#[derive(Clone, Copy)]
+pub(crate) struct Evacuation {
+    /// Streams that only run slowly must not make others slow, so they ask as new ones do.
+    pub(crate) priority: Priority,
+    pub(crate) tokens: usize,
+}
+
+impl Router {
+    /// `fallback` spreads the prompts that have no cache to find.
+    pub(crate) fn affinity(
+        &mut self,
+        now: Duration,
+        blocks: &[BlockHash],
+        fallback: u64,
+    ) -> Affinity {
+        self.popularity.observe(now, blocks).unwrap_or(Affinity::Random(fallback ^ self.me.0))
+    }
+
+    /// For an attempt whose pages a prefill node is to compute.
+    pub(crate) fn route(&self, now: Duration, demand: &Demand) -> Result<Route, NoRoute> {
+        self.choice(now, demand).route()
+    }
+
+    /// For an attempt whose pages are to be copied from `source`, if it can do that.
+    pub(crate) fn route_from(
+        &self,
+        now: Duration,
+        demand: &Demand,
+        source: LinkId,
+    ) -> Option<Route> {
+        self.capabilities(source).migrates.then(|| self.choice(now, demand).route_from(source))?
+    }
+
+    /// `Some` if streams should begin to leave that worker now: it is draining, slow or wanted for
+    /// prompts.
+    pub(crate) fn evacuation(&self, now: Duration, link: LinkId) -> Option<Evacuation> {
+        let known @ Link { is_draining, node: worker, .. } = self.links.get(link.node)?;
+        let priority = match worker.health.ailment(now) {
+            _ if *is_draining => Priority::Running,
+            Some(Ailment::Slow) => Priority::New,
+            _ if known.stage() == Role::Prefill => Priority::New,
+            _ => return None,
+        };
+        let migrates = self.capabilities(link).migrates;
+        let tokens = if migrates { TOKENS_BEING_COPIED_MAX } else { TOKENS_PREFILLED_PER_STEP };
+        (now >= worker.keeps_streams_until && (migrates || *is_draining))
+            .then_some(Evacuation { priority, tokens })
+    }
+
+    pub(crate) fn pause_evacuation(&mut self, now: Duration, link: LinkId) {
+        self.with(link, |worker| worker.keeps_streams_until = now + EVACUATION_PAUSE);
+    }
+
+    pub(crate) fn itl_objective(&self, link: LinkId) -> ItlObjective {
+        self.links.get(link.node).map(|it| it.node.itl_objective()).unwrap_or_default()
+    }
+
+    /// None at all, once that link is down.
+    pub(crate) fn capabilities(&self, link: LinkId) -> Capabilities {
+        let link = self.links.get(link.node).filter(|it| it.id == link && it.is_up());
+        link.and_then(|it| it.node.info.as_ref()).map(|it| it.capabilities).unwrap_or_default()
+    }
+
+    pub(crate) fn step_time(&self, link: LinkId) -> Duration {
+        self.links.get(link.node).map_or(Duration::ZERO, |it| it.node.load.reported.step_time)
+    }
+
+    /// Nothing has been heard for that long of a transfer that is in no worker's queue.
+    pub(crate) fn transfer_is_silent(&mut self, now: Duration, route: Route, silence: Duration) {
+        let late_after = self.late_after(route);
+        if silence > late_after {
+            self.with(route.decode, |worker| worker.window.late(now, late_after, worker.transfers));
+        }
+    }
+
+    pub(crate) fn transfer_succeeded(&mut self, route: Route, silence: Duration) {
+        let is_on_time = silence <= self.late_after(route);
+        self.with_both(route, |worker| worker.window.succeeded(is_on_time));
+        self.transfer_ended(route);
+    }
+
+    fn late_after(&self, route: Route) -> Duration {
+        self.delivery.late_after().max(3 * self.step_time(route.decode))
+    }
+
+    /// Most workers that decode are waiting for one transfer to show that any can get through.
+    pub(crate) fn are_transfers_stalled(&self) -> bool {
+        let decodes =
+            || self.links.iter().filter(|it| it.takes_work() && it.stage() == Role::Decode);
+        2 * decodes().filter(|it| it.node.window.is_probing()).count() > decodes().count()
+    }
+
+    /// How many new requests may wait for room.
+    pub(crate) fn waiting_max(&self) -> usize {
+        64.max(8 * self.neighbourhood.decodes.len())
+    }
+
+    pub(crate) fn ask(&mut self, now: Duration, link: LinkId, call: Call) {
+        self.links.ask(now, link, call);
+    }
+
+    pub(crate) fn tell(&mut self, link: LinkId, call: Call) {
+        self.links.tell(link, call);
+    }
+
+    pub(crate) fn transfer_began(&mut self, now: Duration, route: Route, tokens: usize) {
+        self.with(route.decode, |decode| decode.load.add_stream(tokens));
+        if !route.is_copy {
+            self.with(route.source, |prefill| prefill.load.add_prompt(now, tokens));
+        }
+        self.with_both(route, |it| {
+            (it.attempts, it.transfers) = (it.attempts + 1, it.transfers + 1)
+        });
+    }
+
+    pub(crate) fn transfer_ended(&mut self, route: Route) {
+        self.with_both(route, |worker| {
+            (worker.attempts, worker.transfers) = (worker.attempts - 1, worker.transfers - 1);
+        });
+    }
+
+    pub(crate) fn stream_began(&mut self, link: LinkId) {
+        self.with(link, |worker| worker.attempts += 1);
+    }
+
+    pub(crate) fn stream_ended(&mut self, link: LinkId) {
+        self.with(link, |worker| worker.attempts -= 1);
+    }
+
+    /// There is no telling which end broke a transfer. The innocent one is cleared by its next.
+    pub(crate) fn transfer_failed(&mut self, route: Route) {
+        self.with_both(route, |worker| worker.window.failed());
+    }
+
+    pub(crate) fn check_failed(&mut self, now: Duration, link: LinkId) {
+        self.with(link, |worker| {
+            worker.window.failed();
+            worker.health.fault(now, Ailment::Corrupting);
+        });
+    }
+
+    pub(crate) fn refused(
+        &mut self,
+        now: Duration,
+        link: LinkId,
+        stage: Role,
+        refusal: Refusal,
+        demand: &Demand,
+    ) {
+        self.with(link, |Worker { load, .. }| {
+            let refusals =
+                if stage == Role::Prefill { &mut load.prompts } else { &mut load.streams };
+            refusals.refused(now, refusal, demand.priority, demand.tokens);
+        });
+        if refusal == Refusal::OverShare {
+            self.over_share_until.insert(demand.tenant, now + OVER_SHARE_MEMORY);
+        }
+    }
+
+    fn choice<'a>(&'a self, now: Duration, demand: &'a Demand) -> Choice<'a> {
+        let is_over_share = self.over_share_until.contains_key(&demand.tenant);
+        Choice {
+            now,
+            demand,
+            is_over_share,
+            is_prefill_short: self.roles.is_prefill_short(now),
+            are_links_short: self.are_links_short,
+            links: &self.links,
+            teams: &self.teams,
+            is_last_resort: false,
+        }
+    }
+
+    fn with(&mut self, link: LinkId, change: impl FnOnce(&mut Worker)) {
+        if let Some(link) = self.links.get_mut(link.node) {
+            change(&mut link.node);
+        }
+    }
+
+    fn with_both(&mut self, route: Route, change: impl Fn(&mut Worker)) {
+        self.with(route.source, &change);
+        self.with(route.decode, &change);
+    }
+}
