@@ -167,16 +167,17 @@ impl Admission {
         });
     }
 
-    /// Lets a new request wait for a worker to have room, if one of the `seats` is its tenant's.
-    pub(crate) fn take_seat(&mut self, tenant: Tenant, seats: usize) -> bool {
-        let share = (seats / self.tenants.len().max(1)).max(1);
-        let has_seat = self.total.waiting < seats
-            || (self.usage(tenant).waiting < share && self.total.waiting < 2 * seats);
-        self.change(tenant, |usage| usage.waiting += usize::from(has_seat));
-        has_seat
+    /// Queues a new request until a worker has room. Above `limit`, queues only tenants under their
+    /// share. Above twice that, queues none.
+    pub(crate) fn enqueue(&mut self, tenant: Tenant, limit: usize) -> bool {
+        let share = (limit / self.tenants.len().max(1)).max(1);
+        let is_queued = self.total.waiting < limit
+            || (self.usage(tenant).waiting < share && self.total.waiting < 2 * limit);
+        self.change(tenant, |usage| usage.waiting += usize::from(is_queued));
+        is_queued
     }
 
-    pub(crate) fn leave_seat(&mut self, tenant: Tenant) {
+    pub(crate) fn dequeue(&mut self, tenant: Tenant) {
         self.change(tenant, |usage| usage.waiting -= 1);
     }
 
@@ -267,14 +268,14 @@ impl Admission {
 mod tests {
     use super::*;
 
-    const HOG: Tenant = Tenant([1; 16]);
+    const HEAVY: Tenant = Tenant([1; 16]);
     const BYSTANDER: Tenant = Tenant([2; 16]);
 
     #[test]
     fn a_tenant_that_takes_all_the_memory_keeps_out_only_itself() {
         let mut admission = Admission::default();
         let admitted = (0..).take_while(|&it| {
-            admission.admit(ClientId(it), HOG, 1 << 20, 0, Duration::ZERO).is_ok()
+            admission.admit(ClientId(it), HEAVY, 1 << 20, 0, Duration::ZERO).is_ok()
         });
         assert_eq!(admitted.count(), admission.limits.soft >> 20);
         assert!(admission.admit(ClientId(1000), BYSTANDER, 1 << 20, 0, Duration::ZERO).is_ok());
@@ -290,7 +291,9 @@ mod tests {
         let mut admission = Admission::default();
         admission.admit(ClientId(1000), BYSTANDER, STEP, 0, Duration::ZERO).unwrap();
         let mut answers = Vec::from_iter((0..1000).map(|it| (ClientId(it), STEP, false)));
-        answers.iter().for_each(|it| admission.admit(it.0, HOG, STEP, 0, Duration::ZERO).unwrap());
+        answers
+            .iter()
+            .for_each(|it| admission.admit(it.0, HEAVY, STEP, 0, Duration::ZERO).unwrap());
         while !answers.is_empty() {
             let mut has_grown = false;
             answers.retain_mut(|(client, bytes, is_paused)| {
@@ -312,12 +315,12 @@ mod tests {
     #[test]
     fn long_streams_move_seldom_and_others_move_between_them() {
         let mut admission = Admission::default();
-        admission.admit(ClientId(0), HOG, 1, 0, Duration::ZERO).unwrap();
+        admission.admit(ClientId(0), HEAVY, 1, 0, Duration::ZERO).unwrap();
         admission.admit(ClientId(1), BYSTANDER, 1, 0, Duration::ZERO).unwrap();
         let (mut moved, mut passed, mut blocked_for) = (0, 0, 0);
         for _ in 0..100 {
-            while admission.take_move(HOG) {
-                admission.count_move(HOG, 0, 250_000);
+            while admission.take_move(HEAVY) {
+                admission.count_move(HEAVY, 0, 250_000);
                 moved += 1;
             }
             admission.tick();
@@ -332,36 +335,36 @@ mod tests {
     fn a_gateway_that_is_behind_refuses_only_those_who_have_their_share() {
         let mut admission = Admission::default();
         (0..100).for_each(|client| {
-            admission.admit(ClientId(client), HOG, 1, 0, Duration::ZERO).unwrap()
+            admission.admit(ClientId(client), HEAVY, 1, 0, Duration::ZERO).unwrap()
         });
-        assert!(admission.admit(ClientId(100), HOG, 1, 0, Duration::MAX).is_err());
+        assert!(admission.admit(ClientId(100), HEAVY, 1, 0, Duration::MAX).is_err());
         assert!(admission.admit(ClientId(101), BYSTANDER, 1, 0, Duration::MAX).is_ok());
     }
 
     #[test]
     fn a_tenant_whose_streams_find_no_room_does_not_use_up_anothers_moves() {
         let mut admission = Admission::default();
-        admission.admit(ClientId(0), HOG, 1, 0, Duration::ZERO).unwrap();
+        admission.admit(ClientId(0), HEAVY, 1, 0, Duration::ZERO).unwrap();
         admission.admit(ClientId(1), BYSTANDER, 1, 0, Duration::ZERO).unwrap();
         assert_eq!(
-            (0..1000).filter(|_| admission.take_move(HOG)).count(),
+            (0..1000).filter(|_| admission.take_move(HEAVY)).count(),
             MOVES_PER_TICK_MAX as usize
         );
         assert!(admission.take_move(BYSTANDER));
     }
 
     #[test]
-    fn a_full_waiting_room_still_has_a_seat_for_a_tenant_with_none() {
+    fn a_full_queue_still_takes_a_tenant_with_nothing_in_it() {
         let mut admission = Admission::default();
-        assert_eq!((0..100).filter(|_| admission.take_seat(HOG, 8)).count(), 8);
-        assert!(admission.take_seat(BYSTANDER, 8));
+        assert_eq!((0..100).filter(|_| admission.enqueue(HEAVY, 8)).count(), 8);
+        assert!(admission.enqueue(BYSTANDER, 8));
     }
 
     #[test]
     fn a_burst_of_long_replays_is_spread_over_ticks() {
         let mut admission = Admission::default();
         let replays = |admission: &mut Admission, client, tokens| {
-            admission.admit(ClientId(client), HOG, 1, tokens, Duration::ZERO).is_ok()
+            admission.admit(ClientId(client), HEAVY, 1, tokens, Duration::ZERO).is_ok()
         };
         assert!(replays(&mut admission, 0, REPLAYED_TOKENS_PER_TICK_MAX));
         assert!(!replays(&mut admission, 1, 200_000) && replays(&mut admission, 2, 1000));

@@ -52,9 +52,9 @@ mod tests {
     use crate::limits::Memory;
 
     #[tokio::test]
-    async fn a_hog_keeps_its_share_after_it_hangs_up_and_others_pass_its_backlog() {
+    async fn a_heavy_tenant_keeps_its_share_after_it_hangs_up_and_others_pass_its_backlog() {
         let (parsers, memory) = (Arc::new(Parsers::new()), Memory::new(8));
-        let (hog, other, (begin, mut begun)) = (Tenant([1; 16]), Tenant([2; 16]), channel(4));
+        let (heavy, other, (begin, mut begun)) = (Tenant([1; 16]), Tenant([2; 16]), channel(4));
         let submit = |tenant, bytes| {
             let (parsers, begin, (finish, may_finish)) =
                 (parsers.clone(), begin.clone(), sync_channel::<()>(0));
@@ -62,13 +62,13 @@ mod tests {
             let parse = move || (begin.blocking_send(tenant), may_finish.recv(), lease);
             (tokio::spawn(async move { parsers.run(tenant, usize::MAX, parse).await }), finish)
         };
-        let (hangs_up, _finish) = submit(hog, 3);
-        assert_eq!(begun.recv().await, Some(hog));
+        let (hangs_up, _finish) = submit(heavy, 3);
+        assert_eq!(begun.recv().await, Some(heavy));
         hangs_up.abort();
         yield_now().await;
-        assert!(memory.lease(Some(hog), 1).is_err());
+        assert!(memory.lease(Some(heavy), 1).is_err());
 
-        let _waiting = [hog, hog, other].map(|tenant| submit(tenant, 0));
+        let _waiting = [heavy, heavy, other].map(|tenant| submit(tenant, 0));
         assert_eq!(begun.recv().await, Some(other));
     }
 }

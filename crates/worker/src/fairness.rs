@@ -1,12 +1,12 @@
 //! How one resource of a worker is divided among tenants.
 //!
-//! With room to spare, nobody asks. When room is short there are two remedies:
+//! Shares are enforced only when the resource is short, in two ways:
 //!
 //! 1. Tenants over an equal share are refused a little sooner. That leaves slack for the others, and
 //!    harms nothing that was admitted.
 //! 2. Slack does not help against work that never ends. So a tenant that holds far more than the
-//!    others, a *hog*, gives up what it has above a level: its streams are slowed if time is short,
-//!    and moved if pages are.
+//!    others, a *heavy hitter*, gives up what it has above a level: its streams are slowed if time
+//!    is short, and moved if pages are.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,21 +16,21 @@ use baton_protocol::Tenant;
 /// How long slack is kept after it was last missed.
 const CONTENTION_MEMORY: Duration = Duration::from_secs(3);
 
-/// A tenant with this many times as much as the next is a hog, however little that is.
-const HOG_FACTOR: f64 = 4.0;
+/// A tenant with this many times as much as the next is a heavy hitter, however little that is.
+const HEAVY_HITTER_FACTOR: f64 = 4.0;
 
 /// What each active tenant holds, in any one unit.
 pub(crate) struct Shares {
     usage: BTreeMap<Tenant, f64>,
     capacity: f64,
     equal: f64,
-    /// Above this, a tenant is a hog.
+    /// Above this, a tenant is a heavy hitter.
     level: f64,
 }
 
 impl Shares {
     /// A tenant may be listed many times, and with nothing. Ordinary traffic is skewed too, so a
-    /// tenant may have up to `ordinary` of the capacity and be no hog.
+    /// tenant may have up to `ordinary` of the capacity without counting as a heavy hitter.
     pub(crate) fn new(
         capacity: f64,
         ordinary: f64,
@@ -44,12 +44,12 @@ impl Shares {
         };
         let (_, runner_up) = usage.values().fold((0.0, 0.0), top_two);
         let equal = capacity / usage.len().max(1) as f64;
-        let level = equal.max((ordinary * capacity).min(HOG_FACTOR * runner_up));
+        let level = equal.max((ordinary * capacity).min(HEAVY_HITTER_FACTOR * runner_up));
         Self { usage, capacity, equal, level }
     }
 
     /// The tenant that has the most, if it is above the level.
-    pub(crate) fn hog(&self) -> Option<Tenant> {
+    pub(crate) fn heavy_hitter(&self) -> Option<Tenant> {
         let (&tenant, &usage) = self.usage.iter().max_by(|one, other| one.1.total_cmp(other.1))?;
         (usage > self.level).then_some(tenant)
     }
@@ -62,7 +62,7 @@ impl Shares {
         self.of(tenant) + more <= self.level
     }
 
-    /// How much hogs can be made to give up, so that this tenant may have `more`.
+    /// How much heavy hitters can be made to give up, so that this tenant may have `more`.
     pub(crate) fn claimable(&self, tenant: Tenant, more: f64) -> f64 {
         let surplus = self.usage.values().map(|usage| (usage - self.level).max(0.0)).sum();
         if self.is_within_level(tenant, more) { surplus } else { 0.0 }
@@ -73,7 +73,7 @@ impl Shares {
         (self.of(tenant) - self.equal).max(0.0)
     }
 
-    /// Over an equal share, and with no hog that should give way first.
+    /// Over an equal share, and with no heavy hitter that should give way first.
     pub(crate) fn must_leave_slack(&self, tenant: Tenant) -> bool {
         self.of(tenant) > self.equal && self.claimable(tenant, 0.0) == 0.0
     }
@@ -119,24 +119,24 @@ mod tests {
     }
 
     #[test]
-    fn a_lone_tenant_is_no_hog_until_another_asks() {
-        assert_eq!(shares([100.0]).hog(), None);
+    fn a_lone_tenant_is_no_heavy_hitter_until_another_asks() {
+        assert_eq!(shares([100.0]).heavy_hitter(), None);
         let shares = shares([100.0, 0.0]);
-        assert_eq!(shares.hog(), Some(Tenant([0; 16])));
+        assert_eq!(shares.heavy_hitter(), Some(Tenant([0; 16])));
         assert_eq!(shares.claimable(Tenant([1; 16]), 1.0), 50.0);
         assert_eq!(shares.claimable(Tenant([1; 16]), 51.0), 0.0);
     }
 
     #[test]
-    fn the_head_of_a_zipf_distribution_leaves_slack_and_is_no_hog() {
+    fn the_head_of_a_zipf_distribution_leaves_slack_and_is_no_heavy_hitter() {
         let shares = shares((1..=50).map(|rank| 22.2 / f64::from(rank)));
-        assert_eq!(shares.hog(), None);
+        assert_eq!(shares.heavy_hitter(), None);
         assert!(shares.must_leave_slack(Tenant([0; 16])));
         assert!(!shares.must_leave_slack(Tenant([20; 16])));
     }
 
     #[test]
-    fn a_hog_gives_way_before_others_that_are_over_an_equal_share() {
+    fn a_heavy_hitter_gives_way_before_others_that_are_over_an_equal_share() {
         let shares = shares([70.0, 20.0].into_iter().chain([0.5; 20]));
         assert!(shares.must_leave_slack(Tenant([0; 16])));
         assert!(!shares.must_leave_slack(Tenant([1; 16])));

@@ -7,13 +7,13 @@ use baton_runtime::Metrics;
 use serde_json::{Value, json};
 
 use super::Gateway;
-use crate::router::Ailment;
+use crate::router::Unhealthy;
 
 impl Gateway {
     #[rustfmt::skip]
     pub(crate) fn metrics(&self, now: Duration, metrics: &mut Metrics) {
         let stuck = self.requests.unsettled().filter(|(_, request)| request.is_stuck()).count();
-        let ailing = Ailment::ALL.map(|ailment| (ailment.as_str(), self.router.count_with(now, ailment)));
+        let unhealthy = Unhealthy::ALL.map(|reason| (reason.as_str(), self.router.count_with(now, reason)));
         metrics.gauge("requests_open", "Requests that have a client", self.requests.len());
         metrics.vllm().gauge("num_requests_waiting", "New requests that are waiting for room", self.admission.waiting());
         metrics.vllm().gauge("num_requests_running", "The other open requests", self.requests.len().saturating_sub(self.admission.waiting()));
@@ -25,7 +25,7 @@ impl Gateway {
         metrics.gauges("workers", "stage", "Workers of this gateway's, by what they are doing", [("prefill", Role::Prefill), ("decode", Role::Decode)].map(|(name, stage)| (name, self.router.count_doing(stage))));
         metrics.gauge("workers_wanted", "How many more workers the fleet needs, or could spare if negative", self.router.workers_wanted());
         metrics.gauges("workers_short", "of", "Workers that have run short, by what they are short of", self.router.shortages());
-        metrics.gauges("workers_unhealthy", "reason", "Workers that this gateway is avoiding", ailing);
+        metrics.gauges("workers_unhealthy", "reason", "Workers that this gateway is avoiding", unhealthy);
         self.telemetry.counters.metrics(metrics);
     }
 

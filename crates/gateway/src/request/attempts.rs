@@ -292,7 +292,7 @@ impl Request {
                 .queue_seconds
                 .observe(context.awake - self.details.opened_at);
             context.router.overload.count(self.answer.position(), true);
-            self.leave_seat(context);
+            self.dequeue(context);
         }
     }
 

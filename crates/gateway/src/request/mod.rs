@@ -130,7 +130,7 @@ struct Details {
     /// An ended stream whose pages may still be on its worker.
     left_behind: Option<Stream>,
     catch_ups_stalled: u32,
-    has_seat: bool,
+    is_queued: bool,
     /// The length of an attempt that workers have been sent, and have not yet taken or refused.
     tokens_offered: usize,
     has_recalled: bool,
@@ -191,7 +191,7 @@ impl Request {
                 retries: Retries::default(),
                 left_behind: None,
                 catch_ups_stalled: 0,
-                has_seat: false,
+                is_queued: false,
                 tokens_offered: 0,
                 has_recalled: false,
                 is_retry,
@@ -244,7 +244,7 @@ impl Request {
     /// Nobody is reading. Stops the work, and returns what a retry may want.
     pub(crate) fn close(mut self, context: &mut Context) -> Option<Remains> {
         self.end_attempt(context);
-        self.leave_seat(context);
+        self.dequeue(context);
         // A request that was turned away leaves no trace, or overload would fill every table.
         let was_admitted = self.priority == Priority::Running || !self.answer.log.tokens.is_empty();
         let is_kept = self.claim == Claim::Granted && was_admitted;
@@ -284,9 +284,9 @@ impl Request {
         }
     }
 
-    fn leave_seat(&mut self, context: &mut Context) {
-        if std::mem::take(&mut self.details.has_seat) {
-            context.admission.leave_seat(self.details.chat.tenant);
+    fn dequeue(&mut self, context: &mut Context) {
+        if std::mem::take(&mut self.details.is_queued) {
+            context.admission.dequeue(self.details.chat.tenant);
         }
     }
 

@@ -33,7 +33,7 @@ const STREAM_PATIENCE: Duration = Duration::from_secs(2);
 
 /// An engine that pulls can say only that an attempt is not overdue. That excuses a late first token
 /// only where passes grow faster than the objective does.
-const LONG_PROMPT_TOKENS: usize = 1024;
+const EXCUSED_PROMPT_TOKENS_MIN: usize = 1024;
 
 /// An attempt is making progress for this long after it has said so.
 const PROGRESS_LIFETIME: Duration = Duration::from_millis(500);
@@ -149,10 +149,10 @@ impl Request {
         match no_route {
             NoRoute::Busy if is_new => {
                 let details = &mut self.details;
-                let seats = context.router.waiting_max();
-                details.has_seat =
-                    details.has_seat || context.admission.take_seat(details.chat.tenant, seats);
-                if !self.details.has_seat || waited > self.room_wait_max(context) {
+                let limit = context.router.waiting_max();
+                details.is_queued =
+                    details.is_queued || context.admission.enqueue(details.chat.tenant, limit);
+                if !self.details.is_queued || waited > self.room_wait_max(context) {
                     self.refuse(context);
                 }
             }
@@ -176,7 +176,7 @@ impl Request {
         let error =
             if context.router.are_transfers_stalled() { Error::STALLED } else { Error::BUSY };
         self.answer.fail(context, |newcomer| newcomer.map(|_| error.clone()));
-        self.leave_seat(context);
+        self.dequeue(context);
         self.details.opened_at = context.awake;
         self.details.retries.prompt_refusals = 0;
         self.details.retries.not_before = context.awake + REFUSED_BACKOFF * REFUSALS_IN_A_ROW_MAX;
@@ -242,7 +242,7 @@ impl Request {
             _ => false,
         };
         let source = self.transfer().map(|it| context.router.capabilities(it.route.source));
-        let is_long = self.answer.position() >= LONG_PROMPT_TOKENS;
+        let is_long = self.answer.position() >= EXCUSED_PROMPT_TOKENS_MIN;
         let may_overrun = source.is_some_and(|it| it.may_overrun && (is_long || !it.pulls));
         let may_run_on = may_overrun && is_progressing && faults == 0;
         let objective = context.objective.for_prompt(self.answer.prompt_tokens as usize);

@@ -6,7 +6,7 @@ use baton_protocol::{BlockHash, Call, Capabilities, ItlObjective, Priority, Refu
 
 use super::choice::{Choice, WorkerLink};
 use super::worker::Worker;
-use super::{Affinity, Ailment, Demand, NoRoute, Route, Router};
+use super::{Affinity, Demand, NoRoute, Route, Router, Unhealthy};
 use crate::LinkId;
 use crate::links::Link;
 
@@ -59,9 +59,9 @@ impl Router {
     /// prompts.
     pub(crate) fn evacuation(&self, now: Duration, link: LinkId) -> Option<Evacuation> {
         let known @ Link { is_draining, node: worker, .. } = self.links.get(link.node)?;
-        let priority = match worker.health.ailment(now) {
+        let priority = match worker.health.unhealthy(now) {
             _ if *is_draining => Priority::Running,
-            Some(Ailment::Slow) => Priority::New,
+            Some(Unhealthy::Slow) => Priority::New,
             _ if known.stage() == Role::Prefill => Priority::New,
             _ => return None,
         };
@@ -159,7 +159,7 @@ impl Router {
     pub(crate) fn check_failed(&mut self, now: Duration, link: LinkId) {
         self.with(link, |worker| {
             worker.window.failed();
-            worker.health.fault(now, Ailment::Corrupting);
+            worker.health.fault(now, Unhealthy::Corrupting);
         });
     }
 

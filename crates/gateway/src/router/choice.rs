@@ -98,7 +98,7 @@ impl<'a> Choice<'a> {
         let decode = self.choose_decode((link, link.node.info.as_ref()?), None).ok()?;
         // A stream that could stay where it is does not test whether writes get through.
         let is_risky = self.demand.priority == Priority::New && decode.node.window.is_probing();
-        (self.penalty(decode) < Penalty::Ailing && !is_risky).then_some(Route {
+        (self.penalty(decode) < Penalty::Unhealthy && !is_risky).then_some(Route {
             source,
             decode: decode.id,
             is_copy: true,

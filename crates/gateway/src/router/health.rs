@@ -1,8 +1,7 @@
 //! Outlier detection: whether a worker that answers is also fit for work.
 //!
 //! Each kind of trouble is a sum that decays. A worker with too many faults is ejected, for longer
-//! each time. One that stalls is avoided until its pings are
-//! prompt again, which risks no request.
+//! each time. One that stalls is avoided until its pings are prompt again, which risks no request.
 
 use std::time::Duration;
 
@@ -23,8 +22,9 @@ const FAULTS_WHEN_EJECTED: f32 = 2.5;
 const EJECTION_MIN: Duration = Duration::from_secs(1);
 const EJECTION_MAX: Duration = Duration::from_secs(30);
 
+/// Why a worker is avoided.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Ailment {
+pub(crate) enum Unhealthy {
     Slow,
     /// Its link keeps breaking.
     Flapping,
@@ -32,7 +32,7 @@ pub(crate) enum Ailment {
     Corrupting,
 }
 
-impl Ailment {
+impl Unhealthy {
     pub(crate) const ALL: [Self; 3] = [Self::Slow, Self::Flapping, Self::Corrupting];
 
     pub(crate) const fn as_str(self) -> &'static str {
@@ -63,7 +63,7 @@ pub(super) struct Health {
 
 #[derive(Clone, Copy)]
 struct Ejection {
-    ailment: Ailment,
+    reason: Unhealthy,
     until: Duration,
     length: Duration,
 }
@@ -78,16 +78,16 @@ impl Health {
     }
 
     /// Counts a lost link or a failed check. Those that come during an ejection are its stragglers.
-    pub(super) fn fault(&mut self, now: Duration, ailment: Ailment) {
-        if self.ejected_for(now) == Some(ailment) {
+    pub(super) fn fault(&mut self, now: Duration, reason: Unhealthy) {
+        if self.ejected_for(now) == Some(reason) {
             return;
         }
-        let is_corrupting = ailment == Ailment::Corrupting;
+        let is_corrupting = reason == Unhealthy::Corrupting;
         let faults = if is_corrupting { &mut self.page_faults } else { &mut self.link_faults };
         *faults += 1.0;
         if *faults >= FAULTS_WHEN_EJECTED {
             let length = self.ejection.map_or(EJECTION_MIN, |it| (2 * it.length).min(EJECTION_MAX));
-            self.ejection = Some(Ejection { ailment, until: now + length, length });
+            self.ejection = Some(Ejection { reason, until: now + length, length });
         }
     }
 
@@ -111,12 +111,13 @@ impl Health {
         }
     }
 
-    pub(super) fn ailment(&self, now: Duration) -> Option<Ailment> {
-        self.ejected_for(now).or((self.is_stalling || self.has_slow_steps).then_some(Ailment::Slow))
+    pub(super) fn unhealthy(&self, now: Duration) -> Option<Unhealthy> {
+        self.ejected_for(now)
+            .or((self.is_stalling || self.has_slow_steps).then_some(Unhealthy::Slow))
     }
 
-    fn ejected_for(&self, now: Duration) -> Option<Ailment> {
-        self.ejection.filter(|ejection| now < ejection.until).map(|ejection| ejection.ailment)
+    fn ejected_for(&self, now: Duration) -> Option<Unhealthy> {
+        self.ejection.filter(|ejection| now < ejection.until).map(|ejection| ejection.reason)
     }
 }
 
@@ -133,38 +134,38 @@ mod tests {
         Duration::from_millis(count)
     }
 
-    /// Its ailment after each answer, with one every 150 ms.
-    fn ailments(health: &mut Health, waits_ms: &[u64], typical: Typical) -> Vec<Option<Ailment>> {
-        let ailment = |&waited: &u64| {
+    /// Why it is unhealthy after each answer, with one every 150 ms.
+    fn reasons(health: &mut Health, waits_ms: &[u64], typical: Typical) -> Vec<Option<Unhealthy>> {
+        let reason = |&waited: &u64| {
             health.answered_after(ms(waited));
             health.review(ms(150), Duration::ZERO, ItlObjective::default(), typical);
-            health.ailment(Duration::ZERO)
+            health.unhealthy(Duration::ZERO)
         };
-        waits_ms.iter().map(ailment).collect()
+        waits_ms.iter().map(reason).collect()
     }
 
     #[test]
     fn one_long_stall_is_forgiven_and_many_short_ones_are_not() {
         let (mut health, typical) = (Health::default(), Typical::default());
-        assert_eq!(ailments(&mut health, &[450, 0, 0], typical), [None; 3]);
-        assert_eq!(ailments(&mut health, &[80; 4], typical)[3], Some(Ailment::Slow));
-        assert_eq!(ailments(&mut health, &[0; 20], typical)[19], None);
+        assert_eq!(reasons(&mut health, &[450, 0, 0], typical), [None; 3]);
+        assert_eq!(reasons(&mut health, &[80; 4], typical)[3], Some(Unhealthy::Slow));
+        assert_eq!(reasons(&mut health, &[0; 20], typical)[19], None);
     }
 
     #[test]
     fn stalls_that_every_worker_has_are_nobodys_fault() {
         let typical = Typical { stalls: 0.7, ..Typical::default() };
-        assert_eq!(ailments(&mut Health::default(), &[80; 30], typical), [None; 30]);
+        assert_eq!(reasons(&mut Health::default(), &[80; 30], typical), [None; 30]);
     }
 
     #[test]
     fn a_worker_that_keeps_failing_is_out_for_longer_each_time() {
         let mut health = Health::default();
-        (0..10).for_each(|_| health.fault(ms(0), Ailment::Corrupting));
-        assert_eq!(health.ailment(ms(999)), Some(Ailment::Corrupting));
-        assert_eq!(health.ailment(ms(1000)), None);
+        (0..10).for_each(|_| health.fault(ms(0), Unhealthy::Corrupting));
+        assert_eq!(health.unhealthy(ms(999)), Some(Unhealthy::Corrupting));
+        assert_eq!(health.unhealthy(ms(1000)), None);
 
-        health.fault(ms(1000), Ailment::Corrupting);
-        assert_eq!(health.ailment(ms(2999)), Some(Ailment::Corrupting));
+        health.fault(ms(1000), Unhealthy::Corrupting);
+        assert_eq!(health.unhealthy(ms(2999)), Some(Unhealthy::Corrupting));
     }
 }

@@ -28,8 +28,8 @@ use self::affinity::Popularity;
 use self::choice::WorkerLink;
 pub(crate) use self::choice::{Demand, NoRoute, Route};
 use self::delivery::Delivery;
-pub(crate) use self::health::Ailment;
 use self::health::Typical;
+pub(crate) use self::health::Unhealthy;
 use self::overload::Overload;
 use self::roles::{Census, Roles};
 use self::teams::Teams;
@@ -114,7 +114,7 @@ impl Router {
     ) -> bool {
         let Some(link) = self.links.handle_down(now, link, was_refused) else { return false };
         if !link.is_draining {
-            link.node.health.fault(now, Ailment::Flapping);
+            link.node.health.fault(now, Unhealthy::Flapping);
         }
         link.node.attempts > 0
     }
@@ -147,7 +147,7 @@ impl Router {
             self.review(now);
         }
         let is_watched = |link: &Link<Worker>| {
-            link.node.attempts > 0 || link.node.health.ailment(now) == Some(Ailment::Slow)
+            link.node.attempts > 0 || link.node.health.unhealthy(now) == Some(Unhealthy::Slow)
         };
         self.links.tick(now, is_watched)
     }
@@ -210,7 +210,7 @@ impl Router {
         let fit = |node| {
             self.links
                 .get(node)
-                .filter(|it| it.takes_work() && it.node.health.ailment(now).is_none())
+                .filter(|it| it.takes_work() && it.node.health.unhealthy(now).is_none())
         };
         let (columns, decodes) =
             (self.neighbourhood.columns.len(), self.neighbourhood.decodes.len());

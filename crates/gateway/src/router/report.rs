@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use super::choice::WorkerLink;
 use super::worker::Worker;
-use super::{Ailment, Router};
+use super::{Router, Unhealthy};
 use crate::LinkId;
 use crate::links::Link;
 
@@ -72,14 +72,14 @@ impl Router {
         RESOURCES.map(|of| (of, count(of)))
     }
 
-    pub(crate) fn count_with(&self, now: Duration, ailment: Ailment) -> usize {
-        self.links.iter().filter(|link| link.node.health.ailment(now) == Some(ailment)).count()
+    pub(crate) fn count_with(&self, now: Duration, reason: Unhealthy) -> usize {
+        self.links.iter().filter(|link| link.node.health.unhealthy(now) == Some(reason)).count()
     }
 
     pub(crate) fn status(&self, now: Duration) -> impl Iterator<Item = Value> {
         self.links.iter().map(move |link| {
             let Link { member: Member { name, role, .. }, node: worker, .. } = link;
-            let health = worker.health.ailment(now).map_or("healthy", Ailment::as_str);
+            let health = worker.health.unhealthy(now).map_or("healthy", Unhealthy::as_str);
             json!({"name": name, "role": role, "stage": link.stage(), "state": link.state(), "health": health, "short_of": short_of(link), "attempts": worker.attempts})
         })
     }

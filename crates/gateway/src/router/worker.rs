@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_protocol::{ItlObjective, Load, Priority, Refusal, WorkerInfo};
 
-use super::health::{Ailment, Health};
+use super::health::{Health, Unhealthy};
 use super::window::Window;
 
 /// How long a refusal is taken to hold for others like it.
@@ -69,7 +69,7 @@ struct LastRefusal {
 pub(super) enum Penalty {
     None,
     WindowFull,
-    Ailing,
+    Unhealthy,
     /// This very request has just failed on it.
     Failed,
 }
@@ -80,8 +80,8 @@ impl Worker {
         let is_probing = self.window.is_probing();
         if is_probing && has_failed_here {
             Penalty::Failed
-        } else if self.health.ailment(now).is_some() {
-            Penalty::Ailing
+        } else if self.health.unhealthy(now).is_some() {
+            Penalty::Unhealthy
         } else if !self.window.welcomes_more(self.transfers) || (is_probing && is_retry) {
             Penalty::WindowFull
         } else {
@@ -105,7 +105,7 @@ impl Worker {
     }
 
     pub(super) fn is_corrupting(&self, now: Duration) -> bool {
-        self.health.ailment(now) == Some(Ailment::Corrupting)
+        self.health.unhealthy(now) == Some(Unhealthy::Corrupting)
     }
 }
 

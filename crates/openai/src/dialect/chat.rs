@@ -15,8 +15,6 @@ use super::{Ask, Dialect, Envelope, Framing, Recap, escape};
 use crate::Model;
 use crate::vllm::Message;
 
-const DEFAULT_MAX_TOKENS: u64 = 4096;
-
 const WHOLE: Object = Object(RequestName::CHAT_PREFIX, "chat.completion");
 const CHUNK: Object = Object(RequestName::CHAT_PREFIX, "chat.completion.chunk");
 
@@ -62,7 +60,7 @@ impl Dialect for ChatCompletions {
             tokenizer.context_tokens_max(),
             ("messages", prompt),
             max_tokens,
-            DEFAULT_MAX_TOKENS,
+            options::DEFAULT_MAX_TOKENS,
         )
     }
 

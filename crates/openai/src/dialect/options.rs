@@ -14,6 +14,9 @@ use serde_json::value::RawValue;
 use super::{Ask, check_model};
 use crate::Model;
 
+/// For a request that names no limit. The legacy completions route has a default of its own.
+pub(crate) const DEFAULT_MAX_TOKENS: u64 = 4096;
+
 /// OpenAI allows four. The gateway looks for each of them in every token.
 const STOP_STRINGS_MAX: usize = 16;
 const STOP_BYTES_MAX: usize = 2 << 10;

@@ -17,7 +17,6 @@ use super::{Ask, Dialect, Envelope, Framing, Recap, escape};
 use crate::{Model, error};
 
 const KIND: &str = "a request for a response";
-const DEFAULT_MAX_TOKENS: u64 = 4096;
 
 const OPENING_EVENTS: u32 = 4;
 
@@ -80,7 +79,7 @@ impl Dialect for Responses {
             tokenizer.context_tokens_max(),
             ("input", prompt),
             max_tokens,
-            DEFAULT_MAX_TOKENS,
+            options::DEFAULT_MAX_TOKENS,
         )
     }
 

@@ -27,8 +27,6 @@ use self::fields::{CHAT, Fields};
 use crate::Model;
 use crate::dialect::{Ask, options};
 
-const DEFAULT_MAX_TOKENS: u64 = 4096;
-
 /// Renders under way, in all and for the tenants that are hashed to one queue.
 const RENDERS_MAX: usize = 16;
 const RENDERS_PER_QUEUE_MAX: usize = 4;
@@ -173,7 +171,7 @@ impl Vllm {
             context,
             ("prompt", prompt),
             draft.max_tokens,
-            DEFAULT_MAX_TOKENS,
+            options::DEFAULT_MAX_TOKENS,
         )?;
         ask.sampling.opaque = Some(serde_json::to_string(&rendered).map_err(unreadable)?.into());
         ask.sampling.recovery =

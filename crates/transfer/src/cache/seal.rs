@@ -1,4 +1,4 @@
-//! A page's bytes, and the checksums that vouch for them: the second line, behind the fence.
+//! A page's bytes and their checksums: a second line of defence, behind the fence.
 //!
 //! In the pool and on the wire, a page is followed by its seal:
 //!
@@ -55,7 +55,7 @@ impl Checksums {
         self.slots += 1;
     }
 
-    pub(super) fn vouch_for(&self, heads: &[u64]) -> bool {
+    pub(super) fn match_heads(&self, heads: &[u64]) -> bool {
         let sum = heads.iter().zip(0..).fold(0, |sum, (&head, slot)| add_term(sum, slot, head));
         sum == self.heads
     }

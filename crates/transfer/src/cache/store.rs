@@ -148,7 +148,7 @@ impl<M: Memory> Cache<M> {
         let checksums = &mut self.checksums[page.id.0 as usize];
         let heads = &mut [0; SLOTS][..checksums.slots.into()];
         self.copier.read_heads(&self.memory, page, heads);
-        if checksums.vouch_for(heads) || !self.checks_seals {
+        if checksums.match_heads(heads) || !self.checks_seals {
             return Ok(fold(heads));
         }
         self.seal_failures += u64::from(!mem::replace(&mut checksums.is_broken, true));

@@ -22,7 +22,7 @@ const STREAMS_WORK_MIN: Duration = Duration::from_millis(1);
 /// For a stream that has lost its machine, slow is better than stopped.
 const RUNNING_STEP_FACTOR: f64 = 1.62;
 
-/// A popular tenant may have this share and be no hog.
+/// A tenant may hold up to this share without counting as a heavy hitter.
 const ORDINARY_SHARE: f64 = 0.5;
 
 /// Dynamic thresholds, as in a switch's shared buffer: a new request must leave free this part of what
@@ -35,9 +35,10 @@ const PAGE_SLACK: f64 = 1.0 / 128.0;
 /// it came free. Its gateway asks again well within this time.
 const ROOM_SAVED_FOR: Duration = Duration::from_millis(200);
 
-/// The bounds that are left when steps take no time: for any tenant, and for one that is no hog.
+/// Caps on the batch, for when steps take no time. The second applies to a stream that is admitted
+/// at a heavy hitter's expense.
 const STREAMS_MAX: usize = 4096;
-const STREAMS_BESIDE_A_HOG_MAX: usize = 5120;
+const STREAMS_OVERCOMMITTED_MAX: usize = 5120;
 
 /// A stream that wants to join.
 #[derive(Clone, Copy)]
@@ -62,7 +63,7 @@ pub(super) struct Admission {
 }
 
 impl Admission {
-    /// If it is admitted at a hog's expense, [`Admission::balance`] will slow that one.
+    /// If it is admitted at a heavy hitter's expense, [`Admission::balance`] will slow that one.
     pub(super) fn find_time(
         &mut self,
         now: Duration,
@@ -81,7 +82,7 @@ impl Admission {
         let claimable = Duration::from_secs_f64(shares.claimable(tenant, need.as_secs_f64()));
         let slack =
             Duration::from_secs_f64(if is_new { shares.excess(tenant) * TIME_SLACK } else { 0.0 });
-        let streams_max = if claimable.is_zero() { STREAMS_MAX } else { STREAMS_BESIDE_A_HOG_MAX };
+        let streams_max = if claimable.is_zero() { STREAMS_MAX } else { STREAMS_OVERCOMMITTED_MAX };
         if work + slack <= limit + claimable && admitted.len() < streams_max {
             return Ok(());
         }
@@ -89,7 +90,7 @@ impl Admission {
         Err(if fits || shares.is_outranked(tenant) { Refusal::OverShare } else { Refusal::Busy })
     }
 
-    /// Returns how many pages must be available, which a hog may have to be preempted for.
+    /// Returns how many pages must be available, which a heavy hitter may have to be preempted for.
     ///
     /// Pages are grown as they are needed, because most clients ask for far more tokens than they
     /// get. New requests leave a little for that, and nothing while a stream is waiting.
@@ -107,14 +108,15 @@ impl Admission {
             return Err(Refusal::OverShare);
         }
         let need = new_pages + if is_new { admitted.len().min(pool.size() / 50) } else { 0 };
-        let is_door_shut = is_new && now < self.saves_room_until;
-        let room = if is_door_shut { 0.0 } else { pool.available() as f64 };
+        let is_saving_room = is_new && now < self.saves_room_until;
+        let room = if is_saving_room { 0.0 } else { pool.available() as f64 };
         if need as f64 + pool.size() as f64 * PAGE_SLACK <= room {
             return Ok(need);
         }
         let (shares, own) = (admitted.page_shares(pool, Some(tenant)), pages_for(tokens) as f64);
         let is_modest = shares.has_one_tenant() || shares.is_within_level(tenant, own);
-        // Even a hog's running stream leaves slack, or it would take back what it has just lost.
+        // Even a heavy hitter's running stream leaves slack, or it would take back what it has just
+        // lost.
         let slack = if is_new || !is_modest { shares.excess(tenant) * PAGE_SLACK } else { 0.0 };
         let claimable = shares.claimable(tenant, own);
         let room = if claimable > 0.0 { pool.available() as f64 + claimable } else { room };
@@ -129,7 +131,7 @@ impl Admission {
         }
         // A gateway takes any other refusal to hold for every tenant.
         let is_over_share = fits || shares.is_outranked(tenant) || (!is_new && !is_modest);
-        Err(match is_door_shut {
+        Err(match is_saving_room {
             _ if is_over_share => Refusal::OverShare,
             true => Refusal::Busy,
             false => Refusal::NoRoom,
@@ -141,8 +143,8 @@ impl Admission {
         self.saves_room_until = now + ROOM_SAVED_FOR;
     }
 
-    /// Between steps: holds some of a hog's streams back while the step is too long. Streams grow, so
-    /// this is needed even when nobody is asking to join.
+    /// Between steps: holds some of a heavy hitter's streams back while the step is too long.
+    /// Streams grow, so this is needed even when nobody is asking to join.
     pub(super) fn balance(
         &mut self,
         now: Duration,
@@ -158,10 +160,10 @@ impl Admission {
         }
         let mut shares = admitted.time_shares(now, None);
         while work > limit
-            && let Some(hog) = shares.hog()
-            && let Some(saved) = batch.hold_back(now, hog)
+            && let Some(heavy) = shares.heavy_hitter()
+            && let Some(saved) = batch.hold_back(now, heavy)
         {
-            shares.add(hog, -saved.as_secs_f64());
+            shares.add(heavy, -saved.as_secs_f64());
             work -= saved;
             counters.streams_held_back += 1;
         }
@@ -188,11 +190,15 @@ impl Admitted<'_> {
         self.batch.work_with(self.arriving.len(), self.arriving.tokens())
     }
 
-    /// The longest stream of the tenant that is hogging the pool, if one is. It gives way to an
+    /// The longest stream of the pool's heavy hitter, if there is one. It is preempted for an
     /// applicant only once it has made a token here, or it could be moved for ever and make none.
-    pub(super) fn hogs_longest(self, pool: &Pool, beside: Option<Tenant>) -> Option<Owner> {
-        let hog = self.page_shares(pool, beside).hog()?;
-        let own = self.batch.streams().filter(|stream| stream.answer.tenant == hog);
+    pub(super) fn heavy_hitters_longest(
+        self,
+        pool: &Pool,
+        beside: Option<Tenant>,
+    ) -> Option<Owner> {
+        let heavy = self.page_shares(pool, beside).heavy_hitter()?;
+        let own = self.batch.streams().filter(|stream| stream.answer.tenant == heavy);
         let own = own.filter(|stream| beside.is_none() || !stream.answer.log.tokens.is_empty());
         Some(own.max_by_key(|stream| stream.sequence.tokens())?.answer.owner)
     }

@@ -37,7 +37,7 @@ pub(super) struct Batch {
     stepping: Vec<Stream>,
     /// Each with the time when it came.
     joining: Vec<(Duration, Stream)>,
-    /// A hog's streams that are held back from steps, each with the time since when.
+    /// A heavy hitter's streams that are held back from steps, each with the time since when.
     held: VecDeque<(Duration, Stream)>,
     /// Of the streams that are stepping or joining.
     tokens: usize,

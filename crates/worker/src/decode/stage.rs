@@ -301,15 +301,17 @@ impl Decode {
         // Pages that were freed for starved streams are theirs, or the victim would take them back.
         let owed = self.starved.min(self.batch.len());
         while cache.pool.available() < need + owed
-            && let Some(victim) = self.admitted().hogs_longest(&cache.pool, Some(applicant.tenant))
+            && let Some(victim) =
+                self.admitted().heavy_hitters_longest(&cache.pool, Some(applicant.tenant))
         {
             self.preempt(now, victim, cache, outbox);
         }
         if cache.pool.available() < new_pages + owed { Err(Refusal::NoRoom) } else { Ok(()) }
     }
 
-    /// Finds a page for each stream that could not take its step. A hog gives way at once. Otherwise
-    /// the shortest streams do after a while, as they are the cheapest to move and to find room for.
+    /// Finds a page for each stream that could not take its step. A heavy hitter gives way at once.
+    /// Otherwise the shortest streams do after a while, as they are the cheapest to move and to
+    /// find room for.
     fn feed_starved(
         &mut self,
         now: Duration,
@@ -324,8 +326,10 @@ impl Decode {
         while cache.pool.available() < starved.min(self.batch.len()) {
             let shortest = self.batch.streams().min_by_key(|stream| stream.sequence.tokens());
             let shortest = shortest.filter(|_| now - since > STARVATION_MAX);
-            let hogs = self.admitted().hogs_longest(&cache.pool, None);
-            let Some(victim) = hogs.or(shortest.map(|stream| stream.answer.owner)) else { return };
+            let heaviest = self.admitted().heavy_hitters_longest(&cache.pool, None);
+            let Some(victim) = heaviest.or(shortest.map(|stream| stream.answer.owner)) else {
+                return;
+            };
             self.preempt(now, victim, cache, outbox);
         }
     }

@@ -49,7 +49,7 @@ pub(super) struct Admission {
 }
 
 impl Admission {
-    /// May defer a hog's prompts, to make time.
+    /// May defer a heavy hitter's prompts, to make time.
     pub(super) fn admit(
         &mut self,
         now: Duration,
@@ -116,11 +116,11 @@ impl Admission {
             return if keeps_slack { Err(Refusal::OverShare) } else { Ok(()) };
         }
         self.contention.found_full(now, &shares, new.tenant);
-        if let Some(hog) = shares.hog()
+        if let Some(heavy) = shares.heavy_hitter()
             && shares.is_within_level(new.tenant, new.work.as_secs_f64())
-            && fits(queue, Some(hog))
+            && fits(queue, Some(heavy))
         {
-            while !fits(queue, None) && queue.defer(hog) {
+            while !fits(queue, None) && queue.defer(heavy) {
                 counters.prompts_deferred += 1;
             }
             return Ok(());

@@ -19,7 +19,7 @@ pub(super) struct Waiting {
     pub(super) work: Duration,
     /// The latest that it can be done, if its client is not to be failed.
     pub(super) last_due_at: Duration,
-    /// Its tenant is a hog, so `due_at` has been put off until then.
+    /// Its tenant is a heavy hitter, so `due_at` has been put off until then.
     pub(super) is_postponed: bool,
     /// Even that was not enough. It has lost its deadline, and runs when nothing else is waiting.
     pub(super) is_deferred: bool,
