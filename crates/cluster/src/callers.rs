@@ -34,7 +34,7 @@ struct Caller {
 }
 
 impl Callers {
-    /// Whether some gateway can use this worker. That its gateways have gone is no fault of its own.
+    /// Whether some gateway can use this worker. Once usable, it stays so while it has no gateways.
     pub fn verdict(&self) -> Result<(), String> {
         let verdicts = self.links.values().filter_map(|it| it.verdict.as_ref());
         match verdicts.max_by_key(|it| it.is_ok()) {

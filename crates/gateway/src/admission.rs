@@ -41,8 +41,8 @@ pub(crate) struct MemoryLimits {
     soft: usize,
     /// Above this, admit none.
     hard: usize,
-    /// Answers go on growing after new clients are refused. This far above the soft limit, those of a
-    /// tenant over its share are paused, until half of it is free again.
+    /// Answers still grow once new clients are refused. This far above the soft limit, pause those
+    /// of tenants over their share. Resume them when half of this margin is free.
     growth: usize,
     /// A paused answer frees nothing, so a few are charged for all that they can become, and finish.
     prepaid: usize,

@@ -28,7 +28,7 @@ use crate::{ApiKeys, Encoder, Model, error, headers};
 /// A whole answer of up to this size is rendered before its head, and so gets a `Content-Length`.
 const WHOLE_ANSWER_BYTES: usize = 64 << 10;
 
-/// Most renders are over by then, and trouble no other gateway.
+/// A render that takes longer claims its ID, so that it can be cancelled. Most never need to.
 const CANCELS_UNHEARD_MAX: Duration = Duration::from_millis(20);
 
 type Response = http::Response<Content>;

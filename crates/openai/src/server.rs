@@ -24,14 +24,15 @@ use crate::{ApiKeys, Model, Tls, http};
 /// In one round of the run queue. The rest of a flood waits in the kernel, where it delays nothing else.
 const ACCEPTS_PER_ROUND: usize = 32;
 
-/// The state machine is over a quarter of a gateway's work. With more threads than this, it keeps its own.
+/// The state machine is over a quarter of a gateway's work. With more threads than this, its thread
+/// serves no clients.
 const SHARED_MAIN_THREADS_MAX: usize = 3;
 
 pub struct Settings {
     pub tls: Option<Tls>,
     pub keys: ApiKeys,
     pub model: Model,
-    /// This one included. More than there are cores would take turns with the state machine's.
+    /// Including the main thread. More threads than cores would compete with the state machine.
     pub threads: NonZero<usize>,
     /// For connections, and for requests until they are admitted.
     pub memory_bytes: usize,

@@ -17,7 +17,7 @@ use crate::link::Link;
 use crate::outbox::{Action, Outbox, Owner};
 use crate::sabotage::Sabotage;
 
-/// The bound that is left when passes take no time.
+/// A cap on open transfers, for when passes take no time and so limit nothing.
 const TRANSFERS_MAX: usize = 4096;
 
 pub struct Outgoing {

@@ -30,7 +30,7 @@ use crate::{Encryption, FaultyNic, FenceKind, Nic, SharedMemory};
 /// What a NIC process is started with.
 #[derive(Serialize, Deserialize)]
 pub struct Setup {
-    /// As senders are told it.
+    /// The address that is advertised to senders.
     pub address: Arc<str>,
     pub incarnation: Incarnation,
     pub page_bytes: usize,

@@ -25,7 +25,7 @@ const READ_PAGES_MAX: usize = 200;
 /// After this much, the thread's other connections get their turn.
 const TURN_BYTES: usize = 1 << 20;
 
-/// One for each read would cost large pages a tenth of their throughput.
+/// Delayed acknowledgements. One for each read would cost large pages a tenth of their throughput.
 const ACKNOWLEDGE_INTERVAL: Duration = Duration::from_millis(2);
 
 pub(crate) struct Receiver {

@@ -162,7 +162,7 @@ impl Gateway {
                 changed.push(slot);
             }
         }
-        // A step names the streams that are on its worker.
+        // A step lists its worker's streams, so this is where an evacuation finds them.
         if let Some(mut evacuation) = context.router.evacuation(now, link) {
             let running = step.runs.iter().filter_map(|run| requests.get(Slot::of(run.attempt)));
             let being_copied = running.map(Request::tokens_being_copied).sum();
@@ -184,8 +184,8 @@ impl Gateway {
         changed.into_iter().for_each(|slot| self.update(now, slot, |_, _| {}));
     }
 
-    /// A partition takes hundreds of links at once. They cost one look at each request, and no
-    /// request is moved from one of them to another.
+    /// A partition breaks hundreds of links at once. Handling them together takes one scan of the
+    /// requests, and no request is retried on another link that is about to be declared lost.
     fn lose_workers(&mut self, now: Duration, links: Vec<LinkId>, was_refused: bool) {
         let had_work = |&link: &LinkId| self.router.handle_link_down(now, link, was_refused);
         let lost: BTreeSet<NodeId> =

@@ -78,7 +78,7 @@ impl Request {
         Some(self.answer.position())
     }
 
-    /// What its pre-copy has yet to bring across.
+    /// The length of its sequence while that is being pre-copied, and otherwise zero.
     pub(crate) fn tokens_being_copied(&self) -> usize {
         match &self.state {
             State::Moving(it) if !it.is_catching_up() => it.tokens,
@@ -142,8 +142,9 @@ impl Request {
         self.begin_stream(context, to, Fill::Accepted);
     }
 
-    /// Calls off a move that has been silent for that long, or has held tokens for too long. Each
-    /// catch-up that stalls doubles the time for the next, twice, so that a slow path can be crossed too.
+    /// Calls off a move that has been silent for `silence_max`, or has held tokens for too long.
+    /// Each stalled catch-up doubles that limit, up to four times, so that a slow path can be
+    /// crossed too.
     pub(super) fn review_move(&mut self, context: &mut Context, silence_max: Duration) {
         let State::Moving(it) = &self.state else { return };
         let since = |at: Duration| (context.awake - at).saturating_sub(context.inbox_delay);

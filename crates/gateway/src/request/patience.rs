@@ -90,7 +90,8 @@ impl Request {
         self.details.retries.faults > 1
     }
 
-    /// The word that is awaited may have come in time, and be in the inbox.
+    /// How long the workers have been silent, less the inbox's delay: their reply may be queued
+    /// there.
     pub(super) fn silence(&self, context: &Context) -> Duration {
         (context.awake - self.heard_at).saturating_sub(context.inbox_delay)
     }
@@ -169,8 +170,8 @@ impl Request {
         }
     }
 
-    /// Readers that have had tokens are left only if another gateway has taken their stream over. That
-    /// one's client may have gone, so they stay, and ask again as a client would.
+    /// Refuses the readers that have had no token. Any others lost their stream to another gateway,
+    /// whose client may have gone, so they stay and retry.
     pub(super) fn refuse(&mut self, context: &mut Context) {
         context.router.overload.count(self.answer.position(), false);
         let error =

@@ -49,7 +49,8 @@ pub(crate) struct Demand {
     pub(crate) due_in: Duration,
     /// The fleet is overloaded, and time that is lent to it would be taken from streams.
     pub(crate) is_shedding: bool,
-    /// It waits while windows are full. A stream in mid-answer does not, nor a tenant under its share.
+    /// Whether it queues while the congestion windows are full. A stream in mid-answer does not,
+    /// nor does a tenant under its share.
     pub(crate) can_wait: bool,
     pub(crate) affinity: Affinity,
     pub(crate) connection: Option<ConnectionId>,
@@ -141,7 +142,8 @@ impl<'a> Choice<'a> {
         }
 
         let surcharge = detour + LENDING_COST;
-        // In overload, lent time is taken from streams. A lent link is not.
+        // In overload, a lent pass slows running streams, so borrow only if links are the
+        // bottleneck.
         let may_borrow = !self.demand.is_shedding || self.are_links_short;
         let is_lender_wanted = match best {
             Some(((penalty, time, _), _)) => penalty > 0 || (time > surcharge && may_borrow),
@@ -242,7 +244,8 @@ impl<'a> Choice<'a> {
                 .max_by_key(|it| affinity.rank(it.id.node)),
             // Connections are dealt round a ring, and overflow to the next node. So each has few nodes.
             Some(connection) => {
-                // Its favourite may be a third slower, as long as that is far from the objective.
+                // The connection's preferred worker may be a third slower, if well within the
+                // objective.
                 let relaxed = lightest.node.itl_objective().relaxed();
                 let gap_max = (gap + gap / 3).min(relaxed).max(gap + CONNECTION_WORTH);
                 let (before, after) =
@@ -316,7 +319,7 @@ impl<'a> Choice<'a> {
     }
 }
 
-/// What follows from a worker and its link together.
+/// Properties that depend on both a worker and its link.
 pub(super) trait WorkerLink {
     fn takes_work(&self) -> bool;
     fn is_elastic(&self) -> bool;

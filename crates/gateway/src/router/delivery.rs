@@ -1,4 +1,4 @@
-//! What follows a prompt's last page: how long that takes, and so how soon the pages must leave.
+//! Estimates the time from a prompt's last page to its first token, which sets the pages' deadline.
 
 use std::time::Duration;
 
@@ -6,12 +6,12 @@ use baton_protocol::TtftObjective;
 
 use super::health::decay;
 
-/// For the way from the client and back, which the gateway cannot time.
+/// Allows for the client's round trip, which the gateway cannot measure.
 const CLIENT_MARGIN: Duration = Duration::from_millis(30);
 
 const HALF_LIFE: Duration = Duration::from_secs(5);
 
-/// One first token in so many may be late before admission grows more careful.
+/// The controller's target: this many first tokens on time for each that is late.
 const ON_TIME_PER_LATE: u32 = 200;
 
 /// Times are from when a prompt's last page was both ready and due, to its first token.
@@ -60,7 +60,7 @@ impl Delivery {
         (usual + self.safety).min(self.queue_time_max * 7 / 4) + CLIENT_MARGIN
     }
 
-    /// Of the transfers that have lately got through.
+    /// The longest that a recent successful transfer took.
     pub(crate) fn slowest(&self) -> Duration {
         self.slowest
     }

@@ -58,8 +58,8 @@ impl Overload {
         (self.outcomes, self.refusals) = (self.outcomes * left, self.refusals * left);
     }
 
-    /// Whether a prompt is held to stricter terms. They favour cheap ones, so long prompts are spared
-    /// while they are admitted less often.
+    /// Whether load shedding applies to a prompt. Shedding favours short prompts, so long ones are
+    /// exempt while they are starved.
     pub(crate) fn sheds(&self, tokens: usize) -> bool {
         let is_spared = tokens > LONG_PROMPT_TOKENS && self.starves_long_prompts();
         self.refused_share > REFUSED_SHARE_IN_OVERLOAD && !is_spared
@@ -69,7 +69,7 @@ impl Overload {
         1.0 - self.long_refused_share < LONG_ADMITTED_MIN * (1.0 - self.refused_share)
     }
 
-    /// Of the last quarter of a minute or so. With no requests, it fades.
+    /// The share refused over about the last 15 s. It decays to zero when there are no requests.
     pub(super) fn refused_share(&self) -> f32 {
         self.refusals / (self.outcomes + 1.0)
     }

@@ -18,7 +18,7 @@ const TARGET_UTILISATION: f32 = 0.8;
 /// With more refused than this, no worker can be spared. It is half of the 1% that is documented.
 const REFUSED_SHARE_MAX: f32 = 0.005;
 
-/// From this much of it in use, a worker is short of a resource.
+/// The utilisation at which a worker counts as short of a resource.
 const SHORT_FROM_SHARE: f32 = 0.9;
 const RESOURCES: [&str; 5] = ["transfers", "pages", "steps", "passes", "link"];
 
@@ -59,7 +59,7 @@ impl Router {
         });
         let (workers, refused) = (prefill.0 + decode.0, self.overload.refused_share().min(0.9));
         let mut needed = (prefill.1 + decode.1) / TARGET_UTILISATION;
-        // Then something is short, be it one stage's workers or what no worker reports.
+        // Refusals mean a bottleneck, even one that no worker reports, so never scale down.
         if refused > REFUSED_SHARE_MAX {
             needed = needed.max(workers);
         }

@@ -45,7 +45,7 @@ pub(super) struct Census {
     pub(super) started_as_decode: usize,
     /// How many workers their streams would fill.
     pub(super) decode_load: f32,
-    /// And their passes, lent ones too.
+    /// How many workers their prefill passes would fill, lent ones included.
     pub(super) prefill_load: f32,
     /// Of the median prefilling worker.
     pub(super) queue_time: Duration,

@@ -5,12 +5,12 @@
 
 use std::time::Duration;
 
-/// Neither of its limits applies until something goes wrong.
+/// Both limits are infinite until a transfer is late or fails.
 pub(super) struct Window {
-    /// Lateness shows a shortage. Beyond this, new requests wait.
+    /// Additive increase, multiplicative decrease on late transfers. Above it, new requests wait.
     size: f32,
     cut_at: Duration,
-    /// A failure shows none. Beyond this, requests only go elsewhere if they can.
+    /// Slow start after a failed transfer. Above it, requests prefer other workers, but never wait.
     slow_start: u32,
 }
 

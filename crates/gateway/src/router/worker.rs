@@ -21,7 +21,7 @@ const REPORTED_TIME_MAX: Duration = Duration::from_secs(3600);
 pub(super) struct Worker {
     /// What it said of itself on the current link.
     pub(super) info: Option<WorkerInfo>,
-    /// What it has been told there of whether it can be used.
+    /// The last verdict sent on that link: whether this gateway can use it, or why not.
     pub(super) verdict: Option<Result<(), String>>,
     pub(super) load: WorkerLoad,
     pub(super) health: Health,
@@ -93,8 +93,8 @@ impl Worker {
         self.info.as_ref().map(|info| info.itl_objective).unwrap_or_default()
     }
 
-    /// The time between its tokens. It counts what it lends, so streams leave that worker to lend more,
-    /// and a few long passes cost less than many short ones.
+    /// Its inter-token latency, with the passes that it lends. So new streams avoid a lender, and
+    /// lending gathers on a few workers: a few long passes cost less than many short ones.
     pub(super) fn token_gap(&self) -> Duration {
         let Load { step_time, prefill_share, .. } = self.load.reported;
         step_time + self.itl_objective().round_max().mul_f32(prefill_share)

@@ -73,7 +73,7 @@ async fn serve_as(
     http1::serve(io, connection, api).await.ok()
 }
 
-/// A step before the first request, unless it fails, takes too long, or the gateway is closing.
+/// Runs one step of opening a connection. `None` if it fails, times out, or the gateway is closing.
 async fn opening<T, E>(
     connection: &Connection,
     step: impl Future<Output = Result<T, E>>,

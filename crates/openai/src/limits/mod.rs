@@ -84,7 +84,7 @@ impl Limits {
         })
     }
 
-    /// Leave to accept a connection. It waits only for one that has been evicted to finish closing.
+    /// A permit to accept a connection. It waits only for an evicted one to finish closing.
     pub(crate) async fn reserve_file(&self) -> OwnedSemaphorePermit {
         self.files.clone().acquire_owned().await.expect("it is never closed")
     }
@@ -115,7 +115,7 @@ impl Connection {
         Arc::new(connection)
     }
 
-    /// Before its first request, it turns out to need that much more.
+    /// Raises what the connection is charged, before its first request.
     pub(crate) fn grow(&self, bytes: usize) {
         self.change(|state| state.bytes += bytes);
     }
@@ -129,7 +129,7 @@ impl Connection {
         if has_key { Duration::ZERO } else { self.limits.pacer.lock().delay(Instant::now()) }
     }
 
-    /// Whoever makes it busy pays for it until it is idle again.
+    /// Charges an idle connection to this tenant, until it is idle again.
     pub(crate) fn serve(self: &Arc<Self>, tenant: Tenant) -> Result<Serving, Error> {
         self.change(|state| {
             if state.answers == 0 {
@@ -140,7 +140,7 @@ impl Connection {
         })
     }
 
-    /// Only those that ask get a number, so that the numbers are consecutive.
+    /// Assigned on first use, so that the numbers in use are consecutive.
     pub(crate) fn number(&self) -> ConnectionId {
         *self.number.get_or_init(|| ConnectionId(self.limits.next_number.fetch_add(1, Relaxed)))
     }

@@ -88,7 +88,7 @@ struct Rendered<'a> {
     reasoning_parser_kwargs: Option<&'a RawValue>,
 }
 
-/// All but the first have state that a new stream would start afresh.
+/// Every field but `max_tokens` makes sampling stateful, and a new stream would lose that state.
 #[derive(Default, Deserialize)]
 #[serde(default)]
 struct SamplingParams {
@@ -123,13 +123,13 @@ impl Vllm {
         })
     }
 
-    /// The first of three steps from a body to an [`Ask`].
+    /// Step 1 of 3 from a body to an [`Ask`]: picks the fields that vLLM is sent.
     pub(crate) fn draft(&self, model: &Model, route: &str, body: &[u8]) -> Result<Draft, Error> {
         let (_, fields) = options::read::<Fields>(model, "a request for text", body)?;
         fields.draft(route, &serde_json::value::to_raw_value(&self.name).expect("it is a string"))
     }
 
-    /// The second.
+    /// Step 2: has vLLM render them as token ids and sampling parameters.
     pub(crate) async fn render(
         &self,
         tenant: Tenant,
@@ -145,7 +145,7 @@ impl Vllm {
         timeout(limit, render).await.unwrap_or(Err(Error::BUSY))
     }
 
-    /// The third. The answer needs the parser, if there is one.
+    /// Step 3: reads vLLM's reply. Also returns the parser, if the answer needs one.
     pub(crate) fn ask(
         self: Arc<Self>,
         model: &Model,

@@ -39,7 +39,7 @@ pub enum Command {
 pub enum Event {
     /// How long a page now takes on the way to that NIC, and on this machine's own link.
     Measured { nic: Arc<str>, path: Duration, link: Duration },
-    /// So many of its first pages have left. It comes every few megabytes, or few milliseconds.
+    /// Its first `pages_sent` pages have left. Reported every few megabytes or milliseconds.
     Progress { id: TransferId, pages_sent: usize },
     /// No thread reads any of its pages any more. It comes exactly once for each transfer.
     Ended { id: TransferId, outcome: Outcome },

@@ -17,8 +17,8 @@ use super::{ConnectionId, Event};
 /// How long bytes may queue on the link. A path may have twice that, so one alone can fill it.
 const QUEUE_TARGET: Duration = Duration::from_millis(20);
 
-/// A connection's smallest window, and half of the link's: the second of these, unless that would
-/// be a long queue. With less in flight, a late acknowledgement shows latency, and not bandwidth.
+/// Bounds on a connection's minimum window. The link's is twice that. The upper bound applies
+/// unless it would queue for long: with less in flight, samples measure latency, not bandwidth.
 const FLOOR_BYTES: RangeInclusive<usize> = 32 << 10..=128 << 10;
 
 /// With no acknowledgement for this long, what is in flight is stuck somewhere beyond the link.
@@ -34,7 +34,7 @@ pub(super) struct Pacing {
     paths: BTreeMap<Arc<str>, Path>,
     /// All paths' bytes, at the rate of the median one. They all cross the link, so that is the link's.
     link: Path,
-    /// Of the flights that have not been overtaken.
+    /// Bytes in flight that no later batch has overtaken, and so may still be on the link.
     link_bytes: usize,
     /// When the link was last seen to move, or to have nothing to do.
     heard_at: Duration,
@@ -46,7 +46,7 @@ struct Flight {
     connection: ConnectionId,
     bytes: usize,
     sent_at: Duration,
-    /// When it last ceased to wait for bytes that were sent before.
+    /// When it stopped queueing behind earlier bytes.
     served_from: Duration,
     is_overtaken: bool,
     /// Nothing was ahead of it, and none of it has been acknowledged.
@@ -149,7 +149,7 @@ impl Pacing {
         }
     }
 
-    /// Now and then, works the link's rate out again, and tells of the paths that have been measured.
+    /// Periodically re-estimates the link's rate, and reports the paths that have new samples.
     pub(super) fn report(&mut self, now: Duration, packet_bytes: usize, events: &mut Vec<Event>) {
         let since = self.reported_at;
         if now - since < QUEUE_TARGET {
@@ -208,7 +208,8 @@ impl Path {
         Self { bytes: self.bytes * left, seconds: self.seconds * left, measured_at: now, ..self }
     }
 
-    /// It counts some bytes that took no time, so that one hiccup does not make a path slow.
+    /// Seconds per byte, with a prior of a few free bytes, so that one delay cannot make a path
+    /// slow.
     fn byte_seconds(&self) -> f64 {
         self.seconds / (self.bytes + *FLOOR_BYTES.start() as f64)
     }

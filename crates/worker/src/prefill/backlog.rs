@@ -34,7 +34,8 @@ impl Backlog {
         forecast(now, outgoing).done_at(self.queue.timely_work()) - now
     }
 
-    /// The link is asked only if it would finish after the passes do, `computed_at`.
+    /// Admits against the link only if it is the bottleneck: if it would finish after
+    /// `computed_at`.
     pub(super) fn admit(
         &mut self,
         now: Duration,

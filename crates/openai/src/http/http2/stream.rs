@@ -26,7 +26,7 @@ pub(super) struct Sender {
     stream: SendStream<Data>,
     /// Its one buffer, which h2 keeps locked until it has sent what is in it.
     piece: Arc<Mutex<Piece>>,
-    /// The most room that there has been.
+    /// The largest flow-control window seen so far.
     window: usize,
 }
 
