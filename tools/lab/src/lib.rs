@@ -26,3 +26,4 @@ pub mod score;
 pub mod status;
 pub mod traffic;
 pub mod usage;
+pub mod void;

@@ -3,6 +3,7 @@
 use std::{
     cell::RefCell,
     collections::BTreeMap,
+    net::IpAddr,
     ops::Range,
     rc::Rc,
     sync::Arc,
@@ -186,9 +187,9 @@ impl Running {
 }
 
 impl Tally {
-    /// Call it once, on all that one machine saw in a run with a control.
-    pub fn set_aside_void_seconds(&mut self) {
-        self.checker.set_aside(&self.score.find_void_seconds());
+    /// Call it once, on all that one generator saw in a run with a control.
+    pub fn set_aside_void_seconds(&mut self, machines: &[IpAddr]) {
+        self.checker.set_aside(&self.score.find_void_seconds(machines));
     }
 
     pub fn merge(&mut self, other: Self) {

@@ -1,7 +1,7 @@
 //! How well requests were served. Everything here is a count or a histogram, so that the scores of
 //! many threads and machines add up.
 
-use std::{collections::BTreeMap, fmt, ops::Range, time::Duration};
+use std::{collections::BTreeMap, fmt, net::IpAddr, ops::Range, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +10,7 @@ use crate::{
     histogram::Histogram,
     record::{Arrival, Fate, Gap, Outcome, Record},
     traffic::Tenant,
+    void::{Controls, Slot, Void, seconds_of},
 };
 
 /// A good request has its first token within this, and a little more for each token of its prompt.
@@ -28,9 +29,6 @@ pub(crate) const LONG_PROMPT_TOKENS: u32 = 8192;
 
 /// With fewer, their share is mostly chance.
 const LONG_PROMPTS_MIN: u64 = 100;
-
-/// A machine's second is void if its control took longer than this, or its generator was later.
-const CONTROL_LIMIT: Duration = Duration::from_millis(50);
 
 /// With more of its seconds void, a run is neither a pass nor a failure.
 const VOID_PERCENT_MAX: f64 = 5.0;
@@ -67,6 +65,11 @@ pub struct Score {
     /// The time that connections were open during the window, summed.
     pub open_time: Duration,
     pub timeline: Vec<Second>,
+    /// These two name gateways by their place in one generator's list, so they stay with it.
+    #[serde(skip)]
+    controls: Controls,
+    #[serde(skip)]
+    slowest_cancels: BTreeMap<Slot, Duration>,
 }
 
 /// So many out of so many. Unlike percentages, shares can be merged.
@@ -97,7 +100,7 @@ pub struct Second {
     /// The slowest probe of the control that was under way.
     pub control: Duration,
     pub generator_lag: Duration,
-    /// Of the machines that had a control. Their cancels are in `slowest_void_cancel` instead.
+    /// Of the gateway machines that had load and a control. Their cancels are in `slowest_void_cancel` instead.
     pub void: Share,
     pub slowest_void_cancel: Duration,
 }
@@ -247,7 +250,8 @@ impl Score {
         }
     }
 
-    pub fn add_control(&mut self, probe: Range<Duration>) {
+    pub fn add_control(&mut self, gateway: usize, probe: Range<Duration>) {
+        self.controls.add_echo(gateway, &probe);
         self.raise(probe, |second| &mut second.control);
     }
 
@@ -258,24 +262,28 @@ impl Score {
 
     /// Raises a figure to the length of `period`, in every second that it touches.
     fn raise(&mut self, period: Range<Duration>, figure: fn(&mut Second) -> &mut Duration) {
-        for at in (period.start.as_secs()..=period.end.as_secs()).map(Duration::from_secs) {
+        for at in seconds_of(&period).map(Duration::from_secs) {
             let figure = figure(self.second(at));
             *figure = (period.end - period.start).max(*figure);
         }
     }
 
-    /// Marks and lists them. The score must be of one machine, with a control.
-    pub fn find_void_seconds(&mut self) -> Vec<u64> {
-        let mut void_seconds = Vec::new();
+    /// Marks and lists them, given each gateway's machine. The score must be of one generator.
+    pub fn find_void_seconds(&mut self, machines: &[IpAddr]) -> Void {
+        let mut void = Void::default();
         for (second, index) in self.timeline.iter_mut().zip(0..self.window.end.as_secs()) {
-            let is_void = second.control.max(second.generator_lag) > CONTROL_LIMIT;
-            second.void = Share { part: is_void.into(), whole: 1 };
-            if is_void {
-                second.slowest_void_cancel = std::mem::take(&mut second.slowest_cancel);
-                void_seconds.push(index);
-            }
+            let lag = second.generator_lag;
+            let (part, whole) = self.controls.judge(index, lag, machines, &mut void);
+            second.void = Share { part, whole };
         }
-        void_seconds
+        self.timeline.iter_mut().for_each(|second| second.slowest_cancel = Duration::ZERO);
+        for (slot, &took) in &self.slowest_cancels {
+            let Second { slowest_cancel, slowest_void_cancel, .. } =
+                &mut self.timeline[slot.second as usize];
+            let slowest = if void.covers(slot) { slowest_void_cancel } else { slowest_cancel };
+            *slowest = took.max(*slowest);
+        }
+        void
     }
 
     /// Of every machine's seconds, the warm-up's too, since the promises are judged in those.
@@ -290,6 +298,7 @@ impl Score {
     /// Takes a request that has ended. Its tokens were added as they came.
     pub fn add(&mut self, record: &Record) {
         for connection in &record.connections {
+            self.controls.add_load(connection.gateway, &(connection.sent..connection.ended));
             let from = connection.sent.max(self.window.start);
             self.open_time += connection.ended.min(self.window.end).saturating_sub(from);
             if connection.resumed_at > 0 && record.conduct.leaves_alone() {
@@ -358,20 +367,29 @@ impl Score {
 
     fn add_cancels(&mut self, record: &Record) {
         let call = record.cancel.filter(|cancel| cancel.status.is_some());
-        let call = call.map(|cancel| (cancel.sent, cancel.answered));
+        let call = call.map(|cancel| (cancel.sent..cancel.answered, [cancel.gateway; 2]));
         let streams = record.connections.iter().filter(|_| record.conduct.read_stall.is_none());
         let streams = streams.filter(|it| it.outcome != Outcome::Broken);
-        let streams = streams.filter_map(|it| Some((record.stop_of(it, record.cancel)?, it.ended)));
-        for (told, done) in streams.chain(call) {
-            let second = self.second(done.min(told + CANCEL_LIMIT));
-            second.slowest_cancel = second.slowest_cancel.max(done - told);
+        let streams = streams.filter_map(|it| record.ending_of(it, record.cancel));
+        for (timing, gateways) in streams.chain(call) {
+            self.controls.add_load(gateways[0], &timing);
+            self.add_cancel(Slot::new(&timing, CANCEL_LIMIT, gateways), timing.end - timing.start);
         }
         if let Some(cancel) = record.cancel.filter(|cancel| cancel.status == Some(503)) {
             self.second(cancel.sent).cancels_refused += 1;
         }
     }
 
+    fn add_cancel(&mut self, slot: Slot, took: Duration) {
+        let second = self.second(Duration::from_secs(slot.second));
+        second.slowest_cancel = second.slowest_cancel.max(took);
+        let slowest = self.slowest_cancels.entry(slot).or_default();
+        *slowest = took.max(*slowest);
+    }
+
     pub fn merge(&mut self, other: &Self) {
+        self.controls.merge(&other.controls);
+        other.slowest_cancels.iter().for_each(|(&slot, &took)| self.add_cancel(slot, took));
         self.requests += other.requests;
         self.complete += other.complete;
         self.busy += other.busy;

@@ -268,11 +268,39 @@ fn a_late_timing_is_excused_only_in_a_second_whose_control_or_generator_was_late
         let mut tally = Tally { score: Score::new(ms(0)..ms(10_000)), ..Tally::default() };
         tally.checker.add(&late);
         add(&mut tally.score);
-        tally.set_aside_void_seconds();
+        tally.set_aside_void_seconds(&[[10, 0, 0, 1].into()]);
         tally.checker.verdict(Promise::P2).status
     };
-    assert_eq!(p2(|score| score.add_control(ms(1500)..ms(1551))), Status::Held);
+    assert_eq!(p2(|score| score.add_control(0, ms(1500)..ms(1551))), Status::Held);
     assert_eq!(p2(|score| score.add_generator_lag(ms(900)..ms(1700))), Status::Held);
-    assert_eq!(p2(|score| score.add_control(ms(1500)..ms(1550))), Status::Broken);
-    assert_eq!(p2(|score| score.add_control(ms(2000)..ms(4000))), Status::Broken);
+    assert_eq!(p2(|score| score.add_control(0, ms(1500)..ms(1550))), Status::Broken);
+    assert_eq!(p2(|score| score.add_control(0, ms(2000)..ms(4000))), Status::Broken);
+}
+
+#[test]
+fn a_late_control_voids_only_its_own_machine_and_counts_only_under_load() {
+    // Gateways 0 and 2 share a machine. The stream is at 2, and its cancel goes to 1.
+    let machines = [1, 2, 1, 3].map(|host| [10, 0, 0, host].into());
+    let mut cancelled = Stage::plain().wait(100).cancel(10).wait(300).end(SUCCESS);
+    cancelled.connections[0].gateway = 2;
+    cancelled.cancel.as_mut().unwrap().gateway = 1;
+    let mut timed_out = cancelled.clone();
+    timed_out.conduct.timeout = Some(ms(50));
+    let judge = |record: &Record, late_gateway| {
+        let mut tally = Tally { score: Score::new(ms(0)..ms(10_000)), ..Tally::default() };
+        tally.checker.add(record);
+        tally.score.add(record);
+        for gateway in [0, 1, 3] {
+            tally
+                .score
+                .add_control(gateway, ms(0)..ms(if gateway == late_gateway { 51 } else { 1 }));
+        }
+        tally.set_aside_void_seconds(&machines);
+        let (void, slowest) = (tally.score.void_share(), tally.score.timeline[0].slowest_cancel);
+        (tally.checker.verdict(Promise::P2).status, void.part, void.whole, slowest)
+    };
+    assert_eq!(judge(&cancelled, 0), (Status::Held, 1, 2, ms(10)));
+    assert_eq!(judge(&cancelled, 1), (Status::Held, 1, 2, ms(0)));
+    assert_eq!(judge(&cancelled, 3), (Status::Broken, 0, 2, ms(300)));
+    assert_eq!(judge(&timed_out, 1), (Status::Broken, 1, 2, ms(350)));
 }

@@ -22,7 +22,7 @@ pub struct Episode<'a> {
     longest_pause_ms: u128,
     slowest_cancel_ms: u128,
     cancels_refused: u64,
-    /// Of each machine's seconds while the fault lasted. Empty without a control.
+    /// Of the gateway machines' seconds under load while the fault lasted. Empty without a control.
     void_seconds: Share,
     /// A short fault could be void throughout, and still be under 5% of the run.
     pub unproven: bool,

@@ -134,7 +134,7 @@ fn measure(args: &Args, traffic: &Traffic, seed: u64, rate: Option<f64>) -> Resu
     let pools = watch(&load, &running, watched, || meter.sample(processes()));
     let mut tally = running.join();
     if load.target.control_port.is_some() && rate > 0.0 {
-        tally.set_aside_void_seconds();
+        tally.set_aside_void_seconds(&load.target.machines());
     }
     // Another shard may still be at work, and keep pages passing through quarantine.
     if let Some(fleet) = fleet.filter(|_| shard == Lane::WHOLE || args.fleet.watch_pools) {

@@ -45,6 +45,7 @@ use crate::{
     plot::Plot,
     traffic::Plans,
     usage::{Meter, Process, Usage},
+    void::Void,
 };
 use args::name_of;
 use attack::{ATTACKER, accomplices};
@@ -75,7 +76,7 @@ struct History {
     /// The CPU time of the first gateway, at each second.
     gateway_cpu: Vec<Duration>,
     /// Those in which the control, if there was one, or the load generator was late.
-    void_seconds: Vec<u64>,
+    void_seconds: Void,
     leftovers: Leftovers,
 }
 
@@ -212,7 +213,9 @@ fn play(args: &Args, name: &str, script: &Script, lanes: Vec<Plans>, seed: u64) 
 
         // No error may return before `stop` is set, or the scope would wait for ever.
         let mut tally = running.join();
-        let void_seconds = lone_core.map(|_| tally.score.find_void_seconds()).unwrap_or_default();
+        let void_seconds = lone_core
+            .map(|_| tally.score.find_void_seconds(&load.target.machines()))
+            .unwrap_or_default();
         let injected: Result<_> = injectors.into_iter().map(join).collect();
         let leftovers = Leftovers::await_none(fleet, &script.never_back);
         stop.store(true, Ordering::Relaxed);

@@ -78,7 +78,7 @@ fn figures(judge: &Judge) -> Vec<(&'static str, String)> {
         ("nic_restarts", totals.get(NIC_RESTARTS).to_string()),
         ("ttft_p99", format!("{}ms", score.first_token.percentile(99.0).as_millis())),
         ("late_max", format!("{}ms", score.lateness.max().as_millis())),
-        ("void_seconds", history.void_seconds.len().to_string()),
+        ("void_seconds", history.tally.score.void_share().part.to_string()),
         ("cpu", format!("{:.1}us/token", cpu.as_secs_f64() * 1e6 / score.tokens() as f64)),
     ]
 }

@@ -21,6 +21,7 @@ pub use timing::Limited;
 pub use verdict::{Status, Verdict};
 
 use crate::record::{Connection, ErrorCode, Fate, Flaw, Outcome, Record};
+use crate::void::Void;
 
 pub const CANCEL_LIMIT: Duration = Duration::from_millis(200);
 pub const RECLAIM_LIMIT: Duration = Duration::from_secs(60);
@@ -131,17 +132,21 @@ impl Checker {
             self.cancel_route.add_unanswered(wrong.answered - wrong.sent);
             late = true;
         } else if let Some(cancel) = cancel {
-            late |= self.cancel_route.add(cancel.sent..cancel.answered, CANCEL_LIMIT);
+            late |= self.cancel_route.add(
+                cancel.sent..cancel.answered,
+                CANCEL_LIMIT,
+                [cancel.gateway; 2],
+            );
         }
         // A client that is not reading cannot tell when its stream ended.
         if record.conduct.read_stall.is_some() {
             return late;
         }
         for connection in &record.connections {
-            if let Some(stop) = record.stop_of(connection, cancel)
+            if let Some((ending, gateways)) = record.ending_of(connection, cancel)
                 && !self.is_excused(connection.gateway, connection.sent, connection.ended)
             {
-                late |= self.cancel.add(stop..connection.ended, CANCEL_LIMIT);
+                late |= self.cancel.add(ending, CANCEL_LIMIT, gateways);
             }
         }
         late
@@ -172,25 +177,25 @@ impl Checker {
         let mut slow = false;
         for connection in &record.connections {
             let answered = connection.first_token.unwrap_or(connection.ended);
-            let wait = connection.sent..answered;
+            let (wait, gateways) = (connection.sent..answered, [connection.gateway; 2]);
             if self.is_excused(connection.gateway, connection.sent, answered) {
                 continue;
             }
             if connection.outcome == Outcome::Error(ErrorCode::Busy) {
-                slow |= self.busy.add(wait, BUSY_LIMIT);
+                slow |= self.busy.add(wait, BUSY_LIMIT, gateways);
             } else if connection.first_token.is_some() || wait.end - wait.start > FIRST_TOKEN_LIMIT
             {
-                slow |= self.first_token.add(wait, FIRST_TOKEN_LIMIT);
+                slow |= self.first_token.add(wait, FIRST_TOKEN_LIMIT, gateways);
             }
         }
         slow
     }
 
     /// The timings of these seconds are then reported apart, and break no promise.
-    pub fn set_aside(&mut self, void_seconds: &[u64]) {
+    pub fn set_aside(&mut self, void: &Void) {
         let Self { cancel, cancel_route, busy, first_token, .. } = self;
         for timings in [cancel, cancel_route, busy, first_token] {
-            timings.set_aside(void_seconds);
+            timings.set_aside(void);
         }
     }
 

@@ -4,15 +4,17 @@ use std::{collections::BTreeMap, fmt, ops::Range, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::histogram::Histogram;
+use crate::{
+    histogram::Histogram,
+    void::{Slot, Void},
+};
 
 /// Latencies with a limit. Those over it are counted exactly.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Limited {
     /// The void ones too.
     pub latencies: Histogram,
-    /// By the second in which each ended or its limit ran out, whichever came first.
-    seconds: BTreeMap<u64, Timings>,
+    slots: BTreeMap<Slot, Timings>,
     void: Timings,
     /// Late however long they took, and whatever the control did.
     unanswered: u64,
@@ -35,11 +37,17 @@ impl Timings {
 
 impl Limited {
     /// Whether it is late.
-    pub(super) fn add(&mut self, Range { start, end }: Range<Duration>, limit: Duration) -> bool {
-        let (slowest, is_late) = (end - start, end - start > limit);
+    pub(super) fn add(
+        &mut self,
+        timing: Range<Duration>,
+        limit: Duration,
+        gateways: [usize; 2],
+    ) -> bool {
+        let slowest = timing.end - timing.start;
+        let is_late = slowest > limit;
         self.latencies.add(slowest);
-        let second = self.seconds.entry(end.min(start + limit).as_secs()).or_default();
-        second.merge(Timings { count: 1, late: is_late.into(), slowest });
+        let slot = self.slots.entry(Slot::new(&timing, limit, gateways)).or_default();
+        slot.merge(Timings { count: 1, late: is_late.into(), slowest });
         is_late
     }
 
@@ -48,24 +56,24 @@ impl Limited {
         self.unanswered += 1;
     }
 
-    pub(super) fn set_aside(&mut self, void_seconds: &[u64]) {
-        let void = void_seconds.iter().filter_map(|second| self.seconds.remove(second));
-        void.for_each(|timings| self.void.merge(timings));
+    pub(super) fn set_aside(&mut self, void: &Void) {
+        let covered = self.slots.extract_if(.., |slot, _| void.covers(slot));
+        covered.for_each(|(_, timings)| self.void.merge(timings));
     }
 
     pub(super) fn merge(&mut self, other: &Self) {
         self.latencies.merge(&other.latencies);
         self.void.merge(other.void);
         self.unanswered += other.unanswered;
-        for (&second, &timings) in &other.seconds {
-            self.seconds.entry(second).or_default().merge(timings);
+        for (&slot, &timings) in &other.slots {
+            self.slots.entry(slot).or_default().merge(timings);
         }
     }
 
     fn judged(&self) -> Timings {
         let mut all =
             Timings { count: self.unanswered, late: self.unanswered, ..Timings::default() };
-        self.seconds.values().for_each(|&timings| all.merge(timings));
+        self.slots.values().for_each(|&timings| all.merge(timings));
         all
     }
 

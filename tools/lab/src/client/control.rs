@@ -44,8 +44,7 @@ impl Client {
     /// Until `end`, one task for each machine that has gateways or spares.
     pub fn controls(self: &Rc<Self>, end: Duration) -> Vec<impl Future<Output = ()> + use<>> {
         let Some(port) = self.target.control_port else { return Vec::new() };
-        let endpoints = self.target.gateways.iter().chain(&self.target.failover.spares);
-        let mut machines = Vec::from_iter(endpoints.map(|it| it.address.ip()).zip(0..));
+        let mut machines = Vec::from_iter(self.target.machines().into_iter().zip(0..));
         machines.sort();
         machines.dedup_by_key(|(ip, _)| *ip);
         let probe = |(ip, gateway)| self.clone().probe(gateway, (ip, port).into(), end);
@@ -69,7 +68,7 @@ impl Client {
             let done = if stream.is_some() { self.now() } else { sent + PROBE_TIMEOUT };
             let mut outages = self.target.failover.outages.iter();
             if !outages.any(|outage| outage.meets(gateway, sent, self.now())) {
-                self.score.borrow_mut().add_control(sent..done);
+                self.score.borrow_mut().add_control(gateway, sent..done);
             }
         }
     }

@@ -8,7 +8,7 @@ mod events;
 pub(crate) mod http2;
 mod reader;
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
+use std::{cell::RefCell, collections::BTreeMap, net::IpAddr, rc::Rc, time::Duration};
 
 use baton_model::Reference;
 use tokio::time::Instant;
@@ -47,6 +47,13 @@ pub struct Target {
     pub failover: Failover,
     /// Where each machine that has gateways also runs a [`control`].
     pub control_port: Option<u16>,
+}
+
+impl Target {
+    /// The machine of each gateway, and then of each spare.
+    pub fn machines(&self) -> Vec<IpAddr> {
+        self.gateways.iter().chain(&self.failover.spares).map(|it| it.address.ip()).collect()
+    }
 }
 
 pub struct Client {

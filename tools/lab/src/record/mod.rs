@@ -5,7 +5,7 @@
 
 mod recorder;
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use baton_model::Finish;
 use serde::{Deserialize, Serialize};
@@ -179,6 +179,18 @@ impl Record {
         let cancel = cancel.filter(|cancel| cancel.status == Some(200));
         let told = cancel.map(|cancel| cancel.sent.max(connection.sent));
         deadline.into_iter().chain(told).min().filter(|&stop| stop <= connection.ended)
+    }
+
+    /// From that stop until `connection` ended, with the gateway that was told and its own.
+    pub(crate) fn ending_of(
+        &self,
+        connection: &Connection,
+        cancel: Option<Cancel>,
+    ) -> Option<(Range<Duration>, [usize; 2])> {
+        let stop = self.stop_of(connection, cancel)?;
+        let cause = cancel.filter(|_| self.stop_of(connection, None) != Some(stop));
+        let told = cause.map_or(connection.gateway, |cancel| cancel.gateway);
+        Some((stop..connection.ended, [told, connection.gateway]))
     }
 
     pub fn flaws(&self) -> impl Iterator<Item = Flaw> {

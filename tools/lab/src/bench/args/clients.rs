@@ -42,7 +42,7 @@ pub struct ClientArgs {
     cut_off: Option<Range<Duration>>,
 
     /// Time the `baton bench control` at this port of each gateway's host. A second in which it or
-    /// the load generator is 50 ms late is void, and its timings are reported apart.
+    /// the load generator is 50 ms late is void for that host, whose timings are reported apart.
     #[arg(long, value_name = "PORT")]
     pub control_port: Option<u16>,
 
