@@ -1,6 +1,6 @@
 """`cargo xtask measure-gateway`: `vllm bench serve` on vllm-router with NIXL, and on Baton, by turns.
 
-Each has one prefill and one decode, on the same six cores. A second decode is added to be killed.
+Each has one prefill and one decode, on the same six cores. For overload and a kill, there are two decodes.
 """
 
 import argparse
@@ -11,6 +11,7 @@ import time
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from statistics import median
 
@@ -44,13 +45,13 @@ def nixl(logs: Path, decodes: int) -> Iterator[tuple[str, Vllm]]:
 
 
 @contextmanager
-def baton(logs: Path, decodes: int) -> Iterator[tuple[str, Vllm]]:
+def baton(logs: Path, decodes: int, ttft: str = "3s") -> Iterator[tuple[str, Vllm]]:
     vllms = [
         engine(f"vllm-{i}", logs, role, blocks=400, cores=cores)
         for i, (role, cores) in enumerate([PREFILL, *[DECODE] * decodes])
     ]
-    # What `baton up` picks on these cores.
-    objective = "--ttft-objective=3s", "--ttft-objective-per-1k=3s"
+    # By default, what `baton up` picks on these cores.
+    objective = f"--ttft-objective={ttft}", "--ttft-objective-per-1k=3s"
     with behind_gateways(vllms, 1, *objective, cores=CORES) as fleet:
         yield fleet.gateways[0].api, vllms[-1]
 
@@ -68,6 +69,7 @@ def bench(url: str, file: Path, flags: str, victim: Vllm | None = None) -> Json:
         if victim:
             wait_until(lambda: victim.metrics().sum("vllm:num_requests_running"), "it was busy")
             time.sleep(5)
+            wait_until(lambda: victim.metrics().sum("vllm:num_requests_running"), "it was busy")
             victim.kill()
         assert client.wait() == 0, log.name
     return dict(json.loads(file.read_text()))
@@ -80,41 +82,26 @@ def describe(result: Json) -> str:
     return f"{figures}, longest pause {pause:.1f} s, errors {dict(errors)}"
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--runs", type=int, default=3)
-    parser.add_argument("--seed", type=int, default=int(time.time()) % 100_000)
-    options = parser.parse_args()
-    assert len(CORES) == 6, "it needs six cores"
+def speed(runs: int, seed: int) -> None:
     loads = {
         "1 client": "--max-concurrency 1 --num-prompts 8 --num-warmups 2",
         "8 clients": "--max-concurrency 8 --num-prompts 64",
     }
     results: dict[tuple[str, str], list[Json]] = {}
-    for run in range(options.runs):
-        for stack in (nixl, baton):
-            logs = LOGS / f"{stack.__name__}-{run}"
-            last = (
-                {"overload": "--request-rate 9 --num-prompts 180"}
-                if run == options.runs - 1
-                else {}
-            )
-            with stack(logs, 1) as (url, _):
-                for number, (name, flags) in enumerate((loads | last).items()):
-                    seed = options.seed + 10 * run + number
-                    result = bench(url, logs / f"{number}.json", f"{flags} --seed {seed}")
-                    results.setdefault((name, stack.__name__), []).append(result)
-                    print(f"{stack.__name__}, {name}: {describe(result)}", flush=True)
-    for stack in (nixl, baton):
-        logs = LOGS / f"{stack.__name__}-kill"
-        with stack(logs, 2) as (url, victim):
-            flags = f"--max-concurrency 8 --num-prompts 40 --seed {options.seed}"
-            result = bench(url, logs / "kill.json", flags, victim)
-            print(f"{stack.__name__}, a decode killed: {describe(result)}", flush=True)
+    for run in range(runs):
+        # Eight prompts at once take over 3 s, and after a refusal this client sends its next at once.
+        lax = partial(baton, ttft="10s")
+        for side, stack in [("NIXL", nixl), ("Baton", lax)]:
+            with stack(logs := LOGS / f"{side}-{run}", 1) as (url, _):
+                for number, (name, flags) in enumerate(loads.items()):
+                    flags += f" --seed {seed + 10 * run + number}"
+                    result = bench(url, logs / f"{number}.json", flags)
+                    results.setdefault((name, side), []).append(result)
+                    print(f"{side}, {name}: {describe(result)}", flush=True)
 
-    print(f"\nSeed {options.seed}\n\n| | NIXL | Baton | Baton / NIXL, median |\n|---|---|---|---|")
+    print("\n| | NIXL | Baton | Baton / NIXL, median |\n|---|---|---|---|")
     for name in loads:
-        pairs = list(zip(results[name, "nixl"], results[name, "baton"], strict=True))
+        pairs = list(zip(results[name, "NIXL"], results[name, "Baton"], strict=True))
         for figure in FIGURES:
             cells = ("; ".join(f"{pair[side][figure]:.1f}" for pair in pairs) for side in (0, 1))
             ratio = median(ours[figure] / theirs[figure] for theirs, ours in pairs)
@@ -122,6 +109,31 @@ def main() -> None:
         texts = ([text for pair in pairs for text in pair[i]["generated_texts"]] for i in (0, 1))
         same = [theirs == ours for theirs, ours in zip(*texts, strict=True)]
         print(f"| {name}: answers that are the same | | {sum(same)} of {len(same)} | |")
+
+
+def trouble(seed: int) -> None:
+    for side, stack in [("NIXL", nixl), ("Baton", baton)]:
+        with stack(logs := LOGS / f"{side}-trouble", 2) as (url, victim):
+            flags = f"--request-rate 9 --num-prompts 180 --seed {seed}"
+            result = bench(url, logs / "overload.json", flags)
+            print(f"{side}, overload: {describe(result)}", flush=True)
+            flags = f"--request-rate 1 --num-prompts 40 --seed {seed + 1}"
+            result = bench(url, logs / "kill.json", flags, victim)
+            print(f"{side}, a decode killed: {describe(result)}", flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--only", choices=["speed", "trouble"])
+    parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--seed", type=int, default=int(time.time()) % 100_000)
+    options = parser.parse_args()
+    assert len(CORES) == 6, "it needs six cores"
+    print(f"Seed {options.seed}. Cores {CORES}.", flush=True)
+    if options.only != "trouble":
+        speed(options.runs, options.seed)
+    if options.only != "speed":
+        trouble(options.seed)
 
 
 if __name__ == "__main__":
