@@ -33,6 +33,6 @@ pub use ids::{
 pub use objectives::{ItlObjective, TtftObjective};
 pub use tokens::{Finish, Message, Recovery, Sampling, TokenId, Tokenizer, Vocabulary};
 pub use worker::{
-    Adopt, Call, Capabilities, Destination, Failure, Load, Migrate, ParkedLog, Prefill, Priority,
-    Refusal, Reply, Reserve, Run, SealedLog, Step, Urgency, WorkerInfo,
+    Adopt, Call, Capabilities, Destination, Failure, LOG_LIFETIME, Load, Migrate, ParkedLog,
+    Prefill, Priority, Refusal, Reply, Reserve, Run, SealedLog, Step, Urgency, WorkerInfo,
 };

@@ -12,6 +12,10 @@ use crate::{
     RequestKey, Sampling, Tenant, TokenId, directory, packed, peer,
 };
 
+/// How long a worker keeps an answer's log. A client may leave a complete answer unread for 30 s. If
+/// its gateway dies then, it has 30 s more to resume.
+pub const LOG_LIFETIME: Duration = Duration::from_secs(65);
+
 /// From a gateway.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Call {

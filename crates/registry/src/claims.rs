@@ -38,8 +38,8 @@ struct WaitingClaim {
     /// Delegates whose links have been down meanwhile. One may have spoken for a cancel, and then
     /// died with its tombstone, so neither its death nor its next life's answer counts.
     lost: Homes,
-    /// It came before the others knew this gateway, so any of them may confirm a cancel without
-    /// asking here. No quorum will do: it needs the word of them all.
+    /// It was made before the others knew this gateway, so any of them may confirm a cancel without
+    /// asking here. A quorum is not enough: all of them must record it.
     is_early: bool,
     /// The ID names this gateway, so it needs no quorum.
     is_own: bool,

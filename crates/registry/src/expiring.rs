@@ -8,8 +8,7 @@ use baton_protocol::RequestKey;
 /// For how long an ID is remembered: a minute, and a little for the reply to reach the client.
 pub const MEMORY: Duration = Duration::from_secs(61);
 
-/// It is made of trees, because a hash table of this size stops the gateway whenever it grows, and a
-/// cancel cannot wait for that.
+/// B-trees, because rehashing a table of this size would pause the gateway and delay cancels.
 #[derive(Clone, Hash)]
 pub struct Expiring<V> {
     entries: BTreeMap<RequestKey, (Milliseconds, V)>,

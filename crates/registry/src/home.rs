@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use crate::expiring::{Expiring, MEMORY};
 use crate::tenant_counts::TenantCounts;
 
-/// Of each table.
+/// A tenant's quota of entries in each table.
 const TENANT_QUOTA: usize = 100_000;
 
 /// A minute of 32,000 claims a second. Above the soft limit, only tenants within their quota get room.

@@ -273,7 +273,7 @@ impl Registry {
     }
 }
 
-/// The time, and the gateway's own life.
+/// Timers, draining and status.
 impl Registry {
     pub fn tick(&mut self, now: Duration) {
         for silent in self.peers.links.tick(now, |_| false) {

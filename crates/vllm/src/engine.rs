@@ -37,7 +37,7 @@ pub enum Order {
         id: Id,
         #[serde(deserialize_with = "from_hex")]
         names: Vec<BlockHash>,
-        /// A client's word. It should be `IP:PORT`.
+        /// The other agent's `IP:PORT`. It comes from a client, so it is not trusted.
         source: String,
     },
     /// The connector has read a fetch's pages, or no longer wants them.
@@ -48,8 +48,9 @@ pub enum Order {
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 #[serde(untagged)]
 pub enum Answer {
-    /// One for each name, pinned until the connector's next word. Those of a fetch are past their
-    /// proof and their seals. A stage has none for a name that is here already, or finds no room.
+    /// One for each name, pinned until the connector's next order for this ID. A fetch's pages have
+    /// been fenced and checked. A stage has `None` for a name that is already cached, or has no
+    /// room.
     Pages { id: Id, pages: Vec<Option<PageId>> },
     /// What was wrong, and what to do.
     Failed { id: Id, error: String },

@@ -6,8 +6,8 @@
 //!    └────────── broken ───────────┘
 //! ```
 //!
-//! A source's address is a client's word. It is told no name, and costs no page, until it has proved
-//! that it knows the secret, and has said that its pages are laid out as ours are.
+//! A source's address comes from a client. So it is sent no page names, and no pages are reserved
+//! for it, until it has proved that it knows the secret and has reported the same layout as ours.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
@@ -29,8 +29,8 @@ pub(crate) const ENGINE: CallerId = CallerId(0);
 /// it makes progress.
 const WAIT_MAX: Duration = Duration::from_secs(20);
 
-/// A new ticket outlives a NIC that was replaced, or a connection that broke. It follows after as
-/// long as the fetch has taken so far, up to this.
+/// A broken transfer is retried with a new ticket, under exponential back-off: the wait is as long
+/// as the fetch has taken so far, up to this.
 const BACK_OFF_MAX: Duration = Duration::from_secs(1);
 
 /// `Sent` means handed to the kernel, and a connection may break after that. So the rest must come

@@ -11,7 +11,7 @@ const MEMORY: Duration = Duration::from_secs(3);
 /// How far a worker may be overfilled, by lost streams and by tenants under their share.
 const OVERFILL: f64 = 1.4;
 
-/// A line through two measurements at the start, times the pace that has been seen since.
+/// A linear cost model, fitted to two measurements at start-up and scaled by the pace seen since.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Cost {
     base: Duration,
@@ -28,7 +28,7 @@ impl Default for Cost {
 }
 
 impl Cost {
-    /// From the times for one, and for `count`. Noise cannot make more look free.
+    /// Fits it to the times for one and for `count`. The slope stays positive, whatever the noise.
     pub(super) fn through(one: Duration, count: u32, many: Duration) -> Self {
         let each = (many.saturating_sub(one) / (count - 1)).max(many / count / 16);
         Self { base: one.min(many).saturating_sub(each), each, ..Self::default() }

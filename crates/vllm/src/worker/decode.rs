@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::{
-    Adopt, BlockHash, BodyDigest, CallerId, Destination, Failure, ItlObjective, Load, ParkedLog,
-    Refusal, Reply, RequestKey, Reserve, Run, Sampling, Step, Tenant, TokenId,
+    Adopt, BlockHash, BodyDigest, CallerId, Destination, Failure, ItlObjective, LOG_LIFETIME, Load,
+    ParkedLog, Refusal, Reply, RequestKey, Reserve, Run, Sampling, Step, Tenant, TokenId,
 };
 use baton_runtime::Metrics;
 use baton_transfer::Owner;
@@ -22,7 +22,8 @@ use super::{Engine, Event, Job, Outbox};
 /// With no objective given, a step may take this many times as long as a lone stream's.
 pub(super) const STEPS_PER_OBJECTIVE: u32 = 4;
 
-/// A stream is said to be alive for this long after its last token, or for so many objectives.
+/// Progress is reported for this long after a stream's last token, or for this many inter-token
+/// objectives if that is longer.
 const PATIENCE_MIN: Duration = Duration::from_secs(2);
 const PATIENCE_OBJECTIVES: u32 = 10;
 const SILENCE_MAX: Duration = Duration::from_millis(500);
@@ -30,9 +31,8 @@ const SILENCE_MAX: Duration = Duration::from_millis(500);
 /// Room is kept for this many of a stream's tokens to come. Beyond that, vLLM preempts.
 const HEADROOM_TOKENS: u32 = 256;
 
-/// A client has 30 s to resume, and may have left its answer unread for 30 s before that.
+/// A client has 30 s to resume.
 const ORPHAN_LIFETIME: Duration = Duration::from_secs(30);
-const LOG_LIFETIME: Duration = Duration::from_secs(65);
 const LOG_BYTES_MAX: usize = 32 << 20;
 
 #[derive(Default)]
@@ -50,7 +50,7 @@ pub(super) struct Decode {
 }
 
 struct Stream {
-    /// An orphan has the time of its end instead.
+    /// An orphan has no owner, and holds the time at which it expires.
     owner: Result<Owner, Duration>,
     tenant: Tenant,
     answer: Answer,
@@ -251,7 +251,7 @@ impl Decode {
         metrics.counter("streams_unparked", "Parked streams that went on for another gateway", self.adopted);
     }
 
-    /// Its dominant share: of the streams that a step has time for, or of vLLM's blocks.
+    /// As in dominant resource fairness: the larger of its shares of a step and of vLLM's blocks.
     fn share_of(&self, stream: &Stream) -> f64 {
         // Where even a lone stream misses the objective, a few more cost it next to nothing.
         let step_max = self.objective.step_max().max(self.cost.of(1) * 3 / 2);

@@ -6,8 +6,8 @@
 //! Reserve ─▶ a place ── Pull(handle) ─▶ vLLM fetches the pages, and steps ─▶ Step, Step, …
 //! ```
 //!
-//! vLLM says nothing between tokens. So the worker tells gateways that an attempt is alive for as long
-//! as it could be, and then falls silent about it. Their own patience does the rest.
+//! vLLM says nothing between tokens. So the worker reports progress for as long as an attempt could
+//! plausibly take, and then stops. The gateway's timeout does the rest.
 //!
 //! [`Worker`] has no I/O and no clock. [`shell`] puts it on sockets.
 

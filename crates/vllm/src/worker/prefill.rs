@@ -13,13 +13,13 @@ use super::admission::{Cost, admit};
 use super::client::Request;
 use super::{Event, Job, Outbox};
 
-/// vLLM has two prompts, so that it never waits for the next, or as many as take this long.
+/// vLLM is given two prompts, so that it is never idle between them, or as many as take this long.
 const BATCH_TIME: Duration = Duration::from_millis(200);
 
 /// A lost stream's deadline may be long past, so it is measured against this.
 const RUNNING_WAIT_MAX: Duration = Duration::from_secs(10);
 
-/// A prompt is said to be alive for this many times as long as it should take.
+/// Progress is reported for this many times as long as a prompt should take.
 const PATIENCE_FACTOR: u32 = 3;
 
 /// Costs are linear, and attention is not. At most, it doubles the time of a prompt of this length.
@@ -30,11 +30,11 @@ const SHARE_MEMORY: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(super) struct Prefill {
     pub(super) cost: Cost,
-    /// Those that vLLM has come first, and the rest by their deadlines.
+    /// Those already handed to vLLM first, then the rest by deadline.
     prompts: VecDeque<Prompt>,
     /// When vLLM last finished a prompt, or was given one while idle.
     free_at: Duration,
-    /// Of its time, lately.
+    /// vLLM's recent utilisation.
     share: f32,
     prompt_tokens: u64,
     cached_tokens: u64,
@@ -48,7 +48,7 @@ struct Prompt {
     due_at: Duration,
     allowed: Duration,
     patient_until: Duration,
-    /// It has the first until it has the second.
+    /// Taken when the prompt is handed to vLLM, which sets `job`.
     request: Option<Request>,
     job: Option<Job>,
 }

@@ -7,17 +7,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_protocol::{BodyDigest, RequestKey};
+use baton_protocol::{BodyDigest, LOG_LIFETIME, RequestKey};
 use rustc_hash::FxHashMap;
 
 use super::budget::Budget;
 use super::stream::Answer;
 use crate::outbox::Owner;
 use crate::sequence::Suspended;
-
-/// A client may leave a complete answer unread for 30 s. If its gateway dies then, it has 30 s more
-/// to resume.
-const KEPT_FOR: Duration = Duration::from_secs(65);
 
 /// At peak load each is a few MiB.
 const LOG_BYTES_MAX: usize = 32 << 20;
@@ -134,7 +130,7 @@ impl Parked {
 impl Record {
     /// In whole seconds, so that an idle worker does not wake for each.
     fn expires_at(&self) -> Duration {
-        Duration::from_secs((self.parked_at + KEPT_FOR).as_secs() + 1)
+        Duration::from_secs((self.parked_at + LOG_LIFETIME).as_secs() + 1)
     }
 }
 
