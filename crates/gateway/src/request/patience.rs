@@ -112,8 +112,9 @@ impl Request {
                 State::Filling(_, Fill::Accepted) => QUEUE_PATIENCE,
                 State::Filling(it, Fill::Sent(_)) => {
                     let step_time = context.router.step_time(it.route.decode);
-                    let usual = context.router.delivery.slowest().max(2 * step_time);
-                    doubled(TRANSFER_PATIENCE.max(usual.saturating_mul(2).min(FIRST_TOKEN_LIMIT)))
+                    // That one is measured, and so needs no backoff.
+                    let usual = (2 * context.router.delivery.slowest()).min(FIRST_TOKEN_LIMIT);
+                    doubled(TRANSFER_PATIENCE.max(4 * step_time)).max(usual)
                 }
                 State::Streaming(it) => between_tokens(it.decode),
                 State::Moving(ref it) => between_tokens(it.from.decode),
