@@ -97,9 +97,23 @@ leaves now grows by 10 ms for each late first token, and shrinks by that for eve
 
 On the traces, where under 0.1% are late, it does nothing. A running 90th percentile in place of the slowest recent delivery was no better, and was left out.
 
+## A refusal is work too
+
+On half a core, goodput still fell at four times the load. Each refusal by prefill had cost a reservation, a prompt on the wire and a quarantine, and there were seven for each request admitted. So in overload
+a gateway asks workers only one and a half times for each request that they admit, and refuses the rest itself. Six machines each ran both, in alternating order:
+
+| Half a core, load 4.0, good a second | | | | | | |
+|---|---|---|---|---|---|---|
+| asking for every request | 120 | 67 | 124 | 89 | 137 | 117 |
+| **throttled** | 142 | 120 | 122 | 126 | 124 | 142 |
+
+That is a gain in four of six, and at load 2.0 there was none. Where the model's time is what is short it costs up to 3% (Azure's conversations at 600 a second, simulated: 301 to 306, against 311 to 315).
+The top is still not flat there: load 2.0 gives 150 to 160. Our first version earned offers only from requests, so a gateway that had gone quiet refused the next one. The simulator failed dozens of seeds on that.
+
 ## Wrong guesses
 
 - **That a failure should close the window, as a timeout does in TCP.** With pages being spoilt on the only decode worker, the audit's new requests got `busy`. A broken seal is no sign of a shortage. Lateness now refuses, and failure only steers.
+- **That patience which follows delivery should back off as well.** With bits being flipped, twice the slowest delivery was doubled three times, and a stream waited 16 s for pages that were lost.
 - **That `Sent` should mean acknowledged.** With 20 ms in flight the two hardly differ, and a page is free sooner if it means left.
 - **That a sender should leave half of a slow path for other senders.** It refused long prompts that would have been in time.
 - **That the drop to 90% at 200 Mbit/s was the new margin's doing.** It was as bad with the margin off.

@@ -78,3 +78,7 @@ about 90 s into a surge, just when this one ends. With `--duration 480s` the pea
 
 Bold failed. The run that reached 91 MiB also broke P2 and goodput, and the first with the trim broke P2, both beside builds.
 Saving memory that does not grow makes this check harder to pass, and it still passes with little to spare.
+
+The plainer gateway is smaller still, and over HTTP/2 it failed that check in three runs of four (91 to 101 MiB, for one). What grew was the same minute of logs, under a bound of 64 MiB that no setting
+reached. The bound is now a sixty-fourth of `--memory-mib`, or 16 MiB by default. That is a minute of `peak` at 190 requests a second. A busier gateway forgets sooner, and then a resume
+is served from its worker's copy, and a retry from the first token is generated again.

@@ -46,11 +46,19 @@ pub(crate) struct MemoryLimits {
     growth: usize,
     /// A paused answer frees nothing, so a few are charged for all that they can become, and finish.
     prepaid: usize,
+    /// Beside all that, for the logs of requests that have ended.
+    pub(crate) ended: usize,
 }
 
 impl MemoryLimits {
     pub(crate) fn of(bytes: usize) -> Self {
-        Self { soft: bytes - bytes / 6, hard: bytes, growth: bytes / 16, prepaid: bytes / 48 }
+        Self {
+            soft: bytes - bytes / 6,
+            hard: bytes,
+            growth: bytes / 16,
+            prepaid: bytes / 48,
+            ended: bytes / 24,
+        }
     }
 }
 

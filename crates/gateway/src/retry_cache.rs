@@ -8,9 +8,7 @@ use baton_registry::{Expiring, MEMORY};
 
 use crate::event_id::Checkpoints;
 
-/// A log that is dropped early is still on its worker for a while.
-const TOKENS_MAX: usize = 16 << 20;
-const ENTRY_OVERHEAD_TOKENS: usize = 48;
+const ENTRY_OVERHEAD_BYTES: usize = 192;
 
 /// What is left of a request that nobody is reading.
 pub(crate) struct Remains {
@@ -28,7 +26,7 @@ impl Remains {
 #[derive(Default)]
 pub(crate) struct RetryCache {
     logs: Expiring<Remains>,
-    tokens: usize,
+    bytes: usize,
 }
 
 impl RetryCache {
@@ -39,27 +37,34 @@ impl RetryCache {
     /// A log is moved and never copied, so that retrying a long answer is as cheap as a short one.
     pub(crate) fn take(&mut self, key: RequestKey, body: BodyDigest) -> Option<Remains> {
         self.get(key, body)?;
-        self.logs.remove(key).inspect(|remains| self.tokens -= weight(remains))
+        self.logs.remove(key).inspect(|remains| self.bytes -= weight(remains))
     }
 
-    pub(crate) fn insert(&mut self, now: Duration, key: RequestKey, mut remains: Remains) {
+    /// A log that is dropped early, to stay within `bytes_max`, is still on its worker for a while.
+    pub(crate) fn insert(
+        &mut self,
+        now: Duration,
+        key: RequestKey,
+        mut remains: Remains,
+        bytes_max: usize,
+    ) {
         remains.log.tokens.shrink_to_fit();
-        self.tokens += weight(&remains);
-        self.tokens -= self.logs.insert(now + MEMORY, key, remains).as_ref().map_or(0, weight);
-        while self.tokens > TOKENS_MAX {
-            self.tokens -= self.logs.pop(Duration::MAX).as_ref().map_or(0, weight);
+        self.bytes += weight(&remains);
+        self.bytes -= self.logs.insert(now + MEMORY, key, remains).as_ref().map_or(0, weight);
+        while self.bytes > bytes_max {
+            self.bytes -= self.logs.pop(Duration::MAX).as_ref().map_or(0, weight);
         }
     }
 
     pub(crate) fn tick(&mut self, now: Duration) {
         while let Some(entry) = self.logs.pop(now) {
-            self.tokens -= weight(&entry);
+            self.bytes -= weight(&entry);
         }
     }
 }
 
 fn weight(remains: &Remains) -> usize {
-    remains.log.tokens.len() + ENTRY_OVERHEAD_TOKENS
+    size_of_val(&remains.log.tokens[..]) + ENTRY_OVERHEAD_BYTES
 }
 
 #[cfg(test)]
@@ -70,11 +75,11 @@ mod tests {
     fn a_log_is_kept_for_a_minute_and_never_given_to_another_body() {
         let (mut cache, key, body) =
             (RetryCache::default(), RequestKey([1; 16]), BodyDigest([1; 16]));
-        cache.insert(Duration::ZERO, key, Remains::new(key, body));
+        cache.insert(Duration::ZERO, key, Remains::new(key, body), usize::MAX);
         assert!(cache.get(key, BodyDigest([2; 16])).is_none());
         for (now, is_kept) in [(Duration::from_secs(60), true), (MEMORY, false)] {
             cache.tick(now);
-            assert_eq!((cache.get(key, body).is_some(), cache.tokens > 0), (is_kept, is_kept));
+            assert_eq!((cache.get(key, body).is_some(), cache.bytes > 0), (is_kept, is_kept));
         }
     }
 }

@@ -219,7 +219,7 @@ impl Gateway {
         let Some(ended) = requests.file(slot) else { return };
         let key = ended.key();
         if let Some(remains) = ended.close(&mut context) {
-            self.retry_cache.insert(now, key, remains);
+            self.retry_cache.insert(now, key, remains, self.admission.limits.ended);
         }
     }
 
