@@ -9,7 +9,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use baton_lab::fleet::{Fleet, NicFault, NicFaultKind, Node};
+use baton_admin::{Fleet, NicFault, NicFaultKind, Node};
 use baton_model::{Prompt, Reference};
 use serde::Deserialize;
 use serde_json::{Value, json};

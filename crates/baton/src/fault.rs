@@ -5,7 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use baton_lab::fleet::{Fleet, NicFault, NicFaultKind, Node, Role};
+use baton_admin::{Fleet, NicFault, NicFaultKind, Node, Role};
 
 use crate::state_dir;
 

@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
+use baton_admin::Fleet;
+use baton_admin::status::{Contact, FleetStatus};
 use baton_cluster::membership::{Record, Servers};
-use baton_lab::fleet::Fleet;
-use baton_lab::status::{Contact, FleetStatus};
 
 use crate::state_dir;
 

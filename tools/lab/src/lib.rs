@@ -23,7 +23,6 @@ pub mod load;
 pub mod plot;
 pub mod record;
 pub mod score;
-pub mod status;
 pub mod traffic;
 pub mod usage;
 pub mod void;

@@ -10,7 +10,7 @@ use std::io::{self, Write};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use baton_lab::fleet::call_admin;
+use baton_admin::call_admin;
 use baton_protocol::{Role, TtftObjective};
 use rustix::process::{Signal, getpid, set_child_subreaper, set_parent_process_death_signal};
 use tokio::signal::unix::{SignalKind, signal};

@@ -6,7 +6,7 @@ use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use baton_lab::fleet::signal;
+use baton_admin::signal;
 use baton_protocol::Role;
 use rustix::process::{Pid, Signal, WaitOptions, waitpid};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};

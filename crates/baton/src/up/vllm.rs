@@ -8,7 +8,7 @@ use std::time::Duration;
 use std::{env, thread};
 
 use anyhow::{Result, bail};
-use baton_lab::fleet::call_admin;
+use baton_admin::call_admin;
 use baton_protocol::TtftObjective;
 use serde_json::Value;
 use tokio::task::spawn_blocking;

@@ -24,7 +24,7 @@ pub use args::{Args, WorkloadArgs, rate, seconds};
 use crate::{
     client::control,
     clock::sleep_until,
-    fleet::Fleet,
+    fleet::{Fleet, await_reclaim},
     load::{Load, Running, Tally},
     plot::{Curves, Mark},
     score::Share,
@@ -138,7 +138,7 @@ fn measure(args: &Args, traffic: &Traffic, seed: u64, rate: Option<f64>) -> Resu
     }
     // Another shard may still be at work, and keep pages passing through quarantine.
     if let Some(fleet) = fleet.filter(|_| shard == Lane::WHOLE || args.fleet.watch_pools) {
-        tally.checker.reclaim = fleet.await_reclaim().inspect_err(|it| eprintln!("{it:#}")).ok();
+        tally.checker.reclaim = await_reclaim(&fleet).inspect_err(|it| eprintln!("{it:#}")).ok();
     }
 
     let ideal_cache = workload.ideal_cache.then(|| ideal_cache_hits(lanes(), window));

@@ -6,6 +6,7 @@
 use std::{cell::Cell, future::pending, rc::Rc, time::Duration};
 
 use anyhow::{Result, bail};
+use baton_admin::Endpoint;
 use bytes::Bytes;
 use http::{HeaderMap, Method, StatusCode};
 use tokio::{
@@ -14,7 +15,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::connections::{Connections, Endpoint, Protocol};
+use super::connections::{Connections, Protocol};
 use crate::check::Outage;
 
 const HEALTH_INTERVAL: Duration = Duration::from_millis(100);

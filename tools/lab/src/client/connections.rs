@@ -2,15 +2,14 @@
 
 use std::{
     cell::{Cell, RefCell},
-    net::{SocketAddr, ToSocketAddrs},
     ops::ControlFlow,
     rc::Rc,
-    str::FromStr,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
+use baton_admin::Endpoint;
 use bytes::Bytes;
-use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Uri, header};
+use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, header};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::{body::Incoming, client::conn::http1};
 use hyper_util::rt::TokioIo;
@@ -22,30 +21,6 @@ use super::{
 };
 
 const SMALL_BODY_BYTES_MAX: usize = 1 << 20;
-
-/// Where a gateway, or any OpenAI-compatible server, listens.
-#[derive(Clone, Debug)]
-pub struct Endpoint {
-    pub address: SocketAddr,
-    host: String,
-    /// What comes before `/v1` in a path.
-    root: String,
-}
-
-impl FromStr for Endpoint {
-    type Err = anyhow::Error;
-
-    fn from_str(url: &str) -> Result<Self> {
-        let uri: Uri = url.parse()?;
-        ensure!(uri.scheme_str() == Some("http"), "must start with http://");
-        let host =
-            format!("{}:{}", uri.host().context("has no host")?, uri.port_u16().unwrap_or(80));
-        let addresses = host.to_socket_addrs().with_context(|| format!("cannot resolve {host}"))?;
-        let address = addresses.min_by_key(SocketAddr::is_ipv6).context("has no address")?;
-        let root = uri.path().trim_end_matches('/').trim_end_matches("/v1").to_owned();
-        Ok(Self { address, host, root })
-    }
-}
 
 #[derive(Clone, Copy, Debug)]
 pub enum Protocol {

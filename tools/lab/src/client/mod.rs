@@ -14,7 +14,8 @@ use baton_model::Reference;
 use tokio::time::Instant;
 
 pub use balancer::Failover;
-pub use connections::{Endpoint, Protocol};
+pub use baton_admin::Endpoint;
+pub use connections::Protocol;
 
 use crate::{
     record::{Outcome, Record, Recorder},

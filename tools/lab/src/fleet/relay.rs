@@ -14,6 +14,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use baton_admin::START_PATIENCE;
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use serde_json::json;
@@ -29,7 +30,7 @@ use tokio::{
 };
 
 use super::throttle::{self, Direction, Throttle};
-use super::{Fleet, POLL, Role, START_PATIENCE, Signal, call_admin, signal};
+use super::{Fleet, POLL, Role, Signal, call_admin, signal};
 
 /// In each direction of each connection, on average. A stream gets a few tokens between two.
 const FLIP_INTERVAL: Duration = Duration::from_millis(400);

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_lab::fleet::{Fleet, NicFault, NicFaultKind, Node, Role, Signal, signal};
-use baton_lab::status::{Contact, FleetStatus};
+use baton_admin::status::{Contact, FleetStatus};
+use baton_admin::{Fleet, NicFault, NicFaultKind, Node, Role, Signal, signal};
 use baton_runtime::net;
 use http_body_util::combinators::BoxBody;
 use http_body_util::{BodyExt, Full};

@@ -9,9 +9,9 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::fleet::{
-    Metrics, Node, Role, call_admin,
-    metrics::{NIC_RESTARTS, SEAL_FAILURES, STALE_WRITES_REFUSED, STREAMS_MOVED},
+use crate::{
+    metrics::{Metrics, NIC_RESTARTS, SEAL_FAILURES, STALE_WRITES_REFUSED, STREAMS_MOVED},
+    node::{Node, Role, call_admin},
 };
 
 /// A frozen node keeps its caller waiting, so many are asked at once.

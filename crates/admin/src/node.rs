@@ -10,8 +10,7 @@ use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
-use super::Metrics;
-use crate::client::Endpoint;
+use crate::{endpoint::Endpoint, metrics::Metrics};
 
 const ADMIN_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -71,7 +70,7 @@ pub struct NicFault {
 }
 
 impl Role {
-    pub(crate) fn name(self) -> &'static str {
+    pub fn name(self) -> &'static str {
         match self {
             Self::Gateway => "gateway",
             Self::Prefill => "prefill",

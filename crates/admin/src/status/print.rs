@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt};
 
 use super::{FleetStatus, NodeStatus, Ticket};
-use crate::fleet::Role;
+use crate::node::Role;
 
 const TICKETS_PRINTED_MAX: usize = 20;
 
