@@ -81,11 +81,11 @@ def pool_full(fleet: Fleet) -> list[Answer]:
         with decode.fault("delay-writes", up_to_ms=3000):
             wait_until(lambda: decode.pages_in_use() >= 0.95 * DECODE_PAGES, "the pool was full")
             wait_until(lambda: decode.fetches("cancelled") >= cancelled + 100, "100 were cancelled")
-            wait_until(lambda: sum(a.text != "" for a in answers) >= 24, "24 were answered")
+            wait_until(lambda: sum(a.text != "" for a in answers) >= 40, "40 were answered")
     return answers
 
 
-def pause(fleet: Fleet, cancels: int = 20) -> list[Answer]:
+def one_pause(fleet: Fleet, cancels: int) -> list[Answer]:
     """No write is applied for 10 s, and then all are, out of order.
 
     Newcomers take the pages of those who hung up meanwhile.
@@ -105,9 +105,14 @@ def pause(fleet: Fleet, cancels: int = 20) -> list[Answer]:
     return answers + hung_up + late
 
 
+def pause(fleet: Fleet) -> list[Answer]:
+    """Twice, since each puts only a poolful of users at risk."""
+    return one_pause(fleet, cancels=20) + one_pause(fleet, cancels=20)
+
+
 def crowded_pause(fleet: Fleet) -> list[Answer]:
     """So many writes are held that the NIC stops reading, and the sender's connections break."""
-    return pause(fleet, cancels=80)
+    return one_pause(fleet, cancels=80)
 
 
 def stall(fleet: Fleet) -> list[Answer]:
