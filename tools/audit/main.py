@@ -24,6 +24,7 @@ import load
 import proof
 import rules
 import survival
+import unnamed
 from client import Record
 from fleet import Fleet, Remote
 from judge import Verdicts, judge
@@ -77,6 +78,7 @@ PARTS = {
     "etcd": insider.on_etcd,
     "full-revoke": partial(storm, flags=SMALL, **FULL),
     "full-drain": partial(storm, flags=f"{SMALL} --fence drain", **FULL),
+    "unnamed": unnamed.unnamed,
     "memory": rules.memory,
     "attacks": attacks.attacks,
     "drain": rules.drain,
