@@ -15,6 +15,7 @@ mod http;
 mod keys;
 mod limits;
 pub mod otlp;
+mod parsed_answer;
 mod parsers;
 mod routes;
 mod server;

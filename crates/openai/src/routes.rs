@@ -15,12 +15,12 @@ use percent_encoding::percent_decode_str;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::answer::parsed::ParsedAnswer;
 use crate::answer::{Answer, EVENT_BYTES, Renderer};
 use crate::body::{self, Buffer, RequestBody};
 use crate::content::Content;
 use crate::dialect::{Ask, DIALECTS, Dialect, Envelope, Framing, check_model};
 use crate::limits::{Connection, Lease};
+use crate::parsed_answer::ParsedAnswer;
 use crate::parsers::Parsers;
 use crate::vllm::{Parser, Vllm};
 use crate::{ApiKeys, Encoder, Model, error, headers};

@@ -7,44 +7,14 @@ use std::time::Duration;
 use baton_pool::Key;
 use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use serde::{Deserialize, Serialize};
 
-use crate::verbs::{Command, Event};
+use crate::verbs::{Command, Event, Fault, FaultKind};
 use crate::wire::{Packet, Write};
 use crate::{Memory, Nic, Permit};
 
 /// Beyond this the NIC stops reading, and the senders' sockets hold the rest.
 const DELAYED_BYTES_MAX: usize = 256 << 20;
 const DEFAULT_DELAY_MS: u32 = 20;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum FaultKind {
-    /// Apply no write, and then all of them in one burst.
-    HoldWrites,
-    /// Delay each write at random.
-    DelayWrites,
-    /// Gather writes, and apply them last first.
-    ReorderWrites,
-    /// Apply each write again later.
-    DuplicateWrites,
-    /// Copy half of each page, and the other half later.
-    TearWrites,
-    /// Check each write at once, and copy it later: without `up_to_ms`, when the fault ends.
-    StallCopies,
-    /// Act late on commands to close a ticket.
-    DelayFences,
-    /// Break the connection of a refused write, with whatever else it was carrying.
-    BreakOnRefusal,
-}
-
-/// A fault replaces any earlier one of its kind, so `for_ms: 0` ends it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Fault {
-    pub kind: FaultKind,
-    pub for_ms: u32,
-    pub up_to_ms: Option<u32>,
-}
 
 /// A [`Nic`] with faults around it. What it delays is its own, and outlives the sender.
 pub struct FaultyNic<M> {

@@ -12,7 +12,8 @@ use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
 use tokio::io::AsyncReadExt;
 use tokio::process;
 
-use crate::process::{Completion, Setup, machine_time};
+use crate::nic_shell::{Completion, machine_time};
+use crate::process::Setup;
 use crate::queue_pair::{self, Doorbell, QueuePair, Side};
 use crate::verbs::{Command, Epoch, Event};
 use crate::{FenceKind, SharedMemory, is_large};

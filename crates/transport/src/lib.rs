@@ -17,6 +17,7 @@ mod huge_pages;
 mod keeper;
 mod memory;
 mod nic;
+mod nic_shell;
 pub mod process;
 mod queue_pair;
 mod receive;
@@ -25,7 +26,7 @@ mod threads;
 pub mod verbs;
 pub mod wire;
 
-pub use faults::{Fault, FaultKind, FaultyNic};
+pub use faults::FaultyNic;
 pub use fence::FenceKind;
 pub use huge_pages::{HugePageAllocator, with_huge_pages};
 pub use keeper::{NicKeeper, NicLink, NicReport};
@@ -33,6 +34,7 @@ pub use memory::{Memory, SharedMemory};
 pub use nic::{Nic, Permit};
 pub use send::PageSender;
 pub use threads::{JOB_BYTES, PageThreads};
+pub use verbs::{Fault, FaultKind};
 pub use wire::Encryption;
 
 /// Both ends of a transfer report its progress after about this much.

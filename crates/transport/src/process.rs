@@ -9,21 +9,19 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
 
 use baton_pool::Incarnation;
-use baton_runtime::{Connection, Driver, Purpose, Secret, Shell, net};
+use baton_runtime::{Connection, Driver, Purpose, Secret, net};
 use rustc_hash::FxHashMap;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
-use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 
+use crate::nic_shell::{Completion, NicShell};
 use crate::queue_pair::{QueuePair, Side};
 use crate::receive::Receiver;
 use crate::threads::socket_thread;
-use crate::verbs::{Epoch, Event};
 use crate::wire::Terms;
 use crate::{Encryption, FaultyNic, FenceKind, Nic, SharedMemory};
 
@@ -37,20 +35,6 @@ pub struct Setup {
     pub fence: FenceKind,
     pub secret: Secret,
     pub encryption: Encryption,
-}
-
-/// What the NIC posts to its owner.
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Completion {
-    /// With its [`machine_time`], because the owner may not look for a while.
-    Event(Duration, Event),
-    /// A connection was dropped for what it sent.
-    BadFrame,
-}
-
-/// A clock that both processes share.
-pub(crate) fn machine_time() -> Duration {
-    clock_gettime(ClockId::Monotonic).try_into().expect("it is not negative")
 }
 
 /// Plays the NIC until its owner goes away.
@@ -100,44 +84,6 @@ fn echo(mut owner: UnixStream) -> io::Result<()> {
     loop {
         owner.read_exact(&mut ping)?;
         owner.write_all(&ping)?;
-    }
-}
-
-pub(crate) struct NicShell {
-    pub(crate) nic: FaultyNic<SharedMemory>,
-    queues: QueuePair,
-    /// Dropping an entry breaks its connection.
-    connections: FxHashMap<u64, oneshot::Sender<()>>,
-    connections_opened: u64,
-}
-
-impl NicShell {
-    /// Call this before checking a write, because its bind may have rung no doorbell.
-    pub(crate) fn take_commands(&mut self, now: Duration) {
-        for command in self.queues.poll(false) {
-            self.nic.command(now, command);
-        }
-    }
-}
-
-impl Shell for NicShell {
-    fn tick(&mut self, now: Duration) {
-        self.nic.tick(now);
-    }
-
-    fn settle(&mut self, _: Duration, _: &Driver<Self>) -> Option<Duration> {
-        // The owner has not waited for these.
-        let is_known = |event: &Event| matches!(event, Event::Bound { epoch: Epoch::NONE, .. });
-        let mut has_posted = false;
-        for event in self.nic.events().filter(|event| !is_known(event)) {
-            self.queues.post(&Completion::Event(machine_time(), event));
-            has_posted = true;
-        }
-        if has_posted {
-            self.queues.notify();
-        }
-        self.nic.connections_to_break().for_each(|number| _ = self.connections.remove(&number));
-        self.nic.wake_at()
     }
 }
 

@@ -13,7 +13,7 @@ use tokio::net::TcpStream;
 use tokio::task::yield_now;
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::process::NicShell;
+use crate::nic_shell::NicShell;
 use crate::wire::{Acknowledgement, HEADER_BYTES, Header, Packet, Terms, Write};
 use crate::{Encryption, Memory, Permit, SharedMemory, is_large};
 

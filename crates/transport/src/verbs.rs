@@ -3,8 +3,6 @@
 use baton_pool::{Key, Ticket};
 use serde::{Deserialize, Serialize};
 
-use crate::Fault;
-
 /// The machine that will write under a ticket. Only the drain fence cares.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Sender(pub u64);
@@ -56,4 +54,33 @@ pub enum Event {
         outdated: u64,
         delayed: usize,
     },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum FaultKind {
+    /// Apply no write, and then all of them in one burst.
+    HoldWrites,
+    /// Delay each write at random.
+    DelayWrites,
+    /// Gather writes, and apply them last first.
+    ReorderWrites,
+    /// Apply each write again later.
+    DuplicateWrites,
+    /// Copy half of each page, and the other half later.
+    TearWrites,
+    /// Check each write at once, and copy it later: without `up_to_ms`, when the fault ends.
+    StallCopies,
+    /// Act late on commands to close a ticket.
+    DelayFences,
+    /// Break the connection of a refused write, with whatever else it was carrying.
+    BreakOnRefusal,
+}
+
+/// A fault replaces any earlier one of its kind, so `for_ms: 0` ends it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Fault {
+    pub kind: FaultKind,
+    pub for_ms: u32,
+    pub up_to_ms: Option<u32>,
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_pool::{Incarnation, Pool};
-use baton_protocol::{Call, CallerId, Member, Reply, Role, WorkerInfo};
+use baton_protocol::{Call, CallerId, Reply, WorkerInfo};
 use baton_runtime::Metrics;
 use baton_transfer::devices::Event;
 use baton_transfer::{
@@ -16,6 +16,7 @@ use baton_transport::Memory;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_json::{Value, json};
 
+use crate::action::Action;
 use crate::engine::{Answer, Id, Order};
 use crate::fetches::{ENGINE, Fetches, Outcome};
 use crate::source::{Ask, Source};
@@ -23,12 +24,6 @@ use crate::source::{Ask, Source};
 /// The size of a page that holds one of the engine's blocks, together with its seal.
 pub const fn sealed_bytes(block_bytes: usize) -> usize {
     block_bytes.next_multiple_of(SLOTS * size_of::<u64>()) + SEAL_BYTES
-}
-
-/// An agent's name is its address, which is all that a caller knows of it.
-pub(crate) fn member_at(address: SocketAddr) -> Member {
-    let address: Arc<str> = address.to_string().into();
-    Member { name: address.clone(), role: Role::Decode, address }
 }
 
 #[derive(Clone, Debug)]
@@ -39,17 +34,6 @@ pub struct Settings {
     /// Where senders reach this agent's NIC.
     pub nic_address: Arc<str>,
     pub sabotage: Sabotage,
-}
-
-#[derive(Debug)]
-pub enum Action {
-    Transfer(transfer::Action),
-    /// To the engine.
-    Answer(Answer),
-    /// Open a link and say hello. Bring what follows to [`Agent::reply`] and [`Agent::link_lost`].
-    Dial(SocketAddr),
-    /// Drop it if there is no such link.
-    Call(SocketAddr, Call),
 }
 
 /// Feed it events and the time, and then carry out each [`Agent::poll_action`].

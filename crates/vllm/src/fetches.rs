@@ -19,7 +19,7 @@ use baton_pool::{Live, Pool};
 use baton_protocol::{AttemptId, BlockHash, Call, CallerId, Destination, Failure, Refusal, Reply};
 use baton_transfer::{Arrived, Cause, Expected, Incoming, Outbox, Owner, SLOTS};
 
-use crate::agent::{Action, member_at};
+use crate::action::{Action, member_at};
 use crate::engine::{Answer, Id};
 
 /// Whom the engine's own tickets belong to. Links are numbered from one.

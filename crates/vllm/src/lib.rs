@@ -13,6 +13,7 @@
 //! [`Agent`] has no I/O and no clock. [`shell`] puts it on sockets and threads. That is all that a stock
 //! router needs. Behind Baton's own gateway, each vLLM also has a [`worker`].
 
+mod action;
 mod agent;
 pub mod engine;
 mod fetches;
@@ -20,4 +21,5 @@ pub mod shell;
 mod source;
 pub mod worker;
 
-pub use agent::{Action, Agent, Settings, sealed_bytes};
+pub use action::Action;
+pub use agent::{Agent, Settings, sealed_bytes};

@@ -20,7 +20,8 @@ use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use crate::agent::{Action, Agent, Settings, member_at, sealed_bytes};
+use crate::action::{Action, member_at};
+use crate::agent::{Agent, Settings, sealed_bytes};
 use crate::engine::{Answer, Hello};
 
 /// Pages are sealed, sent and checked on other threads, so a busy agent still says that it is alive.

@@ -2,6 +2,7 @@
 
 use std::env;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use baton_cluster::membership::{Etcd, Registration};
@@ -12,11 +13,12 @@ use rustix::process::{self, Resource, Rlimit, Signal};
 use serde_json::json;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{sleep, timeout};
 
 use super::address::Advertised;
 use super::announce::{Addresses, Announcement};
 use super::args::Common;
-use super::{log, subcommand};
+use super::{LINGER, log, subcommand};
 
 /// Prepares this process, and runs `node` on its one thread.
 pub(super) fn run(dies_with_parent: bool, node: impl Future<Output = Result<()>>) -> Result<()> {
@@ -199,4 +201,10 @@ impl Listed {
             registration.leave().await;
         }
     }
+}
+
+/// A worker leaves the list at once. Gateways keep it for as long as its links answer.
+pub(super) async fn retire(listed: Listed, limit: Duration, drained: impl Future<Output = ()>) {
+    _ = tokio::join!(listed.leave(), timeout(limit, drained));
+    sleep(LINGER).await;
 }

@@ -16,8 +16,7 @@ use rustix::process::{self as unix, Pid, Signal, WaitOptions};
 use serde_json::json;
 use tokio::process::{Child, Command};
 
-use super::process::{Node, run};
-use super::worker::retire;
+use super::process::{Node, retire, run};
 use super::{Advertised, WorkerArgs};
 
 /// What a vLLM needs, beside the connector, to serve behind a gateway.

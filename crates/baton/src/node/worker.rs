@@ -1,14 +1,11 @@
 //! A worker's process, for either stage.
 
-use std::time::Duration;
-
 use anyhow::{Context, Result};
 use baton_protocol::Role;
 use baton_worker::{Settings, shell};
-use tokio::time::{sleep, timeout};
 
-use super::process::{Listed, Node, advertise, run};
-use super::{Advertised, LINGER, Model, WorkerArgs, nic};
+use super::process::{Node, advertise, retire, run};
+use super::{Advertised, Model, WorkerArgs, nic};
 
 pub fn worker(role: Role, args: WorkerArgs) -> Result<()> {
     if let Some(vllm) = args.vllm.clone() {
@@ -63,10 +60,4 @@ pub fn worker(role: Role, args: WorkerArgs) -> Result<()> {
             result = keep_nic => result.context("cannot run the NIC"),
         }
     })
-}
-
-/// A worker leaves the list at once. Gateways keep it for as long as its links answer.
-pub(super) async fn retire(listed: Listed, limit: Duration, drained: impl Future<Output = ()>) {
-    _ = tokio::join!(listed.leave(), timeout(limit, drained));
-    sleep(LINGER).await;
 }

@@ -1,7 +1,6 @@
 //! One client's answer, from the gateway's tokens to the bytes of a response.
 
 mod epilogue;
-pub(crate) mod parsed;
 
 use std::future::poll_fn;
 use std::sync::Arc;

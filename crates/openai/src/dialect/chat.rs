@@ -13,7 +13,6 @@ use super::messages::Messages;
 use super::options::{self, forces_a_call, has_items, parsed, refuse};
 use super::{Ask, Dialect, Envelope, Framing, Recap, escape};
 use crate::Model;
-use crate::vllm::Message;
 
 const WHOLE: Object = Object(RequestName::CHAT_PREFIX, "chat.completion");
 const CHUNK: Object = Object(RequestName::CHAT_PREFIX, "chat.completion.chunk");
@@ -107,6 +106,12 @@ impl Dialect for ChatCompletions {
         }
         Vec::new()
     }
+}
+
+/// An answer as vLLM's parser has read it.
+pub(crate) struct Message {
+    pub(crate) fields: serde_json::Value,
+    pub(crate) finish_reason: &'static str,
 }
 
 /// The first event of a stream whose message comes all at once.

@@ -14,7 +14,7 @@ use baton_gateway::{Code, Ending, Error, EventId, StopMatcher};
 use baton_protocol::{RequestName, Sampling, TokenId, Tokenizer};
 
 use self::chat::ChatCompletions;
-pub(crate) use self::chat::{begin_parsed, end_parsed};
+pub(crate) use self::chat::{Message, begin_parsed, end_parsed};
 use self::completions::Completions;
 use self::responses::Responses;
 use crate::{Model, error};

@@ -25,7 +25,7 @@ use tokio::time::{sleep, timeout};
 pub(crate) use self::fields::Draft;
 use self::fields::{CHAT, Fields};
 use crate::Model;
-use crate::dialect::{Ask, options};
+use crate::dialect::{Ask, Message, options};
 
 /// Renders under way, in all and for the tenants that are hashed to one queue.
 const RENDERS_MAX: usize = 16;
@@ -60,11 +60,6 @@ pub struct Vllm {
 pub(crate) struct Parser {
     vllm: Arc<Vllm>,
     draft: Draft,
-}
-
-pub(crate) struct Message {
-    pub(crate) fields: Value,
-    pub(crate) finish_reason: &'static str,
 }
 
 #[derive(Deserialize)]

@@ -15,12 +15,16 @@ use baton_pool::{Page, Ticket};
 
 use crate::verbs::Epoch;
 
-pub use queue::{Action, ConnectionId, SendQueue};
+pub use queue::{Action, SendQueue};
 pub use sender::PageSender;
 
 /// Chosen by the pool's owner, and never used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TransferId(pub u64);
+
+/// A new connection gets a new id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
 
 /// A command for a transfer that has ended is ignored.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

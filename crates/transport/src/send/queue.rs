@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 
 use super::batch::Batch;
 use super::pacing::Pacing;
-use super::{Command, Event, Outcome, TransferId};
+use super::{Command, ConnectionId, Event, Outcome, TransferId};
 use crate::threads::THREADS_MAX;
 use crate::verbs::Epoch;
 use crate::wire::{HEADER_BYTES, Header, Packet, Write};
@@ -33,10 +33,6 @@ const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(10);
-
-/// A new connection gets a new id.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ConnectionId(pub u64);
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Action {
