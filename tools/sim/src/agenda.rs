@@ -4,54 +4,7 @@ use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use crate::clients::Act;
-use crate::faults::Operation;
-use crate::network::Socket;
-use crate::shells::Input;
-
-/// A node or a NIC. It keeps its number when it is restarted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct ProcessId(pub(crate) usize);
-
-/// One run of a process. What was meant for an earlier one is dropped.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Life {
-    pub(crate) process: ProcessId,
-    pub(crate) number: u32,
-}
-
-/// The large ones are boxed, as the heap moves its entries about.
-pub(crate) enum Event {
-    Input(Life, Box<Input>),
-    Timer {
-        life: Life,
-        /// By the process's own clock.
-        set_for: Duration,
-    },
-    /// A dial reaches the machine that it is for.
-    Dial {
-        socket: Socket,
-        began: Duration,
-    },
-    /// A segment for this socket has crossed its slow links, and the next may follow.
-    Crossing(Socket),
-    /// Frames reach a socket.
-    Arrival(Socket),
-    Client(Act),
-    Operation(Box<Operation>),
-}
-
-impl From<Act> for Event {
-    fn from(act: Act) -> Self {
-        Self::Client(act)
-    }
-}
-
-impl From<Operation> for Event {
-    fn from(operation: Operation) -> Self {
-        Self::Operation(Box::new(operation))
-    }
-}
+use crate::events::Event;
 
 #[derive(Default)]
 pub(crate) struct Agenda {

@@ -8,10 +8,12 @@ use baton_lab::record::{Cancel, Record};
 use baton_protocol::Role;
 
 use crate::Scenario;
-use crate::agenda::ProcessId;
 use crate::clients::HeardCancel;
 use crate::faults::{Fault, Harm};
-use crate::judge::RECOVERY;
+use crate::ids::ProcessId;
+
+/// From the last fault until every link should be back: a dial's timeout, and a redial.
+pub(crate) const RECOVERY: Duration = Duration::from_secs(6);
 
 /// For a gateway to read the list, call a prefill node, and be named by it to the others.
 const INTRODUCTION: Duration = Duration::from_millis(120);

@@ -14,6 +14,7 @@ use baton_protocol::Role;
 use baton_transport::FenceKind;
 
 use crate::clients::{Clients, HeardCancel, Script};
+use crate::excuses::RECOVERY;
 use crate::faults::{Fault, Harm};
 use crate::world::{WAIT_STEP, World};
 use crate::{Hits, Scenario};
@@ -23,9 +24,6 @@ const REVOKE_RECLAIM_LIMIT: Duration = Duration::from_secs(2);
 
 /// For a pool of four pages to serve all that queued up for it.
 const FINISH_LIMIT: Duration = Duration::from_secs(600);
-
-/// From the last fault until every link should be back: a dial's timeout, and a redial.
-pub(crate) const RECOVERY: Duration = Duration::from_secs(6);
 
 /// A second short of the minute for which an ID must be remembered.
 const ID_MEMORY: Duration = Duration::from_secs(59);

@@ -14,15 +14,17 @@
 mod agenda;
 pub mod cli;
 mod clients;
+mod conditions;
+mod events;
 mod excuses;
 mod faults;
 mod fleet;
 mod hits;
+mod ids;
 mod judge;
 mod load;
 mod memory;
 mod network;
-mod processes;
 #[cfg(test)]
 mod registry_tests;
 #[cfg(test)]

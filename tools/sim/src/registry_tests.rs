@@ -7,9 +7,9 @@ use baton_lab::record::{Fate, Record};
 use baton_protocol::Role;
 
 use crate::Scenario;
-use crate::agenda::ProcessId;
 use crate::clients::Clients;
 use crate::faults::Harm;
+use crate::ids::ProcessId;
 use crate::shells::Shell;
 use crate::world::World;
 

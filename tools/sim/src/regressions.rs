@@ -13,10 +13,10 @@ use baton_transport::{FaultKind, FenceKind};
 use baton_worker::Sabotage;
 
 use crate::Scenario;
-use crate::agenda::ProcessId;
 use crate::clients::Clients;
+use crate::conditions::Conditions;
 use crate::faults::{Fault, Harm};
-use crate::network::Conditions;
+use crate::ids::ProcessId;
 use crate::rig::gateway_node;
 use crate::setup::Setup;
 use crate::world::World;

@@ -13,10 +13,10 @@ use baton_transport::{FaultKind, FenceKind};
 use baton_worker::Sabotage;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
-use crate::agenda::ProcessId;
 use crate::clients::Script;
+use crate::conditions::{Conditions, Speed};
 use crate::faults::{Fault, Harm};
-use crate::network::{Conditions, Speed};
+use crate::ids::ProcessId;
 use crate::setup::Setup;
 
 const NIC_FAULTS: [FaultKind; 8] = [

@@ -5,8 +5,8 @@ use baton_protocol::Role;
 use baton_transport::FenceKind;
 use baton_worker::Sabotage;
 
-use crate::agenda::ProcessId;
-use crate::network::Conditions;
+use crate::conditions::Conditions;
+use crate::ids::ProcessId;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Setup {

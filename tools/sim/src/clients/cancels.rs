@@ -9,10 +9,10 @@ use baton_lab::traffic::CancelBy;
 use baton_model::{TokenId, mix};
 use baton_protocol::RequestKey;
 
-use super::{Act, Clients, RequestNumber};
-use crate::agenda::ProcessId;
+use super::Clients;
+use crate::events::{Act, Input};
+use crate::ids::{ProcessId, RequestNumber};
 use crate::network::Network;
-use crate::shells::Input;
 
 /// A call to the cancel route that has yet to be answered.
 pub(super) struct PendingCancel {

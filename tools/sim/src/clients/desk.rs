@@ -12,8 +12,7 @@ use baton_model::Word;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use super::RequestNumber;
-use crate::agenda::ProcessId;
+use crate::ids::{ProcessId, RequestNumber};
 
 #[derive(Default)]
 pub(crate) struct Desk {

@@ -23,25 +23,13 @@ use parking_lot::Mutex;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
-use crate::agenda::ProcessId;
+use crate::events::Act;
+use crate::ids::{ProcessId, RequestNumber};
 use crate::network::Network;
 pub(crate) use cancels::HeardCancel;
 use cancels::{Aim, PendingCancel, PromptHash};
 use desk::{Desk, Stream};
 pub(crate) use script::Script;
-
-/// What a client has put on the agenda.
-pub(crate) enum Act {
-    /// The next script of that source is due.
-    Begin(usize),
-    Duplicate(RequestNumber),
-    Cancel(RequestNumber),
-    Resume(ClientId),
-}
-
-/// Unlike the ID that the gateway sees, it is never used twice.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) struct RequestNumber(u64);
 
 #[derive(Default)]
 pub(crate) struct Clients {

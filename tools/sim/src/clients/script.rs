@@ -7,7 +7,7 @@ use baton_lab::traffic::Plan;
 use baton_model::TokenId;
 use baton_protocol::{BodyDigest, NodeId, RequestKey, RequestName, Sampling, Tenant};
 
-use crate::agenda::ProcessId;
+use crate::ids::ProcessId;
 
 /// A plan, and what only a simulated client can add to one.
 #[derive(Clone, Debug)]

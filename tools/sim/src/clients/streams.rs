@@ -8,10 +8,10 @@ use baton_lab::record::{ErrorCode, Outcome};
 use baton_model::TokenId;
 
 use super::desk::Stream;
-use super::{Act, Clients, Request, RequestNumber};
-use crate::agenda::ProcessId;
+use super::{Clients, Request};
+use crate::events::{Act, Input};
+use crate::ids::{ProcessId, RequestNumber};
 use crate::network::Network;
-use crate::shells::Input;
 
 const RECONNECT_PAUSE_MAX: Duration = Duration::from_millis(200);
 const RECONNECTS_MAX: u32 = 100;

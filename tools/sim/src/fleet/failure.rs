@@ -10,9 +10,9 @@ use baton_model::mix;
 use baton_protocol::Role;
 use baton_transport::FaultKind;
 
-use crate::agenda::ProcessId;
 use crate::clients::Script;
 use crate::faults::{Fault, Harm};
+use crate::ids::ProcessId;
 use crate::setup::Setup;
 
 pub(super) const FAILURE_LENGTH: Duration = Duration::from_secs(10);

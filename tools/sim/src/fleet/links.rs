@@ -8,9 +8,9 @@ use anyhow::{Context, Result, ensure};
 use baton_protocol::Role;
 
 use super::failure::FOR_EVER;
-use crate::agenda::ProcessId;
+use crate::conditions::Speed;
 use crate::faults::{Fault, Harm};
-use crate::network::Speed;
+use crate::ids::ProcessId;
 use crate::setup::Setup;
 
 #[derive(clap::Args, Debug)]

@@ -21,7 +21,7 @@ use baton_transport::FenceKind;
 use baton_worker::Sabotage;
 
 use crate::clients::{Clients, Script};
-use crate::network::Conditions;
+use crate::conditions::Conditions;
 use crate::setup::Setup;
 use crate::world::World;
 use failure::{FAILURE_LENGTH, Failure};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use baton_protocol::Role;
 
-use crate::agenda::ProcessId;
+use crate::ids::ProcessId;
 use crate::world::World;
 
 const ROLES: [Role; 3] = [Role::Gateway, Role::Prefill, Role::Decode];

@@ -9,17 +9,11 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use crate::agenda::ProcessId;
+use crate::conditions::Speed;
+use crate::ids::ProcessId;
 
 /// The longest that a small message waits for one link: the length of a switch's queue.
 const QUEUE_MAX: Duration = Duration::from_millis(30);
-
-/// The same each way.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) struct Speed {
-    pub(crate) bytes_per_s: u64,
-    pub(crate) delay: Duration,
-}
 
 #[derive(Default)]
 pub(crate) struct Links {

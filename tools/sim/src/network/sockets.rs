@@ -5,14 +5,12 @@ use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
-use baton_protocol::{Call, Reply};
-use baton_transport::verbs;
 use rand::Rng;
 
 use super::Network;
 use super::links::Path;
-use crate::agenda::{Event, ProcessId};
-use crate::shells::Input;
+use crate::events::{Event, Frame, Input};
+use crate::ids::{ProcessId, Socket};
 
 /// As the runtime sets them.
 const DIAL_MAX: Duration = Duration::from_secs(3);
@@ -29,35 +27,6 @@ const TURN_BYTES: usize = 32 << 10;
 
 /// How often a dial that waits in a backlog looks for a process to accept it.
 const BACKLOG_POLL: Duration = Duration::from_millis(10);
-
-/// One end of a connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Socket(usize);
-
-impl Socket {
-    /// The two ends are made together, so their numbers differ in the last bit.
-    fn peer(self) -> Self {
-        Self(self.0 ^ 1)
-    }
-}
-
-#[derive(Debug)]
-pub(crate) enum Frame {
-    /// To the end that was dialled.
-    Accepted,
-    /// To the end that dialled.
-    Connected,
-    Call(Call),
-    Reply(Reply),
-    Bytes(Vec<u8>),
-    /// A NIC has read that many more.
-    Acknowledged(usize),
-    Command(verbs::Command),
-    Event(verbs::Event),
-    Ended {
-        refused: bool,
-    },
-}
 
 /// What the kernel keeps for a socket.
 pub(super) struct End {

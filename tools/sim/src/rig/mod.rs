@@ -18,8 +18,7 @@ pub use fleet::Rig;
 pub use lanes::{Lane, Message, Outlet};
 pub use machine::{Machine, sealed_pages};
 pub use nodes::{
-    blocks_of, destination, gateway_node, member, order, page_bytes, reservation, worker_node,
-    worker_settings,
+    blocks_of, destination, gateway_node, member, order, reservation, worker_node, worker_settings,
 };
-pub use ram::Ram;
+pub use ram::{Ram, page_bytes};
 pub use solo::Solo;

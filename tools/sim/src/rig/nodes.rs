@@ -11,18 +11,13 @@ use baton_protocol::{
 };
 use baton_runtime::Secret;
 use baton_transport::verbs::Epoch;
-use baton_worker::{Sabotage, Settings, Worker, sealed_bytes};
+use baton_worker::{Sabotage, Settings, Worker};
 
 use super::Ram;
 
 /// A node whose address is its name.
 pub fn member(name: &str, role: Role) -> Member {
     Member { name: name.into(), role, address: name.into() }
-}
-
-/// Of a page with its seal.
-pub fn page_bytes() -> usize {
-    sealed_bytes(PageLayout::default())
 }
 
 pub fn gateway_node(me: Member) -> Gateway {

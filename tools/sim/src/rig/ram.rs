@@ -4,10 +4,15 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use baton_model::PageLayout;
 use baton_pool::{Page, PageId, Pool};
 use baton_transport::Memory;
+use baton_worker::sealed_bytes;
 
-use super::page_bytes;
+/// Of a page with its seal.
+pub fn page_bytes() -> usize {
+    sealed_bytes(PageLayout::default())
+}
 
 /// The worker's handle to the memory, or the NIC's.
 #[derive(Clone)]

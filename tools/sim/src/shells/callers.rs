@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use baton_protocol::{Call, CallerId, Member, Reply};
 use rustc_hash::FxHashMap;
 
-use crate::network::{Frame, Network, Socket};
+use crate::events::Frame;
+use crate::ids::Socket;
+use crate::network::Network;
 
 #[derive(Default)]
 pub(super) struct Callers {

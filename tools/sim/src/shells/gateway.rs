@@ -6,10 +6,11 @@ use baton_gateway::{Action, Gateway, LinkId};
 use baton_protocol::{Call, Member, RequestKey, directory, peer};
 use rustc_hash::FxHashMap;
 
-use super::{Callers, Heard, Input};
-use crate::agenda::ProcessId;
+use super::{Callers, Heard};
 use crate::clients::Clients;
-use crate::network::{Frame, Network, Socket};
+use crate::events::{Frame, Input};
+use crate::ids::{ProcessId, Socket};
+use crate::network::Network;
 use crate::rig::gateway_node;
 use crate::stages::Stages;
 

@@ -8,9 +8,6 @@ mod worker;
 
 use std::time::Duration;
 
-use baton_gateway::{Chat, ClientId};
-use baton_protocol::{Member, RequestKey, Tenant};
-
 use callers::{Callers, Heard};
 pub(crate) use gateway::GatewayShell;
 pub(crate) use nic::NicShell;
@@ -18,33 +15,8 @@ pub(crate) use worker::WorkerShell;
 
 use crate::Hits;
 use crate::clients::Clients;
-use crate::network::{Frame, Network, Socket};
-
-#[derive(Debug)]
-pub(crate) enum Input {
-    Timer,
-    Frame(Socket, Frame),
-    /// The socket has room for more pages.
-    Writable(Socket),
-    /// SIGTERM.
-    Drain,
-    /// The end of the time that a drain allows.
-    Stop,
-
-    // To a gateway.
-    Members(Vec<Member>),
-    Open(ClientId, Chat),
-    Close(ClientId),
-    Cancel(ClientId, Tenant, RequestKey),
-
-    // To a worker.
-    NicExited,
-    /// One of its threads gets round to this.
-    Job(baton_worker::Job),
-
-    // To a NIC.
-    Inject(baton_transport::Fault),
-}
+use crate::events::Input;
+use crate::network::Network;
 
 pub(crate) enum Shell {
     Gateway(Box<GatewayShell>),

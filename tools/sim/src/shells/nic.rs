@@ -5,9 +5,10 @@ use std::time::Duration;
 use baton_transport::{FaultyNic, verbs::Command, wire::Packet};
 use rustc_hash::FxHashMap;
 
-use super::Input;
+use crate::events::{Frame, Input};
+use crate::ids::Socket;
 use crate::memory::CheckedMemory;
-use crate::network::{Frame, Network, Socket};
+use crate::network::Network;
 
 /// It does not stop when its owner hangs up, but only when it is killed.
 pub(crate) struct NicShell {

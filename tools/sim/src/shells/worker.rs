@@ -10,11 +10,12 @@ use baton_worker::{Action, Job, Settings, Worker, sealed_bytes};
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
-use super::{Callers, Heard, Input, NicShell};
-use crate::agenda::ProcessId;
+use super::{Callers, Heard, NicShell};
+use crate::events::{Frame, Input};
 use crate::faults::Operation;
+use crate::ids::{ProcessId, Socket};
 use crate::memory::{CheckedMemory, ThreadView};
-use crate::network::{Frame, Network, Socket};
+use crate::network::Network;
 use crate::setup::Setup;
 
 /// A killed NIC may go on copying for this long before its exit is confirmed.

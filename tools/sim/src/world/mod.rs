@@ -4,6 +4,9 @@
 //! takes it, perhaps on a thread of its own, and then they settle one by one: what they want done
 //! goes on the network and the agenda. A seed's rounds are single instants.
 
+mod operations;
+mod processes;
+
 use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,13 +16,14 @@ use baton_protocol::{Member, Role};
 use rayon::prelude::*;
 
 use crate::Hits;
-use crate::agenda::{Event, ProcessId};
 use crate::clients::Clients;
+use crate::events::{Event, Input};
 use crate::faults::{NicFault, Operation};
+use crate::ids::ProcessId;
 use crate::network::{Listener, Network};
-use crate::processes::{Process, Running, Stage};
 use crate::setup::Setup;
-use crate::shells::{Input, Shell, WorkerShell};
+use crate::shells::{Shell, WorkerShell};
+use processes::{Process, Running, Stage};
 
 /// From a drained node's last work to its exit, as in a real one.
 const LAST_WORDS: Duration = Duration::from_millis(250);

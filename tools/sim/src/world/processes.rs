@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use baton_protocol::{Member, Role};
 
-use crate::agenda::{Event, ProcessId};
+use super::World;
+use crate::events::{Event, Input};
 use crate::faults::Operation;
+use crate::ids::ProcessId;
 use crate::setup::Setup;
-use crate::shells::{GatewayShell, Input, Shell, WorkerShell};
-use crate::world::World;
+use crate::shells::{GatewayShell, Shell, WorkerShell};
 
 /// A gateway reads the list of members a little after it starts, or the list changes.
 pub(crate) const MEMBERS_DELAY_MAX: Duration = Duration::from_millis(50);

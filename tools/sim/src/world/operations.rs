@@ -1,0 +1,129 @@
+//! How a planned fault unfolds.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use baton_protocol::Role;
+
+use super::World;
+use super::processes::{Running, Stage};
+use crate::events::{Event, Input};
+use crate::faults::{Fault, Harm, NicFault, Operation, THAW_SPREAD};
+use crate::ids::ProcessId;
+use crate::network::{Cut, Noise};
+
+impl World {
+    pub(crate) fn plan(&mut self, fault: Fault) {
+        self.network.agenda.at(fault.during.start, Operation::Begin(fault));
+    }
+
+    pub(crate) fn operate(&mut self, operation: Operation) {
+        if self.logs {
+            self.log(format!("*** {operation:?}"));
+        }
+        match operation {
+            Operation::Begin(fault) => self.begin(fault),
+            Operation::Restart(node) => self.restart(node),
+            Operation::Thaw(process) => self.thaw(process),
+            Operation::List(nodes) => self.list(&nodes, true),
+            Operation::ReadMembers(gateway) => {
+                let listed = self.processes.iter().filter(|process| process.is_listed);
+                let members = listed.map(|process| process.member.clone()).collect();
+                self.network.post(gateway, Duration::ZERO, Input::Members(members));
+            }
+            Operation::Exit(life) if life == self.network.life(life.process) => {
+                self.kill(life.process);
+            }
+            Operation::Reap { worker, nic } if worker == self.network.life(worker.process) => {
+                self.kill(nic);
+                self.network.post(worker.process, Duration::ZERO, Input::NicExited);
+            }
+            Operation::Exit(_) | Operation::Reap { .. } => {}
+        }
+    }
+
+    fn begin(&mut self, Fault { during, harm }: Fault) {
+        let until = during.end;
+        match harm {
+            Harm::Kill(process) => {
+                self.kill(process);
+                if self.setup.is_node(process) {
+                    self.network.agenda.at(until, Operation::Restart(process));
+                }
+            }
+            Harm::Freeze(process) => {
+                if let Some(running) = &mut self.processes[process.0].running {
+                    running.frozen.get_or_insert_default();
+                }
+                self.network.agenda.at(until, Operation::Thaw(process));
+            }
+            Harm::Drain(node) => {
+                self.network.post(node, Duration::ZERO, Input::Drain);
+                self.network.agenda.at(until, Operation::Restart(node));
+            }
+            Harm::Lose(node) => {
+                let to = self.setup.nodes().filter(|&it| it != node).collect();
+                let harm = Harm::Partition { from: [node].into(), to, both_ways: true };
+                self.begin(Fault { during: during.clone(), harm });
+                self.begin(Fault { during, harm: Harm::Kill(node) });
+            }
+            Harm::Partition { from, to, both_ways } => {
+                let back = both_ways.then(|| Cut { from: to.clone(), to: from.clone(), until });
+                self.network.cuts.extend([Cut { from, to, until }].into_iter().chain(back));
+            }
+            Harm::SlowLink { machines, speed } => self.network.links.add(&machines, speed, until),
+            Harm::Reset(process) => self.network.reset_some(process),
+            Harm::FlipBits { node, one_in } => {
+                self.network.noise.push(Noise { machine: node, one_in, until });
+            }
+            Harm::Unlist(nodes) => {
+                self.list(&nodes, false);
+                self.network.agenda.at(until, Operation::List(nodes));
+            }
+            Harm::Nic { decode, kind, up_to_ms } => {
+                let fault = NicFault { nic: self.setup.nic_of(decode), kind, up_to_ms, until };
+                self.nic_faults.push(fault);
+                self.inject(fault);
+            }
+        }
+    }
+
+    pub(crate) fn inject(&mut self, NicFault { nic, kind, up_to_ms, until }: NicFault) {
+        // A frozen NIC would begin it late, and end it after the time of healing.
+        if let Some(Running { frozen: None, .. }) = self.processes[nic.0].running
+            && let Some(left) = until.checked_sub(self.now())
+        {
+            let fault = baton_transport::Fault { kind, for_ms: left.as_millis() as u32, up_to_ms };
+            self.network.post(nic, Duration::ZERO, Input::Inject(fault));
+        }
+    }
+
+    fn thaw(&mut self, process: ProcessId) {
+        let running = self.processes[process.0].running.as_mut();
+        for event in running.and_then(|it| it.frozen.take()).into_iter().flatten() {
+            // A client's open and its close share a connection, and so keep their order.
+            let is_ordered = matches!(event, Event::Input(..));
+            let delay = self.network.up_to(if is_ordered { Duration::ZERO } else { THAW_SPREAD });
+            self.network.agenda.after(delay, event);
+        }
+    }
+
+    /// Leaves alone a node that is serving, as an overlapping fault has restarted it already.
+    fn restart(&mut self, node: ProcessId) {
+        match self.processes[node.0].running {
+            Some(Running { stage: Stage::Serving, frozen: None, .. }) => return,
+            Some(Running { frozen: None, .. }) => {
+                self.give(node, Input::Stop);
+                self.end_round();
+            }
+            _ => {}
+        }
+        self.kill(node);
+        self.start(node);
+    }
+
+    fn list(&mut self, nodes: &BTreeSet<ProcessId>, is_listed: bool) {
+        nodes.iter().for_each(|node| self.processes[node.0].is_listed = is_listed);
+        self.setup.with_role(Role::Gateway).for_each(|it| self.read_members_soon(it));
+    }
+}
