@@ -23,6 +23,7 @@ pub mod load;
 pub mod plot;
 pub mod record;
 pub mod score;
+mod share;
 pub mod traffic;
 pub mod usage;
 pub mod void;

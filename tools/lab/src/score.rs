@@ -1,10 +1,11 @@
 //! How well requests were served. Everything here is a count or a histogram, so that the scores of
 //! many threads and machines add up.
 
-use std::{collections::BTreeMap, fmt, net::IpAddr, ops::Range, time::Duration};
+use std::{collections::BTreeMap, net::IpAddr, ops::Range, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::share::Share;
 use crate::{
     check::CANCEL_LIMIT,
     histogram::Histogram,
@@ -72,13 +73,6 @@ pub struct Score {
     slowest_cancels: BTreeMap<Slot, Duration>,
 }
 
-/// So many out of so many. Unlike percentages, shares can be merged.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Share {
-    pub part: u64,
-    pub whole: u64,
-}
-
 /// The requests that were due in one second, and the tokens, pauses and cancels that came in it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Second {
@@ -103,32 +97,6 @@ pub struct Second {
     /// Of the gateway machines that had load and a control. Their cancels are in `slowest_void_cancel` instead.
     pub void: Share,
     pub slowest_void_cancel: Duration,
-}
-
-impl Share {
-    pub fn merge(&mut self, other: Self) {
-        self.part += other.part;
-        self.whole += other.whole;
-    }
-
-    pub fn percent(self) -> Option<f64> {
-        (self.whole > 0).then(|| 100.0 * self.part as f64 / self.whole as f64)
-    }
-}
-
-impl fmt::Display for Share {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let percent = self.percent().unwrap_or(0.0);
-        write!(formatter, "{} of {} ({percent:.2}%)", self.part, self.whole)
-    }
-}
-
-impl std::iter::Sum for Share {
-    fn sum<I: Iterator<Item = Self>>(shares: I) -> Self {
-        let mut sum = Self::default();
-        shares.for_each(|share| sum.merge(share));
-        sum
-    }
 }
 
 impl Second {

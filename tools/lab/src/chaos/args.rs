@@ -5,7 +5,7 @@ use std::{num::NonZero, path::PathBuf, time::Duration};
 use baton_model::PageLayout;
 use clap::ValueEnum;
 
-use super::scenario::Scenario;
+use super::names::Scenario;
 use crate::{
     bench::{rate, seconds},
     check::RECLAIM_LIMIT,

@@ -1,7 +1,6 @@
 //! What is done to a fleet. Random faults seldom meet a transfer, so one can be aimed at a transfer.
 
 use std::{
-    collections::BTreeMap,
     fmt, fs,
     ops::Range,
     sync::Arc,
@@ -14,7 +13,7 @@ use baton_model::{PageLayout, TokenId};
 use rand::{SeedableRng, rngs::SmallRng};
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 
-use super::{args::name_of, attack::Attack, lone_core::LoneCore, tamper::Pool};
+use super::{Counts, args::name_of, attack::Attack, lone_core::LoneCore, tamper::Pool};
 use crate::{
     clock::sleep_until,
     fleet::{
@@ -43,9 +42,6 @@ const CORRUPTION_PAUSE: Duration = Duration::from_millis(50);
 /// If no check has failed by then, the page that was changed is not in use.
 const NOTICE_PATIENCE: Duration = Duration::from_secs(1);
 const COPIES_MAX: u64 = 8;
-
-/// What a fault did, by name.
-pub type Counts = BTreeMap<String, u64>;
 
 #[derive(Clone, Debug)]
 pub struct Fault {

@@ -12,6 +12,7 @@ mod attack;
 mod fault;
 mod judge;
 mod lone_core;
+mod names;
 mod report;
 mod scenario;
 mod script;
@@ -19,6 +20,7 @@ mod tamper;
 mod watch;
 
 use std::{
+    collections::BTreeMap,
     env,
     fs::{self, File},
     io::{self, BufWriter, Write},
@@ -65,6 +67,9 @@ const RATED_BUSY: f64 = 0.65;
 
 /// A run that is neither a pass nor a failure.
 const VOID: u8 = 2;
+
+/// What a fault did, by name.
+pub type Counts = BTreeMap<String, u64>;
 
 /// Everything that a run leaves to be judged.
 struct History {

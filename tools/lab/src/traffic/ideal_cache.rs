@@ -6,7 +6,7 @@ use baton_model::PAGE_TOKENS;
 use rustc_hash::FxHashMap;
 
 use super::{Part, Plan, Plans, Speaker, derive};
-use crate::score::Share;
+use crate::share::Share;
 
 /// Keeps every page of every tenant for ever. It is a trie over the parts of prompts, so it never
 /// has to spell one out.

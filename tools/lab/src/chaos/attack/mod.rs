@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::{LocalSet, spawn_local};
 
 pub use self::hoard::accomplices;
-use super::fault::Counts;
+use super::Counts;
 use crate::{
     client::Endpoint,
     fleet::{Fleet, signal},
