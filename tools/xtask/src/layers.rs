@@ -6,6 +6,8 @@ use anyhow::{Context, Result, bail, ensure};
 use cargo_metadata::camino::Utf8Path;
 use cargo_metadata::{DependencyKind, MetadataCommand, Package};
 
+use crate::circles;
+
 /// Words that a crate's code must not have.
 struct Ban {
     words: &'static [&'static str],
@@ -64,6 +66,10 @@ fn check_crate(package: &Package) -> Result<()> {
             None => true,
         };
         ensure!(is_allowed, "{user} must not depend on {used}");
+    }
+
+    for root in package.targets.iter().filter(|it| it.is_lib() || it.is_bin()) {
+        circles::check(&root.src_path)?;
     }
 
     let directory = package.manifest_path.parent().context("a manifest is in a directory")?;

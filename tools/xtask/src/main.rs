@@ -1,5 +1,6 @@
 //! `cargo xtask test`: the one command that runs every test.
 
+mod circles;
 mod layers;
 mod tally;
 mod vllm;
@@ -14,7 +15,7 @@ use anyhow::{Context, Result, bail, ensure};
 const USAGE: &str = "\
 usage: cargo xtask TASK
   test              `layers` and `install`, then every test that needs no vLLM
-  layers            check what each crate knows, and where `unsafe` is
+  layers            check what each crate knows, where `unsafe` is, and that no modules form a circle
   install           put the Python packages that tests use in target/venv
 
   up-vllm           serve a small real model on CPU; arguments go to `baton up`
