@@ -156,6 +156,7 @@ def test_the_other_routes(up: Up, plain: Vllm) -> None:
     [
         {"kv_transfer_params": {"do_remote_decode": True}},
         {"n": 2},
+        {"min_tokens": 5, "stop": ["e"]},
         {"prompt_logprobs": 0},
         {"temperature": -1},
         {"max_tokens": 1024},
@@ -170,6 +171,15 @@ def test_the_other_routes(up: Up, plain: Vllm) -> None:
 def test_what_cannot_be_honoured_gets_a_400(up: Up, fields: Json) -> None:
     with pytest.raises(openai.BadRequestError):
         answer_to(up, chat("Hi") | fields)
+
+
+def test_a_schema_that_vllm_fails_is_tried_twice_and_blames_no_worker(up: Up) -> None:
+    schema = {"type": "json_schema", "json_schema": {"name": "loop", "schema": {"$ref": "#"}}}
+    with pytest.raises(openai.InternalServerError, match="failed this request twice"):
+        client = up.client().with_options(max_retries=2)
+        client.chat.completions.create(**plainly(chat("Hi", response_format=schema)))
+    metrics = Metrics(HTTP.get(up.fleet["nodes"][0]["admin"] + "/metrics").text)
+    assert metrics.sum("baton_transfers_stalled") == 0
 
 
 def test_only_one_tenant_and_salt_share_a_prefix(up: Up) -> None:

@@ -158,6 +158,9 @@ impl Request {
             _ => return,
         }
         match failure {
+            Failure::TransferBroken if self.details.chat.sampling.recovery == Recovery::Fail => {
+                self.retry_once(context);
+            }
             Failure::TransferBroken => self.retry_after_fault(context),
             // A second stream would sample a second answer.
             Failure::Adopted if self.details.chat.sampling.recovery != Recovery::Regenerate => {

@@ -1,12 +1,13 @@
 //! What only a real engine asks of a request: it pulls its pages, it may reject a request, and it samples.
 
+use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::{AttemptId, Call, Recovery};
 
 use super::{Context, Fill, Request, State, Transfer};
-use crate::{Error, LinkId};
+use crate::{Code, Error, LinkId};
 
 impl Request {
     pub(crate) fn handle_staged(
@@ -29,6 +30,16 @@ impl Request {
     pub(crate) fn handle_rejected(&mut self, context: &mut Context, id: AttemptId, why: String) {
         if matches!(self.state, State::Filling(transfer, _) if transfer.id == id) {
             self.fail(context, &Error::invalid(None, why));
+        }
+    }
+
+    /// An engine fails a request for its grammar just as it does for a broken transfer. So no worker
+    /// is blamed, or one tenant's bad schemas would close every window. Other requests show a bad path.
+    pub(super) fn retry_once(&mut self, context: &mut Context) {
+        self.end_attempt(context);
+        if mem::replace(&mut self.details.retries.has_failed_in_engine, true) {
+            let why = "The engine has failed this request twice. Check its schema or grammar.";
+            self.fail(context, &Code::Unavailable.because(why));
         }
     }
 

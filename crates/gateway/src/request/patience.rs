@@ -58,6 +58,7 @@ pub(super) struct Retries {
     pub(super) has_given_up_room: bool,
     pub(super) avoid: Option<Route>,
     pub(super) progressed_at: Option<Duration>,
+    pub(super) has_failed_in_engine: bool,
     /// At any time in its life.
     pub(super) has_failed_a_check: bool,
 }

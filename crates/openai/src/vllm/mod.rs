@@ -175,7 +175,8 @@ impl Vllm {
         let is_parsed = draft.may_call_tools || rendered.reasoning_parser_kwargs.is_some();
         options::refuse([
             ("messages", rendered.features.is_some()),
-            ("stop", is_parsed && ask.stop.is_some()),
+            // vLLM would pass over a match before `min_tokens`, and the gateway would not.
+            ("stop", (is_parsed || params.min_tokens > 0) && ask.stop.is_some()),
             ("model", is_parsed && route != CHAT),
         ])?;
         Ok((ask, is_parsed.then_some(Parser { vllm: self, draft })))
