@@ -84,7 +84,7 @@ On virtual machines of 8 cores. A real-time process took half of the gateway's c
 
 The same rate kept these machines anything from 50% to 84% busy. `baton chaos gateway-starved` and `rated-load-2x` passed over both protocols, with 53 ms at most. Once, the search for the rated load gave up after eight runs.
 
-All twelve attacks passed, and so did `overload-10x`, `cancel-race`, `retry-storm` and the three faults of gateways that we ran. Of the audit we ran 53 parts, leaving out those that need etcd or a sabotaged build. Only `tamper` failed,
+All twelve attacks passed, and so did `overload-10x`, `cancel-race`, `retry-storm`, `random`, `pause`, `pool-full`, `bit-flips` and the four faults of gateways. Of the audit we ran 53 parts, leaving out those that need etcd or a sabotaged build. Only `tamper` failed,
 with `busy` after failed transfers. `overload-3x` passed twice, and once had a pause of 1.2 s. With `--http2` it fails its check of memory, as e54d9a3 does: 93 to 104 MiB, and 79 to 91.
 
 ## The cost of a token
@@ -102,3 +102,13 @@ One gateway before 25 + 100 workers was 100% good in all three runs, at 560,000 
 
 Over HTTP/1.1 a step wakes every thread, each for a few writes. Side by side on a second machine, a686986 cost 11.5, 8 threads 15.3 (under the profiler), 4 threads 13.2 and one 14.6. On virtual machines
 of 8 cores both 8 and 4 were within 6% of a686986. So the default is now 4. Over HTTP/2, the hand-off between threads is 0.5 to 1.4 µs, and is most of the rise.
+
+With 4 threads, at ef2b744, in runs of 34 s on a machine whose host was busier:
+
+| | a686986 | Now | By the medians |
+|---|---|---|---|
+| HTTP/2 | 8.35; 6.00; 9.33 | 10.52; 10.08; 10.10 | 1.21 |
+| HTTP/1.1 | 19.42; 15.06; 18.99 | 25.17; 14.97; 23.42 | 1.23 |
+
+**Both are under the limit by less than the runs differ**, and the aim of no rise was missed. Nor does this prove that the threads were the cause. If a microsecond matters, the first thing to
+put back is the chunks that went past hyper. 25 + 100 workers were again 100% good in three runs. With 4 threads we ran the floods again (seven attacks and six parts of the audit), and the slowest cancel took 79 ms.
