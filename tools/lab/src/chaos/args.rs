@@ -13,7 +13,7 @@ use crate::{
 
 #[derive(clap::Args, Debug)]
 pub struct Args {
-    /// What to break. [default: all but `soak`, one after another, for about an hour]
+    /// What to break. [default: all but the soaks, one after another, for about an hour]
     pub(super) scenarios: Vec<Scenario>,
 
     /// How a NIC shuts out late writes: ticket by ticket, or a connection at a time.

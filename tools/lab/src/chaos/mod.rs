@@ -92,7 +92,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
     ensure!(args.duration.is_none_or(|it| it.as_secs() >= 4), "--duration: must be at least 4 s");
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
-    let all = Scenario::value_variants().iter().filter(|&&scenario| scenario != Scenario::Soak);
+    let all = Scenario::value_variants().iter().filter(|it| !it.runs_only_if_named());
     let all: Vec<_> = all.copied().collect();
     let (mut has_failed, mut is_void) = (false, false);
     for &scenario in if args.scenarios.is_empty() { &all } else { &args.scenarios } {

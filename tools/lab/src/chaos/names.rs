@@ -104,4 +104,6 @@ pub enum Scenario {
     Hoard,
     /// Half an hour at peak load with random faults, to find leaks. It runs only if it is named.
     Soak,
+    /// The same, and in every minute two workers' links are slow, and bits flip in pages on their way.
+    SoakBadLinks,
 }

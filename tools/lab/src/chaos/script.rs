@@ -75,6 +75,8 @@ pub enum Expect {
     StalledStreams,
     /// Bits were flipped on every kind of link, and no request waited long because of it.
     FlippedBits,
+    /// Pages waited for a slow link, and had bits flipped on their way.
+    BadLinks,
     /// Every cancel in this period gets 200.
     ConfirmedCancels(Range<Duration>),
     /// Pools stay 95% full, and a freed page is soon reused.

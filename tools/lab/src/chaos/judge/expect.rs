@@ -60,6 +60,7 @@ impl Judge<'_> {
                 self.require_speed("confirmed", failed == 0, figures);
             }
             Expect::FlippedBits => self.flipped_bits(),
+            Expect::BadLinks => self.bad_links(),
             Expect::FullPools => {
                 self.full_pools();
                 self.quick_reuse();

@@ -63,11 +63,23 @@ impl Judge<'_> {
         self.require_speed("silence", longest <= SILENCE_MAX, figures);
     }
 
+    pub(super) fn bad_links(&mut self) {
+        // Each count includes those before it.
+        let waits = self.history.injected.iter().filter_map(|it| it.counts.get("waits")).max();
+        let (waits, flips) = (waits.copied().unwrap_or(0), self.flips_in_pages());
+        let figures = format!("{waits} waits for a slow link, {flips} flips in pages");
+        self.require_hit(waits > 0 && flips > 0, figures);
+    }
+
+    fn flips_in_pages(&self) -> u64 {
+        let on_pages = self.history.flips.iter().filter(|(link, _)| *link == LinkKind::Nic);
+        on_pages.map(|(_, flips)| flips.from_dialler).sum()
+    }
+
     /// No seal may break before `since`. Then a flip explains two: the drain fence checks no page
     /// number, so a write can spoil another page and leave its own unwritten.
     pub(super) fn seals_of_flipped_pages(&mut self, since: Duration) {
-        let on_pages = self.history.flips.iter().filter(|(link, _)| *link == LinkKind::Nic);
-        let flips: u64 = on_pages.map(|(_, flips)| flips.from_dialler).sum();
+        let flips = self.flips_in_pages();
         let failures = self.totals.get(SEAL_FAILURES);
         let connections = self.history.tally.records.iter().flat_map(|it| &it.connections);
         let early_errors = connections

@@ -28,6 +28,10 @@ use crate::{
 pub const PEAK: Traffic = Traffic::Mix(Mix::Peak);
 
 impl Scenario {
+    pub fn runs_only_if_named(self) -> bool {
+        matches!(self, Self::Soak | Self::SoakBadLinks)
+    }
+
     pub fn needs_rated_load(self) -> bool {
         matches!(self, Self::GatewayStarved | Self::RatedLoad2x)
     }
@@ -60,6 +64,7 @@ impl Scenario {
             Self::Overload10x => builder.overload(10.0),
             Self::Random => builder.random(),
             Self::Soak => builder.soak(),
+            Self::SoakBadLinks => builder.soak_bad_links(),
             Self::GatewayFailover => builder.gateway_failover(),
             Self::DecodeLimp => builder.limp(Victim::Decode(0), 120, 150),
             Self::PrefillLimp => builder.limp(Victim::Prefill(0), 350, 380),
@@ -95,7 +100,7 @@ impl Scenario {
         let (seconds, gateways, prefill, decode) = match self {
             // Memory cannot level off until caches are full and the first IDs are forgotten.
             Self::Overload3x | Self::Overload10x => (180, 1, 2, 8),
-            Self::Soak => (1800, 1, 2, 8),
+            Self::Soak | Self::SoakBadLinks => (1800, 1, 2, 8),
             Self::GatewayFailover => (180, 4, 3, 8),
             Self::DecodeLimp | Self::PrefillLimp | Self::DecodeCorrupt => (120, 1, 3, 8),
             Self::CacheCorrupt | Self::LongPrompts => (90, 1, 3, 8),

@@ -11,7 +11,7 @@ use crate::{
         fault::{Fault, FaultKind, Stop, Victim},
         script::{Expect, Script, ScriptBuilder, ms},
     },
-    fleet::{NicFault, NicFaultKind, Role},
+    fleet::{LinkKind, NicFault, NicFaultKind, Role},
 };
 
 impl ScriptBuilder {
@@ -46,6 +46,21 @@ impl ScriptBuilder {
         self.random_faults(&mut SmallRng::seed_from_u64(self.seed), 0.98, 2000..12_000, may_die);
         self.echo_gateway_kills();
         vec![Expect::LateWrites, Expect::MovedStreams, Expect::NoLeaks]
+    }
+
+    /// The links heal in between, since pages are timed coming back only while no fault lasts.
+    pub(super) fn soak_bad_links(&mut self) -> Vec<Expect> {
+        let expects = self.soak();
+        // About half of what a decode node takes in at peak load, with the default pages.
+        let mbit_per_s = 2;
+        let only = Some([Victim::Prefill(0), Victim::Decode(0)]);
+        let period = ms(60_000).min(self.duration() / 3);
+        for at in (0..self.duration().div_duration_f64(period) as u32).map(|it| period * it) {
+            self.add(at, FaultKind::SlowLinks { only, mbit_per_s, lasts: period / 2 });
+            // Half of it while the links are slow, and half after.
+            self.flip_bits(LinkKind::Nic, at + period * 5 / 12..at + period * 7 / 12);
+        }
+        [expects, vec![Expect::BadLinks]].concat()
     }
 
     /// A leak is growth from the middle third to the last, so they must ask the same of a node. But
