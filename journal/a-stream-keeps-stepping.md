@@ -35,7 +35,7 @@ At most 32K tokens are in pre-copy from one worker. That slides, where the old 1
 ## Should a change of role move streams at all?
 
 A worker that is wanted for prompts could just take no more streams, and lend its time until the last has ended. That would leave moves to drains and slow workers.
-The switch is `NOMOVES` in 2134bb5. `baton sim` on 2 + 8 at the bold rates of [the benchmarks](../docs/benchmarks.md), seeds 101 and 102, % good:
+The switch is `NOMOVES` in 2134bb5. `baton sim` on 2 + 8 at the bold rates of [the benchmarks](the-second-benchmarks.md), seeds 101 and 102, % good:
 
 | | With moves | Without |
 |---|---|---|

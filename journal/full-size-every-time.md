@@ -61,7 +61,7 @@ Now a worker that has refused a stream in the last 300 ms counts as more than it
 
 The second row was the right idea and changed nothing. Logging the refusals showed that a full worker tells a lone tenant `OverShare`. All but the first were quick builds, from before the rebase that made ab456fc.
 
-On ten simulated machines, at [the rates that we quote](../docs/benchmarks.md), five workloads stayed over 99% good. Azure's conversations were 98.24 and 99.10% for two seeds, and had been 99.06 and 98.19.
+On ten simulated machines, at [the rates that we quote](the-second-benchmarks.md), five workloads stayed over 99% good. Azure's conversations were 98.24 and 99.10% for two seeds, and had been 99.06 and 98.19.
 
 ## Nodes die together
 

@@ -45,7 +45,7 @@ A pause and the miss that it causes are now charged to when the pause began. A s
 We expected ten workers on one core to collapse the old code. It served 260, 255 and 256 a second at two, three and four times the load, which is what ten cores serve. An earlier run at three times gave 167,
 so one core was on the edge. The curve of CPU therefore uses half a core, where the old code served 1 to 24 a second at any load.
 
-[The curves](../docs/benchmarks.md#whatever-runs-short) are one run a point. The first three kinds ran three at a time on one machine.
+[The curves](the-second-benchmarks.md#whatever-runs-short) are one run a point. The first three kinds ran three at a time on one machine.
 The old curves are of e54d9a3, and the new ones of 255b9bd, but for that of links, which is of ed3c507.
 At ed3c507, half a core gave 72, 94, 129, 95, 68 and 61 good a second as the load rose, and two runs of the other kinds had a pause of 1 s. The margin that follows late first tokens came between the two commits.
 

@@ -28,4 +28,4 @@ measures how long a first token takes after prefill has finished, and allows a t
 We also considered reserving decode's pages only after prefill, which wastes none on prompts that are refused. But pages could then not leave while later chunks are computed, and a
 prompt could be computed and find no place. Instead a gateway remembers for 15 ms that a worker refused a prompt of some length, so in a surge most refusals reserve nothing.
 
-On real processes, at two and three times six workloads' rates, [no run fell under 96% of the rate itself](../docs/benchmarks.md#in-overload).
+On real processes, at two and three times six workloads' rates, [no run fell under 96% of the rate itself](the-second-benchmarks.md#in-overload).

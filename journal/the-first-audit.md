@@ -118,7 +118,7 @@ decode node with its NIC 5.6 to 5.9. The first four seeds are those of earlier r
 - At 15361cd the first failed on a decode node's memory: 7.0, 11.6 and 13.3 MiB. [That had three causes](memory-in-a-long-run.md), now fixed.
 - On a busy machine, before 0632926, the first two had 4 and 3 late cancels, which were not traced.
 - Seeds 41 and 1559126310 fail the soak as it was first written, on the gateway, because most kills of the other gateway fall in
-  their last third. [The scenario now repeats those kills in both thirds](../docs/chaos.md#changes-to-the-tests), which an independent check
+  their last third. [The scenario now repeats those kills in both thirds](chaos-runs.md#changes-to-the-tests), which an independent check
   found as strict for leaks, but blind to what a takeover costs. The first two seeds also pass without that change, at 09ea641, whose nodes are the same.
 
 ## It can fail
@@ -147,7 +147,7 @@ decode node with its NIC 5.6 to 5.9. The first four seeds are those of earlier r
 
 ## Changes to the checks
 
-Each was looked at by someone who did not write it. [chaos.md](../docs/chaos.md#changes-to-the-tests) has those to its scenarios.
+Each was looked at by someone who did not write it. [chaos.md](chaos-runs.md#changes-to-the-tests) has those to its scenarios.
 
 | Change | Was the old check wrong? | Is the new one as strict? |
 |---|---|---|

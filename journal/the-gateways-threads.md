@@ -48,7 +48,7 @@ mailboxes and their wakers, whose cache lines another core wrote last. One mailb
 
 On a quiet machine the same test was 95% and 77% good. Of the main thread's samples, a quarter were mailboxes and their wakers, a sixth writes to
 workers, and a tenth requests' logs. One mailbox for each connection would have changed every path of the HTTP side. Instead, a main thread that is 2 ms behind hands its
-batches of updates to a second thread, in order, and one that keeps up delivers them itself. [Three runs](../docs/benchmarks.md#one-gateway-and-the-cost-of-a-token) were then 100% good.
+batches of updates to a second thread, in order, and one that keeps up delivers them itself. [Three runs](the-second-benchmarks.md#one-gateway-and-the-cost-of-a-token) were then 100% good.
 
 We spent two more runs looking for jitter that was not there. With `--drain 0`, requests that are due in the last 100 ms have no first token, and count as 1.3% of misses. That is also in every figure above.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 Round 1 bounded bodies, and admitted requests. Everything before and after that was free: connections, HTTP/2 streams,
-responses that nobody reads, control frames, and the admin port. [Each of those](../docs/chaos.md#attacks) could stop a gateway.
+responses that nobody reads, control frames, and the admin port. [Each of those](chaos-runs.md#attacks) could stop a gateway.
 
 ## What we chose
 

@@ -44,7 +44,7 @@ is behind merges tokens by itself, and the shortcut never did.
 
 Now the gateway's thread only appends to a connection's buffer, and hands a step's sockets to a writer. If the
 writers fall behind, the next token joins the same write. The same scenario then passed with a slowest cancel
-of 189 ms. It failed again in a later run on a busier machine: see [chaos.md](../docs/chaos.md).
+of 189 ms. It failed again in a later run on a busier machine: see [chaos.md](chaos-runs.md).
 
 ## Wrong guesses
 
@@ -180,7 +180,7 @@ This suits connections of 100 streams, and others will meet the limit elsewhere.
 
 **Not built.** Ticks and needless calls to `epoll_wait` looked like about 1% of the fleet in the trace.
 
-**Where it ended.** The whole fleet's µs a token. The first two rows are side by side on a busy machine, without link-time optimization. The others are release builds of d62a1df, [taking turns](../docs/benchmarks.md#one-gateway-and-the-cost-of-a-token) with round 1.
+**Where it ended.** The whole fleet's µs a token. The first two rows are side by side on a busy machine, without link-time optimization. The others are release builds of d62a1df, [taking turns](the-second-benchmarks.md#one-gateway-and-the-cost-of-a-token) with round 1.
 
 | | Round 1 | Now | Over round 1's | Wanted |
 |---|---|---|---|---|

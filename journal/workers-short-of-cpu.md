@@ -28,5 +28,5 @@ The deficit has a price in `baton sim`, one seed: Azure's code at 360 went from 
 
 **Wrong guess:** that the first trials on a whole core showed the deficit to be useless. They compared different machines, and one of those was slower in every run.
 
-On real processes with cores enough, all six workloads of [the benchmarks](../docs/benchmarks.md) were at least 99.76% good, long prompts too, at 96% of their bold rates and `peak` at 240.
+On real processes with cores enough, all six workloads of [the benchmarks](the-second-benchmarks.md) were at least 99.76% good, long prompts too, at 96% of their bold rates and `peak` at 240.
 That was one run each with the deficit, and one with both rules, on virtual machines of 4 cores that each ran two fleets.

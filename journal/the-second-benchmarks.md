@@ -1,8 +1,8 @@
 # Benchmarks
 
-Every token was checked, and none was wrong. [workload.md](workload.md) defines *good*, the traffic and the ceiling. Figures that are
+Every token was checked, and none was wrong. [workload.md](../docs/workload.md) defines *good*, the traffic and the ceiling. Figures that are
 parted by semicolons are separate runs, and none was left out. "The first version" is `a686986`, whose roles were fixed.
-[Its own benchmarks](../journal/the-first-benchmarks.md) include comparisons with other systems, which have not been repeated.
+[Its own benchmarks](the-first-benchmarks.md) include comparisons with other systems, which have not been repeated.
 
 ## Goodput
 
@@ -10,7 +10,7 @@ Ten workers, started as 2 prefill + 8 decode with default settings, for 300 s, s
 
     baton bench --trace azure-conv.jsonl --rate 245 --http2 --drain 10s --seed 101    # and 102, 103; or --mix agents
 
-![Each workload's highest rate with 99% good, as a share of its ceiling](ceiling.svg)
+![Each workload's highest rate with 99% good, as a share of its ceiling](../docs/ceiling.svg)
 
 | Workload | Ceiling | The first version | Rate | Good, % | Higher rate | Good, % |
 |---|---|---|---|---|---|---|
@@ -19,7 +19,7 @@ Ten workers, started as 2 prefill + 8 decode with default settings, for 300 s, s
 | Azure's code | 507 | 34 | 270 | 100; 99.97; 99.94 | **360** | 99.67; 99.47; 99.44 |
 | `agents` | 589 | 300 | 420 | 100; 100; 100 | **480** | 99.90; 100; 100 |
 | `peak` | 296 | 240 | **240** | 99.99; 100; 99.96 | 255 | 98.19; 98.40; 99.47 |
-| [The shift](workload.md) | 199 | 46 | 115 | 100; 100; 100 | **145** | 100; 100; 100 |
+| [The shift](../docs/workload.md) | 199 | 46 | 115 | 100; 100; 100 | **145** | 100; 100; 100 |
 
 Rates are requests a second. The bold one is the highest tried at which all three runs had 99% good, of long prompts too, and is the one in the plot.
 
@@ -46,7 +46,7 @@ One run each, at two and three times the lower rate.
 
 ### Whatever runs short
 
-![Good requests a second against those offered, for each thing that can run short](flat-top.svg)
+![Good requests a second against those offered, for each thing that can run short](../docs/flat-top.svg)
 
 Goodput stays level in overload when steps, passes, pages or links run short. Short of CPU it is level up to three times the load. **At four times it fell by two fifths**: no request failed, but too many were admitted and were then late.
 
@@ -59,7 +59,7 @@ Goodput stays level in overload when steps, passes, pages or links run short. Sh
 | CPU | all ten workers and their NICs on half of one core, with 16 KiB pages |
 
 Each point is one run of 70 s with a fresh seed, scored from 30 s, on a virtual machine of 4 cores. Streams that were still going 20 s after its end are left out, which lowers every point by about 2%.
-[flat-top.csv](flat-top.csv) also has the share of the admitted that were good, the failures and the longest pause. [The rig](../tools/links/rig.sh) puts each worker in a network namespace behind a token bucket, and needs root.
+[flat-top.csv](../docs/flat-top.csv) also has the share of the admitted that were good, the failures and the longest pause. [The rig](../tools/links/rig.sh) puts each worker in a network namespace behind a token bucket, and needs root.
 
     tools/links/rig.sh --link 400mbit --link decode-0=40mbit --load 2    # one run
     tools/links/curves.sh links "this version" >> docs/flat-top.csv      # one curve; --baton FILE for another build's
@@ -101,11 +101,11 @@ The two versions took turns on a virtual machine of 32 cores that ran nothing el
 | The whole fleet's CPU for a token on 2 + 8, HTTP/2, µs | 8.50; 6.41; 8.92 | 5.86; 6.59; 6.73 |
 | … HTTP/1.1 | 17.8; 15.2; 17.8 | 13.9; 19.8; 20.0 |
 
-**Do not plan on 1.1 million tokens a second through one gateway.** Those runs came before [its limit on memory](api.md#limits) fell to about 30,000 streams. One run of three collapsed: 50 requests failed, and a cancel took 54 s. The host kept the machine's cores
-waiting for 162 s in all during that round of runs, against 2 and 8 s in the others, and the gateway never recovered. [It now does](../journal/a-gateway-that-did-not-recover.md), but at this rate a stall can still make cancels late.
+**Do not plan on 1.1 million tokens a second through one gateway.** Those runs came before [its limit on memory](../docs/api.md#limits) fell to about 30,000 streams. One run of three collapsed: 50 requests failed, and a cancel took 54 s. The host kept the machine's cores
+waiting for 162 s in all during that round of runs, against 2 and 8 s in the others, and the gateway never recovered. [It now does](a-gateway-that-did-not-recover.md), but at this rate a stall can still make cancels late.
 
 By the medians, a token costs 0.78 times what it did over HTTP/2 and 1.11 times over HTTP/1.1. **The runs differ by more than that.** With both versions running at once, so that they share the noise,
 it was 0.95 and 1.00 to 1.06 times, in a build without link-time optimization, which saves 2 to 5% more. The gateway is over half of the cost, and four fifths over HTTP/1.1.
-Links and pages are now encrypted, and every token passes through a mailbox. [The journal](../journal/the-token-path.md) has what was tried.
+Links and pages are now encrypted, and every token passes through a mailbox. [The journal](the-token-path.md) has what was tried.
 
-[large-pages.md](../journal/the-page-path.md#what-it-cost-in-the-end) has the cost of moving pages, and [chaos.md](chaos.md) has pauses and goodput during faults.
+[large-pages.md](the-page-path.md#what-it-cost-in-the-end) has the cost of moving pages, and [chaos.md](chaos-runs.md) has pauses and goodput during faults.

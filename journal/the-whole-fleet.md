@@ -1,10 +1,10 @@
 # The whole fleet
 
 500 prefill and 2,000 decode nodes, each a process with real sockets, its own NIC process and 250,000 pages, served 40,000 requests a second
-of [`peak`](workload.md). Settings were the defaults, links were encrypted, and every token was checked.
+of [`peak`](../docs/workload.md). Settings were the defaults, links were encrypted, and every token was checked.
 
 **The model is fake and the pages are small.** The model sleeps instead of computing, and a page is 256 bytes. This measures the system around a model.
-[The journal](../journal/full-size-every-time.md) lists every run that was started, with its commit.
+[The journal](full-size-every-time.md) lists every run that was started, with its commit.
 
 ## With no fault
 
@@ -60,18 +60,18 @@ The median machine was 74% busy, and the busiest 92%.
 Each row lasts until the next, and the last until 275 s. No second's p99 to `busy` was over 1.84 s. Quarantine had none of a failure's pages left within 1 s of its end. 72 requests got `unavailable`, all but one while writes were held.
 Half speed means that another program took a core for one millisecond in two. The fake model's sleeps were not lengthened. The slowed gateway machine's own clients were 99.26% good, with no void second.
 
-![The bad day, with all its clients](scale.svg)
+![The bad day, with all its clients](../docs/scale.svg)
 
 ### The clients on other machines
 
 Six machines sent one gateway machine's share of the load to the four that were cut off, and resumed at 70 other gateways when those failed a health check of 400 ms. No token was wrong, missing or repeated, and none of 7,359 timings of a cancel was late.
 
-- **Too many of their seconds were [void](workload.md#the-control)**: 19 of 66 in the cut, and 5 of 90 while cancels raced late writes. Their control took up to 89 ms. No timing in those seconds was late either, and the slowest cancel there took 114 ms.
+- **Too many of their seconds were [void](../docs/workload.md#the-control)**: 19 of 66 in the cut, and 5 of 90 while cancels raced late writes. Their control took up to 89 ms. No timing in those seconds was late either, and the slowest cancel there took 114 ms.
 - One cancel took 260 ms, a second after the cut healed. It involved a gateway that had been cut off, and those are not timed from 139 s to 153 s.
 
 ## Traffic that shifts
 
-25 copies of [the shift](workload.md) on 50 + 200 nodes and 6 gateways, on ten virtual machines. At 3,275 requests a second, which is 90.3% of [what ten workers serve](benchmarks.md) for each
+25 copies of [the shift](../docs/workload.md) on 50 + 200 nodes and 6 gateways, on ten virtual machines. At 3,275 requests a second, which is 90.3% of [what ten workers serve](the-second-benchmarks.md) for each
 worker, **100.00% were good, and 99.97% of long prompts**. That is one run, and no higher rate was tried. The workers that decode went from 87 to 179, down to 61, and back to about 90. This traffic has no cancels.
 
 ![Requests, tokens, waits and the workers' stages](shift.svg)
@@ -99,7 +99,7 @@ The smaller fleet was read after 110 s and the larger after 280 s. Memory counts
 
 A request costs its gateway three messages to workers, and is routed among at most about 96 prefill nodes, whatever the fleet's size. Messages about its ID level off, since it has three homes: 3.0 at a tenth, and 3.8 at full size.
 Homes are not spread evenly, and the busiest gateway sent 6.8.
-What grows is [the links and their pings](../journal/what-grows-with-the-fleet.md#what-still-grows), since a gateway calls every prefill node and every other gateway. At ten times the size we would run ten fleets.
+What grows is [the links and their pings](what-grows-with-the-fleet.md#what-still-grows), since a gateway calls every prefill node and every other gateway. At ten times the size we would run ten fleets.
 
 ## Doing it again
 
@@ -133,7 +133,7 @@ Our runs used `host.sh`, but reached their hosts by other means than `ssh`.
 | full pools | `up --faults --pages 16000`, `load 40000 --duration 80`, and `baton fault --state-dir baton-state delay-writes --up-to 200ms --for 100s` on the workers |
 | the bad day | `up --faults`, and [`bad-day.sh`](../tools/scale/bad-day.sh) in place of `host.sh load`. It sends the load and injects its own host's faults, and `bad-day.sh report *.bench` gives a row for each |
 
-Every gateway machine also runs [a control](workload.md#the-control), so that the machines' own delays are not taken for Baton's. In the bad day the slowed machine's gateways and control get four
+Every gateway machine also runs [a control](../docs/workload.md#the-control), so that the machines' own delays are not taken for Baton's. In the bad day the slowed machine's gateways and control get four
 of its cores, at half speed, and its load generator the other four. The remote clients send one machine's load to four gateway machines of 3 cores, which are cut off together.
 
 With 35 GB of memory, `baton sim --seed 1 --gateways 24 --prefill 500 --decode 2000 --duration 11 --warmup 6 --drain 1 [--failure NAME]` [simulates](../tools/sim/README.md) the same fleet. It has no CPU and no stalls,

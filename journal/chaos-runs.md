@@ -36,9 +36,9 @@ seeds 12 and 13. **All passed**, with no wrong token, gap, duplicate, late cance
 | `decode-limp`, `decode-corrupt`, `cache-corrupt` | Every request that was due after the fault began was good |
 | `prefill-limp` | 100; 99.99; 99.97% good |
 | `decode-drain`, under Mooncake's conversations at 50 a second | Longest pause 138; 136; 142 ms |
-| `long-prompts` | Longest pause 6.3 s, and 20.7 s with fixed roles. [Few long prompts get in](../journal/room-for-a-long-stream.md) |
+| `long-prompts` | Longest pause 6.3 s, and 20.7 s with fixed roles. [Few long prompts get in](room-for-a-long-stream.md) |
 | `overload-3x`, `overload-10x` | 295 and 291 good a second, and 272 and 274 with fixed roles |
-| [The attacks](#attacks), but `hoard` | The bystander was at least 99.5% good, its slowest cancel took under 30 ms, and the gateway had at most 439 MiB. In [a later run](audit.md), on slower machines, it was 98.6% good in `huge-streams`, and a cancel took 189 ms in `unread-long-replays` |
+| [The attacks](#attacks), but `hoard` | The bystander was at least 99.5% good, its slowest cancel took under 30 ms, and the gateway had at most 439 MiB. In [a later run](../docs/audit.md), on slower machines, it was 98.6% good in `huge-streams`, and a cancel took 189 ms in `unread-long-replays` |
 
 With `--page-bytes 65536`, `cancel-race`, `pause`, `prefill-crash` and `prefill-freeze` passed on 8 cores. `pool-full` and `bad-network` took nearly all 8, and failed there:
 2 and 1 cancels were late, at up to 234 ms, and 2 and 373 requests got `unavailable`. `pool-full` passed on 32 cores.
@@ -49,7 +49,7 @@ run at load 0.25 or 0.5. Nodes are sampled every 100 ms, so "pages back" is an u
 
 **`overload-3x` passes its check of memory with little to spare.** No role may grow by over 10% in the surge's last third. The gateway had 184, 207 and 222 MiB
 by thirds, and in an earlier run of much the same code failed with 171, 188 and 210. What grows is the minute of answers that it keeps for
-retries, which [levels off during that third](../journal/memory-in-a-long-run.md#overload).
+retries, which [levels off during that third](memory-in-a-long-run.md#overload).
 
 In `gateway-silent`, one of four gateways has no clients and is frozen for half the run, and every cancel must get 200. In three runs
 of 40 s on a busy machine all 3,143 did, the slowest in 61 ms, and no request failed.
@@ -137,7 +137,7 @@ links between gateways are flipped.
 
 With pages encrypted, that command also gave no wrong, truncated or hung answer, and failed 4 requests of 52,842. Earlier, under each fence, it made over 12,000 flips on each of the gateways' three kinds of link, and over 5,000 between
 prefill and NICs. None of 52,842 answers was wrong, truncated or hung. Pages were unencrypted in that run, as with
-`--up-arg=--insecure-plaintext-pages`. Half of the flips in them ended a request with `integrity`, and no other flip failed one. [The journal](../journal/encrypted-links.md#what-the-flips-showed) has the figures.
+`--up-arg=--insecure-plaintext-pages`. Half of the flips in them ended a request with `integrity`, and no other flip failed one. [The journal](encrypted-links.md#what-the-flips-showed) has the figures.
 
 ## Runs that went worse
 
@@ -151,10 +151,10 @@ At 14b6cbd, on machines like those above, `overload-3x` failed on memory under b
   and pages up to 1,044 ms.
 - At 1024d17 `overload-10x` failed, at a load average of 42. 19 of 994 cancels and deadlines (20 of 951 under drain)
   took over 200 ms, the slowest 766, and its worst 10 s had 169 / 173 good requests a second. A later run had 2 of 914
-  late, and [two of three on a quiet machine](../journal/the-first-benchmarks.md#overload) broke P2 as well. Since then a crowded gateway
+  late, and [two of three on a quiet machine](the-first-benchmarks.md#overload) broke P2 as well. Since then a crowded gateway
   refuses requests while it lags (175fa72), and the test sends its surge from four threads (15361cd).
 - At b474bf7 `overload-3x` failed on goodput, with 233 a second against a best of 295: see below.
-- Before 45b0b33, overload collapsed to as little as one good request a second: see [bugs.md](bugs.md).
+- Before 45b0b33, overload collapsed to as little as one good request a second: see [bugs.md](../docs/bugs.md).
 - Before f063c25, the gateway's one thread was saturated in overload. Both scenarios broke P2, by up to
   608 ms, and at 10× the worst 10 s had 119 / 31 good requests a second.
 - In earlier sets, when other jobs took every core and the load generator itself ran up to 1 s late, the
@@ -163,7 +163,7 @@ At 14b6cbd, on machines like those above, `overload-3x` failed on memory under b
 ## Changes to the tests
 
 A test that was changed after it had failed was checked by someone who did not write the change.
-[The journal](../journal/overload.md) has the story of overload's.
+[The journal](overload.md) has the story of overload's.
 
 | Change | Was the old test wrong? | Is the new one as strict? |
 |---|---|---|
@@ -199,8 +199,8 @@ A test that was changed after it had failed was checked by someone who did not w
 | In `security.rs` the write that has the secret is encrypted | Obsolete: pages are encrypted. | Not at first: the stranger's write was plain, so the secret was not all that it lacked. The encrypted write is now also tried with a wrong secret, and must be refused at the handshake. |
 | The audit's forger speaks Noise, forges unencrypted pages, and stops when its fault ends (8c95b03). What a stranger may hear is sized for the new handshake | Yes. It went on spoiling pages while the fleet had to be healed. The rest was obsolete. | Yes, with the same forgeries. No forgery is tried on an encrypted link. |
 | The audit's `silent_gateway` wants 200, and not 503 | Obsolete: two homes now vouch for a silent gateway. | Stricter, with the same 200 ms. |
-| [The second audit's other changes](../journal/the-second-audit.md#changes-to-the-checks): `saturated`, `bad-links`, `keyless`, `rules` and the model's time | Yes, as it says. | Not at first for the model's time of a request that is sent by hand, which counted from before it was sent. It now counts from the write of its last bytes. |
-| The simulator excuses a request that is sent after its cancel only if the gateway that took the cancel has died since, and so has another, unless no other was running. A restart of the gateway that the request reaches is no longer an excuse | Yes. It assumed that every gateway remembers a cancel. At 33a263e `baton sim --seed 2000010569` broke P2 when both that remembered one had died, which [the API](api.md) allows. | **Not in every respect.** It is stricter for one death, which excuses nothing while another gateway runs. But two deaths now excuse a request at any gateway, even at a third that lived and should remember, and the judge does not know whether the second had remembered the cancel. 10,000 seeds from 0 and 10,000 from 2000005000 pass. |
+| [The second audit's other changes](the-second-audit.md#changes-to-the-checks): `saturated`, `bad-links`, `keyless`, `rules` and the model's time | Yes, as it says. | Not at first for the model's time of a request that is sent by hand, which counted from before it was sent. It now counts from the write of its last bytes. |
+| The simulator excuses a request that is sent after its cancel only if the gateway that took the cancel has died since, and so has another, unless no other was running. A restart of the gateway that the request reaches is no longer an excuse | Yes. It assumed that every gateway remembers a cancel. At 33a263e `baton sim --seed 2000010569` broke P2 when both that remembered one had died, which [the API](../docs/api.md) allows. | **Not in every respect.** It is stricter for one death, which excuses nothing while another gateway runs. But two deaths now excuse a request at any gateway, even at a third that lived and should remember, and the judge does not know whether the second had remembered the cancel. 10,000 seeds from 0 and 10,000 from 2000005000 pass. |
 
 The simulator's figures are from `baton sim --load 3 --duration 100 --warmup 1 --drain 100 --json`, with seeds 1 and 2.
 
