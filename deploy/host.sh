@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# One host's share of a large fleet, or of the load on it. docs/scale.md shows a whole run.
+# One host's share of a large fleet, or of the load on it. tools/scale/README.md shows a whole run.
 #
 #   host.sh HOSTS ME up [FLAGS OF baton up]
 #   host.sh HOSTS ME load RATE [FLAGS OF baton bench]

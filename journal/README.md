@@ -66,6 +66,10 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A cancel behind its own tenant's refusals](a-flood-of-refusals.md)
 - [A gateway that did not recover](a-gateway-that-did-not-recover.md)
 
+### vLLM
+
+- [A real model behind the gateway](a-real-model-behind-the-gateway.md)
+
 ### Operating
 
 - [Membership on etcd](membership.md)
@@ -78,6 +82,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 
 ### Tests and tools
 
+- [Changes to the tests](changes-to-the-tests.md)
 - [The exhaustive check, and fuzzing](the-exhaustive-check.md)
 - [What the load generator costs](the-load-generator.md)
 - [Measuring a shortage](measuring-a-shortage.md)
@@ -88,9 +93,12 @@ Each entry is one decision: the problem, the options with their numbers, and the
 ### Runs, the worse ones too
 
 - [The first benchmarks](the-first-benchmarks.md)
+- [The second benchmarks](the-second-benchmarks.md)
 - [The first runs at full size](the-first-full-size-runs.md)
 - [Full size, every time](full-size-every-time.md)
 - [The bad day again](the-bad-day-again.md)
+- [The whole fleet](the-whole-fleet.md)
+- [The runs of `baton chaos`](chaos-runs.md)
 - [Faults on separate machines](faults-on-separate-machines.md)
 - [Restarts, drains and a lost etcd, under load](restarts-under-load.md)
 - [The first audit](the-first-audit.md)

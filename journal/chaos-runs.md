@@ -1,4 +1,7 @@
-# Chaos
+# The runs of `baton chaos`
+
+Each scenario's limits, and what round 2's runs gave. Round 3's are with its decisions: [links](measuring-a-shortage.md), [moves](a-stream-keeps-stepping.md) and [the gateway](a-plainer-gateway.md#results).
+[docs/chaos.md](../docs/chaos.md) is the short version.
 
 `baton chaos` starts a fleet of real processes, puts it under load, breaks it, and judges what every
 client sent and got against the five promises.
@@ -142,7 +145,7 @@ prefill and NICs. None of 52,842 answers was wrong, truncated or hung. Pages wer
 ## Runs that went worse
 
 The first pass with elastic roles, at 33a263e, failed both overloads on memory under both `--roles`, since a worker's tables grew as its pool filled. They are now allocated at the start, which
-also makes the 10% larger. In `overload-10x` two long prompts got `unavailable` (fixed in a7678fc). `pool-full` and `decode-drain` [missed their aim](#changes-to-the-tests).
+also makes the 10% larger. In `overload-10x` two long prompts got `unavailable` (fixed in a7678fc). `pool-full` and `decode-drain` [missed their aim](changes-to-the-tests.md).
 
 At 14b6cbd, on machines like those above, `overload-3x` failed on memory under both fences, with 65, 83 and 97 MiB. The other
 32 runs passed. The runs below shared a machine of 32 cores with other work.
@@ -159,54 +162,6 @@ At 14b6cbd, on machines like those above, `overload-3x` failed on memory under b
   608 ms, and at 10× the worst 10 s had 119 / 31 good requests a second.
 - In earlier sets, when other jobs took every core and the load generator itself ran up to 1 s late, the
   heavier scenarios broke P2, `cancel-race` fell short of its rate, and `overload-10x` broke P5.
-
-## Changes to the tests
-
-A test that was changed after it had failed was checked by someone who did not write the change.
-[The journal](overload.md) has the story of overload's.
-
-| Change | Was the old test wrong? | Is the new one as strict? |
-|---|---|---|
-| `old-incarnation` is aimed better | Yes. It hit nothing, as the old writes died with their connection. | Not at first. Since b474bf7 only writes refused *for their incarnation* count. |
-| Overload lasts 180 s, and not 60 (d9d469a) | Yes. A 30 s surge ends before prefill's cache is full. | Not at first. Since b474bf7 memory is judged role by role, and goodput against the run's own best, or 240 a second if that is more. |
-| Those two tightenings (b474bf7) | Yes, too lenient. | Stricter in every respect. Judged in total, `overload-3x`'s memory would pass above. |
-| The best 10 s are looked for only after the surge's first 30 s, and not 10 s (06017a6) | Yes. The simulator, where no processor is ever short, fails the old test too: its worst 10 s are 65% and 67% of its best, as an empty batch takes in 350 requests a second. | Not quite. From 20 s on, the simulator has 85% and 85%, and from 15 s on, 78%. So only 20 s are now left out (d55366a). The worst 10 s have always been looked for in the whole surge. |
-| Only 20 s are left out (d55366a) | Yes, too lenient: 30 s is more than the batch takes to fill. | An independent check found it stricter at the scenario's own length, and got the simulator's figures again, but for 79% in place of 78% on seed 2. With a `--duration` under 120 s it leaves out more than before, though never over 20 s. |
-| The surge is sent from four threads (15361cd) | Yes. It timed its own queue. | Yes: the same requests at the same times, and the same limits. |
-| A NIC may be replaced only once for each kill or freeze of it | Yes, too lenient: a NIC that was killed from outside during `bad-network` passed. | Stricter: it only adds a verdict (6c8472f). It is judged only in timed runs, as a stalled machine also has a NIC replaced. |
-| A cancel's status must be 200, 429 or 503, or P2 counts it as late. In timed runs of chaos, a 503 or a broken connection needs a gateway that was down, then or in the last second | Yes, too lenient: a cancel that got a quick 500 and was ignored passed. | Stricter: every cancel that was timed still is (0f49707). As before, a 429 is allowed even for a request that is open, and `bench` allows any 503. |
-| Any connection that is still open at the end has hung | Yes, too lenient: a duplicate that finished hid it. | Stricter: whatever counted as hung still does (dad1861). |
-| Any connection that fails is a failure, unless it broke and was resumed | Yes, too lenient: another that finished or got busy hid it. | Stricter: whatever counted as failed still does (cde3126). `bench` still gives each request one fate. |
-| "No leak" needs samples in every third, and "quick reuse" needs a reuse | Yes, too lenient: both held with nothing observed. | Stricter, with the same limits (d25c991). |
-| "Flat memory" in a surge needs samples of every role in the last third | Yes, too lenient: it held with nothing observed. | Stricter, with the same limits (5ce4f73). |
-| Withdrawn (09ea641): the soak's "no leak" leaves out a gateway's samples for 90 s after another is killed (9f0a6ba) | Yes: see the next row. | **No**, though it was for a steady leak. Nothing bounded a gateway in those 90 s, a takeover could last to the end of the run, and a leak that takeovers cause had to be up to 1.6 times as large to fail. |
-| The soak repeats each kill of a gateway in its middle third in the last, and the other way round (c491821) | Yes. It failed on seed 41 (memory +18%, files +20%) and would have on 1559126310 (files +11%), whose kills fall mostly in the last third, where the survivor serves the dead one's clients. That passes: on seed 41 the live heap came back, though resident memory was still 15% up at the end. After one kill in a run of 300 s, files rose to 1,170 and were back at the usual 900 in two minutes. | **For leaks, yes, but not in every respect.** The judge, its limits and every old blow are the same. In a model of a flat 21.6 MiB on three seeds' kills, the least steady leak that fails is unchanged, and the least for each kill falls from 0.8–2.7 MiB to 0.6–0.8. But both thirds now pay for takeovers, so they no longer use up part of the 10%, which is also of a larger mean, and nothing bounds what a takeover costs if it is given back. A single step at the first takeover must be 7.9 MiB to fail on seed 41, and not 3.3. So read the means too. |
-| The simulator excuses a failed cancel only if a gateway could not be told | Yes, too lenient: a fault at a decode node excused it. | Stricter: each excuse is part of an old one (922d34b). |
-| The simulator times each quarantined page from the healing | Yes, too lenient: it began only once the last request was due. | Stricter: it takes the longer of the old time and the new (6aa8f49). |
-| `pause` is judged on P5, and every request must have a first token or a refusal within 5 s. One that meets the hold may get `unavailable` before its first token | Yes, too lenient: it let requests wait for the whole 10 s. | Stricter on time. On failures it allows that one refusal, which P5 asks for and the old test forbade. Its traffic, timing and seeds are the same. |
-| A fault of every NIC reaches prefill nodes' too, and their quarantines and lost NICs are judged | No, but they had no NIC. | Stricter: it only adds nodes. |
-| P5 times a retry's first token too, in chaos and in the audit. The simulator wants a cause for each `busy` and for each missed cancel: `may_be_strangers` is gone. Its quarantines are every worker's | Yes, too lenient. | Stricter: they only add checks or remove excuses. |
-| One failed check is healed. The interleavings, `a_byte_changed_from_outside…`, `without_the_fence_the_seals…`, the sabotaged demo and the audit's `sabotage-no-fence` no longer expect `integrity` for it | Obsolete: P1 allows a right answer. | Yes, but for that error. Each needs a failed seal and no wrong token. `a_second_failed_check…` and the audit's `tamper` need the error. |
-| `bit-flips` allows `unavailable`, a cancel's 503 while gateways' links are flipped, and `integrity` and two failed seals for each flip of a page | It is new. No other scenario has these allowances. | Not at first: it missed a seal that failed too early and was healed, and did not bound `unavailable`. It now reads the workers' counters too, and allows `unavailable` for 1% of requests. |
-| The simulator's seeds that flip bits allow `integrity` and two failed seals for each flip of a page. Under drain they do not assert who owns a page | They are new. Drain checks no address, so a flip can misdirect a write. | Yes for the old seeds, which flip nothing. In the new ones the asserts are off for the whole run, and only seals and tokens are judged. |
-| `bad-network` also sends requests that end early, at load 0.2 (b4656dc) | Yes. In a run of 4 s no cancel met a write, so "fault hit" failed. | Yes: the old traffic, faults and limits, and more races. |
-| Withdrawn: with elastic roles `pool-full` sends requests that end early at load 3, and not 2 (12d2f77) | No. "Quick reuse" failed because bb55e99 had narrowed its metric to the time from a quarantine's end to the next ticket. It runs from any free to any take again. A page that stays cached is not free, and a free and a take in one event cancel out. | **It was not**, as more load makes "quick reuse" and "pools full" easier. The load and the limit are the old ones again. The median is not quite the old one: it leaves out pages that go to the cache, and takes in prefill nodes' pools. On seed 11, on a busy machine, the median was at most 5 ms with elastic roles, and at most 10 ms, which is the limit, with fixed ones. |
-| `decode-drain` drains the worker with the most streams if its victim has none, and counts streams in place of live pages (12d2f77) | Yes. It once drained a worker that was prefilling, and moved nothing. | Not at first: "no crash" excused the victim's restart, whichever worker was drained. It now excuses only that worker's, and the proof of a hit is stricter. |
-| On `instant`, an attack's bystander ends longer answers sooner (9322bc5). Idle and half-open connections come from four addresses (26f609f) | Yes. They were new. An answer could end before its cancel, and one address is slow to find so many ports. | Yes, with the same limits. |
-| "Every page is back" counts free and cached pages. Prefill's `pinned` is `live`, and its NIC is counted among the ports and processes | Obsolete: every worker has one pool, a cache and a NIC. | Yes: no page may be receiving, live or quarantined. |
-| `an_idle_gateway_notices…` has `--roles fixed` | Obsolete: with elastic roles another worker stands in. | Yes: it is the same test, and a new one has elastic roles. |
-| An adopted stream fails as `Adopted`, and a parked log is kept for a minute. `nonsense.rs` speaks the new protocol. Two fleets that share event ids share a secret. `stop` is refused only when it is bad | Obsolete. | Yes: as exact as before, and the minute is stricter. |
-| In `security.rs` the write that has the secret is encrypted | Obsolete: pages are encrypted. | Not at first: the stranger's write was plain, so the secret was not all that it lacked. The encrypted write is now also tried with a wrong secret, and must be refused at the handshake. |
-| The audit's forger speaks Noise, forges unencrypted pages, and stops when its fault ends (8c95b03). What a stranger may hear is sized for the new handshake | Yes. It went on spoiling pages while the fleet had to be healed. The rest was obsolete. | Yes, with the same forgeries. No forgery is tried on an encrypted link. |
-| The audit's `silent_gateway` wants 200, and not 503 | Obsolete: two homes now vouch for a silent gateway. | Stricter, with the same 200 ms. |
-| [The second audit's other changes](the-second-audit.md#changes-to-the-checks): `saturated`, `bad-links`, `keyless`, `rules` and the model's time | Yes, as it says. | Not at first for the model's time of a request that is sent by hand, which counted from before it was sent. It now counts from the write of its last bytes. |
-| The simulator excuses a request that is sent after its cancel only if the gateway that took the cancel has died since, and so has another, unless no other was running. A restart of the gateway that the request reaches is no longer an excuse | Yes. It assumed that every gateway remembers a cancel. At 33a263e `baton sim --seed 2000010569` broke P2 when both that remembered one had died, which [the API](../docs/api.md) allows. | **Not in every respect.** It is stricter for one death, which excuses nothing while another gateway runs. But two deaths now excuse a request at any gateway, even at a third that lived and should remember, and the judge does not know whether the second had remembered the cancel. 10,000 seeds from 0 and 10,000 from 2000005000 pass. |
-
-The simulator's figures are from `baton sim --load 3 --duration 100 --warmup 1 --drain 100 --json`, with seeds 1 and 2.
-
-An independent check read the changes since a686986, up to 44a712d, and ran nothing. The repairs that it led to, in `pool-full`,
-`decode-drain`, `bit-flips`, `security.rs`, the storm with no fence, the model's time and the simulator's forgotten cancels, came after it.
-Another independent check read those, up to d4efe12, against what they replace and against a686986. The rows above have what it found.
 
 ## It can fail
 

@@ -53,4 +53,4 @@ the simulator checks both from outside the nodes.
 - **That lending helps in overload.** It spends step time on prompts whose streams then have no place: `peak` at 480 served 229 good a second with it, and 262 without. A request that is
   [rationed](overload-that-does-not-collapse.md) gets no lent time.
 
-[docs/benchmarks.md](the-second-benchmarks.md) has the results on real processes.
+[the-second-benchmarks.md](the-second-benchmarks.md) has the results on real processes.

@@ -28,7 +28,7 @@ decoding workers lend, no role changes, and no stream moves by choice.
 
 ## What it gave
 
-`tools/links/rig.sh`, on virtual machines of 4 cores, one run each as the design was built. [docs/benchmarks.md](the-second-benchmarks.md) has the final runs.
+`tools/links/rig.sh`, on virtual machines of 4 cores, one run each as the design was built. [the-second-benchmarks.md](the-second-benchmarks.md) has the final runs.
 
 | Links, roles, load | Before | The first version, `3544e6c` | With all that follows, `5e8827e` |
 |---|---|---|---|

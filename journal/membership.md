@@ -51,7 +51,7 @@ process, and etcd 3.5.1 is one server on the same machine, whose 32 cores were b
 | until all had registered again after a wipe | 6.7 s | 6.4 s | 7.1 s |
 
 etcd's figures are from `/proc`, over the next 10 s. For the last row it was killed and started on an empty
-directory. No gateway's list ever got shorter. What clients see is in [operating.md](../docs/deploying.md).
+directory. No gateway's list ever got shorter. What clients see is in [docs/deploying.md](../docs/deploying.md).
 
 ## What was wrong
 

@@ -12,7 +12,7 @@ closes the whole epoch, with every innocent transfer in it. Both are safe. The q
 ## The figures
 
 `baton chaos SCENARIO --fence FENCE --seed 1`: 60 s on 2 prefill + 8 decode, with the same traffic for
-both fences. One run of each, from the set in [docs/chaos.md](chaos-runs.md). Each cell is revoke / drain.
+both fences. One run of each, from the set in [chaos-runs.md](chaos-runs.md). Each cell is revoke / drain.
 
 | Scenario | Page-seconds in quarantine | Mean time to reclaim, ms | Transfers broken | First token p99, ms | CPU per token, µs |
 |---|---|---|---|---|---|

@@ -1,7 +1,7 @@
 # The bad day again
 
 [Two bad days](full-size-every-time.md) broke P2, and a surge took goodput from 40,000 a second to 8,000. Since then [links became a resource](links-are-a-resource.md), the gateway's HTTP side was replaced,
-and [the test got a control](measuring-a-shortage.md#a-control-for-the-bad-day). [scale.md](the-whole-fleet.md) has the tables.
+and [the test got a control](measuring-a-shortage.md#a-control-for-the-bad-day). [the-whole-fleet.md](the-whole-fleet.md) has the tables.
 
 ## Every run that was started
 

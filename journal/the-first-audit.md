@@ -118,7 +118,7 @@ decode node with its NIC 5.6 to 5.9. The first four seeds are those of earlier r
 - At 15361cd the first failed on a decode node's memory: 7.0, 11.6 and 13.3 MiB. [That had three causes](memory-in-a-long-run.md), now fixed.
 - On a busy machine, before 0632926, the first two had 4 and 3 late cancels, which were not traced.
 - Seeds 41 and 1559126310 fail the soak as it was first written, on the gateway, because most kills of the other gateway fall in
-  their last third. [The scenario now repeats those kills in both thirds](chaos-runs.md#changes-to-the-tests), which an independent check
+  their last third. [The scenario now repeats those kills in both thirds](changes-to-the-tests.md), which an independent check
   found as strict for leaks, but blind to what a takeover costs. The first two seeds also pass without that change, at 09ea641, whose nodes are the same.
 
 ## It can fail
@@ -147,7 +147,7 @@ decode node with its NIC 5.6 to 5.9. The first four seeds are those of earlier r
 
 ## Changes to the checks
 
-Each was looked at by someone who did not write it. [chaos.md](chaos-runs.md#changes-to-the-tests) has those to its scenarios.
+Each was looked at by someone who did not write it. [changes-to-the-tests.md](changes-to-the-tests.md) has those to its scenarios.
 
 | Change | Was the old check wrong? | Is the new one as strict? |
 |---|---|---|
@@ -161,7 +161,7 @@ Each was looked at by someone who did not write it. [chaos.md](chaos-runs.md#cha
 ## Not checked
 
 TLS, etcd of more than one server, goodput and cost, traces and alerts, and the figures in the other documents. A network that
-loses packets. Changes to prefill's memory. Wrong clocks, which [machines.md](faults-on-separate-machines.md) covers with Baton's own client. On separate
+loses packets. Changes to prefill's memory. Wrong clocks, which [faults-on-separate-machines.md](faults-on-separate-machines.md) covers with Baton's own client. On separate
 machines, the attacks, overload and the drain fence. Floods aside, the load is light: 10 to 150 new requests a second on each fleet.
 
 The judge accepts `busy` for any new request, so it would not notice a gateway that refuses too readily under load. Nor does it

@@ -1,6 +1,6 @@
 # The first benchmarks
 
-These are of the version with fixed roles and a gateway of one thread, up to `a686986`. [docs/benchmarks.md](the-second-benchmarks.md) has the present ones.
+These are of the version with fixed roles and a gateway of one thread, up to `a686986`. [docs/results.md](../docs/results.md) has the present ones.
 
 Apart from [the first runs](#the-baseline), everything here was measured on a virtual machine of 32 cores
 (AMD EPYC) that ran nothing else, over loopback. Each figure is given for all three runs, each with a fresh
@@ -169,7 +169,7 @@ two caches, and how much is routing.
 
 ## Page transfer
 
-See [large-pages.md](the-page-path.md#what-it-cost-in-the-end).
+See [the-page-path.md](the-page-path.md#what-it-cost-in-the-end).
 
 ## A decode machine killed
 
@@ -182,7 +182,7 @@ At `3db1c8a`, over HTTP/1.1, it was 548, 373 and 356 ms. Again none failed or wa
 
 ## Overload
 
-The current results are in [chaos.md](chaos-runs.md#results). These are earlier runs, with the failures among them.
+The current results are in [chaos-runs.md](chaos-runs.md#results). These are earlier runs, with the failures among them.
 Fleet and clients shared five cores for the first, and six for the second. No request failed, and no busy reply
 took over 800 ms.
 

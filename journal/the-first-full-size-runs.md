@@ -1,6 +1,6 @@
 # The first runs at full size
 
-This is round 1, up to `a686986`. [Round 2 has its own](full-size-every-time.md), and [docs/scale.md](the-whole-fleet.md) says what is true now.
+This is round 1, up to `a686986`. [Round 2 has its own](full-size-every-time.md), and [docs/results.md](../docs/results.md) says what is true now.
 
 500 prefill and 2,000 decode nodes, each a process with real sockets, and each decode node with its own
 NIC process and 250,000 pages. They served 40,000 requests a second of `peak`, and every token was checked.

@@ -37,7 +37,7 @@ AVX-512. `pulp` now chooses at run time.
 ## What it reaches
 
 All of this ran on 8 cores of a 32-core virtual machine that others were using, at load averages from 35 to 120. CPU time is the
-steadier figure, and even that moves by a third. [large-pages.md](#what-it-cost-in-the-end) has the commands.
+steadier figure, and even that moves by a third. [The last section](#what-it-cost-in-the-end) has the commands.
 
 GB for each core-second, both ends together, with 64 KiB pages:
 

@@ -1,4 +1,6 @@
-# Benchmarks
+# The second benchmarks
+
+These are round 2's, up to `e54d9a3`, but for [the curves](#whatever-runs-short), which are round 3's. [docs/results.md](../docs/results.md) has the present figures.
 
 Every token was checked, and none was wrong. [workload.md](../docs/workload.md) defines *good*, the traffic and the ceiling. Figures that are
 parted by semicolons are separate runs, and none was left out. "The first version" is `a686986`, whose roles were fixed.
@@ -108,4 +110,4 @@ By the medians, a token costs 0.78 times what it did over HTTP/2 and 1.11 times 
 it was 0.95 and 1.00 to 1.06 times, in a build without link-time optimization, which saves 2 to 5% more. The gateway is over half of the cost, and four fifths over HTTP/1.1.
 Links and pages are now encrypted, and every token passes through a mailbox. [The journal](the-token-path.md) has what was tried.
 
-[large-pages.md](the-page-path.md#what-it-cost-in-the-end) has the cost of moving pages, and [chaos.md](chaos-runs.md) has pauses and goodput during faults.
+[the-page-path.md](the-page-path.md#what-it-cost-in-the-end) has the cost of moving pages, and [chaos-runs.md](chaos-runs.md) has pauses and goodput during faults.

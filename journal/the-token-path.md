@@ -44,7 +44,7 @@ is behind merges tokens by itself, and the shortcut never did.
 
 Now the gateway's thread only appends to a connection's buffer, and hands a step's sockets to a writer. If the
 writers fall behind, the next token joins the same write. The same scenario then passed with a slowest cancel
-of 189 ms. It failed again in a later run on a busier machine: see [chaos.md](chaos-runs.md).
+of 189 ms. It failed again in a later run on a busier machine: see [chaos-runs.md](chaos-runs.md).
 
 ## Wrong guesses
 

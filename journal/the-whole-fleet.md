@@ -1,5 +1,7 @@
 # The whole fleet
 
+The surge and the bad day are round 3's, at `255b9bd`. The rest is round 2's.
+
 500 prefill and 2,000 decode nodes, each a process with real sockets, its own NIC process and 250,000 pages, served 40,000 requests a second
 of [`peak`](../docs/workload.md). Settings were the defaults, links were encrypted, and every token was checked.
 
@@ -101,40 +103,4 @@ A request costs its gateway three messages to workers, and is routed among at mo
 Homes are not spread evenly, and the busiest gateway sent 6.8.
 What grows is [the links and their pings](what-grows-with-the-fleet.md#what-still-grows), since a gateway calls every prefill node and every other gateway. At ten times the size we would run ten fleets.
 
-## Doing it again
-
-Each machine had 8 AMD EPYC cores and 32 GiB, but for etcd's, which had 2. Thirty-one ran two gateways and a load generator, with equal shares of the load. Seventeen shared the workers.
-Their speeds differ by up to a factor of 2, and none was picked or replaced. They are joined by tunnels, which took about a core on each.
-**Allow a gateway machine like these 1,300 requests a second.** At 2,200 the slow ones shed load and are late.
-
-Put `baton`, [`deploy/host.sh`](../deploy/host.sh), a cluster secret and a list of hosts on every host, and start an etcd. The hosts' clocks must agree.
-
-```text
-edge-0 2 0 0
-worker-0 0 29 118
-```
-
-```sh
-everywhere() { while read -r host _; do ssh -n "$host" "./host.sh hosts $host $*" & done <hosts; }
-
-everywhere up --etcd http://ETCD:2379 --secret-file secret --insecure-without-api-keys
-sleep 20
-(everywhere load 40000 --seed 1 --threads 3 --drain 30 --start-at $(($(date +%s) + 20)); wait)
-while read -r host _; do scp "$host:$host.bench" .; done <hosts
-baton bench merge *.bench --plot run.svg
-```
-
-Our runs used `host.sh`, but reached their hosts by other means than `ssh`.
-
-| For | Add |
-|---|---|
-| the shift | `load 3275 --phase mooncake-conversation.jsonl:4500:90 --phase azure-conv.jsonl:16200:90 --copies 25` |
-| a cold start and a surge | `load 40000 --duration 145 --warmup 0 --extra 90..120=peak:1`, and `merge --mark 0=cold --mark 10=warm --mark 90..120=surge --mark 125=after` |
-| full pools | `up --faults --pages 16000`, `load 40000 --duration 80`, and `baton fault --state-dir baton-state delay-writes --up-to 200ms --for 100s` on the workers |
-| the bad day | `up --faults`, and [`bad-day.sh`](../tools/scale/bad-day.sh) in place of `host.sh load`. It sends the load and injects its own host's faults, and `bad-day.sh report *.bench` gives a row for each |
-
-Every gateway machine also runs [a control](../docs/workload.md#the-control), so that the machines' own delays are not taken for Baton's. In the bad day the slowed machine's gateways and control get four
-of its cores, at half speed, and its load generator the other four. The remote clients send one machine's load to four gateway machines of 3 cores, which are cut off together.
-
-With 35 GB of memory, `baton sim --seed 1 --gateways 24 --prefill 500 --decode 2000 --duration 11 --warmup 6 --drain 1 [--failure NAME]` [simulates](../tools/sim/README.md) the same fleet. It has no CPU and no stalls,
-so it shows none of the late cancels.
+[tools/scale](../tools/scale/README.md) has the machines, and how to do it again.

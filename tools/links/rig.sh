@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs `baton bench` on a fleet in which each worker is behind a slow link of its own. Needs root,
-# iproute2 and four cores. docs/benchmarks.md has the figures.
+# iproute2 and four cores. docs/results.md has the figures.
 #
 #   rig.sh [OPTIONS] [-- FLAGS OF baton bench]
 #
