@@ -89,6 +89,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Overload, and how it is judged](overload.md)
 - [Memory in a long run](memory-in-a-long-run.md)
 - [Tests on four cores](tests-on-four-cores.md)
+- [Modules in layers](modules-in-layers.md)
 
 ### Runs, the worse ones too
 

@@ -17,7 +17,11 @@ The generators were at most 24 ms behind. The machines that were cut off are not
 We keep only the slowest echo of each second, and cannot say whose.
 
 In the cut a client probes all 35 spares, and the slowest voids its second at all of them. With a limit of 5% of 11 s, one slow tunnel for one second is then too many. Voiding each pair of client and gateway machine by itself would
-excuse fewer timings and void far fewer seconds. We did not change the rule after seeing the result. It excused nothing: no timing in a void second was late.
+excuse fewer timings and void far fewer seconds. That run stays unproven, though the rule excused nothing: no timing in a void second was late.
+
+Later runs void each pair by itself (defce1d), and an independent check accepted the change before they began. A timing is set aside only if the generator was late, or the control of a machine that it went to, so the new rule excuses
+a subset of what the old one did. The 5% is of the machines' seconds that had both load and a control. Counting every spare's second would have let idle ones dilute it. The share can still be lower than the old one, so the two do not compare.
+With two gateway addresses and an idle spare on loopback, and one control stopped for 1.2 s, 2 of 20 seconds were void, and 39 of 384 first tokens were set aside.
 
 The 260 ms cancel ended at 152 s, in a second that was not void. It is not counted because it involved a gateway that had been cut off, inside the window of 139 s to 153 s that the earlier days also had.
 But the cut had healed, and that gateway had passed its health check. We have not found what it waited for.
