@@ -73,7 +73,28 @@ gives vLLM two prompts at a time, because vLLM would batch an early prompt with 
 
 At three times what it could serve (4.2 a second), it served 4.6, `busy` took at most 0.1 s, and a modest tenant got 7 of 7.
 
-MEASURED
+## Beside vllm-router
+
+[The tables](../docs/real-models.md#beside-vllm-router) are the third attempt, with seed 14454. One client is 6% behind at the median, and 14% in tokens/s in its worst run, with
+only eight requests in each. Eight clients are 22% ahead. We did not find out why. The connector alone, behind that router, is 6% ahead. Two things differ: prefill gets two
+prompts at a time, and decode neither tokenizes nor detokenizes.
+
+The first two attempts had Baton twice as fast, and were unfair. One gave each vLLM a single core, on which NIXL's threads spin. In the other, `NixlConnector` had pinned
+both of its workers to the machine's last core, which the script now undoes. A fair start after that, with Baton's default objectives, was stopped after one run:
+one client had 702 ms and 11 tokens/s against 488 and 14, and of eight clients' 64 requests **57 were refused**. The first eight did not fit in 3 s, and that client
+answers `busy` by sending its next request at once. So the timed runs use an objective of 10 s.
+
+## The fake model
+
+The simulator at load 1.4 prints the same figures before and after (seed 7301: 210.4 good a second). On real processes, 1 + 4 at load 1.4 on busy cores, by turns, all
+answers were good, and a token cost 14.0, 14.8 and 13.0 µs before, and 14.9, 14.2 and 13.0 after.
+
+## What an independent check found
+
+- **A schema that vLLM fails with a 500 was taken for a broken transfer**, since vLLM reports both alike. One such request a second closed every window, and another tenant got 5
+  of 24. Now a constrained request that vLLM fails is tried once more, and blames no worker. Plain ones still do, or a decode whose loads all fail would never be avoided.
+- `stop` with `min_tokens` ended too soon. It is now a 400.
+- Four tests had been loosened for fear of a busy machine, in a commit about docs (30b3773). None had failed. They were put back (d45750e).
 
 ## Left undone
 
