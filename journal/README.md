@@ -90,6 +90,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Memory in a long run](memory-in-a-long-run.md)
 - [Tests on four cores](tests-on-four-cores.md)
 - [Modules in layers](modules-in-layers.md)
+- [Docs for users](docs-for-users.md)
 
 ### Runs, the worse ones too
 
@@ -97,6 +98,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [The second benchmarks](the-second-benchmarks.md)
 - [The first runs at full size](the-first-full-size-runs.md)
 - [Full size, every time](full-size-every-time.md)
+- [The third benchmarks](the-third-benchmarks.md)
 - [The bad day again](the-bad-day-again.md)
 - [The whole fleet](the-whole-fleet.md)
 - [The runs of `baton chaos`](chaos-runs.md)
@@ -104,4 +106,3 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Restarts, drains and a lost etcd, under load](restarts-under-load.md)
 - [The first audit](the-first-audit.md)
 - [The second audit](the-second-audit.md)
-- [The third benchmarks](the-third-benchmarks.md)

@@ -47,3 +47,29 @@ The simulator's figures are from `baton sim --load 3 --duration 100 --warmup 1 -
 An independent check read the changes since a686986, up to 44a712d, and ran nothing. The repairs that it led to, in `pool-full`,
 `decode-drain`, `bit-flips`, `security.rs`, the storm with no fence, the model's time and the simulator's forgotten cancels, came after it.
 Another independent check read those, up to d4efe12, against what they replace and against a686986. The rows above have what it found.
+
+## Round 3
+
+Two independent checks read the changes from `e54d9a3` to `a634f6f`, and `defce1d`, `d45750e` and `2f3e0ec`. The last column is their verdict.
+
+| Change | Why | As strict? |
+|---|---|---|
+| The bad day gets a script and a control (11118cb, 2ce4066) | Two parts could not tell Baton's delay from their own | **Not at first.** The slowed gateways had 2.5 cores, against about 2.0 before, and a whole fault could be void and still pass. 9667eca mended both |
+| The control voids a second only for the machine whose echo was late (defce1d) | One slow echo voided a client's timings at every machine | Yes: it sets aside a subset of what it did. But one machine in 20 or more can be void throughout and stay under 5%, so read the slow machine's own report |
+| The simulator excuses `superseded` beside another connection (d686f18) | A stream that was taken over had hung | **No**: it also excused a client's only live connection. Tightened, it failed seed 601121. The system was mended (cb58e91), and the excuse removed (ed3c507) |
+| The simulator fails a pause of 2 s with no cause (d686f18). `overload-3x` allows none over 500 ms (8c75dea). The registry's model check excuses less (9a50788) | Too lenient | Stricter |
+| `stages` checks each attempt, and not each request (f21f584) | A later attempt may now use any two machines | Yes |
+| A starting gateway has two round trips longer to be introduced, behind a link with a delay (bf36950) | The new slow-link seeds failed 1 in 60 on the judge's assumption of a fast link | No older seed is judged differently |
+| A chaos test's three fleets run one after another (ce80da7) | [Four cores](tests-on-four-cores.md) | Less contention, with the same seeds, sizes and limits |
+| A stalled move is called off, and not adopted back (d3362fe) | That path is gone | Stricter |
+| A heavy hitter's streams are slowed, and not paused (d96718b) | The promise changed | Stricter: a token in any 7 steps |
+| `stalled-moves` proves its hit by late writes and moved streams (c8c1496) | It had failed under drain, which refuses no write in a short hold | Yes. Its limits, workload and seed are the same |
+| The throttling relay finds its dialler with one query (6bd0df8) | `slow-links` missed its fault in 2 of 150 short runs | Yes. No limit, load or seed changed |
+| 21 unit tests of the scheduler and the door, and two tests of the links' thread, went with them (d379248, f99f3e4) | [A plainer gateway](a-plainer-gateway.md) | **They were not listed at first.** The unchanged attacks and the audit's parts stand in for them, and passed. A cancel behind its tenant's new connections has no unit test |
+| Slow start's assertions went with it (3544e6c). The NIC's acknowledgements are read in tests (577bb44) | [The window](links-are-a-resource.md) replaced it | The check asked for a test of the window. 5e8827e also removed a unit test of `delivery.rs`, and the check did not look for its replacement |
+| Tests keep the drain's old times, as settings (200cd92) | The defaults changed | Yes. But no chaos scenario runs the new defaults |
+| The forger reads the handshake's new identity (132b125) | The wire changed | Yes |
+| Four tests of vLLM behind the gateway were loosened (30b3773): a silent retry, either of two trials, one stream for two, and 120 s for 20 | None had failed. It was for fear of a busy machine | **No, and it was not listed.** d45750e put all four back. A run with over 5% void is now skipped after its other assertions, which means unproven |
+| vLLM's tests add a crowded pause, pause twice, and wait for more answers (f1c3942, 2f3e0ec) | With the checks off they saw too few wrong texts | They only add load |
+| A pause is filed 50 ms after its last token, and a row's share of good requests is by cause (f576cb0, a4250b7) | Pauses were charged to the wrong fault | No verdict changes, but rows do not compare exactly with older tables |
+| The lab's and the simulator's files moved (24ead39, 6ab455c, a6f19d0, 475e324) | Layout | Not checked by those two. 200 seeds kept their fingerprints |
