@@ -75,7 +75,7 @@ At three times what it could serve (4.2 a second), it served 4.6, `busy` took at
 
 ## Beside vllm-router
 
-[The tables](../docs/real-models.md#beside-vllm-router) are the last of four attempts, with seed 14454. One client is 6% behind at the median, and 14% in tokens/s in its worst run, with
+[The tables](the-third-benchmarks.md#the-gateway-beside-vllm-router) are the last of four attempts, with seed 14454. One client is 6% behind at the median, and 14% in tokens/s in its worst run, with
 only eight requests in each. Eight clients are 22% ahead. We did not find out why. The connector alone, behind that router, is 6% ahead. Two things differ: prefill gets two
 prompts at a time, and decode neither tokenizes nor detokenizes.
 
