@@ -68,6 +68,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 
 ### vLLM
 
+- [Testing the connector, and setting it beside NIXL](testing-the-connector.md)
 - [A real model behind the gateway](a-real-model-behind-the-gateway.md)
 
 ### Operating

@@ -50,7 +50,7 @@ Another independent check read those, up to d4efe12, against what they replace a
 
 ## Round 3
 
-Two independent checks read the changes from `e54d9a3` to `a634f6f`, and `defce1d`, `d45750e` and `2f3e0ec`. The last column is their verdict.
+Three independent checks read the changes from `e54d9a3` to `514a7e0`. The last column is their verdict.
 
 | Change | Why | As strict? |
 |---|---|---|
@@ -72,4 +72,5 @@ Two independent checks read the changes from `e54d9a3` to `a634f6f`, and `defce1
 | Four tests of vLLM behind the gateway were loosened (30b3773): a silent retry, either of two trials, one stream for two, and 120 s for 20 | None had failed. It was for fear of a busy machine | **No, and it was not listed.** d45750e put all four back. A run with over 5% void is now skipped after its other assertions, which means unproven |
 | vLLM's tests add a crowded pause, pause twice, and wait for more answers (f1c3942, 2f3e0ec) | With the checks off they saw too few wrong texts | They only add load |
 | A pause is filed 50 ms after its last token, and a row's share of good requests is by cause (f576cb0, a4250b7) | Pauses were charged to the wrong fault | No verdict changes, but rows do not compare exactly with older tables |
-| The lab's and the simulator's files moved (24ead39, 6ab455c, a6f19d0, 475e324) | Layout | Not checked by those two. 200 seeds kept their fingerprints |
+| The lab's and the simulator's files moved (24ead39, 6ab455c, a6f19d0, 475e324) | Layout | Yes: no limit, seed or assertion differs, and 200 seeds kept their fingerprints |
+| The audit's new part `unnamed` excuses a cancel at a frozen gateway (d4f33ae) | Its first run failed on 19 late cancels. 18 went to a frozen gateway, which P2 does not bind, and the checker itself had stalled for the other | No older test is weakened. But it excuses that gateway until the stream ends, and not until its 200, which should be narrowed |
