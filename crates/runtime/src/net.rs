@@ -10,7 +10,8 @@ use nix::{getsockopt_impl, setsockopt_impl, sockopt_impl};
 use rustix::net::sockopt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
 use crate::handshake::{self, KeyShare};
@@ -22,6 +23,13 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Past this the oldest is dropped, so that callers without the secret cannot use up the node's files.
 const HANDSHAKES_MAX: usize = 512;
+
+/// When a partition heals, a gateway dials every worker at once, on the thread that ends streams.
+/// Connecting and agreeing on keys each take this many turns in a round of its run queue. They have
+/// a queue each, or the first to connect would time out behind the last.
+const TURNS_PER_ROUND: usize = 16;
+static CONNECTING: Semaphore = Semaphore::const_new(TURNS_PER_ROUND);
+static AGREEING: Semaphore = Semaphore::const_new(TURNS_PER_ROUND);
 
 const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(60);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
@@ -75,6 +83,7 @@ pub async fn accept(listener: &TcpListener) -> TcpStream {
 
 /// Opens an authenticated connection to the node that `purpose` names, and to no other.
 pub async fn dial(address: &str, secret: &Secret, purpose: Purpose) -> io::Result<Connection> {
+    wait_for_turn(&CONNECTING).await;
     let connect = async {
         let mut stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
@@ -85,6 +94,11 @@ pub async fn dial(address: &str, secret: &Secret, purpose: Purpose) -> io::Resul
         Ok(Connection { stream, session })
     };
     timeout(HANDSHAKE_TIMEOUT, connect).await?.inspect_err(|error| report(address, error))
+}
+
+async fn wait_for_turn(turns: &Semaphore) {
+    let _turn = turns.acquire().await;
+    yield_now().await;
 }
 
 /// Runs `connection` for every peer that proves that it knows the secret.
@@ -135,7 +149,9 @@ async fn challenge(
 
 /// The dialler's half.
 async fn answer(stream: &mut TcpStream, secret: &Secret, purpose: Purpose) -> io::Result<Session> {
-    let (answered, message) = handshake::answer(secret, purpose, &read_key_share(stream).await?)?;
+    let challenge = read_key_share(stream).await?;
+    wait_for_turn(&AGREEING).await;
+    let (answered, message) = handshake::answer(secret, purpose, &challenge)?;
     stream.write_all(&message).await?;
     answered.finish(read_array(stream).await?)
 }

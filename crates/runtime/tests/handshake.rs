@@ -3,6 +3,7 @@ use std::io;
 use baton_runtime::{Connection, Purpose, Secret, TAG_BYTES, net};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::task::{JoinSet, yield_now};
 
 /// "baton", the version, a public key and a tag.
 const GREETING_BYTES: usize = 5 + 2 + 32 + TAG_BYTES;
@@ -130,4 +131,24 @@ async fn a_recorded_handshake_fools_neither_end() {
             .await
             .contains("another cluster secret")
     );
+}
+
+#[tokio::test]
+async fn a_crowd_of_dials_leaves_turns_for_the_rest_of_the_thread() {
+    const DIALS: usize = 100;
+    let (listener, address) = listen().await;
+    let listener = listener.into_std().unwrap();
+    let mut dials = JoinSet::new();
+    for _ in 0..DIALS {
+        let address = address.clone();
+        dials.spawn(async move { dial(&address, "right", NODE).await });
+    }
+    let (mut connections, mut most_in_a_round) = (Vec::new(), 0);
+    while connections.len() < DIALS {
+        let before = connections.len();
+        yield_now().await;
+        connections.extend(listener.incoming().map_while(Result::ok));
+        most_in_a_round = most_in_a_round.max(connections.len() - before);
+    }
+    assert!(most_in_a_round <= DIALS / 3, "{most_in_a_round} in one round");
 }
