@@ -26,7 +26,7 @@ fn a_thousand_seeds_keep_every_promise() {
 
 #[test]
 fn seeds_that_once_failed_pass() {
-    for seed in [7_009_449, 2_081_014_295, 3_081_011_401] {
+    for seed in [7_009_449, 2_081_014_295, 3_081_011_401, 762_146_558, 5_762_138_247] {
         let sweep = sweep(seed..seed + 1, 1, || ());
         assert!(sweep.failures.is_empty(), "{:?}", sweep.failures);
     }

@@ -172,13 +172,15 @@ impl Request {
         }
     }
 
-    /// Refuses the readers that have had no token. Any others lost their stream to another gateway,
-    /// whose client may have gone, so they stay and retry.
+    /// Refuses the readers that have had no token, while that is still prompt. Any others lost their
+    /// stream to another gateway, whose client may have gone, so they stay and retry.
     pub(super) fn refuse(&mut self, context: &mut Context) {
         context.router.overload.count(self.answer.position(), false);
         let error =
             if context.router.are_transfers_stalled() { Error::STALLED } else { Error::BUSY };
-        self.answer.fail(context, |newcomer| newcomer.map(|_| error.clone()));
+        self.answer.fail(context, |newcomer| {
+            newcomer.filter(|it| !it.is_past_refusal).map(|_| error.clone())
+        });
         self.dequeue(context);
         self.details.opened_at = context.awake;
         self.details.retries.prompt_refusals = 0;
