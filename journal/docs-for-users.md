@@ -16,3 +16,8 @@ The sabotaged demo needs a feature, and the README gave it as a second release b
 | **Run both demos from a debug build** | No new code. The feature changes a few of our crates, and no library |
 
 From a fresh clone, on four cores of a machine with a load average of 40 to 56: the debug build took 135 s, and the sabotaged demo then took 30 s with its build. The release build took 416 s.
+
+## As a new user
+
+From a fresh clone, `cargo xtask test` passed all 509 tests in 10 min 17 s on four cores, its build included, at about `514a7e0`. `cargo xtask up-vllm` served the small model. Getting started and deploying were run on loopback,
+with etcd, both proxies and a change of secret. Kubernetes, the five commands of `vllm.md` and `/etc/baton` itself were not. An independent check then found three claims that said more than had been run, and they were mended.
