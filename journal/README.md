@@ -107,3 +107,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Restarts, drains and a lost etcd, under load](restarts-under-load.md)
 - [The first audit](the-first-audit.md)
 - [The second audit](the-second-audit.md)
+- [The third audit](the-third-audit.md)

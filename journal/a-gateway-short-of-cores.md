@@ -2,7 +2,7 @@
 
 ## The problem
 
-[An independent check](../docs/audit.md) found cancels late, and 503s with every gateway up, when a gateway of eight threads shared
+[An independent check](the-second-audit.md#the-last-passes) found cancels late, and 503s with every gateway up, when a gateway of eight threads shared
 eight cores with twelve busy workers. Its threads were waiting for a core, and we had left it at that.
 
 Every run here is `taskset -c 0-7 tools/audit/run PART`, with no link-time optimization, on a machine with a load average of 25 to 80 on 32

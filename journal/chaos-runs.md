@@ -41,7 +41,7 @@ seeds 12 and 13. **All passed**, with no wrong token, gap, duplicate, late cance
 | `decode-drain`, under Mooncake's conversations at 50 a second | Longest pause 138; 136; 142 ms |
 | `long-prompts` | Longest pause 6.3 s, and 20.7 s with fixed roles. [Few long prompts get in](room-for-a-long-stream.md) |
 | `overload-3x`, `overload-10x` | 295 and 291 good a second, and 272 and 274 with fixed roles |
-| [The attacks](#attacks), but `hoard` | The bystander was at least 99.5% good, its slowest cancel took under 30 ms, and the gateway had at most 439 MiB. In [a later run](../docs/audit.md), on slower machines, it was 98.6% good in `huge-streams`, and a cancel took 189 ms in `unread-long-replays` |
+| [The attacks](#attacks), but `hoard` | The bystander was at least 99.5% good, its slowest cancel took under 30 ms, and the gateway had at most 439 MiB. In [a later run](the-second-audit.md#the-last-passes), on slower machines, it was 98.6% good in `huge-streams`, and a cancel took 189 ms in `unread-long-replays` |
 
 With `--page-bytes 65536`, `cancel-race`, `pause`, `prefill-crash` and `prefill-freeze` passed on 8 cores. `pool-full` and `bad-network` took nearly all 8, and failed there:
 2 and 1 cancels were late, at up to 234 ms, and 2 and 373 requests got `unavailable`. `pool-full` passed on 32 cores.

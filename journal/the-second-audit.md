@@ -44,3 +44,45 @@ The machine was shared, with a load average of 30 to 90 on 32 cores, and each fi
 
 In that pass the fleet of `forger-revoke` never became ready, and no request was sent. The cause was not found. The part picks free ports before its
 nodes bind them, and two dozen fleets were starting. It was run once more, unchanged, and passed.
+
+## The last passes
+
+**The last full pass of that design, an independent check at 6bba3b7, found no wrong token, gap, late cancel or lost page. One part failed once. And a variant of `long-heads` still broke P2.**
+
+| Roles | Parts that passed | Connections | Tokens | Cancels | Faults | [The attacks of `baton chaos`](../docs/chaos.md#attacks) |
+|---|---|---|---|---|---|---|
+| `elastic` | 57 of 58 | 100,142 | 14.1 million | 12,180 | 589 | 12 of 12 passed |
+| `fixed` | 58 of 58 | 100,043 | 15.1 million | 12,179 | 589 | 12 of 12 passed |
+
+Each part and scenario ran once, alone, on virtual machines of 8 cores, with a release build. No timing was excused by a stall. The audit's slowest cancel took 115 ms.
+In `hoard` the slowest took 103 and 51 ms, and the gateway had 705 and 674 MiB. `unread-long-replays` had the least to spare, with 135 and **189 ms**. The other scenarios of chaos last ran at 615ba23.
+
+| What failed | How | Why |
+|---|---|---|
+| `saturated-own`, with elastic roles | One request got `busy` and not `cancelled`, though the other gateway had just answered its cancel with 200. It got no token. | It was a retry, sent 0.1 ms after the 200, by the tenant that was flooding. A gateway may refuse a request before it has asked the ID's homes, which is the likely cause. [The API](../docs/api.md#cancels) says that such a request ends as `cancelled`, and also that a retry may be `busy`. The part is unchanged. |
+| `long-heads`, changed by hand so that a cancel's head comes in two pieces | **P2.** 114 of 240 timings were late, the latest at 1,526 ms. | The cookie came first, and the key in the second piece, 5 ms after the first 4,380 bytes. A gateway looked for a key only once, in what had arrived, so the cancel [waited among those with none](../docs/api.md#the-promises). |
+
+A gateway now waits for the rest of such a head (64c28f4). A third check ran that variant, `long-heads`, `newcomers`, `keyless` and `hoard` once each on that commit, on a shared machine, and none had a late timing.
+It also found that a long head with bare line feeds got no answer. That was mended in the next commit, which no independent check has run.
+
+That variant is not one of the parts. It ran under elastic roles, after a first try that a mistake in its script cut short, and that had two late cancels of three. Four others passed, each run once, and their
+slowest cancel took 35 ms. Their floods had 15,000 line feeds, a wrong key of 15 KB, a real key, or a cancel's path at a gateway with no `--api-keys`.
+
+At 615ba23 all 39 scenarios of chaos but `soak` passed under both roles, and four parts failed under both:
+
+| Part | At 615ba23 | At 6bba3b7 |
+|---|---|---|
+| `long-heads` | **P2.** 72 and 68 of 240 timings were late, the latest at 1,069 and 928 ms. Clients with no key sent bursts of 6,000 heads of 15 KB, and a tenant's cancel with a cookie of 6 KB waited among them. | A long head that shows a key is read at once. The slowest cancel took 12 ms. |
+| `attacks` | One of eight bodies of 8 MiB, sent at once by one tenant, got `busy` and not a 400. | A tenant may hold [68 MiB of large bodies](../docs/api.md#limits), and not 53. It passed. |
+| `saturated`, `saturated-own` | The gateway was 88 or 89% busy, and the parts demand 90. Nothing was late. | It was 93 or 94% busy, on other machines. Nothing was changed for that. None of 1,691 timings was late, and the slowest cancel took 98 ms. |
+
+Those two parts served about a third as many of the flood's answers as at 615ba23, on machines that seem slower. So `saturated` ran once more for each commit, side by side on 8 cores each of one machine, with fixed roles.
+The old one served 18,577 and the new one 22,905. Nothing was late, but **the new one's run failed**, as its gateway was only 88% busy. Whether the flood reaches 90% depends on the run.
+
+That does not clear a gateway that is short of cores. On cores that other work shared, [`saturated-own` failed four runs of five](a-flood-of-refusals.md) at 4e695d7, by up to 753 ms,
+and [`saturated` three of four](a-gateway-short-of-cores.md) at 133acdd. [Another entry](a-tenants-own-flood.md) has the runs between them.
+
+An earlier pass, at d99e89f, failed `saturated-threads` under both roles, with 4 late timings of up to 345 ms, and 51 more while the checker stalled. The flood has since moved to other processes, and that
+part now passes. The one at d4efe12 failed it and `saturated`, with 26 late timings of up to 799 ms.
+
+[The third audit](the-third-audit.md) came after the gateway had been rebuilt.
