@@ -100,6 +100,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [The first runs at full size](the-first-full-size-runs.md)
 - [Full size, every time](full-size-every-time.md)
 - [The third benchmarks](the-third-benchmarks.md)
+- [The last measurements of round 3](the-last-measurements.md)
 - [The bad day again](the-bad-day-again.md)
 - [The whole fleet](the-whole-fleet.md)
 - [The runs of `baton chaos`](chaos-runs.md)
