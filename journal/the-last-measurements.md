@@ -69,7 +69,7 @@ A trial of 3 minutes before `514a7e0` (seed 2846942462) passed too, and so did 1
 | fast | 3 | no pause over 500 ms | 251.0; 259.0; 254.4 | 52.59; 55.70; 55.70 | 47.39; 52.02; 49.34 | 99.61; 99.80; 99.85 | 86; 96; 124 |
 
 Every wanted figure is met. **But with fast links at load 3, two runs of four broke P2.** With seed 324870565, one of 448 cancels and deadlines ended its stream after 345 ms: a deadline, 8 s after a cold start.
-In the run on `03b6dca` below, 8 of 450 were late, and the slowest took 510 ms. The fleet shared its four cores with the load generator, and the rig has no control to tell a stall of the machine from Baton's. The cause was not found.
+In the run on `03b6dca` below, 8 of 450 were late, and the slowest took 510 ms. The fleet shared its four cores with the load generator, and the rig has no control to tell a stall of the machine from Baton's. The cause was not found. Each run prints one example, and both are deadlines that fell 8.0 to 8.5 s after the start, so chance is an unlikely explanation.
 
 With the full 120,000 pages, once each on 8 cores, with seed 609368322:
 
