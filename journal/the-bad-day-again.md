@@ -24,7 +24,32 @@ a subset of what the old one did. The 5% is of the machines' seconds that had bo
 With two gateway addresses and an idle spare on loopback, and one control stopped for 1.2 s, 2 of 20 seconds were void, and 39 of 384 first tokens were set aside.
 
 The 260 ms cancel ended at 152 s, in a second that was not void. It is not counted because it involved a gateway that had been cut off, inside the window of 139 s to 153 s that the earlier days also had.
-But the cut had healed, and that gateway had passed its health check. We have not found what it waited for.
+But the cut had healed, and that gateway had passed its health check. We let it go, and should not have.
+
+## The late cancel after the cut
+
+The next day had it again, outside the window: a deadline at 153.9 s ended its stream after 216 ms, beside a control of 13 to 24 ms. That broke P2. Marking every second showed that it was no accident.
+From 152 s to 154 s, all six remote machines saw pauses of 160 to 430 ms, and the same ones.
+
+A gateway that is cut off loses its 2,500 links together, so their dials time out together and are repeated together. When the cut heals, one round of the main thread's run queue holds 2,500 connects, and another as many key agreements.
+A cancel needs that thread too. No small fleet has enough links to show it. To repeat it on one machine, we stopped 250 + 1,000 workers for 4 s, let them go on, and timed `/health`, which also goes through that thread.
+
+| | The slowest reply in each of six thaws, ms |
+|---|---|
+| 514a7e0 | 136; 152; 137; 183; 173; 91 |
+| 03b6dca: sixteen connects and sixteen key agreements in a round | 4; 2; 2; 50; 19; 14 |
+
+The last three of each were taken on a busier machine. Jitter in the backoff would have spread the connects, but not the replies of workers that thaw together. A limit on dials in flight would let 2,500 silent workers
+hold up the dial that proves a gateway dead. Turns bound the round itself, whatever the cause of the crowd. We built only that one.
+
+## The pause in a surge
+
+The surge's longest pause was 446 ms on the first set of machines, and 2.5 s or more in every later run. On 386 cores at 514a7e0 it was 4.0 s, where 2 s is the goal. All pauses over 1 s began in the surge's first 4 s, and 12 of the 31 gateway machines had one.
+Goodput fell to 22,000 a second for two of those seconds, and then rose to 80,000.
+
+Gateways' counters in a later bad day show what happens then. In the first 6 s they gave up 30,000 attempts, and in the next 22 s only 3,400. Three seconds in, they held 11,900 of their 37,000 links to be short, and three seconds later 600.
+So the onset chokes the network, or looks as if it did, and a stream that loses its worker then has to find another in a full fleet. **We have not found why.** Two guesses are untested: that the machines' tunnels drop packets,
+and that workers open many new page connections at once. Nor have we ruled out that asking overloaded workers less often (2f6d124), which came after the first run, made it worse.
 
 ## The two earlier days, as they were reported
 
