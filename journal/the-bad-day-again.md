@@ -1,16 +1,42 @@
 # The bad day again
 
 [Two bad days](full-size-every-time.md) broke P2, and a surge took goodput from 40,000 a second to 8,000. Since then [links became a resource](links-are-a-resource.md), the gateway's HTTP side was replaced,
-and [the test got a control](measuring-a-shortage.md#a-control-for-the-bad-day). [the-whole-fleet.md](the-whole-fleet.md) has the tables.
+and [the test got a control](measuring-a-shortage.md#a-control-for-the-bad-day). [the-whole-fleet.md](the-whole-fleet.md) has the tables of the first runs.
 
 ## Every run that was started
 
 | Commit | Cores | Run | What happened |
 |---|---|---|---|
 | 255b9bd | 386 | a cold start and a surge, seed 5101 | 100.00% good in the first 10 s. 70,451 good a second through the surge, and no pause over 446 ms |
+| 255b9bd | 250 | no fault for 300 s, seed 5102 | 100.00% good, and the five promises held. The slowest cancel took 121 ms |
 | 255b9bd | 486 | the bad day, seed 1 | No late cancel. P2 and P5 unproven for the remote clients. Pauses of 1.4 s for the lost machine, 3.4 s at half speed and 2.5 s in the surge |
+| 514a7e0 | 486 | the bad day, seed 1 | **P2 was broken**, by [one deadline of 216 ms](#the-late-cancel-after-the-cut). Pauses of 1.3 s for the lost machine, and 4.8 s in the surge |
+| 514a7e0 | 386 | a cold start and a surge, seed 7 | 99.73% good in the first 10 s. 64,758 good a second through the surge, with [a pause of 4.0 s](#the-pause-in-a-surge), and 99.76% in the 5 s after it. The promises held |
+| 514a7e0 | 442 | 16,000 pages a pool, and writes up to 200 ms late, seed 8 | The promises held. 97.48% good, but 50.85% of long prompts, and a pause of 5.3 s. Round 2 had 98.6%, 57% and 3.1 s |
+| 03b6dca | 486 | the bad day, seed 1 | [The five promises held](#the-last-two-days) |
+| 03b6dca | 486 | the bad day, seed 1, on other machines | The five promises held |
+| 0b35692 | 386 | a cold start and a surge, seed 9, on the last day's machines | 97.25% good in the first 10 s. 57,445 good a second through the surge, with a pause of 4.3 s, and 99.63% in the 5 s after it. The promises held |
 
-## Why the remote clients are unproven
+## The last two days
+
+The first is before the semicolon, and the second after it. The promises held for all clients together, for the remote clients alone, and for the slowed machine's alone, over 3.5 billion tokens a day.
+0.35% and 0.09% of the seconds were void, and no timing in them was late. Measured from outside near the end, the median machine was 76% and 74% busy. The busiest were those that had been cut off, at 96% and 92%.
+
+| At | Failure | Good, % | Longest pause, s | Slowest cancel, ms | Slowest control, ms | Cancels that got 503 |
+|---|---|---|---|---|---|---|
+| 20 s | none | 100.00; 100.00 | 0.1; 0.2 | 53; 50 | 31; 76 | 0; 0 |
+| 40 s | cancels race late writes | 99.99; 99.99 | 0.3; 0.6 | 96; 108 | 46; 42 | 0; 0 |
+| 70 s | every write held | 69.11; 69.11 | 0.2; 0.2 | 68; 74 | 43; 20 | 0; 0 |
+| 100 s | 63 prefill nodes killed | 100.00; 100.00 | 0.1; 0.1 | 47; 28 | 67; 26 | 0; 0 |
+| 118 s | a worker machine destroyed | 97.89; 97.95 | **2.0; 1.5** | 96; 77 | 86; 28 | 0; 0 |
+| 140 s | four gateway machines cut off | 98.96; 98.95 | 1.4; 1.3 | 155; 173 | 69; 44 | 23; 27 |
+| 170 s | two machines at half speed | 99.85; 99.67 | **2.1; 2.8** | 92; 109 | 62; 93 | 0; 0 |
+| 240 s | twice the load | 81.64; 79.02 | **4.3; 4.4** | 110; 93 | 117; 68 | 1; 0 |
+
+Quarantine had none of a failure's pages left within 1 s of its end. 186 and 323 requests got `unavailable`, nearly all while writes were held. The remote clients were 76% good in the 30 s from the cut.
+The slowest cancels of the cut leave little slack, and a lost machine still pauses streams for longer than the 1 s that we aimed at. Full pools were not run on this commit.
+
+## Why the remote clients were unproven at first
 
 The cut lasted from 140.1 s to 151.1 s, and 19 of the six clients' 66 seconds in it were void. Seventeen were in the same three seconds, 144, 145 and 148, with a slowest echo of 51 to 84 ms.
 The generators were at most 24 ms behind. The machines that were cut off are not probed meanwhile, so it was not their three cores. No spare's own clients saw an echo over 15 ms in those seconds, so it was probably a spare's tunnel.
@@ -44,12 +70,13 @@ hold up the dial that proves a gateway dead. Turns bound the round itself, whate
 
 ## The pause in a surge
 
-The surge's longest pause was 446 ms on the first set of machines, and 2.5 s or more in every later run. On 386 cores at 514a7e0 it was 4.0 s, where 2 s is the goal. All pauses over 1 s began in the surge's first 4 s, and 12 of the 31 gateway machines had one.
+The surge's longest pause was 446 ms on the first set of machines, and 2.5 s or more in every later run. On 386 cores it was 4.0 s at 514a7e0 and 4.3 s at 0b35692, where 2 s is the goal, and goodput fell from 70,451 to 64,758 and 57,445.
+Machines and commit changed together each time. At 514a7e0, all pauses over 1 s began in the surge's first 4 s, and 12 of the 31 gateway machines had one.
 Goodput fell to 22,000 a second for two of those seconds, and then rose to 80,000.
 
 Gateways' counters in a later bad day show what happens then. In the first 6 s they gave up 30,000 attempts, and in the next 22 s only 3,400. Three seconds in, they held 11,900 of their 37,000 links to be short, and three seconds later 600.
 So the onset chokes the network, or looks as if it did, and a stream that loses its worker then has to find another in a full fleet. **We have not found why.** Two guesses are untested: that the machines' tunnels drop packets,
-and that workers open many new page connections at once. Nor have we ruled out that asking overloaded workers less often (2f6d124), which came after the first run, made it worse.
+and that workers open many new page connections at once. Nor have we ruled out that asking overloaded workers less often (2f6d124), which came after the first run, made it worse. The next step is to run 255b9bd and 0b35692 in turns on one set of machines.
 
 ## The two earlier days, as they were reported
 

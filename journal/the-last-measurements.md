@@ -151,3 +151,18 @@ On 8 other cores, `255b9bd` had 7.27; 7.99; 7.41 GB/s, in turns with 7.79; 8.18;
 
 Only the CPU can be compared, since the peers' workers take no time to prefill, and 33 ms for every token. They also move no pages, and their tokens cannot be checked. [Dynamo runs a real tokenizer](the-first-benchmarks.md#what-the-peers-leave-out), and Baton's fake model does not.
 Requests a second with no model time were not measured again.
+
+## The late deadlines on the rig
+
+We ran the first 14 s of the run that was late 32 more times at `0b35692`, on eight virtual machines of 4 cores, with both seeds and with a control. In half of them the workers were kept off one core, which did not cure it.
+
+The machine has no idle time for several seconds of the start. The gateway's main thread then waits for a core for 400 to 800 ms of each second, and those seconds are void. The first run on each machine was the worst.
+Four runs had no void second, and nothing in them took over 81 ms. The other 28 were over 5% void, and so prove nothing. They had 143 late timings, of up to 754 ms. One of those was outside a void second, in a run that was 86% void.
+
+So the likely cause is that ten workers and a load generator leave the gateway too little of four cores. The two runs that had no control stand as failures, and P2 is unproven for this setup.
+
+## Seeds on the last commit
+
+180,000 more seeds ran at `0b35692`, 30,000 from each of 880000000, 1880000000 and so on up to 5880000000. Two failed, 1880025302 and 4880018526, and both fail at `514a7e0` too. They are like 762033061: a cancel got 200, and a request
+with no token ended 1.4 s and 0.4 s later. In all three, a gateway had restarted while it was cut off and missing from the list. In two of them it answered the cancel at once, as if it were the only gateway.
+That seems to be outside [what a 200 assumes](one-owner-for-each-id.md#what-is-assumed), but we have not shown it, and the judge is unchanged.

@@ -1,6 +1,6 @@
 # The whole fleet
 
-The surge and the bad day are round 3's, at `255b9bd`. The rest is round 2's.
+The surge and the bad day are round 3's, at `255b9bd`, and [later ones](the-bad-day-again.md) followed. The rest is round 2's.
 
 500 prefill and 2,000 decode nodes, each a process with real sockets, its own NIC process and 250,000 pages, served 40,000 requests a second
 of [`peak`](../docs/workload.md). Settings were the defaults, links were encrypted, and every token was checked.
@@ -61,8 +61,6 @@ The median machine was 74% busy, and the busiest 92%.
 
 Each row lasts until the next, and the last until 275 s. No second's p99 to `busy` was over 1.84 s. Quarantine had none of a failure's pages left within 1 s of its end. 72 requests got `unavailable`, all but one while writes were held.
 Half speed means that another program took a core for one millisecond in two. The fake model's sleeps were not lengthened. The slowed gateway machine's own clients were 99.26% good, with no void second.
-
-![The bad day, with all its clients](../docs/scale.svg)
 
 ### The clients on other machines
 
