@@ -7,7 +7,7 @@ import threading
 import time
 import uuid
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import asdict, dataclass, field
@@ -150,25 +150,41 @@ def at_once(work: Callable[[T], Any], items: Iterable[T], clients: int = 12) -> 
 
 
 @contextmanager
+def in_background(
+    run: Callable[[T, threading.Event], None], clients: Sequence[T]
+) -> Iterator[None]:
+    """Gives each client a thread, and an event that is set when the block ends."""
+    done = threading.Event()
+    with ThreadPoolExecutor(len(clients)) as pool:
+        futures = [pool.submit(run, client, done) for client in clients]
+        try:
+            yield
+        finally:
+            done.set()
+        for future in futures:
+            future.result()
+
+
+def ask_plain(plain: Server, questions: set[str]) -> dict[str, Answer]:
+    """What one plain vLLM answers to each question."""
+    truths = at_once(lambda each: ask(plain, json.loads(each)), questions)
+    assert all(truth.finish_reason for truth in truths), truths
+    return dict(zip(questions, truths, strict=True))
+
+
+@contextmanager
 def load(*clients: Iterator[Answer]) -> Iterator[list[Answer]]:
     """Runs each client until the block ends. The list grows as answers come."""
     answers: list[Answer] = []
-    done = threading.Event()
 
-    def run(client: Iterator[Answer]) -> None:
+    def run(client: Iterator[Answer], done: threading.Event) -> None:
         for answer in client:
             answers.append(answer)
             if done.wait(0.5 if answer.error else 0):
                 return
 
-    with ThreadPoolExecutor(len(clients)) as pool:
-        futures = [pool.submit(run, client) for client in clients]
-        try:
-            yield answers
-        finally:
-            done.set()
-        for future in futures:
-            future.result()
+    with in_background(run, clients):
+        yield answers
 
 
 class Judge:
@@ -181,9 +197,7 @@ class Judge:
     def __call__(self, answers: Iterable[Answer]) -> Counter[str]:
         answers = list(answers)
         questions = {question(answer) for answer in answers if answer.tokens} - self.known.keys()
-        truths = at_once(lambda each: ask(self.plain, json.loads(each)), questions)
-        assert all(truth.finish_reason for truth in truths), truths
-        self.known |= zip(questions, truths, strict=True)
+        self.known |= ask_plain(self.plain, questions)
         with self.record.open("a") as record:
             for answer in answers:
                 truth = self.known.get(question(answer))

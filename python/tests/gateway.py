@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any
 
 import httpx
-from clients import CLOSE, Answer, Json, ask, at_once
+from clients import CLOSE, Answer, Json, ask_plain
 from fleet import HTTP, PATIENCE_S, SECRET, WHEEL, Metrics, Server, Vllm, free_port, running
 
 BATON = str(WHEEL / "bin" / "baton")
@@ -219,9 +219,7 @@ class Judge:
         streams = list(streams)
         questions = {question(it) for it in streams if it.text or it.finish_reason}
         questions = {it for it in questions - self.known.keys() if is_greedy(it)}
-        truths = at_once(lambda each: ask(self.plain, json.loads(each)), questions)
-        assert all(truth.finish_reason for truth in truths), truths
-        self.known |= zip(questions, truths, strict=True)
+        self.known |= ask_plain(self.plain, questions)
         with self.record.open("a") as record:
             for stream in streams:
                 truth = self.known.get(question(stream))

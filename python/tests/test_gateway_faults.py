@@ -15,7 +15,7 @@ from pathlib import Path
 
 import jsonschema
 import pytest
-from clients import Json, chat, prose, salted, user
+from clients import Json, chat, in_background, prose, salted, user
 from fleet import BLOCK_TOKENS, Vllm, wait_until
 from gateway import Control, Fleet, Judge, Stream, behind_gateways, engine, plainly
 
@@ -101,21 +101,14 @@ def traveller(fleet: Fleet, rng: random.Random, streams: list[Stream]) -> None:
 def load(fleet: Fleet, *clients: Client) -> Iterator[list[Stream]]:
     """Each client asks again and again until the block ends. Streams are listed as they begin."""
     streams: list[Stream] = []
-    done = threading.Event()
 
-    def run(client: Client) -> None:
+    def run(client: Client, done: threading.Event) -> None:
         rng = random.Random()
         while not done.wait(0.2 * rng.random()):
             client(fleet, rng, streams)
 
-    with ThreadPoolExecutor(len(clients)) as pool:
-        futures = [pool.submit(run, client) for client in clients]
-        try:
-            yield streams
-        finally:
-            done.set()
-        for future in futures:
-            future.result()
+    with in_background(run, clients):
+        yield streams
 
 
 @contextmanager
