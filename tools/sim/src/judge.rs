@@ -48,14 +48,19 @@ pub struct Run {
 }
 
 impl Scenario {
-    /// With `logs`, prints every event. A broken invariant, in a node or in its memory, panics.
-    pub fn run(&self, logs: bool) -> Run {
-        let mut world =
-            World::new(self.seed, self.setup, Clients::new(self.setup.gateways, Range::default()));
+    /// Its world before anything has happened, with the requests and the faults on the agenda.
+    pub(crate) fn world(&self, logs: bool) -> World {
+        let clients = Clients::new(self.setup.gateways, Range::default());
+        let mut world = World::new(self.seed, self.setup, clients);
         (world.logs, world.clients.keeps_records) = (logs, true);
         world.clients.add(self.scripts.clone().into_iter(), &mut world.network);
         self.faults.iter().for_each(|fault| world.plan(fault.clone()));
+        world
+    }
 
+    /// With `logs`, prints every event. A broken invariant, in a node or in its memory, panics.
+    pub fn run(&self, logs: bool) -> Run {
+        let mut world = self.world(logs);
         let healed_at = self.faults.iter().map(Fault::healed_at).max().unwrap_or_default();
         let last_due = self.scripts.last().map_or(Duration::ZERO, |script| script.plan.due);
         world.run_until(healed_at);

@@ -25,6 +25,7 @@ mod judge;
 mod load;
 mod memory;
 mod network;
+mod nodes;
 #[cfg(test)]
 mod registry_tests;
 #[cfg(test)]

@@ -1,9 +1,10 @@
-//! A pool's memory that knows who may touch each page, and crashes the run if anyone else does.
+//! A pool's memory that knows who may touch each page, and catches anyone else in the act.
 
 use std::cell::Cell;
+use std::mem;
 use std::sync::Arc;
 
-use baton_pool::{Page, Pool};
+use baton_pool::{Page, PageId, Pool};
 use baton_transport::Memory;
 use parking_lot::Mutex;
 
@@ -18,12 +19,13 @@ enum Party {
 }
 
 /// One party's mapping of the pool.
-pub(crate) struct CheckedMemory {
+#[derive(Clone)]
+pub struct CheckedMemory {
     party: Party,
     pages: usize,
     page_bytes: usize,
-    /// If not, it is plain memory, and stray writes are left to the seals.
-    is_checked: bool,
+    /// Any use out of turn panics. Otherwise it goes ahead, and the NIC's are counted.
+    is_strict: bool,
     shared: Arc<Mutex<Shared>>,
 }
 
@@ -33,58 +35,86 @@ struct Shared {
     slots: Vec<u8>,
     /// What the NIC has written since the last audit.
     unaudited: Vec<Page>,
+    stray_copies: usize,
+    uses_by_worker: usize,
 }
 
 impl CheckedMemory {
     /// Fresh memory, as its worker maps it.
-    pub(crate) fn new(pages: u32, page_bytes: usize, is_checked: bool) -> Self {
-        Self {
-            party: Party::Worker,
-            pages: pages as usize,
-            page_bytes,
-            is_checked,
-            shared: Arc::default(),
-        }
+    pub(crate) fn new(pages: u32, page_bytes: usize, is_strict: bool) -> Self {
+        let (party, pages) = (Party::Worker, pages as usize);
+        Self { party, pages, page_bytes, is_strict, shared: Arc::default() }
     }
 
-    pub(crate) fn for_worker(&self) -> Self {
-        Self { party: Party::Worker, shared: self.shared.clone(), ..*self }
+    pub fn for_nic(&self) -> Self {
+        Self { party: Party::Nic, ..self.clone() }
     }
 
-    pub(crate) fn for_nic(&self) -> Self {
-        Self { party: Party::Nic, shared: self.shared.clone(), ..*self }
-    }
-
-    /// Holds the NIC's latest writes against the pool's books. Call it before the worker hears of them.
-    pub(crate) fn audit(&self, pool: &Pool) {
-        for page in self.shared.lock().unaudited.drain(..) {
+    /// Counts the NIC's copies since the last audit that hit a page which had been freed, or which
+    /// the worker had begun to use. Call it before the worker hears of them.
+    pub fn audit(&self, pool: &Pool) -> usize {
+        let Shared { unaudited, stray_copies, .. } = &mut *self.shared.lock();
+        for page in unaudited.drain(..) {
             let current = pool.generation(page.id);
-            assert!(current == page.generation, "a stale write: to {page:?}, now at {current:?}");
+            if current != page.generation {
+                assert!(!self.is_strict, "a stale write: to {page:?}, now at {current:?}");
+                *stray_copies += 1;
+            }
         }
+        mem::take(stray_copies)
+    }
+
+    pub fn uses_by_worker(&self) -> usize {
+        self.shared.lock().uses_by_worker
+    }
+
+    pub fn bytes(&self, page: PageId) -> Vec<u8> {
+        self.slot(&mut self.shared.lock().slots, page).1.to_vec()
+    }
+
+    pub fn flip_a_bit(&self, page: PageId) {
+        self.slot(&mut self.shared.lock().slots, page).1[0] ^= 1;
+    }
+
+    /// The page's stamp, and its bytes.
+    fn slot<'a>(
+        &self,
+        slots: &'a mut Vec<u8>,
+        page: PageId,
+    ) -> (&'a mut [u8; STAMP_BYTES], &'a mut [u8]) {
+        assert!((page.0 as usize) < self.pages, "no such page");
+        let slot_bytes = STAMP_BYTES + self.page_bytes;
+        let start = page.0 as usize * slot_bytes;
+        if slots.len() < start + slot_bytes {
+            slots.resize(start + slot_bytes, 0);
+        }
+        slots[start..][..slot_bytes].split_first_chunk_mut().expect("it fits")
     }
 
     /// Stamps the page as this party's, and passes on its bytes.
     fn touch(&self, page: Page, is_write: bool, access: impl FnOnce(&mut [u8])) {
-        assert!((page.id.0 as usize) < self.pages, "no such page");
-        let (slots, slot_bytes) = (&mut self.shared.lock().slots, STAMP_BYTES + self.page_bytes);
-        let start = page.id.0 as usize * slot_bytes;
-        if slots.len() < start + slot_bytes {
-            slots.resize(start + slot_bytes, 0);
-        }
-        let (stamp, bytes) = slots[start..][..slot_bytes].split_first_chunk_mut().expect("it fits");
-        if !self.is_checked {
-            return access(bytes);
-        }
+        let shared = &mut *self.shared.lock();
+        let (stamp, bytes) = self.slot(&mut shared.slots, page.id);
         let last = u128::from_le_bytes(*stamp);
         let ours = u128::from(page.generation.0) << 8 | self.party as u128;
 
         // Stamps only rise. The worker's is above the NIC's, so a page is live from the worker's first look.
-        let is_same_generation = last != 0 && last >> 8 == ours >> 8;
-        assert!(ours >= last || is_same_generation, "a stale write or read: {page:?} was reused");
-        assert!(ours >= last, "a stale write: to {page:?}, which is live");
-        assert!(is_write || is_same_generation, "{page:?} was read before it was written");
-        *stamp = ours.to_le_bytes();
+        if self.is_strict {
+            let is_same_generation = last != 0 && last >> 8 == ours >> 8;
+            assert!(
+                ours >= last || is_same_generation,
+                "a stale write or read: {page:?} was reused"
+            );
+            assert!(ours >= last, "a stale write: to {page:?}, which is live");
+            assert!(is_write || is_same_generation, "{page:?} was read before it was written");
+        }
+        *stamp = ours.max(last).to_le_bytes();
         access(bytes);
+        match self.party {
+            Party::Worker => shared.uses_by_worker += 1,
+            Party::Nic if ours < last => shared.stray_copies += 1,
+            Party::Nic => shared.unaudited.push(page),
+        }
     }
 }
 
@@ -103,34 +133,23 @@ impl Memory for CheckedMemory {
 
     fn write(&mut self, page: Page, offset: usize, new: &[u8]) {
         self.touch(page, true, |bytes| bytes[offset..][..new.len()].copy_from_slice(new));
-        if self.party == Party::Nic && self.is_checked {
-            self.shared.lock().unaudited.push(page);
-        }
     }
 }
 
 /// Memory as a job or the sender has it. The worker cannot stop those, so their pages must be pinned.
-pub(crate) struct ThreadView<'a, M> {
-    memory: &'a mut M,
-    pool: &'a Pool,
-    unpinned_uses: Cell<usize>,
+pub(crate) struct ThreadView<'a> {
+    pub(crate) memory: &'a mut CheckedMemory,
+    pub(crate) pool: &'a Pool,
+    pub(crate) unpinned_uses: &'a Cell<usize>,
 }
 
-impl<'a, M> ThreadView<'a, M> {
-    pub(crate) fn new(memory: &'a mut M, pool: &'a Pool) -> Self {
-        Self { memory, pool, unpinned_uses: Cell::new(0) }
-    }
-
-    pub(crate) fn unpinned_uses(&self) -> usize {
-        self.unpinned_uses.get()
-    }
-
+impl ThreadView<'_> {
     fn note(&self, page: Page) {
         self.unpinned_uses.update(|uses| uses + usize::from(self.pool.pins(page) < Some(1)));
     }
 }
 
-impl<M: Memory> Memory for ThreadView<'_, M> {
+impl Memory for ThreadView<'_> {
     fn pages(&self) -> usize {
         self.memory.pages()
     }

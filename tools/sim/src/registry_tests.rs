@@ -1,13 +1,11 @@
 //! What a fleet of several gateways must do about cancels, beyond what a seed's judge asks.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use baton_lab::record::{Fate, Record};
 use baton_protocol::Role;
 
 use crate::Scenario;
-use crate::clients::Clients;
 use crate::faults::Harm;
 use crate::ids::ProcessId;
 use crate::shells::Shell;
@@ -39,11 +37,7 @@ impl Scenario {
     #[track_caller]
     fn play(&self) -> (World, Vec<Record>) {
         self.must_pass();
-        let clients = Clients::new(self.setup.gateways, Range::default());
-        let mut world = World::new(self.seed, self.setup, clients);
-        world.clients.keeps_records = true;
-        world.clients.add(self.scripts.clone().into_iter(), &mut world.network);
-        self.faults.iter().for_each(|fault| world.plan(fault.clone()));
+        let mut world = self.world(false);
         world.await_clients(self.scripts.last().unwrap().plan.due);
         let records = std::mem::take(&mut world.clients.tally.records);
         (world, records)

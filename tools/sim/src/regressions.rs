@@ -13,13 +13,11 @@ use baton_transport::{FaultKind, FenceKind};
 use baton_worker::Sabotage;
 
 use crate::Scenario;
-use crate::clients::Clients;
 use crate::conditions::Conditions;
 use crate::faults::{Fault, Harm};
 use crate::ids::ProcessId;
 use crate::rig::gateway_node;
 use crate::setup::Setup;
-use crate::world::World;
 
 const GATEWAY: ProcessId = ProcessId(0);
 const OTHER_GATEWAY: ProcessId = ProcessId(1);
@@ -279,10 +277,7 @@ fn nor_do_two_while_a_gateway_that_was_told_of_it_lives() {
 fn only_load_that_could_fill_a_machine_excuses_busy() {
     let is_excused = |decode_pages| {
         let scenario = Scenario::calm(decode_pages).asking(500..502, None);
-        let setup = scenario.setup;
-        let mut world = World::new(0, setup, Clients::new(setup.gateways, Range::default()));
-        world.clients.keeps_records = true;
-        world.clients.add(scenario.scripts.clone().into_iter(), &mut world.network);
+        let mut world = scenario.world(false);
         world.await_clients(Duration::from_secs(1));
         let records = &world.clients.tally.records;
         scenario.was_loaded(&records[1].connections[0], records)
@@ -294,12 +289,8 @@ fn only_load_that_could_fill_a_machine_excuses_busy() {
 #[test]
 fn a_page_that_is_back_before_the_last_request_is_due_is_still_timed() {
     let stall = Harm::Nic { decode: DECODE, kind: FaultKind::StallCopies, up_to_ms: None };
-    let Scenario { setup, scripts, faults, .. } =
-        Scenario::calm(1000).with(500..4000, stall).asking(1000..1001, Some(100));
-    let mut world = World::new(0, setup, Clients::new(setup.gateways, Range::default()));
-    world.clients.add(scripts.into_iter(), &mut world.network);
+    let scenario = Scenario::calm(1000).with(500..4000, stall).asking(1000..1001, Some(100));
     // The judge is not told of the fault, so the page is held for no reason that it knows.
-    faults.into_iter().for_each(|fault| world.plan(fault));
-    let reclaim = world.await_clients(Duration::from_secs(10));
+    let reclaim = scenario.world(false).await_clients(Duration::from_secs(10));
     assert!(reclaim.after > Duration::from_secs(2), "{reclaim:?}");
 }

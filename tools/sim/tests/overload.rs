@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use baton_model::{PAGE_TOKENS, Profile};
 use baton_protocol::{BlockHash, Call, CallerId, Priority, Refusal, Reply, Role};
-use baton_sim::rig::{Lane, Ram, Rig, chat, reservation, worker_node};
+use baton_sim::rig::{Lane, Machine, Rig, chat, reservation};
 use baton_transport::FenceKind;
 use baton_worker::{Action, Sabotage};
 
@@ -36,7 +36,7 @@ fn whoever_is_admitted_under_overload_gets_a_first_token_in_time() {
 #[test]
 fn short_prompts_do_not_take_the_room_that_a_moved_stream_is_waiting_for() {
     let mut decode =
-        worker_node(Role::Decode, &Ram::new(4), Profile::Quillmark, 0, Sabotage::default());
+        Machine::new(Role::Decode, 4, Profile::Quillmark, 0, Sabotage::default()).worker;
     let mut refusal = |at_ms, priority, pages| {
         let reserve =
             reservation(at_ms, priority, pages * PAGE_TOKENS, vec![BlockHash([0; 16]); pages]);

@@ -28,15 +28,18 @@ impl Survey {
     /// Once a second.
     pub(super) fn sample(&mut self, world: &World) {
         self.messages.push(ROLES.map(|role| messages_sent(world, role)));
-        let mut streams: Vec<usize> =
-            world.workers().filter(|it| it.worker.is_stepping()).map(|it| it.streams).collect();
+        let mut streams: Vec<usize> = world
+            .workers()
+            .filter(|it| it.machine.worker.is_stepping())
+            .map(|it| it.streams)
+            .collect();
         streams.sort_unstable();
         let Some(last) = streams.len().checked_sub(1) else { return };
         self.samples += 1.0;
         for (total, rank) in self.streams.iter_mut().zip([0, last / 2, last]) {
             *total += streams[rank] as f64;
         }
-        for worker in world.workers().map(|shell| &shell.worker) {
+        for worker in world.workers().map(|shell| &shell.machine.worker) {
             let pool = worker.pool();
             let percent = 100.0 * (pool.size() - pool.available()) as f64 / pool.size() as f64;
             self.fullest_percent = self.fullest_percent.max(percent);
@@ -50,7 +53,7 @@ impl Survey {
     /// Call it when the load ends, before the batches thin out.
     pub(super) fn count_frames(&mut self, world: &World) {
         let frames: u64 = world.workers().map(|shell| shell.step_frames).sum();
-        let tokens: u64 = world.workers().map(|shell| shell.worker.counters().tokens).sum();
+        let tokens: u64 = world.workers().map(|shell| shell.machine.worker.counters().tokens).sum();
         self.tokens_per_frame = tokens as f64 / frames.max(1) as f64;
     }
 
@@ -94,7 +97,7 @@ fn messages_sent(world: &World, role: Role) -> BTreeMap<&'static str, f64> {
 /// Of the first few workers, over the whole run.
 fn time_by_stage(world: &World) -> String {
     let percent = |seconds: f64| 100.0 * seconds / world.now().as_secs_f64();
-    let workers = world.workers().map(|shell| shell.worker.counters());
+    let workers = world.workers().map(|shell| shell.machine.worker.counters());
     let shares = workers
         .map(|it| format!("{:.0}+{:.0}", percent(it.pass_seconds), percent(it.step_seconds)));
     format!("% in passes + steps: {}", Vec::from_iter(shares.take(16)).join(" "))

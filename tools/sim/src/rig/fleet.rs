@@ -12,10 +12,12 @@ use baton_pool::{Counts, Ticket};
 use baton_protocol::{CallerId, Role};
 use baton_transport::send;
 use baton_transport::verbs::Command;
-use baton_transport::{Fault, FaultKind, FaultyNic, FenceKind, Memory, Nic, wire::Packet};
+use baton_transport::{Fault, FaultKind, FaultyNic, FenceKind, Memory, wire::Packet};
 use baton_worker::{Action, Sabotage};
 
-use super::{Answer, Lane, Machine, Message, Outlet, Ram, gateway_node, member, page_bytes};
+use super::{Answer, Lane, Message, Outlet};
+use crate::memory::CheckedMemory;
+use crate::nodes::{Machine, gateway_node, member};
 
 /// Whom the gateway can call, by name. The peer is listed only on request.
 const MEMBERS: [(&str, Role); 3] =
@@ -32,7 +34,7 @@ pub struct Rig {
     pub answers: BTreeMap<ClientId, Answer>,
     /// How many of the NIC's copies have landed where a fence should have stopped them.
     pub(crate) stray_copies: usize,
-    nic: FaultyNic<Ram>,
+    nic: FaultyNic<CheckedMemory>,
     fence: FenceKind,
     held: Vec<Lane>,
     /// The gateway's links, by the names that their far ends have for them.
@@ -56,7 +58,7 @@ impl Rig {
             now: Duration::ZERO,
             gateway: gateway_node(member("gateway", Role::Gateway)),
             prefill: machine(Role::Prefill),
-            nic: nic_for(&decode, fence),
+            nic: FaultyNic::new(decode.nic(fence), 0),
             decode,
             in_flight: VecDeque::new(),
             history: Vec::new(),
@@ -127,7 +129,7 @@ impl Rig {
 
     /// The node loses its state and its links. Packets that are on their way stay so.
     pub fn restart(&mut self, role: Role) {
-        let (pages, seed) = (self.decode.ram.pages() as u32, self.next_serial() as u8);
+        let (pages, seed) = (self.decode.memory.pages() as u32, self.next_serial() as u8);
         *self.machine(role) =
             Machine::new(role, pages, Profile::Quillmark, seed, Sabotage::default());
         self.broken_outlets.retain(|outlet| outlet.0 != role);
@@ -156,7 +158,7 @@ impl Rig {
             let next = wakes.flatten().fold(self.gateway.wake_at(), Duration::min);
             self.now = next.clamp(self.now, end);
             self.nic.tick(self.now);
-            self.stray_copies += self.decode.ram.stray_copies(self.decode.worker.pool());
+            self.stray_copies += self.decode.audit_nic();
             for machine in [&mut self.decode, &mut self.prefill] {
                 machine.sender.tick(self.now);
                 machine.worker.tick(self.now);
@@ -236,12 +238,12 @@ impl Rig {
             let Some(next) = self.in_flight.iter().position(is_free) else { return };
             let message = self.in_flight.remove(next).expect("it was just found");
             self.deliver(message);
-            self.stray_copies += self.decode.ram.stray_copies(self.decode.worker.pool());
+            self.stray_copies += self.decode.audit_nic();
         }
     }
 
     fn deliver(&mut self, message: Message) {
-        let now = self.now;
+        let (now, page_bytes) = (self.now, self.decode.memory.page_bytes());
         match message {
             Message::Call(Role::Gateway, ..) | Message::HangUp(Role::Gateway, _) => {}
             Message::Call(role, caller, call) => self.machine(role).worker.call(now, caller, call),
@@ -254,7 +256,7 @@ impl Rig {
             Message::Job(role) => self.machine(role).run_job(now, 0),
             Message::Room(outlet) => self.empty_outlet(outlet),
             Message::Packet(outlet, bytes) => {
-                if let Ok(Some(packet)) = Packet::decode(&mut &bytes[..], page_bytes())
+                if let Ok(Some(packet)) = Packet::decode(&mut &bytes[..], page_bytes)
                     && !self.broken_outlets.contains(&outlet)
                 {
                     let number = self.outlets.iter().rposition(|&it| it == outlet);
@@ -271,16 +273,16 @@ impl Rig {
     }
 
     fn replace_nic(&mut self) {
-        self.nic = nic_for(&self.decode, self.fence);
+        self.nic = FaultyNic::new(self.decode.nic(self.fence), 0);
         self.in_flight.retain(|message| !matches!(message.lane(), Lane::Commands | Lane::Events));
     }
 
     /// Each packet becomes a message of its own, so that a test can reorder them.
     fn empty_outlet(&mut self, outlet: Outlet) {
-        let now = self.now;
+        let (now, page_bytes) = (self.now, self.decode.memory.page_bytes());
         let bytes = self.machine(outlet.0).fill(now, outlet.1);
         let mut rest = bytes.as_slice();
-        while let Some(packet) = Packet::decode(&mut rest, page_bytes()).expect("prefill made it") {
+        while let Some(packet) = Packet::decode(&mut rest, page_bytes).expect("prefill made it") {
             let mut one = Vec::new();
             packet.encode(&mut one);
             self.post(Message::Packet(outlet, one));
@@ -385,8 +387,4 @@ impl Rig {
         self.serial += 1;
         self.serial
     }
-}
-
-fn nic_for(Machine { worker, ram, .. }: &Machine, fence: FenceKind) -> FaultyNic<Ram> {
-    FaultyNic::new(Nic::new(worker.pool().incarnation(), ram.for_nic(), fence), 0)
 }

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use baton_protocol::{AttemptId, Call, CallerId, Refusal, Reply, Reserve, TokenId};
+use baton_model::{Profile, pages_for};
+use baton_protocol::{AttemptId, Call, CallerId, Refusal, Reply, Reserve, Role, TokenId};
 use baton_transport::verbs::{Command, Epoch, Event};
 use baton_transport::{Memory, send};
-use baton_worker::Action;
+use baton_worker::{Action, Sabotage};
 
-use super::Machine;
+use super::order;
+use crate::nodes::Machine;
 
 pub struct Solo {
     pub now: Duration,
@@ -61,6 +63,15 @@ impl Solo {
         self.now = end;
     }
 
+    /// The bytes of the pages that it has handed to its sender since the last call.
+    pub fn sent_pages(&mut self) -> Vec<Vec<u8>> {
+        let pages = self.sends.drain(..).flat_map(|command| match command {
+            send::Command::Send { pages, .. } => pages,
+            _ => Vec::new(),
+        });
+        pages.map(|page| self.machine.memory.bytes(page.id)).collect()
+    }
+
     /// What steps have given that attempt.
     pub fn tokens(&self, attempt: AttemptId) -> Vec<TokenId> {
         let mut tokens = Vec::new();
@@ -77,7 +88,7 @@ impl Solo {
     }
 
     fn settle_with(&mut self, sealed: &[Vec<u8>]) -> Option<Refusal> {
-        let (Machine { worker, ram, jobs, .. }, mut refused) = (&mut self.machine, None);
+        let (Machine { worker, memory, jobs, .. }, mut refused) = (&mut self.machine, None);
         while let Some(action) = worker.poll_action() {
             match action {
                 Action::Reply(_, Reply::Load(_)) => {}
@@ -89,7 +100,7 @@ impl Solo {
                     let key = ticket.key;
                     worker.nic_event(self.now, Event::Bound { key, epoch: Epoch::NONE });
                     for (&page, bytes) in ticket.pages.iter().rev().zip(sealed.iter().rev()) {
-                        ram.for_nic().write(page, 0, bytes);
+                        memory.for_nic().write(page, 0, bytes);
                     }
                     worker.nic_event(self.now, Event::Closed { key, complete: true });
                 }
@@ -98,4 +109,13 @@ impl Solo {
         }
         refused
     }
+}
+
+/// A prompt's pages, as a prefill worker would send them.
+pub fn sealed_pages(tokens: &[TokenId]) -> Vec<Vec<u8>> {
+    let (pages, sabotage) = (pages_for(tokens.len()) as u32, Sabotage::default());
+    let mut source = Solo::new(Machine::new(Role::Prefill, pages, Profile::Instant, 0, sabotage));
+    source.call(CallerId(0), Call::Prefill(order(0, tokens)));
+    source.run_ms(0);
+    source.sent_pages()
 }

@@ -11,7 +11,7 @@ use crate::clients::Clients;
 use crate::events::{Frame, Input};
 use crate::ids::{ProcessId, Socket};
 use crate::network::Network;
-use crate::rig::gateway_node;
+use crate::nodes::gateway_node;
 use crate::stages::Stages;
 
 pub(crate) struct GatewayShell {

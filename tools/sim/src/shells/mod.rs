@@ -50,7 +50,7 @@ impl Shell {
     pub(crate) fn is_drained(&self) -> bool {
         match self {
             Self::Gateway(shell) => shell.gateway.open_requests() == 0,
-            Self::Worker(shell) => shell.worker.is_drained(),
+            Self::Worker(shell) => shell.machine.worker.is_drained(),
             Self::Nic(_) => false,
         }
     }
@@ -63,8 +63,8 @@ impl Shell {
                 (open > 0).then(|| format!("{open} open requests"))
             }
             Self::Worker(shell) => {
-                let pool = shell.worker.pool();
-                (pool.available() < pool.size()).then(|| format!("{:?}", pool.counts()))
+                let machine = &shell.machine;
+                (!machine.is_idle()).then(|| format!("{:?}", machine.worker.pool().counts()))
             }
             Self::Nic(_) => None,
         }
@@ -79,8 +79,8 @@ impl Shell {
                 ..Hits::default()
             },
             Self::Worker(shell) => {
-                let counters = shell.worker.counters();
-                let transfers = shell.worker.transfer_counters();
+                let counters = shell.machine.worker.counters();
+                let transfers = shell.machine.worker.transfer_counters();
                 Hits {
                     tickets_quarantined: transfers.tickets_quarantined,
                     stale_writes_refused: transfers.stale_writes_refused,
@@ -92,7 +92,7 @@ impl Shell {
                     pages_fetched: counters.pages_served,
                     passes_lent: counters.passes_lent,
                     nic_restarts: transfers.nic_restarts,
-                    seal_failures: shell.worker.seal_failures(),
+                    seal_failures: shell.machine.worker.seal_failures(),
                     ..Hits::default()
                 }
             }

@@ -4,9 +4,9 @@ use std::mem;
 use std::time::Duration;
 
 use baton_protocol::Reply;
-use baton_transport::send::{self, ConnectionId, SendQueue};
-use baton_transport::{FaultyNic, FenceKind, Memory, Nic};
-use baton_worker::{Action, Job, Settings, Worker, sealed_bytes};
+use baton_transport::send::{self, ConnectionId};
+use baton_transport::{FaultyNic, FenceKind, Memory};
+use baton_worker::{Action, Settings};
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
@@ -14,23 +14,21 @@ use super::{Callers, Heard, NicShell};
 use crate::events::{Frame, Input};
 use crate::faults::Operation;
 use crate::ids::{ProcessId, Socket};
-use crate::memory::{CheckedMemory, ThreadView};
 use crate::network::Network;
+use crate::nodes::Machine;
 use crate::setup::Setup;
 
 /// A killed NIC may go on copying for this long before its exit is confirmed.
 const NIC_EXIT_MAX: Duration = Duration::from_millis(100);
 
 pub(crate) struct WorkerShell {
-    pub(crate) worker: Worker<CheckedMemory>,
+    pub(crate) machine: Machine,
     me: ProcessId,
     pub(crate) nic: ProcessId,
-    memory: CheckedMemory,
     /// None from the kill of one NIC to the start of the next.
     verbs: Option<Socket>,
     has_lost_nic: bool,
     callers: Callers,
-    sender: SendQueue,
     sockets: FxHashMap<ConnectionId, Socket>,
     writers: FxHashMap<Socket, Writer>,
     /// Taken from the pool in this round, to be sent at its end.
@@ -55,17 +53,14 @@ impl WorkerShell {
         setup: &Setup,
         network: &mut Network,
     ) -> Self {
-        let (pages, page_bytes) = (setup.pages(settings.role), sealed_bytes(settings.layout));
-        let memory = CheckedMemory::new(pages, page_bytes, !setup.admits_stray_writes());
+        let (pages, is_strict) = (setup.pages(settings.role), !setup.admits_stray_writes());
         Self {
-            worker: Worker::new(settings, memory.for_worker(), network.random.random()),
+            machine: Machine::with(settings, pages, is_strict, network.random.random()),
             me,
             nic: setup.nic_of(me),
-            memory,
             verbs: None,
             has_lost_nic: false,
             callers: Callers::default(),
-            sender: SendQueue::new(page_bytes),
             sockets: FxHashMap::default(),
             writers: FxHashMap::default(),
             filled: Vec::new(),
@@ -78,32 +73,31 @@ impl WorkerShell {
     pub(crate) fn spawn_nic(&mut self, fence: FenceKind, network: &mut Network) -> NicShell {
         let (ours, theirs) = network.pair(self.me, self.nic);
         self.verbs = Some(ours);
-        let nic = Nic::new(self.worker.pool().incarnation(), self.memory.for_nic(), fence);
-        let page_bytes = self.memory.page_bytes();
-        NicShell::new(FaultyNic::new(nic, network.random.random()), theirs, page_bytes)
-    }
-
-    pub(crate) fn audit_nic(&self) {
-        self.memory.audit(self.worker.pool());
+        let nic = FaultyNic::new(self.machine.nic(fence), network.random.random());
+        NicShell::new(nic, theirs, self.machine.memory.page_bytes())
     }
 
     pub(super) fn take(&mut self, now: Duration, input: Input) {
         self.now = now;
+        let Machine { worker, sender, .. } = &mut self.machine;
         match input {
             Input::Timer => {
-                self.sender.tick(now);
-                self.worker.tick(now);
+                sender.tick(now);
+                worker.tick(now);
             }
-            Input::Drain => self.worker.drain(),
-            Input::NicExited => self.worker.nic_replaced(now),
-            Input::Job(job) => self.run(job),
+            Input::Drain => worker.drain(),
+            Input::NicExited => worker.nic_replaced(now),
+            Input::Job(job) => {
+                self.machine.run(now, job);
+                assert_eq!(self.machine.unpinned_uses, 0, "a job used a page that had no pin");
+            }
             Input::Writable(socket) | Input::Frame(socket, Frame::Connected) => self.fill(socket),
             Input::Frame(socket, Frame::Acknowledged(bytes)) => {
                 if let Some(writer) = self.writers.get(&socket) {
-                    self.sender.acknowledged(now, writer.connection, bytes);
+                    sender.acknowledged(now, writer.connection, bytes);
                 }
             }
-            Input::Frame(_, Frame::Event(event)) => self.worker.nic_event(now, event),
+            Input::Frame(_, Frame::Event(event)) => worker.nic_event(now, event),
             Input::Frame(socket, Frame::Ended { .. }) if self.verbs == Some(socket) => {
                 self.has_lost_nic = true;
             }
@@ -111,26 +105,18 @@ impl WorkerShell {
                 self.forget(self.writers[&socket].connection);
             }
             Input::Frame(socket, frame) => match self.callers.hear(socket, frame) {
-                Some(Heard::Call(caller, call)) => self.worker.call(now, caller, call),
-                Some(Heard::HangUp(caller)) => self.worker.hang_up(now, caller),
+                Some(Heard::Call(caller, call)) => worker.call(now, caller, call),
+                Some(Heard::HangUp(caller)) => worker.hang_up(now, caller),
                 None => {}
             },
             _ => {}
         }
     }
 
-    fn run(&mut self, job: Job) {
-        let mut view = ThreadView::new(&mut self.memory, self.worker.pool());
-        let done = job.run(&mut view);
-        assert_eq!(view.unpinned_uses(), 0, "a job used a page that had no pin");
-        self.worker.job_done(self.now, done);
-    }
-
     fn fill(&mut self, socket: Socket) {
         let Some(writer) = self.writers.get_mut(&socket) else { return };
-        let (view, mut bytes) = (ThreadView::new(&mut self.memory, self.worker.pool()), Vec::new());
-        self.sender.fill(self.now, writer.connection, &view, &mut bytes);
-        assert_eq!(view.unpinned_uses(), 0, "the sender used a page that had no pin");
+        let bytes = self.machine.next_packets(self.now, writer.connection);
+        assert_eq!(self.machine.unpinned_uses, 0, "the sender used a page that had no pin");
         writer.is_idle = bytes.is_empty();
         if !writer.is_idle {
             self.filled.push((socket, bytes));
@@ -140,7 +126,7 @@ impl WorkerShell {
     fn forget(&mut self, connection: ConnectionId) -> Option<Socket> {
         let socket = self.sockets.remove(&connection)?;
         self.writers.remove(&socket);
-        self.sender.closed(connection);
+        self.machine.sender.closed(connection);
         Some(socket)
     }
 
@@ -154,7 +140,7 @@ impl WorkerShell {
         let mut streams = 0;
         loop {
             self.settle_sender(network);
-            let Some(action) = self.worker.poll_action() else { break };
+            let Some(action) = self.machine.worker.poll_action() else { break };
             if let Action::Reply(_, Reply::Step(step)) = &action {
                 self.step_frames += 1;
                 streams += step.runs.len();
@@ -164,10 +150,10 @@ impl WorkerShell {
         if mem::take(&mut self.has_lost_nic) {
             self.kill_nic(network);
         }
-        if streams > 0 || !self.worker.is_stepping() {
+        if streams > 0 || !self.machine.worker.is_stepping() {
             self.streams = streams;
         }
-        self.worker.wake_at().into_iter().chain(self.sender.wake_at()).min()
+        self.machine.worker.wake_at().into_iter().chain(self.machine.sender.wake_at()).min()
     }
 
     fn carry_out(&mut self, action: Action, network: &mut Network) {
@@ -177,7 +163,7 @@ impl WorkerShell {
                 let delay = network.jitter();
                 network.post(self.me, delay, Input::Job(job));
             }
-            Action::Send(command) => self.sender.command(self.now, command),
+            Action::Send(command) => self.machine.sender.command(self.now, command),
             Action::Nic(command) => {
                 if let Some(socket) = self.verbs {
                     network.send(socket, Frame::Command(command));
@@ -188,7 +174,7 @@ impl WorkerShell {
     }
 
     fn settle_sender(&mut self, network: &mut Network) {
-        for action in Vec::from_iter(self.sender.actions()) {
+        for action in Vec::from_iter(self.machine.sender.actions()) {
             match action {
                 send::Action::Connect(connection, address) => {
                     let socket = network.dial(self.me, &address);
@@ -210,7 +196,10 @@ impl WorkerShell {
                 }
             }
         }
-        self.sender.events().for_each(|event| self.worker.send_event(self.now, event));
+        self.machine
+            .sender
+            .events()
+            .for_each(|event| self.machine.worker.send_event(self.now, event));
     }
 
     /// Even a frozen NIC may wake for a last copy before it dies.

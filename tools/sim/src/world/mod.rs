@@ -160,14 +160,16 @@ impl World {
     }
 
     pub(crate) fn pages_quarantined(&self) -> u64 {
-        self.workers().map(|shell| shell.worker.pool().counts().quarantined as u64).sum()
+        self.workers().map(|shell| shell.machine.worker.pool().counts().quarantined as u64).sum()
     }
 
     /// Of the pages that are in quarantine now.
     pub(crate) fn longest_quarantine(&self) -> Duration {
         let running = self.processes.iter().filter_map(|it| it.running.as_ref());
         let waits = running.filter_map(|Running { shell, started_at, .. }| match shell {
-            Shell::Worker(shell) => Some(shell.worker.longest_quarantine(self.now() - *started_at)),
+            Shell::Worker(shell) => {
+                Some(shell.machine.worker.longest_quarantine(self.now() - *started_at))
+            }
             _ => None,
         });
         waits.max().unwrap_or_default()
@@ -273,7 +275,7 @@ impl World {
             && let Some(Running { shell: Shell::Worker(owner), .. }) =
                 &self.processes[self.network.machine(process).0].running
         {
-            owner.audit_nic();
+            owner.machine.audit_nic();
         }
     }
 

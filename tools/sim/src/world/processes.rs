@@ -8,6 +8,7 @@ use super::World;
 use crate::events::{Event, Input};
 use crate::faults::Operation;
 use crate::ids::ProcessId;
+use crate::nodes::worker_settings;
 use crate::setup::Setup;
 use crate::shells::{GatewayShell, Shell, WorkerShell};
 
@@ -51,15 +52,11 @@ impl World {
             Role::Gateway => Shell::Gateway(Box::new(GatewayShell::new(node, member))),
             Role::Prefill | Role::Decode => {
                 let settings = baton_worker::Settings {
-                    role,
                     is_elastic: self.setup.is_elastic,
                     layout,
-                    profile,
-                    slowdown: 1.0,
-                    itl_objective: Default::default(),
-                    cache_pages: None,
                     nic_address: self.processes[self.setup.nic_of(node).0].member.address.clone(),
                     sabotage,
+                    ..worker_settings(role, profile)
                 };
                 let shell = WorkerShell::new(node, settings, &self.setup, &mut self.network);
                 Shell::Worker(Box::new(shell))

@@ -307,16 +307,16 @@ impl Source {
 
 impl Transfer {
     fn digest_now(&self, machine: &Machine) -> Option<u64> {
-        let bytes = Vec::from_iter(self.pages.iter().map(|page| machine.ram.bytes(page.id)));
+        let bytes = Vec::from_iter(self.pages.iter().map(|page| machine.memory.bytes(page.id)));
         (!bytes.is_empty()).then(|| BuildHasherDefault::<DefaultHasher>::new().hash_one(bytes))
     }
 
     /// What the sender would find if it read every page now.
-    fn is_right(&self, source: &Source, Machine { worker, ram, .. }: &Machine) -> bool {
+    fn is_right(&self, source: &Source, Machine { worker, memory, .. }: &Machine) -> bool {
         let tokens = &source.requests[self.request].tokens[..self.tokens];
         let mut state = INITIAL_STATE;
         self.pages.iter().zip(tokens.chunks(PAGE_TOKENS)).all(|(&page, tokens)| {
-            let bytes = ram.bytes(page.id);
+            let bytes = memory.bytes(page.id);
             worker.pool().pins(page) > Some(0)
                 && tokens.iter().enumerate().all(|(slot, &token)| {
                     state = next_state(state, token);

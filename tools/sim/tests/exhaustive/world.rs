@@ -8,7 +8,7 @@ use std::time::Duration;
 use baton_model::Profile;
 use baton_pool::{Counts, Key, Ticket};
 use baton_protocol::{AttemptId, Call, CallerId, Reply, Role};
-use baton_sim::rig::{Machine, Ram};
+use baton_sim::rig::{CheckedMemory, Machine};
 use baton_transport::verbs::{Command, Epoch, Event};
 use baton_transport::{FenceKind, Nic, Permit, wire::Write};
 use baton_worker::{Action, Sabotage};
@@ -47,7 +47,7 @@ pub(crate) enum Move {
 pub(crate) struct World<'a> {
     tiny: &'a Tiny,
     decode: Machine,
-    nic: Nic<Ram>,
+    nic: Nic<CheckedMemory>,
     permits: Vec<(Write, Permit)>,
     seen: Seen,
 }
@@ -86,7 +86,7 @@ impl<'a> World<'a> {
     pub(crate) fn after(tiny: &'a Tiny, moves: &[Move]) -> Self {
         let decode =
             Machine::new(Role::Decode, tiny.pages, Profile::Instant, 0, Sabotage::default());
-        let nic = Nic::new(decode.worker.pool().incarnation(), decode.ram.for_nic(), tiny.fence);
+        let nic = decode.nic(tiny.fence);
         let mut world = Self { tiny, decode, nic, permits: Vec::new(), seen: Seen::default() };
         moves.iter().for_each(|&next| world.play(next));
         world
@@ -155,7 +155,7 @@ impl<'a> World<'a> {
                 let held = sealed.len() - request.ticket.as_ref().unwrap().pages.len();
                 self.nic.copy(&permit, 0, &sealed[held + position]);
                 self.nic.finish(NOW, permit);
-                self.seen.stray_copies += self.decode.ram.stray_copies(self.decode.worker.pool());
+                self.seen.stray_copies += self.decode.audit_nic();
                 self.note(key, |at_nic| at_nic.copied |= 1 << position);
             }
             Move::End(index) => {
@@ -202,8 +202,7 @@ impl<'a> World<'a> {
         self.seen.commands.clear();
         self.seen.events.clear();
         self.permits.clear();
-        let incarnation = self.decode.worker.pool().incarnation();
-        self.nic = Nic::new(incarnation, self.decode.ram.for_nic(), self.tiny.fence);
+        self.nic = self.decode.nic(self.tiny.fence);
         self.decode.worker.nic_replaced(NOW);
     }
 

@@ -149,7 +149,7 @@ fn a_live_page_that_changes_gives_no_wrong_token_and_is_computed_again() {
         let mut rig = Rig::new(FenceKind::Revoke, 8);
         let client = rig.open(chat("victim", 8));
         rig.run_until(|rig| rig.answers[&client].words.len() == 5);
-        rig.decode.ram.flip_a_bit(PageId(page));
+        rig.decode.memory.flip_a_bit(PageId(page));
         assert_healed(&mut rig, client);
     }
 }
@@ -174,9 +174,9 @@ fn a_step_does_not_touch_the_pages_of_a_stream_that_left_during_it() {
         rig.run_ms(10);
         rig.close(client);
         assert!(rig.decode.is_idle());
-        let uses = rig.decode.ram.uses_by_worker();
+        let uses = rig.decode.memory.uses_by_worker();
         rig.finish(&[]);
-        assert_eq!(rig.decode.ram.uses_by_worker(), uses);
+        assert_eq!(rig.decode.memory.uses_by_worker(), uses);
     });
 }
 

@@ -147,7 +147,7 @@ fn room(slowdown: f64, objective_ms: u64) -> usize {
     let itl_objective = ItlObjective(Duration::from_millis(objective_ms));
     let settings =
         Settings { slowdown, itl_objective, ..worker_settings(Role::Decode, Profile::Quillmark) };
-    decode.machine.worker = Worker::new(settings, decode.machine.ram.clone(), [0; 32]);
+    decode.machine.worker = Worker::new(settings, decode.machine.memory.clone(), [0; 32]);
     (0..).take_while(|&number| Request::new(number, 1, 9).send_to(&mut decode).is_none()).count()
 }
 
@@ -208,7 +208,7 @@ fn held_streams_go_on_if_all_the_others_leave_during_a_lent_pass() {
     let mut decode = worker(Role::Decode, 8000);
     let settings =
         Settings { is_elastic: true, ..worker_settings(Role::Decode, Profile::Quillmark) };
-    decode.machine.worker = Worker::new(settings, decode.machine.ram.clone(), [0; 32]);
+    decode.machine.worker = Worker::new(settings, decode.machine.memory.clone(), [0; 32]);
     fill(&mut decode, 1);
     (1000..1020).for_each(|number| _ = Request::new(number, 20, 20).send_to(&mut decode));
     decode.run_ms(200);

@@ -3,17 +3,8 @@
 use baton_pool::PageId;
 use baton_protocol::{AttemptId, Call, Failure, Migrate, Refusal, Reply, Role, Urgency};
 use baton_sim::rig::{Solo, blocks_of, destination, order};
-use baton_transport::send::Command;
 
 use crate::{GATEWAY, Request, failures, worker};
-
-fn sent_pages(source: &mut Solo) -> Vec<Vec<u8>> {
-    let pages = source.sends.drain(..).flat_map(|command| match command {
-        Command::Send { pages, .. } => pages,
-        _ => Vec::new(),
-    });
-    pages.map(|page| source.machine.ram.bytes(page.id)).collect()
-}
 
 /// The rest of a request, of which the gateway has had `made` tokens.
 fn rest_of(request: &Request, made: usize) -> Request {
@@ -68,7 +59,7 @@ fn a_stream_goes_on_elsewhere_from_any_token_that_it_has_made() {
         old.run_ms(610);
         let rest = rest_of(&request, made);
         assert_eq!(migrate(&mut old, &request, &rest), None);
-        new.reserve(GATEWAY, rest.reservation(), &sent_pages(&mut old));
+        new.reserve(GATEWAY, rest.reservation(), &old.sent_pages());
         new.run_ms(2000);
         assert_eq!(new.tokens(rest.attempt()), request.answer()[made..]);
     }
@@ -83,7 +74,7 @@ fn a_stream_steps_on_while_it_is_copied_and_the_catch_up_sends_only_what_is_new(
     let pre_copy = Request { max_tokens: 0, ..rest_of(&request, 5) };
     assert_eq!(migrate(&mut old, &request, &pre_copy), None);
     old.run_ms(400);
-    new.reserve(GATEWAY, pre_copy.reservation(), &sent_pages(&mut old));
+    new.reserve(GATEWAY, pre_copy.reservation(), &old.sent_pages());
     new.run_ms(100);
     assert!(matches!(new.replies[..], [Reply::Granted { .. }, Reply::Copied { .. }]));
     new.call(GATEWAY, Call::Abort(pre_copy.attempt()));
@@ -91,7 +82,7 @@ fn a_stream_steps_on_while_it_is_copied_and_the_catch_up_sends_only_what_is_new(
     let rest = Request { number: 101, ..rest_of(&request, 25) };
     assert_eq!(migrate(&mut old, &request, &rest), None);
     old.run_ms(2000);
-    new.reserve(GATEWAY, rest.reservation(), &sent_pages(&mut old));
+    new.reserve(GATEWAY, rest.reservation(), &old.sent_pages());
     new.run_ms(2000);
     assert_eq!(rest.held_pages(&new), 4);
     assert_eq!(new.tokens(rest.attempt()), request.answer()[25..]);
@@ -115,10 +106,10 @@ fn a_page_that_changed_before_it_was_moved_fails_its_check_on_arrival() {
     let request = Request::new(1, 4, 60);
     request.send_to(&mut old);
     old.run_ms(610);
-    old.machine.ram.flip_a_bit(PageId(1));
+    old.machine.memory.flip_a_bit(PageId(1));
     let rest = rest_of(&request, 30);
     migrate(&mut old, &request, &rest);
-    new.reserve(GATEWAY, rest.reservation(), &sent_pages(&mut old));
+    new.reserve(GATEWAY, rest.reservation(), &old.sent_pages());
     new.run_ms(100);
     assert_eq!(failures(&new), [(rest.number, Failure::BadArrival)]);
 }
@@ -128,7 +119,7 @@ fn a_bad_cached_page_is_counted_and_replaced_and_fails_no_request() {
     let (mut decode, first) = (worker(Role::Decode, 16), Request::new(1, 64, 4));
     first.send_to(&mut decode);
     decode.run_ms(200);
-    decode.machine.ram.flip_a_bit(PageId(1));
+    decode.machine.memory.flip_a_bit(PageId(1));
     for (number, held_pages) in [(2, 1), (3, 3)] {
         let twin = Request { number, ..first.clone() };
         twin.send_to(&mut decode);
@@ -146,15 +137,15 @@ fn a_pass_goes_on_only_from_pages_that_pass_their_check() {
     let (mut prefill, prompt) = (worker(Role::Prefill, 16), Request::new(1, 64, 1).prompt);
     prefill.call(GATEWAY, Call::Prefill(order(1, &prompt)));
     prefill.run_ms(10);
-    let right = sent_pages(&mut prefill);
-    prefill.machine.ram.flip_a_bit(PageId(2));
+    let right = prefill.sent_pages();
+    prefill.machine.memory.flip_a_bit(PageId(2));
     prefill.call(GATEWAY, Call::Prefill(order(2, &prompt)));
     prefill.run_ms(10);
     assert!(matches!(
         prefill.replies[..],
         [.., Reply::Accepted { attempt: AttemptId(2), cached_tokens: 32 }]
     ));
-    assert_eq!(sent_pages(&mut prefill), right);
+    assert_eq!(prefill.sent_pages(), right);
 }
 
 #[test]

@@ -1,28 +1,14 @@
-//! Fresh nodes, with the settings that every test here uses.
+//! What a gateway would ask of a worker, for the tests that play one.
 
 use std::time::Duration;
 
-use baton_gateway::Gateway;
-use baton_model::{PageLayout, Profile, pages_for};
+use baton_model::pages_for;
 use baton_pool::{Generation, Incarnation, Key, Page, PageId, Ticket};
 use baton_protocol::{
-    AttemptId, BlockHash, BodyDigest, Destination, ItlObjective, Member, NodeId, Prefill, Priority,
-    RequestKey, Reserve, Role, Sampling, SealedLog, Tenant, TokenId, TtftObjective,
+    AttemptId, BlockHash, BodyDigest, Destination, NodeId, Prefill, Priority, RequestKey, Reserve,
+    Sampling, SealedLog, Tenant, TokenId,
 };
-use baton_runtime::Secret;
 use baton_transport::verbs::Epoch;
-use baton_worker::{Sabotage, Settings, Worker};
-
-use super::Ram;
-
-/// A node whose address is its name.
-pub fn member(name: &str, role: Role) -> Member {
-    Member { name: name.into(), role, address: name.into() }
-}
-
-pub fn gateway_node(me: Member) -> Gateway {
-    Gateway::new(me, baton_model::NAME, TtftObjective::default(), &Secret::new(""))
-}
 
 /// Asks for one token after a prompt of `tokens`, whose pages have those names.
 pub fn reservation(
@@ -71,30 +57,4 @@ pub fn destination(tokens: usize) -> Destination {
     let pages = (0..pages_for(tokens)).map(page).collect();
     let ticket = Ticket { incarnation: Incarnation(0), key: Key([0; 16]), pages };
     Destination { nic: "nowhere".into(), epoch: Epoch::NONE, ticket, held_pages: 0 }
-}
-
-/// `seed` decides its incarnation and its keys.
-pub fn worker_node(
-    role: Role,
-    ram: &Ram,
-    profile: Profile,
-    seed: u8,
-    sabotage: Sabotage,
-) -> Worker<Ram> {
-    let settings = Settings { sabotage, ..worker_settings(role, profile) };
-    Worker::new(settings, ram.clone(), [seed; 32])
-}
-
-pub fn worker_settings(role: Role, profile: Profile) -> Settings {
-    Settings {
-        role,
-        is_elastic: false,
-        layout: PageLayout::default(),
-        profile,
-        slowdown: 1.0,
-        itl_objective: ItlObjective::default(),
-        cache_pages: None,
-        nic_address: "nic".into(),
-        sabotage: Sabotage::default(),
-    }
 }

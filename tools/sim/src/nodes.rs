@@ -1,0 +1,111 @@
+//! The production nodes, as the world, the rig and the exhaustive check all hold them.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use baton_gateway::Gateway;
+use baton_model::{PageLayout, Profile};
+use baton_protocol::{ItlObjective, Member, Role, TtftObjective};
+use baton_runtime::Secret;
+use baton_transport::send::{ConnectionId, SendQueue};
+use baton_transport::{FenceKind, Memory, Nic};
+use baton_worker::{Job, Sabotage, Settings, Worker, sealed_bytes};
+
+use crate::memory::{CheckedMemory, ThreadView};
+
+/// A node whose address is its name.
+pub fn member(name: &str, role: Role) -> Member {
+    Member { name: name.into(), role, address: name.into() }
+}
+
+pub fn gateway_node(me: Member) -> Gateway {
+    Gateway::new(me, baton_model::NAME, TtftObjective::default(), &Secret::new(""))
+}
+
+pub fn worker_settings(role: Role, profile: Profile) -> Settings {
+    Settings {
+        role,
+        is_elastic: false,
+        layout: PageLayout::default(),
+        profile,
+        slowdown: 1.0,
+        itl_objective: ItlObjective::default(),
+        cache_pages: None,
+        nic_address: "nic".into(),
+        sabotage: Sabotage::default(),
+    }
+}
+
+/// A worker with its memory, its threads' jobs and its sender, none of which moves unless told to.
+pub struct Machine {
+    pub worker: Worker<CheckedMemory>,
+    pub memory: CheckedMemory,
+    pub sender: SendQueue,
+    pub jobs: VecDeque<Job>,
+    /// How often a job or the sender has used a page that had no pin.
+    pub unpinned_uses: usize,
+}
+
+impl Machine {
+    /// Its memory counts stray writes. `seed` decides its incarnation and its keys.
+    pub fn new(role: Role, pages: u32, profile: Profile, seed: u8, sabotage: Sabotage) -> Self {
+        let settings = Settings { sabotage, ..worker_settings(role, profile) };
+        Self::with(settings, pages, false, [seed; 32])
+    }
+
+    pub(crate) fn with(settings: Settings, pages: u32, is_strict: bool, seed: [u8; 32]) -> Self {
+        let memory = CheckedMemory::new(pages, sealed_bytes(settings.layout), is_strict);
+        Self {
+            worker: Worker::new(settings, memory.clone(), seed),
+            sender: SendQueue::new(memory.page_bytes()),
+            memory,
+            jobs: VecDeque::new(),
+            unpinned_uses: 0,
+        }
+    }
+
+    /// A fresh NIC for its pool.
+    pub fn nic(&self, fence: FenceKind) -> Nic<CheckedMemory> {
+        Nic::new(self.worker.pool().incarnation(), self.memory.for_nic(), fence)
+    }
+
+    /// See [`CheckedMemory::audit`].
+    pub fn audit_nic(&self) -> usize {
+        self.memory.audit(self.worker.pool())
+    }
+
+    /// Runs the job that is at that place in the queue, if there is one.
+    pub fn run_job(&mut self, now: Duration, place: usize) {
+        if let Some(job) = self.jobs.remove(place) {
+            self.run(now, job);
+        }
+    }
+
+    pub(crate) fn run(&mut self, now: Duration, job: Job) {
+        let (pool, unpinned_uses) = (self.worker.pool(), Cell::from_mut(&mut self.unpinned_uses));
+        let done = job.run(&mut ThreadView { memory: &mut self.memory, pool, unpinned_uses });
+        self.worker.job_done(now, done);
+    }
+
+    /// The connection's next packets. The worker has yet to hear that they have left.
+    pub(crate) fn next_packets(&mut self, now: Duration, connection: ConnectionId) -> Vec<u8> {
+        let (pool, unpinned_uses) = (self.worker.pool(), Cell::from_mut(&mut self.unpinned_uses));
+        let view = ThreadView { memory: &mut self.memory, pool, unpinned_uses };
+        let mut bytes = Vec::new();
+        self.sender.fill(now, connection, &view, &mut bytes);
+        bytes
+    }
+
+    /// The same, but acknowledged at once, so that the connection's window is never the limit.
+    pub fn fill(&mut self, now: Duration, connection: ConnectionId) -> Vec<u8> {
+        let bytes = self.next_packets(now, connection);
+        self.sender.acknowledged(now, connection, bytes.len());
+        bytes
+    }
+
+    /// Nothing is using any of its pages.
+    pub fn is_idle(&self) -> bool {
+        self.worker.pool().available() == self.worker.pool().size()
+    }
+}
