@@ -14,6 +14,7 @@ use crate::{
 #[derive(clap::Args, Debug)]
 pub struct Args {
     /// What to break. [default: all but the soaks, one after another, for about an hour]
+    #[arg(value_parser = Scenario::parser())]
     pub(super) scenarios: Vec<Scenario>,
 
     /// How a NIC shuts out late writes: ticket by ticket, or a connection at a time.

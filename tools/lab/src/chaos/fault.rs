@@ -13,7 +13,7 @@ use baton_model::{PageLayout, TokenId};
 use rand::{SeedableRng, rngs::SmallRng};
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 
-use super::{Counts, args::name_of, attack::Attack, lone_core::LoneCore, tamper::Pool};
+use super::{Counts, args::name_of, lone_core::LoneCore, names::Attack, tamper::Pool};
 use crate::{
     clock::sleep_until,
     fleet::{
@@ -100,6 +100,7 @@ pub enum FaultKind {
     },
     Attack {
         attack: Attack,
+        victim: Victim,
         lasts: Duration,
     },
 }
@@ -157,7 +158,9 @@ impl Injected {
             FaultKind::Drain(_) => format!("drain {}", self.drained.as_deref().unwrap_or_default()),
             FaultKind::Corrupt { victim, .. } => format!("corrupt {}", victim.node_name()),
             FaultKind::FlipCachedBit { .. } => "flip a cached bit".into(),
-            FaultKind::Attack { attack, .. } => name_of(attack),
+            FaultKind::Attack { attack, victim, .. } => {
+                format!("{} at {}", name_of(attack), victim.node_name())
+            }
         };
         Mark { during: self.during.clone(), label }
     }
@@ -247,9 +250,9 @@ impl Fault {
             FaultKind::FlipCachedBit { ref prompt, position } => {
                 count("flips", flip_cached_bit(subject, prompt, position)?)
             }
-            FaultKind::Attack { attack, lasts } => {
+            FaultKind::Attack { attack, victim, lasts } => {
                 let began;
-                (began, counts) = attack.launch(fleet, lasts)?;
+                (began, counts) = attack.launch(fleet, node(victim)?, lasts)?;
                 began
             }
         };

@@ -33,7 +33,6 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use clap::ValueEnum;
 use tempfile::NamedTempFile;
 
 pub use args::Args;
@@ -92,8 +91,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
     ensure!(args.duration.is_none_or(|it| it.as_secs() >= 4), "--duration: must be at least 4 s");
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
-    let all = Scenario::value_variants().iter().filter(|it| !it.runs_only_if_named());
-    let all: Vec<_> = all.copied().collect();
+    let all: Vec<_> = Scenario::all().filter(|it| !it.runs_only_if_named()).collect();
     let (mut has_failed, mut is_void) = (false, false);
     for &scenario in if args.scenarios.is_empty() { &all } else { &args.scenarios } {
         let report = run_scenario(&args, scenario, seed)?;
@@ -110,7 +108,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 fn run_scenario(args: &Args, scenario: Scenario, seed: u64) -> Result<Report> {
-    let name = name_of(scenario);
+    let name = scenario.name();
     let rated = match args.rated_load {
         None if scenario.needs_rated_load() => find_rated_load(args, scenario, seed)?,
         given => given.unwrap_or_default(),

@@ -1,6 +1,8 @@
 //! The scenarios, as the command line lists them. `scenario` scripts each one.
 
 use clap::ValueEnum;
+use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
+use serde::{Deserialize, Serialize};
 
 #[derive(ValueEnum, Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Scenario {
@@ -78,6 +80,16 @@ pub enum Scenario {
     /// A gateway on one core gets twice its rated load.
     #[value(name = "rated-load-2x")]
     RatedLoad2x,
+    /// Half an hour at peak load with random faults, to find leaks. It runs only if it is named.
+    Soak,
+    /// The same, and in every minute two workers' links are slow, and bits flip in pages on their way.
+    SoakBadLinks,
+    #[value(skip)]
+    Attack(Attack),
+}
+
+#[derive(ValueEnum, Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Attack {
     /// An attack on a small fleet, like all below: 32 connections with 10,000 streams each ask for /health.
     HealthFlood,
     /// 200 connections leave 401s unread behind a zero HTTP/2 window.
@@ -102,8 +114,27 @@ pub enum Scenario {
     HugeStreams,
     /// 800 unread answers of 250,000 tokens, and then 1,400 unfinished bodies and 15,000 unfinished heads.
     Hoard,
-    /// Half an hour at peak load with random faults, to find leaks. It runs only if it is named.
-    Soak,
-    /// The same, and in every minute two workers' links are slow, and bits flip in pages on their way.
-    SoakBadLinks,
+}
+
+impl Scenario {
+    pub fn all() -> impl Iterator<Item = Self> {
+        let attacks = Attack::value_variants().iter().copied().map(Self::Attack);
+        Self::value_variants().iter().copied().chain(attacks)
+    }
+
+    pub fn parser() -> impl TypedValueParser<Value = Self> {
+        PossibleValuesParser::new(Self::all().filter_map(Self::listing))
+            .try_map(|name| Self::all().find(|it| it.name() == name).ok_or("no such scenario"))
+    }
+
+    pub fn name(self) -> String {
+        self.listing().expect("each is listed").get_name().into()
+    }
+
+    fn listing(self) -> Option<PossibleValue> {
+        match self {
+            Self::Attack(attack) => attack.to_possible_value(),
+            _ => self.to_possible_value(),
+        }
+    }
 }

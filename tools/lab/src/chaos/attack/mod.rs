@@ -17,16 +17,15 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use clap::ValueEnum;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
 use tokio::task::{LocalSet, spawn_local};
 
 pub use self::hoard::accomplices;
-use super::Counts;
+use super::{Counts, names::Attack};
 use crate::{
     client::Endpoint,
-    fleet::{Fleet, signal},
+    fleet::{Fleet, Node, signal},
     load::allow_all_open_files,
     usage::memory_bytes,
 };
@@ -40,23 +39,6 @@ pub const CALLED_OFF: &str = "called off at 4 GiB";
 
 /// A gateway that has grown this far has failed already, and must not take the machine with it.
 const GATEWAY_BYTES_MAX: u64 = 4 << 30;
-
-#[derive(ValueEnum, Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Attack {
-    HealthFlood,
-    UnreadRefusals,
-    UnreadReplays,
-    UnreadLongReplays,
-    AdminFlood,
-    IdleAtGatewayAdmin,
-    IdleAtDecodeAdmin,
-    HalfOpen,
-    JsonFlood,
-    GiantPrompt,
-    EndlessStreams,
-    HugeStreams,
-    Hoard,
-}
 
 /// What an attacker's process is told.
 #[derive(Serialize, Deserialize)]
@@ -75,13 +57,12 @@ struct Attacker {
 
 impl Attack {
     /// Returns when it is over, with when it began and what the attackers counted.
-    pub fn launch(self, fleet: &Fleet, lasts: Duration) -> Result<(Instant, Counts)> {
+    pub fn launch(self, fleet: &Fleet, victim: Node, lasts: Duration) -> Result<(Instant, Counts)> {
         let gateway = fleet.node("gateway-0")?;
         let (url, processes) = match self {
-            Self::AdminFlood => (gateway.admin, 1),
-            Self::IdleAtGatewayAdmin => (gateway.admin, 2),
-            Self::IdleAtDecodeAdmin => (fleet.node("decode-0")?.admin, 2),
-            _ => (gateway.url.context("a gateway has a URL")?, 1),
+            Self::AdminFlood => (victim.admin, 1),
+            Self::AdminIdle => (victim.admin, 2),
+            _ => (victim.url.context("a gateway has a URL")?, 1),
         };
         let mut command = Command::new(env::current_exe()?);
         let order = serde_json::to_string(&Order { attack: self, url, lasts })?;
@@ -144,9 +125,7 @@ impl Attacker {
                 self.leave_unread(11, replayed.expect("it has been answered"))
             }
             Attack::AdminFlood => self.repeat(256, Self::pipeline_metrics),
-            Attack::IdleAtGatewayAdmin | Attack::IdleAtDecodeAdmin => {
-                self.repeat(10_000, Self::stay_idle)
-            }
+            Attack::AdminIdle => self.repeat(10_000, Self::stay_idle),
             Attack::HalfOpen => self.open_halfway(22_000),
             Attack::JsonFlood => self.flood_json(),
             Attack::Hoard => self.hoard().await,

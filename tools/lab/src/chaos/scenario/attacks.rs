@@ -8,8 +8,8 @@ use rand::Rng;
 use super::PEAK;
 use crate::{
     chaos::{
-        attack::Attack,
         fault::{FaultKind, Stop, Victim},
+        names::Attack,
         script::{DOOMED_TOKENS, Expect, ScriptBuilder, ms},
     },
     fleet::Role,
@@ -25,7 +25,7 @@ impl ScriptBuilder {
             self.script.profile = Profile::Instant;
         }
         self.send_bystander();
-        self.launch(attack, self.duration() / 8..self.duration() * 7 / 8);
+        self.launch(attack, Victim::Gateway(0), self.duration() / 8..self.duration() * 7 / 8);
         vec![Expect::Bystander, Expect::NoFailure]
     }
 
@@ -34,8 +34,8 @@ impl ScriptBuilder {
         self.needs_two(Role::Decode);
         self.send_bystander();
         let twelfth = self.duration() / 12;
-        self.launch(Attack::IdleAtGatewayAdmin, twelfth..twelfth * 5);
-        self.launch(Attack::IdleAtDecodeAdmin, twelfth * 6..twelfth * 11);
+        self.launch(Attack::AdminIdle, Victim::Gateway(0), twelfth..twelfth * 5);
+        self.launch(Attack::AdminIdle, Victim::Decode(0), twelfth * 6..twelfth * 11);
         self.stop(twelfth * 9, Victim::Nic(0), Stop::Kill);
         vec![Expect::Bystander, Expect::NicReplacedBy(twelfth * 10), Expect::NoFailure]
     }
@@ -56,7 +56,8 @@ impl ScriptBuilder {
         });
     }
 
-    fn launch(&mut self, attack: Attack, during: Range<Duration>) {
-        self.add(during.start, FaultKind::Attack { attack, lasts: during.end - during.start });
+    fn launch(&mut self, attack: Attack, victim: Victim, during: Range<Duration>) {
+        let lasts = during.end - during.start;
+        self.add(during.start, FaultKind::Attack { attack, victim, lasts });
     }
 }

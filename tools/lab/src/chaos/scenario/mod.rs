@@ -16,8 +16,8 @@ pub use degraded::LONG_PROMPT_TOKENS;
 
 use super::{
     Args,
-    attack::Attack,
     fault::{AIMING_PROMPT_TOKENS, Stop, Victim},
+    names::Attack,
     script::{DOOMED_TOKENS, Defaults, Expect, Script, ScriptBuilder, ms},
 };
 use crate::{
@@ -80,18 +80,8 @@ impl Scenario {
             Self::OneCore => builder.one_core(),
             Self::GatewayStarved => builder.starve_gateway(rated),
             Self::RatedLoad2x => builder.double_rated_load(rated),
-            Self::HealthFlood => builder.attack(Attack::HealthFlood),
-            Self::UnreadRefusals => builder.attack(Attack::UnreadRefusals),
-            Self::UnreadReplays => builder.attack(Attack::UnreadReplays),
-            Self::UnreadLongReplays => builder.attack(Attack::UnreadLongReplays),
-            Self::AdminFlood => builder.attack(Attack::AdminFlood),
-            Self::AdminIdle => builder.idle_at_admin_ports(),
-            Self::HalfOpen => builder.attack(Attack::HalfOpen),
-            Self::JsonFlood => builder.attack(Attack::JsonFlood),
-            Self::GiantPrompt => builder.attack(Attack::GiantPrompt),
-            Self::EndlessStreams => builder.attack(Attack::EndlessStreams),
-            Self::HugeStreams => builder.attack(Attack::HugeStreams),
-            Self::Hoard => builder.attack(Attack::Hoard),
+            Self::Attack(Attack::AdminIdle) => builder.idle_at_admin_ports(),
+            Self::Attack(attack) => builder.attack(attack),
         };
         Ok((Script { expects, ..builder.script }, builder.lanes))
     }
@@ -111,18 +101,11 @@ impl Scenario {
             Self::StalledMoves => (60, 1, 6, 24),
             Self::OneCore => (180, 1, 2, 8),
             // One prefill node needs 43 s for their prompts.
-            Self::HugeStreams => (120, 1, 1, 1),
-            Self::Hoard => (40, 1, 1, 4),
-            Self::AdminIdle => (60, 1, 1, 2),
-            Self::EndlessStreams => (40, 1, 1, 2),
-            Self::HealthFlood
-            | Self::UnreadRefusals
-            | Self::UnreadReplays
-            | Self::UnreadLongReplays
-            | Self::AdminFlood
-            | Self::HalfOpen
-            | Self::JsonFlood
-            | Self::GiantPrompt => (40, 1, 1, 1),
+            Self::Attack(Attack::HugeStreams) => (120, 1, 1, 1),
+            Self::Attack(Attack::Hoard) => (40, 1, 1, 4),
+            Self::Attack(Attack::AdminIdle) => (60, 1, 1, 2),
+            Self::Attack(Attack::EndlessStreams) => (40, 1, 1, 2),
+            Self::Attack(_) => (40, 1, 1, 1),
             _ => (60, 1, 2, 8),
         };
         Defaults { seconds, gateways, prefill, decode }
