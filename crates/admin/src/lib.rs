@@ -3,6 +3,7 @@
 //! It shares no code with the nodes, so the lab can use it and still judge them from outside.
 
 mod endpoint;
+mod exchange;
 mod fleet;
 pub mod metrics;
 mod node;
@@ -10,6 +11,7 @@ mod process;
 pub mod status;
 
 pub use endpoint::Endpoint;
+pub use exchange::Exchange;
 pub use fleet::{Fleet, PROMPT_DRAIN, START_PATIENCE};
 pub use metrics::Metrics;
 pub use node::{NicFault, NicFaultKind, Node, Role, call_admin};

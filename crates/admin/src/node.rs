@@ -1,16 +1,12 @@
 //! One node of a running fleet, and calls to its admin port.
 
-use std::{
-    io::{Read, Write},
-    net::TcpStream,
-    time::Duration,
-};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
-use crate::{endpoint::Endpoint, metrics::Metrics};
+use crate::{endpoint::Endpoint, exchange::Exchange, metrics::Metrics};
 
 const ADMIN_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -102,21 +98,10 @@ impl Node {
     }
 }
 
-/// Makes a `request` such as `GET /status`, and returns the body of a success. It is HTTP/1.0, so
-/// that the body is simply whatever comes before the connection closes.
+/// Makes a `request` such as `GET /status`, and returns the body of a success.
 pub fn call_admin(admin: &str, request: &str, body: &str) -> Result<String> {
     let address = admin.parse::<Endpoint>()?.address;
-    let mut stream = TcpStream::connect_timeout(&address, ADMIN_PATIENCE)?;
-    stream.set_read_timeout(Some(ADMIN_PATIENCE))?;
-    let length = body.len();
-    let request = format!("{request} HTTP/1.0\r\nContent-Length: {length}\r\n\r\n{body}");
-    stream.write_all(request.as_bytes())?;
-    let mut response = String::new();
-    stream
-        .read_to_string(&mut response)
-        .with_context(|| format!("no answer within {ADMIN_PATIENCE:?}: is the node frozen?"))?;
-    let (head, body) = response.split_once("\r\n\r\n").context("not an HTTP response")?;
-    let status = head.split(' ').nth(1).unwrap_or_default();
-    ensure!(status.starts_with('2'), "status {status}: {}", body.trim_end());
-    Ok(body.to_owned())
+    let (status, body) = Exchange::begin(address, request, &[], body, ADMIN_PATIENCE)?.finish()?;
+    ensure!((200..300).contains(&status), "status {status}: {}", body.trim_end());
+    Ok(body)
 }

@@ -3,13 +3,11 @@
 
 use std::env;
 use std::fmt::Display;
-use std::io::{Read, Write};
-use std::net::TcpStream;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use baton_admin::{Fleet, NicFault, NicFaultKind, Node};
+use anyhow::{Result, ensure};
+use baton_admin::{Exchange, Fleet, NicFault, NicFaultKind, Node};
 use baton_model::{Prompt, Reference};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -52,9 +50,6 @@ struct Stage {
     decode: Node,
     began: Instant,
 }
-
-/// A request that has been sent.
-struct Pending(TcpStream);
 
 struct Reply {
     status: u16,
@@ -137,7 +132,7 @@ impl Stage {
     }
 
     /// Gives Alice's page to Bob while her write is on its way, and then lets hers arrive last.
-    fn race(&self) -> Result<Pending> {
+    fn race(&self) -> Result<Exchange> {
         self.inject(NicFaultKind::HoldWrites, PATIENCE)?;
         self.say("network", "will hold every write");
         self.alice_asks_and_cancels()?;
@@ -158,7 +153,7 @@ impl Stage {
         Ok(())
     }
 
-    fn ask_until_stuck(&self, user: User) -> Result<Pending> {
+    fn ask_until_stuck(&self, user: User) -> Result<Exchange> {
         let delayed = self.metric(DELAYED)?;
         let pending = self.ask(user)?;
         let ticket = self.wait_for("a ticket", || self.ticket())?;
@@ -172,7 +167,7 @@ impl Stage {
         Ok(pending)
     }
 
-    fn ask(&self, user: User) -> Result<Pending> {
+    fn ask(&self, user: User) -> Result<Exchange> {
         self.say(user.name, format!("asks {:?}", user.prompt));
         let body = json!({
             "model": baton_model::NAME,
@@ -182,29 +177,30 @@ impl Stage {
         self.post(user, "/v1/chat/completions", &body.to_string())
     }
 
-    fn hear(&self, user: User, pending: Pending) -> Result<Reply> {
-        let reply = pending.finish()?;
-        self.say(user.name, format!("gets status {}, {:?}", reply.status, reply.text));
-        Ok(reply)
+    fn hear(&self, user: User, pending: Exchange) -> Result<Reply> {
+        let (status, body) = pending.finish()?;
+        let body: Value = serde_json::from_str(&body)?;
+        let text = body.pointer("/choices/0/message/content").or(body.pointer("/error/code"));
+        let text = text.and_then(Value::as_str).unwrap_or_default().trim_end().to_owned();
+        self.say(user.name, format!("gets status {status}, {text:?}"));
+        Ok(Reply { status, text })
     }
 
-    fn expect_right(&self, bob: Pending) -> Result<()> {
+    fn expect_right(&self, bob: Exchange) -> Result<()> {
         let Reply { status, text } = self.hear(BOB, bob)?;
         ensure!(status == 200 && text == BOB.answer(), "Bob's answer is {:?}", BOB.answer());
         self.say("check", "RIGHT. That is what the model makes of Bob's prompt alone");
         Ok(())
     }
 
-    fn post(&self, User { name, .. }: User, path: &str, body: &str) -> Result<Pending> {
-        let mut stream = TcpStream::connect(self.fleet.gateways()?[0].address)?;
-        stream.set_read_timeout(Some(PATIENCE))?;
-        let request = format!(
-            "POST {path} HTTP/1.0\r\nAuthorization: Bearer {name}\r\nX-Request-Id: {name}\r\n\
-             Content-Type: application/json\r\nContent-Length: {}\r\n\r\n{body}",
-            body.len()
-        );
-        stream.write_all(request.as_bytes())?;
-        Ok(Pending(stream))
+    fn post(&self, User { name, .. }: User, path: &str, body: &str) -> Result<Exchange> {
+        let (address, key) = (self.fleet.gateways()?[0].address, format!("Bearer {name}"));
+        let headers = [
+            ("Authorization", &*key),
+            ("X-Request-Id", name),
+            ("Content-Type", "application/json"),
+        ];
+        Exchange::begin(address, &format!("POST {path}"), &headers, body, PATIENCE)
     }
 
     fn inject(&self, kind: NicFaultKind, lasts: Duration) -> Result<()> {
@@ -237,19 +233,6 @@ impl Stage {
 
     fn say(&self, who: &str, what: impl Display) {
         println!("{:>6} ms  {who:<8} {what}", self.began.elapsed().as_millis());
-    }
-}
-
-impl Pending {
-    fn finish(mut self) -> Result<Reply> {
-        let mut response = String::new();
-        self.0.read_to_string(&mut response)?;
-        let (head, body) = response.split_once("\r\n\r\n").context("the gateway hung up")?;
-        let status = head.split(' ').nth(1).unwrap_or_default().parse()?;
-        let body: Value = serde_json::from_str(body)?;
-        let text = body.pointer("/choices/0/message/content").or(body.pointer("/error/code"));
-        let text = text.and_then(Value::as_str).unwrap_or_default();
-        Ok(Reply { status, text: text.trim_end().to_owned() })
     }
 }
 

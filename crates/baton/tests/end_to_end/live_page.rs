@@ -1,24 +1,21 @@
 //! The live page.
 
 use std::env;
-use std::io::{Read, Write};
-use std::net::TcpStream;
 
+use baton_admin::Exchange;
 use baton_lab::fleet::Fleet;
 
-use crate::support::{fleet_json, gateway, output, script, skip_for_want_of, start};
+use crate::support::{PATIENCE, fleet_json, gateway, output, script, skip_for_want_of, start};
 
 fn live_url(fleet: &Fleet) -> String {
     fleet_json(fleet)["live_url"].as_str().unwrap().into()
 }
 
 fn status(url: &str, request: &str, host: &str, origin: Option<&str>) -> u16 {
-    let mut stream = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
-    let origin = origin.map(|origin| format!("Origin: {origin}\r\n")).unwrap_or_default();
-    write!(stream, "{request} HTTP/1.0\r\nHost: {host}\r\n{origin}\r\n").unwrap();
-    let mut response = String::new();
-    stream.read_to_string(&mut response).unwrap();
-    response.split(' ').nth(1).unwrap().parse().unwrap()
+    let address = url.trim_start_matches("http://").parse().unwrap();
+    let mut headers = vec![("Host", host)];
+    headers.extend(origin.map(|origin| ("Origin", origin)));
+    Exchange::begin(address, request, &headers, "", PATIENCE).unwrap().finish().unwrap().0
 }
 
 #[test]

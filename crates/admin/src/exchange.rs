@@ -1,0 +1,47 @@
+//! The blocking HTTP client. It speaks HTTP/1.0, so that a body is simply whatever comes before
+//! the connection closes.
+
+use std::{
+    io::{Read, Write},
+    net::{SocketAddr, TcpStream},
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+
+/// A request that has been sent.
+pub struct Exchange {
+    stream: TcpStream,
+    patience: Duration,
+}
+
+impl Exchange {
+    /// `request` is such as `GET /status`.
+    pub fn begin(
+        address: SocketAddr,
+        request: &str,
+        headers: &[(&str, &str)],
+        body: &str,
+        patience: Duration,
+    ) -> Result<Self> {
+        let mut stream = TcpStream::connect_timeout(&address, patience)?;
+        stream.set_read_timeout(Some(patience))?;
+        let headers = headers.iter().map(|(name, value)| format!("{name}: {value}\r\n"));
+        let (headers, length) = (String::from_iter(headers), body.len());
+        let text = format!("{request} HTTP/1.0\r\n{headers}Content-Length: {length}\r\n\r\n{body}");
+        stream.write_all(text.as_bytes())?;
+        Ok(Self { stream, patience })
+    }
+
+    /// Waits for the response's status and body.
+    pub fn finish(self) -> Result<(u16, String)> {
+        let (Self { mut stream, patience }, mut response) = (self, String::new());
+        stream
+            .read_to_string(&mut response)
+            .with_context(|| format!("no answer within {patience:?}: is the node frozen?"))?;
+        let parts = response.split_once("\r\n\r\n");
+        parts
+            .and_then(|(head, body)| Some((head.split(' ').nth(1)?.parse().ok()?, body.into())))
+            .context("not an HTTP response")
+    }
+}
