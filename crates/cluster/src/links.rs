@@ -1,8 +1,10 @@
 //! Links to other nodes: dialling with exponential backoff, and heartbeats.
 //!
 //! Any frame counts as a heartbeat. A node that has gone quiet is pinged: soon if it is being
-//! watched, and otherwise at leisure. Nodes share machines and switches, so when one is given up,
+//! watched, and otherwise at leisure. Nodes share machines and switches, so when one falls silent,
 //! all that have been as quiet are pinged at once, and are in doubt until they answer.
+//!
+//! As in SWIM, a node is suspected before it is given up: congestion looks like death for a while.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,7 +14,10 @@ use baton_protocol::{Call, Member, NodeId, Role};
 
 const PING_AFTER: Duration = Duration::from_millis(100);
 const IDLE_PING_AFTER: Duration = Duration::from_millis(1500);
-const ANSWER_WAIT_MAX: Duration = Duration::from_millis(500);
+const SILENT_AFTER: Duration = Duration::from_millis(500);
+
+/// Time for TCP to send a packet again three times or more. After that, a new connection is quicker.
+const GIVEN_UP_AFTER: Duration = Duration::from_secs(2);
 
 const REDIAL_MIN: Duration = Duration::from_millis(10);
 const REDIAL_MAX: Duration = Duration::from_millis(500);
@@ -37,6 +42,15 @@ pub enum Action {
     Call(LinkId, Call),
 }
 
+/// What a tick has found.
+#[derive(Default)]
+pub struct Overdue {
+    /// They have just fallen silent, and may yet answer.
+    pub silent: Vec<LinkId>,
+    /// To be taken down: silent for too long, or to an old address.
+    pub given_up: Vec<LinkId>,
+}
+
 /// A set of links, each with the `T` that its owner keeps about that node.
 pub struct Links<T> {
     me: Member,
@@ -59,6 +73,8 @@ pub struct Link<T> {
     pub is_dead: bool,
     pub is_draining: bool,
     pub is_in_doubt: bool,
+    /// An answer is overdue, and nothing has been heard since.
+    pub is_silent: bool,
     pub node: T,
 }
 
@@ -74,6 +90,10 @@ impl<T> Link<T> {
         matches!(self.state, State::Up { .. })
     }
 
+    pub fn is_answering(&self) -> bool {
+        self.is_up() && !self.is_silent
+    }
+
     /// It has been lost, or could not be dialled, and has not been up since.
     pub fn has_failed(&self) -> bool {
         self.failed_dials > 0
@@ -81,7 +101,7 @@ impl<T> Link<T> {
 
     /// For an operator.
     pub fn state(&self) -> &'static str {
-        match (self.is_up(), self.is_draining, self.is_dead) {
+        match (self.is_answering(), self.is_draining, self.is_dead) {
             (true, false, _) => "up",
             (true, true, _) => "draining",
             (false, _, true) => "dead",
@@ -116,6 +136,7 @@ impl<T: Default> Links<T> {
             is_dead: false,
             is_draining: false,
             is_in_doubt: false,
+            is_silent: false,
             node: T::default(),
         });
         if link.member.address != member.address {
@@ -138,12 +159,12 @@ impl<T: Default> Links<T> {
         self.actions.extend(unneeded.map(|(_, link)| Action::HangUp(link.id)));
     }
 
-    /// Dials and pings. Returns the links to take down: silent for too long, or to an old address.
-    pub fn tick(&mut self, now: Duration, is_watched: impl Fn(&Link<T>) -> bool) -> Vec<LinkId> {
+    /// Dials and pings.
+    pub fn tick(&mut self, now: Duration, is_watched: impl Fn(&Link<T>) -> bool) -> Overdue {
         if now - std::mem::replace(&mut self.ticked_at, now) > PAUSE_MIN {
             self.excuse_silence(now);
         }
-        let mut silent = Vec::new();
+        let mut overdue = Overdue::default();
         for link in self.links.values_mut() {
             let is_urgent = link.is_draining || link.is_in_doubt || is_watched(link);
             let ping_after = if is_urgent { PING_AFTER } else { IDLE_PING_AFTER };
@@ -151,10 +172,16 @@ impl<T: Default> Links<T> {
                 State::Down { redial_at } if *redial_at <= now || link.has_moved => {
                     self.actions.push(link.dial(now, &mut self.dials));
                 }
-                _ if link.has_moved => silent.push(link.id),
+                _ if link.has_moved => overdue.given_up.push(link.id),
                 State::Dialling if now - link.dialled_at > REFUSAL_WAIT_MAX => link.is_dead = false,
-                State::Up { asked_at: Some(at), .. } if now - *at > ANSWER_WAIT_MAX => {
-                    silent.push(link.id);
+                State::Up { asked_at: Some(at), .. } if now - *at > GIVEN_UP_AFTER => {
+                    overdue.given_up.push(link.id);
+                }
+                State::Up { asked_at: Some(at), .. }
+                    if now - *at > SILENT_AFTER && !link.is_silent =>
+                {
+                    link.is_silent = true;
+                    overdue.silent.push(link.id);
                 }
                 State::Up { heard_at, asked_at: asked_at @ None }
                     if now - *heard_at > ping_after =>
@@ -165,12 +192,12 @@ impl<T: Default> Links<T> {
                 _ => {}
             }
         }
-        if !silent.is_empty() {
+        if !overdue.silent.is_empty() {
             for link in self.links.values_mut() {
-                link.is_in_doubt |= matches!(link.state, State::Up { heard_at, .. } if now - heard_at > ANSWER_WAIT_MAX);
+                link.is_in_doubt |= matches!(link.state, State::Up { heard_at, .. } if now - heard_at > SILENT_AFTER);
             }
         }
-        silent
+        overdue
     }
 
     /// We have not been listening, so every wait for an answer begins again.
@@ -187,7 +214,8 @@ impl<T: Default> Links<T> {
         let link = self.links.get_mut(&id.node);
         let link = link.filter(|link| link.id == id && link.state == State::Dialling)?;
         link.state = State::Up { heard_at: now, asked_at: Some(now) };
-        (link.failed_dials, link.is_dead, link.is_draining) = (0, false, false);
+        (link.failed_dials, link.is_dead) = (0, false);
+        (link.is_draining, link.is_silent) = (false, false);
         self.actions.push(Action::Call(id, Call::Hello(self.me.clone())));
         Some(link)
     }
@@ -213,7 +241,7 @@ impl<T: Default> Links<T> {
     pub fn hear(&mut self, now: Duration, id: LinkId) -> Option<(&mut Link<T>, Duration)> {
         let link = self.links.get_mut(&id.node).filter(|link| link.id == id)?;
         let State::Up { heard_at, asked_at } = &mut link.state else { return None };
-        (*heard_at, link.is_in_doubt) = (now, false);
+        (*heard_at, link.is_in_doubt, link.is_silent) = (now, false, false);
         let waited = asked_at.take().map_or(Duration::ZERO, |at| now - at);
         Some((link, waited))
     }
@@ -277,7 +305,7 @@ mod tests {
             id
         });
         links.ask(at(0), lost, Call::Ping);
-        let silent = (1..=6).flat_map(|tick| links.tick(at(100 * tick), |_| false));
+        let silent = (1..=6).flat_map(|tick| links.tick(at(100 * tick), |_| false).silent);
         assert_eq!(Vec::from_iter(silent), [lost]);
         assert!(links.get(idle.node).unwrap().is_in_doubt);
 

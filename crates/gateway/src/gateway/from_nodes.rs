@@ -8,7 +8,8 @@ use baton_runtime::{prefetch, prefetch_line};
 
 use super::Gateway;
 use crate::inbox::WorkerEvent;
-use crate::request::{Request, Slot};
+use crate::links::Overdue;
+use crate::request::{Context, Request, Slot};
 use crate::{Action, LinkId};
 
 impl Gateway {
@@ -186,23 +187,31 @@ impl Gateway {
 
     /// A partition breaks hundreds of links at once. Handling them together takes one scan of the
     /// requests, and no request is retried on another link that is about to be declared lost.
-    fn lose_workers(&mut self, now: Duration, links: Vec<LinkId>, was_refused: bool) {
-        let had_work = |&link: &LinkId| self.router.handle_link_down(now, link, was_refused);
-        let lost: BTreeSet<NodeId> =
-            links.into_iter().filter(had_work).map(|link| link.node).collect();
-        if !lost.is_empty() {
-            for slot in self.requests.select(|request| request.depends_on(&lost)) {
-                self.update(now, slot, |request, context| {
-                    request.handle_links_lost(context, &lost)
-                });
+    fn lose_workers(&mut self, now: Duration, mut links: Vec<LinkId>, was_refused: bool) {
+        links.retain(|&link| self.router.handle_link_down(now, link, was_refused));
+        self.update_dependants(now, links, Request::handle_links_lost);
+    }
+
+    fn update_dependants(
+        &mut self,
+        now: Duration,
+        links: Vec<LinkId>,
+        change: fn(&mut Request, &mut Context, &BTreeSet<NodeId>),
+    ) {
+        let nodes = BTreeSet::from_iter(links.into_iter().map(|link| link.node));
+        if !nodes.is_empty() {
+            for slot in self.requests.select(|request| request.depends_on(&nodes)) {
+                self.update(now, slot, |request, context| change(request, context, &nodes));
             }
         }
     }
 
     pub(super) fn tend_links(&mut self, now: Duration) {
-        let silent = self.router.tick(now);
+        let Overdue { mut silent, given_up } = self.router.tick(now);
         self.telemetry.counters.role_changes = self.router.role_changes();
-        self.lose_workers(now, silent, false);
+        self.lose_workers(now, given_up, false);
+        silent.retain(|&link| self.router.handle_link_silent(now, link));
+        self.update_dependants(now, silent, Request::handle_links_silent);
         self.count_introductions(now);
         self.registry.tick(now);
         self.settle(now);

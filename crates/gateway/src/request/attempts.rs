@@ -1,12 +1,11 @@
 //! Attempts: reserve pages on decode, and have a source fill them.
 
-use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
 use baton_protocol::{
-    AttemptId, Call, Destination, Failure, Migrate, NodeId, Prefill, Priority, Recovery, Refusal,
-    Reserve, Role, Urgency,
+    AttemptId, Call, Destination, Failure, Migrate, Prefill, Priority, Recovery, Refusal, Reserve,
+    Role, Urgency,
 };
 
 use super::{Adoption, Context, Fill, Recall, Request, State, Stream, Transfer};
@@ -146,13 +145,16 @@ impl Request {
         id: AttemptId,
         failure: Failure,
     ) {
+        self.return_to_standby(context, link, id);
         match &self.state {
             State::Moving(it) if it.to.id == id => match failure {
                 Failure::TransferBroken => return self.move_stalled(context),
                 Failure::Preempted | Failure::Adopted => return self.call_off_move(context),
                 Failure::BadArrival | Failure::BadMemory => {}
             },
-            State::Moving(it) if it.from.id == id => self.call_off_move(context),
+            State::Moving(it) if it.from.id == id && it.from.decode == link => {
+                self.call_off_move(context)
+            }
             State::Streaming(stream) if stream.id == id && stream.decode == link => {}
             _ if self.transfer().is_some_and(|transfer| transfer.id == id) => {}
             _ => return,
@@ -181,23 +183,6 @@ impl Request {
                 self.admit(context);
             }
             Failure::BadArrival | Failure::BadMemory => self.heal(context, link, failure),
-        }
-    }
-
-    pub(crate) fn depends_on(&self, nodes: &BTreeSet<NodeId>) -> bool {
-        let uses_route = |Route { source, decode, .. }| {
-            [source, decode].iter().any(|it| nodes.contains(&it.node))
-        };
-        self.stream().is_some_and(|stream| nodes.contains(&stream.decode.node))
-            || self.transfer().is_some_and(|transfer| uses_route(transfer.route))
-    }
-
-    pub(crate) fn handle_links_lost(&mut self, context: &mut Context, lost: &BTreeSet<NodeId>) {
-        self.call_off_move(context);
-        match self.state {
-            State::Recalling(_) => self.give_up_adoption(context),
-            _ if self.depends_on(lost) => self.retry_after_fault(context),
-            _ => {}
         }
     }
 }

@@ -19,6 +19,7 @@ mod engines;
 mod moves;
 mod patience;
 mod recall;
+mod standby;
 mod table;
 mod tokens;
 
@@ -129,6 +130,8 @@ struct Details {
     retries: Retries,
     /// An ended stream whose pages may still be on its worker.
     left_behind: Option<Stream>,
+    /// A stream whose worker is silent, until it or a later attempt makes a token.
+    standby: Option<Stream>,
     catch_ups_stalled: u32,
     is_queued: bool,
     /// The length of an attempt that workers have been sent, and have not yet taken or refused.
@@ -190,6 +193,7 @@ impl Request {
                 serial,
                 retries: Retries::default(),
                 left_behind: None,
+                standby: None,
                 catch_ups_stalled: 0,
                 is_queued: false,
                 tokens_offered: 0,
@@ -244,6 +248,7 @@ impl Request {
     /// Nobody is reading. Stops the work, and returns what a retry may want.
     pub(crate) fn close(mut self, context: &mut Context) -> Option<Remains> {
         self.end_attempt(context);
+        self.end_standby(context);
         self.dequeue(context);
         // A request that was turned away leaves no trace, or overload would fill every table.
         let was_admitted = self.priority == Priority::Running || !self.answer.log.tokens.is_empty();

@@ -136,6 +136,7 @@ impl Request {
 
     fn begin_recall(&mut self, context: &mut Context, adoption: Adoption) {
         self.end_attempt(context);
+        self.end_standby(context);
         self.details.has_recalled = true;
         self.enter(context, State::Recalling(Recall { adoption, peers: SmallVec::new() }));
     }

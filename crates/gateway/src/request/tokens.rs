@@ -41,6 +41,7 @@ impl Request {
         run: &Run,
         tokens: &[TokenId],
     ) {
+        self.return_to_standby(context, link, run.attempt);
         let (decode, held) = match &self.state {
             State::Filling(it, _) if it.id == run.attempt => (it.route.decode, 0),
             State::Streaming(it) if it.id == run.attempt => (it.decode, 0),
@@ -122,6 +123,7 @@ impl Request {
         self.details.retries.succeeded();
         self.answer.move_to(context, decode.node);
         self.end_offer(context);
+        self.end_standby(context);
         self.state = State::Streaming(Stream { id, decode, inherited });
     }
 

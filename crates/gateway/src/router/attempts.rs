@@ -79,9 +79,9 @@ impl Router {
         self.links.get(link.node).map(|it| it.node.itl_objective()).unwrap_or_default()
     }
 
-    /// None at all, once that link is down.
+    /// None at all, while that link is silent or down.
     pub(crate) fn capabilities(&self, link: LinkId) -> Capabilities {
-        let link = self.links.get(link.node).filter(|it| it.id == link && it.is_up());
+        let link = self.links.get(link.node).filter(|it| it.id == link && it.is_answering());
         link.and_then(|it| it.node.info.as_ref()).map(|it| it.capabilities).unwrap_or_default()
     }
 

@@ -328,7 +328,10 @@ pub(super) trait WorkerLink {
 
 impl WorkerLink for Link<Worker> {
     fn takes_work(&self) -> bool {
-        self.is_up() && !self.is_draining && self.node.is_neighbour && self.node.info.is_some()
+        self.is_answering()
+            && !self.is_draining
+            && self.node.is_neighbour
+            && self.node.info.is_some()
     }
 
     fn is_elastic(&self) -> bool {

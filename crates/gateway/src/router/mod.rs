@@ -35,7 +35,7 @@ use self::roles::{Census, Roles};
 use self::teams::Teams;
 use self::window::Window;
 use self::worker::{Worker, WorkerLoad};
-use crate::links::{Link, Links};
+use crate::links::{Link, Links, Overdue};
 use crate::{Action, LinkId, WorkerHint};
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
@@ -113,6 +113,15 @@ impl Router {
         was_refused: bool,
     ) -> bool {
         let Some(link) = self.links.handle_down(now, link, was_refused) else { return false };
+        if !link.is_draining && !link.is_silent {
+            link.node.health.fault(now, Unhealthy::Flapping);
+        }
+        link.node.attempts > 0
+    }
+
+    /// True if the link has work. It gets no more until it is heard from.
+    pub(crate) fn handle_link_silent(&mut self, now: Duration, link: LinkId) -> bool {
+        let Some(link) = self.links.get_mut(link.node) else { return false };
         if !link.is_draining {
             link.node.health.fault(now, Unhealthy::Flapping);
         }
@@ -141,8 +150,7 @@ impl Router {
         true
     }
 
-    /// Returns the links that have been silent for too long.
-    pub(crate) fn tick(&mut self, now: Duration) -> Vec<LinkId> {
+    pub(crate) fn tick(&mut self, now: Duration) -> Overdue {
         if now - self.reviewed_at >= REVIEW_INTERVAL {
             self.review(now);
         }
@@ -160,7 +168,7 @@ impl Router {
     /// enough if more can be had: a node that has just restarted knows nobody.
     pub(crate) fn has_all_introductions(&self) -> bool {
         let prefills = || self.with_role(Role::Prefill);
-        prefills().all(|link| link.node.has_introduced || link.has_failed())
+        prefills().all(|link| link.node.has_introduced || link.has_failed() || link.is_silent)
             && prefills().any(|link| link.node.has_introduced)
     }
 
@@ -181,7 +189,7 @@ impl Router {
         link.node.is_listed |= is_listed;
         link.node.kept_until = now + GUEST_LINK_LIFETIME;
         match &link.node.info {
-            _ if link.has_failed() => Reach::Unreachable,
+            _ if link.has_failed() || link.is_silent => Reach::Unreachable,
             None => Reach::Dialling,
             Some(info) if info.capabilities.parks => Reach::Linked(link.id),
             Some(_) => Reach::Unreachable,
