@@ -4,7 +4,7 @@
 //! reads its pages any more. Were a page reused sooner, a valid ticket would carry a stranger's
 //! bytes, and no fence at the receiver could tell.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,8 +20,12 @@ use crate::sabotage::Sabotage;
 /// A cap on open transfers, for when passes take no time and so limit nothing.
 const TRANSFERS_MAX: usize = 4096;
 
+/// So many transfers' owners are remembered after they were sent. An earlier loss is left to a timeout.
+const SENT_REMEMBERED: usize = 256;
+
 pub struct Outgoing {
     departures: BTreeMap<TransferId, Departure>,
+    sent: VecDeque<(TransferId, Owner)>,
     opened: u64,
     link: Link,
     sabotage: Sabotage,
@@ -42,7 +46,8 @@ struct Departure {
 
 impl Outgoing {
     pub fn new(sabotage: Sabotage) -> Self {
-        Self { departures: BTreeMap::new(), opened: 0, link: Link::default(), sabotage }
+        let (departures, sent, link) = Default::default();
+        Self { departures, sent, opened: 0, link, sabotage }
     }
 
     pub fn len(&self) -> usize {
@@ -64,7 +69,7 @@ impl Outgoing {
     /// Whose transfer an event is of, and how many of its pages are then still to leave.
     pub fn pages_left_after(&self, event: &Event) -> Option<(Owner, TransferId, usize)> {
         let (id, pages_sent) = match *event {
-            Event::Measured { .. } => return None,
+            Event::Measured { .. } | Event::Lost(_) => return None,
             Event::Progress { id, pages_sent } => (id, pages_sent),
             Event::Ended { id, .. } => (id, usize::MAX),
         };
@@ -179,10 +184,17 @@ impl Outgoing {
                     self.link.sent(now, departure.pages - departure.pages_sent);
                     let late_by = now.saturating_sub(departure.fed_at.max(departure.due_at));
                     outbox.reply(owner.caller, Reply::Sent { attempt: owner.attempt, late_by });
+                    self.sent.truncate(SENT_REMEMBERED - 1);
+                    self.sent.push_front((id, owner));
                     return None;
                 }
                 outbox.fail(owner, Failure::TransferBroken);
                 Some(owner)
+            }
+            Event::Lost(id) => {
+                let &(_, owner) = self.sent.iter().find(|(sent, _)| *sent == id)?;
+                outbox.fail(owner, Failure::TransferBroken);
+                None
             }
         }
     }

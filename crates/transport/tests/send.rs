@@ -131,3 +131,16 @@ fn the_earliest_deadline_leaves_first() {
     }
     assert_eq!(bench.next_batch(), [2, 3, 1].map(|number| (number, Some(0))));
 }
+
+#[test]
+fn a_transfer_that_was_sent_is_reported_lost_unless_it_was_acknowledged() {
+    let mut bench = Bench::new(256);
+    bench.open(1, 2, 2);
+    bench.next_batch();
+    bench.open(2, 2, 2);
+    bench.queue.fill(bench.now, FIRST, &bench.memory, &mut Vec::new());
+    assert_eq!(bench.events(), [ended(1, Outcome::Sent), ended(2, Outcome::Sent)]);
+
+    bench.queue.closed(FIRST);
+    assert_eq!(bench.events(), [Event::Lost(id(2))]);
+}

@@ -106,6 +106,31 @@ fn a_stream_whose_move_stalls_goes_on_where_it_was() {
     assert!(run.longest_gap < Duration::from_millis(280 + 50), "{:?}", run.longest_gap);
 }
 
+/// As in congestion: the worker's link stalls for a second, and no pages get through to any other.
+#[test]
+fn a_stream_whose_worker_falls_silent_goes_on_there_if_no_other_is_quicker() {
+    let mut scenario = Scenario::calm(1000).asking(100..110, None);
+    scenario.setup.decode = 3;
+    for decode in scenario.setup.with_role(Role::Decode) {
+        let hold = Harm::Nic { decode, kind: FaultKind::HoldWrites, up_to_ms: None };
+        scenario = scenario.with(500..10_000, hold);
+    }
+    let run = scenario.with(1000..2000, Harm::Freeze(DECODE)).run(false);
+    assert_eq!(run.problems.first(), None);
+    assert!(run.hits.streams_moved > 0);
+    assert!(run.longest_gap < Duration::from_millis(1000 + 50), "{:?}", run.longest_gap);
+}
+
+#[test]
+fn a_stream_whose_worker_stays_silent_does_not_wait_for_it() {
+    let mut scenario = Scenario::calm(1000).asking(100..110, None);
+    scenario.setup.decode = 3;
+    let run = scenario.with(1000..9000, Harm::Freeze(DECODE)).run(false);
+    assert_eq!(run.problems.first(), None);
+    assert!(run.hits.streams_moved > 0);
+    assert!(run.longest_gap < Duration::from_millis(750), "{:?}", run.longest_gap);
+}
+
 /// Holding begins before the pre-copy, between the two rounds, and after the catch-up.
 #[test]
 fn a_drain_pauses_no_stream_for_long_whenever_writes_begin_to_be_held() {

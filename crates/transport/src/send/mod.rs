@@ -47,6 +47,8 @@ pub enum Event {
     Progress { id: TransferId, pages_sent: usize },
     /// No thread reads any of its pages any more. It comes exactly once for each transfer.
     Ended { id: TransferId, outcome: Outcome },
+    /// It ended as sent, but its connection has closed before the NIC acknowledged its last bytes.
+    Lost(TransferId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -4,7 +4,7 @@
 //! memory, and a cancelled transfer's pages never leave. [`Pacing`] says how much room there is.
 //! It goes to the earliest deadline, and transfers with the same one take turns, a batch each.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -97,6 +97,10 @@ struct Connection {
     endings: Vec<u8>,
     /// The transfers whose pages are being read, while a batch is leaving.
     leaving: Option<Vec<TransferId>>,
+    bytes_taken: usize,
+    bytes_acknowledged: usize,
+    /// Transfers whose last batch has been taken, each with `bytes_taken` as it then was.
+    unacknowledged: VecDeque<(usize, TransferId)>,
     /// When bytes last left, or began to wait.
     moved_at: Duration,
 }
@@ -146,6 +150,11 @@ impl SendQueue {
     /// The NIC has read that many more of the connection's bytes.
     pub fn acknowledged(&mut self, now: Duration, id: ConnectionId, bytes: usize) {
         self.moved(now, id);
+        if let Some(connection) = self.connections.get_mut(&id) {
+            connection.bytes_acknowledged += bytes;
+            let has_arrived = |(end, _): &mut (usize, _)| *end <= connection.bytes_acknowledged;
+            while connection.unacknowledged.pop_front_if(has_arrived).is_some() {}
+        }
         self.pacing.acknowledged(now, id, bytes);
         self.pacing.report(now, HEADER_BYTES + self.page_bytes, &mut self.events);
         self.flush_parked();
@@ -170,7 +179,9 @@ impl SendQueue {
     /// land, so none of its transfers goes on, or claims to have ended its writes.
     pub fn closed(&mut self, id: ConnectionId) {
         self.retire(id);
-        self.connections.remove(&id);
+        let sent = self.connections.remove(&id).into_iter().flat_map(|it| it.unacknowledged);
+        let ended = sent.filter(|(_, id)| !self.transfers.contains_key(id));
+        self.events.extend(ended.map(|(_, id)| Event::Lost(id)));
         self.backlogged.remove(&id);
         self.pacing.closed(id);
         self.flush_parked();
@@ -262,6 +273,9 @@ impl SendQueue {
             }
             leaving.push(id);
         }
+        connection.bytes_taken += batch.len();
+        let completed = leaving.iter().filter(|id| self.transfers[id].outcome.is_some());
+        connection.unacknowledged.extend(completed.map(|&id| (connection.bytes_taken, id)));
         self.pacing.sent(now, id, batch.len());
         self.flush_parked();
         Some(batch)
@@ -380,6 +394,9 @@ impl SendQueue {
             is_parked: false,
             endings: Vec::new(),
             leaving: None,
+            bytes_taken: 0,
+            bytes_acknowledged: 0,
+            unacknowledged: VecDeque::new(),
             moved_at: now,
         };
         self.connections.insert(id, connection);
