@@ -4,7 +4,8 @@
 //! watched, and otherwise at leisure. Nodes share machines and switches, so when one falls silent,
 //! all that have been as quiet are pinged at once, and are in doubt until they answer.
 //!
-//! As in SWIM, a node is suspected before it is given up: congestion looks like death for a while.
+//! Congestion looks like death for a while, so a silent link is kept for as long as it is watched,
+//! within a limit. Any other is dialled again at once.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -45,9 +46,9 @@ pub enum Action {
 /// What a tick has found.
 #[derive(Default)]
 pub struct Overdue {
-    /// They have just fallen silent, and may yet answer.
+    /// They are watched, and have just fallen silent.
     pub silent: Vec<LinkId>,
-    /// To be taken down: silent for too long, or to an old address.
+    /// To be taken down: silent and not worth waiting for, or to an old address.
     pub given_up: Vec<LinkId>,
 }
 
@@ -166,7 +167,8 @@ impl<T: Default> Links<T> {
         }
         let mut overdue = Overdue::default();
         for link in self.links.values_mut() {
-            let is_urgent = link.is_draining || link.is_in_doubt || is_watched(link);
+            let is_watched = is_watched(link);
+            let is_urgent = link.is_draining || link.is_in_doubt || is_watched;
             let ping_after = if is_urgent { PING_AFTER } else { IDLE_PING_AFTER };
             match &mut link.state {
                 State::Down { redial_at } if *redial_at <= now || link.has_moved => {
@@ -174,14 +176,14 @@ impl<T: Default> Links<T> {
                 }
                 _ if link.has_moved => overdue.given_up.push(link.id),
                 State::Dialling if now - link.dialled_at > REFUSAL_WAIT_MAX => link.is_dead = false,
-                State::Up { asked_at: Some(at), .. } if now - *at > GIVEN_UP_AFTER => {
-                    overdue.given_up.push(link.id);
-                }
                 State::Up { asked_at: Some(at), .. }
-                    if now - *at > SILENT_AFTER && !link.is_silent =>
+                    if link.is_silent || now - *at > SILENT_AFTER =>
                 {
-                    link.is_silent = true;
-                    overdue.silent.push(link.id);
+                    if !is_watched || now - *at > GIVEN_UP_AFTER {
+                        overdue.given_up.push(link.id);
+                    } else if !std::mem::replace(&mut link.is_silent, true) {
+                        overdue.silent.push(link.id);
+                    }
                 }
                 State::Up { heard_at, asked_at: asked_at @ None }
                     if now - *heard_at > ping_after =>
@@ -192,7 +194,7 @@ impl<T: Default> Links<T> {
                 _ => {}
             }
         }
-        if !overdue.silent.is_empty() {
+        if !overdue.silent.is_empty() || !overdue.given_up.is_empty() {
             for link in self.links.values_mut() {
                 link.is_in_doubt |= matches!(link.state, State::Up { heard_at, .. } if now - heard_at > SILENT_AFTER);
             }
@@ -305,7 +307,7 @@ mod tests {
             id
         });
         links.ask(at(0), lost, Call::Ping);
-        let silent = (1..=6).flat_map(|tick| links.tick(at(100 * tick), |_| false).silent);
+        let silent = (1..=6).flat_map(|tick| links.tick(at(100 * tick), |_| false).given_up);
         assert_eq!(Vec::from_iter(silent), [lost]);
         assert!(links.get(idle.node).unwrap().is_in_doubt);
 

@@ -276,10 +276,8 @@ impl Registry {
 /// Timers, draining and status.
 impl Registry {
     pub fn tick(&mut self, now: Duration) {
-        // No stream depends on these links, so a silent one is not worth waiting for.
-        let overdue = self.peers.links.tick(now, |_| false);
-        for link in [overdue.silent, overdue.given_up].concat() {
-            self.handle_link_down(now, link, false);
+        for silent in self.peers.links.tick(now, |_| false).given_up {
+            self.handle_link_down(now, silent, false);
         }
         for vanished in self.peers.forget_departed(now) {
             self.directory.handle_vanished(vanished);
