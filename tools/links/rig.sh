@@ -6,6 +6,8 @@
 #
 #   --link RATE        each worker's link, each way, as `tc` spells it, or `fast`   [400mbit]
 #   --link NAME=RATE   one worker's, as in decode-0=40mbit
+#   --racks N          the workers are dealt into so many racks, and each rack shares a link
+#   --queue PACKETS    how much each link queues before it drops                    [30 ms of bytes]
 #   --prefill N, --decode N, --page-bytes N, --pages N, --roles elastic|fixed       [2, 8, 16384, 120000, elastic]
 #   --load X, --seed N, --duration SECONDS, --warmup SECONDS, --drain SECONDS       [1.0, a fresh one, 100, 40, 30]
 #   --worker-arg ARG   one more argument for every worker
@@ -25,7 +27,7 @@ mount -t tmpfs rig /run/netns
 declare -A links=([all]=400mbit)
 declare -A set=([prefill]=2 [decode]=8 [page-bytes]=16384 [pages]=120000 [roles]=elastic
     [load]=1.0 [seed]=$SRANDOM [duration]=100 [warmup]=40 [drain]=30 [worker-cpus]= [baton]=
-    [logs]= [bench]=$(dirname "$0")/../../target/release/baton)
+    [racks]=0 [queue]= [logs]= [bench]=$(dirname "$0")/../../target/release/baton)
 worker_args=()
 while (($#)) && [[ $1 != -- ]]; do
     if [[ $1 == --link && ${2:-} == *=* ]]; then
@@ -60,23 +62,38 @@ start() {
     echo "$1 $2 $3 $!" >>"$state/nodes"
 }
 
-# connect NAME IP: a namespace on the bridge, with a token bucket at both ends of its link.
+# limit RATE DEVICE [FLAGS OF tc]: a token bucket on what leaves by that device.
+limit() {
+    [[ $1 != fast ]] || return 0
+    tc "${@:3}" qdisc add dev "$2" root handle 1: tbf rate "$1" burst 128kb latency 30ms
+    [[ -z ${set[queue]} ]] || tc "${@:3}" qdisc add dev "$2" parent 1: pfifo limit "${set[queue]}"
+}
+
+# connect NAME IP: a namespace on the hub, or on its rack's bridge.
 connect() {
-    local rate=${links[$1]:-${links[all]}}
+    local bridge=hub rate=${links[all]}
+    ((set[racks] == 0)) || bridge=rack-$((${#pids[@]} % set[racks])) rate=fast
+    rate=${links[$1]:-$rate}
     ip netns add "$1"
-    ip link add "$1" mtu 9000 master hub up type veth peer eth0 mtu 9000 netns "$1"
+    ip link add "$1" mtu 9000 master $bridge up type veth peer eth0 mtu 9000 netns "$1"
     ip -n "$1" address add "$2/24" dev eth0
     ip -n "$1" link set eth0 up
     ip -n "$1" link set lo up
-    [[ $rate != fast ]] || return 0
-    tc qdisc add dev "$1" root tbf rate "$rate" burst 128kb latency 30ms
-    tc -n "$1" qdisc add dev eth0 root tbf rate "$rate" burst 128kb latency 30ms
+    limit "$rate" "$1"
+    limit "$rate" eth0 -n "$1"
 }
 
 net=192.168.0
 ip link set lo up
 ip link add hub mtu 9000 up type bridge
 ip address add $net.1/24 dev hub
+for ((rack = 0; rack < set[racks]; rack++)); do
+    ip link add rack-$rack mtu 9000 up type bridge
+    ip link add down-$rack mtu 9000 master hub up type veth peer up-$rack mtu 9000
+    ip link set up-$rack master rack-$rack up
+    limit "${links[all]}" down-$rack
+    limit "${links[all]}" up-$rack
+done
 for role in prefill decode; do
     for ((index = 0; index < set[$role]; index++)); do
         name=$role-$index address=$net.$((${#pids[@]} + 2))
