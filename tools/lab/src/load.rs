@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 use tokio::{
+    sync::watch,
     task::{JoinSet, LocalSet},
     time::sleep_until,
 };
@@ -63,6 +64,7 @@ pub struct Progress {
 pub struct Running {
     window: Range<Duration>,
     threads: Vec<(JoinHandle<Tally>, Arc<Mutex<Progress>>)>,
+    abandoned: watch::Sender<()>,
 }
 
 /// Every HTTP/1.1 stream is an open file. If the limit stays low, connections will say so.
@@ -75,17 +77,25 @@ impl Load {
     pub fn start(&self, lanes: Vec<Plans>) -> anyhow::Result<Running> {
         allow_all_open_files();
         let count = lanes.len();
-        let mut threads = Vec::new();
+        let (mut threads, abandoned) = (Vec::new(), watch::Sender::new(()));
         for (index, plans) in lanes.into_iter().enumerate() {
             let concurrency = self.concurrency.map(|total| (total + index) / count);
             let load = Self { concurrency, ..self.clone() };
             let progress = Arc::<Mutex<Progress>>::default();
             let shared = progress.clone();
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-            let run = move || LocalSet::new().block_on(&runtime, load.drive(plans, shared));
+            let mut abandoned = abandoned.subscribe();
+            let run = move || {
+                LocalSet::new().block_on(&runtime, async {
+                    tokio::select! {
+                        tally = load.drive(plans, shared) => tally,
+                        Ok(()) = abandoned.changed() => Tally::default(),
+                    }
+                })
+            };
             threads.push((thread::Builder::new().name("client".into()).spawn(run)?, progress));
         }
-        Ok(Running { window: self.window.clone(), threads })
+        Ok(Running { window: self.window.clone(), threads, abandoned })
     }
 
     async fn drive(self, plans: Plans, progress: Arc<Mutex<Progress>>) -> Tally {
@@ -175,6 +185,14 @@ impl Running {
 
     pub fn is_finished(&self) -> bool {
         self.threads.iter().all(|(thread, _)| thread.is_finished())
+    }
+
+    /// Stops the clients and closes their connections. Only the counts so far are kept.
+    pub fn abandon(self) -> Progress {
+        self.abandoned.send_replace(());
+        let progress = self.progress();
+        self.join();
+        progress
     }
 
     pub fn join(self) -> Tally {

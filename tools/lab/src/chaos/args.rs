@@ -60,7 +60,7 @@ pub struct Args {
     pub(super) rate: Option<f64>,
 
     /// The requests a second that keep a gateway's one core 65% busy, for `gateway-starved` and
-    /// `rated-load-2x`. [default: found by a few short runs]
+    /// `rated-load-2x`. [default: the run starts again until it has that load]
     #[arg(long, value_name = "RATE", value_parser = rate)]
     pub(super) rated_load: Option<f64>,
 

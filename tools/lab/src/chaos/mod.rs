@@ -13,6 +13,7 @@ mod fault;
 mod judge;
 mod lone_core;
 mod names;
+mod rated_load;
 mod report;
 mod scenario;
 mod script;
@@ -24,7 +25,7 @@ use std::{
     env,
     fs::{self, File},
     io::{self, BufWriter, Write},
-    ops::Range,
+    ops::{Range, RangeInclusive},
     path::Path,
     process::ExitCode,
     sync::atomic::{AtomicBool, Ordering},
@@ -32,7 +33,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use tempfile::NamedTempFile;
 
 pub use args::Args;
@@ -53,6 +54,7 @@ use attack::{ATTACKER, accomplices};
 use fault::{Injected, Subject};
 use judge::Judge;
 use lone_core::LoneCore;
+use rated_load::Search;
 use report::Report;
 use scenario::{PEAK, Scenario};
 use script::Script;
@@ -109,12 +111,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 fn run_scenario(args: &Args, scenario: Scenario, seed: u64) -> Result<Report> {
     let name = scenario.name();
-    let rated = match args.rated_load {
-        None if scenario.needs_rated_load() => find_rated_load(args, scenario, seed)?,
-        given => given.unwrap_or_default(),
+    let mut search = (scenario.needs_rated_load() && args.rated_load.is_none()).then(Search::new);
+    let (script, history) = loop {
+        let rated = search.as_ref().map(|it| it.rate).or(args.rated_load).unwrap_or_default();
+        let (script, lanes) = scenario.script(args, seed, rated)?;
+        let played = play(args, &name, &script, lanes, seed, search.as_mut());
+        if let Some(history) = played.with_context(|| name.clone())? {
+            break (script, history);
+        }
     };
-    let (script, lanes) = scenario.script(args, seed, rated)?;
-    let history = play(args, &name, &script, lanes, seed).with_context(|| name.clone())?;
     if let Some(directory) = &args.records {
         let path = directory.join(format!("{name}.jsonl"));
         fs::create_dir_all(directory)
@@ -136,27 +141,16 @@ fn run_scenario(args: &Args, scenario: Scenario, seed: u64) -> Result<Report> {
     Ok(report)
 }
 
-/// Plays the scenario's calm first third at one rate after another.
-fn find_rated_load(args: &Args, scenario: Scenario, seed: u64) -> Result<f64> {
-    let mut rate = 100.0;
-    for _ in 0..8 {
-        let (script, lanes) = scenario.script(args, seed, rate)?;
-        let duration = script.duration / 3;
-        let calm = Script { duration, drain: Duration::ZERO, faults: Vec::new(), ..script };
-        let busy =
-            play(args, "rated load", &calm, lanes, seed)?.gateway_busy(duration * 3 / 4..duration);
-        eprintln!("{rate:.0} requests a second keep the gateway {:.0}% busy", 100.0 * busy);
-        // Runs differ, and a little too much load proves more than a little too little.
-        if (RATED_BUSY - 0.02..RATED_BUSY + 0.07).contains(&busy) {
-            return Ok(rate);
-        }
-        rate = (rate * (RATED_BUSY + 0.02) / busy.max(0.05)).round();
-    }
-    bail!("the gateway's use of CPU does not repeat: use a quieter machine, or give --rated-load")
-}
-
 /// Starts a fleet and runs the script against it, with a thread for each fault and each node.
-fn play(args: &Args, name: &str, script: &Script, lanes: Vec<Plans>, seed: u64) -> Result<History> {
+/// Gives no history if `search` abandons the run, which it does before any fault.
+fn play(
+    args: &Args,
+    name: &str,
+    script: &Script,
+    lanes: Vec<Plans>,
+    seed: u64,
+    search: Option<&mut Search>,
+) -> Result<Option<History>> {
     let mut arguments = script.up_arguments();
     arguments.extend(["--faults".into(), format!("--fence={}", name_of(args.fence))]);
     let keys = script.has_api_keys.then(api_keys).transpose()?;
@@ -205,14 +199,31 @@ fn play(args: &Args, name: &str, script: &Script, lanes: Vec<Plans>, seed: u64) 
     thread::scope(|scope| {
         let watch = |node| scope.spawn(move || Log::keep(fleet, node, start, stop));
         let watchers: Vec<_> = nodes.into_iter().map(watch).collect();
+        let mut gateway_cpu = Vec::new();
+        let mut follow = |until, gateway_cpu: &mut Vec<_>| {
+            show_progress(name, &load, &running, gateway_cpu.len() as u64..=until, || {
+                gateway_cpu.push(gateway.cpu().unwrap_or_default());
+                meter.sample(fleet.processes().unwrap_or_default())
+            })
+        };
+        if let Some(search) = search {
+            let window = Search::window(script.duration);
+            follow(window.end.as_secs(), &mut gateway_cpu);
+            let is_accepted = search.accepts(busy(&gateway_cpu, window));
+            if !matches!(is_accepted, Ok(true)) {
+                stop.store(true, Ordering::Relaxed);
+                let wrong = running.abandon().wrong;
+                ensure!(
+                    wrong == 0,
+                    "{wrong} answers were wrong before any fault, with seed {seed}"
+                );
+                return is_accepted.map(|_| None);
+            }
+        }
         let injectors =
             script.faults.iter().map(|fault| scope.spawn(move || fault.inject(subject, start)));
         let injectors: Vec<_> = injectors.collect();
-        let mut gateway_cpu = Vec::new();
-        show_progress(name, &load, &running, || {
-            gateway_cpu.push(gateway.cpu().unwrap_or_default());
-            meter.sample(fleet.processes().unwrap_or_default())
-        });
+        follow(u64::MAX, &mut gateway_cpu);
 
         // No error may return before `stop` is set, or the scope would wait for ever.
         let mut tally = running.join();
@@ -224,7 +235,7 @@ fn play(args: &Args, name: &str, script: &Script, lanes: Vec<Plans>, seed: u64) 
         stop.store(true, Ordering::Relaxed);
         let logs = watchers.into_iter().map(join).collect();
         let flips = relays.iter().flat_map(|it| LinkKind::ALL.map(|link| (link, it.flips(link))));
-        Ok(History {
+        Ok(Some(History {
             tally,
             injected: injected?,
             flips: flips.collect(),
@@ -233,7 +244,7 @@ fn play(args: &Args, name: &str, script: &Script, lanes: Vec<Plans>, seed: u64) 
             gateway_cpu,
             void_seconds,
             leftovers: leftovers?,
-        })
+        }))
     })
 }
 
@@ -246,11 +257,18 @@ fn api_keys() -> io::Result<NamedTempFile> {
     Ok(file)
 }
 
-/// Returns when the clients have finished. Calls `sample` on each second while they are sending.
-fn show_progress(name: &str, load: &Load, running: &Running, mut sample: impl FnMut()) {
+/// Returns after `seconds`, or when the clients have finished. Calls `sample` on each second while
+/// they are sending.
+fn show_progress(
+    name: &str,
+    load: &Load,
+    running: &Running,
+    seconds: RangeInclusive<u64>,
+    mut sample: impl FnMut(),
+) {
     let end = load.window.end;
     let bar = progress_bar(end).with_prefix(name.to_owned());
-    for now in (0..).map(Duration::from_secs) {
+    for now in seconds.map(Duration::from_secs) {
         sleep_until(load.start + now);
         if now <= end {
             sample();
@@ -262,6 +280,12 @@ fn show_progress(name: &str, load: &Load, running: &Running, mut sample: impl Fn
         }
     }
     bar.finish_and_clear();
+}
+
+/// The share of a core that a process used, in whole seconds, from its CPU time at each second.
+fn busy(cpu: &[Duration], during: Range<Duration>) -> f64 {
+    let [start, end] = [during.start, during.end].map(|at| at.as_secs() as usize);
+    cpu[end].saturating_sub(cpu[start]).as_secs_f64() / (end - start).max(1) as f64
 }
 
 fn join<T>(thread: ScopedJoinHandle<T>) -> T {
@@ -288,11 +312,9 @@ impl History {
         }
     }
 
-    /// The share of a core that the first gateway used, in whole seconds.
+    /// The share of a core that the first gateway used.
     fn gateway_busy(&self, during: Range<Duration>) -> f64 {
-        let [start, end] = [during.start, during.end].map(|at| at.as_secs() as usize);
-        let used = self.gateway_cpu[end].saturating_sub(self.gateway_cpu[start]);
-        used.as_secs_f64() / (end - start).max(1) as f64
+        busy(&self.gateway_cpu, during)
     }
 
     /// Every look at every decode node.
