@@ -12,6 +12,7 @@
 #   --load X, --seed N, --duration SECONDS, --warmup SECONDS, --drain SECONDS       [1.0, a fresh one, 100, 40, 30]
 #   --worker-arg ARG   one more argument for every worker
 #   --worker-cpus LIST the only cores for the workers and their NICs, as `taskset` spells them
+#   --bench-cpus LIST  other cores for the load generator, which then times a control beside the gateway
 #   --baton FILE       the build whose nodes are run                                [the same as --bench]
 #   --bench FILE       the build that sends the load                                [target/release/baton]
 #   --logs DIR         keep each node's log and last metrics there
@@ -26,8 +27,8 @@ mount -t tmpfs rig /run/netns
 
 declare -A links=([all]=400mbit)
 declare -A set=([prefill]=2 [decode]=8 [page-bytes]=16384 [pages]=120000 [roles]=elastic
-    [load]=1.0 [seed]=$SRANDOM [duration]=100 [warmup]=40 [drain]=30 [worker-cpus]= [baton]=
-    [racks]=0 [queue]= [logs]= [bench]=$(dirname "$0")/../../target/release/baton)
+    [load]=1.0 [seed]=$SRANDOM [duration]=100 [warmup]=40 [drain]=30 [worker-cpus]= [bench-cpus]=
+    [baton]= [racks]=0 [queue]= [logs]= [bench]=$(dirname "$0")/../../target/release/baton)
 worker_args=()
 while (($#)) && [[ $1 != -- ]]; do
     if [[ $1 == --link && ${2:-} == *=* ]]; then
@@ -119,7 +120,14 @@ while read -r name role address pid; do
     pgrep --parent "$pid" | sed 's/^/nic /' || true
 done <"$state/nodes" >"$state/pids"
 
-setpriv --pdeathsig KILL "${set[bench]}" bench --url http://127.0.0.1:8000 --pids "$state/pids" \
+if [[ ${set[bench-cpus]} ]]; then
+    setpriv --pdeathsig KILL "${set[bench]}" bench control --listen 127.0.0.1:7999 >/dev/null &
+    pids+=($!)
+    disown
+    set -- --control-port 7999 "$@"
+fi
+setpriv --pdeathsig KILL ${set[bench-cpus]:+taskset -c "${set[bench-cpus]}"} \
+    "${set[bench]}" bench --url http://127.0.0.1:8000 --pids "$state/pids" \
     --decode "${set[decode]}" --load "${set[load]}" --seed "${set[seed]}" \
     --duration "${set[duration]}" --warmup "${set[warmup]}" --drain "${set[drain]}" "$@"
 while read -r name _ address _; do
