@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::env;
+use std::io::ErrorKind;
 use std::net::TcpListener;
 use std::process::Stdio;
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use baton_transport::{
     SharedMemory,
 };
 use rand::Rng;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
@@ -281,6 +282,28 @@ async fn no_page_leaves_for_a_nic_that_answers_at_anothers_address() {
         assert_eq!(bench.send_to(other.into(), bench.terms).await.0, Outcome::Broken);
     };
     with_nic(SMALL, Encryption::On, FenceKind::Revoke, test).await;
+}
+
+/// After an orderly close, the kernel would go on offering the pages that it holds.
+#[tokio::test]
+async fn a_connection_that_stalls_is_reset() {
+    let test = async |bench: &Bench| {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let (terms, was_reset) = (bench.terms, Arc::new(Notify::new()));
+        let reset = was_reset.clone();
+        let never_read = move |mut connection: Connection| async move {
+            terms.agree(&mut connection).await.unwrap();
+            connection.stream.ready(Interest::ERROR).await.unwrap();
+            reset.notify_one();
+            ErrorKind::ConnectionReset.into()
+        };
+        let purpose = Purpose::writes_to(&address);
+        tokio::spawn(net::serve(listener, Secret::new(""), purpose, never_read));
+        assert_eq!(bench.send_to(address.into(), terms).await.0, Outcome::Broken);
+        was_reset.notified().await;
+    };
+    with_nic(LARGE, Encryption::On, FenceKind::Revoke, test).await;
 }
 
 #[tokio::test]

@@ -6,6 +6,9 @@
 //! This machine's own link is first in, first out, and that tells it from a slow path. Once later
 //! bytes have been acknowledged, earlier ones have left it. They then fill only their own connection's
 //! window, and hold up nobody else.
+//!
+//! On a path too slow for even the least window, each retry would queue another one. So after a timeout
+//! a path starts again from one page, as TCP does, and its next connection inherits that.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
@@ -24,6 +27,12 @@ const FLOOR_BYTES: RangeInclusive<usize> = 32 << 10..=128 << 10;
 /// With no acknowledgement for this long, what is in flight is stuck somewhere beyond the link.
 const PROBE_AFTER: Duration = Duration::from_millis(100);
 
+/// Bytes that take this long have timed out. Slow start goes on while they queue for under a quarter of it.
+pub(super) const STALL_MAX: Duration = Duration::from_millis(600);
+
+/// A NIC that has acknowledged nothing for this long may be gone, so its slow start is forgotten.
+const SLOW_START_LIFETIME: Duration = Duration::from_secs(120);
+
 const RATE_HALF_LIFE: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -32,6 +41,7 @@ pub(super) struct Pacing {
     flights: VecDeque<Flight>,
     connections: BTreeMap<ConnectionId, Connection>,
     paths: BTreeMap<Arc<str>, Path>,
+    slow_starts: BTreeMap<Arc<str>, SlowStart>,
     /// All paths' bytes, at the rate of the median one. They all cross the link, so that is the link's.
     link: Path,
     /// Bytes in flight that no later batch has overtaken, and so may still be on the link.
@@ -57,6 +67,12 @@ struct Flight {
 struct Connection {
     nic: Arc<str>,
     bytes: usize,
+}
+
+/// A cap on the windows to one NIC, from a timeout until it has grown to the floor.
+struct SlowStart {
+    window: usize,
+    changed_at: Duration,
 }
 
 /// The way to one NIC.
@@ -93,7 +109,15 @@ impl Pacing {
     pub(super) fn room(&self, id: ConnectionId) -> usize {
         let Connection { nic, bytes } = &self.connections[&id];
         let path = &self.paths[nic];
-        path.window(2 * QUEUE_TARGET).max(path.floor()).saturating_sub(*bytes)
+        let cap = self.slow_starts.get(nic).map_or(usize::MAX, |it| it.window);
+        path.window(2 * QUEUE_TARGET).max(path.floor()).min(cap).saturating_sub(*bytes)
+    }
+
+    /// Any room at all lets one page go.
+    pub(super) fn timed_out(&mut self, now: Duration, id: ConnectionId) {
+        self.slow_starts.retain(|_, it| now - it.changed_at < SLOW_START_LIFETIME);
+        let nic = self.connections[&id].nic.clone();
+        self.slow_starts.insert(nic, SlowStart { window: 1, changed_at: now });
     }
 
     pub(super) fn is_awaiting(&self, id: ConnectionId) -> bool {
@@ -122,6 +146,7 @@ impl Pacing {
 
     /// The NIC has read that many more of the connection's bytes.
     pub(super) fn acknowledged(&mut self, now: Duration, id: ConnectionId, mut bytes: usize) {
+        self.adjust_slow_start(now, id, bytes);
         let Some(connection) = self.connections.get_mut(&id) else { return };
         let path = self.paths.get_mut(&connection.nic).expect("a path outlives its connections");
         while bytes > 0
@@ -139,6 +164,21 @@ impl Pacing {
             }
             self.flights.range_mut(place..).for_each(|later| later.served_from = now);
             (bytes, self.heard_at) = (bytes - count, now);
+        }
+    }
+
+    fn adjust_slow_start(&mut self, now: Duration, id: ConnectionId, acknowledged: usize) {
+        let Some(oldest) = self.flights.iter().find(|it| it.connection == id) else { return };
+        let (took, nic) = (now - oldest.sent_at, &self.connections[&id].nic);
+        if took > STALL_MAX {
+            self.timed_out(now, id);
+        } else if let Some(start) = self.slow_starts.get_mut(nic)
+            && took < self.paths[nic].round_trip.unwrap_or(took) + STALL_MAX / 4
+        {
+            (start.window, start.changed_at) = (start.window + acknowledged, now);
+            if start.window >= *FLOOR_BYTES.end() {
+                self.slow_starts.remove(nic);
+            }
         }
     }
 
@@ -296,6 +336,27 @@ mod tests {
         assert!((4.5..6.0).contains(&rate(&network.pacing.paths["0"])));
         assert!(rate(&network.pacing.link) > 90.0);
         assert!(network.delivered[1] > 350_000_000, "{:?}", network.delivered);
+    }
+
+    #[test]
+    fn after_a_timeout_the_next_connection_starts_from_one_page_and_grows_while_nothing_queues() {
+        let (mut pacing, [old, new]) = (Pacing::default(), [1, 2].map(ConnectionId));
+        let at = Duration::from_millis;
+        pacing.connect(old, "nic".into());
+        let usual = pacing.room(old);
+        pacing.sent(at(0), old, usual);
+        pacing.timed_out(at(700), old);
+        pacing.closed(old);
+        pacing.connect(new, "nic".into());
+        let mut now = at(700);
+        let pages = [1, 1, 300, 1, 700, 1, 1].map(|took_ms| {
+            let pages = pacing.room(new).div_ceil(PAGE);
+            pacing.sent(now, new, pages * PAGE);
+            now += at(took_ms);
+            pacing.acknowledged(now, new, pages * PAGE);
+            pages
+        });
+        assert_eq!(pages, [1, 2, 4, 4, 8, 1, 2]);
     }
 
     #[test]

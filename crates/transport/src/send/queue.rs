@@ -13,7 +13,7 @@ use baton_pool::{Incarnation, Page, Ticket};
 use rustc_hash::FxHashMap;
 
 use super::batch::Batch;
-use super::pacing::Pacing;
+use super::pacing::{Pacing, STALL_MAX};
 use super::{Command, ConnectionId, Event, Outcome, TransferId};
 use crate::threads::THREADS_MAX;
 use crate::verbs::Epoch;
@@ -26,8 +26,7 @@ pub(super) const BATCH_BYTES: usize = 256 << 10;
 /// One TCP connection keeps only one core busy at each end.
 const CONNECTIONS_FOR_LARGE_PAGES: usize = THREADS_MAX;
 
-/// A connection is given up if its bytes have not moved for so long, or it has had none to move.
-const STALL_MAX: Duration = Duration::from_millis(600);
+/// A connection is given up if its bytes have not moved for [`STALL_MAX`], or it has had none for this long.
 const IDLE_MAX: Duration = Duration::from_secs(120);
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
@@ -40,7 +39,7 @@ pub enum Action {
     Connect(ConnectionId, Arc<str>),
     /// The connection found nothing to send when it last asked, and should ask again.
     Flush(ConnectionId),
-    /// Close it, and then call [`SendQueue::closed`].
+    /// Reset it, so that no more of its bytes leave, and then call [`SendQueue::closed`].
     Disconnect(ConnectionId),
 }
 
@@ -215,6 +214,9 @@ impl SendQueue {
             }
         });
         for id in given_up.map(|(&id, _)| id).collect::<Vec<_>>() {
+            if self.pacing.is_awaiting(id) {
+                self.pacing.timed_out(now, id);
+            }
             if self.retire(id) {
                 self.actions.push(Action::Disconnect(id));
             }

@@ -99,29 +99,33 @@ impl Shell for SenderShell {
 
 impl SenderShell {
     fn connect(&mut self, id: ConnectionId, address: Arc<str>, driver: Driver<Self>) {
-        let (has_work, (stop, stopped)) = (Arc::new(Notify::new()), oneshot::channel());
+        let (has_work, (stop, mut stopped)) = (Arc::new(Notify::new()), oneshot::channel());
         self.tasks.insert(id, Task { has_work: has_work.clone(), _stop: stop });
         let (memory, secret, terms) = (self.memory.clone(), self.secret.clone(), self.terms);
         socket_thread(terms.page_bytes).spawn(async move {
             let write = async {
-                let mut connection =
-                    net::dial(&address, &secret, Purpose::writes_to(&address)).await?;
-                let agreed = terms.agree(&mut connection).await;
-                agreed.inspect_err(|error| net::report(&address, error))?;
-                let Connection { mut stream, session } = connection;
+                let dial = async {
+                    let mut connection =
+                        net::dial(&address, &secret, Purpose::writes_to(&address)).await?;
+                    let agreed = terms.agree(&mut connection).await;
+                    agreed.inspect_err(|error| net::report(&address, error)).map(|()| connection)
+                };
+                let Connection { mut stream, session } = tokio::select! {
+                    connection = dial => connection?,
+                    _ = &mut stopped => return Ok(()),
+                };
                 SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
                 let cipher = (terms.encryption == Encryption::On).then_some(session.sending);
-                let (reader, stream) = stream.split();
-                let writer = Writer { id, stream, cipher, memory, driver: &driver };
+                let (reader, writer) = stream.split();
+                let writer = Writer { id, stream: writer, cipher, memory, driver: &driver };
                 tokio::select! {
                     end = writer.run(&has_work) => end,
                     end = read_acknowledgements(id, reader, session.receiving, &driver) => end,
+                    // A reset, or the kernel would fill a slow link with pages that nobody wants.
+                    _ = stopped => SockRef::from(&stream).set_linger(Some(Duration::ZERO)),
                 }
             };
-            tokio::select! {
-                _ = stopped => {}
-                _ = write => {}
-            }
+            _ = write.await;
             // The writer has been dropped, and with it every use of the pool.
             driver.with(|shell, _| {
                 shell.tasks.remove(&id);
