@@ -235,6 +235,12 @@ impl Network {
         self.tell_of_end(socket);
     }
 
+    /// As with a `SO_LINGER` of zero: what is still waiting for a slow link never leaves.
+    pub(crate) fn close_abortively(&mut self, socket: Socket) {
+        self.ends[socket.peer().0].lose_unsent();
+        self.close(socket);
+    }
+
     /// Closes the socket under its owner, which hears of it as it would of a failure.
     pub(crate) fn reset(&mut self, socket: Socket) {
         if self.ends[socket.0].is_open {

@@ -191,7 +191,7 @@ impl WorkerShell {
                 }
                 send::Action::Disconnect(connection) => {
                     if let Some(socket) = self.forget(connection) {
-                        network.close(socket);
+                        network.close_abortively(socket);
                     }
                 }
             }
