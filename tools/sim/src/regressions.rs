@@ -13,7 +13,7 @@ use baton_transport::{FaultKind, FenceKind};
 use baton_worker::Sabotage;
 
 use crate::Scenario;
-use crate::conditions::Conditions;
+use crate::conditions::{Conditions, Speed};
 use crate::faults::{Fault, Harm};
 use crate::ids::ProcessId;
 use crate::rig::gateway_node;
@@ -242,6 +242,26 @@ fn no_page_is_sent_down_a_connection_to_a_machine_that_has_rebooted_since() {
         .asking(11_000..11_001, None);
     let slowest = scenario.run(false).checker.first_token.latencies.max();
     assert!(slowest < Duration::from_millis(200), "{slowest:?}");
+}
+
+/// The streams lose their worker, and their pages need a few seconds on a link that is as slow as this.
+/// Long prompts keep trying it too.
+#[test]
+fn retries_do_not_bury_a_very_slow_link() {
+    for seed in 0..4 {
+        let mut scenario = Scenario { seed, ..Scenario::calm(10_000) }.asking(100..104, None);
+        scenario.setup.prefill_pages = 10_000;
+        for due_ms in (500..70_000).step_by(2000) {
+            scenario = scenario.asking(due_ms..due_ms + 1, None);
+            let plan = &mut scenario.scripts.last_mut().unwrap().plan;
+            plan.prompt[1] = Part::Words { seed: due_ms << 32, count: 8000 };
+        }
+        let speed = Speed { bytes_per_s: 2000, delay: Duration::ZERO };
+        scenario
+            .with(400..100_000, Harm::SlowLink { machines: [DECODE].into(), speed })
+            .with(1000..2000, between(GATEWAY, DECODE))
+            .must_pass();
+    }
 }
 
 #[test]
