@@ -15,7 +15,7 @@ use baton_protocol::{Call, Member, NodeId, Role};
 
 const PING_AFTER: Duration = Duration::from_millis(100);
 const IDLE_PING_AFTER: Duration = Duration::from_millis(1500);
-const SILENT_AFTER: Duration = Duration::from_millis(500);
+pub const SILENT_AFTER: Duration = Duration::from_millis(500);
 
 /// Time for TCP to send a packet again three times or more. After that, a new connection is quicker.
 const GIVEN_UP_AFTER: Duration = Duration::from_secs(2);

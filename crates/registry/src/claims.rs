@@ -187,11 +187,14 @@ impl Claims {
 
 impl WaitingClaim {
     fn has_quorum(&self, view: &View) -> bool {
+        let lacking = self.lost.len() + self.awaited(view).count();
+        // Off the list, it cannot count on a silent gateway to know of it after a restart.
+        let may_grant_alone = !view.is_recovering() && (view.is_listed || lacking == 0);
         self.is_own
             || (view.may_serve()
-                && self.lost.len() + self.awaited(view).count() < QUORUM
+                && lacking < QUORUM
                 && (!self.is_early || view.has_all_tombstones())
-                && (!self.recorded.is_empty() || !view.is_recovering()))
+                && (!self.recorded.is_empty() || may_grant_alone))
     }
 
     fn note_lost(&mut self, view: &View) {

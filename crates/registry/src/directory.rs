@@ -135,6 +135,15 @@ impl Directory {
         }
     }
 
+    /// It speaks for nobody from now on.
+    pub(crate) fn leave(&mut self) {
+        self.home.has_left = true;
+    }
+
+    pub(crate) fn set_listed(&mut self, is_listed: bool) {
+        self.view.is_listed = is_listed;
+    }
+
     pub(crate) fn set_departing(&mut self, departing: Vec<NodeId>) {
         self.departing = departing;
     }

@@ -34,6 +34,8 @@ pub(crate) struct Home {
     id_counts: TenantCounts,
     tombstones: Expiring<CancelledId>,
     tombstone_counts: TenantCounts,
+    /// Once it has said goodbye, the others may forget it, and grant claims that it never hears of.
+    pub(crate) has_left: bool,
 }
 
 #[derive(Clone, Default, Hash)]
@@ -231,7 +233,7 @@ impl Home {
     ) -> Vec<NodeId> {
         let theirs = &self.sessions[&asker].gateways;
         let speaks_for = |gateway: &NodeId| {
-            let session = self.sessions.get(gateway);
+            let session = self.sessions.get(gateway).filter(|_| !self.has_left);
             session.is_some_and(|it| it.shards.contains(key.shard()) && !it.open.contains(&key))
         };
         let unknown = mine.filter(|gateway| theirs.binary_search(gateway).is_err());

@@ -39,7 +39,7 @@ use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
-use baton_cluster::links::{Action, LinkId};
+use baton_cluster::links::{Action, LinkId, SILENT_AFTER};
 use baton_protocol::directory::Call::{Close, Ended};
 use baton_protocol::{BodyDigest, Call, CallerId, Member, NodeId, Reply, RequestKey, Tenant, peer};
 
@@ -52,7 +52,8 @@ use crate::peers::Peers;
 pub struct Registry {
     peers: Peers,
     directory: Directory,
-    has_introductions: bool,
+    /// When every worker that could had named its callers.
+    introduced_at: Option<Duration>,
     stage: DrainStage,
     outputs: Vec<Output>,
     events: VecDeque<Event>,
@@ -72,7 +73,7 @@ impl Registry {
         Self {
             directory: Directory::new(me.id()),
             peers: Peers::new(me),
-            has_introductions: false,
+            introduced_at: None,
             stage: DrainStage::Serving,
             outputs: Vec::new(),
             events: VecDeque::new(),
@@ -130,6 +131,12 @@ impl Registry {
         self.peers.links.up(node).is_some()
     }
 
+    /// Whether a gateway that starts now may learn of this one only from a worker. A silent peer is
+    /// a sign of that too, since a list that is out of reach still shows this one.
+    pub fn may_be_unknown(&self) -> bool {
+        self.peers.has_been_unlisted() || !self.has_greeted_all()
+    }
+
     pub fn poll_event(&mut self) -> Option<Event> {
         self.events.pop_front()
     }
@@ -139,10 +146,11 @@ impl Registry {
 impl Registry {
     pub fn handle_members(&mut self, now: Duration, members: &[Member]) {
         self.peers.handle_members(now, members);
+        self.directory.set_listed(self.peers.is_listed());
         self.update_view(now);
     }
 
-    /// A worker names gateways that call it.
+    /// A worker names gateways that call it, or a gateway those that it is linked to.
     pub fn handle_introductions(&mut self, now: Duration, gateways: Vec<Member>) {
         if self.peers.handle_introductions(now, gateways) {
             self.update_view(now);
@@ -156,7 +164,7 @@ impl Registry {
 
     /// Every worker that can has named its callers. The list alone may be wiped, or half rebuilt.
     pub fn handle_all_introduced(&mut self, now: Duration) {
-        self.has_introductions = true;
+        self.introduced_at.get_or_insert(now);
         self.update_view(now);
     }
 
@@ -187,6 +195,7 @@ impl Registry {
         let (peer, _) = self.peers.links.hear(now, link)?;
         match reply {
             Reply::Draining => peer.is_draining = true,
+            Reply::Gateways(gateways) => self.handle_introductions(now, gateways),
             Reply::Peer(peer::Reply::Goodbye) => peer.node.has_said_goodbye = true,
             Reply::Peer(reply @ peer::Reply::Recalled { .. }) => return Some(reply),
             Reply::Peer(peer::Reply::Pong) if !self.directory.view().is_up(link.node) => {
@@ -229,6 +238,8 @@ impl Registry {
         if self.peers.handle_hello(now, caller, member) {
             self.update_view(now);
             self.directory.handle_hello(from);
+            // Before the pong, so that it knows who may speak for its earlier life before it serves.
+            self.reply(caller, Reply::Gateways(self.peers.linked()));
             self.reply(caller, Reply::Peer(peer::Reply::Pong));
             self.announce_stage(caller);
         }
@@ -238,12 +249,14 @@ impl Registry {
         self.directory.set_gateways(now, self.peers.gateways(), &mut self.outputs);
         self.directory.set_departing(self.peers.departing(now).collect());
         // Off the list, this gateway is sure to be known only to those that it has greeted itself.
-        let view = self.directory.view();
-        let has_greeted_all =
-            || self.peers.links.iter().all(|it| view.is_up(it.id.node) || it.is_dead);
-        let is_announced = self.has_introductions && (self.peers.is_listed() || has_greeted_all());
-        self.directory.establish(now, self.has_introductions, is_announced, &mut self.outputs);
+        let is_complete = self.has_introductions();
+        let is_announced = is_complete && (self.peers.is_listed() || self.has_greeted_all());
+        self.directory.establish(now, is_complete, is_announced, &mut self.outputs);
         self.settle(now);
+    }
+
+    fn has_greeted_all(&self) -> bool {
+        self.peers.links.iter().all(|it| self.directory.view().is_up(it.id.node) || it.is_dead)
     }
 
     /// Carries out what the directory wants done.
@@ -279,6 +292,12 @@ impl Registry {
         for silent in self.peers.links.tick(now, |_| false).given_up {
             self.handle_link_down(now, silent, false);
         }
+        // A dial to a frozen gateway takes seconds to fail. It goes on, but is not waited for.
+        if self.introduced_at.is_some_and(|at| now - at > SILENT_AFTER) {
+            for silent in Vec::from_iter(self.directory.view().untried()) {
+                self.directory.handle_link_down(now, silent, None, &mut self.outputs);
+            }
+        }
         for vanished in self.peers.forget_departed(now) {
             self.directory.handle_vanished(vanished);
         }
@@ -286,6 +305,7 @@ impl Registry {
         self.directory.tick(now, &mut self.outputs);
         self.settle(now);
         if self.stage == DrainStage::Draining && self.directory.open_claims() == 0 {
+            self.directory.leave();
             self.enter(DrainStage::Drained);
         }
     }
@@ -300,7 +320,7 @@ impl Registry {
     }
 
     pub fn has_introductions(&self) -> bool {
-        self.has_introductions
+        self.introduced_at.is_some()
     }
 
     pub fn is_ready(&self) -> bool {

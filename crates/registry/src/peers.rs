@@ -1,4 +1,4 @@
-//! The other gateways: those on the list, those that call, and those that workers name.
+//! The other gateways: those on the list, those that call, and those that other nodes name.
 //!
 //! The list may be stale or wiped, so a gateway is forgotten only when it is off the list and is also
 //! known to serve nobody.
@@ -23,6 +23,7 @@ pub(crate) struct Peers {
     /// The latest link from each gateway that calls this one.
     callers: BTreeMap<CallerId, NodeId>,
     is_listed: bool,
+    was_ever_listed: bool,
 }
 
 #[derive(Default)]
@@ -38,7 +39,8 @@ pub(crate) struct Peer {
 
 impl Peers {
     pub(crate) fn new(me: Member) -> Self {
-        Self { me: me.id(), links: Links::new(me), callers: BTreeMap::new(), is_listed: false }
+        let (callers, is_listed, was_ever_listed) = Default::default();
+        Self { me: me.id(), links: Links::new(me), callers, is_listed, was_ever_listed }
     }
 
     pub(crate) fn handle_members(&mut self, now: Duration, members: &[Member]) {
@@ -46,6 +48,7 @@ impl Peers {
             (peer.is_listed, peer.seen_at) = (false, now);
         }
         self.is_listed = members.iter().any(|member| member.id() == self.me);
+        self.was_ever_listed |= self.is_listed;
         for member in members.iter().filter(|it| it.role == Role::Gateway && it.id() != self.me) {
             // A stale entry must not overrule what that gateway has said of itself since.
             let address = Some(member.address.clone());
@@ -108,7 +111,9 @@ impl Peers {
         let mut vanished = Vec::new();
         self.links.retain(|link| {
             let Peer { is_listed, seen_at, has_said_goodbye, .. } = link.node;
-            let has_ended = link.is_dead || has_said_goodbye;
+            // A late goodbye may be that of an earlier process, while the next one is calling.
+            let is_calling = || self.callers.values().any(|&node| node == link.id.node);
+            let has_ended = link.is_dead || (has_said_goodbye && !is_calling());
             let stays = is_listed || link.is_up() || (!has_ended && now - seen_at <= SILENCE_MAX);
             vanished.extend((!stays && !has_ended).then_some(link.id.node));
             stays
@@ -130,6 +135,12 @@ impl Peers {
         self.links.iter().map(|link| link.id.node)
     }
 
+    /// Not those that are silent, or gateways could keep a vanished one in each other's minds.
+    pub(crate) fn linked(&self) -> Vec<Member> {
+        let is_serving = |link: &&Link<Peer>| link.is_up() && !link.node.has_said_goodbye;
+        self.links.iter().filter(is_serving).map(|link| link.member.clone()).collect()
+    }
+
     pub(crate) fn callers(&self) -> impl Iterator<Item = CallerId> {
         self.callers.keys().copied()
     }
@@ -137,6 +148,11 @@ impl Peers {
     /// Whether this gateway is on the list. If not, the list is wrong, or is being rebuilt.
     pub(crate) fn is_listed(&self) -> bool {
         self.is_listed
+    }
+
+    /// A list that has never had this gateway may be meant to name only workers.
+    pub(crate) fn has_been_unlisted(&self) -> bool {
+        self.was_ever_listed && !self.is_listed
     }
 
     /// It is alive, whatever the list says.
@@ -148,5 +164,24 @@ impl Peers {
             (link.node.seen_at, link.node.greeted_at) = (now, Some(now));
             self.links.dial_now(now, node);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_goodbye_does_not_make_a_gateway_forgotten_while_it_is_calling() {
+        let gateway =
+            |name: &str| Member { name: name.into(), role: Role::Gateway, address: "".into() };
+        let (mut peers, other, now) = (Peers::new(gateway("me")), gateway("other"), Duration::ZERO);
+        peers.handle_hello(now, CallerId(1), other.clone());
+        peers.links.get_mut(other.id()).unwrap().node.has_said_goodbye = true;
+        peers.forget_departed(now);
+        assert_eq!(peers.gateways().count(), 1);
+        peers.handle_hang_up(CallerId(1));
+        peers.forget_departed(now);
+        assert_eq!(peers.gateways().count(), 0);
     }
 }

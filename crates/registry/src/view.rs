@@ -33,6 +33,8 @@ pub(crate) struct View {
     is_complete: bool,
     /// The others can know of this one: it has been on the list, or has greeted them all.
     is_announced: bool,
+    /// It is on the list now, so a gateway that starts will know of it.
+    pub(crate) is_listed: bool,
     /// Since about when this one started, a gateway may have died with the cancels that it knew.
     has_lost_a_gateway: bool,
     /// Every cancel from before this one's start has been forgotten by now.
@@ -73,6 +75,7 @@ impl View {
             vanished: Vec::new(),
             is_complete: false,
             is_announced: false,
+            is_listed: true,
             has_lost_a_gateway: false,
             has_outlived_cancels: false,
         }
@@ -86,11 +89,11 @@ impl View {
         if gateways == self.gateways {
             return false;
         }
+        // An earlier process of this name may have delegated anything to those that it knew.
+        let may_speak = if self.is_known() { Shards::NONE } else { Shards::ALL };
         self.gateways = gateways;
         self.peers.retain(|node, _| self.gateways.binary_search(node).is_ok());
         self.vanished.retain(|node| self.gateways.binary_search(node).is_err());
-        // An earlier process of this name may have delegated anything to those that it knew.
-        let may_speak = if self.is_complete { Shards::NONE } else { Shards::ALL };
         for &node in self.gateways.iter().filter(|&&node| node != self.me) {
             let new = Peer {
                 link: Reachability::Opening,
@@ -203,6 +206,12 @@ impl View {
         self.peers.get(&node).is_some_and(Peer::is_up)
     }
 
+    /// Those whose first dial is under way.
+    pub(crate) fn untried(&self) -> impl Iterator<Item = NodeId> {
+        let is_untried = |peer: &Peer| peer.is_delegate() && peer.link == Reachability::Opening;
+        self.peers.iter().filter(move |(_, peer)| is_untried(peer)).map(|(&node, _)| node)
+    }
+
     pub(crate) fn is_down(&self, node: NodeId) -> bool {
         self.peers.get(&node).is_none_or(|peer| peer.link == Reachability::Down)
     }
@@ -229,8 +238,7 @@ impl View {
 
     /// Whether every gateway that was there at the start has answered a hello, or failed to.
     pub(crate) fn is_known(&self) -> bool {
-        let is_untried = |peer: &Peer| peer.is_delegate() && peer.link == Reachability::Opening;
-        self.is_complete && self.is_announced && !self.peers.values().any(is_untried)
+        self.is_complete && self.is_announced && self.untried().next().is_none()
     }
 
     /// Whether this gateway has heard of every cancel that was confirmed before it was known.

@@ -33,6 +33,12 @@ impl Scenario {
         Harm::Partition { from: [gateway].into(), to, both_ways: true }
     }
 
+    /// From every other node.
+    fn isolate(&self, nodes: &[ProcessId]) -> Harm {
+        let to = self.setup.nodes().filter(|other| !nodes.contains(other)).collect();
+        Harm::Partition { from: nodes.iter().copied().collect(), to, both_ways: true }
+    }
+
     /// It must pass too.
     #[track_caller]
     fn play(&self) -> (World, Vec<Record>) {
@@ -197,4 +203,83 @@ fn a_new_gateway_that_another_cannot_know_of_serves_nobody() {
         .with(900..6000, Harm::Partition { from: [FIRST].into(), to: others, both_ways: true })
         .asking(5000..5030, Some(100))
         .must_pass();
+}
+
+/// Whoever knew of the first gateway has restarted, so only that one can tell that it is in the dark.
+#[test]
+fn no_request_waits_for_workers_at_a_gateway_that_nobody_may_know_of() {
+    let scenario = Scenario::of_gateways(2);
+    let (harm, workers) = (scenario.isolate(&[FIRST]), scenario.setup.workers());
+    let restart = |it: Scenario, worker| it.with(600..700, Harm::Kill(worker));
+    workers
+        .fold(scenario.with(500..6000, harm), restart)
+        .with(3200..6000, Harm::Unlist([FIRST].into()))
+        .with(3200..3250, Harm::Kill(SECOND))
+        .asking(3000..3030, Some(500))
+        .must_pass();
+}
+
+/// It still has workers, but the other can reach only one that has never heard of it.
+#[test]
+fn a_gateway_that_is_off_the_list_grants_nothing_on_its_own_word() {
+    let mut scenario = Scenario::of_gateways(2);
+    scenario.setup.prefill = 2;
+    let prefill = scenario.setup.with_role(Role::Prefill).next().unwrap();
+    let harm = scenario.isolate(&[SECOND, prefill]);
+    scenario
+        .with(500..12_000, harm)
+        .with(500..12_000, Harm::Unlist([FIRST].into()))
+        .with(600..700, Harm::Kill(prefill))
+        .with(600..700, Harm::Kill(SECOND))
+        .asking(5000..5030, Some(500))
+        .must_pass();
+}
+
+/// The second still speaks for the first one's earlier life, and only the third can say so.
+#[test]
+fn a_gateway_that_restarts_learns_from_its_peers_who_may_speak_for_it() {
+    let scenario = Scenario::of_gateways(3);
+    let (third, workers) = (ProcessId(2), scenario.setup.workers());
+    let from = [SECOND].into();
+    let to = scenario.setup.workers().chain([FIRST]).collect();
+    let restart = |it: Scenario, worker| it.with(600..700, Harm::Kill(worker));
+    workers
+        .fold(scenario.with(500..6000, Harm::Partition { from, to, both_ways: true }), restart)
+        .with(500..6000, Harm::Unlist([SECOND].into()))
+        .with(1000..1100, Harm::Kill(FIRST))
+        .with(
+            2000..6000,
+            Harm::Partition { from: [FIRST].into(), to: [third].into(), both_ways: true },
+        )
+        .asking(3000..3030, Some(500))
+        .must_pass();
+}
+
+/// The second says goodbye at once. The first forgets it, and serves as one of a pair.
+#[test]
+fn a_gateway_that_has_said_goodbye_speaks_for_nobody() {
+    let scenario = Scenario::of_gateways(3);
+    let harm = scenario.cut_off(FIRST);
+    let mut scenario = scenario
+        .with(900..6000, Harm::Unlist([SECOND].into()))
+        .with(1000..6000, Harm::Drain(SECOND))
+        .with(1040..6000, harm);
+    for at_ms in 1041..1050 {
+        scenario = scenario.with(at_ms..at_ms, Harm::Reset(FIRST));
+    }
+    scenario.asking(1120..1150, Some(50)).must_pass();
+}
+
+#[test]
+fn a_gateway_that_starts_beside_frozen_ones_serves_requests_with_no_id_within_a_second() {
+    for count in [2, 3] {
+        let mut scenario = Scenario::of_gateways(count).with(900..1000, Harm::Kill(FIRST));
+        for other in (1..count).map(ProcessId) {
+            scenario = scenario.with(500..10_000, Harm::Freeze(other));
+        }
+        let mut scenario = scenario.asking(1700..1710, None).only_at_first();
+        let origin = crate::rig::member("gateway-0", Role::Gateway).id();
+        scenario.scripts.iter_mut().for_each(|it| it.made_up_by = Some((FIRST, origin)));
+        assert!(scenario.play().1.iter().all(|record| record.fate() == Fate::Complete));
+    }
 }

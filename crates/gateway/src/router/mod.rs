@@ -172,6 +172,11 @@ impl Router {
             && prefills().any(|link| link.node.has_introduced)
     }
 
+    /// Whether every worker has answered at some time, or is dead. Any other may know of more gateways.
+    pub(crate) fn has_heard_from_all(&self) -> bool {
+        self.links.iter().all(|link| link.node.has_introduced || link.is_dead)
+    }
+
     /// The listed worker that an event id names.
     fn worker_at(&self, hint: WorkerHint) -> Option<&Member> {
         self.listed.range(hint.nodes()).map(|(_, it)| it).find(|it| it.role != Role::Gateway)
