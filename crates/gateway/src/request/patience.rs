@@ -25,14 +25,15 @@ const UNKNOWN_WAIT_MAX: Duration = Duration::from_millis(140);
 /// How long an admitted request may go from one fault to the next without a token.
 const TROUBLE_MAX: Duration = Duration::from_secs(60);
 
-/// Silence after a call, and after the last page has left. Both double with every fault in a row.
-const ANSWER_PATIENCE: Duration = Duration::from_millis(700);
+/// Silence while a prefix is fetched, and after the last page has left. Both double with every fault
+/// in a row.
+const FETCH_PATIENCE: Duration = Duration::from_millis(700);
 const TRANSFER_PATIENCE: Duration = Duration::from_millis(500);
 
-/// Silence while the prompt is in a queue, and between tokens. Links show a dead worker long before,
-/// so these are only for one that has lost track of the attempt.
+/// Silence while the prompt is in a queue, and otherwise. Links show a dead worker long before, so these
+/// are only for one that has lost track of the attempt. A call that is sent again only adds to congestion.
 const QUEUE_PATIENCE: Duration = Duration::from_secs(15);
-const STREAM_PATIENCE: Duration = Duration::from_secs(2);
+const REPLY_PATIENCE: Duration = Duration::from_secs(2);
 
 /// An engine that pulls can say only that an attempt is not overdue. That excuses a late first token
 /// only where passes grow faster than the objective does.
@@ -75,7 +76,7 @@ impl Retries {
 impl Request {
     /// Looks at every wait.
     pub(crate) fn review(&mut self, context: &mut Context) {
-        self.review_move(context, STREAM_PATIENCE);
+        self.review_move(context, REPLY_PATIENCE);
         if let State::Reserving(it)
         | State::Filling(it, Fill::Asked | Fill::Fetching | Fill::Sent(_)) = self.state
         {
@@ -107,12 +108,11 @@ impl Request {
             return false;
         }
         let doubled = |patience: Duration| patience * (1 << self.details.retries.faults.min(3));
-        let between_tokens = |decode| STREAM_PATIENCE.max(4 * context.router.step_time(decode));
+        let between_tokens = |decode| REPLY_PATIENCE.max(4 * context.router.step_time(decode));
         silence
             > match self.state {
-                State::Reserving(_) | State::Filling(_, Fill::Asked | Fill::Fetching) => {
-                    doubled(ANSWER_PATIENCE)
-                }
+                State::Reserving(_) | State::Filling(_, Fill::Asked) => REPLY_PATIENCE,
+                State::Filling(_, Fill::Fetching) => doubled(FETCH_PATIENCE),
                 State::Filling(_, Fill::Accepted) => QUEUE_PATIENCE,
                 State::Filling(it, Fill::Sent(_)) => {
                     let step_time = context.router.step_time(it.route.decode);
