@@ -17,7 +17,7 @@ const PING_AFTER: Duration = Duration::from_millis(100);
 const IDLE_PING_AFTER: Duration = Duration::from_millis(1500);
 pub const SILENT_AFTER: Duration = Duration::from_millis(500);
 
-/// Time for TCP to send a packet again three times or more. After that, a new connection is quicker.
+/// Time for TCP to send a packet again several times. After that, a new connection is quicker.
 const GIVEN_UP_AFTER: Duration = Duration::from_secs(2);
 
 const REDIAL_MIN: Duration = Duration::from_millis(10);

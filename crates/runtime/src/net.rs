@@ -45,6 +45,7 @@ const RESEND_AFTER_MIN: Duration = Duration::from_millis(50);
 // No crate names this option yet.
 const TCP_RTO_MIN_US: i32 = 45;
 sockopt_impl!(ResendAfterMin, Both, libc::IPPROTO_TCP, TCP_RTO_MIN_US, usize);
+sockopt_impl!(ResendEvenly, Both, libc::IPPROTO_TCP, libc::TCP_THIN_LINEAR_TIMEOUTS, bool);
 
 /// A connection to a node that knows the secret, and the keys for it.
 pub struct Connection {
@@ -175,10 +176,12 @@ pub fn give_up_after(stream: &impl AsFd, silence: Duration) -> io::Result<()> {
     Ok(sockopt::set_tcp_keepintvl(stream, KEEP_ALIVE_INTERVAL)?)
 }
 
-/// Connections inherit this from their listener. Kernels before 6.15 refuse it, and keep to 200 ms.
+/// Connections inherit this from their listener. Kernels before 6.15 keep to 200 ms. With linear
+/// timeouts, one that has little in flight does not back off, so a few losses are no long silence.
 fn resend_soon(socket: &impl AsFd) {
     let microseconds = RESEND_AFTER_MIN.as_micros() as usize;
     _ = nix::sys::socket::setsockopt(socket, ResendAfterMin, &microseconds);
+    _ = nix::sys::socket::setsockopt(socket, ResendEvenly, &true);
 }
 
 /// Every 10 s, BBR cuts its window to four packets for 200 ms, and a cancel queues behind the tokens
@@ -215,6 +218,13 @@ mod tests {
             Ok(microseconds) => assert!((50_000..=60_000).contains(&microseconds)),
             Err(error) => assert_eq!(error, Errno::ENOPROTOOPT, "only an old kernel may refuse"),
         }
+    }
+
+    #[tokio::test]
+    async fn a_thin_stream_does_not_back_off() {
+        let listener = listen("--test", ([127, 0, 0, 1], 0).into()).unwrap();
+        let _client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        assert_eq!(getsockopt(&accept(&listener).await, ResendEvenly), Ok(true));
     }
 
     #[tokio::test]
