@@ -23,6 +23,11 @@ pub struct Server {
 }
 
 impl Server {
+    /// `address` is `HOST:PORT`.
+    pub fn at(address: String) -> Self {
+        Self { address: address.into(), key: None }
+    }
+
     /// Its requests will carry this bearer token.
     pub fn with_key(self, key: Option<Arc<str>>) -> Self {
         Self { key, ..self }
@@ -67,7 +72,7 @@ impl FromStr for Server {
         let is_plain = |uri: &Uri| uri.scheme_str() == Some("http") && uri.path() == "/";
         let uri = url.parse().ok().filter(is_plain).ok_or("must be like http://HOST:PORT")?;
         let (host, port) = (uri.host().unwrap_or_default(), uri.port_u16().unwrap_or(80));
-        Ok(Self { address: format!("{host}:{port}").into(), key: None })
+        Ok(Self::at(format!("{host}:{port}")))
     }
 }
 

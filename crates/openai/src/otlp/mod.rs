@@ -11,11 +11,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use baton_gateway::shell::traces::TraceQueue;
-use http::header::{CONTENT_TYPE, HOST};
-use http::{Request, Uri};
-use hyper::client::conn::http1;
-use hyper_util::rt::TokioIo;
-use tokio::net::TcpStream;
+use baton_runtime::client::Server;
+use http::Uri;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -24,9 +21,9 @@ const BATCH_WAIT: Duration = Duration::from_millis(200);
 const POST_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Where traces go.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Collector {
-    address: String,
+    server: Server,
     path: String,
 }
 
@@ -38,7 +35,7 @@ impl FromStr for Collector {
         let uri = uri.ok_or("must be like http://HOST:4318")?;
         let base = uri.path().trim_end_matches('/').trim_end_matches("/v1/traces");
         let (host, port) = (uri.host().unwrap_or_default(), uri.port_u16().unwrap_or(4318));
-        Ok(Self { address: format!("{host}:{port}"), path: format!("{base}/v1/traces") })
+        Ok(Self { server: Server::at(format!("{host}:{port}")), path: format!("{base}/v1/traces") })
     }
 }
 
@@ -60,7 +57,7 @@ pub async fn export(
         let posted = timeout(POST_TIMEOUT, post(&collector, body)).await;
         if let Err(error) = posted.unwrap_or_else(|late| Err(late.into())) {
             queue.dropped.fetch_add(traces as u64, Relaxed);
-            tracing::warn!(collector = collector.address, %error, "cannot send traces");
+            tracing::warn!(collector = collector.server.address(), %error, "cannot send traces");
         }
         if traces < BATCH_TRACES_MAX {
             sleep(BATCH_WAIT).await;
@@ -68,14 +65,8 @@ pub async fn export(
     }
 }
 
-async fn post(Collector { address, path }: &Collector, body: String) -> io::Result<()> {
-    let stream = TokioIo::new(TcpStream::connect(address).await?);
-    let (mut sender, connection) = http1::handshake(stream).await.map_err(io::Error::other)?;
-    tokio::spawn(connection);
-    let request =
-        Request::post(path).header(HOST, address).header(CONTENT_TYPE, "application/json");
-    let request = request.body(body).map_err(io::Error::other)?;
-    match sender.send_request(request).await.map_err(io::Error::other)?.status() {
+async fn post(Collector { server, path }: &Collector, body: String) -> io::Result<()> {
+    match server.open(path, Some(body.into())).await?.status() {
         status if status.is_success() => Ok(()),
         status => Err(io::Error::other(format!("it answered {status}"))),
     }
