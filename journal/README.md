@@ -87,6 +87,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [The exhaustive check, and fuzzing](the-exhaustive-check.md)
 - [What the load generator costs](the-load-generator.md)
 - [Measuring a shortage](measuring-a-shortage.md)
+- [Finding the rated load](finding-the-rated-load.md)
 - [Overload, and how it is judged](overload.md)
 - [Memory in a long run](memory-in-a-long-run.md)
 - [Tests on four cores](tests-on-four-cores.md)

@@ -76,3 +76,4 @@ Three independent checks read the changes from `e54d9a3` to `514a7e0`. The last 
 | The audit's new part `unnamed` excuses a cancel at a frozen gateway (d4f33ae) | Its first run failed on 19 late cancels. 18 went to a frozen gateway, which P2 does not bind, and the checker itself had stalled for the other | No older test is weakened. But it excuses that gateway until the stream ends, and not until its 200, which should be narrowed |
 | vLLM's two judges ask the plain vLLM through one function, and its two loads share their threads' harness | Each was written twice | Yes: no assertion, limit, timing or workload differs |
 | The simulator's tests share one memory and one worker, attacks are listed once, and the live page's test uses `admin`'s client (3ec3ca2, 2676474, d2fd900) | [Each was written twice](modules-in-layers.md#one-harness-one-client-one-judge) | No assertion, limit, timing, workload or seed differs. An independent check has yet to confirm it |
+| `gateway-starved` and `rated-load-2x` judge the very run in which they find the rated load (0d8eb58) | [The same rate cost 65 to 86% of a core](finding-the-rated-load.md), so three runs of eight proved nothing | Not yet checked independently. The judge, faults, traffic and seeds are the same. A run now begins at 65 to 74% busy, where 58.5% was enough |

@@ -96,7 +96,7 @@ In each, 98% of the admitted must be good, under 0.1% may fail, long prompts mus
 
 ## A gateway that is short of CPU
 
-The first of three gateways has every client, one thread, and a core of its own. A few short runs first find its rated load, at which `peak` keeps that core 65% busy, unless
+The first of three gateways has every client, one thread, and a core of its own. The run [starts again](finding-the-rated-load.md) until it has its rated load, at which `peak` keeps that core 65% busy, unless
 `--rated-load` gives it. The fleet is sized to match, and a tenth as many requests again end early. They need six quiet cores. Run each with and without `--http2`.
 
 | Scenario | From 20 s to 40 s | Must hold |

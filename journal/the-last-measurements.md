@@ -161,6 +161,31 @@ Four runs had no void second, and nothing in them took over 81 ms. The other 28 
 
 So the likely cause is that ten workers and a load generator leave the gateway too little of four cores. The two runs that had no control stand as failures, and P2 is unproven for this setup.
 
+## The rig with its generator on other cores
+
+    taskset -c 16-19 tools/links/rig.sh --bench-cpus 20-21 --pages 70000 --link fast --load 3 --seed 324870565
+
+A quick build of 666dc1b, on a virtual machine of 32 cores whose others were busy. The fleet and the control had four cores, and the generator two. The first two seeds are those that were late. **P2 held in all three runs.**
+
+| Seed | Void seconds | Late | Slowest, ms | Good a second | Longest pause, ms |
+|---|---|---|---|---|---|
+| 324870565 | 0 | 0 of 429 | 25 | 260.9 | 81 |
+| 655019342 | 0 | 0 of 470 | 26 | 247.9 | 84 |
+| 2209738709 | 0 | 0 of 452 | 23 | 260.4 | 88 |
+
+That does not show that the generator was the cause, since this machine is not late with it on the same four cores either. So we took cores away, in runs of 20 s at e8e44bf. No second was void in any.
+
+| Cores | Seed | Late | Slowest, ms |
+|---|---|---|---|
+| 4, for the generator too | 324870565; 655019342 | 0 of 94; 0 of 99 | 27; 51 |
+| 2 for the fleet | 324870565; 655019342 | **7 of 98**; 0 of 102 | **347**; 171 |
+| … twice more, to read the gateway's `schedstat` | 324870565 | **4 of 96; 6 of 102** | **284; 418** |
+| The workers on those 2, and the gateway on those and a third | 324870565, twice | 0 of 94; 0 of 93 | 28; 33 |
+
+**On two cores P2 is broken, and the control does not excuse it.** The examples fell about 2 s after the start, when empty workers admit everything. For several seconds each of the gateway's two busy threads then ran for 110 to 130 ms a second, and waited
+for a core for about 870. The control seldom needs a core, and so gets one at once: it cannot see this. With the workers just as short, and one more core for the gateway, nothing is late.
+The gateway had a quarter of a core, at a load for which it uses 0.94 when it can. That is far beyond twice its rated load, so we changed nothing. The failures on four slower cores fit the same cause, but were not run again on those machines.
+
 ## Seeds on the last commit
 
 180,000 more seeds ran at `0b35692`, 30,000 from each of 880000000, 1880000000 and so on up to 5880000000. Two failed, 1880025302 and 4880018526, and both fail at `514a7e0` too. They are like 762033061: a cancel got 200, and a request

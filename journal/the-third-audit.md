@@ -40,7 +40,7 @@ The other took 464 ms, for 444 of which the checker itself stood still. The seco
 
 **`gateway-starved` and `rated-load-2x` failed with fixed roles**, each on its proof of a hit, and on nothing else. Their searches settled on loads that kept the gateway 63 and 69% busy. In the runs those loads kept it 55 and 57% busy,
 and 58.5 is the least that counts. P1 to P5 held, but at too light a load to prove the promise. Both passed with elastic roles. Neither was changed or run again.
-With the first pass's fifth finding, that is three of eight runs without a proof, so the search needs a longer measurement.
+With the first pass's fifth finding, that is three of eight runs without a proof, so [the search was replaced](finding-the-rated-load.md).
 
 `long-prompts` reports its longest pause and does not judge it. With fixed roles that was 20.6 s, in pools that were 95% full.
 
