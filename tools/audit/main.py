@@ -104,6 +104,7 @@ PARTS = {
     "bad-links": survival.bad_links,
     "adoption": survival.adoption,
     "limping": survival.limping,
+    "brief-freezes": survival.brief_freezes,
     "flipped-pools": survival.flipped_pools,
     "large-pages": partial(storm, flags=f"{SMALL} --page-bytes {1 << 18}", **LARGE),
     "hogs": hogs.hogs,

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import json
 import os
 import random
@@ -117,6 +118,40 @@ async def limping(record, fleet, v, seed):
 
     await asyncio.gather(load.traffic(record, fleet, seed, 60, 20, answer=(1, 300)), strike())
     v.figures["streams migrated"] = int(await p.gauge("gateway", "baton_streams_migrated_total"))
+
+
+async def brief_freezes(record, fleet, v, seed):
+    """Decode nodes are frozen for long enough to fall silent, and seldom for long enough to be given up.
+
+    Their streams race a second attempt, which wins unless writes are held: in every other freeze they are.
+    """
+    await fleet.up("--faults --gateways 2 --prefill 2 --decode 3")
+    p, rng, end = Probe(record, fleet, v), random.Random(seed), now() + 60
+    held = []
+
+    async def strike():
+        for is_held in itertools.cycle([False, True]):
+            await asyncio.sleep(rng.uniform(1, 3))
+            if now() > end - 3:
+                return
+            frozen_s, victims = rng.uniform(0.6, 2.2), rng.sample(range(3), rng.choice([1, 1, 2, 3]))
+            if is_held:
+                await fleet.nic_fault("hold-writes", frozen_s + 1)
+                held.append((now() + 0.1, now() + frozen_s + 0.5))
+            await asyncio.gather(*(fleet.hurt("freeze", "decode", index, frozen_s) for index in victims))
+
+    await asyncio.gather(load.traffic(record, fleet, seed, 60, 40, answer=(1, 300)), strike())
+    # While writes are held, no new attempt can end a pause.
+    pauses = [(a[2], b[2]) for call in record.calls if not call.stall_s for a, b in itertools.pairwise(call.marks) if b[2] - a[2] > 0.7]
+    in_place = sum(any(start < until < stop for start, stop in held) for _, until in pauses)
+    v.figures |= {"went on in place": in_place, "streams moved": int(await p.gauge("gateway", "baton_streams_moved_total"))}
+    v.check("checker", in_place and v.figures["streams moved"], "no stream outran a second attempt: the race never happened")
+    # Every client has gone, so a stream that still steps has been left behind.
+    await asyncio.sleep(1)
+    made = await p.gauge("worker", "baton_generation_tokens_total")
+    await asyncio.sleep(1)
+    more = await p.gauge("worker", "baton_generation_tokens_total") - made
+    v.check("readers", not more, f"{more:.0f} tokens were made after the last request had ended")
 
 
 async def slow_prefill(record, fleet, v, seed):
