@@ -75,5 +75,21 @@ Three independent checks read the changes from `e54d9a3` to `514a7e0`. The last 
 | The lab's and the simulator's files moved (24ead39, 6ab455c, a6f19d0, 475e324) | Layout | Yes: no limit, seed or assertion differs, and 200 seeds kept their fingerprints |
 | The audit's new part `unnamed` excuses a cancel at a frozen gateway (d4f33ae) | Its first run failed on 19 late cancels. 18 went to a frozen gateway, which P2 does not bind, and the checker itself had stalled for the other | No older test is weakened. But it excuses that gateway until the stream ends, and not until its 200, which should be narrowed |
 | vLLM's two judges ask the plain vLLM through one function, and its two loads share their threads' harness | Each was written twice | Yes: no assertion, limit, timing or workload differs |
-| The simulator's tests share one memory and one worker, attacks are listed once, and the live page's test uses `admin`'s client (3ec3ca2, 2676474, d2fd900) | [Each was written twice](modules-in-layers.md#one-harness-one-client-one-judge) | No assertion, limit, timing, workload or seed differs. An independent check has yet to confirm it |
-| `gateway-starved` and `rated-load-2x` judge the very run in which they find the rated load (0d8eb58) | [The same rate cost 65 to 86% of a core](finding-the-rated-load.md), so three runs of eight proved nothing | Not yet checked independently. The judge, faults, traffic and seeds are the same. A run now begins at 65 to 74% busy, where 58.5% was enough |
+| The simulator's tests share one memory and one worker, attacks are listed once, and the live page's test uses `admin`'s client (3ec3ca2, 2676474, d2fd900) | [Each was written twice](modules-in-layers.md#one-harness-one-client-one-judge) | No assertion, limit, timing, workload or seed differs. An independent check confirmed it |
+| `gateway-starved` and `rated-load-2x` judge the very run in which they find the rated load (0d8eb58) | [The same rate cost 65 to 86% of a core](finding-the-rated-load.md), so three runs of eight proved nothing | Yes. The judge, faults, traffic and seeds are the same. A run now begins at 65 to 74% busy, where 58.5% was enough |
+
+### The last changes
+
+An independent check read every change to a test from `666dc1b` to `28a413f`.
+
+| Change | As strict? |
+|---|---|
+| One memory and one worker (3ec3ca2) | Yes. It counts every stray copy that the rig's memory did, and a page is now live from the worker's first use, not only its first read |
+| Attacks are listed once (2676474). The live page's client (d2fd900) | Yes: the same targets, sizes, times and expected statuses |
+| The search for the rated load (0d8eb58) | Yes. A run is chosen before any fault, and not by its outcome. One that is abandoned must still have no wrong answer |
+| The rig's racks, and its generator's cores (f29fd60, e8e44bf) | Yes: they are options, and the defaults are the same |
+| A forgotten cancel is excused after one death (df69746) | **No.** It stays within "unless the gateway that remembers it dies", but the old rule held the stronger promise of the API page, which was weakened too. And a freeze or a cut that healed up to 6 s before still counts as out of reach, which should be narrowed |
+| The simulator's sender resets a connection (330e353) | It mirrors the real one: only the sender's own buffer is lost. A deep queue in a switch, which no reset empties, is not modelled |
+
+It also added the audit's part `brief-freezes`, for streams on standby. Two runs at `28a413f`, one with the drain fence and fixed roles, broke no promise. In them, 244 and 370 pauses
+ended while writes were held, so on the stream's own worker. At `e54d9a3` none does, and the part fails for that.
