@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use baton_gateway::{Action, ClientId};
-use baton_lab::record::Cancel;
+use baton_lab::record::{Cancel, Fate, Record};
 use baton_lab::traffic::{self, CancelBy, Conduct, Part, Plan, PlanId, Speaker};
 use baton_model::{PageLayout, Profile};
 use baton_protocol::{Member, RequestKey, Role, Tenant};
@@ -129,6 +129,23 @@ fn a_stream_whose_worker_stays_silent_does_not_wait_for_it() {
     assert_eq!(run.problems.first(), None);
     assert!(run.hits.streams_moved > 0);
     assert!(run.longest_gap < Duration::from_millis(750), "{:?}", run.longest_gap);
+}
+
+/// Its tokens keep coming, so its link never falls silent.
+#[test]
+fn no_request_is_refused_because_one_worker_talks_but_cannot_hear() {
+    let calm =
+        (100..6000).step_by(25).fold(Scenario::calm(10_000), |it, at| it.asking(at..at + 1, None));
+    let deafness =
+        Harm::Partition { from: [GATEWAY].into(), to: [DECODE].into(), both_ways: false };
+    let mut scenario = calm.with(1000..8000, deafness);
+    scenario.setup.decode = 3;
+    scenario.scripts.iter_mut().for_each(|script| script.gateway = Some(GATEWAY));
+    let mut world = scenario.world(false);
+    world.clients.keeps_records = true;
+    world.await_clients(Duration::from_secs(6));
+    let fates = Vec::from_iter(world.clients.tally.records.iter().map(Record::fate));
+    assert_eq!(fates, vec![Fate::Complete; scenario.scripts.len()]);
 }
 
 /// Holding begins before the pre-copy, between the two rounds, and after the catch-up.

@@ -25,13 +25,12 @@ const UNKNOWN_WAIT_MAX: Duration = Duration::from_millis(140);
 /// How long an admitted request may go from one fault to the next without a token.
 const TROUBLE_MAX: Duration = Duration::from_secs(60);
 
-/// Silence while a prefix is fetched, and after the last page has left. Both double with every fault
-/// in a row.
-const FETCH_PATIENCE: Duration = Duration::from_millis(700);
+/// Silence after a call, and after the last page has left. Both double with every fault in a row.
+const ANSWER_PATIENCE: Duration = Duration::from_millis(700);
 const TRANSFER_PATIENCE: Duration = Duration::from_millis(500);
 
 /// Silence while the prompt is in a queue, and otherwise. Links show a dead worker long before, so these
-/// are only for one that has lost track of the attempt. A call that is sent again only adds to congestion.
+/// are only for one that has lost track of the attempt.
 const QUEUE_PATIENCE: Duration = Duration::from_secs(15);
 const REPLY_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -108,11 +107,17 @@ impl Request {
             return false;
         }
         let doubled = |patience: Duration| patience * (1 << self.details.retries.faults.min(3));
+        // While the worker answers other calls, ours is only queued, and to repeat it would add to the queue.
+        let after_call = |link| match context.now - context.router.answered_at(link) {
+            since if since < ANSWER_PATIENCE => doubled(ANSWER_PATIENCE).max(REPLY_PATIENCE),
+            _ => doubled(ANSWER_PATIENCE),
+        };
         let between_tokens = |decode| REPLY_PATIENCE.max(4 * context.router.step_time(decode));
         silence
             > match self.state {
-                State::Reserving(_) | State::Filling(_, Fill::Asked) => REPLY_PATIENCE,
-                State::Filling(_, Fill::Fetching) => doubled(FETCH_PATIENCE),
+                State::Reserving(it) => after_call(it.route.decode),
+                State::Filling(it, Fill::Asked) => after_call(it.route.source),
+                State::Filling(_, Fill::Fetching) => doubled(ANSWER_PATIENCE),
                 State::Filling(_, Fill::Accepted) => QUEUE_PATIENCE,
                 State::Filling(it, Fill::Sent(_)) => {
                     let step_time = context.router.step_time(it.route.decode);

@@ -89,6 +89,10 @@ impl Router {
         self.links.get(link.node).map_or(Duration::ZERO, |it| it.node.load.reported.step_time)
     }
 
+    pub(crate) fn answered_at(&self, link: LinkId) -> Duration {
+        self.links.get(link.node).map_or(Duration::ZERO, |it| it.node.answered_at)
+    }
+
     /// Nothing has been heard for that long of a transfer that is in no worker's queue.
     pub(crate) fn transfer_is_silent(&mut self, now: Duration, route: Route, silence: Duration) {
         let late_after = self.late_after(route);

@@ -142,6 +142,9 @@ impl Router {
                 let link = link.id;
                 self.links.tell(link, Call::Verdict(Err(objection)));
             }
+            Reply::Granted { .. } | Reply::Accepted { .. } | Reply::Refused { .. } => {
+                link.node.answered_at = now
+            }
             Reply::Gateways(_) => link.node.has_introduced = true,
             Reply::Load(load) => link.node.load.report(now, *load),
             Reply::Draining => link.is_draining = true,

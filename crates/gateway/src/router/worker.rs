@@ -29,6 +29,8 @@ pub(super) struct Worker {
     pub(super) attempts: u32,
     pub(super) transfers: u32,
     pub(super) window: Window,
+    /// When it last took or refused an attempt. Unlike its tokens, that shows that it hears us.
+    pub(super) answered_at: Duration,
     /// No move from it begins before this.
     pub(super) keeps_streams_until: Duration,
     /// It does the stage that it was not started for.
