@@ -38,6 +38,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Workers that are short of CPU](workers-short-of-cpu.md)
 - [Workers that limp](workers-that-limp.md)
 - [How long a request waits](patience.md)
+- [A silent worker is not a dead one](a-silent-worker-is-not-a-dead-one.md)
 - [Roles in a grid](roles-in-a-grid.md)
 - [Mesh, cells or grid](topology.md)
 - [What grows with the fleet](what-grows-with-the-fleet.md)

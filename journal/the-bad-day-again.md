@@ -78,6 +78,8 @@ Gateways' counters in a later bad day show what happens then. In the first 6 s t
 So the onset chokes the network, or looks as if it did, and a stream that loses its worker then has to find another in a full fleet. **We have not found why.** Two guesses are untested: that the machines' tunnels drop packets,
 and that workers open many new page connections at once. Nor have we ruled out that asking overloaded workers less often (2f6d124), which came after the first run, made it worse. The next step is to run 255b9bd and 0b35692 in turns on one set of machines.
 
+A likely cause was [found later](a-silent-worker-is-not-a-dead-one.md), in these same records, and mended on one machine.
+
 ## The two earlier days, as they were reported
 
 One run of 290 s has every failure but full pools. It was made twice, on 466 and 482 cores. **Neither kept every promise.** P1, P3 and P4 held in both, over
