@@ -39,6 +39,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Workers that limp](workers-that-limp.md)
 - [How long a request waits](patience.md)
 - [A silent worker is not a dead one](a-silent-worker-is-not-a-dead-one.md)
+- [A link buried by retries](a-link-buried-by-retries.md)
 - [Roles in a grid](roles-in-a-grid.md)
 - [Mesh, cells or grid](topology.md)
 - [What grows with the fleet](what-grows-with-the-fleet.md)
@@ -48,6 +49,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A gateway of parts, and a protocol with no model in it](a-gateway-of-parts.md)
 - [Retries and cancels across gateways](retries-and-cancels-across-gateways.md)
 - [An ID that names its gateway](an-id-that-names-its-gateway.md)
+- [A gateway that nobody knows](a-gateway-that-nobody-knows.md)
 - [A smaller registry](a-smaller-registry.md)
 - [A request forgets its machines](a-request-forgets-its-machines.md)
 - [One door for retries, and a cause for busy](one-door-and-a-cause-for-busy.md)

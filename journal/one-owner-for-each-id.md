@@ -139,7 +139,7 @@ forgotten only after its goodbye, which it says when its last client has gone.
 G is streaming. The list loses G, a partition parts G from C and some workers, and all of those restart. Everything that C now sees is
 what it would see in a new fleet of one gateway, where it must answer 200. So it answers 200 here too, whatever the protocol.
 
-The simulator has no excuse for this, and 100,000 seeds do not reach it. To measure it we made the seeds far worse: 16 kills, drains,
+The simulator has no excuse for this, and 100,000 seeds do not reach it. (A million came near, and [led to more rules](a-gateway-that-nobody-knows.md).) To measure it we made the seeds far worse: 16 kills, drains,
 partitions and wrong lists each, 2 to 7 gateways, and half the clients cancelling. We excused only requests that came after their cancel
 and a gateway's death.
 

@@ -134,7 +134,7 @@ impl Registry {
     /// Whether a gateway that starts now may learn of this one only from a worker. A silent peer is
     /// a sign of that too, since a list that is out of reach still shows this one.
     pub fn may_be_unknown(&self) -> bool {
-        self.peers.has_been_unlisted() || !self.has_greeted_all()
+        self.peers.is_lost_by_the_list() || !self.has_greeted_all()
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {

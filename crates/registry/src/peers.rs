@@ -24,6 +24,7 @@ pub(crate) struct Peers {
     callers: BTreeMap<CallerId, NodeId>,
     is_listed: bool,
     was_ever_listed: bool,
+    lists_both_stages: bool,
 }
 
 #[derive(Default)]
@@ -39,8 +40,15 @@ pub(crate) struct Peer {
 
 impl Peers {
     pub(crate) fn new(me: Member) -> Self {
-        let (callers, is_listed, was_ever_listed) = Default::default();
-        Self { me: me.id(), links: Links::new(me), callers, is_listed, was_ever_listed }
+        let (callers, is_listed, was_ever_listed, lists_both_stages) = Default::default();
+        Self {
+            me: me.id(),
+            links: Links::new(me),
+            callers,
+            is_listed,
+            was_ever_listed,
+            lists_both_stages,
+        }
     }
 
     pub(crate) fn handle_members(&mut self, now: Duration, members: &[Member]) {
@@ -49,6 +57,8 @@ impl Peers {
         }
         self.is_listed = members.iter().any(|member| member.id() == self.me);
         self.was_ever_listed |= self.is_listed;
+        let lists = |role| members.iter().any(|member| member.role == role);
+        self.lists_both_stages = lists(Role::Prefill) && lists(Role::Decode);
         for member in members.iter().filter(|it| it.role == Role::Gateway && it.id() != self.me) {
             // A stale entry must not overrule what that gateway has said of itself since.
             let address = Some(member.address.clone());
@@ -150,9 +160,9 @@ impl Peers {
         self.is_listed
     }
 
-    /// A list that has never had this gateway may be meant to name only workers.
-    pub(crate) fn has_been_unlisted(&self) -> bool {
-        self.was_ever_listed && !self.is_listed
+    /// A list that has both stages, and has never had this gateway, may be meant to name only workers.
+    pub(crate) fn is_lost_by_the_list(&self) -> bool {
+        !self.is_listed && (self.was_ever_listed || !self.lists_both_stages)
     }
 
     /// It is alive, whatever the list says.

@@ -219,6 +219,21 @@ fn no_request_waits_for_workers_at_a_gateway_that_nobody_may_know_of() {
         .must_pass();
 }
 
+/// Its list has only a prefill node, which the other gateway cannot reach.
+#[test]
+fn nor_at_one_that_starts_with_half_a_list() {
+    let scenario = Scenario::of_gateways(2);
+    let prefill = scenario.setup.with_role(Role::Prefill).next().unwrap();
+    let (harm, rest) = (scenario.isolate(&[SECOND]), scenario.setup.nodes());
+    scenario
+        .with(500..6000, Harm::Unlist(rest.filter(|&it| it != prefill).collect()))
+        .with(600..1100, Harm::Kill(FIRST))
+        .with(1000..6000, harm)
+        .with(1010..1050, Harm::Kill(prefill))
+        .asking(3000..3030, Some(500))
+        .must_pass();
+}
+
 /// It still has workers, but the other can reach only one that has never heard of it.
 #[test]
 fn a_gateway_that_is_off_the_list_grants_nothing_on_its_own_word() {

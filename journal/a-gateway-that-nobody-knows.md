@@ -1,0 +1,66 @@
+# A gateway that nobody knows
+
+**The problem.** In three of 1,180,000 seeds a cancel got 200, and its request ended up to 1.5 s later. We had guessed that they lay outside
+[what a 200 assumes](one-owner-for-each-id.md#what-is-assumed), and that no protocol could help. That was wrong: in each, some gateway knew enough.
+
+| Seed | What happened | Who could have known |
+|---|---|---|
+| 762033061 | The canceller restarted while both gateways were off the list. The only prefill node had restarted too, and named nobody | Not the canceller. But the holder was off the list, had a silent partner and no workers, and still kept a request waiting |
+| 1880025302 | The canceller restarted. It was on the list, the other two were not, and the workers that it reached had lost them | The same. With other dice it was the restarted one that held the request, and it had never heard from any decode node |
+| 4880018526 | The *holder* restarted, and met one of its two peers. As one of a pair, it served alone. The other still spoke for its earlier life | The peer that it met, which was linked to both |
+
+## Finding relatives
+
+One in 400,000 is too rare to choose between mends. Two throwaway builds made it common. One skips every seed that has no restart of a gateway, no cut or no cancel, and so
+covers 2,000,000 real seeds in six minutes. The other gives every world 16 kills, drains, freezes, partitions and wrong lists, aims half of them at gateways, and has every client cancel.
+
+The table is of 119,830 such worlds, in which a gateway restarts during a partition while another is off the list. Gateways already introduced each other in all four rows.
+
+| | Seeds that fail |
+|---|---|
+| nothing more | 44 |
+| workers remember the gateways that have hung up | 27 |
+| **the holder gives way** (1 and 2 below) | 11 |
+| both | 10 |
+
+Four of the last 11 and 10 were another bug, in the page path. So the workers' memory adds almost nothing, as [it did before](one-owner-for-each-id.md#what-is-assumed). It would also
+need a goodbye to every worker, or each rolling restart would leave new gateways waiting a minute for addresses that are gone. It is left out again.
+
+We did not try having a lone gateway answer 503 until it has heard from every worker. A fleet of one gateway and a silent decode node looks the same, and there the API demands a 200.
+
+## What is built
+
+The canceller cannot know whom it has never heard of. The holder can know that it is hard to hear of.
+
+1. **Off the list, a gateway grants nothing on its own word while a home is silent.** That home may restart, and know nothing of it. This is the rule that
+   [a gateway with no memory](one-owner-for-each-id.md#a-gateway-that-has-lost-its-memory) already had. It costs a pair its clients' own IDs while the list is wrong *and* the partner is silent.
+2. **A request with no token waits 1.5 s for workers only where the gateway is surely known.** If it has dropped off the list, has a silent peer, or has never heard from one of its workers,
+   the wait is 140 ms. We first counted any gateway that is not listed. Tests whose list names only workers showed that they would lose the wait for nothing.
+3. **Gateways introduce each other**, as workers do, before they answer a hello. Those that a gateway meets before it is ready may speak for its earlier life.
+
+The search found two plain bugs as well.
+
+- **A gateway that had said goodbye went on speaking for others** in its last 250 ms. One of them had forgotten it, and was serving as one of a pair (seed 7001518205).
+- **A goodbye that a partition had delayed was taken for the next process's.** That one was forgotten while it was calling and serving.
+
+## What is left
+
+Both gateways can be in the dark. G is streaming through workers W. The list loses G and W, a partition parts them from C and the prefill node P, and C and P restart.
+C now reads a list of C and P, and P names nobody. That is bit for bit what C sees in a new fleet of one gateway, where it must answer 200. G could only end its streams whenever it
+is off the list and a peer is silent, and a running stream must not fail for that. About seven of the 119,830 worlds above are of this kind or near it. The judge does not excuse them.
+
+## A cancel that is forgotten
+
+In seed 3310005883, two of the three gateways that remembered a cancel exited and the third froze. A *later* request with that ID was served at the fourth. The promise
+is for 60 s "unless the gateway that remembers it dies", and the model check has always allowed this. The judge wanted every one of them dead, and so did our API page, which promised more than was built.
+
+To keep that stronger promise, a dead home would have to count as silent for a minute. Then one death and one silence would refuse a share of IDs, which is [the full rule](one-owner-for-each-id.md#a-gateway-that-has-lost-its-memory)
+that we had turned down. So the judge changed (df69746): one that remembered must have died, and each of the rest must be dead or out of the holder's reach. Nothing excuses a request that came before its cancel.
+
+## A start beside frozen gateways
+
+An independent check froze every gateway but one, and restarted that. For 5 s it refused even requests with no ID. It waits for its first dials, so that a healthy peer knows of it before it
+makes up an ID, and a dial to a frozen process takes that long to fail. It now counts such a peer as silent after 500 ms, as it would on any link, while the dial goes on. The state is
+the one that it used to reach later, so the model is unchanged. On real processes it served 1.0 s after the kill, and not at 0.5 s.
+
+That half second stays, and `/health` fails during it. A gateway that starts off the list beside a silent one still serves nobody: that one could confirm a cancel without it.
