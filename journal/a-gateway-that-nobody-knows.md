@@ -47,7 +47,8 @@ The search found two plain bugs as well.
 
 Both gateways can be in the dark. G is streaming through workers W. The list loses G and W, a partition parts them from C and the prefill node P, and C and P restart.
 C now reads a list of C and P, and P names nobody. That is bit for bit what C sees in a new fleet of one gateway, where it must answer 200. G could only end its streams whenever it
-is off the list and a peer is silent, and a running stream must not fail for that. About seven of the 119,830 worlds above are of this kind or near it. The judge does not excuse them.
+is off the list and a peer is silent, and a running stream must not fail for that. An independent check built such a world by hand, and got a 200 for streams that went on.
+About seven of the 119,830 worlds above are of this kind or near it. The judge does not excuse them.
 
 ## A cancel that is forgotten
 
