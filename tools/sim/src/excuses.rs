@@ -80,65 +80,37 @@ impl Scenario {
             let in_time = cancel.sent..=cancel.answered;
             let heard = heard.iter().filter(|it| it.key == key && in_time.contains(&it.at));
             let told = Vec::from_iter(heard.map(|it| it.gateway));
-            record
-                .connections
-                .retain(|it| !self.may_miss(cancel, &told, ProcessId(it.gateway), it.sent));
+            record.connections.retain(|it| !self.may_miss(cancel, &told, it.sent));
         }
         record
     }
 
-    /// Whether a connection sent to `holder` then may find the cancel forgotten: a gateway that
-    /// remembered it has died, and any other that did is out of `holder`'s reach. They are the one
-    /// that took it and all that were `told` before its answer. Unless it was alone, it is never the
-    /// only one. In a pair, the holder's own death is not enough, since it knows whom to wait for.
-    pub(crate) fn may_miss(
-        &self,
-        cancel: Cancel,
-        told: &[ProcessId],
-        holder: ProcessId,
-        sent: Duration,
-    ) -> bool {
+    /// Whether a connection sent then may find the cancel forgotten, with every gateway that
+    /// remembered it. Those are the one that took it and all that were `told` before its answer.
+    /// Unless it was alone, it is never the only one.
+    pub(crate) fn may_miss(&self, cancel: Cancel, told: &[ProcessId], sent: Duration) -> bool {
         let restarts = |gateway| self.faults.iter().filter(move |it| it.restarts(gateway));
         let has_died = |gateway| {
             restarts(gateway).any(|it| {
-                // A draining gateway may exit at any time, and a restart kills a frozen one.
+                // A draining gateway may exit at any time.
                 let is_drain = matches!(it.harm, Harm::Drain(_));
                 let dead_by = if is_drain { it.during.end } else { it.during.start };
-                let kills_again = (cancel.sent..=sent + CANCEL_LIMIT).contains(&it.during.end)
-                    && self.faults.iter().any(|other| other.freezes(gateway, it.during.end));
-                kills_again || (cancel.sent <= dead_by && it.during.start <= sent + CANCEL_LIMIT)
+                cancel.sent <= dead_by && it.during.start <= sent + CANCEL_LIMIT
             })
         };
         let was_down = |gateway| restarts(gateway).any(|it| it.during.contains(&cancel.sent));
         let taker = ProcessId(cancel.gateway);
         let others = || self.setup.with_role(Role::Gateway).filter(|&it| it != taker);
-        let is_out_of_reach = |gateway| {
-            let mut faults = self.faults_in(sent..sent + CANCEL_LIMIT);
-            gateway != holder
-                && faults.any(|it| match it.harm {
-                    Harm::Partition { .. } => it.parts(gateway, holder),
-                    Harm::Freeze(frozen) => frozen == gateway,
-                    _ => false,
-                })
-        };
-        let remembering = || told.iter().copied().chain([taker]);
-        let is_pair = others().count() == 1;
-        let have_all_died = remembering().all(has_died);
-        let has_one_died = remembering().any(|it| has_died(it) && !(is_pair && it == holder));
         sent > cancel.sent
-            && (have_all_died || has_one_died)
-            && remembering().all(|it| has_died(it) || is_out_of_reach(it))
-            && (!told.is_empty() || others().any(has_died) || others().all(was_down))
+            && has_died(taker)
+            && told.iter().copied().all(has_died)
+            && (others().any(has_died) || others().all(was_down))
     }
 }
 
 impl Fault {
     fn restarts(&self, node: ProcessId) -> bool {
         matches!(self.harm, Harm::Kill(it) | Harm::Lose(it) | Harm::Drain(it) if it == node)
-    }
-
-    fn freezes(&self, node: ProcessId, at: Duration) -> bool {
-        matches!(self.harm, Harm::Freeze(it) if it == node) && self.during.contains(&at)
     }
 
     /// Whether it can keep `node` from talking to the gateway.

@@ -312,7 +312,7 @@ fn one_death_does_not_excuse_a_forgotten_cancel() {
     let excuses = |deaths: &[(ProcessId, u64)], duplicate_ms| {
         let kill = |it: Scenario, &(gateway, at)| it.with(at..at + 100, Harm::Kill(gateway));
         let scenario = deaths.iter().fold(Scenario::calm(1000), kill);
-        scenario.may_miss(cancel, &[OTHER_GATEWAY], GATEWAY, Duration::from_millis(duplicate_ms))
+        scenario.may_miss(cancel, &[OTHER_GATEWAY], Duration::from_millis(duplicate_ms))
     };
     assert!(!excuses(&[(GATEWAY, 2000)], 5000));
     assert!(!excuses(&[(OTHER_GATEWAY, 2000)], 5000));
@@ -330,29 +330,9 @@ fn nor_do_two_while_a_gateway_that_was_told_of_it_lives() {
         .with(2000..2100, Harm::Kill(GATEWAY))
         .with(2000..2100, Harm::Kill(OTHER_GATEWAY));
     scenario.setup.gateways = 3;
-    assert!(scenario.may_miss(cancel, &[OTHER_GATEWAY], GATEWAY, 5 * sent));
-    assert!(!scenario.may_miss(cancel, &[third], GATEWAY, 5 * sent));
-    assert!(!scenario.may_miss(cancel, &[OTHER_GATEWAY, third], GATEWAY, 5 * sent));
-}
-
-#[test]
-fn a_cancel_may_be_forgotten_only_after_a_death_and_if_all_who_remember_are_out_of_reach() {
-    let (sent, holder) = (Duration::from_millis(1000), ProcessId(2));
-    let cancel = Cancel { gateway: GATEWAY.0, sent, answered: sent, status: Some(200) };
-    let excuses = |gateways, holder, harms: &[Harm]| {
-        let add = |it: Scenario, harm: &Harm| it.with(2000..6000, harm.clone());
-        let mut scenario = harms.iter().fold(Scenario::calm(1000), add);
-        scenario.setup.gateways = gateways;
-        scenario.may_miss(cancel, &[OTHER_GATEWAY], holder, 5 * sent)
-    };
-    let (death, freeze) = (Harm::Kill(GATEWAY), Harm::Freeze(OTHER_GATEWAY));
-    assert!(excuses(3, holder, &[death.clone(), freeze.clone()]));
-    assert!(excuses(3, holder, &[death.clone(), between(holder, OTHER_GATEWAY)]));
-    assert!(!excuses(3, holder, &[Harm::Freeze(GATEWAY), freeze.clone()]));
-    assert!(!excuses(3, holder, &[Harm::Kill(holder), Harm::Freeze(GATEWAY), freeze.clone()]));
-    assert!(!excuses(3, holder, &[death.clone(), between(GATEWAY, OTHER_GATEWAY)]));
-    assert!(!excuses(3, OTHER_GATEWAY, &[death.clone(), freeze.clone()]));
-    assert!(!excuses(2, GATEWAY, &[death, freeze]));
+    assert!(scenario.may_miss(cancel, &[OTHER_GATEWAY], 5 * sent));
+    assert!(!scenario.may_miss(cancel, &[third], 5 * sent));
+    assert!(!scenario.may_miss(cancel, &[OTHER_GATEWAY, third], 5 * sent));
 }
 
 #[test]
