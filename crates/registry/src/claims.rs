@@ -188,8 +188,10 @@ impl Claims {
 impl WaitingClaim {
     fn has_quorum(&self, view: &View) -> bool {
         let lacking = self.lost.len() + self.awaited(view).count();
-        // Off the list, it cannot count on a silent gateway to know of it after a restart.
-        let may_grant_alone = !view.is_recovering() && (view.is_listed || lacking == 0);
+        // A silent home may be the last to remember a cancel, or may restart and not know this gateway.
+        let is_needed = |home| !view.is_listed || view.has_another_died(home);
+        let may_grant_alone = !view.is_recovering()
+            && !self.lost.iter().copied().chain(self.awaited(view)).any(is_needed);
         self.is_own
             || (view.may_serve()
                 && lacking < QUORUM

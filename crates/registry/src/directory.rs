@@ -277,6 +277,7 @@ impl Directory {
         if now > *self.started_at.get_or_insert(now) + MEMORY {
             self.view.outlive_cancels();
         }
+        self.view.forget_deaths_before(now.saturating_sub(MEMORY));
         for (key, error) in self.claims.tick(now, &self.view, out) {
             self.revoke(now, key, error, out);
         }

@@ -146,7 +146,7 @@ impl Registry {
 impl Registry {
     pub fn handle_members(&mut self, now: Duration, members: &[Member]) {
         self.peers.handle_members(now, members);
-        self.directory.set_listed(self.peers.is_listed());
+        self.directory.set_listed(!self.peers.is_lost_by_the_list());
         self.update_view(now);
     }
 

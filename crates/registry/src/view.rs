@@ -29,11 +29,13 @@ pub(crate) struct View {
     peers: BTreeMap<NodeId, Peer>,
     /// Forgotten for their silence, latest first. They may yet be serving the IDs that name them.
     vanished: Vec<NodeId>,
+    /// Those that have refused a dial in the last minute. Cancels may have died with them.
+    died_at: BTreeMap<NodeId, Duration>,
     /// No gateway is missing that was running when this one started.
     is_complete: bool,
     /// The others can know of this one: it has been on the list, or has greeted them all.
     is_announced: bool,
-    /// It is on the list now, so a gateway that starts will know of it.
+    /// It is on the list now, or the list is not meant to have it.
     pub(crate) is_listed: bool,
     /// Since about when this one started, a gateway may have died with the cancels that it knew.
     has_lost_a_gateway: bool,
@@ -73,6 +75,7 @@ impl View {
             my_shards: Shards::ALL,
             peers: BTreeMap::new(),
             vanished: Vec::new(),
+            died_at: BTreeMap::new(),
             is_complete: false,
             is_announced: false,
             is_listed: true,
@@ -178,7 +181,16 @@ impl View {
     pub(crate) fn refused(&mut self, node: NodeId, dialled_at: Duration) {
         if let Some(peer) = self.peers.get_mut(&node) {
             (peer.refused_at, peer.may_speak) = (Some(dialled_at), Shards::NONE);
+            self.died_at.insert(node, dialled_at);
         }
+    }
+
+    pub(crate) fn forget_deaths_before(&mut self, time: Duration) {
+        self.died_at.retain(|_, at| *at >= time);
+    }
+
+    pub(crate) fn has_another_died(&self, node: NodeId) -> bool {
+        self.died_at.keys().any(|&dead| dead != node)
     }
 
     /// Notes that `node` is being delegated its shards. Returns those that are new on this link.

@@ -234,6 +234,20 @@ fn nor_at_one_that_starts_with_half_a_list() {
         .must_pass();
 }
 
+/// The third alone remembers the cancels, and is frozen.
+#[test]
+fn a_silent_home_is_needed_once_another_gateway_has_died() {
+    let scenario = Scenario::of_gateways(3).asking(500..530, Some(50));
+    let harm = scenario.cut_off(FIRST);
+    let mut scenario = scenario
+        .with(400..1000, harm)
+        .with(900..20_000, Harm::Kill(SECOND))
+        .with(900..20_000, Harm::Freeze(ProcessId(2)));
+    let duplicate_after = Some(Duration::from_secs(6));
+    scenario.scripts.iter_mut().for_each(|it| it.plan.conduct.duplicate_after = duplicate_after);
+    scenario.must_pass();
+}
+
 /// It still has workers, but the other can reach only one that has never heard of it.
 #[test]
 fn a_gateway_that_is_off_the_list_grants_nothing_on_its_own_word() {

@@ -176,9 +176,11 @@ impl Request {
                 {
                     self.fail(context, &Error::NO_WORKERS);
                 } else if waited > UNKNOWN_WAIT_MAX
+                    && !self.details.chat.has_new_id
                     && (context.registry.may_be_unknown() || !context.router.has_heard_from_all())
                 {
                     // Workers introduce gateways, so another may be confirming cancels without this one.
+                    // An ID that was made up is safe: no client knows it before its first token.
                     self.answer.fail(context, |newcomer| newcomer.map(|_| Error::NO_WORKERS));
                 }
             }
