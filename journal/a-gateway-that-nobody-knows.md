@@ -36,6 +36,7 @@ The canceller cannot know whom it has never heard of. The holder can know that i
    [a gateway with no memory](one-owner-for-each-id.md#a-gateway-that-has-lost-its-memory) already had. It costs a pair its clients' own IDs while the list is wrong *and* the partner is silent.
 2. **A request with no token waits 1.5 s for workers only where the gateway is surely known.** If it has dropped off the list, has a silent peer, or has never heard from one of its workers,
    the wait is 140 ms. We first counted any gateway that is not listed. Tests whose list names only workers showed that they would lose the wait for nothing.
+   So a list that has both stages, and never had this gateway, is taken to be meant, in both rules. An ID that the gateway made up keeps the full wait, since no client knows it yet.
 3. **Gateways introduce each other**, as workers do, before they answer a hello. Those that a gateway meets before it is ready may speak for its earlier life.
 
 The search found two plain bugs as well.
@@ -48,15 +49,20 @@ The search found two plain bugs as well.
 Both gateways can be in the dark. G is streaming through workers W. The list loses G and W, a partition parts them from C and the prefill node P, and C and P restart.
 C now reads a list of C and P, and P names nobody. That is bit for bit what C sees in a new fleet of one gateway, where it must answer 200. G could only end its streams whenever it
 is off the list and a peer is silent, and a running stream must not fail for that. An independent check built such a world by hand, and got a 200 for streams that went on.
-About seven of the 119,830 worlds above are of this kind or near it. The judge does not excuse them.
+The judge does not excuse it.
+
+At 9faf257, 14 of the 119,830 worlds above failed, all by a cancel that missed. Four passed once half a list was no longer taken for one of workers only. The rest look like this case, but we did not prove it of each.
 
 ## A cancel that is forgotten
 
 In seed 3310005883, two of the three gateways that remembered a cancel exited and the third froze. A *later* request with that ID was served at the fourth. The promise
-is for 60 s "unless the gateway that remembers it dies", and the model check has always allowed this. The judge wanted every one of them dead, and so did our API page, which promised more than was built.
+is for 60 s "unless the gateway that remembers it dies", and the model check has always allowed this. The judge wants every one of them dead, and so does our API page.
 
-To keep that stronger promise, a dead home would have to count as silent for a minute. Then one death and one silence would refuse a share of IDs, which is [the full rule](one-owner-for-each-id.md#a-gateway-that-has-lost-its-memory)
-that we had turned down. So the judge changed (df69746): one that remembered must have died, and each of the rest must be dead or out of the holder's reach. Nothing excuses a request that came before its cancel.
+We first loosened the judge to match (df69746). An independent check found that less strict than what it replaced, so it was put back, and the system was mended instead:
+**for a minute after a gateway has refused a dial, no other grants on its own word while one of the ID's homes is silent.** Two of three gateways being dead and silent now costs the third its clients' own IDs.
+
+That is not [the full rule](one-owner-for-each-id.md#a-gateway-that-has-lost-its-memory). A home that has restarted, and lost a cancel, still counts as a second voice. Such a seed would fail, though the promise allows it.
+Seed 7000135203 does fail. The only gateway that remembers its cancel is frozen, and then killed by the end of an overlapping fault. The judge does not count that as a death, and is unchanged.
 
 ## A start beside frozen gateways
 
@@ -65,3 +71,11 @@ makes up an ID, and a dial to a frozen process takes that long to fail. It now c
 the one that it used to reach later, so the model is unchanged. On real processes it served 1.0 s after the kill, and not at 0.5 s.
 
 That half second stays, and `/health` fails during it. A gateway that starts off the list beside a silent one still serves nobody: that one could confirm a cancel without it.
+
+## The seeds afterwards
+
+| At 9faf257, with the looser judge | Run | Failed |
+|---|---|---|
+| every seed, 100,000 from each of 7003000000 and 8002000000 | 200,000 | 0 |
+| of 1,000,000 from 8020000000, those with a gateway's restart, a cut and a cancel | 59,389 | 0 |
+| of 2,000,000 from 8010000000, the long worlds with eight faults or more | 31,546 | 0 |

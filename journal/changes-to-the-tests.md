@@ -88,7 +88,7 @@ An independent check read every change to a test from `666dc1b` to `28a413f`.
 | Attacks are listed once (2676474). The live page's client (d2fd900) | Yes: the same targets, sizes, times and expected statuses |
 | The search for the rated load (0d8eb58) | Yes. A run is chosen before any fault, and not by its outcome. One that is abandoned must still have no wrong answer |
 | The rig's racks, and its generator's cores (f29fd60, e8e44bf) | Yes: they are options, and the defaults are the same |
-| A forgotten cancel is excused after one death (df69746) | **No.** It stays within "unless the gateway that remembers it dies", but the old rule held the stronger promise of the API page, which was weakened too. And a freeze or a cut that healed up to 6 s before still counts as out of reach, which should be narrowed |
+| A forgotten cancel is excused after one death (df69746) | **No.** It stays within "unless the gateway that remembers it dies", but the old rule held the stronger promise of the API page, which was weakened too. And a freeze or a cut that healed up to 6 s before still counts as out of reach, which should be narrowed. It was reverted, and [the system was mended](a-gateway-that-nobody-knows.md#a-cancel-that-is-forgotten) |
 | The simulator's sender resets a connection (330e353) | It mirrors the real one: only the sender's own buffer is lost. A deep queue in a switch, which no reset empties, is not modelled |
 
 It also added the audit's part `brief-freezes`, for streams on standby. Two runs at `28a413f`, one with the drain fence and fixed roles, broke no promise. In them, 244 and 370 pauses
