@@ -237,13 +237,13 @@ fn nor_at_one_that_starts_with_half_a_list() {
 /// The third alone remembers the cancels, and is frozen.
 #[test]
 fn a_silent_home_is_needed_once_another_gateway_has_died() {
-    let scenario = Scenario::of_gateways(3).asking(500..530, Some(50));
+    let scenario = Scenario::of_gateways(3).asking(3000..3030, Some(50));
     let harm = scenario.cut_off(FIRST);
     let mut scenario = scenario
-        .with(400..1000, harm)
-        .with(900..20_000, Harm::Kill(SECOND))
-        .with(900..20_000, Harm::Freeze(ProcessId(2)));
-    let duplicate_after = Some(Duration::from_secs(6));
+        .with(400..7000, harm)
+        .with(6900..20_000, Harm::Kill(SECOND))
+        .with(6900..20_000, Harm::Freeze(ProcessId(2)));
+    let duplicate_after = Some(Duration::from_secs(10));
     scenario.scripts.iter_mut().for_each(|it| it.plan.conduct.duplicate_after = duplicate_after);
     scenario.must_pass();
 }
