@@ -79,3 +79,5 @@ That half second stays, and `/health` fails during it. A gateway that starts off
 | every seed, 100,000 from each of 7003000000 and 8002000000 | 200,000 | 0 |
 | of 1,000,000 from 8020000000, those with a gateway's restart, a cut and a cancel | 59,389 | 0 |
 | of 2,000,000 from 8010000000, the long worlds with eight faults or more | 31,546 | 0 |
+
+At 2e31871, with the stricter judge again, none failed of 50,000 seeds from 8002300000, or of the 41,359 with a restart, a cut and a cancel among 700,000 from 8030000000.
