@@ -17,6 +17,9 @@ const SILENCE_MAX: Duration = Duration::from_secs(60);
 /// Gateways reach that limit at slightly different times.
 const SILENCE_SKEW_MAX: Duration = Duration::from_secs(5);
 
+/// By then, any gateway that can reach a restarted worker has called it: a dial's timeout, and a redial.
+const REDIALLED_WITHIN: Duration = Duration::from_secs(4);
+
 pub(crate) struct Peers {
     me: NodeId,
     pub(crate) links: Links<Peer>,
@@ -25,6 +28,7 @@ pub(crate) struct Peers {
     is_listed: bool,
     was_ever_listed: bool,
     lists_both_stages: bool,
+    first_list_at: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -48,6 +52,7 @@ impl Peers {
             is_listed,
             was_ever_listed,
             lists_both_stages,
+            first_list_at: None,
         }
     }
 
@@ -57,6 +62,7 @@ impl Peers {
         }
         self.is_listed = members.iter().any(|member| member.id() == self.me);
         self.was_ever_listed |= self.is_listed;
+        self.first_list_at.get_or_insert(now);
         let lists = |role| members.iter().any(|member| member.role == role);
         self.lists_both_stages = lists(Role::Prefill) && lists(Role::Decode);
         for member in members.iter().filter(|it| it.role == Role::Gateway && it.id() != self.me) {
@@ -163,6 +169,12 @@ impl Peers {
     /// A list that has both stages, and has never had this gateway, may be meant to name only workers.
     pub(crate) fn is_lost_by_the_list(&self) -> bool {
         !self.is_listed && (self.was_ever_listed || !self.lists_both_stages)
+    }
+
+    /// It knows no other gateway, but only from half a list and from workers that may just have restarted.
+    pub(crate) fn may_have_company(&self, now: Duration) -> bool {
+        let is_new = self.first_list_at.is_none_or(|at| now - at < REDIALLED_WITHIN);
+        is_new && !self.is_listed && !self.lists_both_stages && self.gateways().next().is_none()
     }
 
     /// It is alive, whatever the list says.

@@ -219,6 +219,22 @@ fn no_request_waits_for_workers_at_a_gateway_that_nobody_may_know_of() {
         .must_pass();
 }
 
+/// The streams' gateway has seen the other die, and has yet to call the prefill node again.
+#[test]
+fn a_gateway_that_starts_with_half_a_list_does_not_believe_at_once_that_it_is_alone() {
+    let scenario = Scenario::of_gateways(2);
+    let prefill = scenario.setup.with_role(Role::Prefill).next().unwrap();
+    let rest = scenario.setup.nodes().filter(|&it| it != prefill).collect();
+    let cut = Harm::Partition { from: [FIRST].into(), to: [prefill].into(), both_ways: true };
+    scenario
+        .with(500..6000, Harm::Unlist(rest))
+        .with(600..1100, Harm::Kill(SECOND))
+        .with(600..2500, cut)
+        .with(700..750, Harm::Kill(prefill))
+        .asking(200..230, Some(1500))
+        .must_pass();
+}
+
 /// Its list has only a prefill node, which the other gateway cannot reach.
 #[test]
 fn nor_at_one_that_starts_with_half_a_list() {
