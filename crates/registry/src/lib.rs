@@ -249,7 +249,7 @@ impl Registry {
         self.directory.set_gateways(now, self.peers.gateways(), &mut self.outputs);
         self.directory.set_departing(self.peers.departing(now).collect());
         // Off the list, this gateway is sure to be known only to those that it has greeted itself.
-        let is_complete = self.has_introductions() && !self.peers.may_have_company(now);
+        let is_complete = self.has_introductions();
         let is_announced = is_complete && (self.peers.is_listed() || self.has_greeted_all());
         self.directory.establish(now, is_complete, is_announced, &mut self.outputs);
         self.settle(now);

@@ -17,9 +17,6 @@ const SILENCE_MAX: Duration = Duration::from_secs(60);
 /// Gateways reach that limit at slightly different times.
 const SILENCE_SKEW_MAX: Duration = Duration::from_secs(5);
 
-/// By then, any gateway that can reach a restarted worker has called it: a dial's timeout, and a redial.
-const REDIALLED_WITHIN: Duration = Duration::from_secs(4);
-
 pub(crate) struct Peers {
     me: NodeId,
     pub(crate) links: Links<Peer>,
@@ -28,7 +25,6 @@ pub(crate) struct Peers {
     is_listed: bool,
     was_ever_listed: bool,
     lists_both_stages: bool,
-    first_list_at: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -52,7 +48,6 @@ impl Peers {
             is_listed,
             was_ever_listed,
             lists_both_stages,
-            first_list_at: None,
         }
     }
 
@@ -62,7 +57,6 @@ impl Peers {
         }
         self.is_listed = members.iter().any(|member| member.id() == self.me);
         self.was_ever_listed |= self.is_listed;
-        self.first_list_at.get_or_insert(now);
         let lists = |role| members.iter().any(|member| member.role == role);
         self.lists_both_stages = lists(Role::Prefill) && lists(Role::Decode);
         for member in members.iter().filter(|it| it.role == Role::Gateway && it.id() != self.me) {
@@ -124,13 +118,16 @@ impl Peers {
 
     /// Returns those that are forgotten for their silence alone.
     pub(crate) fn forget_departed(&mut self, now: Duration) -> Vec<NodeId> {
+        // One that restarts could not find this gateway in the list, so it must be dialled.
+        let awaits_restarts = self.was_ever_listed && !self.is_listed;
         let mut vanished = Vec::new();
         self.links.retain(|link| {
             let Peer { is_listed, seen_at, has_said_goodbye, .. } = link.node;
             // A late goodbye may be that of an earlier process, while the next one is calling.
             let is_calling = || self.callers.values().any(|&node| node == link.id.node);
             let has_ended = link.is_dead || (has_said_goodbye && !is_calling());
-            let stays = is_listed || link.is_up() || (!has_ended && now - seen_at <= SILENCE_MAX);
+            let may_return = (awaits_restarts || !has_ended) && now - seen_at <= SILENCE_MAX;
+            let stays = is_listed || link.is_up() || may_return;
             vanished.extend((!stays && !has_ended).then_some(link.id.node));
             stays
         });
@@ -169,12 +166,6 @@ impl Peers {
     /// A list that has both stages, and has never had this gateway, may be meant to name only workers.
     pub(crate) fn is_lost_by_the_list(&self) -> bool {
         !self.is_listed && (self.was_ever_listed || !self.lists_both_stages)
-    }
-
-    /// It knows no other gateway, but only from half a list and from workers that may just have restarted.
-    pub(crate) fn may_have_company(&self, now: Duration) -> bool {
-        let is_new = self.first_list_at.is_none_or(|at| now - at < REDIALLED_WITHIN);
-        is_new && !self.is_listed && !self.lists_both_stages && self.gateways().next().is_none()
     }
 
     /// It is alive, whatever the list says.

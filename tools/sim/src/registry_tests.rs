@@ -221,7 +221,7 @@ fn no_request_waits_for_workers_at_a_gateway_that_nobody_may_know_of() {
 
 /// The streams' gateway has seen the other die, and has yet to call the prefill node again.
 #[test]
-fn a_gateway_that_starts_with_half_a_list_does_not_believe_at_once_that_it_is_alone() {
+fn a_gateway_that_the_list_has_lost_goes_on_dialling_one_that_has_died() {
     let scenario = Scenario::of_gateways(2);
     let prefill = scenario.setup.with_role(Role::Prefill).next().unwrap();
     let rest = scenario.setup.nodes().filter(|&it| it != prefill).collect();
