@@ -44,6 +44,18 @@ The search found two plain bugs as well.
 - **A gateway that had said goodbye went on speaking for others** in its last 250 ms. One of them had forgotten it, and was serving as one of a pair (seed 7001518205).
 - **A goodbye that a partition had delayed was taken for the next process's.** That one was forgotten while it was calling and serving.
 
+## A dead gateway is still dialled
+
+A million seeds at f07e541, 125,000 from each of 640000000, 1640000000 and so on up to 7640000000, had one failure: another false 200, in seed 7640094296. The list had lost the gateway that held the streams.
+It saw its partner die, and forgot it. The partner restarted with a list that named only a prefill node. That had restarted too, and the holder had yet to call it again. So the partner took itself to be alone.
+
+| Mend | That seed | Others |
+|---|---|---|
+| The canceller doubts. With half a list and no other gateway in sight, it confirms nothing for 4 s (3746dec) | passes | **2 of 275,000 fail** (6640104232 and 7640089820), with a 503 that has no cause. A true fleet of one looks the same |
+| **The holder goes on calling.** While the list has lost it, it dials a dead peer for a minute (19df46d) | passes | see [below](#the-seeds-afterwards) |
+
+The first repeated the mistake that this entry warns of: only the holder knows that it is hard to hear of. The second needs no new number, and greets the partner as soon as it listens.
+
 ## What is left
 
 Both gateways can be in the dark. G is streaming through workers W. The list loses G and W, a partition parts them from C and the prefill node P, and C and P restart.
@@ -56,13 +68,14 @@ At 9faf257, 14 of the 119,830 worlds above failed, all by a cancel that missed. 
 ## A cancel that is forgotten
 
 In seed 3310005883, two of the three gateways that remembered a cancel exited and the third froze. A *later* request with that ID was served at the fourth. The promise
-is for 60 s "unless the gateway that remembers it dies", and the model check has always allowed this. The judge wants every one of them dead, and so does our API page.
+is for 60 s "unless the gateway that remembers it dies", and the model check has always allowed this. The judge wants every one of them dead, and so did our API page.
 
 We first loosened the judge to match (df69746). An independent check found that less strict than what it replaced, so it was put back, and the system was mended instead:
 **for a minute after a gateway has refused a dial, no other grants on its own word while one of the ID's homes is silent.** Two of three gateways being dead and silent now costs the third its clients' own IDs.
 
 That is not [the full rule](one-owner-for-each-id.md#a-gateway-that-has-lost-its-memory). A home that has restarted, and lost a cancel, still counts as a second voice. Such a seed would fail, though the promise allows it.
 Seed 7000135203 does fail. The only gateway that remembers its cancel is frozen, and then killed by the end of an overlapping fault. The judge does not count that as a death, and is unchanged.
+An independent check then made the first case on real processes: with one home restarted and another frozen, 11 of 27 cancelled IDs were served again. So the API page now promises only what holds.
 
 ## A start beside frozen gateways
 

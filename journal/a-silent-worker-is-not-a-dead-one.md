@@ -53,6 +53,17 @@ Then what was kept, in turns with the old build, on seeds 3204 to 3206. Here the
 
 The pause is cured here. Goodput gains less than the runs differ. **It has not been run at full size**, since the round's virtual machines were used up. So that this was the cause there is an inference from the records.
 
+## On four machines
+
+We also tried 24 + 48 workers on four virtual machines of 4 cores, with 8 KiB pages, on seeds 3302 to 3304. Measured from outside, the median machine was 65% busy. **The old build did not pause there**, so this shows only that the new one is no worse.
+
+| In the surge | Longest pause, ms | Good a second |
+|---|---|---|
+| 0b35692 | 523; 452; 459 | 769; 815; 689 |
+| f07e541 | 484; 571; 514 | 685; 775; 780 |
+
+Two trials of the old build, with pages of 4 and 16 KiB, paused for 247 and 641 ms.
+
 ## What failed
 
 - **Keeping every silent link for 2 s** (44a9fcf). A scripted race swallows a call to the only prefill node, and its request was refused before the redial. A link is now kept only while something waits on it.
