@@ -85,6 +85,14 @@ the one that it used to reach later, so the model is unchanged. On real processe
 
 That half second stays, and `/health` fails during it. A gateway that starts off the list beside a silent one still serves nobody: that one could confirm a cancel without it.
 
+## A cancel just after a start
+
+In seed 6298308472 a gateway had run for 123 ms, and one prefill node, behind a link of 2,000 bytes a second, had yet to name the others. It answered a cancel with 503 at once, and was introduced 13 ms later.
+The judge allows for a slow link's delay there, but not for its bandwidth. We could have taught it to. But a 503 is for a gateway that cannot be reached *in time*, and none of the time had been used.
+
+So such a cancel now waits, within its usual 110 ms, and begins again when the introductions are in. Its earlier answers are dropped, since the homes speak only for the view in which they were asked.
+A gateway whose list lacks a stage still refuses at once. We found that from a test, which our first version broke.
+
 ## The seeds afterwards
 
 | At 9faf257, with the looser judge | Run | Failed |

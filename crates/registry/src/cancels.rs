@@ -4,6 +4,7 @@
 //! spoken for it, or it is dead. Only homes, and the gateways that they or the ID name, are asked.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 use std::time::Duration;
 
 use baton_protocol::directory::{Call, CancelOutcome};
@@ -23,12 +24,18 @@ pub(crate) struct Cancels {
     serials: u64,
 }
 
+/// What a client asked for, and when.
+#[derive(Clone, Copy, Hash)]
+pub(crate) struct Cancel {
+    pub(crate) id: CancelId,
+    pub(crate) tenant: Tenant,
+    pub(crate) key: RequestKey,
+    pub(crate) since: Duration,
+}
+
 #[derive(Clone, Hash)]
 struct PendingCancel {
-    id: CancelId,
-    tenant: Tenant,
-    key: RequestKey,
-    since: Duration,
+    request: Cancel,
     /// When it last gained a home that it needed. Only a death after that clears a gateway, whose
     /// next life is then sure to find the tombstone.
     remembered_at: Duration,
@@ -45,33 +52,27 @@ impl Cancels {
     pub(crate) fn begin(
         &mut self,
         now: Duration,
-        id: CancelId,
-        (tenant, key): (Tenant, RequestKey),
+        request: Cancel,
         here: CancelOutcome,
         view: &View,
         out: &mut Vec<Output>,
     ) {
         self.serials += 1;
-        let mut cancel = PendingCancel {
-            id,
-            tenant,
-            key,
-            since: now,
+        let cancel = PendingCancel {
+            request,
             remembered_at: now,
             gateways: view.gateways().to_vec(),
-            homes: view.homes(key.shard()),
+            homes: view.homes(request.key.shard()),
             asked: BTreeSet::new(),
             outcomes: [(view.me, here)].into(),
         };
-        let result = match cancel.advance(self.serials, view, out) {
-            _ if !view.is_complete() => Err(Error::NoQuorum),
-            Some(result) => result,
-            None => {
-                self.pending.insert(self.serials, cancel);
-                return;
-            }
-        };
-        out.push(Output::Event(Event::CancelDone { id, result, took: Duration::ZERO }));
+        self.pending.insert(self.serials, cancel);
+        self.advance(now, self.serials, view, out);
+    }
+
+    /// Oldest first. Their answers so far are dropped.
+    pub(crate) fn take_all(&mut self) -> Vec<Cancel> {
+        mem::take(&mut self.pending).into_values().map(|it| it.request).collect()
     }
 
     pub(crate) fn answered(
@@ -101,21 +102,22 @@ impl Cancels {
         }
     }
 
-    pub(crate) fn tick(&mut self, now: Duration, out: &mut Vec<Output>) {
+    pub(crate) fn tick(&mut self, now: Duration, view: &View, out: &mut Vec<Output>) {
+        let error = if view.is_complete() { Error::Unconfirmed } else { Error::NoQuorum };
         while let Some((&serial, oldest)) = self.pending.first_key_value()
-            && now >= oldest.since + CANCEL_WAIT_MAX
+            && now >= oldest.request.since + CANCEL_WAIT_MAX
         {
-            self.finish(now, serial, Err(Error::Unconfirmed), out);
+            self.finish(now, serial, Err(error), out);
         }
     }
 
     pub(crate) fn wake_at(&self) -> Option<Duration> {
-        self.pending.values().next().map(|oldest| oldest.since + CANCEL_WAIT_MAX)
+        self.pending.values().next().map(|oldest| oldest.request.since + CANCEL_WAIT_MAX)
     }
 
     fn advance(&mut self, now: Duration, serial: u64, view: &View, out: &mut Vec<Output>) {
         let cancel = self.pending.get_mut(&serial).expect("it is pending");
-        if let Some(result) = cancel.advance(serial, view, out) {
+        if let Some(result) = cancel.advance(serial, view, out).filter(|_| view.is_complete()) {
             self.finish(now, serial, result, out);
         }
     }
@@ -127,7 +129,7 @@ impl Cancels {
         result: Result<(), Error>,
         out: &mut Vec<Output>,
     ) {
-        let PendingCancel { id, since, .. } = self.pending.remove(&serial).expect("it is pending");
+        let Cancel { id, since, .. } = self.pending.remove(&serial).expect("it is pending").request;
         out.push(Output::Event(Event::CancelDone { id, result, took: now - since }));
     }
 }
@@ -144,7 +146,7 @@ impl PendingCancel {
         let believes_homes = view.majority_margin() > 0
             && self.homes.iter().filter(|home| is_reachable(home)).count() >= QUORUM;
         let answers = Vec::from_iter(self.homes.iter().filter_map(|home| self.named_by(*home)));
-        let origins = Vec::from_iter(view.origins(self.key));
+        let origins = Vec::from_iter(view.origins(self.request.key));
         let named = answers.iter().copied().flatten().chain(&origins);
         let named = BTreeSet::from_iter(named.copied());
 
@@ -161,7 +163,7 @@ impl PendingCancel {
         let uncleared = Vec::from_iter(everyone.filter(|&node| !is_cleared(node)));
         let direct = uncleared.iter().filter(|node| !believes_homes || named.contains(node));
 
-        let Self { tenant, key, .. } = *self;
+        let Cancel { tenant, key, .. } = self.request;
         let homes_up = self.homes.iter().filter(|&&home| view.is_up(home));
         let mut is_waiting = false;
         for &node in homes_up.chain(direct).filter(|node| !self.outcomes.contains_key(node)) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use baton_protocol::directory::{Call, CancelOutcome, ClaimRecord, ClaimVerdict, Reply, Shards};
 use baton_protocol::{BodyDigest, NodeId, RequestKey, Tenant};
 
-use crate::cancels::Cancels;
+use crate::cancels::{Cancel, Cancels};
 use crate::claims::{Claims, OpenClaim};
 use crate::expiring::MEMORY;
 use crate::handover::Handover;
@@ -114,10 +114,14 @@ impl Directory {
         (tenant, key): (Tenant, RequestKey),
         out: &mut Vec<Output>,
     ) {
-        let me = self.view.me;
-        let is_home = self.view.shards_of(me).contains(key.shard());
-        let here = self.cancel_here(now, me, (tenant, key), is_home, out);
-        self.cancels.begin(now, id, (tenant, key), here, &self.view, out);
+        self.begin_cancel(now, Cancel { id, tenant, key, since: now }, out);
+    }
+
+    pub(crate) fn refuse_cancels(&mut self, now: Duration, out: &mut Vec<Output>) {
+        for Cancel { id, since, .. } in self.cancels.take_all() {
+            let (result, took) = (Err(Error::NoQuorum), now - since);
+            out.push(Output::Event(Event::CancelDone { id, result, took }));
+        }
     }
 
     pub(crate) fn set_gateways(
@@ -157,7 +161,14 @@ impl Directory {
         is_announced: bool,
         out: &mut Vec<Output>,
     ) {
+        let was_complete = self.view.is_complete();
         if self.view.establish(is_complete, is_announced) {
+            if !was_complete {
+                // Cancels that came early may have left a gateway out, so they begin again.
+                for cancel in self.cancels.take_all() {
+                    self.begin_cancel(now, cancel, out);
+                }
+            }
             self.review(now, out);
         }
     }
@@ -281,7 +292,7 @@ impl Directory {
         for (key, error) in self.claims.tick(now, &self.view, out) {
             self.revoke(now, key, error, out);
         }
-        self.cancels.tick(now, out);
+        self.cancels.tick(now, &self.view, out);
         self.home.forget_expired(now);
         self.hand_over(now, out);
     }
@@ -321,6 +332,13 @@ impl Directory {
     fn review(&mut self, now: Duration, out: &mut Vec<Output>) {
         self.claims.review(&self.view, out);
         self.cancels.review(now, &self.view, out);
+    }
+
+    fn begin_cancel(&mut self, now: Duration, cancel: Cancel, out: &mut Vec<Output>) {
+        let me = self.view.me;
+        let is_home = self.view.shards_of(me).contains(cancel.key.shard());
+        let here = self.cancel_here(now, me, (cancel.tenant, cancel.key), is_home, out);
+        self.cancels.begin(now, cancel, here, &self.view, out);
     }
 
     fn cancel_here(

@@ -117,6 +117,10 @@ impl Registry {
 
     pub fn cancel(&mut self, now: Duration, id: CancelId, tenant: Tenant, key: RequestKey) {
         self.directory.cancel(now, id, (tenant, key), &mut self.outputs);
+        // Introductions are worth waiting for only once the list names the workers that give them.
+        if !self.has_introductions() && !self.peers.lists_both_stages {
+            self.directory.refuse_cancels(now, &mut self.outputs);
+        }
         self.settle(now);
     }
 

@@ -24,7 +24,7 @@ pub(crate) struct Peers {
     callers: BTreeMap<CallerId, NodeId>,
     is_listed: bool,
     was_ever_listed: bool,
-    lists_both_stages: bool,
+    pub(crate) lists_both_stages: bool,
 }
 
 #[derive(Default)]

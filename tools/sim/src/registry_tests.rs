@@ -6,6 +6,7 @@ use baton_lab::record::{Fate, Record};
 use baton_protocol::Role;
 
 use crate::Scenario;
+use crate::conditions::Speed;
 use crate::faults::Harm;
 use crate::ids::ProcessId;
 use crate::shells::Shell;
@@ -191,6 +192,17 @@ fn a_gateway_that_restarts_in_a_calm_fleet_serves_from_its_first_moment() {
     let scenario = Scenario::of_gateways(4).with(900..1000, Harm::Kill(FIRST));
     let (_, records) = scenario.asking(1001..1040, None).only_at_first().play();
     assert!(records.iter().all(|record| record.fate() == Fate::Complete));
+}
+
+#[test]
+fn a_cancel_waits_for_a_gateway_that_has_just_started_to_meet_the_others() {
+    let scenario = Scenario::of_gateways(2);
+    let machines = scenario.setup.with_role(Role::Prefill).collect();
+    let speed = Speed { bytes_per_s: 2_000_000, delay: Duration::from_millis(20) };
+    scenario
+        .with(0..1000, Harm::SlowLink { machines, speed })
+        .asking(40..50, Some(20))
+        .must_confirm_every_cancel();
 }
 
 #[test]
