@@ -54,7 +54,10 @@ It saw its partner die, and forgot it. The partner restarted with a list that na
 | The canceller doubts. With half a list and no other gateway in sight, it confirms nothing for 4 s (3746dec) | passes | **2 of 275,000 fail** (6640104232 and 7640089820), with a 503 that has no cause. A true fleet of one looks the same |
 | **The holder goes on calling.** While the list has lost it, it dials a dead peer for a minute (19df46d) | passes | see [below](#the-seeds-afterwards) |
 
-The first repeated the mistake that this entry warns of: only the holder knows that it is hard to hear of. The second needs no new number, and greets the partner as soon as it listens.
+The first repeated the mistake that this entry warns of: only the holder knows that it is hard to hear of.
+
+We thought that the second greeted the partner as soon as it listened. An independent check showed on real processes that it did not: the dials back off to 500 ms, and the partner confirms cancels 11 ms after its start.
+27 of 240 streams went on for 208 to 465 ms after their 200, with no partition at all. Our test had cancelled 600 ms after the restart. So such a gateway now dials on every tick, and the same script found none of 360 late.
 
 ## What is left
 

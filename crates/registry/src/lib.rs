@@ -305,6 +305,7 @@ impl Registry {
         for vanished in self.peers.forget_departed(now) {
             self.directory.handle_vanished(vanished);
         }
+        self.peers.redial_the_dead(now);
         self.update_view(now);
         self.directory.tick(now, &mut self.outputs);
         self.settle(now);

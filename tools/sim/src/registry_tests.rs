@@ -231,6 +231,36 @@ fn no_request_waits_for_workers_at_a_gateway_that_nobody_may_know_of() {
         .must_pass();
 }
 
+/// Its list has only a prefill node, which the other gateway cannot reach.
+#[test]
+fn nor_at_one_that_starts_with_half_a_list() {
+    let scenario = Scenario::of_gateways(2);
+    let prefill = scenario.setup.with_role(Role::Prefill).next().unwrap();
+    let (harm, rest) = (scenario.isolate(&[SECOND]), scenario.setup.nodes());
+    scenario
+        .with(500..6000, Harm::Unlist(rest.filter(|&it| it != prefill).collect()))
+        .with(600..1100, Harm::Kill(FIRST))
+        .with(1000..6000, harm)
+        .with(1010..1050, Harm::Kill(prefill))
+        .asking(3000..3030, Some(500))
+        .must_pass();
+}
+
+/// The other gateway has stopped dialling it by then.
+#[test]
+fn nor_when_it_has_been_dead_for_over_a_minute() {
+    let scenario = Scenario::of_gateways(2);
+    let prefill = scenario.setup.with_role(Role::Prefill).next().unwrap();
+    let (harm, rest) = (scenario.isolate(&[SECOND]), scenario.setup.nodes());
+    scenario
+        .with(500..68_000, Harm::Unlist(rest.filter(|&it| it != prefill).collect()))
+        .with(600..63_100, Harm::Kill(FIRST))
+        .with(63_000..68_000, harm)
+        .with(63_010..63_050, Harm::Kill(prefill))
+        .asking(65_000..65_030, Some(500))
+        .must_pass();
+}
+
 /// The streams' gateway has seen the other die, and has yet to call the prefill node again.
 #[test]
 fn a_gateway_that_the_list_has_lost_goes_on_dialling_one_that_has_died() {
@@ -247,19 +277,22 @@ fn a_gateway_that_the_list_has_lost_goes_on_dialling_one_that_has_died() {
         .must_pass();
 }
 
-/// Its list has only a prefill node, which the other gateway cannot reach.
+/// The cancels come as soon as the other is back, which is at any point of a backoff.
 #[test]
-fn nor_at_one_that_starts_with_half_a_list() {
-    let scenario = Scenario::of_gateways(2);
-    let prefill = scenario.setup.with_role(Role::Prefill).next().unwrap();
-    let (harm, rest) = (scenario.isolate(&[SECOND]), scenario.setup.nodes());
-    scenario
-        .with(500..6000, Harm::Unlist(rest.filter(|&it| it != prefill).collect()))
-        .with(600..1100, Harm::Kill(FIRST))
-        .with(1000..6000, harm)
-        .with(1010..1050, Harm::Kill(prefill))
-        .asking(3000..3030, Some(500))
-        .must_pass();
+fn and_finds_it_within_the_time_that_a_cancel_has() {
+    for back_ms in (1400..1900).step_by(100) {
+        let scenario = Scenario::of_gateways(2);
+        let prefill = scenario.setup.with_role(Role::Prefill).next().unwrap();
+        let rest = scenario.setup.nodes().filter(|&it| it != prefill).collect();
+        let cut = Harm::Partition { from: [FIRST].into(), to: [prefill].into(), both_ways: true };
+        scenario
+            .with(500..6000, Harm::Unlist(rest))
+            .with(600..back_ms, Harm::Kill(SECOND))
+            .with(600..2500, cut)
+            .with(700..750, Harm::Kill(prefill))
+            .asking(200..202, Some(back_ms - 150))
+            .must_pass();
+    }
 }
 
 /// The third alone remembers the cancels, and is frozen.
