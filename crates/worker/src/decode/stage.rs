@@ -72,9 +72,9 @@ impl Decode {
         let mut sequence = Sequence::default();
         sequence.reuse(cache, &blocks);
         let held_pages = sequence.pages().len();
-        if let Err(refusal) =
-            self.find_pages(now, applicant, blocks.len() - held_pages, cache, outbox)
-        {
+        // With room for its next token, so that some stream makes one between any two admissions.
+        let new_pages = pages_for(tokens + usize::from(tokens_left > 1)) - held_pages;
+        if let Err(refusal) = self.find_pages(now, applicant, new_pages, cache, outbox) {
             sequence.release(cache);
             return Err(refusal);
         }

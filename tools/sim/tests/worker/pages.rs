@@ -161,3 +161,12 @@ fn a_full_pool_preempts_the_shortest_stream_and_that_can_be_moved() {
     assert_eq!(made, 2, "it made no token that it had no room for");
     assert_eq!(migrate(&mut decode, &short, &rest_of(&short, made)), None);
 }
+
+/// Otherwise two such streams can preempt themselves in turns for ever, each while the other is arriving.
+#[test]
+fn a_stream_whose_pages_are_full_is_admitted_only_with_room_for_its_next_token() {
+    let mut decode = worker(Role::Decode, 8);
+    assert_eq!(Request::new(1, 16 * 5, 20).send_to(&mut decode), None);
+    assert!(Request::new(2, 16 * 3, 20).send_to(&mut decode).is_some());
+    assert_eq!(Request::new(3, 16 * 3, 1).send_to(&mut decode), None, "a last token needs none");
+}
