@@ -40,6 +40,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [How long a request waits](patience.md)
 - [A silent worker is not a dead one](a-silent-worker-is-not-a-dead-one.md)
 - [A link buried by retries](a-link-buried-by-retries.md)
+- [Room for one token](room-for-one-token.md)
 - [Roles in a grid](roles-in-a-grid.md)
 - [Mesh, cells or grid](topology.md)
 - [What grows with the fleet](what-grows-with-the-fleet.md)

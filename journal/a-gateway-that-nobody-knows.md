@@ -59,6 +59,9 @@ The first repeated the mistake that this entry warns of: only the holder knows t
 We thought that the second greeted the partner as soon as it listened. An independent check showed on real processes that it did not: the dials back off to 500 ms, and the partner confirms cancels 11 ms after its start.
 27 of 240 streams went on for 208 to 465 ms after their 200, with no partition at all. Our test had cancelled 600 ms after the restart. So such a gateway now dials on every tick, and the same script found none of 360 late.
 
+The check then left the partner dead for over a minute, so that it was forgotten, and 20 of 240 streams were late again. We had mended one path of two: a newcomer learns of the holder from its call, or from a prefill node.
+So while no listed prefill node answers it, the holder dials the dead ones on every tick too. Dialling every dead worker would have cost a draining gateway 3,000 dials a second when 63 are killed.
+
 ## What is left
 
 Both gateways can be in the dark. G is streaming through workers W. The list loses G and W, a partition parts them from C and the prefill node P, and C and P restart.

@@ -154,6 +154,14 @@ impl<T: Default> Links<T> {
         }
     }
 
+    /// Skips the backoff of those whose process has ended, to meet the next one as soon as it listens.
+    pub fn redial_dead(&mut self, now: Duration, is_wanted: impl Fn(&Link<T>) -> bool) {
+        let dead = self.iter().filter(|link| link.is_dead && is_wanted(link));
+        for node in Vec::from_iter(dead.map(|link| link.id.node)) {
+            self.dial_now(now, node);
+        }
+    }
+
     /// Hangs up on the others, and forgets them.
     pub fn retain(&mut self, mut is_needed: impl FnMut(&Link<T>) -> bool) {
         let unneeded = self.links.extract_if(.., |_, link| !is_needed(link));

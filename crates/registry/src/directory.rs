@@ -374,3 +374,18 @@ fn holders(verdict: ClaimVerdict) -> Result<Vec<NodeId>, Error> {
         ClaimVerdict::Cancelled => Err(Error::Cancelled),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cancel_that_came_early_waits_for_a_gateway_that_is_introduced_later() {
+        let (tenant, now, out) = (Tenant::named(b"tenant"), Duration::ZERO, &mut Vec::new());
+        let mut directory = Directory::new(NodeId(1));
+        directory.cancel(now, CancelId(0), (tenant, RequestKey::new(tenant, "id")), out);
+        directory.set_gateways(now, [NodeId(2)], out);
+        directory.establish(now, true, true, out);
+        assert!(!out.iter().any(|it| matches!(it, Output::Event(Event::CancelDone { .. }))));
+    }
+}

@@ -141,6 +141,10 @@ impl Registry {
         self.peers.is_lost_by_the_list() || !self.has_greeted_all()
     }
 
+    pub fn is_lost_by_the_list(&self) -> bool {
+        self.peers.is_lost_by_the_list()
+    }
+
     pub fn poll_event(&mut self) -> Option<Event> {
         self.events.pop_front()
     }
@@ -305,7 +309,10 @@ impl Registry {
         for vanished in self.peers.forget_departed(now) {
             self.directory.handle_vanished(vanished);
         }
-        self.peers.redial_the_dead(now);
+        // One that restarts may confirm cancels until it hears from this one.
+        if self.is_lost_by_the_list() {
+            self.peers.links.redial_dead(now, |_| true);
+        }
         self.update_view(now);
         self.directory.tick(now, &mut self.outputs);
         self.settle(now);

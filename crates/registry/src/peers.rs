@@ -134,14 +134,6 @@ impl Peers {
         vanished
     }
 
-    /// One that restarts may confirm cancels until it hears from this one, so there is no time to back off.
-    pub(crate) fn redial_the_dead(&mut self, now: Duration) {
-        if self.is_lost_by_the_list() {
-            let dead = self.links.iter().filter(|link| link.is_dead).map(|link| link.id.node);
-            Vec::from_iter(dead).into_iter().for_each(|node| self.links.dial_now(now, node));
-        }
-    }
-
     /// Those that another gateway may have forgotten already, with good reason.
     pub(crate) fn departing(&self, now: Duration) -> impl Iterator<Item = NodeId> {
         let is_departing = move |link: &&Link<Peer>| {

@@ -295,6 +295,22 @@ fn and_finds_it_within_the_time_that_a_cancel_has() {
     }
 }
 
+/// Only the prefill node, which has restarted too, can tell the newcomer of the streams' gateway.
+#[test]
+fn and_as_soon_finds_the_prefill_node_when_it_has_forgotten_the_other() {
+    for back_ms in (63_400..63_900).step_by(100) {
+        let scenario = Scenario::of_gateways(2);
+        let prefill = scenario.setup.with_role(Role::Prefill).next().unwrap();
+        let rest = scenario.setup.nodes().filter(|&it| it != prefill).collect();
+        scenario
+            .with(500..68_000, Harm::Unlist(rest))
+            .with(600..back_ms, Harm::Kill(SECOND))
+            .with(62_500..back_ms, Harm::Kill(prefill))
+            .asking(62_200..62_220, Some(back_ms - 62_150))
+            .must_pass();
+    }
+}
+
 /// The third alone remembers the cancels, and is frozen.
 #[test]
 fn a_silent_home_is_needed_once_another_gateway_has_died() {
