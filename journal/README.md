@@ -114,3 +114,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [The first audit](the-first-audit.md)
 - [The second audit](the-second-audit.md)
 - [The third audit](the-third-audit.md)
+- [The fourth audit](the-fourth-audit.md)

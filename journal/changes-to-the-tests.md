@@ -93,3 +93,18 @@ An independent check read every change to a test from `666dc1b` to `28a413f`.
 
 It also added the audit's part `brief-freezes`, for streams on standby. Two runs at `28a413f`, one with the drain fence and fixed roles, broke no promise. In them, 244 and 370 pauses
 ended while writes were held, so on the stream's own worker. At `e54d9a3` none does, and the part fails for that.
+
+### After 28a413f
+
+An independent check read every change to a test from `28a413f` to `82a5931`. It also took each new rule out, to see whether its test fails.
+
+| Change | As strict? |
+|---|---|
+| A forgotten cancel is held to the old rule again (73d0b60) | Yes, stricter. `excuses.rs` is as it was before df69746. The one test that went was of the looser rule |
+| The test of a silent home has other times (2e31871) | Yes, stricter. The old times pass with its rule taken out, and the new ones fail |
+| The test of a start with half a list is renamed for another mend (3746dec, 19df46d) | Its body is the same, and it fails without the mend. But it was too weak to show that the new mend was slower: a cancel that reaches the holder makes it dial at once. 43d997c adds one that fails without its own mend |
+| `nor_at_one_that_starts_with_half_a_list` (49146bc) | **Not after 19df46d**, whose mend hid its rule, so that it passed without it. 43d997c adds a case after a minute's death, which fails without it |
+| A worker that talks but cannot hear (b85f5be). Room for the next token (1106bed) | New, and each fails without its mend |
+| A cancel waits for a starting gateway (297bc26) | New, and it fails without the wait. But no test failed if the cancel did not begin again. 82a5931 adds one |
+| A forgotten gateway is found through a prefill node (82a5931) | New, and it fails without its mend |
+| The audit's part `brief-freezes` (e07f683) | New. No other part changed |
