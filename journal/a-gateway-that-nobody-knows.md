@@ -52,7 +52,7 @@ It saw its partner die, and forgot it. The partner restarted with a list that na
 | Mend | That seed | Others |
 |---|---|---|
 | The canceller doubts. With half a list and no other gateway in sight, it confirms nothing for 4 s (3746dec) | passes | **2 of 275,000 fail** (6640104232 and 7640089820), with a 503 that has no cause. A true fleet of one looks the same |
-| **The holder goes on calling.** While the list has lost it, it dials a dead peer for a minute (19df46d) | passes | see [below](#the-seeds-afterwards) |
+| **The holder goes on calling.** While the list has lost it, it dials a dead peer for a minute (19df46d) | passes | [none like it in the next millions](the-last-measurements.md#the-seeds) |
 
 The first repeated the mistake that this entry warns of: only the holder knows that it is hard to hear of.
 

@@ -1,6 +1,6 @@
 # Room for one token
 
-**The problem.** In seed 5187366689, two streams hung for good in a healed fleet. They were preempted 1.3 million times in eleven minutes, and made no token. It is an old bug, and the first of its kind in over five million seeds.
+**The problem.** In seed 5187366689, two streams hung for good in a healed fleet. They were preempted 1.3 million times in eleven minutes, and made no token. It is an old bug, and the first of its kind in about five million seeds.
 
 The pool had 8 pages. One stream had filled 5 and the other 3, so each needed a new page for its next token. The one in the batch starved, since the other held the rest while it was arriving. As the only
 stream there, it was its own victim. Its gateway asked again at once, and its pages fitted, so it was arriving when the other joined. A starved stream should wait 200 ms first, but that clock is not reset by an empty batch, and a slow link had run it down.

@@ -1,6 +1,6 @@
 # The last measurements of round 3
 
-Everything here is of `514a7e0`, in a full release build, unless it says otherwise. Two changes to the product came after it: `03b6dca`, by which a node dials in turns, and `0b35692`, which stops late refusals.
+Everything here is of `514a7e0`, in a full release build, unless it says otherwise. [The last section](#at-the-end-of-the-round) is of `82a5931`, the round's last change to the product.
 Seeds were chosen before their runs. Figures that are parted by semicolons are separate runs. None was left out, and none was run again.
 Processors differ between the virtual machines, by up to a factor of 2.
 
@@ -191,3 +191,52 @@ The gateway had a quarter of a core, at a load for which it uses 0.94 when it ca
 180,000 more seeds ran at `0b35692`, 30,000 from each of 880000000, 1880000000 and so on up to 5880000000. Two failed, 1880025302 and 4880018526, and both fail at `514a7e0` too. They are like 762033061: a cancel got 200, and a request
 with no token ended 1.4 s and 0.4 s later. In all three, a gateway had restarted while it was cut off and missing from the list. In two of them it answered the cancel at once, as if it were the only gateway.
 That seems to be outside [what a 200 assumes](one-owner-for-each-id.md#what-is-assumed), but we have not shown it, and the judge is unchanged.
+
+## At the end of the round
+
+`82a5931` took turns with each older commit on a virtual machine of 32 cores that ran nothing else. No token was wrong. The commands are those above, and [that for the cost of a token](a-plainer-gateway.md#the-cost-of-a-token).
+
+| Seeds 61803391 to 61803393 | `e54d9a3` | `82a5931` | By the medians |
+|---|---|---|---|
+| 400 Mbit/s at load 2: good a second | 46.5; 45.0; 18.2 | 197.2; 206.4; 190.9 | 4.4 times |
+| … requests that failed | 3,071; 2,919; 3,249 | 0; 0; 0 | |
+| … longest pause, ms | 8,752; 7,318; 1,409 | 90; 66; 180 | |
+| CPU for a token over HTTP/2, µs | 8.16; 6.91; 7.00 | 10.95; 7.79; 10.12 | **45% more** |
+| Seconds for which the machine's cores waited for their host | 68; 28; 1 | 24; 0; 165 | |
+
+The host was busy, so the cost of a token is poorly measured there: the quietest run of each gives 11% more. It was quiet for the next table, where the same build cost less.
+
+| Seeds 48151621 to 48151623: CPU for a token, µs | `a686986` | `82a5931` | By the medians |
+|---|---|---|---|
+| HTTP/2 | 7.01; 6.87; 7.09 | 7.47; 6.02; 8.89 | 1.07 times |
+| HTTP/1.1 | 13.59; 14.16; 14.10 | 18.93; 17.04; 19.72 | **1.34 times** |
+
+**That is over the limit of 1.25 times**, which the last measurement had only just met. Five sixths of it is the gateway's. We did not look for the cause.
+
+With the same seeds, the peers ran [as before](#beside-the-peers), but at the same time, each with its load generator on 8 cores of its own. Every request was good.
+
+| | CPU for a token, µs | First token, median, ms | p99 |
+|---|---|---|---|
+| Baton | 21.2; 18.5; 22.5 | 48; 48; 47 | 121; 94; 131 |
+| NVIDIA Dynamo 1.6.1 | 104.3; 93.0; 113.5 | 72; 70; 71 | 95; 93; 96 |
+| SGLang's gateway 1.13.0 | 70.7; 62.9; 77.0 | 36; 36; 36 | 38; 38; 38 |
+
+**The soak passed**, with seed 1057644035, on 8 cores of a busy machine. Of 291,293 requests, 87.5% were good, 9,877 got `busy` and 181 failed. None of 83 million tokens was wrong, the slowest cancel took 112 ms, and pages were back 117 ms after healing.
+By thirds, the gateway that was never killed had 55.0, 60.1 and 59.2 MiB, and 1,002, 1,001 and 952 files. Two earlier soaks, at f07e541 (seed 159161434) and 1106bed (this seed), were stopped half way, because the product had changed.
+
+**Full size was not repeated.** A run takes about 55 core-hours, and the round's 800 were spent.
+
+### The seeds
+
+    baton sim --seed 187300000 --seeds 125000    # and 1187300000, and so on up to 7187300000
+
+Each million is about 67 million requests and 670 million tokens. None had a wrong token.
+
+| Commit | First seed | Failed |
+|---|---|---|
+| f07e541 | 640000000 | 7640094296: [a false 200](a-gateway-that-nobody-knows.md#a-dead-gateway-is-still-dialled) |
+| 3746dec, 19df46d | the same | 2 of the first 275,000, and none of the first 225,000. Neither run was finished |
+| 19df46d | 298300000 | 6298308472: [a 503 with no cause](a-gateway-that-nobody-knows.md#a-cancel-just-after-a-start) |
+| 297bc26 | 513300000 | none |
+| 43d997c | 187300000 | 5187366689: [two streams hang](room-for-one-token.md) |
+| 1106bed | the same | none |
