@@ -62,6 +62,20 @@ We thought that the second greeted the partner as soon as it listened. An indepe
 The check then left the partner dead for over a minute, so that it was forgotten, and 20 of 240 streams were late again. We had mended one path of two: a newcomer learns of the holder from its call, or from a prefill node.
 So while no listed prefill node answers it, the holder dials the dead ones on every tick too. Dialling every dead worker would have cost a draining gateway 3,000 dials a second when 63 are killed.
 
+**Both of those were special cases, and lost** (43d997c, 82a5931). They acted only where the holder could see that the list had lost it. A second check gave it a stale list, as an etcd that is down and comes back empty does,
+and then a list of workers only. Streams were late by up to 491 ms in both. All four findings were one thing, a backoff that is longer than a cancel may take. So there is now one rule, and 23 lines fewer:
+**a dial that is refused is repeated within 100 ms, whoever dials and whatever the list says.**
+
+| On real processes, with the checks' own scripts | Late at 82a5931 | With the one rule | Its slowest, ms |
+|---|---|---|---|
+| The list has lost the holder | none | 0 of 240 | 76 |
+| The holder's list is stale | 34 of 240 | 0 of 240 | 78 |
+| A list of workers only | 37 of 240 | 0 of 240 | 78 |
+| etcd is down, and comes back empty | 7 of 240 | 0 of 120 | 22 |
+| A gateway's share of a core, with 63 and 500 dead workers on its list | 0.7 and 3.4% | 2.3 and 11% | |
+
+A restarted process with a new address, or on a machine that did not answer, is still found only through the list or after the longer backoff.
+
 ## What is left
 
 Both gateways can be in the dark. G is streaming through workers W. The list loses G and W, a partition parts them from C and the prefill node P, and C and P restart.

@@ -23,6 +23,10 @@ const GIVEN_UP_AFTER: Duration = Duration::from_secs(2);
 const REDIAL_MIN: Duration = Duration::from_millis(10);
 const REDIAL_MAX: Duration = Duration::from_millis(500);
 
+/// A process that restarts knows no gateway until it is called, and meanwhile a cancel may be confirmed
+/// without this one. So it must be called well within a cancel's 200 ms.
+const REDIAL_REFUSED_MAX: Duration = Duration::from_millis(100);
+
 /// A dead process is refused at once. A dial that takes longer than this no longer shows that.
 const REFUSAL_WAIT_MAX: Duration = Duration::from_millis(60);
 
@@ -154,14 +158,6 @@ impl<T: Default> Links<T> {
         }
     }
 
-    /// Skips the backoff of those whose process has ended, to meet the next one as soon as it listens.
-    pub fn redial_dead(&mut self, now: Duration, is_wanted: impl Fn(&Link<T>) -> bool) {
-        let dead = self.iter().filter(|link| link.is_dead && is_wanted(link));
-        for node in Vec::from_iter(dead.map(|link| link.id.node)) {
-            self.dial_now(now, node);
-        }
-    }
-
     /// Hangs up on the others, and forgets them.
     pub fn retain(&mut self, mut is_needed: impl FnMut(&Link<T>) -> bool) {
         let unneeded = self.links.extract_if(.., |_, link| !is_needed(link));
@@ -239,7 +235,8 @@ impl<T: Default> Links<T> {
     ) -> Option<&mut Link<T>> {
         let link = self.links.get_mut(&id.node).filter(|link| link.id == id)?;
         let was_up = link.is_up();
-        let backoff = (REDIAL_MIN * (1 << link.failed_dials.min(8))).min(REDIAL_MAX);
+        let backoff_max = if was_refused { REDIAL_REFUSED_MAX } else { REDIAL_MAX };
+        let backoff = (REDIAL_MIN * (1 << link.failed_dials.min(8))).min(backoff_max);
         link.state = State::Down { redial_at: if was_up { now } else { now + backoff } };
         link.failed_dials = link.failed_dials.saturating_add(1);
         link.is_dead = was_refused && !link.has_moved;
@@ -300,6 +297,20 @@ impl<T: Default> Links<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_dead_process_is_dialled_ten_times_a_second_however_long_it_has_been_dead() {
+        let member =
+            |name: &str| Member { name: name.into(), role: Role::Prefill, address: "".into() };
+        let mut links = Links::<()>::new(member("me"));
+        let node = links.add(Duration::ZERO, member("dead")).id.node;
+        for now in (0..100).map(|tick| Duration::from_millis(100 * tick)) {
+            links.tick(now, |_| false);
+            let Link { id, dialled_at, .. } = *links.get(node).unwrap();
+            assert_eq!(dialled_at, now);
+            links.handle_down(now, id, true);
+        }
+    }
 
     #[test]
     fn when_one_node_goes_silent_the_quiet_ones_are_in_doubt_until_they_answer() {

@@ -141,10 +141,6 @@ impl Registry {
         self.peers.is_lost_by_the_list() || !self.has_greeted_all()
     }
 
-    pub fn is_lost_by_the_list(&self) -> bool {
-        self.peers.is_lost_by_the_list()
-    }
-
     pub fn poll_event(&mut self) -> Option<Event> {
         self.events.pop_front()
     }
@@ -308,10 +304,6 @@ impl Registry {
         }
         for vanished in self.peers.forget_departed(now) {
             self.directory.handle_vanished(vanished);
-        }
-        // One that restarts may confirm cancels until it hears from this one.
-        if self.is_lost_by_the_list() {
-            self.peers.links.redial_dead(now, |_| true);
         }
         self.update_view(now);
         self.directory.tick(now, &mut self.outputs);

@@ -213,9 +213,6 @@ impl Gateway {
         silent.retain(|&link| self.router.handle_link_silent(now, link));
         self.update_dependants(now, silent, Request::handle_links_silent);
         self.count_introductions(now);
-        if self.registry.is_lost_by_the_list() {
-            self.router.seek_an_introducer(now);
-        }
         self.registry.tick(now);
         self.settle(now);
     }

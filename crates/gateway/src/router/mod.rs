@@ -175,15 +175,6 @@ impl Router {
             && prefills().any(|link| link.node.has_introduced)
     }
 
-    /// A gateway that starts asks the listed prefill nodes who else is there, so one of them must know of this one.
-    pub(crate) fn seek_an_introducer(&mut self, now: Duration) {
-        let introduces =
-            |link: &Link<Worker>| link.node.is_listed && link.member.role == Role::Prefill;
-        if !self.links.iter().any(|link| introduces(link) && link.is_answering()) {
-            self.links.redial_dead(now, introduces);
-        }
-    }
-
     /// Whether every worker has answered at some time, or is dead. Any other may know of more gateways.
     pub(crate) fn has_heard_from_all(&self) -> bool {
         self.links.iter().all(|link| link.node.has_introduced || link.is_dead)
