@@ -108,3 +108,13 @@ An independent check read every change to a test from `28a413f` to `82a5931`. It
 | A cancel waits for a starting gateway (297bc26) | New, and it fails without the wait. But no test failed if the cancel did not begin again. 82a5931 adds one |
 | A forgotten gateway is found through a prefill node (82a5931) | New, and it fails without its mend |
 | The audit's part `brief-freezes` (e07f683) | New. No other part changed |
+
+### The last check
+
+Another independent check read the tests of 297bc26, 43d997c, 1106bed, 82a5931 and 2a2ef5a. It did not take their rules out again.
+
+| Change | As strict? |
+|---|---|
+| Up to 82a5931, six new tests, and one that moved with its body unchanged | Yes. No limit, timing, workload or seed of an older test differs. None of the new ones has a gateway whose own list is stale, or names only workers, and [there cancels were still late](the-fourth-audit.md#what-the-mends-leave) |
+| A dead process is dialled ten times a second (2a2ef5a) | New. The tests of the two rules that it replaces are unchanged. It tests the rule alone, so no test has a stale list yet |
+| [On four machines](the-fourth-audit.md#on-four-machines), the client now reaches the gateway that is cut off | For P2 and P5, stricter: that gateway must now answer in time, and the judge excuses no timing for a cut. The old layout was wrong for them, since they bind only a client that can reach its gateway. But it also had clients lose a gateway that was still running, so that only a resume elsewhere could go on. The new one has that only for a pause and a loss of power |
