@@ -1,6 +1,6 @@
 # The last measurements of round 3
 
-Everything here is of `514a7e0`, in a full release build, unless it says otherwise. [The last section](#at-the-end-of-the-round) is of `82a5931`, the round's last change to the product.
+Everything here is of `514a7e0`, in a full release build, unless it says otherwise. [The last section](#at-the-end-of-the-round) is of `82a5931`, after which came only `2a2ef5a`, which redials a dead process sooner.
 Seeds were chosen before their runs. Figures that are parted by semicolons are separate runs. None was left out, and none was run again.
 Processors differ between the virtual machines, by up to a factor of 2.
 
