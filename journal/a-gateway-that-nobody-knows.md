@@ -64,7 +64,7 @@ So while no listed prefill node answers it, the holder dials the dead ones on ev
 
 **Both of those were special cases, and lost** (43d997c, 82a5931). They acted only where the holder could see that the list had lost it. A second check gave it a stale list, as an etcd that is down and comes back empty does,
 and then a list of workers only. Streams were late by up to 491 ms in both. All four findings were one thing, a backoff that is longer than a cancel may take. So there is now one rule, and 23 lines fewer:
-**a dial that is refused is repeated within 100 ms, whoever dials and whatever the list says.**
+**a dial that is refused is repeated after 100 ms at most, and a tick, whoever dials and whatever the list says.**
 
 | On real processes, with the checks' own scripts | Late at 82a5931 | With the one rule | Its slowest, ms |
 |---|---|---|---|
@@ -74,7 +74,11 @@ and then a list of workers only. Streams were late by up to 491 ms in both. All 
 | etcd is down, and comes back empty | 7 of 240 | 0 of 120 | 22 |
 | A gateway's share of a core, with 63 and 500 dead workers on its list | 0.7 and 3.4% | 2.3 and 11% | |
 
-A restarted process with a new address, or on a machine that did not answer, is still found only through the list or after the longer backoff.
+A third check ran 51 parts of the audit with elastic roles and seven scenarios with fixed roles on that rule (2a2ef5a), and all passed. It had none of 540 late with those scripts, and the slowest took 105 ms.
+
+**It also found a case that is still open.** The other gateway and the only listed prefill node are frozen for 25 s, killed, and restarted 50 ms later. 21 of 90 streams ended up to 445 ms after their 200, and 12 of 90 did at 82a5931.
+The dial that was hanging probably ends with a reset and not a refusal, and so gets the longer backoff. One limit of 100 ms for every dial should mend it. We have not built that: a gateway that is cut off, and whose dials
+fail at once, would make 25,000 a second at full size, and that must be measured first.
 
 ## What is left
 
