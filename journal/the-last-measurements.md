@@ -239,4 +239,4 @@ Each million is about 67 million requests and 670 million tokens. None had a wro
 | 19df46d | 298300000 | 6298308472: [a 503 with no cause](a-gateway-that-nobody-knows.md#a-cancel-just-after-a-start) |
 | 297bc26 | 513300000 | none |
 | 43d997c | 187300000 | 5187366689: [two streams hang](room-for-one-token.md) |
-| 1106bed | the same | none |
+| 1106bed, and 2a2ef5a without LTO | the same | none |
