@@ -1,6 +1,7 @@
 //! `cargo xtask test`: the one command that runs every test.
 
 mod circles;
+mod known_issues;
 mod layers;
 mod tally;
 mod vllm;
@@ -15,6 +16,7 @@ use anyhow::{Context, Result, bail, ensure};
 const USAGE: &str = "\
 usage: cargo xtask TASK
   test              `layers` and `install`, then every test that needs no vLLM
+  known-issues      the tests of open bugs, which are expected to fail
   layers            check what each crate knows, where `unsafe` is, and that no modules form a circle
   install           put the Python packages that tests use in target/venv
 
@@ -40,6 +42,7 @@ fn perform(task: &[&str]) -> Result<()> {
     env::set_current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."))?;
     match task {
         ["test"] => test(),
+        ["known-issues"] => known_issues::test(),
         ["layers"] => layers::check(),
         ["install"] => install(),
         ["up-vllm", arguments @ ..] => vllm::up(arguments),
@@ -60,6 +63,7 @@ fn perform(task: &[&str]) -> Result<()> {
 /// replaces `target/release/baton`.
 fn test() -> Result<()> {
     layers::check()?;
+    known_issues::check()?;
     install()?;
     let mut tally = tally::Tally::default();
     let passes = [

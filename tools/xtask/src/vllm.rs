@@ -45,11 +45,10 @@ pub fn install() -> Result<PathBuf> {
     fs::create_dir_all(&home)?;
     let lock = File::create(home.join("lock"))?;
     lock.lock()?;
-    let wanted = fs::read(REQUIREMENTS)?;
-    let installed = home.join("requirements.txt");
-    if fs::read(&installed).is_ok_and(|installed| installed == wanted) {
+    if is_installed()? {
         return Ok(home);
     }
+    let (wanted, installed) = (fs::read(REQUIREMENTS)?, home.join("requirements.txt"));
     eprintln!("Installing vLLM in {}: 7 GB, once.", home.display());
     fs::write(&installed, "")?;
     let venv = home.join("venv");
@@ -59,6 +58,11 @@ pub fn install() -> Result<PathBuf> {
     run_command(python(&home)?.args(["tests/prepare.py"]))?;
     fs::write(installed, wanted)?;
     Ok(home)
+}
+
+pub fn is_installed() -> Result<bool> {
+    let wanted = fs::read(REQUIREMENTS)?;
+    Ok(fs::read(home()?.join("requirements.txt")).is_ok_and(|installed| installed == wanted))
 }
 
 fn home() -> Result<PathBuf> {
