@@ -1,11 +1,13 @@
 //! What a fleet of several gateways must do about cancels, beyond what a seed's judge asks.
 
+use std::slice::SliceIndex;
 use std::time::Duration;
 
-use baton_lab::record::{Fate, Record};
+use baton_lab::record::{ErrorCode, Fate, Outcome, Record};
 use baton_protocol::Role;
 
 use crate::Scenario;
+use crate::clients::Script;
 use crate::conditions::Speed;
 use crate::faults::Harm;
 use crate::ids::ProcessId;
@@ -23,8 +25,16 @@ impl Scenario {
     }
 
     /// Every request and its cancel go to the first gateway.
-    fn only_at_first(mut self) -> Self {
-        self.scripts.iter_mut().for_each(|script| script.gateway = Some(FIRST));
+    fn only_at_first(self) -> Self {
+        self.at(FIRST, ..)
+    }
+
+    fn at(
+        mut self,
+        gateway: ProcessId,
+        scripts: impl SliceIndex<[Script], Output = [Script]>,
+    ) -> Self {
+        self.scripts[scripts].iter_mut().for_each(|script| script.gateway = Some(gateway));
         self
     }
 
@@ -181,10 +191,11 @@ fn a_gateway_that_restarts_cut_off_serves_no_id_that_the_other_has_cancelled() {
     let mut scenario = scenario.with(1000..1100, Harm::Kill(FIRST)).with(1050..80_000, harm);
     let duplicate_after = Some(Duration::from_secs(10));
     scenario.scripts.iter_mut().for_each(|it| it.plan.conduct.duplicate_after = duplicate_after);
-    // Once those cancels have expired, it serves alone.
-    let mut scenario = scenario.asking(63_000..63_001, None);
-    scenario.scripts[20].gateway = Some(FIRST);
-    assert_eq!(scenario.play().1.last().unwrap().fate(), Fate::Complete);
+    // The other's streams may outlast any wait, so it serves again only once they have met.
+    let scenario = scenario.asking(63_000..63_001, None).asking(84_000..84_001, None);
+    let (_, records) = scenario.at(FIRST, 20..).play();
+    assert_eq!(records[20].fate(), Fate::Failed(Outcome::Error(ErrorCode::Unavailable)));
+    assert_eq!(records[21].fate(), Fate::Complete);
 }
 
 #[test]
