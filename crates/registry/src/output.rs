@@ -53,3 +53,25 @@ pub enum Event {
     /// For a gateway that calls this one.
     Reply(CallerId, Reply),
 }
+
+/// What another gateway is being waited for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Awaited {
+    /// It is dead, frozen or cut off, and stays a member until it is back or retired.
+    Answer,
+    /// It answers, but has yet to tell this gateway of all its IDs and cancels.
+    Handover,
+}
+
+/// Why a gateway that has started serves only requests with no ID.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Joining {
+    /// Both numbers count this gateway.
+    TooFewGateways { known: usize, min: usize },
+    /// Its own record is not on the list.
+    NotListed,
+    /// No worker has said which gateways call it.
+    NotIntroduced,
+    /// Another gateway has yet to answer its hello.
+    NotGreeted,
+}

@@ -63,7 +63,7 @@ fn tick(gateway: &mut Gateway, now: Duration) {
 fn a_cancel_that_goes_unheard_is_answered_with_time_to_spare() {
     let mut gateway = gateway_among(&[("silent", Role::Gateway), ("prefill", Role::Prefill)]);
     let (chat, mut now) = (chat("cancelled", 1), Duration::ZERO);
-    gateway.handle_cancel(now, ClientId(0), chat.tenant, chat.key);
+    gateway.handle_cancel(now, ClientId(0), chat.tenant, chat.key, None);
     while !gateway.poll_actions().any(|action| matches!(action, Action::CancelDone(..))) {
         now = gateway.wake_at();
         gateway.tick(now);
@@ -254,7 +254,7 @@ fn turns_to_catch_up(gateway: &mut Gateway, now: Duration) -> usize {
 #[test]
 fn a_cancel_does_not_wait_behind_a_backlog_of_tokens() {
     let (mut gateway, chat) = (gateway_with_a_backlog(), chat("first", 1));
-    gateway.handle_cancel(Duration::ZERO, ClientId(1), chat.tenant, chat.key);
+    gateway.handle_cancel(Duration::ZERO, ClientId(1), chat.tenant, chat.key, None);
     assert!(gateway.poll_actions().any(|action| matches!(action, Action::CancelDone(_, Ok(())))));
     assert_eq!(turns_to_catch_up(&mut gateway, Duration::ZERO), 12);
 }

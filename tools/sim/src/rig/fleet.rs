@@ -96,7 +96,7 @@ impl Rig {
 
     pub fn cancel(&mut self, chat: &Chat) {
         let client = ClientId(self.next_serial());
-        self.gateway.handle_cancel(self.now, client, chat.tenant, chat.key);
+        self.gateway.handle_cancel(self.now, client, chat.tenant, chat.key, None);
         self.settle();
     }
 

@@ -82,7 +82,7 @@ fn a_cancel_that_is_read_together_with_a_retry_ends_its_replay() {
         rig.finish(&[original]);
         let (retry, chat @ Chat { tenant, key, .. }) = (ClientId(100), &chat("only", 2));
         rig.gateway.handle_request(rig.now, retry, chat.clone(), Duration::ZERO);
-        rig.gateway.handle_cancel(rig.now, ClientId(101), *tenant, *key);
+        rig.gateway.handle_cancel(rig.now, ClientId(101), *tenant, *key, None);
         let last = rig.gateway.poll_updates().filter(|(client, _)| *client == retry).last();
         assert!(matches!(last, Some((_, Update::Failed(it))) if it.code == Code::Cancelled));
     });
