@@ -1,6 +1,7 @@
 //! Debian's nginx and HAProxy in front of two gateways, with the files in `deploy/`.
 
 use std::fs;
+use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -9,12 +10,15 @@ use std::time::{Duration, Instant};
 
 use baton_lab::fleet::{Fleet, Role, Signal, signal};
 use hyper::Version;
+use rustix::net::{AddressFamily, SocketType};
 use tempfile::TempDir;
 
 use crate::support::{
-    Background, Chat, DEPLOY, ENDLESS, Etcd, Gateway, Lone, gateway, own_loopback,
-    skip_for_want_of, start, wait_until, wait_until_idle,
+    Background, Chat, DEPLOY, ENDLESS, Etcd, Gateway, Lone, PATIENCE, Pending, gateway,
+    own_loopback, skip_for_want_of, start, wait_until, wait_until_idle,
 };
+
+const ID: &str = "x-request-id";
 
 /// What most people begin with. It speaks HTTP/1.0 to the gateway.
 const PLAIN_NGINX: &str = "events {}
@@ -44,6 +48,7 @@ impl Proxy {
             .replace("bind :8080", &format!("bind {address}"))
             // So that it needs neither root, nor more files than a laptop allows.
             .replace("maxconn 8000", "maxconn 200")
+            .replace("gt 2000", "gt 100")
             .replace("http {", &format!("http {{ {}", temporary.concat()));
         fs::write(&path, &config).unwrap();
         let process = Background::start(&mut if config.contains("proxy_pass") {
@@ -189,5 +194,159 @@ fn the_largest_body_passes_and_an_address_has_limits_that_spare_its_cancels() {
         let proxy = Proxy::before(&fleet, &config.replace("200r/s", "1r/s").replace("400", "4"));
         wait_until("a refusal", || proxy.api.get("/v1/models").status == 429);
         assert_ne!(proxy.api.cancel(&chats[1]), 429);
+    }
+}
+
+/// Connects from another address than the tests' clients have, and sends as much as is taken.
+fn stranger(proxy: &Proxy, bytes: &[u8]) -> TcpStream {
+    let socket = rustix::net::socket(AddressFamily::INET, SocketType::STREAM, None).unwrap();
+    rustix::net::bind(&socket, &SocketAddr::from(([127, 0, 0, 9], 0))).unwrap();
+    // A proxy may reset it at once.
+    _ = rustix::net::connect(&socket, &proxy.api.address);
+    let mut stream = TcpStream::from(socket);
+    _ = stream.write_all(bytes);
+    stream
+}
+
+fn head(path: &str, headers: &str, body_bytes: usize) -> String {
+    format!("POST {path} HTTP/1.1\r\nHost: x\r\n{headers}Content-Length: {body_bytes}\r\n\r\n")
+}
+
+/// A gateway refuses so many headers, and closes while the proxy is writing the body.
+#[test]
+fn requests_that_a_gateway_cuts_off_take_no_gateway_out() {
+    let headers = String::from_iter((0..120).map(|number| format!("a{number}: b\r\n")));
+    let request = head("/v1/completions", &headers, 6_000_000) + &" ".repeat(6_000_000);
+    for config in shipped() {
+        let fleet = start("--gateways 2 --decode 1 --profile instant");
+        let proxy = Proxy::before(&fleet, &config);
+        for _ in 0..30 {
+            _ = stranger(&proxy, request.as_bytes()).read(&mut [0]);
+            proxy.api.assert_answers(&Chat::new(1, 1));
+        }
+    }
+}
+
+#[test]
+fn one_address_cannot_fill_a_proxy_with_unfinished_heads_or_cancels() {
+    for config in shipped() {
+        let fleet = two_gateways();
+        let patient = config.replace(" 10s", " 1h").replace(" 1000", " 3");
+        let proxy = Proxy::before(&fleet, &patient);
+        let unfinished = head("/v1/requests/x/cancel", "", 8_000_000);
+        let mut cancel = stranger(&proxy, unfinished.as_bytes());
+        cancel.set_read_timeout(Some(PATIENCE)).unwrap();
+        cancel.read_exact(&mut [0]).expect("the proxy is waiting for megabytes of a cancel");
+
+        let _heads = Vec::from_iter((0..300).map(|_| stranger(&proxy, b"POST /v1/")));
+        proxy.api.assert_answers(&Chat::new(1, 1));
+    }
+}
+
+#[test]
+fn a_cancel_reaches_its_stream_while_every_gateway_fails_its_health_check() {
+    for config in shipped() {
+        let fleet = two_gateways();
+        let (proxy, chat) = (Proxy::before(&fleet, &config), Chat::new(1, ENDLESS));
+        let stream = proxy.api.open(&chat);
+        for worker in ["prefill-0", "decode-0"] {
+            signal(fleet.node(worker).unwrap().pid, Signal::STOP).unwrap();
+        }
+        for index in 0..2 {
+            wait_until("health to fail", || gateway(&fleet, index).get("/health").status == 503);
+        }
+        // Long enough for any proxy to notice, by its own checks or by what passes through it.
+        for _ in 0..25 {
+            assert_eq!(proxy.api.get("/health").status, 503);
+            thread::sleep(Duration::from_millis(100));
+        }
+        wait_until("the cancel to be confirmed", || proxy.api.cancel(&chat) == 200);
+        chat.assert_cut_short(&stream.answer(), "cancelled");
+    }
+}
+
+/// A request that will be silent for long, and that the first gateway has.
+fn waiting_at_first_gateway(fleet: &Fleet, proxy: &Proxy) -> Pending {
+    let open = |name| fleet.node(name).unwrap().metrics().unwrap().get("baton_requests_open");
+    let mut elsewhere = Vec::new();
+    loop {
+        let pending = proxy.api.send(&Chat::new(1, ENDLESS).with("stream", false).without(ID));
+        wait_until("it to arrive", || {
+            open("gateway-0") + open("gateway-1") > elsewhere.len() as f64
+        });
+        if open("gateway-0") > 0.0 {
+            return pending;
+        }
+        elsewhere.push(pending);
+    }
+}
+
+/// The next gateway would start its deadline afresh.
+#[test]
+fn a_request_whose_gateway_dies_gets_an_error_and_is_not_sent_again() {
+    for config in shipped() {
+        let fleet = two_gateways();
+        let proxy = Proxy::before(&fleet, &config);
+        let pending = waiting_at_first_gateway(&fleet, &proxy);
+        signal(fleet.node("gateway-0").unwrap().pid, Signal::KILL).unwrap();
+        assert_eq!(pending.reply().answer().ending, "unavailable");
+    }
+}
+
+/// Freezes the first gateway, and waits until the proxy goes round it.
+fn freeze_first_gateway(fleet: &Fleet, proxy: &Proxy) {
+    signal(fleet.node("gateway-0").unwrap().pid, Signal::STOP).unwrap();
+    wait_until("the proxy to notice", || {
+        let asked = [(); 4].map(|()| proxy.api.send(&Chat::new(1, 1).without(ID)));
+        thread::sleep(Duration::from_secs(1));
+        asked.into_iter().all(|it| it.has_ended() && it.reply().status == 200)
+    });
+}
+
+#[test]
+fn new_requests_and_cancels_go_round_a_frozen_gateway() {
+    for config in shipped() {
+        let fleet = two_gateways();
+        let proxy = Proxy::before(&fleet, &config);
+        let chats = [(); 4].map(|()| Chat::new(1, ENDLESS));
+        let streams = chats.each_ref().map(|chat| gateway(&fleet, 1).open(chat));
+        freeze_first_gateway(&fleet, &proxy);
+        for (chat, stream) in chats.iter().zip(streams) {
+            proxy.api.cancel(chat);
+            chat.assert_cut_short(&stream.answer(), "cancelled");
+            proxy.api.assert_answers(&Chat::new(1, 2).without(ID));
+        }
+    }
+}
+
+fn assert_nobody_waits_at_a_frozen_gateway(config: &str, patience: Duration) {
+    let fleet = two_gateways();
+    let proxy = Proxy::before(&fleet, config);
+    let pending = waiting_at_first_gateway(&fleet, &proxy);
+    let frozen_at = Instant::now();
+    freeze_first_gateway(&fleet, &proxy);
+    wait_until("its end", || pending.has_ended() || frozen_at.elapsed() > patience);
+    assert!(pending.has_ended(), "a client still waits at a frozen gateway");
+}
+
+#[test]
+fn haproxy_ends_what_a_frozen_gateway_has() {
+    if let [_, haproxy] = &shipped()[..] {
+        assert_nobody_waits_at_a_frozen_gateway(haproxy, PATIENCE / 2);
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "a client still waits at a frozen gateway")]
+    fn nginx_ends_what_a_frozen_gateway_has() {
+        match &shipped()[..] {
+            [nginx, _] => assert_nobody_waits_at_a_frozen_gateway(nginx, Duration::from_secs(10)),
+            _ => {
+                panic!("skipped, so whether a client still waits at a frozen gateway is not known")
+            }
+        }
     }
 }

@@ -81,6 +81,10 @@ impl Gateway {
 }
 
 impl Pending {
+    pub fn has_ended(&self) -> bool {
+        self.0.is_finished()
+    }
+
     #[track_caller]
     pub fn reply(mut self) -> Reply {
         let (head, body) = wait(&mut self.0).unwrap().unwrap().into_parts();

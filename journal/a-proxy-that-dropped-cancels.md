@@ -1,0 +1,11 @@
+# A proxy that dropped cancels
+
+**How it showed.** While the workers were paused for 10 s, both shipped proxies answered cancels themselves, with 502 or 503. The streams went on when the workers woke.
+
+**Cause.** One question served for two. `/health` says whether a gateway could take a new request, and the proxies took it for whether it could take a cancel.
+
+**Fix.** A cancel goes to any gateway that answers `/health` at all. Until HAProxy has noticed a silent one, it asks another after 150 ms.
+
+**Test.** `cargo test --test end_to_end a_cancel_reaches_its_stream_while`.
+
+**Cost.** HAProxy's file lists each gateway twice. A cancel that a slow gateway would have confirmed late gets 503, and is to be sent again.
