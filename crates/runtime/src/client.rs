@@ -12,7 +12,6 @@ use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
 use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
-use tokio::net::TcpStream;
 
 const BODY_BYTES_MAX: usize = 32 << 20;
 
@@ -40,7 +39,7 @@ impl Server {
 
     /// A GET, or with `json` a POST. Returns when the head has come.
     pub async fn open(&self, path: &str, json: Option<Bytes>) -> io::Result<Response<Incoming>> {
-        let stream = TcpStream::connect(&*self.address).await?;
+        let stream = crate::connect(&self.address).await?;
         stream.set_nodelay(true)?;
         let (mut sender, connection) =
             http1::handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;

@@ -8,7 +8,6 @@ use std::{fmt, fs, io};
 
 use http::Uri;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::crypto::ring;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
@@ -85,7 +84,7 @@ impl Servers {
     }
 
     pub(super) async fn connect(&self, endpoint: &Endpoint) -> io::Result<Box<dyn Stream>> {
-        let stream = TcpStream::connect(endpoint.authority()).await?;
+        let stream = baton_runtime::connect(&endpoint.authority()).await?;
         stream.set_nodelay(true)?;
         if !endpoint.is_tls {
             return Ok(Box::new(stream));
