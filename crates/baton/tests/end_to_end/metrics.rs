@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::fs;
 
-use baton_lab::fleet::{Node, call_admin};
+use baton_lab::fleet::{Node, Signal, call_admin, signal};
 use tempfile::NamedTempFile;
 
-use crate::support::{Chat, ENDLESS, Etcd, Lone, start, wait_until};
+use crate::support::{Chat, ENDLESS, Etcd, Lone, gateway, start, wait_until};
 
 fn scrape(node: &Node) -> String {
     call_admin(&node.admin, "GET /metrics", "").unwrap()
@@ -62,4 +62,19 @@ fn a_gateway_counts_as_vllm_does_and_by_tenant_and_no_worker_doubles_it() {
     let own =
         ["bad_frames", "messages_received", "messages_sent"].map(|it| format!("baton_{it}_total"));
     assert_eq!(&counters(&gateway) & &counters(&workers.node("decode-0").unwrap()), own.into());
+}
+
+#[test]
+fn an_autoscaler_is_never_told_to_remove_workers_in_an_outage() {
+    let fleet = start("--roles fixed --decode 5 --profile instant");
+    let (node, prefill) = (fleet.node("gateway-0").unwrap(), fleet.node("prefill-0").unwrap());
+    let wanted = || node.metrics().unwrap().get("baton_workers_wanted");
+    let health = || gateway(&fleet, 0).get("/health").status;
+    assert!(wanted() < 0.0, "an idle fleet has workers to spare");
+
+    signal(prefill.pid, Signal::STOP).unwrap();
+    wait_until("the stage to be missed", || health() == 503);
+    assert!(wanted() >= 0.0);
+    assert_eq!(gateway(&fleet, 0).ask(&Chat::new(1, 1)).ending, "unavailable");
+    assert!(wanted() > 0.0);
 }
