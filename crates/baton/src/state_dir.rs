@@ -41,27 +41,36 @@ pub fn default_path() -> PathBuf {
 /// A directory that is this fleet's alone. Dropping it removes the fleet's files.
 pub struct StateDir {
     path: PathBuf,
-    _lock: File,
+    lock: File,
 }
 
 impl StateDir {
     pub fn claim(path: &Path) -> Result<Self> {
+        let directory = Self { path: path.into(), lock: Self::lock(path)? };
+        // A fleet that was killed leaves its files, and they must not pass for this one's.
+        directory.clear();
+        Ok(directory)
+    }
+
+    fn lock(path: &Path) -> Result<File> {
         DirBuilder::new().recursive(true).mode(0o700).create(path)?;
         let lock = File::open(path)?;
         // Anyone can make the default first, and its owner could point gateways at other nodes.
         let trusted = path != default_path() || lock.metadata()?.uid() == geteuid().as_raw();
         ensure!(trusted, "belongs to another user; choose another directory");
         match lock.try_lock() {
-            Ok(()) => {}
+            Ok(()) => Ok(lock),
             Err(TryLockError::WouldBlock) => {
                 bail!("another `baton up` is using it; stop that, or choose another directory")
             }
             Err(TryLockError::Error(error)) => bail!(error),
         }
-        let directory = Self { path: path.into(), _lock: lock };
-        // A fleet that was killed leaves its files, and they must not pass for this one's.
-        directory.clear();
-        Ok(directory)
+    }
+
+    /// False if it has been deleted, as cleaners of `/tmp` do. Another fleet may have the path since.
+    fn is_locked(&self) -> bool {
+        let identity = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+        fs::metadata(&self.path).map(identity).ok() == self.lock.metadata().map(identity).ok()
     }
 
     pub fn members_path(&self) -> PathBuf {
@@ -79,7 +88,14 @@ impl StateDir {
         replace(&self.members_path(), &members.collect::<Vec<_>>())
     }
 
-    pub fn write_fleet(&self, nodes: Vec<Entry>, live_url: &str) -> Result<()> {
+    /// Also puts back whatever has been deleted, since a gateway that restarts needs its list.
+    pub fn write_fleet(&mut self, nodes: Vec<Entry>, live_url: &str) -> Result<()> {
+        if !self.is_locked() {
+            self.lock = Self::lock(&self.path).with_context(|| self.path.display().to_string())?;
+        }
+        if !self.members_path().exists() {
+            self.write_members(&nodes)?;
+        }
         replace(&self.fleet_path(), &json!({ "nodes": nodes, "live_url": live_url }))
     }
 
@@ -92,7 +108,9 @@ impl StateDir {
 
 impl Drop for StateDir {
     fn drop(&mut self) {
-        self.clear();
+        if self.is_locked() {
+            self.clear();
+        }
     }
 }
 

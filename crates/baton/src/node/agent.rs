@@ -48,7 +48,7 @@ pub fn agent(args: AgentArgs) -> Result<()> {
 
     run(true, async {
         let mut node = Node::bind(&args.common, Role::Decode)?;
-        let nic_listener = node.ports.listen("--nic-listen", args.nic_listen)?;
+        let nic_listener = node.ports.listen_for_nic(args.nic_listen).await?;
         let settings = Settings {
             layout: args.layout.into(),
             nic_address: nic_listener.local_addr()?.to_string().into(),

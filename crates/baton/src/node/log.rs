@@ -15,6 +15,7 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::{FmtContext, FormatEvent, FormatFields};
 use tracing_subscriber::registry::LookupSpan;
+use tracing_subscriber::util::SubscriberInitExt;
 
 /// For each kind of line by itself, so that a flood of one cannot hide another.
 const LINES_A_SECOND_MAX: u32 = 10;
@@ -27,13 +28,17 @@ pub(super) enum Format {
 }
 
 pub(super) fn start(node: &str, format: Format) {
+    subscriber(node, format).init();
+}
+
+pub(super) fn subscriber(node: &str, format: Format) -> impl Subscriber + use<> {
     let filter = EnvFilter::try_from_env("BATON_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
     tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(crate::stderr::writer)
         .with_ansi(false)
         .event_format(Lines { node: node.into(), format, allowances: Mutex::default() })
-        .init();
+        .finish()
 }
 
 struct Lines {

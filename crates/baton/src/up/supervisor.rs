@@ -11,6 +11,7 @@ use baton_protocol::Role;
 use rustix::process::{Pid, Signal, WaitOptions, waitpid};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 use tokio::process::{Child, ChildStderr, Command};
+use tokio::signal::unix::{self, SignalKind};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
@@ -79,6 +80,7 @@ impl Supervisor {
         place: usize,
         mut stop: watch::Receiver<()>,
     ) -> Result<ExitStatus> {
+        let mut hangups = unix::signal(SignalKind::hangup())?;
         let mut child = self.spawn().context("cannot start a process")?;
         let pid = child.id().expect("not yet waited for");
         let mut announcements = BufReader::new(child.stdout.take().expect("piped")).lines();
@@ -104,10 +106,19 @@ impl Supervisor {
                 _ = signal(pid, Signal::TERM);
             }
         };
+        let pass_on = async {
+            while hangups.recv().await.is_some() {
+                // Until it is listed it may have no handler, and has yet to read its files anyway.
+                if roster.borrow()[place].as_ref().is_some_and(|entry| entry.pid == pid) {
+                    _ = signal(pid, Signal::HUP);
+                }
+            }
+        };
         let followed = tokio::select! {
             followed = follow => followed,
             _ = child.wait() => Ok(()),
             () = obey => Ok(()),
+            () = pass_on => Ok(()),
         };
 
         // Nodes keep nothing on disk, and a frozen one would heed no gentler signal.
@@ -180,7 +191,7 @@ async fn relay(name: String, stderr: ChildStderr) {
     }
 }
 
-fn log(name: &str, line: impl fmt::Display) {
+pub(super) fn log(name: &str, line: impl fmt::Display) {
     write_line(format_args!("{name}: {line}"));
 }
 

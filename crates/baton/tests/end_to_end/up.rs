@@ -1,15 +1,21 @@
-//! `baton up` and `baton fault`.
+//! `baton up` and `baton fault`, and what a supervisor or a worker must outlive.
 
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{BufRead, BufReader};
+use std::net::{TcpListener, TcpStream};
+use std::os::unix::fs::symlink;
 use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
 
 use baton_lab::fleet::{Fleet, Role, Signal, signal};
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use tempfile::TempDir;
 
 use crate::support::{
-    BATON, Background, Chat, baton, both_protocols, complaint, crash, gateway, metric, output,
-    skip_for_want_of, start, wait_for, wait_for_delayed_writes, wait_until, wait_until_idle,
+    BATON, Background, Chat, Lone, baton, both_protocols, complaint, crash, fleet_json, gateway,
+    metric, output, own_loopback, skip_for_want_of, start, wait_for, wait_for_delayed_writes,
+    wait_until, wait_until_idle,
 };
 
 /// A zombie holds no memory and no socket, and only its parent can do anything about it.
@@ -191,4 +197,92 @@ fn the_curl_line_works_with_api_keys_and_prints_none() {
     let curl = wait_for("the greeting", || Some(up.stdout().split_once("  curl")?.1.to_owned()));
     assert!(!curl.contains("sk-hidden"));
     assert!(output(Command::new("sh").arg("-c").arg(format!("curl {curl}"))).contains("[DONE]"));
+}
+
+/// `baton up`, from a shell that has run `before`.
+fn up_after(before: &str) -> (Background, Fleet, TempDir) {
+    let directory = tempfile::tempdir().unwrap();
+    let mut up = after(before, "up --supervised --port 0 --decode 1 --profile instant --state-dir");
+    let up = Background::start(up.arg(directory.path()));
+    (up, wait_for("the fleet", || Fleet::attach(directory.path()).ok()), directory)
+}
+
+fn after(before: &str, arguments: &str) -> Command {
+    let mut shell = Command::new("bash");
+    shell.args(["-c", &format!(r#"{before}; exec "$0" "$@""#), BATON]).args(arguments.split(' '));
+    shell
+}
+
+#[test]
+fn sighup_ends_neither_up_nor_a_node() {
+    let (up, fleet, _directory) = up_after("true");
+    let before = fleet.node("gateway-0").unwrap().pid;
+    signal(up.id(), Signal::HUP).unwrap();
+    crash(&fleet, "decode-0");
+    assert_eq!(fleet.node("gateway-0").unwrap().pid, before);
+}
+
+#[test]
+fn up_outlives_a_full_disk_and_puts_back_a_directory_that_was_deleted() {
+    let (up, fleet, directory) = up_after("true");
+    let [decode, first] = ["decode-0", "gateway-0"].map(|name| fleet.node(name).unwrap());
+    symlink("/dev/full", directory.path().join("fleet.new")).unwrap();
+    signal(decode.nic_pid.unwrap(), Signal::KILL).unwrap();
+    wait_until("the write to fail", || up.stderr().contains("cannot write"));
+    gateway(&fleet, 0).assert_answers(&Chat::new(2, 8));
+
+    fs::rename(&directory, tempfile::tempdir().unwrap()).unwrap();
+    signal(first.pid, Signal::KILL).unwrap();
+    wait_until("the new gateway", || fleet.node("gateway-0").is_ok_and(|it| it.pid != first.pid));
+    wait_until("health", || gateway(&fleet, 0).get("/health").status == 200);
+    assert_eq!(fleet.node("decode-0").unwrap().pid, decode.pid);
+}
+
+#[test]
+fn idle_connections_to_the_live_page_leave_up_the_files_to_start_a_node() {
+    let (_up, fleet, _directory) = up_after("ulimit -Sn 200");
+    let page = fleet_json(&fleet)["live_url"].as_str().unwrap().replace("http://", "");
+    let _idle = Vec::from_iter((0..300).map(|_| TcpStream::connect(&page).unwrap()));
+    let began = Instant::now();
+    crash(&fleet, "decode-0");
+    assert!(began.elapsed() < Duration::from_secs(20), "it had to wait for them to time out");
+}
+
+fn nic_of(worker: &Lone) -> Option<u32> {
+    let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", worker.pid)).unwrap();
+    children.trim().parse().ok()
+}
+
+#[test]
+fn a_worker_replaces_its_nic_after_a_shortage_of_files_and_with_sigchld_ignored() {
+    let mut worker = Lone::run(&mut after("trap '' CHLD", "decode --listen 127.0.0.1:0"));
+    let (first, pid) = (nic_of(&worker).unwrap(), Pid::from_raw(worker.pid.cast_signed()));
+    let files = rustix::process::getrlimit(Resource::Nofile);
+    let plenty = prlimit(pid, Resource::Nofile, Rlimit { current: Some(3), ..files }).unwrap();
+    signal(first, Signal::KILL).unwrap();
+    wait_until("the worker to try", || !worker.is_running() || worker.log().contains("NIC yet"));
+    assert!(worker.is_running(), "{}", worker.log());
+    prlimit(pid, Resource::Nofile, plenty).unwrap();
+    wait_until("a new NIC", || nic_of(&worker).is_some_and(|nic| nic != first));
+}
+
+#[test]
+fn a_worker_waits_for_the_port_that_its_old_nic_still_holds() {
+    let old_nic = TcpListener::bind((own_loopback(), 0)).unwrap();
+    let flags = format!("--listen 127.0.0.1:0 --nic-listen {}", old_nic.local_addr().unwrap());
+    let worker = Background::start(&mut baton(&format!("decode --supervised {flags}")));
+    wait_until("the worker to find it taken", || !worker.stderr().is_empty());
+    drop(old_nic);
+    wait_until("the worker to start", || worker.stdout().contains("nic_pid"));
+}
+
+#[test]
+fn a_gateway_opens_no_port_while_it_waits_for_vllm() {
+    let ip = own_loopback();
+    let flags = format!("--listen {ip}:7100 --http {ip}:8000 --vllm http://{ip}:8100");
+    let gateway = Background::start(&mut baton(&format!("gateway --members none {flags}")));
+    wait_until("the gateway to wait", || gateway.stderr().contains("asking vLLM"));
+    for port in [7100, 7101, 8000] {
+        assert!(TcpStream::connect((ip, port)).is_err(), "nobody would answer on port {port}");
+    }
 }

@@ -67,6 +67,10 @@ impl Background {
         fs::read_to_string(&self.stdout).unwrap()
     }
 
+    pub fn stderr(&self) -> String {
+        fs::read_to_string(&self.stderr).unwrap()
+    }
+
     #[track_caller]
     pub fn wait_for_success(&mut self) {
         assert!(wait_for("the program to exit", || self.process.try_wait().unwrap()).success());
