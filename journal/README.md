@@ -115,3 +115,15 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [The second audit](the-second-audit.md)
 - [The third audit](the-third-audit.md)
 - [The fourth audit](the-fourth-audit.md)
+
+## Bugs of round 4
+
+- [A proxy that took gateways out](a-proxy-that-took-gateways-out.md)
+- [A proxy that one address filled](a-proxy-that-one-address-filled.md)
+- [A proxy that dropped cancels](a-proxy-that-dropped-cancels.md)
+- [A proxy that restarted deadlines](a-proxy-that-restarted-deadlines.md)
+- [A supervisor that ended its fleet](a-supervisor-that-ended-its-fleet.md)
+- [A worker that died of its NIC](a-worker-that-died-of-its-nic.md)
+- [A gateway that listened too soon](a-gateway-that-listened-too-soon.md)
+- [A silent name server](a-silent-name-server.md)
+- [An outage that looked idle](an-outage-that-looked-idle.md)
