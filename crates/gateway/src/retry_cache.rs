@@ -83,3 +83,29 @@ mod tests {
         }
     }
 }
+
+#[cfg(test)]
+mod known_issues {
+    use baton_protocol::TokenId;
+
+    use super::*;
+    use crate::admission::MemoryLimits;
+
+    #[test]
+    #[should_panic(expected = "an answer was forgotten early")]
+    fn answers_are_kept_for_a_minute_at_five_hundred_requests_a_second() {
+        let (mut cache, body) = (RetryCache::default(), BodyDigest([1; 16]));
+        let key = |ms: u64| RequestKey(u128::from(ms).to_le_bytes());
+        for ms in (0..60_000).step_by(2) {
+            let mut remains = Remains::new(key(ms), body);
+            remains.log.tokens = vec![TokenId(0); 300];
+            cache.insert(
+                Duration::from_millis(ms),
+                key(ms),
+                remains,
+                MemoryLimits::default().ended,
+            );
+        }
+        assert!(cache.get(key(0), body).is_some(), "an answer was forgotten early");
+    }
+}

@@ -22,6 +22,8 @@ mod fleet;
 mod hits;
 mod ids;
 mod judge;
+#[cfg(test)]
+mod known_issues;
 mod load;
 mod memory;
 mod network;

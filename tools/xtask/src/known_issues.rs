@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 
-use crate::{run, vllm};
+use crate::{install, run, vllm};
 
 const PAGE: &str = "docs/known-issues.md";
 
@@ -17,7 +17,10 @@ const VLLM_TESTS: &str = "tests/test_known_issues.py";
 
 pub fn test() -> Result<()> {
     check()?;
+    install()?;
     run(&format!("cargo test --workspace --tests --no-fail-fast {MARK}"))?;
+    run("cargo build --profile test")?;
+    run("tools/audit/run --known-issues --baton target/debug/baton")?;
     if !Path::new("python").join(VLLM_TESTS).exists() {
         return Ok(());
     }

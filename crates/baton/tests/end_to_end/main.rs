@@ -12,6 +12,7 @@ mod drain;
 mod endings;
 mod fleet_under_load;
 mod hostile_clients;
+mod known_issues;
 mod kubernetes;
 mod large_fleet;
 mod late_writes;

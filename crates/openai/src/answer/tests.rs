@@ -181,10 +181,10 @@ proptest! {
     }
 }
 
-#[test]
-fn a_long_closing_event_is_rendered_in_pieces_and_an_error_waits_for_its_end() {
-    let case = Case { pieces: vec![b"word ".into(); 10_000], stop: Vec::new(), dialect: 2 };
-    let (mut renderer, mut unread, log) = case.begin(Framing::IdLines, 10_000);
+/// The closing events of an answer of so many words, whose deadline passes after their first piece.
+fn events_around_an_error(words: usize) -> Vec<Value> {
+    let case = Case { pieces: vec![b"word ".into(); words], stop: Vec::new(), dialect: 2 };
+    let (mut renderer, mut unread, log) = case.begin(Framing::IdLines, words);
     unread.end = Some(Box::new(Ok(ending(&log))));
     let mut body = String::new();
     while !renderer.has_ended {
@@ -196,7 +196,24 @@ fn a_long_closing_event_is_rendered_in_pieces_and_an_error_waits_for_its_end() {
         unread.end = Some(Box::new(Err(Error::TIMEOUT)));
     }
     let data = body.lines().filter_map(|line| line.strip_prefix("data: "));
-    let events = Vec::from_iter(data.map(|data| serde_json::from_str::<Value>(data).unwrap()));
-    assert_eq!((events.len(), &events[0]["text"]), (2, &case.expected().into()));
+    data.map(|data| serde_json::from_str(data).unwrap()).collect()
+}
+
+#[test]
+fn a_long_closing_event_is_rendered_in_pieces_and_an_error_waits_for_its_end() {
+    let events = events_around_an_error(10_000);
+    assert_eq!((events.len(), &events[0]["text"]), (2, &"word ".repeat(10_000).into()));
     assert_eq!([&events[1]["code"], &events[1]["error"]["code"]], ["timeout"; 2]);
+}
+
+mod known_issues {
+    use super::*;
+
+    /// The first closing event ends in the middle of a piece.
+    #[test]
+    #[should_panic(expected = "more closing events began")]
+    fn an_error_waits_for_only_one_closing_event() {
+        let events = events_around_an_error(10_050);
+        assert_eq!(events.len(), 2, "more closing events began");
+    }
 }

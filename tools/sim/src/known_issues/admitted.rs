@@ -1,0 +1,88 @@
+//! Requests that were admitted, and then hang or fail.
+
+use std::time::Duration;
+
+use baton_lab::record::Record;
+use baton_lab::traffic::Tenant;
+
+use super::{Ask, DECODE, ENDLESS, HOG, MODEST, ask, every, fleet};
+use crate::Scenario;
+use crate::faults::Harm;
+
+/// Time enough to prefill the longest stream again, three times over.
+const PAUSE_MAX: Duration = Duration::from_secs(10);
+
+/// The decode worker is killed, and is back at once.
+fn assert_streams_go_on(scenario: Scenario, killed_at_ms: u64) {
+    let kill = killed_at_ms..killed_at_ms + 100;
+    let records = scenario.with(kill, Harm::Kill(DECODE)).until(killed_at_ms + 12_000);
+    records.assert_overloaded();
+    let pause = records.longest_pause(MODEST);
+    assert!(pause < PAUSE_MAX, "a stream waited behind new prompts for {pause:?}");
+}
+
+#[test]
+#[should_panic(expected = "a stream waited behind new prompts")]
+fn a_long_stream_that_loses_its_worker_is_not_deferred_for_new_prompts() {
+    let mut scenario = fleet(40_000).sending(MODEST, ask(200_000, ENDLESS), [500]);
+    for tenant in 1..=8 {
+        let from_ms = 4500 + 25 * u64::from(tenant);
+        scenario = scenario.sending(Tenant(tenant), ask(8000, 1), every(200, from_ms..24_000));
+    }
+    assert_streams_go_on(scenario, 12_000);
+}
+
+/// Each turn of these conversations may wait for 7 s, so prefill's queue is long though nobody is late.
+#[test]
+#[should_panic(expected = "a stream waited behind new prompts")]
+fn a_short_stream_that_loses_its_worker_passes_a_long_queue() {
+    let turn = Ask { shared: 240_000, ..ask(10_000, 1) };
+    let mut scenario = fleet(250_000).sending(MODEST, ask(100, ENDLESS), [500]);
+    scenario.setup.decode = 2;
+    let turns = [500].into_iter().chain(every(50, 6000..6700)).chain(every(220, 6700..22_000));
+    assert_streams_go_on(scenario.sending(HOG, turn, turns), 10_000);
+}
+
+#[test]
+#[should_panic(expected = "a stream waited behind new prompts")]
+fn a_stream_that_loses_its_worker_gets_prefills_pages_before_new_prompts() {
+    let mut scenario = fleet(4200).sending(MODEST, ask(60_000, ENDLESS), [500]);
+    scenario.setup.decode_pages = 20_000;
+    assert_streams_go_on(scenario.sending(HOG, ask(2000, 1), every(4, 1500..17_000)), 5000);
+}
+
+/// Prefill only just has time for some. The short ones first teach the gateway that transfers are quick.
+#[test]
+#[should_panic(expected = "an admitted request failed with no fault")]
+fn a_very_long_prompt_is_served_or_refused_as_busy() {
+    let records = fleet(100_000)
+        .sending(MODEST, ask(20, 1), every(20, 500..30_000))
+        .sending(HOG, ask(170_000, 1), every(50, 30_000..33_000))
+        .until(42_000);
+    records.assert_overloaded();
+    let failure = records.of(HOG).find_map(Record::failure);
+    assert_eq!(failure, None, "an admitted request failed with no fault");
+}
+
+/// Both outgrow prefill's pool, and then fill decode's. A refusal at the start would do too.
+#[test]
+#[should_panic(expected = "an admitted stream failed for a full pool")]
+fn a_stream_that_outgrows_prefills_pool_does_not_fail() {
+    let failure = |prefill_pages| {
+        let mut scenario = fleet(40).sending(MODEST, ask(200, 200), [500, 600]);
+        scenario.setup.prefill_pages = prefill_pages;
+        let records = scenario.until(90_000);
+        records.of(MODEST).filter(|it| it.first_token().is_some()).find_map(Record::failure)
+    };
+    assert_eq!(failure(40), None, "the control");
+    assert_eq!(failure(16), None, "an admitted stream failed for a full pool");
+}
+
+/// The pool holds either whole, and one waits until the other has ended.
+#[test]
+#[should_panic(expected = "a stream stood still")]
+fn streams_that_outgrow_a_pool_are_slowed_and_not_stopped() {
+    let records = fleet(200).sending(HOG, ask(1000, 2000), [500, 600]).until(100_000);
+    let pause = records.longest_pause(HOG);
+    assert!(pause < PAUSE_MAX, "a stream stood still for {pause:?}");
+}
