@@ -1,13 +1,22 @@
 """Baton's KV cache transfer, as a connector for vLLM.
 
 connector   what vLLM calls, and what goes between its scheduler and its workers
-names       what a page is called, and what two ranks must agree on
+names       what a page is called
+layout      what two ranks must agree on
+weights     a name for the weights, which is part of that
+support     what the connector refuses to start with
+hooks       the functions of vLLM's that it wraps
 rank        one worker's saves and loads
 agent       the process that owns the pool, and keeping one running
 copy        blocks to pages and back, with nothing but torch
 metrics     the agents' metrics on vLLM's /metrics
 routes      what Baton's own gateway and worker ask of a vLLM
 """
+
+import time
+
+# vLLM loads its plugins before it reads any weights.
+IMPORTED_AT = time.time()
 
 
 def register() -> None:

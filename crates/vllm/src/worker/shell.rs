@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_cluster::{Callee, Callers};
@@ -81,13 +82,14 @@ pub async fn attend(driver: Driver<WorkerShell>, mut nic_started: impl FnMut(u32
         };
         has_served = true;
         let agent = description.agents().swap_remove(0);
+        driver.inspect(|shell| shell.agent_status["layout"] = (*engine.layout).into());
         look_at(&agent, &driver, &mut nic_started).await;
         tracing::info!(model = %engine.identity, "vLLM is ready");
         driver.with(|shell, _| {
             (shell.engine_pid, shell.agents) = (Some(description.pid), description.agents());
             shell.worker.engine_found(engine);
         });
-        while driver.inspect(|shell| shell.worker.info.is_some()) && is_healthy(&vllm).await {
+        while driver.inspect(|shell| shell.has_its_engine()) && is_healthy(&vllm).await {
             tokio::join!(sleep(POLL_INTERVAL), look_at(&agent, &driver, &mut nic_started));
         }
         driver.with(WorkerShell::lose_engine);
@@ -120,6 +122,12 @@ impl WorkerShell {
         self.worker.is_idle()
     }
 
+    /// A vLLM that has loaded other weights is another engine, and is met anew.
+    fn has_its_engine(&self) -> bool {
+        let seen = client::layout_in(&self.agent_status);
+        self.worker.info.as_ref().is_some_and(|it| *it.layout == *seen)
+    }
+
     fn lose_engine(&mut self, now: Duration) {
         if self.worker.info.is_some() {
             tracing::warn!(vllm = %self.vllm, "vLLM has gone: waiting for it");
@@ -129,9 +137,9 @@ impl WorkerShell {
     }
 }
 
-async fn run(job: Job, request: Request, vllm: Server, driver: Driver<WorkerShell>) {
+async fn run(job: Job, request: Request, layout: Arc<str>, vllm: Server, driver: Driver<WorkerShell>) {
     let tell = |event| driver.with(|shell, now| shell.worker.handle(now, job, event));
-    if let Err(error) = client::generate(&vllm, &request, tell).await {
+    if let Err(error) = client::generate(&vllm, &request, Some(&layout), tell).await {
         tracing::warn!(%error, "vLLM failed a request");
         if error.kind() == io::ErrorKind::ConnectionRefused {
             driver.with(WorkerShell::lose_engine);
@@ -152,7 +160,10 @@ impl Shell for WorkerShell {
             match action {
                 Action::Reply(caller, reply) => self.callers.reply(caller, &reply),
                 Action::Start(job, request) => {
-                    let task = tokio::spawn(run(job, request, self.vllm.clone(), driver.clone()));
+                    // With no engine, it is one that no vLLM has.
+                    let layout = self.worker.info.as_ref().map(|it| it.layout.clone());
+                    let (layout, vllm) = (layout.unwrap_or_default(), self.vllm.clone());
+                    let task = tokio::spawn(run(job, request, layout, vllm, driver.clone()));
                     self.jobs.insert(job, task.abort_handle());
                 }
                 Action::Stop(job) => self.jobs.remove(&job).iter().for_each(AbortHandle::abort),

@@ -1,0 +1,95 @@
+"""The four functions that the connector wraps, where vLLM tells a connector nothing.
+
+They all run in the scheduler's process. If one is missing, vLLM does not start.
+"""
+
+import inspect
+import time
+from collections.abc import Callable
+from typing import Any
+
+import xgrammar
+from vllm.v1.core.kv_cache_manager import KVCacheManager
+from vllm.v1.engine.core import EngineCoreProc
+from vllm.v1.request import Request, RequestStatus
+
+from .support import Unsupported
+
+# Any other call to the workers may change the weights.
+HARMLESS_CALLS = """check_health compute_weight_checksums get_kv_connector_handshake_metadata
+    get_model_inspection get_supported_tasks list_loras save_sharded_state synchronize_device"""
+
+
+def cache_no_grammars() -> None:
+    """That cache knows no `cache_salt`, and a hit can be timed. At a size of 0 it still keeps one."""
+    init = _find(xgrammar.GrammarCompiler, "__init__", "cache_enabled")
+
+    def uncached(*arguments: Any, **named: Any) -> None:
+        init(*arguments, **named | {"cache_enabled": False})
+
+    xgrammar.GrammarCompiler.__init__ = uncached  # type: ignore[method-assign]
+
+
+def on_reset(manager: KVCacheManager, notify: Callable[[], object]) -> None:
+    """vLLM tells a connector only of `reset_external`, but the pool is a prefix cache too."""
+    reset = _find(manager, "reset_prefix_cache")
+
+    def reset_prefix_cache() -> Any:
+        notify()
+        return reset()
+
+    manager.reset_prefix_cache = reset_prefix_cache  # type: ignore[method-assign]
+
+
+def on_new_weights(notify: Callable[[Any, float | None], None]) -> None:
+    """Nothing that the old weights made outlasts them: no request, and no cached block.
+
+    `notify` gets the executor, and the time at which vLLM began to read files, if that is all it did.
+    """
+    call = _find(EngineCoreProc, "collective_rpc", "method", "args", "kwargs")
+    _find(EngineCoreProc, "_send_error_outputs_to_client")
+    _find(KVCacheManager, "evict_blocks")
+
+    def collective_rpc(
+        core: Any, method: Any, timeout: Any = None, args: Any = (), kwargs: Any = None
+    ) -> Any:
+        if method in HARMLESS_CALLS.split():
+            return call(core, method, timeout, args, kwargs)
+        _fail(core, None)
+        manager = core.scheduler.kv_cache_manager
+        manager.evict_blocks(set(range(manager.kv_cache_config.num_blocks)))
+        began, read_since = time.time(), None
+        try:
+            results = call(core, method, timeout, args, kwargs)
+            if method == "reload_weights" and not args and set(kwargs or ()) <= {"weights_path"}:
+                read_since = began
+            return results
+        finally:
+            notify(core.model_executor, read_since)
+
+    EngineCoreProc.collective_rpc = collective_rpc  # type: ignore[method-assign, assignment]
+
+
+def fail_requests(is_refused: Callable[[Request], bool]) -> None:
+    """Fails them as they arrive, before any is scheduled."""
+    add = _find(EngineCoreProc, "add_request", "request")
+
+    def add_request(core: Any, request: Request, *arguments: Any, **named: Any) -> None:
+        add(core, request, *arguments, **named)
+        if is_refused(request):
+            _fail(core, request.request_id)
+
+    EngineCoreProc.add_request = add_request  # type: ignore[method-assign, assignment]
+
+
+def _fail(core: Any, id: str | None) -> None:
+    """That request, or all of them."""
+    for request in core.scheduler.finish_requests(id, RequestStatus.FINISHED_ERROR):
+        core._send_error_outputs_to_client([request.request_id], request.client_index)
+
+
+def _find(owner: object, name: str, *parameters: str) -> Callable[..., Any]:
+    function: Callable[..., Any] | None = getattr(owner, name, None)
+    if function is None or not set(parameters) <= inspect.signature(function).parameters.keys():
+        raise Unsupported(f"a version of vLLM that has no `{name}({', '.join(parameters)})`")
+    return function

@@ -1,0 +1,127 @@
+"""What two ranks must agree on before one uses the other's pages.
+
+Every setting of vLLM's counts, unless it is listed here as one that cannot change a page by more
+than rounding. So one that we do not know makes an error, and never a wrong answer.
+"""
+
+import dataclasses
+import enum
+import hashlib
+import json
+import os
+import re
+from collections.abc import Iterator
+from fnmatch import fnmatchcase
+from typing import Any
+
+import torch
+import transformers
+import vllm
+from vllm import envs
+from vllm.config import VllmConfig
+from vllm.distributed.kv_transfer.kv_connector.utils import get_current_attn_backends
+from vllm.platforms import current_platform
+
+# Patterns, for a setting's section and name, or for a variable of the environment.
+FREE_TO_DIFFER = [
+    # Where things are. `weights` covers what is in the model's folder.
+    "model.model model.model_weights model.revision model.hf_config_path model.hf_token",
+    "model.served_model_name load.download_dir device.device instance_id",
+    # These are applied to settings that count, or made from them.
+    "model.hf_overrides model.config_format quant cache.user_specified_block_size",
+    "cache._block_size_resolved VLLM_KV_CACHE_LAYOUT",
+    # What happens before there are tokens, or after there are logits.
+    "model.*tokenizer* model.renderer_num_workers model.io_processor_plugin model.seed",
+    "model.*generation_config model.*logprobs* model.logits_processors model.use_fp64_gumbel",
+    "model.return_sampling_mask model.enable_trace_replay structured_outputs reasoning watermark",
+    "VLLM_USE_FASTOKENS VLLM_*_SAMPLER* VLLM_XGRAMMAR_* VLLM_*TOOL* VLLM_MAX_N_SEQUENCES",
+    # Prompts with an adapter, an image or embeddings have no pages.
+    "lora model.multimodal_config model.allowed_*media* model.enable_prompt_embeds ec_transfer",
+    "ec_manager VLLM_*LORA*",
+    # The model checks each token of a draft. The draft's own layers are in a page's shape.
+    "speculative",
+    # How much memory there is, and what is kept in it.
+    "cache.gpu_memory_utilization cache.num_*_blocks* cache.kv_cache_memory_bytes offload",
+    "cache.kv_cache_size_tokens cache.kv_cache_max_concurrency cache.*prefix_cach*",
+    "cache.hash_block_size cache.cache_hit_alignment_tokens VLLM_MEMORY_PROFILER_*",
+    # How work is batched, compiled and spread. `rank` covers how a page is split.
+    "scheduler compilation parallel optimization_level performance_mode model.enforce_eager",
+    "model.disable_cascade_attn kernel.ir_op_priority kernel.enable_*_warmup kernel.*_autotune",
+    "load.safetensors_* load.use_tqdm_on_load VLLM_*_COMPILE* VLLM_*CUDAGRAPH* VLLM_*RAY_*",
+    "VLLM_CPU_OMP_* VLLM_CPU_NUM_OF_RESERVED_CPU VLLM_DP_* VLLM_DEEPEP_* VLLM_*NCCL*",
+    # What is reported, and to whom.
+    "observability logging profiler aux_output kv_events kv_transfer shutdown_timeout",
+    "VLLM_*_HOST VLLM_*_PORT VLLM_*_IP VLLM_*TIMEOUT* VLLM_LOG* VLLM_*_LOGGING VLLM_*_LOGO",
+    "VLLM_DEBUG_* VLLM_USAGE_* VLLM_BUILD_* VLLM_IMAGE_TAG VLLM_ALLOW_INSECURE_SERIALIZATION",
+]
+
+# A value that is not like this is given as a digest.
+READABLE = re.compile(r"[\w./+-]{1,32}", re.ASCII)
+
+
+def layout(config: VllmConfig, rank: int, shape: str) -> str:
+    """All but the prompt and the weights that decides a page's bytes, as words of `key=value`."""
+    parallel, speculation = config.parallel_config, config.speculative_config
+    layers = config.compilation_config.static_forward_context.values()
+    fields = {
+        "vllm": vllm.__version__,
+        "transformers": transformers.__version__,
+        # `fp8` is not the same format on every device.
+        "platform": f"{current_platform.device_name}/{current_platform.fp8_dtype()}",
+        "worker": [parallel.worker_cls, parallel.worker_extension_cls],
+        "rank": f"{rank}/{parallel.tensor_parallel_size}",
+        "shape": shape,
+        "attention": "+".join(it.get_name() for it in get_current_attn_backends(config)),
+        # On a CPU, the inside of a block is arranged for the instruction set.
+        "isa": "+".join(sorted({layer.isa for layer in layers if hasattr(layer, "isa")})),
+        "speculation": speculation and speculation.method,
+        # LongRoPE picks its factors by `max_model_len`, before that is cut down to fit memory.
+        "fitted": config.model_config.original_max_model_len == -1,
+    }
+    fields |= dict(_settings(config))
+    variables = envs.compile_factors().keys() & os.environ.keys()
+    fields |= {name: os.environ[name] for name in sorted(variables) if _counts(name)}
+    return " ".join(f"{key}={_word(value)}" for key, value in fields.items())
+
+
+def _counts(name: str) -> bool:
+    return not any(fnmatchcase(name, it) for line in FREE_TO_DIFFER for it in line.split())
+
+
+def _settings(section: Any, prefix: str = "") -> Iterator[tuple[str, object]]:
+    """Those that count, and are not at their defaults, which one version of vLLM shares."""
+    for name, field in section.__pydantic_fields__.items():
+        path = prefix + name if prefix else name.removesuffix("_config")
+        if not _counts(path):
+            continue
+        value = getattr(section, name, None)
+        if not prefix and hasattr(value, "__pydantic_fields__"):
+            yield from _settings(value, f"{path}.")
+        elif _plain(value) != _plain(field.get_default(call_default_factory=True)):
+            yield path, value
+
+
+def _plain(value: Any) -> Any:
+    """As JSON, and the same on every machine."""
+    if isinstance(value, transformers.PreTrainedConfig):
+        value = value.to_dict()
+    elif dataclasses.is_dataclass(value):
+        value = {it.name: getattr(value, it.name, None) for it in dataclasses.fields(value)}
+    match value:
+        case None | bool() | int() | float() | str():
+            return value
+        case dict():
+            return {str(key): _plain(it) for key, it in value.items() if key != "_name_or_path"}
+        case list() | tuple():
+            return [_plain(it) for it in value]
+        case set() | frozenset():
+            return sorted(map(repr, value))
+        case enum.Enum() | torch.dtype():
+            return str(value)
+    return repr(value)
+
+
+def _word(value: object) -> str:
+    plain = _plain(value)
+    text = plain if isinstance(plain, str) else json.dumps(plain, sort_keys=True)
+    return text if READABLE.fullmatch(text) else hashlib.sha256(text.encode()).hexdigest()[:16]

@@ -1,0 +1,68 @@
+"""What the connector refuses to start with, since a page's name and layout would not cover it."""
+
+import torch
+from vllm import envs
+from vllm.config import VllmConfig
+from vllm.v1.kv_cache_interface import (
+    AttentionSpec,
+    FullAttentionSpec,
+    KVCacheConfig,
+    KVCacheSpec,
+    KVQuantMode,
+    MLAAttentionSpec,
+    UniformTypeKVCacheSpecs,
+)
+
+UNQUANTIZED = torch.float32, torch.float16, torch.bfloat16
+
+
+class Unsupported(ValueError):
+    def __init__(self, what: str) -> None:
+        super().__init__(f"BatonConnector cannot serve with {what}: use another connector")
+
+
+def check_support(config: VllmConfig, cache: KVCacheConfig) -> int:
+    """A block must depend on nothing but the prompt up to its end. Returns its size in tokens."""
+    model, parallel = config.model_config, config.parallel_config
+    specs = [it for group in cache.kv_cache_groups for it in _layers(group.kv_cache_spec)]
+    attention = [it for it in specs if isinstance(it, AttentionSpec)]
+    unsupported = {
+        "pipeline parallelism": parallel.pipeline_parallel_size > 1,
+        "context parallelism": (
+            parallel.decode_context_parallel_size * parallel.prefill_context_parallel_size > 1
+        ),
+        "attention that is not causal": (
+            config.attention_config.use_non_causal
+            or model.is_diffusion
+            or model.is_encoder_decoder
+            or not getattr(model.hf_text_config, "is_causal", True)
+            or any(getattr(it, "non_causal", False) for it in specs)
+        ),
+        "a KV cache that is not of full attention": (
+            len(cache.kv_cache_groups) != 1
+            or any(type(it) not in (FullAttentionSpec, MLAAttentionSpec) for it in specs)
+            or any(it.tokens_per_state != 1 for it in attention)
+        ),
+        # Its scales may lie outside the blocks, or be set after a load.
+        "a quantized KV cache": (
+            config.cache_config.cache_dtype not in ("auto", "float16", "bfloat16")
+            or any(it.kv_quant_mode != KVQuantMode.NONE for it in attention)
+            or any(it.dtype not in UNQUANTIZED for it in attention)
+        ),
+        "prefix hits within a block": any(
+            cache.hash_block_size not in (None, it.block_size) for it in specs
+        ),
+        "weights that are sent to it while it runs": config.weight_transfer_config is not None,
+        "sleep mode, which can discard the weights": model.enable_sleep_mode,
+        "an engine in its caller's process": not envs.VLLM_ENABLE_V1_MULTIPROCESSING,
+    }
+    for what, is_used in unsupported.items():
+        if is_used:
+            raise Unsupported(what)
+    return specs[0].block_size
+
+
+def _layers(spec: KVCacheSpec) -> list[KVCacheSpec]:
+    if isinstance(spec, UniformTypeKVCacheSpecs):
+        return list(spec.kv_cache_specs.values())
+    return [spec]

@@ -1,0 +1,262 @@
+"""What the connector makes of vLLM's own settings and requests. No engine is started."""
+
+import copy
+import dataclasses
+import functools
+import os
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+from unittest import mock
+
+import pytest
+import torch
+import xgrammar
+from fleet import BLOCK_TOKENS, MODEL, SECRET
+from pydantic.fields import FieldInfo
+from safetensors.torch import save_file
+from transformers import AutoTokenizer
+from vllm import SamplingParams
+from vllm.config import KVTransferConfig, VllmConfig, WeightTransferConfig, set_current_vllm_config
+from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
+from vllm.engine.arg_utils import EngineArgs
+from vllm.lora.request import LoRARequest
+from vllm.multimodal.inputs import MultiModalFeatureSpec, PlaceholderRange
+from vllm.v1.engine.core import EngineCoreProc
+from vllm.v1.kv_cache_interface import (
+    FullAttentionSpec,
+    KVCacheConfig,
+    KVCacheGroupSpec,
+    KVQuantMode,
+)
+from vllm.v1.request import Request
+from vllm.v1.structured_output.backend_types import StructuredOutputOptions
+from vllm.v1.structured_output.backend_xgrammar import XgrammarBackend
+
+from baton_kv.connector import BatonConnector
+from baton_kv.layout import layout
+from baton_kv.weights import UnknownWeights, Weights
+
+SPEC = FullAttentionSpec(block_size=BLOCK_TOKENS, num_kv_heads=3, head_size=64, dtype=torch.float32)
+
+
+@functools.cache
+def started_with(**flags: Any) -> VllmConfig:
+    transfer = KVTransferConfig(kv_connector="BatonConnector", kv_role="kv_both")
+    usual = {"dtype": "float32", "max_model_len": 1024, "block_size": BLOCK_TOKENS}
+    arguments = EngineArgs(str(MODEL), kv_transfer_config=transfer, **usual | flags)
+    # vLLM sets variables, which the engines of other tests would inherit.
+    with mock.patch.dict(os.environ):
+        return arguments.create_engine_config()
+
+
+def changed(**settings: object) -> VllmConfig:
+    """Past vLLM's own checks, which would refuse much of this on a CPU."""
+    config = copy.deepcopy(started_with())
+    for path, value in settings.items():
+        *sections, name = path.split(".")
+        object.__setattr__(functools.reduce(getattr, sections, config), name, value)
+    return config
+
+
+@pytest.fixture(autouse=True)
+def unwrapped(monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
+    """Puts back what a connector wraps."""
+    monkeypatch.setenv("BATON_SECRET", SECRET)
+    for name in ("add_request", "collective_rpc"):
+        monkeypatch.setattr(EngineCoreProc, name, getattr(EngineCoreProc, name))
+    with mock.patch.object(xgrammar.GrammarCompiler, "__init__", xgrammar.GrammarCompiler.__init__):
+        yield
+
+
+def connector(config: VllmConfig, spec: FullAttentionSpec = SPEC) -> BatonConnector:
+    cache = KVCacheConfig(100, [], [KVCacheGroupSpec(["layer"], spec)])
+    return BatonConnector(config, KVConnectorRole.SCHEDULER, cache)
+
+
+def words(config: VllmConfig) -> set[str]:
+    with set_current_vllm_config(config):
+        return set(layout(config, 0, "shape").split())
+
+
+@pytest.mark.parametrize(
+    ("setting", "value"),
+    {
+        "model_config.max_model_len": 512,
+        "model_config.original_max_model_len": -1,
+        "model_config.hf_config.rope_parameters": {"rope_type": "linear", "factor": 2.0},
+        "model_config.model_impl": "transformers",
+        "model_config.model_class_overrides": {"LlamaForCausalLM": "mine:Llama"},
+        "model_config.code_revision": "other",
+        "model_config.disable_sliding_window": True,
+        "model_config.quantization": "fp8",
+        "model_config.quantization_config": {"linear": "fp8_per_block"},
+        "cache_config.kv_cache_dtype_skip_layers": ["0"],
+        "cache_config.kv_cache_layout": "LBHNC",
+        "load_config.load_format": "pt",
+        "load_config.ignore_patterns": ["*.safetensors"],
+        "attention_config.flash_attn_version": 2,
+        "kernel_config.linear_backend": "marlin",
+        "parallel_config.worker_extension_cls": "mine.Extension",
+        "additional_config": {"anything": 1},
+    }.items(),
+)
+def test_a_setting_that_may_change_a_page_changes_the_layout(setting: str, value: object) -> None:
+    assert words(changed(**{setting: value})) != words(changed())
+
+
+@pytest.mark.parametrize("name", ["VLLM_ROCM_SHUFFLE_KV_CACHE_LAYOUT", "VLLM_MLA_DISABLE"])
+def test_so_does_a_variable(name: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv(name, "1")
+    assert f"{name}=1" in words(changed())
+
+
+def test_so_does_a_setting_that_a_later_vllm_adds(monkeypatch: pytest.MonkeyPatch) -> None:
+    config = changed(**{"cache_config.novelty": 2})
+    fields = config.cache_config.__pydantic_fields__  # type: ignore[attr-defined]
+    monkeypatch.setitem(fields, "novelty", FieldInfo(default=1))
+    assert "cache.novelty=2" in words(config)
+
+
+def test_so_does_the_kind_of_fp8() -> None:
+    usual = words(changed())
+    with mock.patch("baton_kv.layout.current_platform.fp8_dtype", lambda: torch.float8_e4m3fnuz):
+        assert words(changed()) != usual
+
+
+def test_the_stages_may_differ_in_place_memory_and_batching(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    usual = words(started_with())
+    (elsewhere := tmp_path / "model").symlink_to(MODEL)
+    for name in ("VLLM_NIXL_SIDE_CHANNEL_HOST", "VLLM_CPU_OMP_THREADS_BIND", "VLLM_API_KEY"):
+        monkeypatch.setenv(name, "1")
+    other = started_with(
+        tokenizer=str(elsewhere),
+        hf_config_path=str(elsewhere),
+        served_model_name="other",
+        enforce_eager=True,
+        enable_prefix_caching=False,
+        kv_cache_memory_bytes=1 << 30,
+        max_num_seqs=7,
+        max_num_batched_tokens=250,
+        enable_lora=True,
+    )
+    assert words(other) == usual
+
+
+@pytest.mark.parametrize(
+    ("settings", "spec", "why"),
+    [
+        ({"cache_config.cache_dtype": "fp8"}, {}, "quantized"),
+        ({}, {"kv_quant_mode": KVQuantMode.FP8_PER_TOKEN_HEAD}, "quantized"),
+        ({}, {"dtype": torch.uint8}, "quantized"),
+        ({"attention_config.use_non_causal": True}, {}, "not causal"),
+        ({"model_config.is_diffusion": True}, {}, "not causal"),
+        ({"model_config.hf_text_config.is_causal": False}, {}, "not causal"),
+        ({}, {"non_causal": True}, "not causal"),
+        ({}, {"tokens_per_state": 4}, "not of full attention"),
+        ({"weight_transfer_config": WeightTransferConfig()}, {}, "sent to it while it runs"),
+        ({"model_config.enable_sleep_mode": True}, {}, "sleep mode"),
+    ],
+)
+def test_the_connector_refuses_what_no_layout_covers(
+    settings: dict[str, object], spec: dict[str, Any], why: str
+) -> None:
+    with pytest.raises(ValueError, match=why):
+        connector(changed(**settings), dataclasses.replace(SPEC, **spec))
+
+
+def test_the_connector_refuses_a_vllm_that_lacks_a_function_that_it_wraps(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    connector(changed())
+    monkeypatch.setattr(EngineCoreProc, "collective_rpc", None)
+    with pytest.raises(ValueError, match="has no `collective_rpc"):
+        connector(changed())
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {"model_config.model": "somebody/model"},
+        {"model_config.model": "somebody/model", "model_config.revision": "main"},
+        {"model_config.model_weights": "s3://bucket/model"},
+        {"load_config.load_format": "dummy"},
+        {"load_config.load_format": "tensorizer"},
+        {"load_config.load_format": "a_plugins_own"},
+    ],
+)
+def test_weights_that_cannot_be_identified_must_be_named(settings: dict[str, object]) -> None:
+    with pytest.raises(UnknownWeights, match="set `weights`"):
+        Weights(changed(**settings), None, time.time())
+    assert Weights(changed(**settings), "mine", time.time()).name == "mine"
+
+
+def test_remote_weights_are_named_by_their_commit() -> None:
+    remote = {"model_config.model": "somebody/model", "model_config.revision": "5" * 40}
+    assert Weights(changed(**remote), None, time.time()).name == "5" * 40
+
+
+def with_tensors(folder: Path, **tensors: float) -> VllmConfig:
+    folder.mkdir(exist_ok=True)
+    weights = {name: torch.tensor([it]) for name, it in tensors.items()}
+    save_file(weights, folder / "model.safetensors")
+    return changed(**{"model_config.model": str(folder)})
+
+
+def test_every_file_that_may_be_loaded_is_in_the_name(tmp_path: Path) -> None:
+    config, names = with_tensors(tmp_path, a=1), []
+    for file in ["README.md", "model.pt", "model.safetensors.index.json", "modeling.py"]:
+        names.append(Weights(config, None, time.time()).name)
+        (tmp_path / file).write_text("{}")
+    names.append(Weights(config, None, time.time()).name)
+    assert names[0] == names[1] and len(set(names)) == 4
+
+
+def test_files_that_changed_after_vllm_began_to_read_them_name_nothing(tmp_path: Path) -> None:
+    with pytest.raises(UnknownWeights, match="changed while"):
+        Weights(with_tensors(tmp_path, a=1), None, time.time() - 60)
+
+
+def test_a_reload_has_the_name_of_its_files_only_if_they_are_whole(tmp_path: Path) -> None:
+    weights = Weights(with_tensors(tmp_path / "first", a=1, b=1), "given", time.time())
+    weights.reloaded(whole := with_tensors(tmp_path / "whole", a=2, b=2), time.time())
+    assert weights.name == Weights(whole, None, time.time()).name
+    with pytest.raises(UnknownWeights):
+        weights.reloaded(with_tensors(tmp_path / "part", a=3), time.time())
+
+
+IMAGE = MultiModalFeatureSpec(None, "image", "a client's uuid", PlaceholderRange(0, 36))
+
+
+@pytest.mark.parametrize(
+    ("parts", "loaded"),
+    [
+        ({}, 63),
+        ({"mm_features": [IMAGE]}, 0),
+        ({"lora_request": LoRARequest("tuned", 1, "folder")}, 0),
+        ({"prompt_embeds": torch.zeros(64, 576)}, 0),
+    ],
+)
+def test_decode_loads_only_a_prompt_that_is_all_tokens(parts: dict[str, Any], loaded: int) -> None:
+    sampling = SamplingParams(extra_args={"kv_transfer_params": {"do_remote_prefill": True}})
+    decode, request = connector(changed()), Request("id", [1] * 64, sampling, None, **parts)
+    decode.on_new_request(request)
+    assert decode.get_num_new_matched_tokens(request, 0)[0] == loaded
+
+
+def test_a_grammar_costs_as_much_when_somebody_has_just_used_it() -> None:
+    def cost(project: str) -> float:
+        began = time.process_time()
+        backend.compile_grammar(StructuredOutputOptions.REGEX, project + "-[a-zA-Z0-9 ]{1,60}")
+        return time.process_time() - began
+
+    connector(config := changed())
+    tokenizer: Any = AutoTokenizer.from_pretrained(MODEL)
+    backend = XgrammarBackend(config, tokenizer, config.model_config.get_vocab_size())
+    # In processor time, which other work leaves alone. A hit would take under a hundredth.
+    firsts, seconds = zip(*[(cost(it), cost(it)) for it in "abcde"], strict=True)
+    assert sum(seconds) > sum(firsts) / 4
+    assert backend.compiler.get_cache_size_bytes() == 0

@@ -1,0 +1,130 @@
+"""Weights and adapters that change while vLLM runs. The judge is decode, with nothing cached.
+
+The tests share two engines, and the last leaves them unable to serve together.
+"""
+
+import json
+import shutil
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+import torch
+from clients import Json, ask, chat, prefill_half, salted, user, verdict
+from fleet import HTTP, MODEL, Vllm, wait_until
+from gateway import Fleet, Stream, behind_gateways, engine, plainly
+from safetensors.torch import load_file, save_file
+
+
+@pytest.fixture(scope="module")
+def fleet(logs: Path) -> Iterator[Fleet]:
+    engines = [engine(f"vllm-{role}", logs, f"kv_{role}") for role in ("producer", "consumer")]
+    for vllm in engines:
+        vllm.command += ["--enable-lora", "--max-lora-rank", "8"]
+        vllm.environment |= {"VLLM_SERVER_DEV_MODE": "1", "VLLM_ALLOW_RUNTIME_LORA_UPDATING": "1"}
+    with behind_gateways(engines, 1, "--ttft-objective=3s", "--ttft-objective-per-1k=3s") as fleet:
+        yield fleet
+
+
+@pytest.fixture(scope="module")
+def other_model(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
+    folder = tmp_path_factory.mktemp("other") / "model"
+    shutil.copytree(MODEL, folder, ignore=shutil.ignore_patterns("*.safetensors"))
+    weights = load_file(MODEL / "model.safetensors")
+    weights["model.layers.7.input_layernorm.weight"] *= 2
+    save_file(weights, folder / "model.safetensors", metadata={"format": "pt"})
+    yield folder
+    shutil.rmtree(folder)
+
+
+def post(engines: list[Vllm], path: str, body: Json | None = None) -> None:
+    for vllm in engines:
+        HTTP.post(vllm.url + path, json=body).raise_for_status()
+
+
+def reload(engines: list[Vllm], model: Path) -> None:
+    call = {"method": "reload_weights", "kwargs": {"weights_path": str(model)}}
+    post(engines, "/collective_rpc", call)
+
+
+def served(fleet: Fleet, request: Json) -> str:
+    """The verdict on what a router would get."""
+    prefill, decode = fleet.engines
+    first = {"max_tokens": 1, "kv_transfer_params": {"do_remote_decode": True}}
+    staged = ask(prefill, request | first)
+    assert staged.finish_reason, staged
+    answer = ask(decode, request | {"kv_transfer_params": staged.params})
+    return verdict(answer, ask(decode, salted(request)))
+
+
+def test_an_adapter_that_is_replaced_in_place_gets_no_page_of_the_old_one(
+    fleet: Fleet, tmp_path: Path
+) -> None:
+    def load_an_adapter(engines: list[Vllm]) -> None:
+        config = {"peft_type": "LORA", "r": 8, "lora_alpha": 8, "target_modules": ["v_proj"]}
+        (tmp_path / "adapter_config.json").write_text(json.dumps(config))
+        layer = "base_model.model.model.layers.0.self_attn.v_proj"
+        parts = {"lora_A": torch.randn(8, 576), "lora_B": torch.randn(192, 8)}
+        tensors = {f"{layer}.{part}.weight": it / 10 for part, it in parts.items()}
+        save_file(tensors, tmp_path / "adapter_model.safetensors")
+        adapter = {"lora_name": "tuned", "lora_path": str(tmp_path), "load_inplace": True}
+        post(engines, "/v1/load_lora_adapter", adapter)
+
+    torch.manual_seed(0)
+    load_an_adapter(fleet.engines)
+    assert served(fleet, request := salted(user(0, model="tuned"))) == "right"
+    # Nor does the same prompt with no adapter get the adapter's pages.
+    assert served(fleet, request | {"model": "model"}) == "right"
+    load_an_adapter(fleet.engines[1:])
+    assert served(fleet, salted(request)) == "right"
+
+
+def test_a_reset_of_the_prefix_cache_renames_the_pages(fleet: Fleet) -> None:
+    def salt() -> object:
+        return prefill_half(fleet.engines[0], user(0))["kv_transfer_params"]["baton_salt"]
+
+    assert (before := salt()) == salt()
+    post(fleet.engines[:1], "/reset_prefix_cache")
+    assert salt() != before
+
+
+def test_no_page_or_cached_block_outlasts_a_reload(fleet: Fleet, other_model: Path) -> None:
+    prefill, decode = fleet.engines
+    assert served(fleet, request := salted(user(1))) == "right"
+    reload([decode], other_model)
+    assert served(fleet, request) == "error"
+    reload([prefill], other_model)
+    arrived = decode.fetches("arrived")
+    assert served(fleet, request) == "right"
+    assert decode.fetches("arrived") == arrived + 1
+
+
+def test_a_reload_ends_a_stream_and_the_next_has_the_new_weights(fleet: Fleet) -> None:
+    def is_served() -> bool:
+        return Stream(plainly(user(2))).read(api).finish_reason is not None
+
+    api, decode = fleet.gateways[0].api, fleet.engines[1]
+    wait_until(is_served, "the workers had met their engines again")
+    stream = Stream(plainly(chat("Tell a story.", max_tokens=900, ignore_eos=True)))
+    with ThreadPoolExecutor() as pool:
+        pool.submit(stream.read, api)
+        wait_until(lambda: stream.text, "it had begun")
+        reload(fleet.engines[::-1], MODEL)
+    assert (stream.error, stream.finish_reason) == ("unavailable", None)
+    wait_until(is_served, "the workers had met their engines again")
+    assert Stream(plainly(user(3))).read(api).text == ask(decode, salted(user(3))).text
+
+
+def test_a_request_for_another_layout_fails(fleet: Fleet) -> None:
+    for vllm in fleet.engines:
+        own = vllm.agent()["layout"]
+        asked = [user(0, kv_transfer_params={"baton_layout": it}) for it in (own, f"{own} old")]
+        assert [ask(vllm, it).status for it in asked] == [200, 500]
+
+
+def test_no_page_moves_after_a_call_that_is_not_known_to_keep_the_weights(fleet: Fleet) -> None:
+    assert served(fleet, salted(user(4))) == "right"
+    post(fleet.engines[:1], "/collective_rpc", {"method": "reset_weights"})
+    assert served(fleet, salted(user(4))) == "error"
+    assert "cannot identify the weights" in fleet.engines[0].log()
