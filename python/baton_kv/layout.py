@@ -17,6 +17,7 @@ from typing import Any
 import torch
 import transformers
 import vllm
+from pydantic.fields import FieldInfo
 from vllm import envs
 from vllm.config import VllmConfig
 from vllm.distributed.kv_transfer.kv_connector.utils import get_current_attn_backends
@@ -90,15 +91,23 @@ def _counts(name: str) -> bool:
 
 def _settings(section: Any, prefix: str = "") -> Iterator[tuple[str, object]]:
     """Those that count, and are not at their defaults, which one version of vLLM shares."""
-    for name, field in section.__pydantic_fields__.items():
-        path = prefix + name if prefix else name.removesuffix("_config")
+    for field in dataclasses.fields(section):
+        path = prefix + field.name if prefix else field.name.removesuffix("_config")
         if not _counts(path):
             continue
-        value = getattr(section, name, None)
-        if not prefix and hasattr(value, "__pydantic_fields__"):
+        value = getattr(section, field.name, None)
+        if not prefix and dataclasses.is_dataclass(value):
             yield from _settings(value, f"{path}.")
-        elif _plain(value) != _plain(field.get_default(call_default_factory=True)):
+        elif _plain(value) != _plain(_default(field)):
             yield path, value
+
+
+def _default(field: dataclasses.Field[Any]) -> object:
+    if isinstance(field.default, FieldInfo):
+        return field.default.get_default(call_default_factory=True)
+    return (
+        field.default if field.default_factory is dataclasses.MISSING else field.default_factory()
+    )
 
 
 def _plain(value: Any) -> Any:

@@ -14,11 +14,16 @@ import pytest
 import torch
 import xgrammar
 from fleet import BLOCK_TOKENS, MODEL, SECRET
-from pydantic.fields import FieldInfo
 from safetensors.torch import save_file
 from transformers import AutoTokenizer
 from vllm import SamplingParams
-from vllm.config import KVTransferConfig, VllmConfig, WeightTransferConfig, set_current_vllm_config
+from vllm.config import (
+    KVTransferConfig,
+    MambaConfig,
+    VllmConfig,
+    WeightTransferConfig,
+    set_current_vllm_config,
+)
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm.engine.arg_utils import EngineArgs
 from vllm.lora.request import LoRARequest
@@ -112,11 +117,10 @@ def test_so_does_a_variable(name: str, monkeypatch: pytest.MonkeyPatch) -> None:
     assert f"{name}=1" in words(changed())
 
 
-def test_so_does_a_setting_that_a_later_vllm_adds(monkeypatch: pytest.MonkeyPatch) -> None:
-    config = changed(**{"cache_config.novelty": 2})
-    fields = config.cache_config.__pydantic_fields__  # type: ignore[attr-defined]
-    monkeypatch.setitem(fields, "novelty", FieldInfo(default=1))
-    assert "cache.novelty=2" in words(config)
+def test_so_does_a_setting_that_a_later_vllm_adds() -> None:
+    later = dataclasses.make_dataclass("Later", [("novelty", int, 1)], bases=(MambaConfig,))
+    assert words(changed(mamba_config=later())) == words(changed())
+    assert "mamba.novelty=2" in words(changed(mamba_config=later(novelty=2)))
 
 
 def test_so_does_the_kind_of_fp8() -> None:
@@ -144,6 +148,7 @@ def test_the_stages_may_differ_in_place_memory_and_batching(
         enable_lora=True,
     )
     assert words(other) == usual
+    print(usual)
 
 
 @pytest.mark.parametrize(
@@ -171,7 +176,6 @@ def test_the_connector_refuses_what_no_layout_covers(
 def test_the_connector_refuses_a_vllm_that_lacks_a_function_that_it_wraps(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    connector(changed())
     monkeypatch.setattr(EngineCoreProc, "collective_rpc", None)
     with pytest.raises(ValueError, match="has no `collective_rpc"):
         connector(changed())

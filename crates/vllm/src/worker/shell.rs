@@ -137,7 +137,13 @@ impl WorkerShell {
     }
 }
 
-async fn run(job: Job, request: Request, layout: Arc<str>, vllm: Server, driver: Driver<WorkerShell>) {
+async fn run(
+    job: Job,
+    request: Request,
+    layout: Arc<str>,
+    vllm: Server,
+    driver: Driver<WorkerShell>,
+) {
     let tell = |event| driver.with(|shell, now| shell.worker.handle(now, job, event));
     if let Err(error) = client::generate(&vllm, &request, Some(&layout), tell).await {
         tracing::warn!(%error, "vLLM failed a request");

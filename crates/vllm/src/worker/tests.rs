@@ -7,9 +7,12 @@ use baton_protocol::{
 
 use super::*;
 
+mod shares;
+
 const GATEWAY: CallerId = CallerId(1);
 const OTHER_GATEWAY: CallerId = CallerId(2);
 const NOW: Duration = Duration::ZERO;
+const POOL_TOKENS: u32 = 100_000;
 
 const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -22,7 +25,8 @@ fn worker(role: Role) -> Worker {
     worker.engine_found(Engine {
         identity: "model".into(),
         layout: "layout".into(),
-        pool_tokens: 100_000,
+        pool_tokens: POOL_TOKENS.into(),
+        block_tokens: 10,
         streams_max: 256,
         cost: Cost::through(ms(40) + each, 11, ms(40) + each * 11),
     });

@@ -1,0 +1,231 @@
+//! vLLM is given no work that could fail a stream, or keep a tenant out.
+
+use baton_protocol::Recovery;
+
+use super::*;
+
+/// `start` and `max_tokens` are in hundredths of the pool.
+fn stream(attempt: u8, tenant: u8, start: u32, max_tokens: u32) -> Call {
+    let Call::Reserve(usual) = reserve(attempt, tenant) else { unreachable!() };
+    let [tokens, max_tokens] = [start, max_tokens].map(|it| it * POOL_TOKENS / 100);
+    let sampling = Sampling { recovery: Recovery::Fail, ..Sampling::default() };
+    Call::Reserve(Reserve { tokens, max_tokens, sampling, ..usual })
+}
+
+/// Streams are begun in the order of their numbers, so each is the job of that number.
+fn begin(worker: &mut Worker, attempt: u8) {
+    let (job, attempt) = (Job(attempt.into()), AttemptId(attempt.into()));
+    worker.call(
+        NOW,
+        GATEWAY,
+        Call::Pull { attempt, tokens: vec![TokenId(0)], handle: "{}".into() },
+    );
+    worker.handle(NOW, job, Event::Tokens(vec![TokenId(7)], None));
+}
+
+fn is_said_alive(worker: &mut Worker, now: Duration, attempt: u64) -> bool {
+    actions(worker);
+    worker.tick(now);
+    actions(worker).iter().any(|it| {
+        matches!(it, Action::Reply(_, Reply::Step(step)) if step.runs[0].attempt == AttemptId(attempt))
+    })
+}
+
+/// Two streams, of which only the first has gone on for a minute.
+fn with_a_silent_stream(max_tokens: u32) -> Worker {
+    let mut worker = worker(Role::Decode);
+    assert!(is_admitted(&mut worker, stream(1, 0, 1, max_tokens)));
+    assert!(is_admitted(&mut worker, stream(2, 1, 1, 40)));
+    (1..=2).for_each(|it| begin(&mut worker, it));
+    for step in 1..=1200 {
+        worker.handle(ms(50 * step), Job(1), Event::Tokens(vec![TokenId(7)], None));
+    }
+    worker
+}
+
+#[test]
+fn a_stream_reserves_all_of_its_answer() {
+    let mut worker = worker(Role::Decode);
+    assert_eq!((1..9).filter(|&it| is_admitted(&mut worker, stream(it, it, 1, 46))).count(), 2);
+}
+
+#[test]
+fn a_stream_that_vllm_has_paused_is_kept_for_as_long_as_others_go_on() {
+    let mut worker = with_a_silent_stream(90);
+    assert!(is_said_alive(&mut worker, ms(60_000), 2));
+    assert!(!is_said_alive(&mut worker, ms(100_000), 2));
+}
+
+#[test]
+fn a_silent_stream_is_not_taken_for_paused_in_a_pool_with_room() {
+    assert!(!is_said_alive(&mut with_a_silent_stream(40), ms(60_000), 2));
+}
+
+#[test]
+fn tenants_with_long_answers_leave_room_for_another() {
+    for (hogs, start, max_tokens) in [(1, 1, 99), (1, 1, 30), (1, 19, 1), (2, 1, 45), (3, 1, 30)] {
+        let mut worker = worker(Role::Decode);
+        (0..6)
+            .for_each(|it| _ = is_admitted(&mut worker, stream(it, it % hogs, start, max_tokens)));
+        assert!(is_admitted(&mut worker, stream(9, 9, 2, 3)), "{hogs}, {start}, {max_tokens}");
+    }
+}
+
+#[test]
+fn a_stream_that_would_wait_for_blocks_is_refused_at_once() {
+    let mut worker = worker(Role::Decode);
+    assert!(is_admitted(&mut worker, stream(1, 0, 90, 9)));
+    assert!(!is_admitted(&mut worker, stream(2, 0, 2, 3)));
+    assert!(!is_admitted(&mut worker, stream(2, 1, 20, 3)));
+}
+
+/// A prefill whose vLLM takes as long as it was measured to, for one job at a time.
+struct Bench {
+    worker: Worker,
+    now: Duration,
+    has_prefix_cache: bool,
+    /// The length of each job, and its tenant.
+    jobs: VecDeque<(Job, usize, u8)>,
+    cached: [usize; 4],
+    computed: usize,
+    replies: Vec<(Duration, Reply)>,
+}
+
+impl Bench {
+    fn new() -> Self {
+        let (now, jobs, cached, computed, replies) = Default::default();
+        let worker = worker(Role::Prefill);
+        Self { worker, now, has_prefix_cache: true, jobs, cached, computed, replies }
+    }
+
+    fn ask(&mut self, attempt: u8, tenant: u8, tokens: usize) -> bool {
+        let Call::Prefill(usual) = prompt(attempt, tenant, 3000) else { unreachable!() };
+        let order = Prefill { tokens: vec![TokenId(0); tokens], ..usual };
+        self.worker.call(self.now, GATEWAY, Call::Prefill(order));
+        self.settle();
+        !matches!(self.replies.last(), Some((_, Reply::Refused { .. })))
+    }
+
+    fn settle(&mut self) {
+        for action in actions(&mut self.worker) {
+            match action {
+                Action::Reply(_, reply) => self.replies.push((self.now, reply)),
+                Action::Start(job, Request::Prefill { tokens, salt }) => {
+                    self.jobs.push_back((job, tokens.len(), salt.0[0]));
+                }
+                Action::Stop(job) => self.jobs.retain(|it| it.0 != job),
+                other => panic!("{other:?}"),
+            }
+        }
+    }
+
+    fn wait(&mut self, time: Duration) {
+        let end = self.now + time;
+        while self.now < end {
+            self.now = end.min(self.now + TICK);
+            self.worker.tick(self.now);
+            self.settle();
+        }
+    }
+
+    fn compute(&mut self) -> bool {
+        let Some((job, tokens, tenant)) = self.jobs.pop_front() else { return false };
+        let cached = &mut self.cached[usize::from(tenant)];
+        let found = if self.has_prefix_cache && *cached < tokens { *cached } else { 0 };
+        (*cached, self.computed) = (tokens, self.computed + tokens - found);
+        self.wait(ms(40 + (tokens - found) as u64));
+        let event = Event::Staged { cached_tokens: found as u32, handle: "{}".into() };
+        self.worker.handle(self.now, job, event);
+        self.settle();
+        true
+    }
+
+    /// When it was staged, and how many of its tokens were said to be cached.
+    fn staged(&self, wanted: u8) -> Option<(Duration, u32)> {
+        self.replies.iter().find_map(|(at, reply)| match reply {
+            Reply::Staged { attempt, cached_tokens, .. } if attempt.0 == u64::from(wanted) => {
+                Some((*at, *cached_tokens))
+            }
+            _ => None,
+        })
+    }
+
+    fn has_failed(&self) -> bool {
+        self.replies.iter().any(|(_, reply)| matches!(reply, Reply::Failed { .. }))
+    }
+}
+
+#[test]
+fn a_long_prompt_does_not_shut_out_another_tenant() {
+    for tokens in [35, 300, 1500] {
+        let mut bench = Bench::new();
+        assert!(bench.ask(0, 0, 20_000));
+        for attempt in 1..6 {
+            let asked_at = bench.now;
+            assert!(bench.ask(attempt, 1, tokens) && !bench.ask(99, 0, tokens));
+            while bench.now < asked_at + ms(4000) && bench.compute() {}
+            assert!(bench.staged(attempt).is_some_and(|(at, _)| at < asked_at + ms(3000)));
+        }
+        while bench.compute() {}
+        assert_eq!(bench.staged(0).map(|(_, cached)| cached), Some(0));
+        assert_eq!(bench.computed, 20_000 + 5 * tokens);
+    }
+}
+
+#[test]
+fn a_flood_of_short_prompts_does_not_starve_a_long_one() {
+    let mut bench = Bench::new();
+    assert!(bench.ask(0, 0, 10_000));
+    while bench.staged(0).is_none() {
+        while bench.ask(1, 1, 100) {}
+        assert!(bench.compute() && bench.now < ms(25_000));
+    }
+}
+
+#[test]
+fn with_no_prefix_cache_a_long_prompt_is_not_computed_again_for_each_slice() {
+    let mut bench = Bench { has_prefix_cache: false, ..Bench::new() };
+    assert!(bench.ask(0, 0, 10_000));
+    while bench.compute() {}
+    assert!(bench.staged(0).is_some() && bench.computed < 12_000);
+}
+
+#[test]
+fn a_hung_vllm_gives_its_prompts_back_and_takes_none_until_it_answers() {
+    let mut bench = Bench::new();
+    assert!(bench.ask(0, 0, 100));
+    bench.wait(ms(2000));
+    assert!(!bench.has_failed());
+    bench.wait(ms(1000));
+    assert!(bench.has_failed());
+    bench.wait(ms(60_000));
+    assert!(!bench.ask(1, 1, 100));
+    assert!(bench.compute() && bench.ask(1, 1, 100));
+}
+
+#[test]
+fn a_hang_is_noticed_though_every_prompt_is_cancelled_first() {
+    let mut bench = Bench::new();
+    let is_taken = |attempt: &u8| {
+        let is_taken = bench.ask(*attempt, 0, 100);
+        bench.wait(ms(1000));
+        bench.worker.call(bench.now, GATEWAY, Call::Abort(AttemptId((*attempt).into())));
+        is_taken
+    };
+    assert_eq!((0..20).filter(is_taken).count(), 3);
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "a tenant under its share was refused")]
+    fn a_pool_that_one_sequence_has_filled_makes_room_for_another_tenant() {
+        let mut worker = worker(Role::Decode);
+        assert!(is_admitted(&mut worker, stream(1, 0, 97, 3)));
+        assert!(
+            is_admitted(&mut worker, stream(2, 1, 2, 3)),
+            "a tenant under its share was refused"
+        );
+    }
+}
