@@ -57,7 +57,7 @@ FREE_TO_DIFFER = [
 ]
 
 # A value that is not like this is given as a digest.
-READABLE = re.compile(r"[\w./+-]{1,32}", re.ASCII)
+READABLE = re.compile(r"[\w./+-]{0,32}", re.ASCII)
 
 
 def layout(config: VllmConfig, rank: int, shape: str) -> str:
@@ -74,7 +74,7 @@ def layout(config: VllmConfig, rank: int, shape: str) -> str:
         "shape": shape,
         "attention": "+".join(it.get_name() for it in get_current_attn_backends(config)),
         # On a CPU, the inside of a block is arranged for the instruction set.
-        "isa": "+".join(sorted({layer.isa for layer in layers if hasattr(layer, "isa")})),
+        "isa": "+".join(sorted({str(it.isa) for it in layers if hasattr(it, "isa")})),
         "speculation": speculation and speculation.method,
         # LongRoPE picks its factors by `max_model_len`, before that is cut down to fit memory.
         "fitted": config.model_config.original_max_model_len == -1,

@@ -23,17 +23,18 @@ COMMIT = re.compile(r"[0-9a-f]{40}")
 
 class UnknownWeights(ValueError):
     def __init__(self, why: str) -> None:
-        super().__init__(
-            f"BatonConnector cannot identify the weights, since {why}: set `weights` in "
-            "kv_connector_extra_config to a name that only these weights will ever have"
-        )
+        super().__init__(f"BatonConnector cannot identify the weights, since {why}")
 
 
 class Weights:
     """`name` is the same for two ranks only if their weights are."""
 
     def __init__(self, config: VllmConfig, given: str | None, loaded_since: float) -> None:
-        self.name = given or _identify(config, loaded_since)
+        try:
+            self.name = given or _identify(config, loaded_since)
+        except UnknownWeights as error:
+            advice = "set `weights` in kv_connector_extra_config to a name that only they will have"
+            raise ValueError(f"{error}: {advice}") from None
         # A reload keeps any tensor that its files lack. Empty if no reload can be known to be whole.
         self._tensors = _tensors(config)
 

@@ -148,7 +148,6 @@ def test_the_stages_may_differ_in_place_memory_and_batching(
         enable_lora=True,
     )
     assert words(other) == usual
-    print(usual)
 
 
 @pytest.mark.parametrize(
@@ -193,7 +192,7 @@ def test_the_connector_refuses_a_vllm_that_lacks_a_function_that_it_wraps(
     ],
 )
 def test_weights_that_cannot_be_identified_must_be_named(settings: dict[str, object]) -> None:
-    with pytest.raises(UnknownWeights, match="set `weights`"):
+    with pytest.raises(ValueError, match="set `weights`"):
         Weights(changed(**settings), None, time.time())
     assert Weights(changed(**settings), "mine", time.time()).name == "mine"
 
@@ -220,7 +219,7 @@ def test_every_file_that_may_be_loaded_is_in_the_name(tmp_path: Path) -> None:
 
 
 def test_files_that_changed_after_vllm_began_to_read_them_name_nothing(tmp_path: Path) -> None:
-    with pytest.raises(UnknownWeights, match="changed while"):
+    with pytest.raises(ValueError, match="changed while"):
         Weights(with_tensors(tmp_path, a=1), None, time.time() - 60)
 
 

@@ -100,11 +100,14 @@ def test_no_page_or_cached_block_outlasts_a_reload(fleet: Fleet, other_model: Pa
     assert decode.fetches("arrived") == arrived + 1
 
 
-def test_a_reload_ends_a_stream_and_the_next_has_the_new_weights(fleet: Fleet) -> None:
+def test_a_reload_ends_a_stream_and_the_next_has_the_new_weights(
+    fleet: Fleet, other_model: Path
+) -> None:
     def is_served() -> bool:
         return Stream(plainly(user(2))).read(api).finish_reason is not None
 
     api, decode = fleet.gateways[0].api, fleet.engines[1]
+    reload(fleet.engines, other_model)
     wait_until(is_served, "the workers had met their engines again")
     stream = Stream(plainly(chat("Tell a story.", max_tokens=900, ignore_eos=True)))
     with ThreadPoolExecutor() as pool:
@@ -113,7 +116,7 @@ def test_a_reload_ends_a_stream_and_the_next_has_the_new_weights(fleet: Fleet) -
         reload(fleet.engines[::-1], MODEL)
     assert (stream.error, stream.finish_reason) == ("unavailable", None)
     wait_until(is_served, "the workers had met their engines again")
-    assert Stream(plainly(user(3))).read(api).text == ask(decode, salted(user(3))).text
+    assert Stream(plainly(user(3))).insist([api]).text == ask(decode, salted(user(3))).text
 
 
 def test_a_request_for_another_layout_fails(fleet: Fleet) -> None:
