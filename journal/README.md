@@ -127,3 +127,6 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A gateway that listened too soon](a-gateway-that-listened-too-soon.md)
 - [A silent name server](a-silent-name-server.md)
 - [An outage that looked idle](an-outage-that-looked-idle.md)
+- [A layout that left things out](a-layout-that-left-things-out.md)
+- [A grammar cache with no salt](a-grammar-cache-with-no-salt.md)
+- [Work that vLLM cannot give back](work-that-vllm-cannot-give-back.md)
