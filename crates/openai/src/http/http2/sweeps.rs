@@ -1,0 +1,77 @@
+//! Rations the frames that make h2 visit every stream of a connection: SETTINGS and GOAWAY.
+//!
+//! h2 does not say when it has had one, so this follows the heads of the frames on their way to it.
+//! A proxy passes on neither kind, so only a connection's own peer can use up its ration.
+
+use std::io;
+use std::time::{Duration, Instant};
+
+const SWEEPING_KINDS: [u8; 2] = [4, 7];
+
+/// A connection may send a burst of them, and then one in each interval. Clients send a handful in all.
+const BURST: u32 = 64;
+const INTERVAL: Duration = Duration::from_secs(1);
+
+const PREFACE_BYTES: usize = 24;
+const HEAD_BYTES: usize = 9;
+
+pub(super) struct Sweeps {
+    /// What comes before the next head, or before the rest of it.
+    skipped_bytes: usize,
+    head: Vec<u8>,
+    paid_until: Option<Instant>,
+}
+
+impl Sweeps {
+    pub(super) fn new() -> Self {
+        Self { skipped_bytes: PREFACE_BYTES, head: Vec::new(), paid_until: None }
+    }
+
+    /// Takes the connection's next bytes. An error if they go over its ration.
+    pub(super) fn count(&mut self, mut bytes: &[u8], now: impl Fn() -> Instant) -> io::Result<()> {
+        while let Some([byte, rest @ ..]) = bytes.get(self.skipped_bytes..) {
+            (bytes, self.skipped_bytes) = (rest, 0);
+            self.head.push(*byte);
+            if let Some(&[high, middle, low, kind, ..]) = self.head.first_chunk::<HEAD_BYTES>() {
+                self.skipped_bytes = u32::from_be_bytes([0, high, middle, low]) as usize;
+                self.head.clear();
+                if SWEEPING_KINDS.contains(&kind) {
+                    self.pay(now())?;
+                }
+            }
+        }
+        self.skipped_bytes -= bytes.len();
+        Ok(())
+    }
+
+    fn pay(&mut self, now: Instant) -> io::Result<()> {
+        let paid_until = self.paid_until.map_or(now, |it| it.max(now)) + INTERVAL;
+        self.paid_until = Some(paid_until);
+        if paid_until > now + BURST * INTERVAL {
+            return Err(io::ErrorKind::QuotaExceeded.into());
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sweeps_are_rationed_however_they_are_cut_and_a_quiet_day_earns_only_one_burst() {
+        let settings = [0, 0, 6, 4, 0, 0, 0, 0, 0, 0, 4, 0, 0, 0, 1];
+        let data = [&[0, 0, 15, 0, 0, 0, 0, 0, 1][..], &settings].concat();
+        let frames = [&data[..], &settings].concat();
+        for piece_bytes in 1..=frames.len() {
+            let (mut sweeps, began) = (Sweeps::new(), Instant::now());
+            sweeps.count(&[4; PREFACE_BYTES], || began).unwrap();
+            let mut sends = |seconds| {
+                let now = || began + Duration::from_secs(seconds);
+                frames.chunks(piece_bytes).all(|piece| sweeps.count(piece, now).is_ok())
+            };
+            assert!((0..200).all(&mut sends));
+            assert_eq!((0..1000).take_while(|_| sends(86_400)).count(), BURST as usize);
+        }
+    }
+}
