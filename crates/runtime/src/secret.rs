@@ -4,15 +4,12 @@
 //! keys the hashes that name tenants, requests and events. It cannot be changed, because gateways
 //! that disagreed on it would not find each other's requests. A lone secret is its own salt.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use blake3::{Hash, derive_key, keyed_hash};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-
-use crate::reload;
 
 const FORMAT: &str =
     "write one long random secret, or else a line `salt TEXT` and then one or two secrets";
@@ -59,17 +56,12 @@ impl Secret {
         Keys::new(text, &[text]).into()
     }
 
-    pub fn read(path: PathBuf) -> Result<Self, String> {
-        let keys = Keys::parse(&fs::read_to_string(&path).map_err(|error| error.to_string())?)?;
-        Ok(Keys { file: Some(path.into()), ..keys }.into())
+    pub fn of_file(path: &Path, text: &str) -> Result<Self, String> {
+        Ok(Keys { file: Some(path.into()), ..Keys::parse(text)? }.into())
     }
 
-    /// Keeps up with its file, if it came from one. Run this once in each process.
-    pub async fn follow(self) {
-        let file = self.0.borrow().file.clone();
-        if let Some(path) = file {
-            reload::follow(&path, |text| self.replace(text)).await;
-        }
+    pub fn file(&self) -> Option<PathBuf> {
+        self.0.borrow().file.as_deref().map(PathBuf::from)
     }
 
     /// Marked as changed whenever the secrets are.
@@ -102,7 +94,8 @@ impl Secret {
         self.0.borrow().secrets.iter().map(|secret| derive_key(purpose, secret)).collect()
     }
 
-    fn replace(&self, text: &str) -> Result<(), String> {
+    /// Takes the new text of its file. An error changes nothing.
+    pub fn replace(&self, text: &str) -> Result<(), String> {
         let Keys { salt, secrets, .. } = Keys::parse(text)?;
         if salt != self.0.borrow().salt {
             return Err("the salt cannot change: begin with a line `salt TEXT`, where TEXT is \

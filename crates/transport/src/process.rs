@@ -23,7 +23,7 @@ use crate::queue_pair::{QueuePair, Side};
 use crate::receive::Receiver;
 use crate::threads::socket_thread;
 use crate::wire::Terms;
-use crate::{Encryption, FaultyNic, FenceKind, Nic, SharedMemory};
+use crate::{Encryption, FaultyNic, FenceKind, Nic, SharedMemory, reload};
 
 /// What a NIC process is started with.
 #[derive(Serialize, Deserialize)]
@@ -53,7 +53,7 @@ pub async fn run() -> io::Result<()> {
     let driver = Driver::start(NicShell { nic, queues, connections, connections_opened: 0 })?;
 
     let (listener, table) = (TcpListener::from_std(listener.into())?, driver.clone());
-    tokio::spawn(secret.clone().follow());
+    reload::follow_secret(secret.clone())?;
     let purpose = Purpose::writes_to(&address);
     tokio::spawn(net::serve(listener, secret, purpose, move |connection| async move {
         serve_sender(connection, Terms { page_bytes, encryption }, table).await

@@ -239,11 +239,13 @@ fn the_secret_is_changed_and_no_request_fails_or_loses_its_name() {
         assert!(peers_up(&outdated).is_empty());
     });
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    write(&format!("salt {SECRET}\nnew"));
+    let text = format!("salt {SECRET}\nnew");
+    write(&text);
+    let latest = Secret::of_file(&etcd.file("secret"), &text).unwrap();
     for nic in fleet.nodes().unwrap().iter().filter_map(|node| node.nic_address.as_deref()) {
         let admits =
             |secret| runtime.block_on(net::dial(nic, &secret, Purpose::writes_to(nic))).is_ok();
-        assert!(admits(Secret::read(etcd.file("secret")).unwrap()) && !admits(Secret::new(SECRET)));
+        assert!(admits(latest.clone()) && !admits(Secret::new(SECRET)));
     }
 }
 

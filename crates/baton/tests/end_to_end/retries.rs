@@ -101,9 +101,9 @@ fn a_finished_answer_resumes_after_any_event_even_the_last() {
 #[test]
 fn an_event_id_is_good_at_a_gateway_that_remembers_nothing() {
     // Event ids depend on the cluster secret.
-    let secret = NamedTempFile::new().unwrap();
+    let secret = NamedTempFile::new().unwrap().into_temp_path();
     fs::write(&secret, SECRET).unwrap();
-    let flags = format!("--decode 1 --secret-file {}", secret.path().display());
+    let flags = format!("--decode 1 --secret-file {}", secret.display());
     let (old, new) = (start(&flags), start(&format!("{flags} --profile instant")));
     let hello = serde_json::json!([{"role": "user", "content": "Hello there"}]);
     let stopping = Chat::new(1, 100).with("messages", hello).with("ignore_eos", false);

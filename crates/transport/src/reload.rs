@@ -1,0 +1,226 @@
+//! Settings that live in a file, and may change while a node runs.
+//!
+//! The start of a key would be a valid key, so a file is used only when it is whole. The kernel says
+//! whether anybody is still writing it. A writer that has died leaves no such sign, so a file that was
+//! changed in place must also end with a line.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::Duration;
+
+use baton_runtime::{Secret, single_threaded_runtime};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::timeout;
+
+/// A change must last from one read to the next. The text is compared, and not its time, because
+/// Kubernetes swaps a link to a directory.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// As in Linux's `fcntl.h`. The `libc` crate lacks it.
+const F_SETSIG: libc::c_int = 10;
+
+const BEING_WRITTEN: &str = "it is still open for writing: close it";
+const UNFINISHED: &str = "its last line has no end: finish it, or send SIGHUP";
+
+/// One read of a file. It keeps the file open, so that no other can get its inode.
+struct Reading {
+    file: File,
+    inode: u64,
+    text: String,
+}
+
+struct Follower {
+    path: PathBuf,
+    previous: Option<Reading>,
+    /// This inode has been seen with another text.
+    has_changed_in_place: bool,
+    /// The last text that was whole.
+    taken: Option<String>,
+}
+
+/// For a node that is starting. An error if the file may end in the middle of a line.
+pub fn read(path: &Path) -> Result<String, String> {
+    let text = Follower::new(path.into()).poll(true)?;
+    Ok(text.expect("it was asked for"))
+}
+
+/// Gives `apply` the file's text at once, on SIGHUP, and whenever it has changed. If `apply` fails it
+/// must have changed nothing, and its reason must not quote the text.
+///
+/// That happens on a thread of its own: no cancel waits for a large file, and no revocation for other work.
+pub fn follow(
+    path: PathBuf,
+    mut apply: impl FnMut(&str) -> Result<(), String> + Send + 'static,
+) -> io::Result<()> {
+    let runtime = single_threaded_runtime()?;
+    let mut hang_up = {
+        let _entered = runtime.enter();
+        signal(SignalKind::hangup())?
+    };
+    let follow = async move {
+        let (mut follower, mut is_asked, mut complaint) = (Follower::new(path), true, None);
+        loop {
+            let polled = follower.poll(is_asked).transpose();
+            let (path, said) = (follower.path.display(), complaint.take());
+            match polled.map(|text| apply(&text?)) {
+                Some(Ok(())) => tracing::info!(%path, "read"),
+                Some(Err(error)) => {
+                    if is_asked || said.as_ref() != Some(&error) {
+                        tracing::warn!(%path, error, "keeping the old settings");
+                    }
+                    complaint = Some(error);
+                }
+                None => {}
+            }
+            is_asked = timeout(POLL_INTERVAL, hang_up.recv()).await.is_ok();
+        }
+    };
+    thread::Builder::new().name("reload".into()).spawn(move || runtime.block_on(follow)).map(drop)
+}
+
+/// Keeps up with its file, if it came from one. Do this once in each process.
+pub fn follow_secret(secret: Secret) -> io::Result<()> {
+    secret.file().map_or(Ok(()), |path| follow(path, move |text| secret.replace(text)))
+}
+
+impl Follower {
+    fn new(path: PathBuf) -> Self {
+        Self { path, previous: None, has_changed_in_place: false, taken: None }
+    }
+
+    /// The text, if it is new or is asked for. Asking is the operator's word that the file is ready, but
+    /// may be meant for another file, and so never makes a line that is being written count.
+    fn poll(&mut self, is_asked: bool) -> Result<Option<String>, String> {
+        let read = || Reading::of(&self.path).map_err(|error| error.to_string());
+        let (reading, previous) = (read()?, self.previous.take());
+        let previous = previous.filter(|it| it.inode == reading.inode);
+        let has_settled = previous.as_ref().is_some_and(|it| it.text == reading.text);
+        self.has_changed_in_place =
+            previous.is_some() && (self.has_changed_in_place || !has_settled);
+        let Reading { file, text, .. } = self.previous.insert(reading);
+        if !is_asked && (!has_settled || self.taken.as_ref() == Some(text)) {
+            return Ok(None);
+        }
+
+        let is_known = |last| self.taken.iter().flat_map(|it| it.lines()).any(|it| it == last);
+        let ends_a_line = text.ends_with('\n') || text.lines().next_back().is_none_or(is_known);
+        // A writer may have finished since the first read.
+        if (has_writer(file) || read()?.text != *text) && !(is_asked && ends_a_line) {
+            return Err(BEING_WRITTEN.into());
+        }
+        if !ends_a_line && self.has_changed_in_place && !is_asked {
+            return Err(UNFINISHED.into());
+        }
+        Ok(Some(self.taken.insert(text.clone()).clone()))
+    }
+}
+
+impl Reading {
+    fn of(path: &Path) -> io::Result<Self> {
+        let (mut file, mut text) = (File::open(path)?, String::new());
+        file.read_to_string(&mut text)?;
+        Ok(Self { inode: file.metadata()?.ino(), file, text })
+    }
+}
+
+/// Linux refuses a read lease on a file that any process has open for writing. It tells only the file's
+/// owner, or root, and only of local files. For others this is false.
+#[allow(unsafe_code)]
+fn has_writer(file: &File) -> bool {
+    // SAFETY: the descriptor is open, and these commands take an integer and touch no memory of ours.
+    let control =
+        |command, value: libc::c_int| unsafe { libc::fcntl(file.as_raw_fd(), command, value) };
+    // A writer that came during the lease would send us SIGIO, which ends a process. This one is ignored.
+    if control(F_SETSIG, libc::SIGURG) != 0 {
+        return false;
+    }
+    if control(libc::F_SETLEASE, libc::F_RDLCK) != 0 {
+        return io::Error::last_os_error().kind() == io::ErrorKind::WouldBlock && is_local(file);
+    }
+    control(libc::F_SETLEASE, libc::F_UNLCK);
+    false
+}
+
+/// NFS and SMB refuse a lease in the same way whenever their server has not delegated the file.
+fn is_local(file: &File) -> bool {
+    const REMOTE: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
+    rustix::fs::fstatfs(file).is_ok_and(|it| !REMOTE.contains(&(it.f_type as u32)))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::io::Write;
+    use std::sync::mpsc::sync_channel;
+
+    use tempfile::TempDir;
+
+    use super::*;
+
+    const OLD: &str = "alice key-a\nbob key-b";
+    const NEW: &str = "# keys\nalice key-1\nbob key-2\n";
+
+    fn following() -> (TempDir, PathBuf, Follower) {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("keys");
+        fs::write(&path, OLD).unwrap();
+        let mut follower = Follower::new(path.clone());
+        assert_eq!(follower.poll(true), Ok(Some(OLD.into())));
+        (directory, path, follower)
+    }
+
+    /// What it takes, however long it is left to.
+    fn taken(follower: &mut Follower) -> Vec<String> {
+        (0..4).filter_map(|_| follower.poll(false).ok()?).collect()
+    }
+
+    #[test]
+    fn a_file_is_not_taken_while_it_is_being_written_however_slowly() {
+        for is_in_place in [true, false] {
+            let (_directory, path, mut follower) = following();
+            if !is_in_place {
+                fs::remove_file(&path).unwrap();
+            }
+            let mut file = File::create(&path).unwrap();
+            for byte in NEW.bytes() {
+                file.write_all(&[byte]).unwrap();
+                assert_eq!(taken(&mut follower), [""; 0]);
+                assert_eq!(read(&path).is_ok(), byte == b'\n');
+            }
+            drop(file);
+            assert_eq!(taken(&mut follower), [NEW]);
+        }
+    }
+
+    #[test]
+    fn what_a_writer_leaves_in_the_middle_of_a_line_is_taken_only_on_request() {
+        let (_directory, path, mut follower) = following();
+        fs::write(&path, "alice k").unwrap();
+        assert_eq!(taken(&mut follower), [""; 0]);
+        assert_eq!(follower.poll(true), Ok(Some("alice k".into())));
+    }
+
+    #[test]
+    fn a_last_line_needs_no_end_if_it_is_unchanged_or_the_file_was_renamed_into_place() {
+        let (directory, path, mut follower) = following();
+        fs::write(&path, "bob key-b").unwrap();
+        assert_eq!(taken(&mut follower), ["bob key-b"]);
+        for text in ["carol key-c", "dave key-d"] {
+            let next = directory.path().join("next");
+            fs::write(&next, text).and_then(|()| fs::rename(&next, &path)).unwrap();
+        }
+        assert_eq!(taken(&mut follower), ["dave key-d"]);
+    }
+
+    #[tokio::test]
+    async fn a_file_is_applied_while_the_thread_that_follows_it_does_other_work() {
+        let ((_directory, path, _), (sender, applied)) = (following(), sync_channel(1));
+        follow(path, move |text| sender.send(text.to_owned()).map_err(|it| it.to_string()))
+            .unwrap();
+        assert_eq!(applied.recv_timeout(Duration::from_secs(60)).unwrap(), OLD);
+    }
+}
