@@ -56,6 +56,12 @@ pub struct Prompt {
     hashes: Vec<BlockHash>,
 }
 
+impl Chat {
+    pub(crate) fn stop_strings(&self) -> usize {
+        self.stop.as_ref().map_or(0, |stop| stop.strings())
+    }
+}
+
 impl Prompt {
     /// Only prompts of the same tenant and `salt` can share cached pages.
     pub fn new(tenant: Tenant, salt: &str, tokens: Vec<TokenId>) -> Self {

@@ -40,6 +40,10 @@ impl StopMatcher {
         Self { vocabulary, patterns, matched: vec![0; strings.len()].into(), text: Vec::new() }
     }
 
+    pub(crate) fn strings(&self) -> usize {
+        self.patterns.len()
+    }
+
     /// Goes on from the end of `tokens`, which hold no match.
     pub fn restart_after(&mut self, tokens: &[TokenId]) {
         let longest = self.patterns.iter().map(|pattern| pattern.bytes.len()).max().unwrap_or(0);

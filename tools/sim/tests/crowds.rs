@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use baton_gateway::{Action, Chat, ClientId, Gateway, LinkId, Update};
+use baton_gateway::{Action, Chat, ClientId, Code, Gateway, LinkId, Update};
 use baton_protocol::{
-    AttemptId, Call, Capabilities, Failure, Priority, Refusal, Reply, Reserve, Role, Run, Step,
-    Tenant, TokenId, WorkerInfo,
+    AttemptId, Call, Capabilities, Failure, Finish, ParkedLog, Priority, Refusal, Reply, Reserve,
+    Role, Run, Step, Tenant, TokenId, WorkerInfo,
 };
 use baton_sim::rig::{chat, destination, gateway_node, member};
 
@@ -265,4 +265,97 @@ fn a_gateway_that_is_far_behind_refuses_new_requests_and_still_takes_turns() {
     assert!(is_refused(&mut gateway, now, 1));
     assert_eq!(turns_to_catch_up(&mut gateway, now), 12);
     assert!(!is_refused(&mut gateway, now, 2));
+}
+
+fn gateway_with_two_workers() -> Gateway {
+    gateway_among(&[("prefill", Role::Prefill), ("decode", Role::Decode)])
+}
+
+/// The clients that have just been told `code`.
+fn told(gateway: &mut Gateway, code: Code) -> Vec<u64> {
+    let is_told = |update: &Update| matches!(update, Update::Failed(error) if error.code == code);
+    gateway.poll_updates().filter(|(_, update)| is_told(update)).map(|(it, _)| it.0).collect()
+}
+
+#[test]
+fn a_client_that_has_failed_is_charged_until_it_closes() {
+    let (now, prompt_tokens) = (Duration::from_millis(100), chat("any", 200).prompt.tokens().len());
+    // That is room for one such prompt.
+    let mut gateway = gateway_with_two_workers().with_memory(9 * prompt_tokens);
+    let hasty = Chat { timeout: Some(now / 2), ..chat("hasty", 200) };
+    gateway.handle_request(Duration::ZERO, ClientId(0), hasty, Duration::ZERO);
+    tick(&mut gateway, now);
+    assert_eq!(told(&mut gateway, Code::Timeout), [0]);
+    gateway.handle_request(now, ClientId(1), chat("early", 200), Duration::ZERO);
+    assert_eq!(told(&mut gateway, Code::Busy), [1]);
+    gateway.handle_close(now, ClientId(0));
+    gateway.handle_request(now, ClientId(2), chat("later", 200), Duration::ZERO);
+    assert!(told(&mut gateway, Code::Busy).is_empty());
+}
+
+const LONG_ANSWER_TOKENS: u32 = 250_000;
+
+/// Resumes so many long answers at once, which another gateway began and their worker has finished.
+/// Returns the resumes, each as it was sent.
+fn resume_long_answers(gateway: &mut Gateway, answers: u64) -> Vec<Chat> {
+    let resume = |number: u64| {
+        let chat = Chat { max_tokens: LONG_ANSWER_TOKENS, ..chat(&number.to_string(), 1) };
+        let mut other = gateway_with_two_workers();
+        other.handle_request(Duration::ZERO, ClientId(0), chat.clone(), Duration::ZERO);
+        let (decode, reserve) = reservation(&mut other).unwrap();
+        let earlier = reserve.earlier.clone();
+        begin_stream(&mut other, decode, reserve);
+        let Some((_, Update::Start(start))) = other.poll_updates().next() else {
+            panic!("no start")
+        };
+        let chat = Chat { resume_after: Some(start.id()), ..chat };
+        gateway.handle_request(Duration::ZERO, ClientId(number), chat.clone(), Duration::ZERO);
+        (chat, earlier)
+    };
+    let (chats, sealed): (Vec<_>, Vec<_>) = (0..answers).map(resume).unzip();
+    let adoptions = Vec::from_iter(gateway.poll_actions().filter_map(|action| match action {
+        Action::Call(link, Call::Adopt(adopt)) => Some((link, adopt.attempt)),
+        _ => None,
+    }));
+    assert_eq!(adoptions.len(), chats.len());
+    for ((link, attempt), earlier) in adoptions.into_iter().zip(sealed) {
+        let tokens = vec![TokenId(1); LONG_ANSWER_TOKENS as usize];
+        let log = ParkedLog { earlier, tokens, finish: Some(Finish::Length) };
+        gateway.handle_reply(Duration::ZERO, link, Reply::Adopted { attempt, log, goes_on: false });
+    }
+    chats
+}
+
+#[test]
+fn a_recalled_log_is_given_only_to_the_clients_that_there_is_memory_for() {
+    let mut gateway = gateway_with_two_workers().with_memory(6 << 20);
+    resume_long_answers(&mut gateway, 4);
+    assert_eq!(told(&mut gateway, Code::Busy), [2, 3]);
+}
+
+#[test]
+fn a_burst_of_recalled_logs_is_refused_once_it_has_had_a_ticks_time() {
+    let mut gateway = gateway_with_two_workers();
+    let resumes = resume_long_answers(&mut gateway, 8);
+    assert_eq!(told(&mut gateway, Code::Busy), [5, 6, 7]);
+    // Nor is its worker asked for another.
+    gateway.handle_request(Duration::ZERO, ClientId(8), resumes[7].clone(), Duration::ZERO);
+    assert_eq!(told(&mut gateway, Code::Busy), [8]);
+}
+
+#[test]
+fn a_transcript_counts_as_a_replay_even_if_no_token_is_left_to_send() {
+    let mut gateway = gateway_with_two_workers();
+    let resume = resume_long_answers(&mut gateway, 1).remove(0);
+    let Some((_, Update::Start(mut end))) = gateway.poll_updates().next() else {
+        panic!("no start")
+    };
+    end.advance(&vec![TokenId(1); LONG_ANSWER_TOKENS as usize]);
+    for (first, wants_transcript) in [(100, false), (200, true)] {
+        for client in (first..first + 30).map(ClientId) {
+            let chat = Chat { wants_transcript, resume_after: Some(end.id()), ..resume.clone() };
+            gateway.handle_request(Duration::ZERO, client, chat, Duration::ZERO);
+        }
+        assert_eq!(told(&mut gateway, Code::Busy).is_empty(), !wants_transcript);
+    }
 }

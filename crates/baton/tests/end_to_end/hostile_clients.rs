@@ -1,23 +1,33 @@
 //! What a client sends cannot cost a gateway much more than it cost the client, or outlast it.
 
 use std::collections::VecDeque;
-use std::fs;
-use std::io::{Read, Write};
-use std::net::{Shutdown, TcpStream};
+use std::net::Shutdown;
+use std::time::Duration;
+use std::{fs, thread};
 
 use baton_lab::fleet::Fleet;
 use hyper::HeaderMap;
 
+use crate::support::frames::{
+    DATA, END_HEADERS, END_STREAM, HEADERS, connect_with_no_window, exchange, frame, last_headers,
+    window_of,
+};
 use crate::support::{
-    CHAT_HEAD, Chat, ENDLESS, PATIENCE, connect_and_send, gateway, pages, read_until_closed, start,
-    wait_until, wait_until_idle,
+    CHAT_HEAD, Chat, ENDLESS, Etcd, Lone, PATIENCE, connect_and_send, gateway, pages,
+    read_until_closed, start, wait_until, wait_until_idle,
 };
 
 /// Just under the limit.
 const BODY_BYTES: usize = (8 << 20) - 1000;
 
+/// In HPACK: POST, http, and a path that gets a 404.
+const NO_ROUTE: &[u8] = b"\x83\x86\x01\x01x\x04\x02/x";
+
 fn peak_memory_mib(fleet: &Fleet) -> usize {
-    let pid = fleet.node("gateway-0").unwrap().pid;
+    peak_mib_of(fleet.node("gateway-0").unwrap().pid)
+}
+
+fn peak_mib_of(pid: u32) -> usize {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let kib = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap();
     kib.parse::<usize>().unwrap() >> 10
@@ -86,38 +96,107 @@ fn hanging_up_does_not_get_a_tenant_more_than_its_share_of_memory() {
 
 #[test]
 fn bodies_do_not_pile_up_behind_responses_that_have_no_window() {
-    let [data, headers, settings, ping] = [0, 1, 4, 6];
-    let frame = |kind: u8, flags: u8, stream: u32, payload: &[u8]| {
-        let length = (payload.len() as u32).to_be_bytes();
-        [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+    let post = |id| {
+        [frame(HEADERS, END_HEADERS, id, NO_ROUTE), frame(DATA, 0, id, &[0; 16_000]).repeat(60)]
     };
-    let exchange = |socket: &mut TcpStream, frames: &[u8]| {
-        socket.write_all(&[frames, &frame(ping, 0, 0, &[0; 8])].concat()).unwrap();
-        let mut header = [0; 9];
-        while header[3] != ping {
-            socket.read_exact(&mut header).unwrap();
-            let length = u16::from_be_bytes([header[1], header[2]]);
-            socket.read_exact(&mut vec![0; length.into()]).unwrap();
-        }
-    };
-    // In HPACK: POST, http, and a path that gets a 404.
-    let head = b"\x83\x86\x01\x01x\x04\x02/x";
-    let post = |id| [frame(headers, 4, id, head), frame(data, 0, id, &[0; 16_000]).repeat(60)];
     let posts = Vec::from_iter((1..32).step_by(2).map(|id| post(id).concat())).concat();
 
     let fleet = start("--decode 1 --profile instant");
     let (address, before_mib) = (gateway(&fleet, 0).address.to_string(), peak_memory_mib(&fleet));
     let _held: [_; 8] = std::array::from_fn(|_| {
-        let mut socket = connect_and_send(&address, b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n");
-        let window_of_zero = frame(settings, 0, 0, &[0, 4, 0, 0, 0, 0]);
-        exchange(&mut socket, &window_of_zero);
-        exchange(&mut socket, &frame(settings, 1, 0, &[]));
-        exchange(&mut socket, &posts);
+        let mut socket = connect_with_no_window(&address);
+        assert!(exchange(&mut socket, &posts));
         socket
     });
     // They sent 117 MiB.
     let growth_mib = peak_memory_mib(&fleet) - before_mib;
     assert!(growth_mib < 32, "{growth_mib} MiB");
+}
+
+#[test]
+fn whatever_h2_is_made_to_hold_stays_within_a_gateways_memory_and_ends_no_other_stream() {
+    let streams = |count: u32, frames: &dyn Fn(u32) -> Vec<u8>| {
+        Vec::from_iter((0..count).flat_map(|it| frames(2 * it + 1)))
+    };
+    // h2's table keeps an indexed path as a slice of its whole block, here with 60,000 bytes of host.
+    let pinned = [&b"\x82\x86\x01\x7f\xe1\xd3\x03"[..], &[b'a'; 60_000], b"\x44\x01/"].concat();
+    // h2 resets a request that has only a method by itself, and remembers that.
+    let floods = [
+        (24, streams(107, &|id| last_headers(id, &pinned))),
+        (300, streams(1000, &|id| frame(HEADERS, END_HEADERS, id, b"\x82"))),
+    ];
+    let [etcd] = Etcd::cluster();
+    let _workers = start(&format!("--gateways 0 --decode 1 {}", etcd.flags()));
+    for (connections, flood) in floods {
+        let gateway = Lone::start(&format!("gateway --memory-mib 64 {}", etcd.flags()));
+        let (api, chat) = (gateway.ready_api().over_http2(), Chat::new(1, ENDLESS));
+        let (stream, before_mib) = (api.open(&chat), peak_mib_of(gateway.pid));
+        let _held = Vec::from_iter((0..connections).map(|_| {
+            let mut socket = connect_with_no_window(gateway.address("http"));
+            exchange(&mut socket, &flood);
+            socket
+        }));
+        // Connections have 32 MiB, and each thread's heap keeps some of what is freed.
+        let growth_mib = peak_mib_of(gateway.pid) - before_mib;
+        assert!(growth_mib < 100, "{connections} connections: {growth_mib} MiB");
+        assert_eq!(api.cancel(&chat), 200);
+        chat.assert_cut_short(&stream.answer(), "cancelled");
+    }
+}
+
+#[test]
+fn late_trailers_are_neither_kept_nor_a_reason_to_close_their_connection() {
+    let fleet = start("--decode 1 --profile instant");
+    let mut socket = connect_with_no_window(&gateway(&fleet, 0).address.to_string());
+    let ids = || (1..2000).step_by(2);
+    let head = b"\x83\x86\x01\x01x\x04\x05/v1/x";
+    assert!(exchange(
+        &mut socket,
+        &Vec::from_iter(ids().flat_map(|id| frame(HEADERS, END_HEADERS, id, head)))
+    ));
+    // A body is awaited for a second after its response has gone, and these responses cannot go.
+    thread::sleep(Duration::from_millis(1500));
+    let names = (b'a'..b's').flat_map(|first| (b'a'..=b'z').map(move |second| [first, second]));
+    let trailers = Vec::from_iter(names.flat_map(|[first, second]| [0, 2, first, second, 0]));
+    let before_mib = peak_memory_mib(&fleet);
+    assert!(exchange(
+        &mut socket,
+        &Vec::from_iter(ids().flat_map(|id| last_headers(id, &trailers)))
+    ));
+    let growth_mib = peak_memory_mib(&fleet) - before_mib;
+    assert!(growth_mib < 16, "{growth_mib} MiB");
+}
+
+#[test]
+fn a_connection_outlasts_the_refusal_of_thousands_of_requests_whose_bodies_are_on_their_way() {
+    let fleet = start("--decode 1 --profile instant");
+    let mut socket = connect_with_no_window(&gateway(&fleet, 0).address.to_string());
+    let each = |kind, flags, payload| {
+        Vec::from_iter((1..10_000).step_by(2).flat_map(|id| frame(kind, flags, id, payload)))
+    };
+    assert!(exchange(&mut socket, &each(HEADERS, END_HEADERS, NO_ROUTE)));
+    assert!(exchange(&mut socket, &each(DATA, 0, b"x").repeat(10)));
+    assert!(exchange(&mut socket, &each(DATA, END_STREAM, b"x")));
+}
+
+#[test]
+fn a_connection_that_keeps_changing_its_settings_is_closed() {
+    let fleet = start("--decode 1 --profile instant");
+    let mut socket = connect_with_no_window(&gateway(&fleet, 0).address.to_string());
+    let changes = [window_of(1), window_of(0)].concat();
+    assert!(exchange(&mut socket, &changes.repeat(10)));
+    assert!(!exchange(&mut socket, &changes.repeat(500)));
+}
+
+#[test]
+fn a_body_that_is_announced_is_charged_before_it_comes() {
+    let fleet = start("--decode 1 --profile instant");
+    let head = format!("{CHAT_HEAD}Content-Length: 200000\r\n\r\n");
+    let _held = connect_and_send(&gateway(&fleet, 0).address.to_string(), head.as_bytes());
+    wait_until("the charge", || {
+        fleet.node("gateway-0").unwrap().metrics().unwrap().0[r#"baton_http_charged_bytes{kind="requests"}"#]
+            >= 200_000.0
+    });
 }
 
 #[test]

@@ -6,8 +6,8 @@ use std::time::{Duration, SystemTime};
 
 use tokio::sync::mpsc;
 
-use crate::Update;
 pub use crate::telemetry::{Milestone, SpanEvent};
+use crate::{Code, Ending, Error, Update};
 
 /// Beyond this, traces are dropped: a slow collector must cost the gateway nothing.
 const QUEUED_TRACES_MAX: usize = 4096;
@@ -35,7 +35,14 @@ pub struct FinishedTrace {
     pub ended: Duration,
     pub request_id: Box<str>,
     /// None if the client hung up.
-    pub last: Option<Update>,
+    pub outcome: Option<Outcome>,
+}
+
+/// A trace waits in a queue that is charged to nobody, so this can hold nothing on the heap.
+#[derive(Clone, Copy)]
+pub enum Outcome {
+    Answered { prompt_tokens: u32, completion_tokens: u32 },
+    Failed(Code),
 }
 
 pub struct Tracer {
@@ -74,6 +81,18 @@ impl Tracer {
 
     pub(super) fn dropped(&self) -> u64 {
         self.dropped.load(Relaxed)
+    }
+}
+
+impl Outcome {
+    pub(super) fn of(last: &Update) -> Option<Self> {
+        match *last {
+            Update::Finished(Ending { prompt_tokens, completion_tokens, .. }) => {
+                Some(Self::Answered { prompt_tokens, completion_tokens })
+            }
+            Update::Failed(Error { code, .. }) => Some(Self::Failed(code)),
+            Update::Start(_) | Update::Tokens(_) | Update::Moved(_) => None,
+        }
     }
 }
 

@@ -2,8 +2,8 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use baton_gateway::shell::traces::{FinishedTrace, Milestone, SpanEvent, Trace};
-use baton_gateway::{Code, Update};
+use baton_gateway::Code;
+use baton_gateway::shell::traces::{FinishedTrace, Milestone, Outcome, SpanEvent, Trace};
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -55,20 +55,20 @@ fn root(finished: &FinishedTrace, model: &str) -> Span {
         text("gen_ai.request.model", model),
         text("gen_ai.request.id", &finished.request_id),
     ];
-    match &finished.last {
-        Some(Update::Finished(ending)) => attributes.extend([
+    match finished.outcome {
+        Some(Outcome::Answered { prompt_tokens, completion_tokens }) => attributes.extend([
             text("baton.outcome", "ok"),
-            number("gen_ai.usage.input_tokens", ending.prompt_tokens),
-            number("gen_ai.usage.output_tokens", ending.completion_tokens),
+            number("gen_ai.usage.input_tokens", prompt_tokens),
+            number("gen_ai.usage.output_tokens", completion_tokens),
         ]),
-        Some(Update::Failed(error)) => {
-            attributes.push(text("baton.outcome", error.code.as_str()));
-            if error.code != Code::Cancelled {
-                attributes.push(text("error.type", error.code.as_str()));
+        Some(Outcome::Failed(code)) => {
+            attributes.push(text("baton.outcome", code.as_str()));
+            if code != Code::Cancelled {
+                attributes.push(text("error.type", code.as_str()));
                 status = Some(json!({"code": FAILED}));
             }
         }
-        _ => attributes.push(text("baton.outcome", "closed")),
+        None => attributes.push(text("baton.outcome", "closed")),
     }
     Span {
         trace_id: format!("{:032x}", parent.map_or_else(rand::random, |parent| parent.trace)),

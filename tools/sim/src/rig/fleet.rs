@@ -311,7 +311,7 @@ impl Rig {
         for (client, update) in Vec::from_iter(self.gateway.poll_updates()) {
             let answer = self.answers.get_mut(&client).expect("only clients get updates");
             answer.hear(update);
-            if answer.succeeded() && !answer.is_unread {
+            if answer.ending.is_some() && !answer.is_unread {
                 self.gateway.handle_close(self.now, client);
             }
         }

@@ -3,6 +3,7 @@
 mod chat;
 mod engine;
 mod etcd;
+pub mod frames;
 mod http;
 mod lone;
 mod programs;

@@ -1,0 +1,60 @@
+//! HTTP/2 by hand, for what no HTTP client would send.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use super::connect_and_send;
+
+pub const DATA: u8 = 0;
+pub const HEADERS: u8 = 1;
+pub const SETTINGS: u8 = 4;
+const PING: u8 = 6;
+const CONTINUATION: u8 = 9;
+
+pub const END_STREAM: u8 = 1;
+pub const END_HEADERS: u8 = 4;
+
+const PAYLOAD_BYTES_MAX: usize = 16 << 10;
+
+pub fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    let length = (payload.len() as u32).to_be_bytes();
+    [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+}
+
+/// A block of HPACK of any length, which ends its stream.
+pub fn last_headers(stream: u32, block: &[u8]) -> Vec<u8> {
+    let last = block.len().div_ceil(PAYLOAD_BYTES_MAX) - 1;
+    let frames = block.chunks(PAYLOAD_BYTES_MAX).enumerate().flat_map(|(index, piece)| {
+        let (kind, flags) = if index == 0 { (HEADERS, END_STREAM) } else { (CONTINUATION, 0) };
+        frame(kind, flags | if index == last { END_HEADERS } else { 0 }, stream, piece)
+    });
+    frames.collect()
+}
+
+/// Each stream's window begins at that size.
+pub fn window_of(bytes: u32) -> Vec<u8> {
+    frame(SETTINGS, 0, 0, &[&[0, 4][..], &bytes.to_be_bytes()].concat())
+}
+
+/// A connection on which no response can send its body.
+pub fn connect_with_no_window(address: &str) -> TcpStream {
+    let mut socket = connect_and_send(address, b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n");
+    assert!(
+        exchange(&mut socket, &window_of(0)) && exchange(&mut socket, &frame(SETTINGS, 1, 0, &[]))
+    );
+    socket
+}
+
+/// Returns when the gateway has handled `frames`. False if it has hung up.
+pub fn exchange(socket: &mut TcpStream, frames: &[u8]) -> bool {
+    let mut exchange = || {
+        socket.write_all(&[frames, &frame(PING, 0, 0, &[0; 8])].concat())?;
+        let mut head = [0; 9];
+        while head[3] != PING {
+            socket.read_exact(&mut head)?;
+            socket.read_exact(&mut vec![0; u16::from_be_bytes([head[1], head[2]]).into()])?;
+        }
+        std::io::Result::Ok(())
+    };
+    exchange().is_ok()
+}
