@@ -268,7 +268,10 @@ fn a_gateway_that_is_far_behind_refuses_new_requests_and_still_takes_turns() {
 }
 
 fn gateway_with_two_workers() -> Gateway {
-    gateway_among(&[("prefill", Role::Prefill), ("decode", Role::Decode)])
+    let mut gateway = gateway_node(member("me", Role::Gateway));
+    let nodes = [("prefill", Role::Prefill), ("decode", Role::Decode)];
+    list(&mut gateway, &nodes, Capabilities { parks: true, ..Capabilities::default() });
+    gateway
 }
 
 /// The clients that have just been told `code`.

@@ -127,21 +127,21 @@ fn whatever_h2_is_made_to_hold_stays_within_a_gateways_memory_and_ends_no_other_
     ];
     let [etcd] = Etcd::cluster();
     let _workers = start(&format!("--gateways 0 --decode 1 {}", etcd.flags()));
+    let gateway = Lone::start(&format!("gateway --memory-mib 64 --threads 1 {}", etcd.flags()));
+    let (api, chat) = (gateway.ready_api().over_http2(), Chat::new(1, ENDLESS));
+    let (stream, before_mib) = (api.open(&chat), peak_mib_of(gateway.pid));
     for (connections, flood) in floods {
-        let gateway = Lone::start(&format!("gateway --memory-mib 64 {}", etcd.flags()));
-        let (api, chat) = (gateway.ready_api().over_http2(), Chat::new(1, ENDLESS));
-        let (stream, before_mib) = (api.open(&chat), peak_mib_of(gateway.pid));
         let _held = Vec::from_iter((0..connections).map(|_| {
             let mut socket = connect_with_no_window(gateway.address("http"));
             exchange(&mut socket, &flood);
             socket
         }));
-        // Connections have 32 MiB, and each thread's heap keeps some of what is freed.
+        // Connections have 32 MiB, and the heap keeps some of what is freed.
         let growth_mib = peak_mib_of(gateway.pid) - before_mib;
-        assert!(growth_mib < 100, "{connections} connections: {growth_mib} MiB");
-        assert_eq!(api.cancel(&chat), 200);
-        chat.assert_cut_short(&stream.answer(), "cancelled");
+        assert!(growth_mib < 80, "{connections} connections: {growth_mib} MiB");
     }
+    assert_eq!(api.cancel(&chat), 200);
+    chat.assert_cut_short(&stream.answer(), "cancelled");
 }
 
 #[test]
