@@ -130,3 +130,10 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A layout that left things out](a-layout-that-left-things-out.md)
 - [A grammar cache with no salt](a-grammar-cache-with-no-salt.md)
 - [Work that vLLM cannot give back](work-that-vllm-cannot-give-back.md)
+- [What h2 holds is measured](what-h2-holds.md)
+- [Half a key was a key](half-a-key.md)
+- [A large file of keys stalled every cancel](keys-on-a-thread-of-their-own.md)
+- [TLS handshakes stopped a gateway](handshakes-have-a-thread.md)
+- [SETTINGS cost 16,000 times what they cost their sender](settings-are-rationed.md)
+- [Memory that was held before its charge, or after it](memory-with-no-payer.md)
+- [A recalled log passed no admission](a-recalled-log-is-admitted.md)

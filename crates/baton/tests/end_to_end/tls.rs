@@ -1,5 +1,6 @@
 //! TLS on the public port, with a client that shares no code with it.
 
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
@@ -37,6 +38,25 @@ fn client(fleet: &Fleet, trusted: &[&TempDir]) -> Command {
 fn answers_stream_over_tls_in_both_protocols_and_plain_text_is_refused() {
     let directory = certificates();
     output(&mut client(&start_with(&directory), &[&directory]));
+}
+
+#[test]
+fn handshakes_are_signed_on_a_thread_that_serves_no_streams() {
+    let directory = certificates();
+    let fleet = start_with(&directory);
+    let threads = fs::read_dir(format!("/proc/{}/task", fleet.node("gateway-0").unwrap().pid));
+    let mut threads = threads.unwrap().map(|it| it.unwrap().path());
+    let is_signer =
+        |it: &PathBuf| fs::read_to_string(it.join("comm")).is_ok_and(|it| it == "handshakes\n");
+    let signer = threads.find(is_signer).expect("handshakes have a thread");
+    // It only ever wakes for a handshake.
+    let wakes = || {
+        let status = fs::read_to_string(signer.join("status")).unwrap();
+        status.lines().find(|line| line.starts_with("voluntary_ctxt_switches")).unwrap().to_owned()
+    };
+    let before = wakes();
+    output(&mut client(&fleet, &[&directory]));
+    assert_ne!(wakes(), before);
 }
 
 #[test]

@@ -1,0 +1,18 @@
+# Half a key was a key
+
+**How it showed.** In an independent check, a file of keys that was being written made the start of a key valid, and gave later tenants 401. The last key could not be revoked.
+After a byte-order mark, the comment `# keys` was a tenant with the key `keys`.
+
+**Cause.** Whatever a read returned was taken for the whole file, and a file with no keys for a bad one.
+
+**Fix.** `reload.rs` takes a change once two reads agree, and no process has the file open for writing. Linux proves that by granting a read lease.
+A writer that dies leaves no sign, so a file that was changed in place must also end with a newline, or with a line that it had before. SIGHUP and a node's start override either rule, but not both.
+The secret and the certificates are read in the same way. A file of only comments revokes every key, and byte-order marks are skipped.
+
+**Test.** `a_file_is_not_taken_while_it_is_being_written_however_slowly` and its neighbours in `baton-transport`, and `keys::tests` in `baton-openai`.
+
+**Cost.** Files are read four times a second. A program that keeps the file open, or changes it in place with no last newline, must send SIGHUP, and the node's log says so.
+A node does not start on a file that is both open and unfinished. One test kept its secret like that, and now closes it.
+
+Only a file's owner or root gets a lease, and only on a local file. Elsewhere, a writer that pauses between two lines has those lines taken until it goes on,
+and so has half a line in a new file that is first seen during the pause. Renaming a finished file into place is always safe.
