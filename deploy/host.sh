@@ -20,7 +20,8 @@ up)
         echo $! >control.pid
     fi
     exec baton up --state-dir baton-state --host "$me" \
-        --gateways "$gateways" --prefill "$prefill" --decode "$decode" "$@"
+        --gateways "$gateways" --prefill "$prefill" --decode "$decode" \
+        --min-gateways "$(awk '{ all += $2 } END { print all }' "$hosts")" "$@"
     ;;
 load)
     # Each host with gateways is a shard, and sends their part of RATE. The others are only measured.

@@ -107,7 +107,7 @@ done
 for name in "${!links[@]}"; do
     [[ $name == all || -e /run/netns/$name ]] || { echo "--link $name: no such worker" >&2 && exit 2; }
 done
-start gateway-0 gateway $net.1 "$baton" gateway --members "$state/members.json" --http 127.0.0.1:8000
+start gateway-0 gateway $net.1 "$baton" gateway --members "$state/members.json" --http 127.0.0.1:8000 --min-gateways 1
 awk '{ printf "%s{\"name\":\"%s\",\"role\":\"%s\",\"address\":\"%s:7000\"}", (NR > 1 ? "," : "["), $1, $2, $3 }
     END { print "]" }' "$state/nodes" >"$state/list"
 mv "$state/list" "$state/members.json"

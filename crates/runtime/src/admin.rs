@@ -1,4 +1,4 @@
-//! The admin port: `/metrics`, `/health`, `/status` and `/fault`.
+//! The admin port: `/metrics`, `/health`, `/in-service`, `/status` and `/fault`.
 //!
 //! It asks for no key, and shares the node's thread and files. So it has a fixed number of
 //! connections, one request on each, and a fixed part of the time.
@@ -50,6 +50,11 @@ pub trait Admin: Shell {
 
     /// Whether the node could be given new work, and if not, why.
     fn readiness(&self) -> Result<(), String>;
+
+    /// Whether a balancer with one list for every route should send it anything.
+    fn is_in_service(&self) -> bool {
+        self.readiness().is_ok()
+    }
 
     /// Starts the fault that `json` describes. `None` if this node takes no faults.
     fn inject(&mut self, _json: &[u8]) -> Option<serde_json::Result<()>> {
@@ -147,6 +152,10 @@ async fn answer<S: Admin>(
         (&Method::GET, "/health") => match readiness(&driver) {
             Ok(()) => say(StatusCode::OK, "ready"),
             Err(reason) => say(StatusCode::SERVICE_UNAVAILABLE, &format!("not ready: {reason}")),
+        },
+        (&Method::GET, "/in-service") => match driver.inspect(|shell| shell.is_in_service()) {
+            true => say(StatusCode::OK, "in service"),
+            false => say(StatusCode::SERVICE_UNAVAILABLE, "out of service: /health says why"),
         },
         (&Method::POST, _) if request.headers().contains_key(ORIGIN) => {
             say(StatusCode::FORBIDDEN, "a web page may not post here")

@@ -8,20 +8,18 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use baton_protocol::Role;
 use clap::{Arg, Command};
 use toml::{Table, Value};
 
-use super::subcommand;
-
-const ROLES: [Role; 3] = [Role::Gateway, Role::Prefill, Role::Decode];
+/// The nodes', and the one that must reach the same list with the same secret.
+const SUBCOMMANDS: [&str; 4] = ["gateway", "prefill", "decode", "retire"];
 
 /// Lets the environment and the `--config` file set the flags of the nodes' subcommands.
 pub fn with_settings(command: Command) -> Result<Command> {
     let command = change_flags(command, with_variable);
     // A bad command line is reported when it is parsed in earnest.
     let Ok(first_look) = command.clone().try_get_matches() else { return Ok(command) };
-    let node = ROLES.into_iter().find_map(|role| first_look.subcommand_matches(subcommand(role)));
+    let node = SUBCOMMANDS.into_iter().find_map(|name| first_look.subcommand_matches(name));
     let Some(path) = node.and_then(|node| node.get_one::<PathBuf>("config")) else {
         return Ok(command);
     };
@@ -29,8 +27,13 @@ pub fn with_settings(command: Command) -> Result<Command> {
 }
 
 fn change_flags(mut command: Command, mut change: impl FnMut(Arg) -> Arg) -> Command {
-    for role in ROLES {
-        command = command.mut_subcommand(subcommand(role), |node| node.mut_args(&mut change));
+    for name in SUBCOMMANDS {
+        // A setting never says whom to retire, or forces that.
+        let mut change = |flag: Arg| match flag.get_id().as_str() {
+            "name" | "force" if name == "retire" => flag,
+            _ => change(flag),
+        };
+        command = command.mut_subcommand(name, |node| node.mut_args(&mut change));
     }
     command
 }

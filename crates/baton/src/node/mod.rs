@@ -7,6 +7,7 @@ mod args;
 mod config;
 mod gateway;
 mod log;
+mod name;
 mod nic;
 mod process;
 mod vllm;
@@ -21,8 +22,9 @@ pub use agent::{AgentArgs, agent};
 pub use announce::{Addresses, Announcement};
 pub use args::{GatewayArgs, Model, Ttft, WorkerArgs, slowdown};
 pub use config::with_settings;
-pub use gateway::gateway;
+pub use gateway::{SIZE_IS_NEEDED, gateway};
 pub use nic::nic;
+pub use process::{life_by_the_clock, membership, read_secret};
 pub use vllm::{check_installed, keep};
 pub use worker::worker;
 

@@ -5,11 +5,11 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 use std::process::Command;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use baton_cluster::membership::Servers;
 use baton_protocol::Role;
 
-use crate::node::{Addresses, Advertised};
+use crate::node::{Addresses, Advertised, SIZE_IS_NEEDED};
 
 /// Below the ports that a kernel gives to outgoing connections, even with a widened range.
 const BASE_PORT: u16 = 10_000;
@@ -24,6 +24,11 @@ pub struct Host {
     /// Listen on every interface, advertise this name or IP, and start each node's name with it.
     #[arg(long = "host", value_name = "HOST")]
     advertised: Option<Advertised>,
+
+    /// How many gateways the whole fleet has. With --etcd and --host, a host that has any needs it.
+    /// [default: --gateways]
+    #[arg(long, value_name = "N", env = "BATON_MIN_GATEWAYS")]
+    min_gateways: Option<u16>,
 
     /// The first of the internal ports, three for each node. 0 picks free ones.
     /// [default: 10000 with --host, otherwise 0]
@@ -46,6 +51,16 @@ pub struct Host {
 impl Host {
     pub fn is_one_of_many(&self) -> bool {
         self.etcd.is_given()
+    }
+
+    /// For the gateways of a host that has `own` of them.
+    pub fn min_gateways(&self, own: u16) -> Result<u16> {
+        let is_needed = self.is_one_of_many() && self.advertised.is_some();
+        ensure!(
+            !is_needed || self.min_gateways.is_some(),
+            "with --etcd and --host, {SIZE_IS_NEEDED}"
+        );
+        Ok(own.max(self.min_gateways.unwrap_or(own)))
     }
 
     pub fn advertised(&self) -> Option<Advertised> {

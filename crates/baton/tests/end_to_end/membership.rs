@@ -142,7 +142,7 @@ fn cancels_and_duplicates_reach_open_streams_while_gateways_join_and_leave() {
 fn hosts_that_each_run_some_roles_make_one_fleet() {
     let [etcd] = Etcd::cluster();
     let host = |name: &str, counts: &str| {
-        let flags = etcd.flags();
+        let flags = format!("--min-gateways 1 {}", etcd.flags());
         start(&format!("--host {name} --base-port 0 --insecure-without-api-keys {counts} {flags}"))
     };
     let workers = host("127.0.0.2", "--gateways 0 --prefill 1 --decode 2 --faults");

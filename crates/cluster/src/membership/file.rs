@@ -1,24 +1,24 @@
 //! Members listed in a file.
 
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::Duration;
 use std::{fs, io};
 
 use baton_protocol::Member;
+use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use super::FIRST_LIST_INTERVAL;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
+/// It compares the text, since a file can change, or become readable, with the same inode and time.
 pub(super) async fn watch(path: &Path, mut changed: impl FnMut(Vec<Member>)) {
     let mut seen = None;
     loop {
-        let version = fs::metadata(path).ok().map(|file| (file.ino(), file.modified().ok()));
-        if version.is_some() && version != seen {
-            seen = version;
-            match read(path) {
+        let text = fs::read(path).map_err(|error| error.kind());
+        if text != Err(io::ErrorKind::NotFound) && seen.as_ref() != Some(&text) {
+            match seen.insert(text).as_deref().map_err(|&kind| kind.into()).and_then(parse) {
                 Ok(members) => changed(members),
                 Err(error) => {
                     tracing::warn!(path = %path.display(), %error, "keeping the last list of members");
@@ -29,6 +29,48 @@ pub(super) async fn watch(path: &Path, mut changed: impl FnMut(Vec<Member>)) {
     }
 }
 
-fn read(path: &Path) -> io::Result<Vec<Member>> {
-    Ok(serde_json::from_slice(&fs::read(path)?)?)
+pub(super) fn read(path: &Path) -> io::Result<Vec<Member>> {
+    parse(&fs::read(path)?)
+}
+
+/// Puts `member` in place of its name's entry. Readers see the old file or the new one.
+pub(super) fn replace(path: &Path, member: &Member) -> io::Result<()> {
+    let path = fs::canonicalize(path)?;
+    let mut entries: Vec<Value> = serde_json::from_slice(&fs::read(&path)?)?;
+    entries.retain(|entry| entry["name"] != *member.name);
+    entries.push(json!(member));
+    let draft = path.with_added_extension("new");
+    fs::write(&draft, serde_json::to_string_pretty(&entries)? + "\n")?;
+    fs::set_permissions(&draft, fs::metadata(&path)?.permissions())?;
+    fs::rename(draft, path)
+}
+
+fn parse(text: &[u8]) -> io::Result<Vec<Member>> {
+    Ok(serde_json::from_slice(text)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::mpsc;
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_file_is_read_again_though_its_inode_and_time_stay_the_same() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let time = file.as_file().metadata().unwrap().modified().unwrap();
+        let write = |text: &str| {
+            fs::write(&file, text).unwrap();
+            file.as_file().set_modified(time).unwrap();
+        };
+        write("[]");
+        let (path, (sender, mut lists)) = (file.path().to_owned(), mpsc::channel(2));
+        tokio::spawn(async move { watch(&path, |it| sender.try_send(it).unwrap()).await });
+        assert_eq!(lists.recv().await, Some(Vec::new()));
+
+        write(r#"[{"name": "d", "role": "decode", "address": "here:1"}]"#);
+        let list = timeout(Duration::from_secs(60), lists.recv()).await;
+        assert_eq!(list.unwrap().unwrap().len(), 1);
+    }
 }

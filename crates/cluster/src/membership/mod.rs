@@ -1,17 +1,20 @@
 //! Who is in the fleet.
 //!
-//! The list is only a hint of whom to dial. Gateways judge health from their own links, and no
-//! request ever waits for it.
+//! The list says whom to dial, and which gateways have been retired. Gateways judge health from their
+//! own links, and no request ever waits for it.
 
 mod etcd;
 mod file;
+mod names;
 
+use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use baton_protocol::Member;
 
 pub use etcd::{Etcd, Record, Registration, Servers};
+pub use names::{Holder, Namesakes, Tenure};
 
 /// Until its first list has come a gateway is of no use, so it looks often.
 const FIRST_LIST_INTERVAL: Duration = Duration::from_millis(10);
@@ -20,11 +23,36 @@ const FIRST_LIST_INTERVAL: Duration = Duration::from_millis(10);
 pub enum Membership {
     /// A JSON array of members, which somebody else keeps up to date.
     File(PathBuf),
-    /// Each node lists itself, with [`Etcd::register`].
+    /// Each node lists itself.
     Etcd(Etcd),
 }
 
 impl Membership {
+    pub async fn list(&self) -> io::Result<Vec<Member>> {
+        match self {
+            Self::File(path) => file::read(path),
+            Self::Etcd(etcd) => etcd.list().await,
+        }
+    }
+
+    /// Waits for etcd. A file may be written only once its nodes have started, and until then is empty.
+    pub async fn wait_for_list(&self) -> Vec<Member> {
+        match self {
+            Self::File(path) => file::read(path).unwrap_or_default(),
+            Self::Etcd(etcd) => etcd.wait_for_list().await,
+        }
+    }
+
+    /// Records that this life of a gateway is over.
+    pub async fn retire(&self, gateway: &Member) -> io::Result<()> {
+        match self {
+            Self::File(path) => {
+                file::replace(path, &Member { address: Member::RETIRED.into(), ..gateway.clone() })
+            }
+            Self::Etcd(etcd) => etcd.retire(gateway).await,
+        }
+    }
+
     /// Calls `changed` with the whole list, first when it is known and then whenever it changes.
     pub async fn watch(self, changed: impl FnMut(Vec<Member>) + Send) {
         match self {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_protocol::Role;
+use baton_protocol::{Role, peer};
 use baton_runtime::Metrics;
 use serde_json::{Value, json};
 
@@ -27,6 +27,10 @@ impl Gateway {
         metrics.gauges("workers_short", "of", "Workers that have run short, by what they are short of", self.router.shortages());
         metrics.gauges("workers_unhealthy", "reason", "Workers that this gateway is avoiding", unhealthy);
         self.telemetry.counters.metrics(metrics);
+    }
+
+    pub(crate) fn census(&self) -> peer::Reply {
+        peer::Reply::Census(self.registry.census())
     }
 
     pub(crate) fn status(&self, now: Duration) -> Value {

@@ -7,12 +7,12 @@ mod request_log;
 mod tenants;
 pub mod traces;
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{io, mem};
 
 use baton_cluster::{Callee, Callers};
-use baton_protocol::{Call, CallerId, Reply};
+use baton_protocol::{Call, CallerId, Reply, peer};
 use baton_runtime::{Driver, Link, Metrics, Pump, Purpose, Secret, Shell, admin::Admin, net};
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
@@ -28,6 +28,8 @@ use crate::{Action, ClientId, Error, Gateway, LinkId, Update};
 pub struct GatewayShell {
     pub gateway: Gateway,
     model_name: String,
+    is_name_in_doubt: bool,
+    has_been_ready: bool,
     is_leaving: bool,
     secret: Secret,
     runtime: Handle,
@@ -50,6 +52,8 @@ pub fn start(
     Driver::start(GatewayShell {
         gateway,
         model_name: model_name.into(),
+        is_name_in_doubt: false,
+        has_been_ready: false,
         is_leaving: false,
         secret,
         runtime: Handle::current(),
@@ -63,6 +67,13 @@ pub fn start(
 }
 
 impl GatewayShell {
+    /// While another process may have its name, it answers no gateway. Those that called dial again.
+    pub fn doubt_name(&mut self, is_in_doubt: bool) {
+        if mem::replace(&mut self.is_name_in_doubt, is_in_doubt) != is_in_doubt {
+            self.callers.close_all();
+        }
+    }
+
     /// It serves on, until it is [drained](Gateway::drain).
     pub fn fail_health(&mut self) {
         self.is_leaving = true;
@@ -77,6 +88,7 @@ impl GatewayShell {
 impl Shell for GatewayShell {
     fn tick(&mut self, now: Duration) {
         self.gateway.tick(now);
+        self.has_been_ready = self.has_been_ready || self.gateway.is_ready();
     }
 
     fn settle(&mut self, now: Duration, driver: &Driver<Self>) -> Option<Duration> {
@@ -152,7 +164,13 @@ impl Callee for GatewayShell {
     }
 
     fn call(&mut self, now: Duration, caller: CallerId, call: Call) {
-        self.gateway.handle_call(now, caller, call);
+        match call {
+            Call::Peer(peer::Call::Census) => {
+                self.callers.reply(caller, &Reply::Peer(self.gateway.census()));
+            }
+            _ if self.is_name_in_doubt => {}
+            call => self.gateway.handle_call(now, caller, call),
+        }
     }
 
     fn hang_up(&mut self, _: Duration, caller: CallerId) {
@@ -174,6 +192,17 @@ impl Admin for GatewayShell {
     }
 
     fn readiness(&self) -> Result<(), String> {
-        if self.is_leaving { Err("it is draining".into()) } else { self.gateway.readiness() }
+        if self.is_leaving {
+            Err("it is draining".into())
+        } else if self.is_name_in_doubt {
+            Err("it must be sure that no other process has its --name".into())
+        } else {
+            self.gateway.readiness()
+        }
+    }
+
+    /// It must still get cancels while its workers are silent.
+    fn is_in_service(&self) -> bool {
+        self.has_been_ready && !self.is_leaving
     }
 }

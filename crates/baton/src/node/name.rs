@@ -1,0 +1,97 @@
+//! How a gateway takes its name, keeps it, and loses it.
+
+use std::time::Duration;
+
+use anyhow::{Error, Result, anyhow, ensure};
+use baton_cluster::membership::{Membership, Namesakes, Tenure};
+use baton_gateway::shell::GatewayShell;
+use baton_protocol::Member;
+use baton_runtime::{Driver, Secret};
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+/// A start waits no longer for the list. If that then has a later life, the gateway exits.
+const LIST_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Short, since every start takes this long while another gateway is silent.
+const WITNESS_PATIENCE: Duration = Duration::from_millis(250);
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+pub(super) struct Name {
+    pub me: Member,
+    membership: Membership,
+    secret: Secret,
+    /// `None` if the list could not be read.
+    namesakes: Option<Namesakes>,
+}
+
+impl Name {
+    /// Gives `me` a later life than any that is known, since a clock can go back.
+    pub async fn look_up(mut me: Member, membership: Membership, secret: Secret) -> Self {
+        let namesakes = match timeout(LIST_PATIENCE, membership.wait_for_list()).await {
+            Ok(list) => Some(Namesakes::find(&me.name, &list, &secret, WITNESS_PATIENCE).await),
+            Err(_) => None,
+        };
+        let last = namesakes.as_ref().and_then(|it| it.last(None));
+        me.life = me.life.after(last);
+        Self { me, membership, secret, namesakes }
+    }
+
+    /// Whether another process may have it. If so, this one must not answer for it yet.
+    pub fn is_in_doubt(&self) -> bool {
+        self.namesakes.as_ref().is_some_and(|it| it.may_rival(&self.me))
+    }
+
+    /// Waits until no other process has it.
+    pub async fn take(&mut self, driver: &Driver<GatewayShell>) -> Result<Tenure> {
+        let Self { me, membership, secret, namesakes } = self;
+        let mut reported = None;
+        loop {
+            let found = match namesakes.take() {
+                Some(found) => found,
+                None => {
+                    let list = membership.wait_for_list().await;
+                    Namesakes::find(&me.name, &list, secret, WITNESS_PATIENCE).await
+                }
+            };
+            let Some(holder) = found.holder(Some(me), secret).await else {
+                let last = found.last(Some(me));
+                ensure!(
+                    last.is_none_or(|it| it.life < me.life),
+                    "--name {}: a later process has had this name, or the clock has gone back: \
+                     start this one again",
+                    me.name
+                );
+                driver.inspect(|shell| shell.doubt_name(false));
+                return Ok(Tenure::new(me.clone(), last));
+            };
+            driver.inspect(|shell| shell.doubt_name(true));
+            if reported.as_ref() != Some(&holder) {
+                tracing::warn!(
+                    "another process has this --name, and {holder}: waiting for its end"
+                );
+                reported = Some(holder);
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Gives the gateway each new list, until one says that the name is no longer its own.
+    pub async fn keep(self, mut tenure: Tenure, driver: &Driver<GatewayShell>) -> Error {
+        let lost = Notify::new();
+        let follow = self.membership.watch(|members| {
+            if members.iter().any(|it| it.name == self.me.name && tenure.is_ended_by(it)) {
+                lost.notify_one();
+            } else {
+                driver.with(|shell, now| shell.gateway.handle_members(now, &members));
+            }
+        });
+        tokio::select! {
+            () = follow => {}
+            () = lost.notified() => {}
+        }
+        let name = self.me.name;
+        anyhow!("--name {name}: the list says that it is retired, or another process has taken it")
+    }
+}

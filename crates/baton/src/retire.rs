@@ -1,0 +1,71 @@
+//! `baton retire`: an operator's word that a gateway is gone for good.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use baton_cluster::membership::{Holder, Namesakes, Servers};
+use baton_protocol::{Member, Role};
+use baton_runtime::Secret;
+
+use crate::node::{life_by_the_clock, membership, read_secret};
+
+const WITNESS_PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The gateway's --name. Switch it off first: one that is only cut off may still have streams.
+    name: String,
+
+    /// A node's TOML file of settings, for those below.
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+
+    #[command(flatten)]
+    etcd: Servers,
+
+    /// Instead of --etcd, the gateways' JSON list of the fleet's nodes. It is rewritten.
+    #[arg(long, value_name = "FILE")]
+    members: Option<PathBuf>,
+
+    /// Holds the cluster secret, which otherwise comes from BATON_SECRET.
+    #[arg(long, value_name = "FILE")]
+    secret_file: Option<PathBuf>,
+
+    /// Even if nobody knows the name, or something that never answers has its port.
+    #[arg(long)]
+    force: bool,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(Args { name, etcd, members, secret_file, force, .. }: Args) -> Result<()> {
+    let secret = read_secret(secret_file.as_deref())?.unwrap_or_else(|| Secret::new(""));
+    let membership = membership(&etcd, members, &secret)?;
+    let list = membership.list().await.context("cannot read the list of members")?;
+    let namesakes = Namesakes::find(&name, &list, &secret, WITNESS_PATIENCE).await;
+    let gateway = match namesakes.last(None) {
+        Some(last) => last.clone(),
+        None if force => Member {
+            name: name.as_str().into(),
+            role: Role::Gateway,
+            address: Member::RETIRED.into(),
+            life: life_by_the_clock()?,
+        },
+        None => bail!(
+            "neither the list nor any gateway on it knows {name}: check the name and the cluster \
+             secret, or say --force"
+        ),
+    };
+    ensure!(gateway.role == Role::Gateway, "{name} is a worker, and needs no retiring");
+    match namesakes.holder(None, &secret).await {
+        None => {}
+        Some(Holder::PausedAt(_)) if force => {}
+        Some(holder @ Holder::PausedAt(_)) => {
+            bail!("{name} {holder}: kill it first, or say --force if that is another program")
+        }
+        Some(holder) => bail!("{name} {holder}: stop it with SIGTERM, and it retires by itself"),
+    }
+    membership.retire(&gateway).await.context("cannot write to the list of members")?;
+    println!("{name} is retired");
+    Ok(())
+}

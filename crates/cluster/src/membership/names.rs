@@ -1,0 +1,212 @@
+//! One process to a name: which had it last, and whether that one still runs.
+//!
+//! The list may be stale or wiped, so the gateways on it are asked too.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fmt, io};
+
+use baton_protocol::peer::{self, Sighting};
+use baton_protocol::{Call, Life, Member, Reply, Role};
+use baton_runtime::{Link, Purpose, Secret, net};
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+/// Time for a busy process to answer, or for TCP to send a lost packet again.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(1200);
+
+/// What the list and its gateways say of one name.
+pub struct Namesakes {
+    listed: Option<Member>,
+    /// Each with the name of the gateway that reported it.
+    sightings: Vec<(Arc<str>, Sighting)>,
+}
+
+/// A sign that a process of that name still runs.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Holder {
+    AnswersAt(Arc<str>),
+    /// It cannot be reached from here, but that gateway hears it.
+    HeardBy(Arc<str>),
+    /// Connections to that address are accepted and never answered, as a paused process's are.
+    PausedAt(Arc<str>),
+}
+
+impl fmt::Display for Holder {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::AnswersAt(address) => write!(out, "answers at {address}"),
+            Self::HeardBy(gateway) => write!(out, "answers {gateway}"),
+            Self::PausedAt(address) => write!(out, "seems to be paused at {address}"),
+        }
+    }
+}
+
+impl Namesakes {
+    /// Asks the other gateways on `list`, and waits no longer than `patience` for them.
+    pub async fn find(name: &str, list: &[Member], secret: &Secret, patience: Duration) -> Self {
+        let is_witness =
+            |it: &&Member| it.role == Role::Gateway && !it.is_retired() && &*it.name != name;
+        let asks = JoinSet::from_iter(list.iter().filter(is_witness).cloned().map(|witness| {
+            let secret = secret.clone();
+            async move { (timeout(patience, census(&witness, &secret)).await, witness.name) }
+        }));
+        let mut sightings = Vec::new();
+        for (answer, witness) in asks.join_all().await {
+            let all = answer.into_iter().flatten().flatten();
+            sightings
+                .extend(all.filter(|it| &*it.member.name == name).map(|it| (witness.clone(), it)));
+        }
+        Self { listed: list.iter().find(|it| &*it.name == name).cloned(), sightings }
+    }
+
+    /// The latest life that anybody knows of, other than `me`.
+    pub fn last(&self, me: Option<&Member>) -> Option<&Member> {
+        self.all().filter(|&it| Some(it) != me).max_by_key(|it| precedence(it))
+    }
+
+    /// Whether the name was last used at another address than `me`'s, and was not given up.
+    pub fn may_rival(&self, me: &Member) -> bool {
+        self.unretired().any(|it| is_rival(it, me))
+    }
+
+    /// Another process than `me` that has the name. If there is no sign of one, the operator's use of
+    /// the name is their word that it is dead.
+    pub async fn holder(&self, me: Option<&Member>, secret: &Secret) -> Option<Holder> {
+        let is_other = |it: &Member| me.is_none_or(|me| is_rival(it, me));
+        let mut probed = BTreeSet::new();
+        let others = self.unretired().filter(|it| is_other(it) && probed.insert(&it.address));
+        let probes = JoinSet::from_iter(others.cloned().map(|other| {
+            let (me, secret) = (me.cloned(), secret.clone());
+            async move {
+                // Two addresses may lead to one process.
+                let ask = timeout(PROBE_TIMEOUT, census(&other, &secret));
+                let (holder, answer) = tokio::join!(probe(&other, &secret), ask);
+                let is_me = answer.into_iter().flatten().flatten().any(|it| Some(it.member) == me);
+                holder.filter(|_| !is_me)
+            }
+        }));
+        let heard = self.sightings.iter().filter(|(_, it)| it.is_answering && is_other(&it.member));
+        let heard = heard.map(|(witness, _)| Holder::HeardBy(witness.clone()));
+        let signs = probes.join_all().await.into_iter().flatten().chain(heard);
+        signs.min_by_key(|it| matches!(it, Holder::PausedAt(_)))
+    }
+
+    fn all(&self) -> impl Iterator<Item = &Member> {
+        self.listed.iter().chain(self.sightings.iter().map(|(_, it)| &it.member))
+    }
+
+    fn unretired(&self) -> impl Iterator<Item = &Member> {
+        let ended = self.all().filter(|it| it.is_retired()).map(|it| it.life).max();
+        self.all().filter(move |it| !it.is_retired() && (it.life == Life::UNKNOWN || Some(it.life) > ended))
+    }
+}
+
+/// A file's entry has no life, and says where the name is meant to be, not where it has been.
+fn is_rival(other: &Member, me: &Member) -> bool {
+    other.address != me.address && ![Life::UNKNOWN, me.life].contains(&other.life)
+}
+
+/// Of two records of one name, the greater is the later news.
+pub(super) fn precedence(member: &Member) -> (Life, bool) {
+    (member.life, member.is_retired())
+}
+
+/// A refusal or silence proves nothing, and nor does another node's answer: they are all `None`.
+pub(super) async fn probe(member: &Member, secret: &Secret) -> Option<Holder> {
+    let address = member.address.clone();
+    let dial = net::dial(&address, secret, Purpose::Calls(member.id().0));
+    let connect = TcpStream::connect(&*address);
+    match tokio::join!(timeout(PROBE_TIMEOUT, dial), timeout(PROBE_TIMEOUT, connect)) {
+        (Ok(Ok(_)), _) => Some(Holder::AnswersAt(address)),
+        (Err(_), Ok(Ok(_))) => Some(Holder::PausedAt(address)),
+        _ => None,
+    }
+}
+
+async fn census(gateway: &Member, secret: &Secret) -> io::Result<Vec<Sighting>> {
+    let connection = net::dial(&gateway.address, secret, Purpose::Calls(gateway.id().0)).await?;
+    let ((link, pump), (answer, mut answered)) = (Link::new(), mpsc::channel(1));
+    link.send(&Call::Peer(peer::Call::Census));
+    let deliver = |mut replies: Vec<Reply>| {
+        if let Some(Reply::Peer(peer::Reply::Census(sightings))) = replies.pop() {
+            _ = answer.try_send(sightings);
+        }
+    };
+    tokio::select! {
+        error = pump.run(connection, deliver) => Err(error),
+        Some(sightings) = answered.recv() => Ok(sightings),
+    }
+}
+
+/// Judges the list's record of a gateway's own name.
+#[derive(Clone)]
+pub struct Tenure {
+    me: Member,
+    /// The life that was found to be over when this one began.
+    predecessor: Life,
+    was_listed: bool,
+}
+
+impl Tenure {
+    pub fn new(me: Member, predecessor: Option<&Member>) -> Self {
+        Self { me, predecessor: predecessor.map_or(Life::UNKNOWN, |it| it.life), was_listed: false }
+    }
+
+    pub fn me(&self) -> &Member {
+        &self.me
+    }
+
+    /// Whether `record` retires this gateway, or gives its name to another process. Once it has been
+    /// listed, an earlier life's record can only be a replay, or from a backup.
+    pub fn is_ended_by(&mut self, record: &Member) -> bool {
+        if *record == self.me {
+            self.was_listed = true;
+            false
+        } else if record.is_retired() {
+            record.life == Life::UNKNOWN || record.life >= self.me.life
+        } else if self.was_listed {
+            record.life >= self.me.life
+        } else {
+            record.life > self.predecessor
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn gateway(life: u64, address: &str) -> Member {
+        Member { name: "g".into(), role: Role::Gateway, address: address.into(), life: Life(life) }
+    }
+
+    #[test]
+    fn of_two_that_start_at_once_the_one_that_is_listed_first_keeps_the_name() {
+        let (predecessor, [early, late]) = (gateway(1, "a"), [gateway(5, "b"), gateway(6, "c")]);
+        for (me, first) in [(&early, &late), (&late, &early)] {
+            let mut tenure = Tenure::new(me.clone(), Some(&predecessor));
+            assert!(!tenure.is_ended_by(&predecessor));
+            assert!(tenure.is_ended_by(first));
+        }
+    }
+
+    #[test]
+    fn only_its_retirement_or_a_later_life_ends_a_gateway_that_has_been_listed() {
+        let mut tenure = Tenure::new(gateway(5, "here"), None);
+        for (life, address, ends_it) in [
+            (5, "here", false),
+            (4, "there", false),
+            (4, Member::RETIRED, false),
+            (0, "as a file has it", false),
+            (5, Member::RETIRED, true),
+            (0, Member::RETIRED, true),
+            (6, "there", true),
+        ] {
+            assert_eq!(tenure.is_ended_by(&gateway(life, address)), ends_it, "{life} {address}");
+        }
+    }
+}
