@@ -1,5 +1,13 @@
-# One etcd with no disk is enough: requests never wait for it, and if it comes back empty the nodes
-# register again. Only a gateway that is starting needs it. If that matters, use a cluster of your own.
+# One etcd is enough: requests never wait for it. Only a gateway that is starting, and `baton retire`,
+# need it. If that matters, use a cluster of your own. Its volume remembers the gateways that are silent.
+apiVersion: v1
+kind: PersistentVolumeClaim
+metadata: {name: baton-etcd}
+spec:
+  accessModes: [ReadWriteOnce]
+  resources:
+    requests: {storage: 4Gi}
+---
 apiVersion: apps/v1
 kind: Deployment
 metadata: {name: baton-etcd}
@@ -30,7 +38,7 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /data}
       volumes:
-        - {name: data, emptyDir: {}}
+        - {name: data, persistentVolumeClaim: {claimName: baton-etcd}}
 ---
 apiVersion: v1
 kind: Service

@@ -1,11 +1,14 @@
 # For TLS, add a certificate and its key to the secret, and give --tls-cert and --tls-key.
 apiVersion: apps/v1
-kind: Deployment
+# A gateway that was killed is waited for until it is back under its name, so the names must last.
+kind: StatefulSet
 metadata: {name: baton-gateway}
 spec:
-  replicas: 2
-  strategy:
-    rollingUpdate: {maxUnavailable: 0}
+  replicas: 3 # Keep --min-gateways the same.
+  serviceName: baton-gateway
+  podManagementPolicy: Parallel
+  # A rolling update would go on while a gateway is silent. Use deploy/restart-gateways.sh.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: baton, role: gateway}
   template:
@@ -13,7 +16,14 @@ spec:
       labels: {app: baton, role: gateway}
       annotations: {prometheus.io/scrape: "true", prometheus.io/port: "7001"}
     spec:
-      terminationGracePeriodSeconds: 315
+      # The delay, the drain, and a minute to hand its cancels over.
+      terminationGracePeriodSeconds: 375
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: kubernetes.io/hostname
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {app: baton, role: gateway}
       automountServiceAccountToken: false
       # They would be variables that begin with BATON_, as settings do.
       enableServiceLinks: false
@@ -29,6 +39,7 @@ spec:
             - --listen=0.0.0.0:7000
             - --advertise=$(POD_IP)
             - --etcd=http://baton-etcd:2379
+            - --min-gateways=3
             - --secret-file=/etc/baton/secret
             - --log-format=json
             - --api-keys=/etc/baton/api-keys
@@ -42,8 +53,9 @@ spec:
             - {name: calls, containerPort: 7000}
             - {name: admin, containerPort: 7001}
             - {name: http, containerPort: 8000}
+          # Not /health: with no worker in reach, a gateway must still get its cancels.
           readinessProbe:
-            httpGet: {path: /health, port: admin}
+            httpGet: {path: /in-service, port: admin}
             periodSeconds: 2
           # Not /health, which fails for reasons that a restart would not cure.
           livenessProbe:
@@ -61,10 +73,21 @@ spec:
         - name: secret
           secret: {secretName: baton}
 ---
+# Gives each gateway a name in DNS, for `baton status`.
+apiVersion: v1
+kind: Service
+metadata: {name: baton-gateway}
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: {app: baton, role: gateway}
+  ports:
+    - {name: admin, port: 7001}
+---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata: {name: baton-gateway}
 spec:
-  maxUnavailable: 25%
+  maxUnavailable: 1
   selector:
     matchLabels: {app: baton, role: gateway}

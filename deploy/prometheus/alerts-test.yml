@@ -23,3 +23,18 @@ tests:
           - {labels: '{promise="P3"}', value: 1}
           - {labels: '{promise="P4"}', value: 1}
           - {labels: '{promise="P5"}', value: 2}
+
+  # One gateway restarts, and later another is lost. Only that one is named, and only once.
+  - interval: 30s
+    input_series:
+      - {series: 'baton_gateway_awaited{instance="a",gateway="b"}', values: 0 1 0x10}
+      - {series: 'baton_gateway_awaited{instance="a",gateway="c"}', values: 0x4 1x6}
+      - {series: 'baton_gateway_awaited{instance="b",gateway="c"}', values: 0x4 1x6}
+      - {series: 'baton_gateway_joining{instance="b"}', values: 0 1 0x2 1x6}
+    promql_expr_test:
+      - {eval_time: 2m, expr: 'ALERTS{alertstate="firing"}', exp_samples: []}
+      - eval_time: 5m
+        expr: count by (alertname, gateway, instance) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="BatonGatewayAwaited", gateway="c"}', value: 1}
+          - {labels: '{alertname="BatonGatewayJoining", instance="b"}', value: 1}

@@ -83,6 +83,22 @@ groups:
           summary: Gateways are avoiding a worker that is {{ $labels.reason }}.
           description: Its traffic has gone to the others. `baton status` says which it is.
 
+      - alert: BatonGatewayAwaited
+        expr: max by (gateway) (baton_gateway_awaited) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Other gateways are waiting for {{ $labels.gateway }}.
+          description: Some cancels and clients' IDs are refused. Restart no other gateway. Bring it back, or switch it off and run `baton retire {{ $labels.gateway }}`.
+
+      - alert: BatonGatewayJoining
+        expr: baton_gateway_joining > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} serves only requests that bring no ID."
+          description: It may know fewer gateways than --min-gateways. `baton status` says why.
+
       - alert: BatonCancelsUnconfirmed
         expr: increase(baton_cancels_unconfirmed_total[2m]) > 0
         for: 3m

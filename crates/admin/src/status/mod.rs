@@ -49,6 +49,10 @@ pub struct NodeStatus {
     pub streams: Option<u64>,
     pub pages: BTreeMap<String, u64>,
     pub tokens: f64,
+    /// The gateways that this one is waiting for.
+    pub awaited: Vec<Awaited>,
+    /// Why this gateway serves only requests that bring no ID.
+    pub joining: Option<String>,
     pub requests_stuck: f64,
     pub are_transfers_stalled: bool,
     /// After a fault, or to leave a worker.
@@ -60,6 +64,13 @@ pub struct NodeStatus {
     pub outcomes: BTreeMap<String, f64>,
     /// How many first tokens came within each number of seconds.
     pub first_tokens: BTreeMap<String, f64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Awaited {
+    pub name: String,
+    /// Otherwise it answers, and has yet to hand over its IDs and cancels.
+    pub is_silent: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,6 +118,9 @@ struct StatusBody {
     role: Role,
     #[serde(default)]
     peers: Vec<Peer>,
+    #[serde(default)]
+    awaited: Vec<Awaited>,
+    joining: Option<String>,
 }
 
 /// What a gateway thinks of another node.
@@ -204,7 +218,36 @@ fn troubles(nodes: &[NodeStatus], quarantine: &[Ticket]) -> Vec<String> {
         let reason = node.reason.as_deref().unwrap_or("the gateways are avoiding it");
         troubles.push(format!("{} is {}: {reason}", node.name, node.health));
     }
+    troubles.extend(waits(nodes));
     troubles
+}
+
+/// One line for each gateway that is waited for, and for each that has not joined the others.
+fn waits(nodes: &[NodeStatus]) -> impl Iterator<Item = String> {
+    let mut waiting = BTreeMap::<_, Vec<_>>::new();
+    for node in nodes {
+        for Awaited { name, is_silent } in &node.awaited {
+            waiting.entry((name, *is_silent)).or_default().push(&node.name);
+        }
+    }
+    let awaited = waiting.into_iter().map(|((name, is_silent), waiting)| {
+        let who = match waiting.len() - 1 {
+            0 => format!("{} is", waiting[0]),
+            more => format!("{} and {more} more are", waiting[0]),
+        };
+        if is_silent {
+            format!(
+                "{who} waiting for {name}, which is silent. Restart no other gateway. Bring it \
+                 back, or switch it off and run `baton retire {name}`"
+            )
+        } else {
+            format!("{who} waiting for {name} to hand over its IDs and cancels")
+        }
+    });
+    awaited.chain(nodes.iter().filter_map(|node| {
+        let reason = node.joining.as_ref()?;
+        Some(format!("{} serves only requests that bring no ID: {reason}", node.name))
+    }))
 }
 
 impl fmt::Display for Health {
@@ -243,6 +286,8 @@ impl Contact {
             streams: status.streams,
             pages: status.pages,
             tokens: metrics.get("baton_generation_tokens_total"),
+            awaited: status.awaited,
+            joining: status.joining,
             requests_stuck: metrics.get("baton_requests_stuck"),
             are_transfers_stalled: metrics.get("baton_transfers_stalled") > 0.0,
             streams_moved: metrics.get(STREAMS_MOVED) + metrics.get("baton_streams_migrated_total"),

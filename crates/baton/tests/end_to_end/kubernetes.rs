@@ -1,6 +1,7 @@
 //! The manifests, as far as they can be tried without a cluster.
 
 use std::fs;
+use std::iter::repeat_n;
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::process::Command;
@@ -22,17 +23,17 @@ fn list(value: &Value) -> impl Iterator<Item = &Value> {
     value.as_array().into_iter().flatten()
 }
 
-fn container_of(deployment: &str) -> Value {
+fn spec_of(workload: &str) -> Value {
     const TO_JSON: &str = "import json, sys, yaml
 print(json.dumps([it for path in sys.argv[1:] for it in yaml.safe_load_all(open(path))]))";
     let mut python = Command::new(installed("python"));
     let objects = output(python.args(["-c", TO_JSON]).args(manifests()));
     let objects: Value = serde_json::from_str(&objects).unwrap();
-    let is_it = |it: &&Value| it["kind"] == "Deployment" && it["metadata"]["name"] == deployment;
-    list(&objects).find(is_it).unwrap()["spec"]["template"]["spec"]["containers"][0].clone()
+    let is_it = |it: &&Value| it["spec"]["template"].is_object() && it["metadata"]["name"] == workload;
+    list(&objects).find(is_it).unwrap()["spec"].clone()
 }
 
-/// A deployment's container, with a loopback address for its network and a directory for its volume.
+/// A workload's container, with a loopback address for its network and a directory for its volume.
 struct Pod {
     ip: Ipv4Addr,
     container: Value,
@@ -41,8 +42,8 @@ struct Pod {
 }
 
 impl Pod {
-    fn start(name: &str, ip: Ipv4Addr, etcd: Ipv4Addr) -> Self {
-        let container = container_of(name);
+    fn start(workload: &str, ip: Ipv4Addr, etcd: Ipv4Addr) -> Self {
+        let container = spec_of(workload)["template"]["spec"]["containers"][0].clone();
         let volume = tempfile::tempdir().unwrap();
         fs::write(volume.path().join("secret"), SECRET).unwrap();
         fs::write(volume.path().join("api-keys"), "tenant key\n").unwrap();
@@ -57,7 +58,7 @@ impl Pod {
         for variable in list(&container["env"]) {
             let value = match variable["valueFrom"]["fieldRef"]["fieldPath"].as_str() {
                 Some("status.podIP") => ip.to_string(),
-                Some("metadata.name") => name.into(),
+                Some("metadata.name") => format!("{workload}-{}", ip.octets()[3]),
                 _ => panic!("this test cannot supply {variable}"),
             };
             changes.push((format!("$({})", variable["name"].as_str().unwrap()), value));
@@ -96,12 +97,19 @@ fn the_command_lines_in_the_manifests_make_a_fleet_that_serves_and_drains() {
     let [a, b, c, _] = own_loopback().octets();
     let ip = |host| Ipv4Addr::new(a, b, c, host);
     let etcd = Pod::start("baton-etcd", ip(1), ip(1));
-    let mut pods = [("baton-gateway", 2), ("baton-prefill", 3), ("baton-decode", 4)]
-        .map(|(name, host)| Pod::start(name, ip(host), etcd.ip));
+    let gateways = spec_of("baton-gateway")["replicas"].as_u64().unwrap() as usize;
+    let workloads = repeat_n("baton-gateway", gateways).chain(["baton-prefill", "baton-decode"]);
+    let mut pods =
+        Vec::from_iter(workloads.zip(2..).map(|(it, host)| Pod::start(it, ip(host), etcd.ip)));
     wait_until("etcd", || etcd.passes("readinessProbe"));
     for pod in &pods {
         wait_until("the probes", || pod.passes("readinessProbe") && pod.passes("livenessProbe"));
     }
+
+    let admins = Vec::from_iter(pods[..gateways].iter().map(|it| format!("http://{}:7001", it.ip)));
+    let mut status = Command::new(BATON);
+    status.arg("status").args(admins);
+    wait_until("the gateways to be whole", || status.output().unwrap().status.success());
 
     let address = (pods[0].ip, pods[0].port(&"http".into())).into();
     let (api, chat) = (Gateway { address, version: Version::HTTP_11 }, Chat::new(4, 20));
@@ -112,4 +120,22 @@ fn the_command_lines_in_the_manifests_make_a_fleet_that_serves_and_drains() {
         pod.process.wait_for_success();
     }
     chat.assert_answered(&reply.answer());
+}
+
+#[test]
+fn a_gateway_stays_in_the_service_for_cancels_while_it_has_no_worker() {
+    let [a, b, c, _] = own_loopback().octets();
+    let ip = |host| Ipv4Addr::new(a, b, c, host);
+    let etcd = Pod::start("baton-etcd", ip(1), ip(1));
+    let gateway = Pod::start("baton-gateway", ip(2), etcd.ip);
+    wait_until("the admin port", || gateway.passes("livenessProbe"));
+    assert!(!gateway.passes("readinessProbe"));
+    let workers = [("baton-prefill", 3), ("baton-decode", 4)]
+        .map(|(workload, host)| Pod::start(workload, ip(host), etcd.ip));
+    wait_until("it to be in service", || gateway.passes("readinessProbe"));
+
+    drop(workers);
+    let admin = format!("http://{}:7001", gateway.ip);
+    wait_until("its health to fail", || call_admin(&admin, "GET /health", "").is_err());
+    assert!(gateway.passes("readinessProbe"));
 }

@@ -18,6 +18,7 @@ mod large_fleet;
 mod late_writes;
 mod live_page;
 mod logs_and_traces;
+mod lost_gateways;
 mod membership;
 mod memory;
 mod metrics;

@@ -1,0 +1,302 @@
+//! Gateways that are killed, replaced or retired, and what an operator is told meanwhile.
+
+use std::fs;
+use std::process::Command;
+
+use baton_lab::fleet::{Fleet, Signal, signal};
+use serde_json::json;
+use tempfile::NamedTempFile;
+
+use crate::support::{
+    BATON, Chat, DEPLOY, ENDLESS, Etcd, Lone, baton, complaint, output, start, wait_until,
+};
+
+/// Two workers, and a list that gateways can join.
+enum Stage {
+    Etcd { etcd: Etcd, _workers: Fleet },
+    File { file: NamedTempFile, workers: Box<[Lone; 2]> },
+}
+
+impl Stage {
+    fn on_etcd() -> Self {
+        let [etcd] = Etcd::cluster();
+        let _workers = start(&format!("--gateways 0 --decode 1 {}", etcd.flags()));
+        Self::Etcd { etcd, _workers }
+    }
+
+    fn on_a_file() -> Self {
+        let workers = ["prefill --name prefill", "decode --name decode"].map(Lone::start).into();
+        Self::File { file: NamedTempFile::new().unwrap(), workers }
+    }
+
+    fn etcd(&self) -> &Etcd {
+        let Self::Etcd { etcd, .. } = self else { panic!("the list is a file") };
+        etcd
+    }
+
+    fn flags(&self) -> String {
+        match self {
+            Self::Etcd { etcd, .. } => etcd.flags(),
+            Self::File { file, .. } => format!("--members {}", file.path().display()),
+        }
+    }
+
+    fn start(&self, name: &str) -> Lone {
+        Lone::start(&format!("gateway --name {name} --drain-timeout 1h {}", self.flags()))
+    }
+
+    /// In etcd they list themselves.
+    fn list(&self, gateways: &[(&str, &Lone)]) {
+        let Self::File { file, workers } = self else { return };
+        let nodes = workers.iter().map(|it| (it.role.name(), it)).chain(gateways.iter().copied());
+        let entry = |(name, node): (&str, &Lone)| {
+            json!({"name": name, "role": node.role, "address": node.address("listen")})
+        };
+        fs::write(file, json!(Vec::from_iter(nodes.map(entry))).to_string()).unwrap();
+    }
+
+    /// `a` and `b`, once they have caught up with each other.
+    fn pair(&self) -> [Lone; 2] {
+        let [a, b] = ["a", "b"].map(|name| self.start(name));
+        self.list(&[("a", &a), ("b", &b)]);
+        wait_until("the pair to meet", || knows(&a, "b") && knows(&b, "a"));
+        wait_until_whole(&[&a, &b]);
+        [a, b]
+    }
+
+    fn retire(&self, arguments: &str) -> Command {
+        baton(&format!("retire {arguments} {}", self.flags()))
+    }
+}
+
+fn knows(gateway: &Lone, name: &str) -> bool {
+    let peers = &gateway.status().unwrap()["peers"];
+    peers.as_array().unwrap().iter().any(|it| it["name"] == name && it["state"] == "up")
+}
+
+/// What `baton status` says of them, if it fails.
+fn trouble(gateways: &[&Lone]) -> Option<String> {
+    let output = baton("status").args(gateways.iter().map(|it| &it.admin)).output().unwrap();
+    (!output.status.success()).then(|| String::from_utf8(output.stdout).unwrap())
+}
+
+#[track_caller]
+fn wait_until_whole(gateways: &[&Lone]) {
+    wait_until("status to find no trouble", || trouble(gateways).is_none());
+}
+
+#[track_caller]
+fn wait_for_trouble(gateway: &Lone, words: &str) {
+    wait_until(words, || trouble(&[gateway]).is_some_and(|said| said.contains(words)));
+}
+
+fn awaits(gateway: &Lone, name: &str) -> bool {
+    gateway.metrics().unwrap().get(&format!(r#"baton_gateway_awaited{{gateway="{name}"}}"#)) == 1.0
+}
+
+/// As a client would see it: it confirms cancels, and serves IDs whichever home they have.
+#[track_caller]
+fn assert_normal(gateway: &Lone) {
+    wait_until_whole(&[gateway]);
+    wait_until("a cancel to be confirmed", || gateway.api().cancel(&Chat::new(1, 1)) == 200);
+    for chat in [(); 8].map(|()| Chat::new(1, 1)) {
+        wait_until("a client's ID to be served", || gateway.api().ask(&chat).ending == "length");
+    }
+}
+
+/// The key of that name, and its record.
+fn record(etcd: &Etcd, name: &str) -> (String, String) {
+    let text = etcd.control(&format!("get --prefix baton/members/{name}/")).unwrap();
+    let (key, record) = text.split_once('\n').unwrap_or_default();
+    (key.into(), record.trim().into())
+}
+
+#[test]
+fn a_killed_gateway_is_named_and_waited_for_until_it_is_retired() {
+    for stage in [Stage::on_etcd(), Stage::on_a_file()] {
+        let [a, b] = stage.pair();
+        assert!(!awaits(&a, "b"));
+        drop(b);
+        wait_for_trouble(&a, "a is waiting for b");
+        assert!(awaits(&a, "b"));
+        assert_eq!(a.api().cancel(&Chat::new(1, 1)), 503);
+
+        wait_until("it to be retired", || stage.retire("b").output().unwrap().status.success());
+        assert_normal(&a);
+        assert!(!awaits(&a, "b"));
+        output(&mut stage.retire("b"));
+    }
+}
+
+#[test]
+fn a_gateway_can_be_retired_though_the_list_has_lost_it_and_its_name_can_be_used_again() {
+    for stage in [Stage::on_etcd(), Stage::on_a_file()] {
+        let [a, b] = stage.pair();
+        drop(b);
+        stage.list(&[("a", &a)]);
+        if let Stage::Etcd { etcd, .. } = &stage {
+            assert_eq!(etcd.control("del --prefix baton/members/b/").unwrap().trim(), "1");
+        }
+        wait_for_trouble(&a, "a is waiting for b");
+        wait_until("it to be retired", || stage.retire("b").output().unwrap().status.success());
+        assert_normal(&a);
+
+        let b = stage.start("b");
+        stage.list(&[("a", &a), ("b", &b)]);
+        wait_until("the pair to meet", || knows(&a, "b"));
+        assert_normal(&b);
+    }
+}
+
+#[test]
+fn retire_refuses_a_gateway_that_answers_or_is_paused_and_a_name_that_is_no_gateways() {
+    let stage = Stage::on_a_file();
+    let [a, b] = stage.pair();
+    let refuses = |arguments, reason| {
+        let said = complaint(&mut stage.retire(arguments));
+        assert!(said.contains("retires by itself") == (reason == "b answers"), "{said}");
+        assert!(said.contains(reason), "{said}");
+    };
+    refuses("b --force", "b answers");
+    refuses("decode", "is a worker");
+    refuses("c", "check the name");
+    stage.list(&[("a", &a)]);
+    refuses("b", "b answers");
+
+    signal(b.pid, Signal::STOP).unwrap();
+    wait_for_trouble(&a, "a is waiting for b");
+    refuses("b", "seems to be paused");
+}
+
+#[test]
+fn a_gateway_that_wakes_to_find_itself_retired_ends_its_streams_and_exits() {
+    let stage = Stage::on_etcd();
+    let ([a, mut b], chat) = (stage.pair(), Chat::new(1, ENDLESS));
+    let stream = b.api().open(&chat);
+    signal(b.pid, Signal::STOP).unwrap();
+    wait_for_trouble(&a, "a is waiting for b");
+    output(&mut stage.retire("b --force"));
+    assert_normal(&a);
+
+    signal(b.pid, Signal::CONT).unwrap();
+    chat.assert_cut_short(&stream.answer(), "unavailable");
+    wait_until("it to exit", || !b.is_running());
+    assert!(b.log().contains("it is retired"), "{}", b.log());
+}
+
+#[test]
+fn a_successor_answers_for_its_name_only_once_its_predecessor_has_gone() {
+    for stage in [Stage::on_etcd(), Stage::on_a_file()] {
+        let ([a, mut old], chat) = (stage.pair(), Chat::new(1, ENDLESS));
+        let stream = old.api().open(&chat);
+        old.drain();
+        let new = stage.start("b");
+        stage.list(&[("a", &a), ("b", &new)]);
+        new.assert_unready("another process has this --name, and answers");
+        assert_eq!(new.api().cancel(&chat), 503);
+
+        wait_until("the cancel to be heard by all", || a.api().cancel(&chat) == 200);
+        chat.assert_cut_short(&stream.answer(), "cancelled");
+        old.wait_for_exit();
+        assert_normal(&new);
+        assert_eq!(new.api().ask(&chat).ending, "cancelled");
+    }
+}
+
+#[test]
+fn a_worker_takes_a_gateways_name_only_once_that_gateway_has_gone() {
+    let stage = Stage::on_etcd();
+    let [a, b] = stage.pair();
+    let before = record(stage.etcd(), "b");
+    let worker = Lone::start(&format!("decode --name b {}", stage.flags()));
+    worker.wait_for_log("another process has this --name");
+    assert_eq!(record(stage.etcd(), "b"), before);
+
+    drop(b);
+    wait_until("the worker to be used", || worker.status().unwrap()["ready"] == true);
+    assert_normal(&a);
+}
+
+#[test]
+fn an_old_record_that_is_put_back_hides_no_stream_and_is_overwritten() {
+    let stage = Stage::on_etcd();
+    let (etcd, [a, b]) = (stage.etcd(), stage.pair());
+    let (key, old) = record(etcd, "b");
+    drop(b);
+    let (b, chat) = (stage.start("b"), Chat::new(1, ENDLESS));
+    wait_until_whole(&[&a, &b]);
+    let (stream, (_, new)) = (b.api().open(&chat), record(etcd, "b"));
+
+    etcd.control(&format!("put {key} {old}")).unwrap();
+    wait_until("the record to be mended", || record(etcd, "b").1 == new);
+    wait_until("the cancel to be heard by all", || a.api().cancel(&chat) == 200);
+    chat.assert_cut_short(&stream.answer(), "cancelled");
+}
+
+#[test]
+fn a_gateway_starts_under_a_name_whose_last_life_is_ahead_of_its_clock() {
+    let stage = Stage::on_a_file();
+    let Stage::File { file, .. } = &stage else { unreachable!() };
+    let life = 1_u64 << 46;
+    let retired = json!([{"name": "b", "role": "gateway", "address": "retired", "life": life}]);
+    fs::write(file, retired.to_string()).unwrap();
+    let [a, b] = stage.pair();
+
+    // Only its peer knows the life that it took.
+    drop(b);
+    let b = stage.start("b");
+    stage.list(&[("a", &a), ("b", &b)]);
+    assert_normal(&b);
+    drop(b);
+    wait_until("it to be retired", || stage.retire("b").output().unwrap().status.success());
+    assert!(fs::read_to_string(file).unwrap().contains(&(life + 2).to_string()));
+}
+
+#[test]
+fn beyond_loopback_the_fleets_size_is_demanded() {
+    for command in [
+        "gateway --listen 0.0.0.0:0 --advertise localhost --http 127.0.0.1:0",
+        "up --host localhost --port 0 --base-port 0 --insecure-without-api-keys --state-dir .",
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let mut command = baton(&format!("{command} --etcd http://127.0.0.1:1"));
+        let said = complaint(command.current_dir(&directory));
+        assert!(said.contains("--min-gateways") && said.contains("list of members is lost"), "{said}");
+    }
+}
+
+#[test]
+fn a_gateway_that_knows_too_few_others_says_so_and_serves_only_requests_with_no_id() {
+    let stage = Stage::on_etcd();
+    let a = Lone::start(&format!("gateway --name a --min-gateways 2 {}", stage.flags()));
+    a.ready_api().assert_answers(&Chat::new(1, 2).without_id());
+    wait_for_trouble(&a, "knows 1 of the 2 gateways that --min-gateways asks for");
+    assert_eq!(a.metrics().unwrap().get("baton_gateway_joining"), 1.0);
+    assert_eq!(a.api().ask(&Chat::new(1, 2)).text, "");
+    assert_eq!(a.api().cancel(&Chat::new(1, 1)), 503);
+
+    let _b = stage.start("b");
+    assert_normal(&a);
+}
+
+#[test]
+fn a_rolling_restart_goes_through_a_whole_fleet_and_stops_while_a_gateway_is_silent() {
+    let fleet = start("--gateways 3 --decode 1");
+    let gateways = || ["0", "1", "2"].map(|it| fleet.node(&format!("gateway-{it}")).unwrap());
+    let roll = |patience| {
+        let status = format!("{BATON} status {}", gateways().map(|it| it.admin).join(" "));
+        let restart = "stop() { kill $1; while [ -e /proc/$1 ]; do sleep 0.05; done; }; stop";
+        let mut script = Command::new(format!("{DEPLOY}/restart-gateways.sh"));
+        script.env("PATIENCE", patience).args([&status, restart]);
+        script.args(gateways().map(|it| it.pid.to_string()));
+        script
+    };
+    let first = gateways();
+    output(&mut roll("60"));
+    wait_until("new processes", || gateways().iter().zip(&first).all(|(it, old)| it.pid != old.pid));
+
+    let [untouched, _, silent] = gateways();
+    signal(silent.pid, Signal::STOP).unwrap();
+    let said = complaint(&mut roll("0"));
+    assert!(said.contains(&format!("Not restarted: {}", untouched.pid)), "{said}");
+}
