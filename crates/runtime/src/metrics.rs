@@ -104,7 +104,17 @@ impl Metrics {
         help: &str,
         values: impl IntoIterator<Item = (&'static str, usize)>,
     ) {
-        let samples = labelled(label, values).map(|(label, value)| ("", label, value));
+        self.labelled_gauges(name, help, labelled(label, values));
+    }
+
+    /// As [`Metrics::labelled_counters`].
+    pub fn labelled_gauges(
+        &mut self,
+        name: &str,
+        help: &str,
+        values: impl IntoIterator<Item = (String, impl Display)>,
+    ) {
+        let samples = values.into_iter().map(|(labels, value)| ("", labels, value));
         self.family(name, "gauge", help, samples);
     }
 

@@ -29,7 +29,8 @@ print(json.dumps([it for path in sys.argv[1:] for it in yaml.safe_load_all(open(
     let mut python = Command::new(installed("python"));
     let objects = output(python.args(["-c", TO_JSON]).args(manifests()));
     let objects: Value = serde_json::from_str(&objects).unwrap();
-    let is_it = |it: &&Value| it["spec"]["template"].is_object() && it["metadata"]["name"] == workload;
+    let is_it =
+        |it: &&Value| it["spec"]["template"].is_object() && it["metadata"]["name"] == workload;
     list(&objects).find(is_it).unwrap()["spec"].clone()
 }
 

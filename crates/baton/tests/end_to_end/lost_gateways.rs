@@ -49,9 +49,7 @@ impl Stage {
     fn list(&self, gateways: &[(&str, &Lone)]) {
         let Self::File { file, workers } = self else { return };
         let nodes = workers.iter().map(|it| (it.role.name(), it)).chain(gateways.iter().copied());
-        let entry = |(name, node): (&str, &Lone)| {
-            json!({"name": name, "role": node.role, "address": node.address("listen")})
-        };
+        let entry = |(name, node): (&str, &Lone)| json!({"name": name, "role": node.role, "address": node.address("listen")});
         fs::write(file, json!(Vec::from_iter(nodes.map(entry))).to_string()).unwrap();
     }
 
@@ -261,7 +259,10 @@ fn beyond_loopback_the_fleets_size_is_demanded() {
         let directory = tempfile::tempdir().unwrap();
         let mut command = baton(&format!("{command} --etcd http://127.0.0.1:1"));
         let said = complaint(command.current_dir(&directory));
-        assert!(said.contains("--min-gateways") && said.contains("list of members is lost"), "{said}");
+        assert!(
+            said.contains("--min-gateways") && said.contains("list of members is lost"),
+            "{said}"
+        );
     }
 }
 
@@ -269,7 +270,7 @@ fn beyond_loopback_the_fleets_size_is_demanded() {
 fn a_gateway_that_knows_too_few_others_says_so_and_serves_only_requests_with_no_id() {
     let stage = Stage::on_etcd();
     let a = Lone::start(&format!("gateway --name a --min-gateways 2 {}", stage.flags()));
-    a.ready_api().assert_answers(&Chat::new(1, 2).without_id());
+    a.ready_api().assert_answers(&Chat::new(1, 2).without("x-request-id"));
     wait_for_trouble(&a, "knows 1 of the 2 gateways that --min-gateways asks for");
     assert_eq!(a.metrics().unwrap().get("baton_gateway_joining"), 1.0);
     assert_eq!(a.api().ask(&Chat::new(1, 2)).text, "");
@@ -293,7 +294,9 @@ fn a_rolling_restart_goes_through_a_whole_fleet_and_stops_while_a_gateway_is_sil
     };
     let first = gateways();
     output(&mut roll("60"));
-    wait_until("new processes", || gateways().iter().zip(&first).all(|(it, old)| it.pid != old.pid));
+    wait_until("new processes", || {
+        gateways().iter().zip(&first).all(|(it, old)| it.pid != old.pid)
+    });
 
     let [untouched, _, silent] = gateways();
     signal(silent.pid, Signal::STOP).unwrap();

@@ -101,7 +101,9 @@ impl Namesakes {
 
     fn unretired(&self) -> impl Iterator<Item = &Member> {
         let ended = self.all().filter(|it| it.is_retired()).map(|it| it.life).max();
-        self.all().filter(move |it| !it.is_retired() && (it.life == Life::UNKNOWN || Some(it.life) > ended))
+        self.all().filter(move |it| {
+            !it.is_retired() && (it.life == Life::UNKNOWN || Some(it.life) > ended)
+        })
     }
 }
 

@@ -1,9 +1,11 @@
 //! What the gateway shows operators: its metrics and its status.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_protocol::{Role, peer};
-use baton_runtime::Metrics;
+use baton_registry::{Awaited, Joining};
+use baton_runtime::{Metrics, quoted};
 use serde_json::{Value, json};
 
 use super::Gateway;
@@ -26,6 +28,8 @@ impl Gateway {
         metrics.gauge("workers_wanted", "How many more workers the fleet needs, or could spare if negative", self.router.workers_wanted());
         metrics.gauges("workers_short", "of", "Workers that have run short, by what they are short of", self.router.shortages());
         metrics.gauges("workers_unhealthy", "reason", "Workers that this gateway is avoiding", unhealthy);
+        metrics.labelled_gauges("gateway_awaited", "Whether this gateway is waiting for that one to answer, or to hand over its IDs and cancels", self.waits());
+        metrics.gauge("gateway_joining", "Whether it has yet to join the other gateways, and serves only requests that bring no ID", u8::from(self.registry.joining().is_some()));
         self.telemetry.counters.metrics(metrics);
     }
 
@@ -37,6 +41,32 @@ impl Gateway {
         let gateway = |(name, state)| json!({"name": name, "role": Role::Gateway, "state": state});
         let peers =
             Value::from_iter(self.registry.status().map(gateway).chain(self.router.status(now)));
-        json!({"requests_open": self.requests.len(), "peers": peers})
+        let wait = |(name, what)| json!({"name": name, "is_silent": what == Awaited::Answer});
+        json!({
+            "requests_open": self.requests.len(),
+            "peers": peers,
+            "awaited": Value::from_iter(self.registry.awaited().into_iter().map(wait)),
+            "joining": self.registry.joining().map(explain),
+        })
+    }
+
+    /// For the label of each gateway that has not left, whether this one is waiting for it.
+    fn waits(&self) -> BTreeMap<String, u8> {
+        let label = |name: &str| format!("gateway={}", quoted(name));
+        let members = self.registry.census().into_iter().filter(|it| !it.member.is_retired());
+        let awaited = self.registry.awaited().into_iter().map(|(name, _)| (label(name), 1));
+        members.map(|it| (label(&it.member.name), 0)).chain(awaited).collect()
+    }
+}
+
+fn explain(joining: Joining) -> String {
+    match joining {
+        Joining::TooFewGateways { known, min } => format!(
+            "it knows {known} of the {min} gateways that --min-gateways asks for. Start the others, \
+             or if the fleet has shrunk, start it again with a lower number"
+        ),
+        Joining::NotListed => "its own record is not on the list".into(),
+        Joining::NotIntroduced => "no worker has said which gateways call it".into(),
+        Joining::NotGreeted => "another gateway has yet to answer it".into(),
     }
 }
