@@ -84,7 +84,7 @@ groups:
           description: Its traffic has gone to the others. `baton status` says which it is.
 
       - alert: BatonGatewayAwaited
-        expr: max by (gateway) (baton_gateway_awaited) > 0
+        expr: max by (gateway) (baton_gateway_awaited > 0)
         for: 1m
         labels: {severity: critical}
         annotations:

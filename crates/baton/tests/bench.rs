@@ -77,8 +77,8 @@ fn extra_traffic_comes_only_when_asked_for_and_pools_are_watched_throughout() {
 
 #[test]
 fn clients_of_a_gateway_that_goes_silent_resume_at_a_spare() {
-    let fleet = Fleet::start(BATON.as_ref(), ["--gateways=2", "--decode=2"]).unwrap();
-    let [first, spare] = fleet.nodes_of(Role::Gateway).unwrap().try_into().unwrap();
+    let fleet = Fleet::start(BATON.as_ref(), ["--gateways=3", "--decode=2"]).unwrap();
+    let [first, spare, _] = fleet.nodes_of(Role::Gateway).unwrap().try_into().unwrap();
     let [url, spare_url] = [&first, &spare].map(|node| node.url.clone().unwrap());
     let run = format!(
         "--url={url} --spare-url={spare_url} --reconnect --cut-off=0..30 --http2 --mix=fixed \

@@ -127,6 +127,29 @@ fn a_killed_gateway_is_named_and_waited_for_until_it_is_retired() {
 }
 
 #[test]
+fn one_of_a_pair_resumes_every_stream_of_the_other_and_serves_requests_with_no_id() {
+    let stage = Stage::on_etcd();
+    let [a, b] = stage.pair();
+    // So many that each gateway is the first home of some.
+    let streams = [(); 20].map(|()| Chat::new(1, 100)).map(|chat| {
+        let mut stream = b.api().open(&chat);
+        (stream.read_events(2), chat, stream)
+    });
+    signal(b.pid, Signal::STOP).unwrap();
+    let resumes = streams.each_ref().map(|(read, chat, _)| {
+        a.api().open(&chat.header("last-event-id", &read.event_ids.last().unwrap().0))
+    });
+    for ((read, chat, _), resume) in streams.iter().zip(resumes) {
+        let rest = resume.answer();
+        assert_eq!(
+            (format!("{}{}", read.text, rest.text), &*rest.ending),
+            (chat.expected(), "length")
+        );
+    }
+    a.api().assert_answers(&Chat::new(1, 2).without("x-request-id"));
+}
+
+#[test]
 fn a_gateway_can_be_retired_though_the_list_has_lost_it_and_its_name_can_be_used_again() {
     for stage in [Stage::on_etcd(), Stage::on_a_file()] {
         let [a, b] = stage.pair();
