@@ -137,3 +137,5 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [SETTINGS cost 16,000 times what they cost their sender](settings-are-rationed.md)
 - [Memory that was held before its charge, or after it](memory-with-no-payer.md)
 - [A recalled log passed no admission](a-recalled-log-is-admitted.md)
+- [One process to a name](one-process-to-a-name.md)
+- [A way out for the operator](a-way-out-for-the-operator.md)

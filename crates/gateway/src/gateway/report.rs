@@ -46,8 +46,13 @@ impl Gateway {
             "requests_open": self.requests.len(),
             "peers": peers,
             "awaited": Value::from_iter(self.registry.awaited().into_iter().map(wait)),
-            "joining": self.registry.joining().map(explain),
+            "joining": self.joining(),
         })
+    }
+
+    /// Why it serves only requests that bring no ID, if it does.
+    pub(crate) fn joining(&self) -> Option<String> {
+        self.registry.joining().map(explain)
     }
 
     /// For the label of each gateway that has not left, whether this one is waiting for it.

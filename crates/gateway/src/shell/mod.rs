@@ -25,11 +25,15 @@ use self::request_log::RequestLog;
 use self::traces::Tracer;
 use crate::{Action, ClientId, Error, Gateway, LinkId, Update};
 
+/// How soon, and how often, the log says why a gateway has not joined the others.
+const JOINING_WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
 pub struct GatewayShell {
     pub gateway: Gateway,
     model_name: String,
     is_name_in_doubt: bool,
     has_been_ready: bool,
+    joining_checked_at: Duration,
     is_leaving: bool,
     secret: Secret,
     runtime: Handle,
@@ -54,6 +58,7 @@ pub fn start(
         model_name: model_name.into(),
         is_name_in_doubt: false,
         has_been_ready: false,
+        joining_checked_at: Duration::ZERO,
         is_leaving: false,
         secret,
         runtime: Handle::current(),
@@ -89,6 +94,13 @@ impl Shell for GatewayShell {
     fn tick(&mut self, now: Duration) {
         self.gateway.tick(now);
         self.has_been_ready = self.has_been_ready || self.gateway.is_ready();
+        if now >= self.joining_checked_at + JOINING_WARNING_INTERVAL {
+            self.joining_checked_at = now;
+            // Otherwise it serves nothing, and its health check says why.
+            if let Some(reason) = self.gateway.joining().filter(|_| self.gateway.is_ready()) {
+                tracing::warn!("serving only requests that bring no ID: {reason}");
+            }
+        }
     }
 
     fn settle(&mut self, now: Duration, driver: &Driver<Self>) -> Option<Duration> {
