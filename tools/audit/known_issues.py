@@ -254,15 +254,18 @@ async def cancels_are_prompt_at_four_and_eight_times_the_rated_load(lab):
 async def cancels_are_prompt_at_a_gateway_that_restarts_under_a_flood(lab):
     """The flood is that of the audit's `saturated`."""
     os.environ["BATON_THREADS"] = "1"
-    await lab.up("--gateways 2 --prefill 2 --decode 10 --profile instant", FLEET_CORES, FLEET_CORES)
-    end, processes = now() + 20, corners.FLOOD_PROCESSES
+    await lab.up("--gateways 2 --prefill 2 --decode 10 --profile instant")
+    end, processes = now() + 22, corners.FLOOD_PROCESSES
     with concurrent.futures.ProcessPoolExecutor(processes, multiprocessing.get_context("spawn"), make_way) as pool:
         floods = [asyncio.wrap_future(pool.submit(corners.flood, lab.url, "restart", n, end)) for n in range(processes)]
         await asyncio.sleep(2)
+        await lab.probe(3)
+        before = lab.verdict()[1]
         while now() < end - 3:
             await asyncio.gather(lab.fleet.hurt("kill", "gateway", 0), lab.probe(3))
         await asyncio.gather(*floods)
-    return lab.verdict()
+    showed, seen = lab.verdict()
+    return showed, f"{seen}. Before any restart, {before}"
 
 
 @known_issue()
