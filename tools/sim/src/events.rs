@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_gateway::{Chat, ClientId};
-use baton_protocol::{Call, Member, Reply, RequestKey, Tenant};
+use baton_protocol::{Call, Maker, Member, Reply, RequestKey, Tenant};
 use baton_transport::verbs;
 
 use crate::faults::Operation;
@@ -57,7 +57,7 @@ pub(crate) enum Input {
     Members(Vec<Member>),
     Open(ClientId, Chat),
     Close(ClientId),
-    Cancel(ClientId, Tenant, RequestKey),
+    Cancel(ClientId, (Tenant, RequestKey), Option<Maker>),
 
     // To a worker.
     NicExited,

@@ -1,129 +1,157 @@
-//! Where a cancel is not held to its promise: when it may fail, and whom its 200 may miss.
+//! When the contract lets a request be refused, or a cancel fail.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use baton_lab::check::CANCEL_LIMIT;
-use baton_lab::record::{Cancel, Record};
+use baton_lab::record::{Cancel, Connection, Record};
 use baton_protocol::Role;
 
 use crate::Scenario;
-use crate::clients::HeardCancel;
 use crate::faults::{Fault, Harm};
+use crate::history::History;
 use crate::ids::ProcessId;
 
 /// From the last fault until every link should be back: a dial's timeout, and a redial.
 pub(crate) const RECOVERY: Duration = Duration::from_secs(6);
 
-/// For a gateway to read the list, call a prefill node, and be named by it to the others.
-const INTRODUCTION: Duration = Duration::from_millis(120);
+/// The same for a gateway that is back, if no dial can have been lost: a redial, and a handover.
+const RETURN: Duration = Duration::from_secs(1);
+
+/// For a gateway that has started to find its record in the list, and greet the others.
+const GREETING: Duration = Duration::from_millis(120);
 
 impl Scenario {
     /// The faults that the fleet may have felt in that time.
     pub(crate) fn faults_in(&self, time: Range<Duration>) -> impl Iterator<Item = &Fault> {
-        let is_felt = move |fault: &&Fault| {
-            fault.during.start <= time.end && time.start <= fault.healed_at() + RECOVERY
-        };
-        self.faults.iter().filter(is_felt)
+        self.faults.iter().filter(move |it| it.is_felt(&time, RECOVERY))
     }
 
-    /// Whether a 503 or a broken connection will do: only if some gateway could not be told.
-    pub(crate) fn may_fail(&self, cancel: Cancel) -> bool {
-        let gateway = ProcessId(cancel.gateway);
-        let mut faults = self.faults_in(cancel.sent..cancel.answered);
-        let parts_gateways = |fault: &Fault| {
-            self.setup.with_role(Role::Gateway).any(|other| fault.parts(other, gateway))
-        };
-        matches!(cancel.status, None | Some(503))
-            && (faults.any(parts_gateways)
-                || self.may_be_in_the_dark(gateway, cancel.sent..cancel.answered))
+    /// Whether a fault is reason for `busy` or `unavailable` before the first token.
+    pub(crate) fn may_refuse(&self, record: &Record, connection: &Connection) -> bool {
+        let (gateway, time) = (ProcessId(connection.gateway), connection.sent..connection.ended);
+        let brings_an_id =
+            !self.script(record).brings_no_id || !std::ptr::eq(connection, &record.connections[0]);
+        self.hindrances_in(&time).any(|fault| {
+            // A request with no ID is served even if every other gateway is silent. One with an ID
+            // needs those that could know it, and the loss of one costs only a pair's new IDs.
+            let is_spared = |(lost, left)| lost != gateway && (left > 1 || connection.resumed_at > 0);
+            !self.concerns_only_peers(fault, gateway)
+                || (brings_an_id && !self.only_loss(&time).is_some_and(is_spared))
+        })
     }
 
-    /// A gateway confirms no cancel until the prefill nodes have named the others. It can still
-    /// be waiting only if it was kept from one of them both when it started and in that time.
-    fn may_be_in_the_dark(&self, gateway: ProcessId, time: Range<Duration>) -> bool {
-        let is_hindered = |time| {
-            self.faults_in(time).any(|fault| {
-                self.setup.with_role(Role::Prefill).any(|prefill| {
-                    fault.parts(prefill, gateway)
-                        || matches!(&fault.harm, Harm::Unlist(nodes) if nodes.contains(&prefill))
-                })
-            })
+    /// Whether a cancel may end with no 200. `holders` have been asked for its ID.
+    pub(crate) fn may_fail(
+        &self,
+        cancel: Cancel,
+        holders: &BTreeSet<ProcessId>,
+        history: &History,
+    ) -> bool {
+        let (gateway, time) = (ProcessId(cancel.gateway), cancel.sent..cancel.answered);
+        // The promise binds only a running gateway.
+        let Some(started_at) = history.start_of(gateway, time.clone()) else {
+            return cancel.status.is_none();
         };
-        let restarts = self.faults.iter().filter(|it| it.restarts(gateway)).map(|it| it.during.end);
-        let mut starts = restarts.chain([Duration::ZERO]).filter(|&start| start <= time.end);
-        let is_dark_since = |at| {
-            let slow = self.slow_introduction(at);
-            slow.is_some_and(|takes| time.start < at + takes)
-                || (is_hindered(time.clone()) && is_hindered(at..at + slow.unwrap_or(INTRODUCTION)))
-        };
-        time.start < INTRODUCTION || starts.any(is_dark_since)
+        let peers = || self.setup.with_role(Role::Gateway).filter(|&it| it != gateway);
+        let is_parted =
+            self.hindrances_in(&time).any(|it| peers().any(|peer| it.parts(peer, gateway)));
+        // Two others can speak for a gateway that has never had the ID.
+        let need_not_hear = |(lost, left)| left > 1 && lost != gateway && !holders.contains(&lost);
+        cancel.status == Some(503)
+            && ((is_parted && !self.only_loss(&time).is_some_and(need_not_hear))
+                || self.may_be_in_the_dark(gateway, started_at, &time))
     }
 
-    /// How long one that begins then takes, if a prefill node's link is slow: a round trip to
-    /// connect, and one to be named.
-    fn slow_introduction(&self, at: Duration) -> Option<Duration> {
-        let delays = self.faults.iter().filter_map(|Fault { during, harm }| {
-            let Harm::SlowLink { machines, speed } = harm else { return None };
-            let is_met = during.start <= at + INTRODUCTION && at <= during.end;
-            let has_prefill = self.setup.with_role(Role::Prefill).any(|it| machines.contains(&it));
-            (is_met && has_prefill).then_some(speed.delay)
-        });
-        delays.max().filter(|delay| !delay.is_zero()).map(|delay| INTRODUCTION + 4 * delay)
+    /// A gateway cannot reach those that it does not know of. It has yet to learn of them if it has
+    /// only just started, or if faults have kept it from the list or the workers ever since.
+    fn may_be_in_the_dark(
+        &self,
+        gateway: ProcessId,
+        started_at: Duration,
+        time: &Range<Duration>,
+    ) -> bool {
+        let blinds = |fault: &Fault| {
+            fault.concerns_the_list() || self.setup.workers().any(|it| fault.parts(it, gateway))
+        };
+        let start = started_at..started_at + GREETING;
+        time.start < start.end
+            || (self.hindrances_in(time).any(blinds) && self.hindrances_in(&start).any(blinds))
     }
 
-    /// The record with only those connections that its cancel must end.
-    pub(crate) fn bound_by_cancel(&self, record: &Record, heard: &[HeardCancel]) -> Record {
-        let mut record = record.clone();
-        if let Some(cancel) = record.cancel {
-            let (_, key) = self.script(&record).names();
-            let in_time = cancel.sent..=cancel.answered;
-            let heard = heard.iter().filter(|it| it.key == key && in_time.contains(&it.at));
-            let told = Vec::from_iter(heard.map(|it| it.gateway));
-            record.connections.retain(|it| !self.may_miss(cancel, &told, it.sent));
+    /// As [`Self::faults_in`], but a gateway's return is soon known.
+    fn hindrances_in(&self, time: &Range<Duration>) -> impl Iterator<Item = &Fault> {
+        self.faults.iter().filter(move |fault| {
+            let is_brisk = !matches!(fault.harm, Harm::Lose(_) | Harm::Replace(_))
+                && fault.victim().is_some_and(|it| self.setup.is_gateway(it));
+            fault.is_felt(time, if is_brisk { RETURN } else { RECOVERY })
+        })
+    }
+
+    /// If all that has gone wrong since the fleet was last whole is the loss of one gateway: that
+    /// one, and how many are left. A gateway that starts meanwhile, as all do at first, cannot
+    /// catch up, and so is lost too.
+    fn only_loss(&self, time: &Range<Duration>) -> Option<(ProcessId, usize)> {
+        let mut since = time.clone();
+        while let Some(start) = self.hindrances_in(&since).map(|it| it.during.start).min()
+            && start < since.start
+        {
+            since.start = start;
         }
-        record
-    }
-
-    /// Whether a connection sent then may find the cancel forgotten, with every gateway that
-    /// remembered it. Those are the one that took it and all that were `told` before its answer.
-    /// Unless it was alone, it is never the only one.
-    pub(crate) fn may_miss(&self, cancel: Cancel, told: &[ProcessId], sent: Duration) -> bool {
-        let restarts = |gateway| self.faults.iter().filter(move |it| it.restarts(gateway));
-        let has_died = |gateway| {
-            restarts(gateway).any(|it| {
-                // A draining gateway may exit at any time.
-                let is_drain = matches!(it.harm, Harm::Drain(_));
-                let dead_by = if is_drain { it.during.end } else { it.during.start };
-                cancel.sent <= dead_by && it.during.start <= sent + CANCEL_LIMIT
+        let is_only =
+            |&gateway: &ProcessId| self.hindrances_in(&since).all(|it| it.is_loss_of(gateway));
+        let lost = self.setup.with_role(Role::Gateway).find(is_only)?;
+        let is_away = |gateway| {
+            self.faults.iter().any(|it| match it.harm {
+                Harm::Join(joiner) => joiner == gateway && since.start <= it.during.end,
+                _ => it.removes(gateway) && it.during.start <= since.end,
             })
         };
-        let was_down = |gateway| restarts(gateway).any(|it| it.during.contains(&cancel.sent));
-        let taker = ProcessId(cancel.gateway);
-        let others = || self.setup.with_role(Role::Gateway).filter(|&it| it != taker);
-        sent > cancel.sent
-            && has_died(taker)
-            && told.iter().copied().all(has_died)
-            && (others().any(has_died) || others().all(was_down))
+        let left = self.setup.with_role(Role::Gateway).filter(|&it| it != lost && !is_away(it));
+        (since.start > RETURN).then_some((lost, left.count()))
+    }
+
+    /// Whether it leaves alone the list, the workers, that gateway, and the links between those.
+    fn concerns_only_peers(&self, fault: &Fault, gateway: ProcessId) -> bool {
+        let are_gateways = |nodes: &BTreeSet<_>| nodes.iter().all(|&it| self.setup.is_gateway(it));
+        match fault.sides() {
+            Some((one, other)) => {
+                (are_gateways(one) || are_gateways(other))
+                    && !self.setup.workers().any(|worker| fault.parts(worker, gateway))
+            }
+            None => fault.victim().is_some_and(|it| self.setup.is_gateway(it) && it != gateway),
+        }
     }
 }
 
 impl Fault {
-    fn restarts(&self, node: ProcessId) -> bool {
-        matches!(self.harm, Harm::Kill(it) | Harm::Lose(it) | Harm::Drain(it) if it == node)
+    fn is_felt(&self, time: &Range<Duration>, recovery: Duration) -> bool {
+        // Nobody misses a gateway that has yet to join.
+        let start = if let Harm::Join(_) = self.harm { self.during.end } else { self.during.start };
+        start <= time.end && time.start <= self.healed_at() + recovery
+    }
+
+    fn is_loss_of(&self, gateway: ProcessId) -> bool {
+        let is_it = |side: &BTreeSet<_>| side.iter().eq([&gateway]);
+        self.victim() == Some(gateway) || self.sides().is_some_and(|it| is_it(it.0) || is_it(it.1))
     }
 
     /// Whether it can keep `node` from talking to the gateway.
     fn parts(&self, node: ProcessId, gateway: ProcessId) -> bool {
-        match &self.harm {
-            Harm::Kill(it) | Harm::Drain(it) | Harm::Lose(it) => *it == node,
-            Harm::Freeze(it) | Harm::Reset(it) | Harm::FlipBits { node: it, .. } => {
-                [node, gateway].contains(it)
+        let is_across = |one: &BTreeSet<_>, other: &BTreeSet<_>| {
+            one.contains(&node) && other.contains(&gateway)
+        };
+        match self.harm {
+            Harm::Freeze(it)
+            | Harm::Lose(it)
+            | Harm::Reset(it)
+            | Harm::FlipBits { node: it, .. } => [node, gateway].contains(&it),
+            _ => {
+                self.victim() == Some(node)
+                    || self
+                        .sides()
+                        .is_some_and(|(one, other)| is_across(one, other) || is_across(other, one))
             }
-            Harm::Partition { from, to, .. } => [(from, to), (to, from)]
-                .iter()
-                .any(|(one, other)| one.contains(&node) && other.contains(&gateway)),
-            Harm::SlowLink { .. } | Harm::Unlist(_) | Harm::Nic { .. } => false,
         }
     }
 }

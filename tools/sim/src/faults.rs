@@ -29,10 +29,23 @@ pub(crate) enum Harm {
     Drain(ProcessId),
     /// Killed, and its machine says nothing of it.
     Lose(ProcessId),
+    /// A gateway loses its machine, and at the end a successor has its name and another address.
+    Replace(ProcessId),
+    /// A gateway is no member until the end.
+    Join(ProcessId),
+    /// A gateway is drained for good. At the end it is stopped, and retired if it has not said so.
+    ScaleIn(ProcessId),
+    /// A gateway is killed for good, and retired at the end.
+    Retire(ProcessId),
     Partition {
         from: BTreeSet<ProcessId>,
         to: BTreeSet<ProcessId>,
         both_ways: bool,
+    },
+    /// A firewall refuses every dial between them and resets every connection, as a death would.
+    Reject {
+        one: BTreeSet<ProcessId>,
+        other: BTreeSet<ProcessId>,
     },
     /// These share one link to all the others.
     SlowLink {
@@ -48,6 +61,13 @@ pub(crate) enum Harm {
     },
     /// The list of members loses these, whether they are running or not.
     Unlist(BTreeSet<ProcessId>),
+    /// The gateways' records go back to what they were then, which at zero is none. At the end the
+    /// operator writes again what no gateway will.
+    Restore {
+        copied_at: Duration,
+    },
+    /// A gateway can neither read nor write the list.
+    CutFromList(ProcessId),
     Nic {
         decode: ProcessId,
         kind: FaultKind,
@@ -70,7 +90,12 @@ pub(crate) enum Operation {
     Begin(Fault),
     Restart(ProcessId),
     Thaw(ProcessId),
+    Admit(ProcessId),
+    Readdress(ProcessId),
+    Remove(ProcessId),
     List(BTreeSet<ProcessId>),
+    EditList,
+    CheckRecord(Life),
     ReadMembers(ProcessId),
     /// A node has drained, and said its last words.
     Exit(Life),
@@ -87,6 +112,54 @@ impl Fault {
         let Harm::Freeze(process) = self.harm else { return None };
         let during = self.during.start..self.during.end + THAW_SPREAD;
         setup.is_gateway(process).then_some(Outage { gateway: process.0, during })
+    }
+
+    /// The process that it befalls, if it is one alone.
+    pub(crate) fn victim(&self) -> Option<ProcessId> {
+        match self.harm {
+            Harm::Kill(it)
+            | Harm::Freeze(it)
+            | Harm::Drain(it)
+            | Harm::Lose(it)
+            | Harm::Replace(it)
+            | Harm::Join(it)
+            | Harm::ScaleIn(it)
+            | Harm::Retire(it)
+            | Harm::Reset(it)
+            | Harm::FlipBits { node: it, .. } => Some(it),
+            _ => None,
+        }
+    }
+
+    /// The machines that it comes between.
+    pub(crate) fn sides(&self) -> Option<(&BTreeSet<ProcessId>, &BTreeSet<ProcessId>)> {
+        match &self.harm {
+            Harm::Partition { from: one, to: other, .. } | Harm::Reject { one, other } => {
+                Some((one, other))
+            }
+            _ => None,
+        }
+    }
+
+    pub(crate) fn drains(&self, gateway: ProcessId) -> bool {
+        matches!(self.harm, Harm::Drain(it) | Harm::ScaleIn(it) if it == gateway)
+    }
+
+    /// For good.
+    pub(crate) fn removes(&self, gateway: ProcessId) -> bool {
+        matches!(self.harm, Harm::ScaleIn(it) | Harm::Retire(it) if it == gateway)
+    }
+
+    pub(crate) fn concerns_the_list(&self) -> bool {
+        matches!(self.harm, Harm::Unlist(_) | Harm::Restore { .. } | Harm::CutFromList(_))
+    }
+
+    /// Whether the list may lack a gateway because of it.
+    pub(crate) fn loses_records(&self, setup: &Setup) -> bool {
+        match &self.harm {
+            Harm::Unlist(nodes) => nodes.iter().any(|&it| setup.is_gateway(it)),
+            harm => matches!(harm, Harm::Restore { .. }),
+        }
     }
 
     /// Pages travel only between workers.

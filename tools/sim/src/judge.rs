@@ -3,19 +3,22 @@
 //! The lab's checker holds the records to the promises, as it would a real fleet's. What is added
 //! here is what only a simulation knows: whether each error had a cause, and what the nodes hold.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use baton_lab::check::{Checker, Promise, RECLAIM_LIMIT, Reclaim, Status};
+use baton_lab::check::{CANCEL_LIMIT, Checker, Promise, RECLAIM_LIMIT, Reclaim, Status};
 use baton_lab::record::{Connection, ErrorCode, Fate, Outcome, Record};
 use baton_lab::traffic::{CancelBy, Conduct, Part, Plan, PlanId, Speaker, Tenant};
 use baton_model::pages_for;
 use baton_protocol::Role;
 use baton_transport::FenceKind;
 
-use crate::clients::{Clients, HeardCancel, Script};
+use crate::clients::{Clients, Script};
 use crate::excuses::RECOVERY;
-use crate::faults::{Fault, Harm};
+use crate::faults::Fault;
+use crate::history::History;
+use crate::ids::ProcessId;
 use crate::world::{WAIT_STEP, World};
 use crate::{Hits, Scenario};
 
@@ -24,9 +27,6 @@ const REVOKE_RECLAIM_LIMIT: Duration = Duration::from_secs(2);
 
 /// For a pool of four pages to serve all that queued up for it.
 const FINISH_LIMIT: Duration = Duration::from_secs(600);
-
-/// A second short of the minute for which an ID must be remembered.
-const ID_MEMORY: Duration = Duration::from_secs(59);
 
 /// Time enough for a stream to wait for room as a new request would, and to be prefilled again.
 const PAUSE_MAX: Duration = Duration::from_secs(2);
@@ -51,10 +51,9 @@ impl Scenario {
     /// Its world before anything has happened, with the requests and the faults on the agenda.
     pub(crate) fn world(&self, logs: bool) -> World {
         let clients = Clients::new(self.setup.gateways, Range::default());
-        let mut world = World::new(self.seed, self.setup, clients);
+        let mut world = World::new(self.seed, self.setup, clients, &self.faults);
         (world.logs, world.clients.keeps_records) = (logs, true);
         world.clients.add(self.scripts.clone().into_iter(), &mut world.network);
-        self.faults.iter().for_each(|fault| world.plan(fault.clone()));
         world
     }
 
@@ -80,7 +79,7 @@ impl Scenario {
         if hits.seal_failures > 2 * hits.page_bits_flipped {
             problems.push("a seal failed, so a fence did".into());
         }
-        let checker = self.check(&records, &world.clients.cancels_heard, reclaim, &mut problems);
+        let checker = self.check(&records, &world.clients, reclaim, &mut problems);
         let connections = records.iter().flat_map(|record| &record.connections);
         let longest_gap = connections.map(|it| it.longest_gap.length).max().unwrap_or_default();
         Run {
@@ -96,37 +95,38 @@ impl Scenario {
     fn check(
         &self,
         records: &[Record],
-        heard: &[HeardCancel],
+        clients: &Clients,
         reclaim: Reclaim,
         problems: &mut Vec<String>,
     ) -> Checker {
         let outages = self.faults.iter().filter_map(|fault| fault.outage(&self.setup));
         let mut checker = Checker::excusing(outages.collect());
-        // `cancels` gets the connections that a partly excused cancel must still end, and `calm`
-        // the requests that met no fault. So an excuse takes nothing else from `checker`.
-        let (mut cancels, mut calm) = (checker.clone(), checker.clone());
+        // It gets the connections that a cancel which may be forgotten must still end. So that
+        // excuse takes nothing else from `checker`.
+        let mut cancels = checker.clone();
         checker.reclaim = Some(reclaim);
         for record in records {
             let rivals: Vec<_> = records.iter().filter(|it| self.clash(record, it)).collect();
-            self.find_causes(record, &rivals, records, problems);
-            let bound = self.bound_by_cancel(record, heard);
+            self.find_causes(record, &rivals, records, &clients.history, problems);
+            let mut bound = record.clone();
+            if let Some(cancel) = record.cancel {
+                let key = clients.keys[&record.id];
+                bound.connections.retain(|it| !clients.history.may_forget(key, cancel, it.sent));
+            }
+            if bound.connections.iter().any(|it| self.outlasts_its_end(&bound, it)) {
+                problems.push(format!("a stream outlasted its cancel or its deadline: {record:?}"));
+            }
             let mut whole = without_clashes(record, !rivals.is_empty());
             if bound.connections.len() < whole.connections.len() {
                 whole.cancel.iter_mut().for_each(|cancel| cancel.status = None);
                 cancels.add(&bound);
             }
             checker.add(&whole);
-            if record.connections.iter().all(|it| self.faults_in(it.sent..it.ended).count() == 0) {
-                calm.add(&whole);
-            }
         }
 
         use Promise::{P1, P2, P3, P4, P5};
-        let mut duties = [P1, P2, P3, P4].map(|promise| (&checker, promise)).to_vec();
-        // No first token can come while a fault stops every transfer. Busy still must.
-        duties.extend([(&cancels, P2), (&calm, P5)]);
-        duties.extend((checker.busy.late() > 0).then_some((&checker, P5)));
-        for (checker, promise) in duties {
+        let duties = [P1, P2, P3, P4, P5].map(|promise| (&checker, promise));
+        for (checker, promise) in duties.into_iter().chain([(&cancels, P2)]) {
             let verdict = checker.verdict(promise);
             if verdict.status == Status::Broken {
                 problems.push(format!("{verdict}: {:?}", verdict.example(&checker.examples)));
@@ -141,6 +141,7 @@ impl Scenario {
         record: &Record,
         rivals: &[&Record],
         all: &[Record],
+        history: &History,
         problems: &mut Vec<String>,
     ) {
         for connection in &record.connections {
@@ -155,10 +156,15 @@ impl Scenario {
                 problems.push(format!("a reader waited without cause in {pause:?}: {record:?}"));
             }
         }
-        if let Some(rival) = rivals.iter().find(|it| self.was_let_in_beside(record, it)) {
+        if let Some(rival) = rivals.iter().find(|it| was_let_in_beside(record, it, history)) {
             problems.push(format!("one ID had two bodies: {record:?} after {rival:?}"));
         }
-        if record.cancel.is_some_and(|it| it.status != Some(200) && !self.may_fail(it)) {
+        let connections = rivals.iter().chain([&record]).flat_map(|it| &it.connections);
+        let holders = BTreeSet::from_iter(connections.map(|it| ProcessId(it.gateway)));
+        if record
+            .cancel
+            .is_some_and(|it| it.status != Some(200) && !self.may_fail(it, &holders, history))
+        {
             problems.push(format!("a cancel failed without cause: {record:?}"));
         }
     }
@@ -178,13 +184,11 @@ impl Scenario {
         match code {
             ErrorCode::Busy => {
                 connection.tokens == 0
-                    && (faults.next().is_some() || self.was_loaded(connection, all))
+                    && (self.may_refuse(record, connection) || self.was_loaded(connection, all))
             }
             ErrorCode::Integrity => faults.any(|fault| fault.damages_pages(&self.setup)),
-            ErrorCode::Unavailable => faults.any(|fault| {
-                connection.tokens == 0
-                    || matches!(fault.harm, Harm::Drain(it) if it.0 == connection.gateway)
-            }),
+            ErrorCode::Unavailable if connection.tokens == 0 => self.may_refuse(record, connection),
+            ErrorCode::Unavailable => faults.any(|it| it.drains(ProcessId(connection.gateway))),
             ErrorCode::Timeout => {
                 record.conduct.timeout.is_some_and(|it| connection.ended >= connection.sent + it)
             }
@@ -199,13 +203,29 @@ impl Scenario {
         }
     }
 
-    /// With nothing wrong, an ID that has given one body tokens gives none to another for a minute.
-    fn was_let_in_beside(&self, record: &Record, rival: &Record) -> bool {
-        let Some(known_from) = rival.first_token().filter(|_| self.faults.is_empty()) else {
-            return false;
-        };
-        let known = known_from..known_from + ID_MEMORY;
-        known.contains(&record.due) && record.first_token().is_some_and(|at| known.contains(&at))
+    /// The checker times no connection that ever met a frozen gateway, and would pass an answer
+    /// that is short enough to end in time. But a 200 holds for those too.
+    fn outlasts_its_end(&self, record: &Record, connection: &Connection) -> bool {
+        let confirmed = record.cancel.filter(|it| it.status == Some(200));
+        let is_served = confirmed.zip(connection.first_token).is_some_and(|(cancel, _)| {
+            connection.sent > cancel.answered
+                || connection.last_token > cancel.answered.max(cancel.sent + CANCEL_LIMIT)
+        });
+        let gateways = [connection.gateway, confirmed.map_or(connection.gateway, |it| it.gateway)];
+        let sent = self.thawed(gateways, connection.sent);
+        let stop = record.stop_of(&Connection { sent, ..connection.clone() }, record.cancel);
+        is_served || stop.is_some_and(|it| connection.ended > self.thawed(gateways, it) + CANCEL_LIMIT)
+    }
+
+    /// A frozen gateway can do nothing, so what is asked of it at `time` is timed from its thaw.
+    fn thawed(&self, gateways: [usize; 2], mut time: Duration) -> Duration {
+        let outages = || self.faults.iter().filter_map(|fault| fault.outage(&self.setup));
+        while let Some(outage) = outages().find(|it| {
+            it.during.end > time && gateways.iter().any(|&at| it.meets(at, time, time + CANCEL_LIMIT))
+        }) {
+            time = outage.during.end;
+        }
+        time
     }
 
     pub(crate) fn script(&self, record: &Record) -> &Script {
@@ -222,8 +242,9 @@ impl Scenario {
     fn probe(&self, world: &mut World) -> Vec<String> {
         let cancel = Some((Duration::ZERO, CancelBy::Api));
         // Cancels go last, as the pages that they quarantine may be the whole pool.
-        let everywhere =
-            |cancel| self.setup.with_role(Role::Gateway).map(move |gateway| (gateway, cancel));
+        let is_member = |&gateway: &ProcessId| !self.faults.iter().any(|it| it.removes(gateway));
+        let members = || self.setup.with_role(Role::Gateway).filter(is_member);
+        let everywhere = |cancel| members().map(move |gateway| (gateway, cancel));
         for (gateway, cancel) in everywhere(None).chain(everywhere(cancel)) {
             let plan = Plan {
                 id: PlanId(u64::MAX - world.clients.tally.records.len() as u64),
@@ -246,6 +267,13 @@ impl Scenario {
         let failed = world.clients.tally.records.iter().filter(|record| !went_well(record));
         failed.map(|record| format!("the fleet did not recover: {record:?}")).collect()
     }
+}
+
+/// While an ID is known with one body, no other gets a token, whatever has gone wrong.
+fn was_let_in_beside(record: &Record, rival: &Record, history: &History) -> bool {
+    let first_tokens = || record.connections.iter().filter_map(|it| it.first_token);
+    let mut known = rival.connections.iter().filter_map(|it| history.known_by(it));
+    known.any(|known| first_tokens().any(|at| known.contains(&at)))
 }
 
 /// Between tokens, and after the last. The checker times the wait for the first.

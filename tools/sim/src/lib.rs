@@ -19,6 +19,7 @@ mod events;
 mod excuses;
 mod faults;
 mod fleet;
+mod history;
 mod hits;
 mod ids;
 mod judge;
@@ -42,5 +43,7 @@ mod world;
 
 pub use hits::Hits;
 pub use judge::Run;
-pub use scenario::{BIT_FLIP_SEEDS_FROM, ELASTIC_SEEDS_FROM, SLOW_LINK_SEEDS_FROM, Scenario};
+pub use scenario::{
+    BIT_FLIP_SEEDS_FROM, ELASTIC_SEEDS_FROM, GATEWAY_SEEDS_FROM, SLOW_LINK_SEEDS_FROM, Scenario,
+};
 pub use sweep::{Sweep, sweep};

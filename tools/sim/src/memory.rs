@@ -24,13 +24,13 @@ pub struct CheckedMemory {
     party: Party,
     pages: usize,
     page_bytes: usize,
-    /// Any use out of turn panics. Otherwise it goes ahead, and the NIC's are counted.
-    is_strict: bool,
     shared: Arc<Mutex<Shared>>,
 }
 
 #[derive(Default)]
 struct Shared {
+    /// Any use out of turn panics. Otherwise it goes ahead, and the NIC's are counted.
+    is_strict: bool,
     /// Grows with use, so that thousands of mostly empty pools fit in one machine.
     slots: Vec<u8>,
     /// What the NIC has written since the last audit.
@@ -43,7 +43,12 @@ impl CheckedMemory {
     /// Fresh memory, as its worker maps it.
     pub(crate) fn new(pages: u32, page_bytes: usize, is_strict: bool) -> Self {
         let (party, pages) = (Party::Worker, pages as usize);
-        Self { party, pages, page_bytes, is_strict, shared: Arc::default() }
+        let shared = Arc::new(Mutex::new(Shared { is_strict, ..Shared::default() }));
+        Self { party, pages, page_bytes, shared }
+    }
+
+    pub(crate) fn admit_stray_writes(&self) {
+        self.shared.lock().is_strict = false;
     }
 
     pub fn for_nic(&self) -> Self {
@@ -53,11 +58,11 @@ impl CheckedMemory {
     /// Counts the NIC's copies since the last audit that hit a page which had been freed, or which
     /// the worker had begun to use. Call it before the worker hears of them.
     pub fn audit(&self, pool: &Pool) -> usize {
-        let Shared { unaudited, stray_copies, .. } = &mut *self.shared.lock();
+        let Shared { is_strict, unaudited, stray_copies, .. } = &mut *self.shared.lock();
         for page in unaudited.drain(..) {
             let current = pool.generation(page.id);
             if current != page.generation {
-                assert!(!self.is_strict, "a stale write: to {page:?}, now at {current:?}");
+                assert!(!*is_strict, "a stale write: to {page:?}, now at {current:?}");
                 *stray_copies += 1;
             }
         }
@@ -99,7 +104,7 @@ impl CheckedMemory {
         let ours = u128::from(page.generation.0) << 8 | self.party as u128;
 
         // Stamps only rise. The worker's is above the NIC's, so a page is live from the worker's first look.
-        if self.is_strict {
+        if shared.is_strict {
             let is_same_generation = last != 0 && last >> 8 == ours >> 8;
             assert!(
                 ours >= last || is_same_generation,

@@ -38,6 +38,14 @@ impl Scenario {
         self
     }
 
+    /// Every request is first sent to that gateway, which makes up its ID.
+    fn with_no_ids_at(mut self, gateway: ProcessId) -> Self {
+        for script in &mut self.scripts {
+            (script.brings_no_id, script.first_gateway) = (true, Some(gateway));
+        }
+        self
+    }
+
     /// From the other gateways.
     fn cut_off(&self, gateway: ProcessId) -> Harm {
         let to = self.setup.with_role(Role::Gateway).filter(|&other| other != gateway).collect();
@@ -118,8 +126,7 @@ fn no_cancel_is_confirmed_without_the_gateway_that_its_id_names() {
     for at_ms in [1000, 90_000] {
         scenario = scenario.asking(at_ms..at_ms + 10, Some(500));
     }
-    let origin = crate::rig::member("gateway-1", Role::Gateway).id();
-    scenario.scripts.iter_mut().for_each(|it| it.made_up_by = Some((SECOND, origin)));
+    let scenario = scenario.with_no_ids_at(SECOND);
     let (_, records) = scenario.only_at_first().play();
     for record in records {
         assert_eq!((record.fate(), record.cancel.unwrap().status), (Fate::Complete, Some(503)));
@@ -394,9 +401,7 @@ fn a_gateway_that_starts_beside_frozen_ones_serves_requests_with_no_id_within_a_
         for other in (1..count).map(ProcessId) {
             scenario = scenario.with(500..10_000, Harm::Freeze(other));
         }
-        let mut scenario = scenario.asking(1700..1710, None).only_at_first();
-        let origin = crate::rig::member("gateway-0", Role::Gateway).id();
-        scenario.scripts.iter_mut().for_each(|it| it.made_up_by = Some((FIRST, origin)));
+        let scenario = scenario.asking(1700..1710, None).only_at_first().with_no_ids_at(FIRST);
         assert!(scenario.play().1.iter().all(|record| record.fate() == Fate::Complete));
     }
 }

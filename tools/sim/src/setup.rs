@@ -18,9 +18,17 @@ pub(crate) struct Setup {
     pub(crate) layout: PageLayout,
     pub(crate) profile: Profile,
     pub(crate) is_elastic: bool,
+    pub(crate) list: ListKind,
     pub(crate) fence: FenceKind,
     pub(crate) sabotage: Sabotage,
     pub(crate) conditions: Conditions,
+}
+
+/// Where the list of members is kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ListKind {
+    File,
+    Etcd,
 }
 
 /// Gateways come first, so a gateway's number is also its number in the lab's records. Then come
@@ -54,12 +62,6 @@ impl Setup {
 
     pub(crate) fn pages(&self, role: Role) -> u32 {
         if role == Role::Prefill { self.prefill_pages } else { self.decode_pages }
-    }
-
-    /// The drain fence checks a write's connection and not its address, so a bit that flips in the
-    /// address sends it to a stranger's page. Only the seals stand in the way of that.
-    pub(crate) fn admits_stray_writes(&self) -> bool {
-        self.conditions.is_noisy && self.fence == FenceKind::Drain
     }
 
     pub(crate) fn is_node(&self, process: ProcessId) -> bool {

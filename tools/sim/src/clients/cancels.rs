@@ -20,13 +20,6 @@ pub(super) struct PendingCancel {
     pub(super) cancel: Cancel,
 }
 
-/// A gateway was told of a cancel by another, and so remembers it.
-pub(crate) struct HeardCancel {
-    pub(crate) key: RequestKey,
-    pub(crate) gateway: ProcessId,
-    pub(crate) at: Duration,
-}
-
 /// A cancel that waits for prefill to be given its request's ticket.
 pub(super) struct Aim {
     pub(super) request: RequestNumber,
@@ -57,11 +50,11 @@ impl Clients {
             return;
         }
         request.parts += 1;
-        let ((tenant, key), trip) = (request.script.names(), network.trip());
-        network.post(gateway, trip, Input::Cancel(client, tenant, key));
+        let (script, trip) = (&request.script, network.trip());
+        network.post(gateway, trip, Input::Cancel(client, script.names(), script.maker));
         let cancel = Cancel { gateway: gateway.0, sent, answered: sent, status: None };
         self.cancels.insert(client, PendingCancel { request: number, cancel });
-        if !self.desk(gateway).is_up {
+        if self.desk(gateway).maker.is_none() {
             self.cancel_done(client, None, sent);
         }
     }
@@ -73,7 +66,9 @@ impl Clients {
     }
 
     pub(crate) fn cancel_heard(&mut self, key: RequestKey, gateway: ProcessId, at: Duration) {
-        self.cancels_heard.extend(self.keeps_records.then_some(HeardCancel { key, gateway, at }));
+        if self.keeps_records {
+            self.history.cancel_heard(key, gateway, at);
+        }
     }
 
     /// With no status if the connection broke.

@@ -18,15 +18,17 @@ use baton_gateway::ClientId;
 use baton_lab::load::Tally;
 use baton_lab::record::{Cancel, Recorder};
 use baton_lab::score::Score;
+use baton_lab::traffic::PlanId;
 use baton_model::Reference;
+use baton_protocol::{Maker, RequestKey};
 use parking_lot::Mutex;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
 use crate::events::Act;
+use crate::history::History;
 use crate::ids::{ProcessId, RequestNumber};
 use crate::network::Network;
-pub(crate) use cancels::HeardCancel;
 use cancels::{Aim, PendingCancel, PromptHash};
 use desk::{Desk, Stream};
 pub(crate) use script::Script;
@@ -36,8 +38,9 @@ pub(crate) struct Clients {
     pub(crate) tally: Tally,
     /// Keep the records in the tally, instead of checking and scoring each as it ends.
     pub(crate) keeps_records: bool,
-    /// Only if records are kept.
-    pub(crate) cancels_heard: Vec<HeardCancel>,
+    /// The key of each record that is kept.
+    pub(crate) keys: FxHashMap<PlanId, RequestKey>,
+    pub(crate) history: History,
     /// Scripts are drawn as they fall due, as a fleet has millions.
     sources: Vec<Peekable<Box<dyn Iterator<Item = Script>>>>,
     sources_left: usize,
@@ -130,11 +133,19 @@ impl Clients {
         &self.desks
     }
 
-    pub(crate) fn gateway_started(&mut self, gateway: ProcessId) {
-        self.desk(gateway).is_up = true;
+    pub(crate) fn gateway_started(&mut self, gateway: ProcessId, maker: Maker, now: Duration) {
+        self.history.started(gateway, now);
+        self.desk(gateway).maker = Some(maker);
     }
 
-    pub(crate) fn gateway_died(&mut self, gateway: ProcessId, network: &mut Network) {
+    /// `has_left`: it had drained, and said goodbye.
+    pub(crate) fn gateway_ended(
+        &mut self,
+        gateway: ProcessId,
+        has_left: bool,
+        network: &mut Network,
+    ) {
+        self.history.ended(gateway, network.now(), has_left);
         self.desk(gateway).break_all(network.now());
         self.follow_up(gateway, network);
         self.break_cancels(gateway, network.now());
@@ -184,6 +195,7 @@ impl Clients {
         let recorder = Arc::into_inner(request.recorder).expect("its streams have ended");
         let record = recorder.into_inner().finish(now);
         if self.keeps_records {
+            self.keys.insert(record.id, request.script.names().1);
             self.tally.records.push(record);
         } else {
             self.tally.score.add(&record);

@@ -31,9 +31,16 @@ impl Clients {
         hang_up_at: Option<u32>,
         network: &mut Network,
     ) {
-        let (gateway, now) = (self.choose_gateway(request, network), network.now());
-        let Request { script, recorder, clients, .. } = self.request(request);
-        let gateway = script.made_up_by.filter(|_| clients.is_empty()).map_or(gateway, |it| it.0);
+        let (any, now) = (self.choose_gateway(request, network), network.now());
+        let Request { script, clients, .. } = self.request(request);
+        let is_first = clients.is_empty();
+        let gateway = script.first_gateway.filter(|_| is_first).unwrap_or(any);
+        let maker = self.desk(gateway).maker;
+        let Request { script, recorder, .. } = self.request(request);
+        if is_first && script.brings_no_id {
+            // With no gateway to make one up, the client tries again under an ID of its own.
+            script.maker = maker;
+        }
         let connection = recorder.lock().open(now, gateway.0);
         let stream = Stream {
             request,
@@ -65,13 +72,13 @@ impl Clients {
     fn connect(&mut self, stream: Stream, prompt: Vec<TokenId>, network: &mut Network) {
         let (client, gateway, trip) = (ClientId(self.number()), stream.gateway, network.trip());
         let Request { script, clients, .. } = self.request(stream.request);
-        let has_new_id = script.made_up_by.is_some() && clients.is_empty();
+        let has_new_id = script.maker.is_some() && clients.is_empty();
         clients.push((gateway, client));
         let chat = Chat { has_new_id, ..script.chat(prompt, stream.last_event) };
         network.post(gateway, trip, Input::Open(client, chat));
         let stream = Stream { reaches_at: network.now() + trip, ..stream };
         self.desk(gateway).streams.insert(client, stream);
-        if !self.desk(gateway).is_up {
+        if self.desk(gateway).maker.is_none() {
             self.end(gateway, client, Outcome::Broken, network);
         }
     }

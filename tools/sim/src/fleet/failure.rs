@@ -33,7 +33,7 @@ pub(super) enum Failure {
     MachineLoss,
     /// One worker in 25 goes silent for good, as with a large machine, and leaves the list 3 s later.
     HostLoss,
-    /// So does one gateway. Its clients resume at the others.
+    /// One gateway goes silent for good, and nobody retires it. Its clients resume at the others.
     GatewayLoss,
     /// Three times the load for 10 s.
     Surge,
@@ -56,7 +56,8 @@ impl Failure {
             let silence = Harm::Partition { from: nodes.clone(), to, both_ways: true };
             let harms = [silence].into_iter().chain(nodes.iter().copied().map(Harm::Kill));
             let lost = harms.map(|harm| (for_good.clone(), harm));
-            let unlisted = (for_good.start + LEASE..FOR_EVER, Harm::Unlist(nodes.clone()));
+            let leased = nodes.iter().copied().filter(|&it| !setup.is_gateway(it)).collect();
+            let unlisted = (for_good.start + LEASE..FOR_EVER, Harm::Unlist(leased));
             lost.chain([unlisted]).map(|(during, harm)| Fault { during, harm }).collect()
         };
         match self {

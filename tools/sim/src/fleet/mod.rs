@@ -22,7 +22,7 @@ use baton_worker::Sabotage;
 
 use crate::clients::{Clients, Script};
 use crate::conditions::Conditions;
-use crate::setup::Setup;
+use crate::setup::{ListKind, Setup};
 use crate::world::World;
 use failure::{FAILURE_LENGTH, Failure};
 use survey::Survey;
@@ -159,8 +159,10 @@ impl Trial<'_> {
     fn world(&self) -> Result<World> {
         let seed = self.seed;
         let (setup, failing, end) = (self.setup(), self.failing(), self.window.end);
-        let mut world = World::new(seed, setup, Clients::new(setup.gateways, self.window.clone()));
-        self.args.links.faults(&setup)?.into_iter().for_each(|fault| world.plan(fault));
+        let mut faults = self.args.links.faults(&setup)?;
+        faults.extend(self.args.failure.iter().flat_map(|it| it.faults(&setup, &failing)));
+        let clients = Clients::new(setup.gateways, self.window.clone());
+        let mut world = World::new(seed, setup, clients, &faults);
         let racing = self.is(Failure::CancelRace).then(|| failing.clone());
         let due = self.plans(seed, 1.0).take_while(move |plan| plan.due < end);
         let scripts = due.map(move |plan| failure::script(plan, racing.as_ref()));
@@ -171,9 +173,6 @@ impl Trial<'_> {
             let surge = later.take_while(move |plan| plan.due < end);
             let renamed = surge.map(|plan| Script { request_id: !plan.id.0, ..plan.into() });
             world.clients.add(renamed, &mut world.network);
-        }
-        if let Some(failure) = self.args.failure {
-            failure.faults(&setup, &failing).into_iter().for_each(|fault| world.plan(fault));
         }
         Ok(world)
     }
@@ -210,6 +209,7 @@ impl Trial<'_> {
             layout: args.page_bytes,
             profile: Profile::Quillmark,
             is_elastic: args.roles.as_deref() != Some("fixed"),
+            list: ListKind::File,
             fence: args.fence,
             sabotage: Sabotage::default(),
             conditions: Conditions::DATA_CENTRE,

@@ -27,6 +27,8 @@ pub(crate) struct Cut {
     pub(crate) from: BTreeSet<ProcessId>,
     pub(crate) to: BTreeSet<ProcessId>,
     pub(crate) until: Duration,
+    /// The sender is told at once that nobody is there.
+    pub(crate) rejects: bool,
 }
 
 /// Until then, one frame in so many that enter or leave the machine has a bit flipped.
@@ -40,7 +42,7 @@ pub(crate) struct Network {
     pub(crate) agenda: Agenda,
     pub(crate) random: SmallRng,
     pub(crate) conditions: Conditions,
-    pub(crate) cuts: Vec<Cut>,
+    cuts: Vec<Cut>,
     pub(crate) noise: Vec<Noise>,
     pub(crate) links: Links,
     pub(crate) hits: Hits,
@@ -53,6 +55,7 @@ pub(crate) struct Network {
 struct Host {
     /// A machine goes by its node's number. The node also holds the port of its NIC.
     machine: ProcessId,
+    address: Arc<str>,
     life: u32,
     sockets: BTreeSet<Socket>,
     sockets_max: usize,
@@ -80,8 +83,9 @@ impl Network {
     /// A process with a machine of its own, or one `beside` another.
     pub(crate) fn add(&mut self, address: Arc<str>, beside: Option<ProcessId>) {
         let process = ProcessId(self.hosts.len());
-        self.addresses.insert(address, process);
+        self.addresses.insert(address.clone(), process);
         self.hosts.push(Host {
+            address,
             machine: beside.unwrap_or(process),
             life: 0,
             sockets: BTreeSet::new(),
@@ -89,6 +93,11 @@ impl Network {
             sent: MessageCounts::default(),
             sending_until: Duration::ZERO,
         });
+    }
+
+    pub(crate) fn cut(&mut self, cut: Cut, both_ways: bool) {
+        let back = both_ways.then(|| Cut { from: cut.to.clone(), to: cut.from.clone(), ..cut });
+        self.cuts.extend([cut].into_iter().chain(back));
     }
 
     pub(crate) fn now(&self) -> Duration {

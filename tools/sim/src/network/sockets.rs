@@ -3,12 +3,13 @@
 
 use std::collections::VecDeque;
 use std::mem;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
 
-use super::Network;
 use super::links::Path;
+use super::{Cut, Network};
 use crate::events::{Event, Frame, Input};
 use crate::ids::{ProcessId, Socket};
 
@@ -33,6 +34,8 @@ pub(super) struct End {
     process: ProcessId,
     is_open: bool,
     has_heard: bool,
+    /// It was dialled at an address that its process does not have now.
+    is_astray: bool,
     /// On its way here, with the time at which each is due.
     incoming: VecDeque<(Duration, Frame)>,
     unread_bytes: usize,
@@ -72,10 +75,19 @@ impl Network {
 
     /// The dialler hears [`Frame::Connected`] or [`Frame::Ended`].
     pub(crate) fn dial(&mut self, from: ProcessId, address: &str) -> Socket {
-        let socket = self.connection(from, self.addresses[address]);
+        let to = self.addresses[address];
+        let socket = self.connection(from, to);
+        self.ends[socket.peer().0].is_astray = *self.hosts[to.0].address != *address;
         let trip = self.trip();
         self.agenda.after(trip, Event::Dial { socket, began: self.now() });
         socket
+    }
+
+    /// Nothing answers at its old address, not even to a dial that is under way.
+    pub(crate) fn readdress(&mut self, process: ProcessId, address: Arc<str>) {
+        self.addresses.insert(address.clone(), process);
+        self.hosts[process.0].address = address;
+        self.ends.iter_mut().for_each(|end| end.is_astray |= end.process == process);
     }
 
     /// A connection within one machine, with both its ends.
@@ -87,7 +99,7 @@ impl Network {
 
     /// Called again and again, until the dialler has heard something or has given up.
     pub(crate) fn answer(&mut self, socket: Socket, began: Duration, listener: Listener) {
-        let is_cut = self.is_cut(socket) || self.is_cut(socket.peer());
+        let is_cut = self.is_cut(socket) || self.is_cut(socket.peer()) || self.ends[socket.peer().0].is_astray;
         let reply = |network: &mut Self, frame| {
             network.carry(socket, frame);
             // The reply may be lost too.
@@ -95,7 +107,8 @@ impl Network {
         };
         match listener {
             _ if !self.ends[socket.0].is_open || self.ends[socket.0].has_heard => {}
-            _ if self.now() - began >= DIAL_MAX => self.abort(socket),
+            _ if self.now() - began >= DIAL_MAX => self.give_up(socket, false),
+            _ if self.is_rejected(socket.peer()) => self.give_up(socket, true),
             _ if is_cut => self.agenda.after(SYN_RETRANSMIT, Event::Dial { socket, began }),
             Listener::Waits => self.agenda.after(BACKLOG_POLL, Event::Dial { socket, began }),
             Listener::Refuses => reply(self, Frame::Ended { refused: true }),
@@ -169,6 +182,10 @@ impl Network {
         let (now, &(due, _)) = (self.now(), self.ends[socket.0].incoming.front()?);
         if due > now {
             self.agenda.at(due, Event::Arrival(socket));
+            return None;
+        }
+        if self.is_rejected(socket) {
+            self.give_up(socket.peer(), false);
             return None;
         }
         if self.is_cut(socket) {
@@ -245,7 +262,7 @@ impl Network {
     pub(crate) fn reset(&mut self, socket: Socket) {
         if self.ends[socket.0].is_open {
             self.close(socket);
-            self.tell_owner(socket);
+            self.tell_owner(socket, false);
         }
     }
 
@@ -264,6 +281,7 @@ impl Network {
             process,
             is_open: false,
             has_heard: false,
+            is_astray: false,
             incoming: VecDeque::new(),
             unread_bytes: 0,
             unsent: VecDeque::new(),
@@ -293,24 +311,24 @@ impl Network {
         }
     }
 
-    fn tell_owner(&mut self, socket: Socket) {
-        let (ended, delay) = (Frame::Ended { refused: false }, self.jitter());
+    fn tell_owner(&mut self, socket: Socket, refused: bool) {
+        let (ended, delay) = (Frame::Ended { refused }, self.jitter());
         self.post(self.owner(socket), delay, Input::Frame(socket, ended));
     }
 
     /// The kernel gives up, and the other end is never told.
-    fn abort(&mut self, socket: Socket) {
+    fn give_up(&mut self, socket: Socket, refused: bool) {
         mem::take(&mut self.ends[socket.peer().0].incoming);
         self.ends[socket.peer().0].lose_unsent();
         if self.ends[socket.0].is_open {
             self.close_quietly(socket);
-            self.tell_owner(socket);
+            self.tell_owner(socket, refused);
         }
     }
 
     fn retransmit(&mut self, to: Socket, overdue: Duration) {
         if overdue >= SILENCE_MAX {
-            return self.abort(to.peer());
+            return self.give_up(to.peer(), false);
         }
         let backoff = overdue.max(RETRANSMIT_MIN).min(SILENCE_MAX - overdue);
         self.agenda.after(backoff, Event::Arrival(to));
@@ -357,7 +375,15 @@ impl Network {
     }
 
     fn is_cut(&self, to: Socket) -> bool {
-        self.cuts.iter().any(|cut| {
+        self.cuts_before(to).next().is_some()
+    }
+
+    fn is_rejected(&self, to: Socket) -> bool {
+        self.cuts_before(to).any(|cut| cut.rejects)
+    }
+
+    fn cuts_before(&self, to: Socket) -> impl Iterator<Item = &Cut> {
+        self.cuts.iter().filter(move |cut| {
             self.now() < cut.until
                 && cut.to.contains(&self.machine(self.owner(to)))
                 && cut.from.contains(&self.machine(self.far_end(to)))

@@ -9,7 +9,8 @@ use std::time::Duration;
 use baton_gateway::{self as gateway, Chat, ClientId, Gateway, LinkId};
 use baton_model::Profile;
 use baton_pool::{Counts, Ticket};
-use baton_protocol::{CallerId, Role};
+use baton_protocol::directory::{self, ClaimVerdict};
+use baton_protocol::{Call, Reply, peer, CallerId, Role};
 use baton_transport::send;
 use baton_transport::verbs::Command;
 use baton_transport::{Fault, FaultKind, FaultyNic, FenceKind, Memory, wire::Packet};
@@ -75,7 +76,8 @@ impl Rig {
         rig
     }
 
-    /// Adds a second gateway, which says only what the test says for it.
+    /// Adds a second gateway. It grants every claim, as if it had served the request before, and
+    /// otherwise says only what the test says for it.
     pub fn with_peer(mut self) -> Self {
         self.list(&MEMBERS);
         self
@@ -245,7 +247,12 @@ impl Rig {
     fn deliver(&mut self, message: Message) {
         let (now, page_bytes) = (self.now, self.decode.memory.page_bytes());
         match message {
-            Message::Call(Role::Gateway, ..) | Message::HangUp(Role::Gateway, _) => {}
+            Message::Call(Role::Gateway, caller, call) => {
+                if let Some(reply) = reply_of_peer(call) {
+                    self.post(Message::Reply(Role::Gateway, caller, Reply::Peer(reply)));
+                }
+            }
+            Message::HangUp(Role::Gateway, _) => {}
             Message::Call(role, caller, call) => self.machine(role).worker.call(now, caller, call),
             Message::HangUp(role, caller) => self.machine(role).worker.hang_up(now, caller),
             Message::Reply(_, caller, reply) => {
@@ -387,4 +394,17 @@ impl Rig {
         self.serial += 1;
         self.serial
     }
+}
+
+fn reply_of_peer(call: Call) -> Option<peer::Reply> {
+    let reply = match call {
+        Call::Hello(_) | Call::Ping => return Some(peer::Reply::Pong),
+        Call::Peer(peer::Call::Directory(directory::Call::Delegate { .. })) => directory::Reply::Delegated,
+        Call::Peer(peer::Call::Directory(directory::Call::Open(claims))) => {
+            let verdict = ClaimVerdict::Granted(vec![member("peer", Role::Gateway).id()]);
+            directory::Reply::Claimed(claims.iter().map(|it| (it.serial, it.key, verdict.clone())).collect())
+        }
+        _ => return None,
+    };
+    Some(peer::Reply::Directory(reply))
 }

@@ -49,7 +49,7 @@ impl Shell {
 
     pub(crate) fn is_drained(&self) -> bool {
         match self {
-            Self::Gateway(shell) => shell.gateway.open_requests() == 0,
+            Self::Gateway(shell) => shell.gateway.open_requests() == 0 && shell.gateway.has_left(),
             Self::Worker(shell) => shell.machine.worker.is_drained(),
             Self::Nic(_) => false,
         }

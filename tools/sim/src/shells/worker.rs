@@ -53,9 +53,9 @@ impl WorkerShell {
         setup: &Setup,
         network: &mut Network,
     ) -> Self {
-        let (pages, is_strict) = (setup.pages(settings.role), !setup.admits_stray_writes());
+        let pages = setup.pages(settings.role);
         Self {
-            machine: Machine::with(settings, pages, is_strict, network.random.random()),
+            machine: Machine::with(settings, pages, true, network.random.random()),
             me,
             nic: setup.nic_of(me),
             verbs: None,

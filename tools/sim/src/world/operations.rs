@@ -1,19 +1,16 @@
 //! How a planned fault unfolds.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use baton_protocol::Role;
-
 use super::World;
-use super::processes::{Running, Stage};
+use super::processes::{Place, Running, Stage};
 use crate::events::{Event, Input};
 use crate::faults::{Fault, Harm, NicFault, Operation, THAW_SPREAD};
 use crate::ids::ProcessId;
 use crate::network::{Cut, Noise};
 
 impl World {
-    pub(crate) fn plan(&mut self, fault: Fault) {
+    pub(super) fn plan(&mut self, fault: Fault) {
         self.network.agenda.at(fault.during.start, Operation::Begin(fault));
     }
 
@@ -25,12 +22,23 @@ impl World {
             Operation::Begin(fault) => self.begin(fault),
             Operation::Restart(node) => self.restart(node),
             Operation::Thaw(process) => self.thaw(process),
-            Operation::List(nodes) => self.list(&nodes, true),
-            Operation::ReadMembers(gateway) => {
-                let listed = self.processes.iter().filter(|process| process.is_listed);
-                let members = listed.map(|process| process.member.clone()).collect();
-                self.network.post(gateway, Duration::ZERO, Input::Members(members));
+            Operation::Admit(gateway) => {
+                self.processes[gateway.0].place = Place::Held;
+                self.edit_list();
+                self.start(gateway);
             }
+            Operation::Readdress(gateway) => self.readdress(gateway),
+            Operation::Remove(gateway) => {
+                self.stop(gateway);
+                self.processes[gateway.0].place = Place::Vacated;
+                self.edit_list();
+            }
+            Operation::List(nodes) => self.set_listed(&nodes, true),
+            Operation::EditList => self.edit_list(),
+            Operation::CheckRecord(life) if life == self.network.life(life.process) => {
+                self.check_record(life.process);
+            }
+            Operation::ReadMembers(gateway) => self.read_members(gateway),
             Operation::Exit(life) if life == self.network.life(life.process) => {
                 self.kill(life.process);
             }
@@ -38,7 +46,7 @@ impl World {
                 self.kill(nic);
                 self.network.post(worker.process, Duration::ZERO, Input::NicExited);
             }
-            Operation::Exit(_) | Operation::Reap { .. } => {}
+            Operation::CheckRecord(_) | Operation::Exit(_) | Operation::Reap { .. } => {}
         }
     }
 
@@ -67,9 +75,24 @@ impl World {
                 self.begin(Fault { during: during.clone(), harm });
                 self.begin(Fault { during, harm: Harm::Kill(node) });
             }
+            Harm::Replace(gateway) => {
+                self.kill(gateway);
+                self.network.agenda.at(until, Operation::Readdress(gateway));
+            }
+            Harm::Join(gateway) => self.network.agenda.at(until, Operation::Admit(gateway)),
+            Harm::ScaleIn(gateway) => {
+                self.network.post(gateway, Duration::ZERO, Input::Drain);
+                self.let_go(gateway, until);
+            }
+            Harm::Retire(gateway) => {
+                self.kill(gateway);
+                self.let_go(gateway, until);
+            }
             Harm::Partition { from, to, both_ways } => {
-                let back = both_ways.then(|| Cut { from: to.clone(), to: from.clone(), until });
-                self.network.cuts.extend([Cut { from, to, until }].into_iter().chain(back));
+                self.network.cut(Cut { from, to, until, rejects: false }, both_ways);
+            }
+            Harm::Reject { one, other } => {
+                self.network.cut(Cut { from: one, to: other, until, rejects: true }, true);
             }
             Harm::SlowLink { machines, speed } => self.network.links.add(&machines, speed, until),
             Harm::Reset(process) => self.network.reset_some(process),
@@ -77,9 +100,14 @@ impl World {
                 self.network.noise.push(Noise { machine: node, one_in, until });
             }
             Harm::Unlist(nodes) => {
-                self.list(&nodes, false);
+                self.set_listed(&nodes, false);
                 self.network.agenda.at(until, Operation::List(nodes));
             }
+            Harm::Restore { copied_at } => {
+                self.restore_list(copied_at);
+                self.network.agenda.at(until, Operation::EditList);
+            }
+            Harm::CutFromList(gateway) => self.cut_from_list(gateway, until),
             Harm::Nic { decode, kind, up_to_ms } => {
                 let fault = NicFault { nic: self.setup.nic_of(decode), kind, up_to_ms, until };
                 self.nic_faults.push(fault);
@@ -110,20 +138,35 @@ impl World {
 
     /// Leaves alone a node that is serving, as an overlapping fault has restarted it already.
     fn restart(&mut self, node: ProcessId) {
-        match self.processes[node.0].running {
-            Some(Running { stage: Stage::Serving, frozen: None, .. }) => return,
-            Some(Running { frozen: None, .. }) => {
-                self.give(node, Input::Stop);
-                self.end_round();
-            }
-            _ => {}
+        let process = &self.processes[node.0];
+        let is_serving =
+            matches!(process.running, Some(Running { stage: Stage::Serving, frozen: None, .. }));
+        if process.place == Place::Held && !is_serving {
+            self.stop(node);
+            self.start(node);
         }
-        self.kill(node);
-        self.start(node);
     }
 
-    fn list(&mut self, nodes: &BTreeSet<ProcessId>, is_listed: bool) {
-        nodes.iter().for_each(|node| self.processes[node.0].is_listed = is_listed);
-        self.setup.with_role(Role::Gateway).for_each(|it| self.read_members_soon(it));
+    fn stop(&mut self, node: ProcessId) {
+        if let Some(Running { frozen: None, .. }) = self.processes[node.0].running {
+            self.give(node, Input::Stop);
+            self.end_round();
+        }
+        self.kill(node);
+    }
+
+    fn readdress(&mut self, gateway: ProcessId) {
+        let process = &mut self.processes[gateway.0];
+        if process.place == Place::Held && process.running.is_none() {
+            process.member.address = format!("{}'", process.member.address).into();
+            self.network.readdress(gateway, process.member.address.clone());
+            self.edit_list();
+            self.start(gateway);
+        }
+    }
+
+    fn let_go(&mut self, gateway: ProcessId, retired_at: Duration) {
+        self.processes[gateway.0].place = Place::Leaving;
+        self.network.agenda.at(retired_at, Operation::Remove(gateway));
     }
 }

@@ -3,6 +3,8 @@
 //! Each seed turns on only some kinds of trouble, and then has plenty of those. With all kinds at
 //! once every time, the mild ones would hide behind the harsh.
 
+mod gateways;
+
 use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
@@ -17,7 +19,7 @@ use crate::clients::Script;
 use crate::conditions::{Conditions, Speed};
 use crate::faults::{Fault, Harm};
 use crate::ids::ProcessId;
-use crate::setup::Setup;
+use crate::setup::{ListKind, Setup};
 
 const NIC_FAULTS: [FaultKind; 8] = [
     FaultKind::HoldWrites,
@@ -71,6 +73,9 @@ pub const ELASTIC_SEEDS_FROM: u64 = 2 * BIT_FLIP_SEEDS_FROM;
 /// From this seed on, some workers' links are slow for a while, and one world in four has fixed roles.
 pub const SLOW_LINK_SEEDS_FROM: u64 = 4 * BIT_FLIP_SEEDS_FROM;
 
+/// From this seed on, the troubles are mostly the [`gateways`]'.
+pub const GATEWAY_SEEDS_FROM: u64 = 6 * BIT_FLIP_SEEDS_FROM;
+
 /// A world, what its clients do, and what goes wrong in it.
 pub struct Scenario {
     pub(crate) seed: u64,
@@ -82,15 +87,23 @@ pub struct Scenario {
 impl Scenario {
     pub fn from_seed(seed: u64) -> Self {
         let mut dice = Dice(SmallRng::seed_from_u64(seed));
-        let mut setup = dice.setup();
-        let has_slow_links = seed >= SLOW_LINK_SEEDS_FROM;
-        if seed >= ELASTIC_SEEDS_FROM && !(has_slow_links && dice.one_in(4)) {
-            setup = dice.elastic(setup);
+        let has_slow_links = (SLOW_LINK_SEEDS_FROM..GATEWAY_SEEDS_FROM).contains(&seed);
+        let (mut setup, span, scripts, mut faults);
+        if seed >= GATEWAY_SEEDS_FROM {
+            (setup, span) = dice.setup_of_gateways();
+            scripts = dice.scripts_for_gateways(&setup, span);
+            faults = dice.faults_of_gateways(&setup, span);
+        } else {
+            setup = dice.setup();
+            if seed >= ELASTIC_SEEDS_FROM && !(has_slow_links && dice.one_in(4)) {
+                setup = dice.elastic(setup);
+            }
+            // Now and then long enough for leases, renewals and memories of IDs to run out.
+            span =
+                milliseconds(if dice.one_in(40) { 90_000 } else { dice.pick([500, 2000, 5000]) });
+            scripts = dice.scripts(&setup, span, &[2, 5, 20, u32::MAX]);
+            faults = dice.faults(&setup, span);
         }
-        // Now and then long enough for leases, renewals and memories of IDs to run out.
-        let span =
-            milliseconds(if dice.one_in(40) { 90_000 } else { dice.pick([500, 2000, 5000]) });
-        let (scripts, mut faults) = (dice.scripts(&setup, span), dice.faults(&setup, span));
         if (seed / BIT_FLIP_SEEDS_FROM) % 2 == 1 {
             setup.conditions.is_noisy = true;
             faults.extend(dice.bit_flips(&setup, span));
@@ -162,6 +175,7 @@ impl Dice {
             layout: "128".parse().expect("the smallest page"),
             profile: if self.one_in(5) { Profile::Instant } else { Profile::Quillmark },
             is_elastic: false,
+            list: ListKind::File,
             fence: self.pick([FenceKind::Revoke, FenceKind::Drain]),
             sabotage: Sabotage::default(),
             conditions: Conditions {
@@ -188,8 +202,9 @@ impl Dice {
         Setup { is_elastic: true, ..setup }
     }
 
-    fn scripts(&mut self, setup: &Setup, span: Duration) -> Vec<Script> {
-        let mut roll = || self.pick([2, 5, 20, u32::MAX]);
+    /// Each of the [`Odds`] is one of `odds`.
+    fn scripts(&mut self, setup: &Setup, span: Duration, odds: &[u32]) -> Vec<Script> {
+        let mut roll = || self.pick(odds);
         let odds = Odds {
             cancel: roll(),
             timeout: roll(),
@@ -354,9 +369,10 @@ impl fmt::Display for Scenario {
         writeln!(
             formatter,
             "seed {}: {gateways} gateways, {prefill} prefill, {decode} decode of {decode_pages} pages, \
-             {profile}, {fence}, {} roles, {} requests\n{:?}",
+             {profile}, {fence}, {} roles, {:?}, {} requests\n{:?}",
             self.seed,
             if self.setup.is_elastic { "elastic" } else { "fixed" },
+            self.setup.list,
             self.scripts.len(),
             self.setup.conditions
         )?;

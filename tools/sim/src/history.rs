@@ -1,0 +1,168 @@
+//! Which gateways lived when, and which were told of each cancel. The contract lets a fleet forget
+//! only what has died with them.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use baton_lab::check::CANCEL_LIMIT;
+use baton_lab::record::{Cancel, Connection};
+use baton_protocol::RequestKey;
+
+use crate::ids::ProcessId;
+
+/// For how long a cancel must be remembered, and an ID after its request has ended.
+pub(crate) const MEMORY: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(crate) struct History {
+    tenures: Vec<Tenure>,
+    cancels_heard: Vec<HeardCancel>,
+}
+
+/// One life of a gateway. What has yet to happen is at [`Duration::MAX`].
+#[derive(PartialEq)]
+struct Tenure {
+    gateway: ProcessId,
+    during: Range<Duration>,
+    drained_at: Duration,
+    /// It said goodbye before it ended, so it did not die.
+    has_left: bool,
+}
+
+/// A gateway was told of a cancel by another, and so remembers it.
+struct HeardCancel {
+    key: RequestKey,
+    gateway: ProcessId,
+    at: Duration,
+}
+
+/// What has happened.
+impl History {
+    pub(crate) fn started(&mut self, gateway: ProcessId, at: Duration) {
+        let (during, drained_at) = (at..Duration::MAX, Duration::MAX);
+        self.tenures.push(Tenure { gateway, during, drained_at, has_left: false });
+    }
+
+    pub(crate) fn drained(&mut self, gateway: ProcessId, at: Duration) {
+        let tenure = self.latest(gateway);
+        tenure.drained_at = tenure.drained_at.min(at);
+    }
+
+    pub(crate) fn ended(&mut self, gateway: ProcessId, at: Duration, has_left: bool) {
+        let tenure = self.latest(gateway);
+        (tenure.during.end, tenure.has_left) = (at, has_left);
+    }
+
+    pub(crate) fn cancel_heard(&mut self, key: RequestKey, gateway: ProcessId, at: Duration) {
+        self.cancels_heard.push(HeardCancel { key, gateway, at });
+    }
+
+    fn latest(&mut self, gateway: ProcessId) -> &mut Tenure {
+        self.tenures.iter_mut().rfind(|it| it.gateway == gateway).expect("it has started")
+    }
+}
+
+/// What follows from it.
+impl History {
+    /// When the process that was running in all that time started, if one was.
+    pub(crate) fn start_of(&self, gateway: ProcessId, time: Range<Duration>) -> Option<Duration> {
+        let tenure = self.tenure(gateway, time.start).filter(|it| time.end < it.during.end)?;
+        Some(tenure.during.start)
+    }
+
+    /// Whether a connection that is sent then may find the cancel forgotten: after its minute, or
+    /// when every gateway that knew of it has died. Unless it was alone, that is never one gateway.
+    pub(crate) fn may_forget(&self, key: RequestKey, cancel: Cancel, sent: Duration) -> bool {
+        let Some(taker) = self.tenure(ProcessId(cancel.gateway), cancel.sent) else { return false };
+        let is_told = |it: &&HeardCancel| it.key == key && (cancel.sent..=sent).contains(&it.at);
+        let told = self.cancels_heard.iter().filter(is_told);
+        let told = told.filter_map(|it| self.tenure(it.gateway, it.at));
+        let knowers = Vec::from_iter(told.chain([taker]));
+        let last = knowers.iter().max_by_key(|it| it.during.end).expect("one took it");
+        let is_shared = knowers.iter().any(|&it| it != taker);
+        let have_died = last.during.end <= sent + CANCEL_LIMIT
+            && self.has_died(last)
+            && (is_shared || self.is_alone(taker, cancel.sent..cancel.answered));
+        sent > cancel.sent + MEMORY || (sent > cancel.sent && have_died)
+    }
+
+    /// For how long a connection that has had a token makes its ID known: until a minute after it
+    /// ends, unless its gateway dies. One that has drained dies with those that it left the ID to.
+    pub(crate) fn known_by(&self, connection: &Connection) -> Option<Range<Duration>> {
+        let from = connection.first_token?;
+        let holder = self.tenure(ProcessId(connection.gateway), from)?;
+        let deaths = self.tenures.iter().filter(|it| self.has_died(it)).map(|it| it.during.end);
+        let death = deaths.filter(|&at| at >= holder.during.end.min(holder.drained_at)).min();
+        let lost_at = death.map_or(Duration::MAX, |at| at.max(holder.during.end));
+        // The gateway has ended an answer a moment before its client has.
+        Some(from..lost_at.min(connection.last_token + MEMORY - CANCEL_LIMIT))
+    }
+
+    /// A drain is not a death, unless there is nobody to hand over to.
+    fn has_died(&self, tenure: &Tenure) -> bool {
+        !tenure.has_left || self.is_alone(tenure, tenure.drained_at..tenure.during.end)
+    }
+
+    /// Whether no other gateway served in all that time.
+    fn is_alone(&self, tenure: &Tenure, time: Range<Duration>) -> bool {
+        !self.tenures.iter().any(|it| {
+            it.gateway != tenure.gateway
+                && it.during.start <= time.start
+                && time.end < it.during.end.min(it.drained_at)
+        })
+    }
+
+    fn tenure(&self, gateway: ProcessId, at: Duration) -> Option<&Tenure> {
+        let has_begun = |it: &&Tenure| it.gateway == gateway && it.during.start <= at;
+        self.tenures.iter().rfind(has_begun).filter(|it| at <= it.during.end)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const KEY: RequestKey = RequestKey([0; 16]);
+    const AT: fn(u64) -> Duration = Duration::from_millis;
+
+    /// The first of three takes a cancel at 1,000 ms. Each of `ends` is back 100 ms later.
+    fn excuses(told: &[(usize, u64)], ends: &[(usize, u64)], is_drain: bool, sent_ms: u64) -> bool {
+        let mut history = History::default();
+        (0..3).for_each(|gateway| history.started(ProcessId(gateway), Duration::ZERO));
+        told.iter().for_each(|&(it, at)| history.cancel_heard(KEY, ProcessId(it), AT(at)));
+        for &(gateway, at) in ends {
+            history.drained(ProcessId(gateway), AT(at));
+            history.ended(ProcessId(gateway), AT(at), is_drain);
+            history.started(ProcessId(gateway), AT(at + 100));
+        }
+        let cancel = Cancel { gateway: 0, sent: AT(1000), answered: AT(1000), status: Some(200) };
+        history.may_forget(KEY, cancel, AT(sent_ms))
+    }
+
+    #[test]
+    fn one_death_does_not_excuse_a_forgotten_cancel() {
+        let excuses = |deaths, sent_ms| excuses(&[(1, 1000)], deaths, false, sent_ms);
+        assert!(!excuses(&[(0, 2000)], 5000));
+        assert!(!excuses(&[(1, 2000)], 5000));
+        assert!(!excuses(&[(1, 500), (0, 2000)], 5000));
+        assert!(!excuses(&[(0, 2000), (1, 6000)], 5000));
+        assert!(!excuses(&[(0, 1050), (1, 1050)], 990));
+        assert!(excuses(&[(0, 2000), (1, 2000)], 5000));
+        assert!(!self::excuses(&[], &[(0, 2000)], false, 5000));
+    }
+
+    #[test]
+    fn nor_do_two_while_a_gateway_that_was_told_of_it_lives() {
+        let excuses = |told| excuses(told, &[(0, 2000), (1, 3000)], false, 5000);
+        assert!(excuses(&[(1, 1000)]));
+        assert!(!excuses(&[(2, 1000)]));
+        assert!(!excuses(&[(1, 1000), (2, 1000)]));
+        // Its successor has been handed the cancel.
+        assert!(!excuses(&[(1, 1000), (0, 2200)]));
+    }
+
+    #[test]
+    fn nor_does_a_drain() {
+        assert!(!excuses(&[(1, 1000)], &[(0, 2000), (1, 3000)], true, 5000));
+    }
+}
