@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
+use baton_lab::check::FIRST_TOKEN_LIMIT;
 use baton_lab::record::{Cancel, Connection, Record};
 use baton_protocol::Role;
 
@@ -21,6 +22,12 @@ const RETURN: Duration = Duration::from_secs(1);
 /// For a gateway that has started to find its record in the list, and greet the others.
 const GREETING: Duration = Duration::from_millis(120);
 
+/// For so long after its gateway is lost, a stream can be resumed without being generated again.
+const RESUMABLE: Duration = Duration::from_secs(30);
+
+/// For so long a stream waits for workers, before it ends with an error and does not hang.
+const PATIENCE: Duration = Duration::from_secs(60);
+
 impl Scenario {
     /// The faults that the fleet may have felt in that time.
     pub(crate) fn faults_in(&self, time: Range<Duration>) -> impl Iterator<Item = &Fault> {
@@ -35,9 +42,30 @@ impl Scenario {
         self.hindrances_in(&time).any(|fault| {
             // A request with no ID is served even if every other gateway is silent. One with an ID
             // needs those that could know it, and the loss of one costs only a pair's new IDs.
-            let is_spared = |(lost, left)| lost != gateway && (left > 1 || connection.resumed_at > 0);
+            let is_spared =
+                |(lost, left)| lost != gateway && (left > 1 || connection.resumed_at > 0);
             !self.concerns_only_peers(fault, gateway)
                 || (brings_an_id && !self.only_loss(&time).is_some_and(is_spared))
+        })
+    }
+
+    /// If nothing of an answer survives, its resume may be an error. It is one if generating the
+    /// answer again takes longer than a first token may.
+    pub(crate) fn may_have_nothing_left(&self, record: &Record, resume: &Connection) -> bool {
+        let is_its_start = |it: &&Connection| it.tokens > 0 && it.position() == resume.resumed_at;
+        let Some(before) = record.connections.iter().find(is_its_start) else { return false };
+        let (gateway, time) = (ProcessId(resume.gateway), before.last_token..resume.ended);
+        self.setup.profile.step(1, 0) * resume.resumed_at > FIRST_TOKEN_LIMIT / 2
+            && (time.end - time.start > RESUMABLE
+                || self.faults_in(time).any(|it| !self.concerns_only_peers(it, gateway)))
+    }
+
+    /// Whether a stream that has begun may end with `unavailable`.
+    pub(crate) fn may_give_up(&self, connection: &Connection) -> bool {
+        let gateway = ProcessId(connection.gateway);
+        let has_waited = connection.ended - connection.last_token >= PATIENCE;
+        self.faults_in(connection.ended..connection.ended).any(|fault| {
+            fault.drains(gateway) || (has_waited && !self.concerns_only_peers(fault, gateway))
         })
     }
 
@@ -131,9 +159,11 @@ impl Fault {
         start <= time.end && time.start <= self.healed_at() + recovery
     }
 
+    /// One whose links keep breaking is worse than lost: with each hello it takes back what the
+    /// others could say for it.
     fn is_loss_of(&self, gateway: ProcessId) -> bool {
         let is_it = |side: &BTreeSet<_>| side.iter().eq([&gateway]);
-        self.victim() == Some(gateway) || self.sides().is_some_and(|it| is_it(it.0) || is_it(it.1))
+        (self.victim() == Some(gateway) && !matches!(self.harm, Harm::FlipBits { .. })) || self.sides().is_some_and(|it| is_it(it.0) || is_it(it.1))
     }
 
     /// Whether it can keep `node` from talking to the gateway.

@@ -111,7 +111,7 @@ impl Scenario {
             let mut bound = record.clone();
             if let Some(cancel) = record.cancel {
                 let key = clients.keys[&record.id];
-                bound.connections.retain(|it| !clients.history.may_forget(key, cancel, it.sent));
+                bound.connections.retain(|it| !clients.history.may_forget(key, cancel, self.read_at(it)));
             }
             if bound.connections.iter().any(|it| self.outlasts_its_end(&bound, it)) {
                 problems.push(format!("a stream outlasted its cancel or its deadline: {record:?}"));
@@ -187,8 +187,10 @@ impl Scenario {
                     && (self.may_refuse(record, connection) || self.was_loaded(connection, all))
             }
             ErrorCode::Integrity => faults.any(|fault| fault.damages_pages(&self.setup)),
-            ErrorCode::Unavailable if connection.tokens == 0 => self.may_refuse(record, connection),
-            ErrorCode::Unavailable => faults.any(|it| it.drains(ProcessId(connection.gateway))),
+            ErrorCode::Unavailable if connection.tokens == 0 => {
+                self.may_refuse(record, connection) || self.may_have_nothing_left(record, connection)
+            }
+            ErrorCode::Unavailable => self.may_give_up(connection),
             ErrorCode::Timeout => {
                 record.conduct.timeout.is_some_and(|it| connection.ended >= connection.sent + it)
             }
@@ -212,16 +214,24 @@ impl Scenario {
                 || connection.last_token > cancel.answered.max(cancel.sent + CANCEL_LIMIT)
         });
         let gateways = [connection.gateway, confirmed.map_or(connection.gateway, |it| it.gateway)];
-        let sent = self.thawed(gateways, connection.sent);
+        let sent = self.read_at(connection);
         let stop = record.stop_of(&Connection { sent, ..connection.clone() }, record.cancel);
-        is_served || stop.is_some_and(|it| connection.ended > self.thawed(gateways, it) + CANCEL_LIMIT)
+        is_served
+            || stop.is_some_and(|it| connection.ended > self.thawed(&gateways, it, CANCEL_LIMIT) + CANCEL_LIMIT)
     }
 
-    /// A frozen gateway can do nothing, so what is asked of it at `time` is timed from its thaw.
-    fn thawed(&self, gateways: [usize; 2], mut time: Duration) -> Duration {
+    /// A request that is sent to a frozen gateway arrives at the thaw.
+    fn read_at(&self, connection: &Connection) -> Duration {
+        let trip = self.setup.conditions.latency + self.setup.conditions.jitter;
+        self.thawed(&[connection.gateway], connection.sent, trip)
+    }
+
+    /// From when those gateways next run for that long with no freeze.
+    fn thawed(&self, gateways: &[usize], mut time: Duration, length: Duration) -> Duration {
         let outages = || self.faults.iter().filter_map(|fault| fault.outage(&self.setup));
         while let Some(outage) = outages().find(|it| {
-            it.during.end > time && gateways.iter().any(|&at| it.meets(at, time, time + CANCEL_LIMIT))
+            it.during.end > time
+                && gateways.iter().any(|&at| it.meets(at, time, time + length))
         }) {
             time = outage.during.end;
         }

@@ -48,7 +48,8 @@ fn a_recalled_log_that_leaves_no_room_to_go_on_is_ignored() {
     for length in [only.max_tokens, only.max_tokens + 1] {
         let mut rig = Rig::new(FenceKind::Revoke, 4).with_peer();
         let client = rig.open(Chat { resume_after, ..only.clone() });
-        let is_recall = |it: &Message| matches!(it, Message::Call(_, _, Call::Peer(peer::Call::Recall { .. })));
+        let is_recall =
+            |it: &Message| matches!(it, Message::Call(_, _, Call::Peer(peer::Call::Recall { .. })));
         assert!(rig.history.iter().any(is_recall));
         let tokens =
             Reference::new(only.prompt.tokens(), length, true).map(|(word, _)| word.id()).collect();

@@ -99,7 +99,9 @@ impl Network {
 
     /// Called again and again, until the dialler has heard something or has given up.
     pub(crate) fn answer(&mut self, socket: Socket, began: Duration, listener: Listener) {
-        let is_cut = self.is_cut(socket) || self.is_cut(socket.peer()) || self.ends[socket.peer().0].is_astray;
+        let is_cut = self.is_cut(socket)
+            || self.is_cut(socket.peer())
+            || self.ends[socket.peer().0].is_astray;
         let reply = |network: &mut Self, frame| {
             network.carry(socket, frame);
             // The reply may be lost too.

@@ -10,7 +10,7 @@ use baton_gateway::{self as gateway, Chat, ClientId, Gateway, LinkId};
 use baton_model::Profile;
 use baton_pool::{Counts, Ticket};
 use baton_protocol::directory::{self, ClaimVerdict};
-use baton_protocol::{Call, Reply, peer, CallerId, Role};
+use baton_protocol::{Call, CallerId, Reply, Role, peer};
 use baton_transport::send;
 use baton_transport::verbs::Command;
 use baton_transport::{Fault, FaultKind, FaultyNic, FenceKind, Memory, wire::Packet};
@@ -399,10 +399,14 @@ impl Rig {
 fn reply_of_peer(call: Call) -> Option<peer::Reply> {
     let reply = match call {
         Call::Hello(_) | Call::Ping => return Some(peer::Reply::Pong),
-        Call::Peer(peer::Call::Directory(directory::Call::Delegate { .. })) => directory::Reply::Delegated,
+        Call::Peer(peer::Call::Directory(directory::Call::Delegate { .. })) => {
+            directory::Reply::Delegated
+        }
         Call::Peer(peer::Call::Directory(directory::Call::Open(claims))) => {
             let verdict = ClaimVerdict::Granted(vec![member("peer", Role::Gateway).id()]);
-            directory::Reply::Claimed(claims.iter().map(|it| (it.serial, it.key, verdict.clone())).collect())
+            directory::Reply::Claimed(
+                claims.iter().map(|it| (it.serial, it.key, verdict.clone())).collect(),
+            )
         }
         _ => return None,
     };
