@@ -62,11 +62,11 @@ impl Scenario {
 
     /// Whether a stream that has begun may end with `unavailable`.
     pub(crate) fn may_give_up(&self, connection: &Connection) -> bool {
-        let gateway = ProcessId(connection.gateway);
-        let has_waited = connection.ended - connection.last_token >= PATIENCE;
-        self.faults_in(connection.ended..connection.ended).any(|fault| {
-            fault.drains(gateway) || (has_waited && !self.concerns_only_peers(fault, gateway))
-        })
+        let (gateway, ended) = (ProcessId(connection.gateway), connection.ended);
+        let lacks_workers =
+            |at| self.faults_in(at..at).any(|it| !self.concerns_only_peers(it, gateway));
+        self.faults_in(ended..ended).any(|fault| fault.drains(gateway))
+            || (lacks_workers(ended) && ended.checked_sub(PATIENCE).is_some_and(lacks_workers))
     }
 
     /// Whether a cancel may end with no 200. `holders` have been asked for its ID.
@@ -88,7 +88,16 @@ impl Scenario {
         let need_not_hear = |(lost, left)| left > 1 && lost != gateway && !holders.contains(&lost);
         cancel.status == Some(503)
             && ((is_parted && !self.only_loss(&time).is_some_and(need_not_hear))
+                || self.may_await_the_retired(&time)
                 || self.may_be_in_the_dark(gateway, started_at, &time))
+    }
+
+    /// A gateway that is gone is waited for until it is retired, which only the list can say.
+    fn may_await_the_retired(&self, time: &Range<Duration>) -> bool {
+        let is_retired = |it: &Fault| {
+            it.during.end <= time.end && it.victim().is_some_and(|gateway| it.removes(gateway))
+        };
+        self.faults.iter().any(is_retired) && self.hindrances_in(time).any(Fault::concerns_the_list)
     }
 
     /// A gateway cannot reach those that it does not know of. It has yet to learn of them if it has
@@ -139,15 +148,19 @@ impl Scenario {
         (since.start > RETURN).then_some((lost, left.count()))
     }
 
-    /// Whether it leaves alone the list, the workers, that gateway, and the links between those.
+    /// Whether it leaves alone that gateway, the workers, and all that it needs to use them.
     fn concerns_only_peers(&self, fault: &Fault, gateway: ProcessId) -> bool {
         let are_gateways = |nodes: &BTreeSet<_>| nodes.iter().all(|&it| self.setup.is_gateway(it));
-        match fault.sides() {
-            Some((one, other)) => {
+        let is_peer = |node| self.setup.is_gateway(node) && node != gateway;
+        match (&fault.harm, fault.sides()) {
+            (_, Some((one, other))) => {
                 (are_gateways(one) || are_gateways(other))
                     && !self.setup.workers().any(|worker| fault.parts(worker, gateway))
             }
-            None => fault.victim().is_some_and(|it| self.setup.is_gateway(it) && it != gateway),
+            (Harm::Restore { .. }, _) => true,
+            (Harm::Unlist(nodes), _) => are_gateways(nodes),
+            (&Harm::CutFromList(node), _) => is_peer(node),
+            _ => fault.victim().is_some_and(is_peer),
         }
     }
 }
@@ -163,7 +176,8 @@ impl Fault {
     /// others could say for it.
     fn is_loss_of(&self, gateway: ProcessId) -> bool {
         let is_it = |side: &BTreeSet<_>| side.iter().eq([&gateway]);
-        (self.victim() == Some(gateway) && !matches!(self.harm, Harm::FlipBits { .. })) || self.sides().is_some_and(|it| is_it(it.0) || is_it(it.1))
+        (self.victim() == Some(gateway) && !matches!(self.harm, Harm::FlipBits { .. }))
+            || self.sides().is_some_and(|it| is_it(it.0) || is_it(it.1))
     }
 
     /// Whether it can keep `node` from talking to the gateway.

@@ -16,7 +16,9 @@ pub(crate) const MEMORY: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub(crate) struct History {
     tenures: Vec<Tenure>,
-    cancels_heard: Vec<HeardCancel>,
+    pub(crate) cancels_heard: Vec<HeardCancel>,
+    /// Each time that a gateway was greeted by another.
+    pub(crate) greetings: Vec<(ProcessId, Duration)>,
 }
 
 /// One life of a gateway. What has yet to happen is at [`Duration::MAX`].
@@ -30,10 +32,10 @@ struct Tenure {
 }
 
 /// A gateway was told of a cancel by another, and so remembers it.
-struct HeardCancel {
+pub(crate) struct HeardCancel {
     key: RequestKey,
-    gateway: ProcessId,
-    at: Duration,
+    pub(crate) gateway: ProcessId,
+    pub(crate) at: Duration,
 }
 
 /// What has happened.
@@ -103,10 +105,14 @@ impl History {
         !tenure.has_left || self.is_alone(tenure, tenure.drained_at..tenure.during.end)
     }
 
-    /// Whether no other gateway served in all that time.
+    /// Whether no other gateway served in all that time. One that nobody has met does not count.
     fn is_alone(&self, tenure: &Tenure, time: Range<Duration>) -> bool {
         !self.tenures.iter().any(|it| {
             it.gateway != tenure.gateway
+                && self
+                    .greetings
+                    .iter()
+                    .any(|&(gateway, at)| gateway == it.gateway && at <= time.start)
                 && it.during.start <= time.start
                 && time.end < it.during.end.min(it.drained_at)
         })
@@ -129,6 +135,7 @@ mod tests {
     fn excuses(told: &[(usize, u64)], ends: &[(usize, u64)], is_drain: bool, sent_ms: u64) -> bool {
         let mut history = History::default();
         (0..3).for_each(|gateway| history.started(ProcessId(gateway), Duration::ZERO));
+        history.greetings.extend((0..3).map(|gateway| (ProcessId(gateway), Duration::ZERO)));
         told.iter().for_each(|&(it, at)| history.cancel_heard(KEY, ProcessId(it), AT(at)));
         for &(gateway, at) in ends {
             history.drained(ProcessId(gateway), AT(at));

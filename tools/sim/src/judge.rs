@@ -111,7 +111,9 @@ impl Scenario {
             let mut bound = record.clone();
             if let Some(cancel) = record.cancel {
                 let key = clients.keys[&record.id];
-                bound.connections.retain(|it| !clients.history.may_forget(key, cancel, self.read_at(it)));
+                bound
+                    .connections
+                    .retain(|it| !clients.history.may_forget(key, cancel, self.read_at(it)));
             }
             if bound.connections.iter().any(|it| self.outlasts_its_end(&bound, it)) {
                 problems.push(format!("a stream outlasted its cancel or its deadline: {record:?}"));
@@ -188,7 +190,8 @@ impl Scenario {
             }
             ErrorCode::Integrity => faults.any(|fault| fault.damages_pages(&self.setup)),
             ErrorCode::Unavailable if connection.tokens == 0 => {
-                self.may_refuse(record, connection) || self.may_have_nothing_left(record, connection)
+                self.may_refuse(record, connection)
+                    || self.may_have_nothing_left(record, connection)
             }
             ErrorCode::Unavailable => self.may_give_up(connection),
             ErrorCode::Timeout => {
@@ -217,7 +220,9 @@ impl Scenario {
         let sent = self.read_at(connection);
         let stop = record.stop_of(&Connection { sent, ..connection.clone() }, record.cancel);
         is_served
-            || stop.is_some_and(|it| connection.ended > self.thawed(&gateways, it, CANCEL_LIMIT) + CANCEL_LIMIT)
+            || stop.is_some_and(|it| {
+                connection.ended > self.thawed(&gateways, it, CANCEL_LIMIT) + CANCEL_LIMIT
+            })
     }
 
     /// A request that is sent to a frozen gateway arrives at the thaw.
@@ -230,8 +235,7 @@ impl Scenario {
     fn thawed(&self, gateways: &[usize], mut time: Duration, length: Duration) -> Duration {
         let outages = || self.faults.iter().filter_map(|fault| fault.outage(&self.setup));
         while let Some(outage) = outages().find(|it| {
-            it.during.end > time
-                && gateways.iter().any(|&at| it.meets(at, time, time + length))
+            it.during.end > time && gateways.iter().any(|&at| it.meets(at, time, time + length))
         }) {
             time = outage.during.end;
         }

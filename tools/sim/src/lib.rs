@@ -26,6 +26,8 @@ mod judge;
 #[cfg(test)]
 mod known_issues;
 mod load;
+#[cfg(test)]
+mod membership_tests;
 mod memory;
 mod network;
 mod nodes;

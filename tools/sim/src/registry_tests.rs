@@ -14,22 +14,23 @@ use crate::ids::ProcessId;
 use crate::shells::Shell;
 use crate::world::World;
 
-const FIRST: ProcessId = ProcessId(0);
-const SECOND: ProcessId = ProcessId(1);
+pub(crate) const FIRST: ProcessId = ProcessId(0);
+pub(crate) const SECOND: ProcessId = ProcessId(1);
+pub(crate) const THIRD: ProcessId = ProcessId(2);
 
 impl Scenario {
-    fn of_gateways(count: usize) -> Self {
+    pub(crate) fn of_gateways(count: usize) -> Self {
         let mut scenario = Self::calm(1000);
         scenario.setup.gateways = count;
         scenario
     }
 
     /// Every request and its cancel go to the first gateway.
-    fn only_at_first(self) -> Self {
+    pub(crate) fn only_at_first(self) -> Self {
         self.at(FIRST, ..)
     }
 
-    fn at(
+    pub(crate) fn at(
         mut self,
         gateway: ProcessId,
         scripts: impl SliceIndex<[Script], Output = [Script]>,
@@ -39,7 +40,7 @@ impl Scenario {
     }
 
     /// Every request is first sent to that gateway, which makes up its ID.
-    fn with_no_ids_at(mut self, gateway: ProcessId) -> Self {
+    pub(crate) fn with_no_ids_at(mut self, gateway: ProcessId) -> Self {
         for script in &mut self.scripts {
             (script.brings_no_id, script.first_gateway) = (true, Some(gateway));
         }
@@ -47,20 +48,20 @@ impl Scenario {
     }
 
     /// From the other gateways.
-    fn cut_off(&self, gateway: ProcessId) -> Harm {
+    pub(crate) fn cut_off(&self, gateway: ProcessId) -> Harm {
         let to = self.setup.with_role(Role::Gateway).filter(|&other| other != gateway).collect();
         Harm::Partition { from: [gateway].into(), to, both_ways: true }
     }
 
     /// From every other node.
-    fn isolate(&self, nodes: &[ProcessId]) -> Harm {
+    pub(crate) fn isolate(&self, nodes: &[ProcessId]) -> Harm {
         let to = self.setup.nodes().filter(|other| !nodes.contains(other)).collect();
         Harm::Partition { from: nodes.iter().copied().collect(), to, both_ways: true }
     }
 
     /// It must pass too.
     #[track_caller]
-    fn play(&self) -> (World, Vec<Record>) {
+    pub(crate) fn play(&self) -> (World, Vec<Record>) {
         self.must_pass();
         let mut world = self.world(false);
         world.await_clients(self.scripts.last().unwrap().plan.due);
@@ -69,7 +70,7 @@ impl Scenario {
     }
 
     #[track_caller]
-    fn must_confirm_every_cancel(&self) {
+    pub(crate) fn must_confirm_every_cancel(&self) {
         let (_, records) = self.play();
         let is_confirmed = |it: &&Record| it.cancel.is_some_and(|it| it.status == Some(200));
         assert_eq!(records.iter().filter(is_confirmed).count(), self.scripts.len(), "{self}");
@@ -337,7 +338,7 @@ fn a_silent_home_is_needed_once_another_gateway_has_died() {
     let mut scenario = scenario
         .with(400..7000, harm)
         .with(6900..20_000, Harm::Kill(SECOND))
-        .with(6900..20_000, Harm::Freeze(ProcessId(2)));
+        .with(6900..20_000, Harm::Freeze(THIRD));
     let duplicate_after = Some(Duration::from_secs(10));
     scenario.scripts.iter_mut().for_each(|it| it.plan.conduct.duplicate_after = duplicate_after);
     scenario.must_pass();
@@ -363,7 +364,7 @@ fn a_gateway_that_is_off_the_list_grants_nothing_on_its_own_word() {
 #[test]
 fn a_gateway_that_restarts_learns_from_its_peers_who_may_speak_for_it() {
     let scenario = Scenario::of_gateways(3);
-    let (third, workers) = (ProcessId(2), scenario.setup.workers());
+    let workers = scenario.setup.workers();
     let from = [SECOND].into();
     let to = scenario.setup.workers().chain([FIRST]).collect();
     let restart = |it: Scenario, worker| it.with(600..700, Harm::Kill(worker));
@@ -373,7 +374,7 @@ fn a_gateway_that_restarts_learns_from_its_peers_who_may_speak_for_it() {
         .with(1000..1100, Harm::Kill(FIRST))
         .with(
             2000..6000,
-            Harm::Partition { from: [FIRST].into(), to: [third].into(), both_ways: true },
+            Harm::Partition { from: [FIRST].into(), to: [THIRD].into(), both_ways: true },
         )
         .asking(3000..3030, Some(500))
         .must_pass();

@@ -90,6 +90,12 @@ impl Dice {
                 plan.conduct.duplicate_after = conduct.duplicate_after.map(|_| self.time(span));
             }
             script.brings_no_id = !shared.contains(&script.request_id) && self.one_in(3);
+            if let Some(after) = &mut plan.conduct.duplicate_after
+                && script.brings_no_id
+            {
+                // No duplicate can overtake the request whose ID it has yet to be told.
+                *after += setup.conditions.jitter;
+            }
         }
         scripts
     }

@@ -1,0 +1,361 @@
+//! A gateway leaves only on proof, and catches up before it votes. Each test sets out one way in
+//! which a guess would give a false 200, lose a cancel, or let an ID have two bodies.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use baton_gateway::ClientId;
+use baton_lab::record::{ErrorCode, Fate, Outcome, Record};
+use baton_protocol::{RequestKey, Role, Tenant};
+
+use crate::Scenario;
+use crate::events::Input;
+use crate::faults::{Fault, Harm};
+use crate::ids::ProcessId;
+use crate::registry_tests::{FIRST, SECOND, THIRD};
+use crate::setup::ListKind;
+
+const LISTS: [ListKind; 2] = [ListKind::File, ListKind::Etcd];
+
+const CONFLICT: Fate = Fate::Failed(Outcome::Error(ErrorCode::Conflict));
+
+impl Scenario {
+    fn listed_in(list: ListKind, gateways: usize) -> Self {
+        let mut scenario = Self::of_gateways(gateways);
+        (scenario.setup.list, scenario.setup.decode_pages) = (list, 20_000);
+        scenario
+    }
+
+    /// Streams of about that length at `holder`. Whatever else their clients send goes to the first.
+    fn streaming(
+        self,
+        holder: ProcessId,
+        during_ms: Range<u64>,
+        seconds: u32,
+        cancel_after_ms: Option<u64>,
+    ) -> Self {
+        let earlier = self.scripts.len();
+        let mut scenario = self.asking(during_ms, cancel_after_ms).at(FIRST, earlier..);
+        for script in &mut scenario.scripts[earlier..] {
+            (script.first_gateway, script.plan.max_tokens) = (Some(holder), 50 * seconds);
+        }
+        scenario
+    }
+
+    /// The IDs of the first requests come again at `gateway`, with other bodies.
+    fn clashing(self, gateway: ProcessId, during_ms: Range<u64>) -> Self {
+        let earlier = self.scripts.len();
+        let mut scenario = self.asking(during_ms, None).at(gateway, earlier..);
+        scenario.scripts[earlier..].iter_mut().zip(0..).for_each(|(it, id)| it.request_id = id);
+        scenario
+    }
+
+    fn duplicated_after(mut self, after_ms: u64) -> Self {
+        let after = Some(Duration::from_millis(after_ms));
+        self.scripts.iter_mut().for_each(|it| it.plan.conduct.duplicate_after = after);
+        self
+    }
+
+    /// Nothing may cancel its streams, so they go on to their ends.
+    #[track_caller]
+    fn must_confirm_no_cancel(&self) {
+        for record in self.play().1 {
+            let status = record.cancel.unwrap().status;
+            assert_eq!((record.fate(), status), (Fate::Complete, Some(503)), "{self}");
+        }
+    }
+
+    /// Of those requests, in the order of their scripts.
+    #[track_caller]
+    fn fates(&self, scripts: Range<usize>) -> Vec<Fate> {
+        let mut records = self.play().1;
+        records.sort_by_key(|record| record.id.0);
+        records[scripts].iter().map(Record::fate).collect()
+    }
+}
+
+#[test]
+fn a_gateway_that_is_cut_off_for_minutes_is_not_forgotten() {
+    for (list, count) in [(ListKind::File, 2), (ListKind::Etcd, 3)] {
+        let scenario = Scenario::listed_in(list, count);
+        let harm = scenario.cut_off(SECOND);
+        scenario
+            .streaming(SECOND, 500..502, 140, Some(130_000))
+            .with(2000..150_000, harm)
+            .with(2000..150_000, Harm::Unlist([SECOND].into()))
+            .must_confirm_no_cancel();
+    }
+}
+
+#[test]
+fn nor_is_one_that_is_frozen() {
+    Scenario::listed_in(ListKind::Etcd, 3)
+        .streaming(SECOND, 500..504, 5, Some(130_000))
+        .with(2000..150_000, Harm::Freeze(SECOND))
+        .with(2000..150_000, Harm::Unlist([SECOND].into()))
+        .must_confirm_no_cancel();
+}
+
+#[test]
+fn a_refused_dial_is_not_taken_for_a_death() {
+    for (list, count) in LISTS.into_iter().flat_map(|list| [(list, 2), (list, 3)]) {
+        let other = (0..count).map(ProcessId).filter(|&it| it != SECOND).collect();
+        Scenario::listed_in(list, count)
+            .streaming(SECOND, 500..510, 8, Some(5000))
+            .with(1000..10_000, Harm::Reject { one: [SECOND].into(), other })
+            .with(1000..10_000, Harm::Unlist([SECOND].into()))
+            .must_confirm_no_cancel();
+    }
+}
+
+#[test]
+fn a_killed_gateway_is_waited_for_until_it_is_retired_or_has_a_successor() {
+    let harms = [Harm::Retire(SECOND), Harm::Replace(SECOND), Harm::Kill(SECOND)];
+    for (list, harm) in LISTS.into_iter().flat_map(|it| harms.clone().map(|harm| (it, harm))) {
+        let scenario = Scenario::listed_in(list, 2)
+            .with(2000..5000, harm)
+            .asking(4000..4020, Some(20))
+            .asking(6000..6020, Some(20));
+        for Record { cancel, due, .. } in scenario.only_at_first().play().1 {
+            let expected = if due < Duration::from_secs(5) { 503 } else { 200 };
+            assert_eq!(cancel.unwrap().status, Some(expected));
+        }
+    }
+}
+
+/// The second alone remembers the cancels, and the others are a majority.
+#[test]
+fn homes_that_restart_while_another_is_cut_off_serve_no_id_that_it_knows_to_be_cancelled() {
+    for duplicate_after_ms in [3000, 55_000] {
+        let scenario = Scenario::listed_in(ListKind::File, 3);
+        let harm = scenario.isolate(&[SECOND]);
+        scenario
+            .asking(500..520, Some(50))
+            .only_at_first()
+            .duplicated_after(duplicate_after_ms)
+            .with(1000..60_000, harm)
+            .with(1100..1600, Harm::Kill(FIRST))
+            .with(1580..1700, Harm::Kill(THIRD))
+            .must_confirm_every_cancel();
+    }
+}
+
+#[test]
+fn nor_after_any_wait_another_body_under_an_id_that_it_is_serving() {
+    let scenario = Scenario::listed_in(ListKind::Etcd, 3);
+    let harm = scenario.cut_off(SECOND);
+    scenario
+        .streaming(SECOND, 500..502, 140, None)
+        .clashing(FIRST, 130_000..130_002)
+        .with(1000..140_000, harm)
+        .with(1100..1600, Harm::Kill(FIRST))
+        .with(1100..1600, Harm::Kill(THIRD))
+        .must_pass();
+}
+
+/// Each link to the second comes up for just long enough to carry its hello.
+#[test]
+fn a_hello_with_no_handover_after_it_makes_no_home_forget_a_running_id() {
+    let mut scenario = Scenario::listed_in(ListKind::File, 3).streaming(SECOND, 500..504, 80, None);
+    for (home, healed_at_ms) in [(FIRST, 4000), (THIRD, 8000)] {
+        let (one, other) = ([SECOND].into(), [home].into());
+        scenario = scenario.with(healed_at_ms - 3000..healed_at_ms, Harm::Reject { one, other });
+        let mut world = scenario.world(false);
+        world.run_until(Duration::from_millis(healed_at_ms + 1000));
+        let greetings = &world.clients.history.greetings;
+        let &(_, greeted_at) = greetings.iter().rfind(|it| it.0 == home).unwrap();
+        assert!(greeted_at > Duration::from_millis(healed_at_ms));
+        let harm = Harm::Partition { from: [SECOND].into(), to: [home].into(), both_ways: true };
+        let during = greeted_at + Duration::from_nanos(1)..Duration::from_secs(85);
+        scenario.faults.push(Fault { during, harm });
+    }
+    scenario.clashing(FIRST, 75_000..75_004).must_pass();
+}
+
+/// The holder reaches everyone. Two of the old homes have a member that is silent.
+#[test]
+fn homes_that_disagree_on_newcomers_serve_no_running_id_with_another_body() {
+    let cut = Harm::Partition { from: [FIRST, SECOND].into(), to: [THIRD].into(), both_ways: true };
+    let scenario = Scenario::listed_in(ListKind::Etcd, 8).with(1000..80_000, cut);
+    (4..8)
+        .fold(scenario, |it, newcomer| it.with(0..5000, Harm::Join(ProcessId(newcomer))))
+        .streaming(ProcessId(3), 500..516, 75, None)
+        .clashing(FIRST, 72_000..72_016)
+        .must_pass();
+}
+
+#[test]
+fn a_scale_in_loses_no_cancel() {
+    for list in LISTS {
+        let scenario = Scenario::listed_in(list, 6).asking(500..540, Some(50)).at(SECOND, ..);
+        (1..6)
+            .fold(scenario, |it, gateway| it.with(1000..9000, Harm::ScaleIn(ProcessId(gateway))))
+            .clashing(FIRST, 10_000..10_040)
+            .fates(40..80)
+            .into_iter()
+            .for_each(|fate| assert_eq!(fate, Fate::Failed(Outcome::Error(ErrorCode::Cancelled))));
+    }
+}
+
+#[test]
+fn a_pair_that_is_parted_serves_each_id_on_one_side_only() {
+    let scenario = Scenario::listed_in(ListKind::Etcd, 2);
+    let harm = scenario.cut_off(SECOND);
+    let scenario = scenario.with(2000..9000, harm).asking(5000..5040, None).only_at_first();
+    let fates = scenario.clashing(SECOND, 5100..5140).fates(0..80);
+    for (here, there) in fates[..40].iter().zip(&fates[40..]) {
+        assert!((*here == Fate::Complete) != (*there == Fate::Complete), "{here:?}, {there:?}");
+    }
+}
+
+#[test]
+fn either_of_a_pair_resumes_the_streams_of_the_other() {
+    let scenario = Scenario::listed_in(ListKind::Etcd, 2).streaming(SECOND, 500..540, 4, None);
+    let fates = scenario.with(2000..20_000, Harm::Lose(SECOND)).fates(0..40);
+    assert_eq!(fates, [Fate::Complete; 40]);
+}
+
+/// The first restarts where neither the list nor any worker in reach remembers the second.
+fn beside_an_unknown_holder(list: ListKind) -> Scenario {
+    let scenario = Scenario::listed_in(list, 2);
+    let [prefill, decode] =
+        [Role::Prefill, Role::Decode].map(|it| scenario.setup.with_role(it).next().unwrap());
+    let harm = scenario.isolate(&[SECOND, decode]);
+    scenario
+        .streaming(SECOND, 500..510, 10, Some(7000))
+        .with(1000..12_000, harm)
+        .with(1000..12_000, Harm::Unlist([SECOND].into()))
+        .with(1100..1200, Harm::Kill(prefill))
+        .with(1100..1300, Harm::Kill(FIRST))
+}
+
+#[test]
+fn a_gateway_that_knows_fewer_than_the_fleet_has_confirms_no_cancel() {
+    LISTS.into_iter().for_each(|list| beside_an_unknown_holder(list).must_confirm_no_cancel());
+}
+
+/// The second is to go, so the first is told that it is alone.
+#[test]
+fn nor_one_of_a_made_up_id_even_if_it_is_told_too_small_a_size() {
+    beside_an_unknown_holder(ListKind::Etcd)
+        .with(13_000..13_100, Harm::Retire(SECOND))
+        .with_no_ids_at(SECOND)
+        .must_confirm_no_cancel();
+}
+
+#[test]
+fn a_gateway_that_joins_while_one_is_lost_serves_requests_with_no_id_and_hinders_nobody() {
+    let newcomer = ProcessId(3);
+    for list in LISTS {
+        let scenario = Scenario::listed_in(list, 4)
+            .with(2000..20_000, Harm::Lose(SECOND))
+            .with(0..6000, Harm::Join(newcomer))
+            .asking(10_000..10_020, Some(1000))
+            .with_no_ids_at(newcomer)
+            .asking(10_020..10_060, Some(1000));
+        for record in scenario.only_at_first().play().1 {
+            assert!(record.first_token().is_some(), "{record:?}");
+            assert_eq!(record.cancel.unwrap().status, Some(200));
+        }
+    }
+}
+
+#[test]
+fn a_restored_record_of_an_earlier_lifes_end_removes_no_gateway() {
+    for restarts in [false, true] {
+        let scenario = Scenario::listed_in(ListKind::Etcd, 3);
+        let harm = scenario.cut_off(SECOND);
+        let scenario = scenario
+            .with(500..1500, Harm::Drain(SECOND))
+            .streaming(SECOND, 3000..3010, 8, Some(6000))
+            .with(4000..12_000, harm)
+            .with(4000..12_000, Harm::CutFromList(SECOND))
+            .with(4100..12_000, Harm::Restore { copied_at: Duration::from_millis(1200) });
+        let restarted = [FIRST, THIRD].into_iter().filter(|_| restarts);
+        restarted
+            .fold(scenario, |it, gateway| it.with(5000..5100, Harm::Kill(gateway)))
+            .must_confirm_no_cancel();
+    }
+}
+
+#[test]
+fn no_record_removes_a_gateway_that_still_answers() {
+    let mut world = Scenario::listed_in(ListKind::Etcd, 3)
+        .streaming(SECOND, 500..520, 10, Some(5000))
+        .with(1000..12_000, Harm::CutFromList(SECOND))
+        .world(false);
+    world.run_until(Duration::from_secs(2));
+    world.retire(SECOND);
+    world.await_clients(world.now());
+    for record in &world.clients.tally.records {
+        let cancel = record.cancel.unwrap();
+        assert_eq!((record.fate(), cancel.status), (Fate::EndedEarly, Some(200)));
+        assert!(record.ended() <= cancel.answered);
+    }
+}
+
+/// The file only drops the second, and the first was cut off from it when it left.
+#[test]
+fn a_gateway_that_missed_a_goodbye_hears_of_it_from_another() {
+    let cut = Harm::Partition { from: [FIRST].into(), to: [SECOND].into(), both_ways: true };
+    Scenario::listed_in(ListKind::File, 3)
+        .streaming(SECOND, 500..510, 1, Some(12_000))
+        .duplicated_after(12_500)
+        .with_no_ids_at(SECOND)
+        .with(1000..6000, cut)
+        .with(3000..20_000, Harm::ScaleIn(SECOND))
+        .with(5000..20_000, Harm::Unlist([SECOND].into()))
+        .must_confirm_every_cancel();
+}
+
+/// While their holder and prefill are frozen, the duplicates are turned away wherever they go.
+#[test]
+fn duplicates_that_are_turned_away_do_not_erase_an_id() {
+    let mut scenario = Scenario::listed_in(ListKind::File, 8).streaming(SECOND, 500..520, 10, None);
+    scenario.scripts.iter_mut().for_each(|it| (it.gateway, it.duplicates) = (None, 12));
+    let frozen = scenario.setup.workers().chain([SECOND]);
+    let fates = frozen
+        .fold(scenario, |it, node| it.with(1000..7000, Harm::Freeze(node)))
+        .duplicated_after(700)
+        .clashing(FIRST, 6900..6920)
+        .fates(20..40);
+    assert_eq!(fates, [CONFLICT; 20]);
+}
+
+/// A turn that takes in a flood of them keeps every cancel waiting.
+#[test]
+fn a_handover_of_many_cancels_takes_many_turns() {
+    const CANCELS: usize = 20_000;
+    let mut world =
+        Scenario::listed_in(ListKind::File, 2).with(2000..3000, Harm::Kill(SECOND)).world(false);
+    let tenant = Tenant::named(b"tenant");
+    for number in 0..CANCELS {
+        let id = (tenant, RequestKey::new(tenant, &number.to_string()));
+        let cancel = Input::Cancel(ClientId(number as u64), id, None);
+        world.network.post(FIRST, Duration::from_secs(1), cancel);
+    }
+    world.run_until(Duration::from_secs(5));
+    let mut by_millisecond = BTreeMap::<_, usize>::new();
+    let heard = world.clients.history.cancels_heard.iter().filter(|it| it.gateway == SECOND);
+    for cancel in heard.filter(|it| it.at > Duration::from_secs(3)) {
+        *by_millisecond.entry(cancel.at.as_millis()).or_default() += 1;
+    }
+    assert!(by_millisecond.values().sum::<usize>() >= CANCELS);
+    assert!(by_millisecond.values().all(|&count| count <= CANCELS / 4), "{by_millisecond:?}");
+}
+
+#[test]
+fn a_gateway_that_starts_while_no_prefill_node_lives_serves_and_confirms_cancels() {
+    let mut scenario = Scenario::listed_in(ListKind::File, 2);
+    (scenario.setup.decode, scenario.setup.is_elastic) = (4, true);
+    let prefill = scenario.setup.with_role(Role::Prefill).next().unwrap();
+    let scenario = scenario
+        .with(500..20_000, Harm::Kill(prefill))
+        .with(2000..2100, Harm::Kill(FIRST))
+        .asking(5000..5010, Some(2000));
+    for record in scenario.only_at_first().play().1 {
+        assert!(record.first_token().is_some(), "{record:?}");
+        assert_eq!(record.cancel.unwrap().status, Some(200));
+    }
+}
