@@ -12,7 +12,7 @@ The secret and the certificates are read in the same way. A file of only comment
 **Test.** `a_file_is_not_taken_while_it_is_being_written_however_slowly` and its neighbours in `baton-transport`, and `keys::tests` in `baton-openai`.
 
 **Cost.** Files are read four times a second. A program that keeps the file open, or changes it in place with no last newline, must send SIGHUP, and the node's log says so.
-A node does not start on a file that is both open and unfinished. One test kept its secret like that, and now closes it.
+A node that is starting waits 5 s for a file that is both open and unfinished, and then fails. One test kept its secret like that, and now closes it.
 
 Only a file's owner or root gets a lease, and only on a local file. Elsewhere, a writer that pauses between two lines has those lines taken until it goes on,
 and so has half a line in a new file that is first seen during the pause. Renaming a finished file into place is always safe.

@@ -10,7 +10,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use baton_runtime::{Secret, single_threaded_runtime};
 use tokio::signal::unix::{SignalKind, signal};
@@ -19,6 +19,9 @@ use tokio::time::timeout;
 /// A change must last from one read to the next. The text is compared, and not its time, because
 /// Kubernetes swaps a link to a directory.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// For a node that is starting.
+const WRITER_WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// As in Linux's `fcntl.h`. The `libc` crate lacks it.
 const F_SETSIG: libc::c_int = 10;
@@ -44,8 +47,15 @@ struct Follower {
 
 /// For a node that is starting. An error if the file may end in the middle of a line.
 pub fn read(path: &Path) -> Result<String, String> {
-    let text = Follower::new(path.into()).poll(true)?;
-    Ok(text.expect("it was asked for"))
+    let (mut follower, began) = (Follower::new(path.into()), Instant::now());
+    loop {
+        match follower.poll(true) {
+            Err(error) if error == BEING_WRITTEN && began.elapsed() < WRITER_WAIT_MAX => {
+                thread::sleep(POLL_INTERVAL)
+            }
+            text => return Ok(text?.expect("it was asked for")),
+        }
+    }
 }
 
 /// Gives `apply` the file's text at once, on SIGHUP, and whenever it has changed. If `apply` fails it
@@ -189,7 +199,7 @@ mod tests {
             for byte in NEW.bytes() {
                 file.write_all(&[byte]).unwrap();
                 assert_eq!(taken(&mut follower), [""; 0]);
-                assert_eq!(read(&path).is_ok(), byte == b'\n');
+                assert_eq!(Follower::new(path.clone()).poll(true).is_ok(), byte == b'\n');
             }
             drop(file);
             assert_eq!(taken(&mut follower), [NEW]);
