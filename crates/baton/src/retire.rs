@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_cluster::membership::{Holder, Namesakes, Servers};
+use baton_cluster::membership::{Namesakes, Servers};
 use baton_protocol::{Member, Role};
 use baton_runtime::Secret;
 
@@ -32,7 +32,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     secret_file: Option<PathBuf>,
 
-    /// Even if nobody knows the name, or something that never answers has its port.
+    /// Even if nobody knows the name, or something that does not answer as this gateway has its port.
     #[arg(long)]
     force: bool,
 }
@@ -57,13 +57,15 @@ pub async fn run(Args { name, etcd, members, secret_file, force, .. }: Args) -> 
         ),
     };
     ensure!(gateway.role == Role::Gateway, "{name} is a worker, and needs no retiring");
-    match namesakes.holder(None, &secret).await {
-        None => {}
-        Some(Holder::PausedAt(_)) if force => {}
-        Some(holder @ Holder::PausedAt(_)) => {
-            bail!("{name} {holder}: kill it first, or say --force if that is another program")
-        }
-        Some(holder) => bail!("{name} {holder}: stop it with SIGTERM, and it retires by itself"),
+    if let Some(holder) = namesakes.holder(None, &secret).await {
+        ensure!(
+            !holder.is_certain(),
+            "{name} {holder}: stop it with SIGTERM, and it retires by itself"
+        );
+        ensure!(
+            force,
+            "{name} {holder}: end that process, or say --force if it is another program"
+        );
     }
     membership.retire(&gateway).await.context("cannot write to the list of members")?;
     println!("{name} is retired");

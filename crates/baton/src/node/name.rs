@@ -18,6 +18,9 @@ const WITNESS_PATIENCE: Duration = Duration::from_millis(250);
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
+/// How often a gateway that is waiting for others asks whether they have given it up.
+const DOUBT_INTERVAL: Duration = Duration::from_secs(5);
+
 pub(super) struct Name {
     pub me: Member,
     membership: Membership,
@@ -77,10 +80,10 @@ impl Name {
         }
     }
 
-    /// Gives the gateway each new list, until one says that the name is no longer its own.
+    /// Gives the gateway each new list, until the list or another gateway says that the name is no longer its own.
     pub async fn keep(self, mut tenure: Tenure, driver: &Driver<GatewayShell>) -> Error {
         let lost = Notify::new();
-        let follow = self.membership.watch(|members| {
+        let follow = self.membership.clone().watch(|members| {
             if members.iter().any(|it| it.name == self.me.name && tenure.is_ended_by(it)) {
                 lost.notify_one();
             } else {
@@ -90,8 +93,28 @@ impl Name {
         tokio::select! {
             () = follow => {}
             () = lost.notified() => {}
+            () = self.until_given_up(driver) => {}
         }
         let name = self.me.name;
-        anyhow!("--name {name}: the list says that it is retired, or another process has taken it")
+        anyhow!("--name {name}: it is retired, or another process has taken it")
+    }
+
+    /// A file does not say that a name has been taken, and the others ignore its old holder.
+    async fn until_given_up(&self, driver: &Driver<GatewayShell>) {
+        let is_ignored = || {
+            driver.inspect(|shell| shell.gateway.awaits_a_gateway() && !shell.gateway.has_left())
+        };
+        loop {
+            sleep(DOUBT_INTERVAL).await;
+            if is_ignored() {
+                let peers = driver.inspect(|shell| shell.gateway.census()).into_iter();
+                let peers = Vec::from_iter(peers.map(|it| it.member));
+                let found =
+                    Namesakes::find(&self.me.name, &peers, &self.secret, DOUBT_INTERVAL).await;
+                if found.have_ended(&self.me) && is_ignored() {
+                    return;
+                }
+            }
+        }
     }
 }

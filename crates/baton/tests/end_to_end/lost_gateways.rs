@@ -8,7 +8,8 @@ use serde_json::json;
 use tempfile::NamedTempFile;
 
 use crate::support::{
-    BATON, Chat, DEPLOY, ENDLESS, Etcd, Lone, baton, complaint, output, start, wait_until,
+    BATON, Chat, DEPLOY, ENDLESS, Etcd, Lone, baton, complaint, output, own_loopback, start,
+    wait_until,
 };
 
 /// Two workers, and a list that gateways can join.
@@ -181,6 +182,8 @@ fn retire_refuses_a_gateway_that_answers_or_is_paused_and_a_name_that_is_no_gate
     refuses("b --force", "b answers");
     refuses("decode", "is a worker");
     refuses("c", "check the name");
+    let said = complaint(stage.retire("b").env("BATON_SECRET", "a wrong one"));
+    assert!(said.contains("with another secret"), "{said}");
     stage.list(&[("a", &a)]);
     refuses("b", "b answers");
 
@@ -222,6 +225,39 @@ fn a_successor_answers_for_its_name_only_once_its_predecessor_has_gone() {
         assert_normal(&new);
         assert_eq!(new.api().ask(&chat).ending, "cancelled");
     }
+}
+
+#[test]
+fn a_gateway_waits_for_the_namesake_in_its_file_but_not_for_itself_at_another_address() {
+    let stage = Stage::on_a_file();
+    let (old, Stage::File { file, .. }) = (stage.start("a"), &stage) else { unreachable!() };
+    stage.list(&[("a", &old)]);
+    old.ready_api();
+    let (ip, listed) = (own_loopback(), old.address("listen").to_owned());
+    let start = |flags| Lone::start(&format!("gateway --name a {flags} {}", stage.flags()));
+    start(String::new()).assert_unready("another process has this --name, and answers");
+
+    drop(old);
+    let alias = fs::read_to_string(file).unwrap().replace(&listed, &format!("{ip}:7100"));
+    fs::write(file, alias).unwrap();
+    start(format!("--listen {ip}:7100 --advertise localhost")).ready_api();
+}
+
+#[test]
+fn a_gateway_whose_file_says_nothing_learns_from_the_others_that_it_was_replaced() {
+    let [stage, apart] = [(); 2].map(|()| Stage::on_a_file());
+    let [a, new] = stage.pair();
+    // It took its life before it knew of anybody, as one that was cut off and replaced has.
+    let mut old = apart.start("b");
+    drop(new);
+    let new = stage.start("b");
+    stage.list(&[("a", &a), ("b", &new)]);
+    wait_until_whole(&[&a, &new]);
+
+    apart.list(&[("a", &a), ("b", &old)]);
+    wait_until("it to exit", || !old.is_running());
+    assert!(old.log().contains("another process has taken it"), "{}", old.log());
+    assert_normal(&a);
 }
 
 #[test]

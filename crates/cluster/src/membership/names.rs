@@ -23,6 +23,8 @@ pub struct Namesakes {
     listed: Option<Member>,
     /// Each with the name of the gateway that reported it.
     sightings: Vec<(Arc<str>, Sighting)>,
+    /// Some gateway has answered, so the secret is the fleet's.
+    has_witness: bool,
 }
 
 /// A sign that a process of that name still runs.
@@ -33,6 +35,14 @@ pub enum Holder {
     HeardBy(Arc<str>),
     /// Connections to that address are accepted and never answered, as a paused process's are.
     PausedAt(Arc<str>),
+    /// Something there refuses the handshake. It may be that process, if our secret is wrong.
+    StrangerAt(Arc<str>),
+}
+
+impl Holder {
+    pub fn is_certain(&self) -> bool {
+        matches!(self, Self::AnswersAt(_) | Self::HeardBy(_))
+    }
 }
 
 impl fmt::Display for Holder {
@@ -41,6 +51,9 @@ impl fmt::Display for Holder {
             Self::AnswersAt(address) => write!(out, "answers at {address}"),
             Self::HeardBy(gateway) => write!(out, "answers {gateway}"),
             Self::PausedAt(address) => write!(out, "seems to be paused at {address}"),
+            Self::StrangerAt(address) => {
+                write!(out, "may be running at {address}, with another secret or wire version")
+            }
         }
     }
 }
@@ -54,13 +67,15 @@ impl Namesakes {
             let secret = secret.clone();
             async move { (timeout(patience, census(&witness, &secret)).await, witness.name) }
         }));
-        let mut sightings = Vec::new();
+        let (mut sightings, mut has_witness) = (Vec::new(), false);
         for (answer, witness) in asks.join_all().await {
-            let all = answer.into_iter().flatten().flatten();
+            let Ok(Ok(all)) = answer else { continue };
+            has_witness = true;
+            let all = all.into_iter();
             sightings
                 .extend(all.filter(|it| &*it.member.name == name).map(|it| (witness.clone(), it)));
         }
-        Self { listed: list.iter().find(|it| &*it.name == name).cloned(), sightings }
+        Self { listed: list.iter().find(|it| &*it.name == name).cloned(), sightings, has_witness }
     }
 
     /// The latest life that anybody knows of, other than `me`.
@@ -92,7 +107,15 @@ impl Namesakes {
         let heard = self.sightings.iter().filter(|(_, it)| it.is_answering && is_other(&it.member));
         let heard = heard.map(|(witness, _)| Holder::HeardBy(witness.clone()));
         let signs = probes.join_all().await.into_iter().flatten().chain(heard);
-        signs.min_by_key(|it| matches!(it, Holder::PausedAt(_)))
+        // Addresses are reused, so a stranger must not keep a node from starting.
+        let heeds_strangers = me.is_none() && !self.has_witness;
+        let signs = signs.filter(|it| heeds_strangers || !matches!(it, Holder::StrangerAt(_)));
+        signs.min_by_key(|it| !it.is_certain())
+    }
+
+    /// Whether some gateway takes the life of `me` to be over.
+    pub fn have_ended(&self, me: &Member) -> bool {
+        self.sightings.iter().any(|(_, it)| precedence(&it.member) > precedence(me))
     }
 
     fn all(&self) -> impl Iterator<Item = &Member> {
@@ -107,9 +130,8 @@ impl Namesakes {
     }
 }
 
-/// A file's entry has no life, and says where the name is meant to be, not where it has been.
 fn is_rival(other: &Member, me: &Member) -> bool {
-    other.address != me.address && ![Life::UNKNOWN, me.life].contains(&other.life)
+    other.address != me.address && other.life != me.life
 }
 
 /// Of two records of one name, the greater is the later news.
@@ -117,7 +139,7 @@ pub(super) fn precedence(member: &Member) -> (Life, bool) {
     (member.life, member.is_retired())
 }
 
-/// A refusal or silence proves nothing, and nor does another node's answer: they are all `None`.
+/// `None` if nothing accepts a connection at its address, which a firewall can cause too.
 pub(super) async fn probe(member: &Member, secret: &Secret) -> Option<Holder> {
     let address = member.address.clone();
     let dial = net::dial(&address, secret, Purpose::Calls(member.id().0));
@@ -125,6 +147,7 @@ pub(super) async fn probe(member: &Member, secret: &Secret) -> Option<Holder> {
     match tokio::join!(timeout(PROBE_TIMEOUT, dial), timeout(PROBE_TIMEOUT, connect)) {
         (Ok(Ok(_)), _) => Some(Holder::AnswersAt(address)),
         (Err(_), Ok(Ok(_))) => Some(Holder::PausedAt(address)),
+        (Ok(Err(_)), Ok(Ok(_))) => Some(Holder::StrangerAt(address)),
         _ => None,
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_protocol::{Role, peer};
+use baton_protocol::{Role, peer::Sighting};
 use baton_registry::{Awaited, Joining};
 use baton_runtime::{Metrics, quoted};
 use serde_json::{Value, json};
@@ -33,8 +33,12 @@ impl Gateway {
         self.telemetry.counters.metrics(metrics);
     }
 
-    pub(crate) fn census(&self) -> peer::Reply {
-        peer::Reply::Census(self.registry.census())
+    pub fn awaits_a_gateway(&self) -> bool {
+        !self.registry.awaited().is_empty()
+    }
+
+    pub fn census(&self) -> Vec<Sighting> {
+        self.registry.census()
     }
 
     pub(crate) fn status(&self, now: Duration) -> Value {

@@ -178,7 +178,8 @@ impl Callee for GatewayShell {
     fn call(&mut self, now: Duration, caller: CallerId, call: Call) {
         match call {
             Call::Peer(peer::Call::Census) => {
-                self.callers.reply(caller, &Reply::Peer(self.gateway.census()));
+                self.callers
+                    .reply(caller, &Reply::Peer(peer::Reply::Census(self.gateway.census())));
             }
             _ if self.is_name_in_doubt => {}
             call => self.gateway.handle_call(now, caller, call),
