@@ -77,6 +77,11 @@ impl Prompt {
         &self.hashes[1..]
     }
 
+    /// The name of its last block, which stands for all of it.
+    pub(crate) fn name(&self) -> BlockHash {
+        self.hashes[self.hashes.len() - 1]
+    }
+
     /// The names of the blocks of this prompt followed by `answer`.
     pub(crate) fn blocks_with(&self, answer: &[TokenId]) -> Vec<BlockHash> {
         let full = self.tokens.len() / BLOCK_TOKENS;

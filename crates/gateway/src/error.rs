@@ -69,6 +69,14 @@ impl Error {
         Code::Unavailable.because("No token came in time. Retry the request.");
     pub(crate) const INTERRUPTED: Self = Code::Unavailable
         .because("This answer was interrupted, and cannot be continued. Ask again with a new ID.");
+    pub(crate) const LOG_MISSING: Self = Code::Unavailable.because(
+        "This ID may have an answer, which cannot be found now. Try again, or ask with a new ID.",
+    );
+    pub(crate) const MODEL_GONE: Self = Code::Unavailable
+        .because("The model has changed since this answer began. Ask again with a new ID.");
+    pub(crate) const HARMFUL: Self = Code::Unavailable.because(
+        "Several engines have died or hung on this request, so it is not tried again. Change it.",
+    );
     pub(crate) const TOO_LONG: Self = Code::TooLarge.because(
         "The prompt and `max_tokens` do not fit in a worker's pool. Ask for fewer tokens.",
     );

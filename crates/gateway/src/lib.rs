@@ -25,6 +25,7 @@ mod retry_cache;
 mod router;
 pub mod shell;
 mod stop;
+mod suspects;
 mod telemetry;
 
 pub use action::Action;

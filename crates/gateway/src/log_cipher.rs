@@ -1,7 +1,7 @@
 //! A moved stream's earlier tokens are kept by its new worker, so that they outlive this gateway. But
 //! a worker must get a sequence only as pages, so they are encrypted under a key for gateways alone.
 
-use baton_protocol::{RequestKey, SealedLog, TokenId};
+use baton_protocol::{BlockHash, RequestKey, SealedLog, TokenId};
 use baton_runtime::Secret;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 
@@ -18,15 +18,21 @@ impl LogCipher {
     }
 
     /// The nonce is synthetic, a keyed hash of what is sealed, so gateways need share no counter.
-    pub(crate) fn seal(&self, request: RequestKey, tokens: &[TokenId]) -> SealedLog {
+    pub(crate) fn seal(
+        &self,
+        request: RequestKey,
+        prompt: BlockHash,
+        tokens: &[TokenId],
+    ) -> SealedLog {
+        let subject = [request.0, prompt.0].concat();
         let mut bytes = postcard::to_stdvec(tokens).expect("it is plain data");
         let mut nonce = [0; NONCE_LEN];
         let mut hasher = blake3::Hasher::new_keyed(&self.nonce_key);
-        hasher.update(&request.0).update(&bytes).finalize_xof().fill(&mut nonce);
+        hasher.update(&subject).update(&bytes).finalize_xof().fill(&mut nonce);
         self.key
             .seal_in_place_append_tag(
                 Nonce::assume_unique_for_key(nonce),
-                Aad::from(request.0),
+                Aad::from(subject),
                 &mut bytes,
             )
             .expect("a log is far below GCM's limit");
@@ -34,11 +40,17 @@ impl LogCipher {
         SealedLog(bytes)
     }
 
-    /// `None` unless a gateway sealed it for that request.
-    pub(crate) fn open(&self, request: RequestKey, mut log: SealedLog) -> Option<Vec<TokenId>> {
+    /// `None` unless a gateway sealed it for that request, and had made that prompt of it.
+    pub(crate) fn open(
+        &self,
+        request: RequestKey,
+        prompt: BlockHash,
+        mut log: SealedLog,
+    ) -> Option<Vec<TokenId>> {
         let (bytes, nonce) = log.0.split_last_chunk_mut()?;
         let nonce = Nonce::assume_unique_for_key(*nonce);
-        postcard::from_bytes(self.key.open_in_place(nonce, Aad::from(request.0), bytes).ok()?).ok()
+        let subject = [request.0, prompt.0].concat();
+        postcard::from_bytes(self.key.open_in_place(nonce, Aad::from(subject), bytes).ok()?).ok()
     }
 }
 
@@ -50,10 +62,12 @@ mod tests {
     fn a_log_opens_only_for_its_own_request_and_shows_no_token() {
         let (cipher, key) = (LogCipher::new(&Secret::new("secret")), RequestKey([1; 16]));
         let tokens = vec![TokenId(u32::from_le_bytes(*b"word")); 8];
-        let sealed = cipher.seal(key, &tokens);
+        let prompt = BlockHash([1; 16]);
+        let sealed = cipher.seal(key, prompt, &tokens);
         let plain = postcard::to_stdvec(&tokens[0]).unwrap();
         assert!(!sealed.0.windows(plain.len()).any(|bytes| bytes == plain));
-        assert_eq!(cipher.open(RequestKey([2; 16]), sealed.clone()), None);
-        assert_eq!(cipher.open(key, sealed), Some(tokens));
+        assert_eq!(cipher.open(RequestKey([2; 16]), prompt, sealed.clone()), None);
+        assert_eq!(cipher.open(key, BlockHash([2; 16]), sealed.clone()), None);
+        assert_eq!(cipher.open(key, prompt, sealed), Some(tokens));
     }
 }

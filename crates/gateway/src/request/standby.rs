@@ -21,8 +21,8 @@ impl Request {
     pub(crate) fn handle_links_silent(&mut self, context: &mut Context, silent: &BTreeSet<NodeId>) {
         self.call_off_move(context);
         match self.state {
-            // No other worker could go on with it.
-            State::Streaming(_) if self.details.chat.sampling.recovery == Recovery::Fail => {}
+            // Another worker would have to draw all of it again, and might draw otherwise.
+            State::Streaming(_) if self.details.chat.sampling.recovery == Recovery::Replay => {}
             State::Streaming(stream) if self.attempt_uses(silent) => {
                 self.note(context, Milestone::Moved("worker silent"), stream.decode);
                 (self.details.standby, self.state) = (Some(stream), State::Queued);

@@ -13,7 +13,7 @@ const OVERFILL: f64 = 1.4;
 
 /// A linear cost model, fitted to two measurements at start-up and scaled by the pace seen since.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Cost {
+pub struct Cost {
     base: Duration,
     each: Duration,
     /// Decaying sums, in seconds.
@@ -29,7 +29,7 @@ impl Default for Cost {
 
 impl Cost {
     /// Fits it to the times for one and for `count`. The slope stays positive, whatever the noise.
-    pub(super) fn through(one: Duration, count: u32, many: Duration) -> Self {
+    pub fn through(one: Duration, count: u32, many: Duration) -> Self {
         let each = (many.saturating_sub(one) / (count - 1)).max(many / count / 16);
         Self { base: one.min(many).saturating_sub(each), each, ..Self::default() }
     }

@@ -129,10 +129,11 @@ impl WorkerShell {
     }
 
     fn lose_engine(&mut self, now: Duration) {
-        if self.worker.info.is_some() {
+        if self.has_its_engine() {
             tracing::warn!(vllm = %self.vllm, "vLLM has gone: waiting for it");
+            self.worker.engine_died(now);
+        } else {
             self.worker.engine_lost(now);
-            self.callers.close_all();
         }
     }
 }
@@ -147,7 +148,8 @@ async fn run(
     let tell = |event| driver.with(|shell, now| shell.worker.handle(now, job, event));
     if let Err(error) = client::generate(&vllm, &request, Some(&layout), tell).await {
         tracing::warn!(%error, "vLLM failed a request");
-        if error.kind() == io::ErrorKind::ConnectionRefused {
+        // Gateways must hear of a death before they try its cause elsewhere.
+        if !is_healthy(&vllm).await {
             driver.with(WorkerShell::lose_engine);
         }
     }
@@ -162,7 +164,7 @@ impl Shell for WorkerShell {
     }
 
     fn settle(&mut self, _: Duration, driver: &Driver<Self>) -> Option<Duration> {
-        while let Some(action) = self.worker.outbox.actions.pop_front() {
+        while let Some(action) = self.worker.poll_action() {
             match action {
                 Action::Reply(caller, reply) => self.callers.reply(caller, &reply),
                 Action::Start(job, request) => {

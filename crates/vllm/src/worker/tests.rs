@@ -54,6 +54,7 @@ fn prompt(attempt: u8, tenant: u8, due_in_ms: u64) -> Call {
         attempt: AttemptId(attempt.into()),
         priority: Priority::New,
         tenant: Tenant([tenant; 16]),
+        body: BodyDigest([attempt; 16]),
         due_in: ms(due_in_ms),
         prefers_hits: false,
         tokens: vec![TokenId(tenant.into()); 100],
@@ -61,6 +62,11 @@ fn prompt(attempt: u8, tenant: u8, due_in_ms: u64) -> Call {
         may_fetch_from: None,
         destination: Destination::nowhere(),
     })
+}
+
+fn pull(attempt: u8, log: &[TokenId]) -> Call {
+    let (attempt, prompt) = (AttemptId(attempt.into()), vec![TokenId(0)]);
+    Call::Pull { attempt, prompt, log: log.to_vec(), handle: "{}".into() }
 }
 
 fn actions(worker: &mut Worker) -> Vec<Action> {
@@ -84,8 +90,7 @@ fn tenant_of_the_next_prompt(worker: &mut Worker) -> u8 {
 fn streaming() -> Worker {
     let mut worker = worker(Role::Decode);
     worker.call(NOW, GATEWAY, reserve(1, 0));
-    let (attempt, tokens, handle) = (AttemptId(1), vec![TokenId(0)], "{}".into());
-    worker.call(NOW, GATEWAY, Call::Pull { attempt, tokens, handle });
+    worker.call(NOW, GATEWAY, pull(1, &[]));
     worker.handle(NOW, Job(1), Event::Tokens(vec![TokenId(7)], None));
     actions(&mut worker);
     worker

@@ -84,7 +84,7 @@ enum Step {
     BreakLink(Role),
     Restart { prefill: bool },
     KillNic,
-    Lie(Lie),
+    Lie(Box<Lie>),
 }
 
 /// What no node of a healthy fleet would say.
@@ -167,7 +167,7 @@ fn play(rig: &mut Rig, step: Step) {
         Step::Restart { prefill: true } => rig.restart(Role::Prefill),
         Step::Restart { prefill: false } => rig.restart(Role::Decode),
         Step::KillNic => rig.send([Message::NicExit]),
-        Step::Lie(lie) => _ = tell(rig, lie),
+        Step::Lie(lie) => _ = tell(rig, *lie),
     }
 }
 

@@ -105,7 +105,7 @@ impl WorkerShell {
                 self.forget(self.writers[&socket].connection);
             }
             Input::Frame(socket, frame) => match self.callers.hear(socket, frame) {
-                Some(Heard::Call(caller, call)) => worker.call(now, caller, call),
+                Some(Heard::Call(caller, call)) => worker.call(now, caller, *call),
                 Some(Heard::HangUp(caller)) => worker.hang_up(now, caller),
                 None => {}
             },

@@ -8,19 +8,14 @@ use super::*;
 fn stream(attempt: u8, tenant: u8, start: u32, max_tokens: u32) -> Call {
     let Call::Reserve(usual) = reserve(attempt, tenant) else { unreachable!() };
     let [tokens, max_tokens] = [start, max_tokens].map(|it| it * POOL_TOKENS / 100);
-    let sampling = Sampling { recovery: Recovery::Fail, ..Sampling::default() };
+    let sampling = Sampling { recovery: Recovery::Replay, ..Sampling::default() };
     Call::Reserve(Reserve { tokens, max_tokens, sampling, ..usual })
 }
 
 /// Streams are begun in the order of their numbers, so each is the job of that number.
 fn begin(worker: &mut Worker, attempt: u8) {
-    let (job, attempt) = (Job(attempt.into()), AttemptId(attempt.into()));
-    worker.call(
-        NOW,
-        GATEWAY,
-        Call::Pull { attempt, tokens: vec![TokenId(0)], handle: "{}".into() },
-    );
-    worker.handle(NOW, job, Event::Tokens(vec![TokenId(7)], None));
+    worker.call(NOW, GATEWAY, pull(attempt, &[]));
+    worker.handle(NOW, Job(attempt.into()), Event::Tokens(vec![TokenId(7)], None));
 }
 
 fn is_said_alive(worker: &mut Worker, now: Duration, attempt: u64) -> bool {

@@ -1,0 +1,321 @@
+//! Real gateways and workers on a simulated clock, with a stand-in for each vLLM.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use baton_gateway::{self as gateway, Chat, ClientId, Cursor, Error, Gateway, LinkId, Update};
+use baton_protocol::{
+    Call, CallerId, LOG_LIFETIME, Life, Member, Reply, Role, TokenId, TtftObjective, peer,
+};
+use baton_runtime::Secret;
+use baton_vllm::worker::{Action, Worker};
+
+use crate::vllm::{self, Vllm};
+
+pub const STEP: Duration = Duration::from_millis(10);
+
+/// A node's name, whose first letter is that of its role.
+pub type Name = &'static str;
+
+pub struct Fleet {
+    pub now: Duration,
+    members: Vec<Member>,
+    gateways: BTreeMap<Name, Gateway>,
+    pub workers: BTreeMap<Name, (Worker, Vllm)>,
+    links: BTreeMap<CallerId, Link>,
+    in_flight: VecDeque<(CallerId, Message)>,
+    /// Nodes that no other can reach.
+    pub cut_off: BTreeSet<Name>,
+    /// A gateway that answers all but inquiries.
+    pub slow: Option<Name>,
+    pub clients: BTreeMap<ClientId, Client>,
+    serial: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Link {
+    id: LinkId,
+    from: Name,
+    to: Name,
+}
+
+enum Message {
+    Call(Box<Call>),
+    Reply(Reply),
+}
+
+#[derive(Clone, Debug)]
+pub struct Client {
+    pub gateway: Name,
+    pub chat: Chat,
+    /// With those of the connections that it resumes.
+    pub tokens: Vec<TokenId>,
+    cursor: Option<Cursor>,
+    pub ending: Option<Result<(), Error>>,
+}
+
+impl Fleet {
+    /// It has been running for longer than any log is kept.
+    pub fn new(names: &[Name]) -> Self {
+        let mut fleet = Self {
+            now: Duration::ZERO,
+            members: names.iter().map(|name| member(name)).collect(),
+            gateways: BTreeMap::new(),
+            workers: BTreeMap::new(),
+            links: BTreeMap::new(),
+            in_flight: VecDeque::new(),
+            cut_off: BTreeSet::new(),
+            slow: None,
+            clients: BTreeMap::new(),
+            serial: 0,
+        };
+        names.iter().for_each(|name| fleet.start(name));
+        fleet.run(LOG_LIFETIME + Duration::from_secs(1));
+        fleet
+    }
+
+    /// In place of any earlier process of that name.
+    pub fn start(&mut self, name: Name) {
+        if member(name).role == Role::Gateway {
+            self.start_gateway(name, 384 << 20);
+        } else {
+            self.start_worker(name, Vllm::default());
+        }
+    }
+
+    pub fn start_gateway(&mut self, name: Name, memory_bytes: usize) {
+        self.kill(name);
+        let me = Member { life: Life(self.next_serial()), ..member(name) };
+        let count = self.members.iter().filter(|it| it.role == Role::Gateway).count();
+        let gateway = Gateway::new(me, vllm::MODEL, TtftObjective::default(), &Secret::new(""));
+        let mut gateway = gateway.with_memory(memory_bytes).with_roster(count, false);
+        gateway.handle_members(self.now, &self.members);
+        self.gateways.insert(name, gateway);
+    }
+
+    pub fn start_worker(&mut self, name: Name, vllm: Vllm) {
+        self.kill(name);
+        let mut worker = Worker::new(member(name).role, None);
+        worker.tick(self.now);
+        worker.engine_found(vllm.engine());
+        self.workers.insert(name, (worker, vllm));
+    }
+
+    pub fn kill(&mut self, name: Name) {
+        self.gateways.remove(name);
+        self.workers.remove(name);
+        self.break_links(name);
+    }
+
+    pub fn cut_off(&mut self, name: Name) {
+        self.cut_off.insert(name);
+        self.break_links(name);
+    }
+
+    pub fn vllm(&mut self, name: Name) -> &mut Vllm {
+        &mut self.workers.get_mut(name).expect("it is running").1
+    }
+
+    /// The worker that has the only stream.
+    pub fn busy_decode(&self) -> Name {
+        let mut busy = self.workers.iter().filter(|(_, (worker, _))| !worker.is_idle());
+        busy.next().expect("there is a stream").0
+    }
+
+    pub fn ask(&mut self, gateway: Name, chat: &Chat) -> ClientId {
+        self.open(Client {
+            gateway,
+            chat: chat.clone(),
+            tokens: vec![],
+            cursor: None,
+            ending: None,
+        })
+    }
+
+    /// Goes on from the last event that `earlier` has had.
+    pub fn resume(&mut self, gateway: Name, earlier: &Client) -> ClientId {
+        let chat = Chat { resume_after: earlier.cursor.map(|it| it.id()), ..earlier.chat.clone() };
+        self.open(Client { gateway, chat, ending: None, ..earlier.clone() })
+    }
+
+    fn open(&mut self, client: Client) -> ClientId {
+        let id = ClientId(self.next_serial());
+        let gateway = self.gateways.get_mut(client.gateway).expect("it is running");
+        gateway.handle_request(self.now, id, client.chat.clone(), Duration::ZERO);
+        self.clients.insert(id, client);
+        id
+    }
+
+    /// What it has once it has that many tokens, or has ended.
+    pub fn read(&mut self, id: ClientId, tokens: usize) -> Client {
+        let give_up_at = self.now + Duration::from_secs(100);
+        while self.clients[&id].tokens.len() < tokens && self.clients[&id].ending.is_none() {
+            assert!(self.now < give_up_at, "it hangs: {:?}", self.clients[&id]);
+            self.run(STEP);
+        }
+        self.clients[&id].clone()
+    }
+
+    pub fn read_all(&mut self, id: ClientId) -> Client {
+        self.read(id, usize::MAX)
+    }
+
+    pub fn hang_up_after(&mut self, id: ClientId, tokens: usize) -> Client {
+        let client = self.read(id, tokens);
+        self.gateways.get_mut(client.gateway).expect("it is running").handle_close(self.now, id);
+        self.run(STEP);
+        client
+    }
+
+    pub fn run(&mut self, time: Duration) {
+        let end = self.now + time;
+        while self.now < end {
+            self.now += STEP;
+            for (worker, vllm) in self.workers.values_mut() {
+                vllm.step(self.now, worker);
+                worker.tick(self.now);
+            }
+            self.gateways.values_mut().for_each(|gateway| gateway.tick(self.now));
+            self.collect();
+            while let Some((caller, message)) = self.in_flight.pop_front() {
+                self.deliver(caller, message);
+                self.collect();
+            }
+        }
+    }
+
+    fn deliver(&mut self, caller: CallerId, message: Message) {
+        let (Some(link), now) = (self.links.get(&caller), self.now) else { return };
+        match message {
+            Message::Reply(reply) => {
+                self.gateways
+                    .entry(link.from)
+                    .and_modify(|it| it.handle_reply(now, link.id, reply));
+            }
+            Message::Call(call) => match (self.gateways.get_mut(link.to), *call) {
+                (_, Call::Peer(peer::Call::Inquire { .. })) if self.slow == Some(link.to) => {}
+                (Some(gateway), call) => gateway.handle_call(now, caller, call),
+                (None, call) => {
+                    self.workers.entry(link.to).and_modify(|(it, _)| it.call(now, caller, call));
+                }
+            },
+        }
+    }
+
+    fn collect(&mut self) {
+        for (worker, vllm) in self.workers.values_mut() {
+            while let Some(action) = worker.poll_action() {
+                match action {
+                    Action::Reply(to, reply) => {
+                        self.in_flight.push_back((to, Message::Reply(reply)))
+                    }
+                    Action::Start(job, request) => vllm.start(job, &request),
+                    Action::Stop(job) => vllm.stop(job),
+                }
+            }
+        }
+        let mut actions = Vec::new();
+        for (&name, gateway) in &mut self.gateways {
+            for (id, update) in Vec::from_iter(gateway.poll_updates()) {
+                let client = self.clients.get_mut(&id).expect("only clients get updates");
+                client.hear(update);
+                if client.ending == Some(Ok(())) {
+                    gateway.handle_close(self.now, id);
+                }
+            }
+            actions.extend(gateway.poll_actions().map(|action| (name, action)));
+        }
+        actions.into_iter().for_each(|(name, action)| self.carry_out(name, action));
+    }
+
+    fn carry_out(&mut self, from: Name, action: gateway::Action) {
+        let caller_of = |id| {
+            let found = self.links.iter().find(|(_, it)| (it.from, it.id) == (from, id));
+            found.map(|(&caller, _)| caller)
+        };
+        match action {
+            gateway::Action::Dial(id, address) => self.dial(from, id, &address),
+            gateway::Action::HangUp(id) => caller_of(id).into_iter().for_each(|it| self.close(it)),
+            gateway::Action::Call(id, call) => {
+                self.in_flight.extend(caller_of(id).map(|it| (it, Message::Call(Box::new(call)))));
+            }
+            gateway::Action::Reply(to, reply) => {
+                self.in_flight.push_back((to, Message::Reply(reply)))
+            }
+            gateway::Action::CancelDone(..) => {}
+        }
+    }
+
+    fn dial(&mut self, from: Name, id: LinkId, address: &str) {
+        let caller = CallerId(self.next_serial());
+        let to = self.gateways.keys().chain(self.workers.keys()).copied().find(|it| *it == address);
+        let to = to.filter(|to| !self.cut_off.contains(to) && !self.cut_off.contains(from));
+        let gateway = self.gateways.get_mut(from).expect("it has just dialled");
+        match to {
+            Some(to) => {
+                self.links.insert(caller, Link { id, from, to });
+                gateway.handle_link_up(self.now, id);
+            }
+            None => gateway.handle_link_down(self.now, id, false),
+        }
+    }
+
+    fn break_links(&mut self, name: Name) {
+        for (caller, link) in self.links.clone() {
+            if link.from == name || link.to == name {
+                self.close(caller);
+                let lose = |it: &mut Gateway| it.handle_link_down(self.now, link.id, false);
+                self.gateways.entry(link.from).and_modify(lose);
+            }
+        }
+    }
+
+    fn close(&mut self, caller: CallerId) {
+        let Some(Link { to, .. }) = self.links.remove(&caller) else { return };
+        self.gateways.entry(to).and_modify(|it| it.handle_hang_up(caller));
+        self.workers.entry(to).and_modify(|(it, _)| it.hang_up(self.now, caller));
+    }
+
+    fn next_serial(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+}
+
+impl Client {
+    fn hear(&mut self, update: Update) {
+        match (update, &mut self.cursor) {
+            (Update::Start(start), cursor) => *cursor = Some(start),
+            (Update::Moved(worker), Some(cursor)) => cursor.move_to(worker),
+            (Update::Tokens(tokens), Some(cursor)) => {
+                cursor.advance(&tokens);
+                self.tokens.extend(tokens);
+            }
+            (Update::Finished(_), _) => self.ending = Some(Ok(())),
+            (Update::Failed(error), _) => self.ending = Some(Err(error)),
+            (update, None) => panic!("{update:?} came before the start"),
+        }
+    }
+
+    /// The whole answer, which it must have had.
+    #[track_caller]
+    pub fn answer(self) -> Vec<TokenId> {
+        assert_eq!((self.ending, self.tokens.len()), (Some(Ok(())), self.chat.max_tokens as usize));
+        self.tokens
+    }
+
+    #[track_caller]
+    pub fn assert_failed_with(&self, words: &str) {
+        let is_so = matches!(&self.ending, Some(Err(error)) if error.message.contains(words));
+        assert!(is_so, "{:?} after {} tokens", self.ending, self.tokens.len());
+    }
+}
+
+fn member(name: &str) -> Member {
+    let role = match name.as_bytes()[0] {
+        b'g' => Role::Gateway,
+        b'p' => Role::Prefill,
+        _ => Role::Decode,
+    };
+    Member { name: name.into(), role, address: name.into(), life: Life::UNKNOWN }
+}

@@ -1,0 +1,386 @@
+//! An ID has one sample, made by one model, and a request harms no more than a few engines.
+
+mod fleet;
+mod vllm;
+
+use std::time::Duration;
+
+use baton_gateway::{Chat, Prompt};
+use baton_protocol::{BodyDigest, LOG_LIFETIME, Recovery, RequestKey, Sampling, Tenant, TokenId};
+
+use self::fleet::{Client, Fleet, Name, STEP};
+use self::vllm::{HANGS_DECODE, HANGS_PREFILL, KILLS_DECODE, KILLS_LATER, KILLS_PREFILL, Vllm};
+
+const NODES: [Name; 6] = ["g0", "g1", "g2", "p0", "d0", "d1"];
+const SECOND: Duration = Duration::from_secs(1);
+const HARMLESS: TokenId = TokenId(9);
+
+const MISSING: &str = "cannot be found";
+const MODEL_GONE: &str = "model has changed";
+const HARMFUL: &str = "died or hung";
+
+fn chat_of(id: &str, prompt: TokenId) -> Chat {
+    let tenant = Tenant::named(b"tenant");
+    Chat {
+        tenant,
+        key: RequestKey::new(tenant, id),
+        has_new_id: false,
+        body: BodyDigest::of("", &prompt.0.to_le_bytes()),
+        prompt: Prompt::new(tenant, "", vec![prompt]),
+        max_tokens: 100,
+        sampling: Sampling { seed: Some(1), recovery: Recovery::Continue, ..Sampling::default() },
+        stop: None,
+        wants_transcript: false,
+        resume_after: None,
+        waited: Duration::ZERO,
+        timeout: None,
+        connection: None,
+    }
+}
+
+fn chat() -> Chat {
+    chat_of("id", HARMLESS)
+}
+
+fn with_state(mut chat: Chat) -> Chat {
+    chat.sampling.recovery = Recovery::Replay;
+    chat
+}
+
+impl Fleet {
+    fn repeatable(names: &[Name]) -> Self {
+        let mut fleet = Self::new(names);
+        fleet.workers.values_mut().for_each(|(_, vllm)| vllm.is_repeatable = true);
+        fleet
+    }
+
+    fn whole(&mut self, gateway: Name, chat: &Chat) -> Client {
+        let client = self.ask(gateway, chat);
+        self.read_all(client)
+    }
+
+    fn rest(&mut self, gateway: Name, earlier: &Client) -> Client {
+        let client = self.resume(gateway, earlier);
+        self.read_all(client)
+    }
+
+    fn first_tokens(&mut self, gateway: Name, chat: &Chat) -> Client {
+        let client = self.ask(gateway, chat);
+        self.hang_up_after(client, 10)
+    }
+
+    /// The answer begins on one decode, and ends on the other, whose name is returned. Both keep their logs.
+    fn across_decodes(&mut self) -> (Client, Vec<TokenId>, Name) {
+        let client = self.ask("g0", &chat());
+        let start = self.read(client, 10);
+        let first = self.busy_decode();
+        self.cut_off(first);
+        let answer = self.read_all(client).answer();
+        self.cut_off.clear();
+        self.run(SECOND);
+        (start, answer, if first == "d0" { "d1" } else { "d0" })
+    }
+
+    fn restart_decodes(&mut self) {
+        ["d0", "d1"].into_iter().for_each(|name| self.start(name));
+        self.run(SECOND);
+    }
+
+    fn harmed_engines(&self) -> usize {
+        self.workers.values().filter(|(_, vllm)| vllm.is_dead || vllm.is_hung).count()
+    }
+}
+
+#[test]
+fn an_old_resume_gets_the_answer_that_another_gateway_has_finished() {
+    let mut fleet = Fleet::new(&NODES);
+    let start = fleet.first_tokens("g0", &chat());
+    let answer = fleet.rest("g1", &start).answer();
+    fleet.restart_decodes();
+    assert_eq!(fleet.rest("g0", &start).answer(), answer);
+    assert_eq!(fleet.whole("g2", &chat()).answer(), answer);
+}
+
+#[test]
+fn duplicates_at_any_distance_get_one_answer() {
+    for steps in 0..20 {
+        let mut fleet = Fleet::new(&NODES);
+        let clients = ["g0", "g1", "g2"].map(|gateway| {
+            fleet.run(STEP * steps);
+            fleet.ask(gateway, &chat())
+        });
+        let clients = clients.map(|it| fleet.read_all(it));
+        let complete = clients.iter().find(|it| it.ending == Some(Ok(()))).expect("one completes");
+        for client in &clients {
+            assert!(complete.tokens.starts_with(&client.tokens), "{steps} steps apart");
+            assert_eq!(fleet.whole(client.gateway, &chat()).answer(), complete.tokens);
+        }
+    }
+}
+
+#[test]
+fn a_retry_whose_log_was_dropped_early_gets_it_from_its_worker_or_an_error() {
+    let mut fleet = Fleet::new(&NODES);
+    // Its logs may take 500 bytes.
+    fleet.start_gateway("g0", 12_000);
+    fleet.run(LOG_LIFETIME + SECOND);
+    let answer = fleet.whole("g0", &chat()).answer();
+    assert_eq!(fleet.whole("g0", &chat()).answer(), answer);
+    fleet.restart_decodes();
+    for gateway in ["g0", "g1", "g0"] {
+        fleet.whole(gateway, &chat()).assert_failed_with(MISSING);
+    }
+}
+
+#[test]
+fn a_retry_whose_holder_is_slow_gets_an_error_and_later_the_answer() {
+    let mut fleet = Fleet::new(&NODES);
+    let answer = fleet.whole("g0", &chat()).answer();
+    fleet.restart_decodes();
+    fleet.slow = Some("g0");
+    fleet.whole("g1", &chat()).assert_failed_with(MISSING);
+    fleet.slow = None;
+    assert_eq!(fleet.whole("g1", &chat()).answer(), answer);
+}
+
+#[test]
+fn a_retry_whose_gateway_has_died_gets_the_answer_from_its_worker_or_an_error() {
+    let mut fleet = Fleet::new(&NODES);
+    let (kept, lost) = (chat(), chat_of("another", HARMLESS));
+    fleet.whole("g0", &lost).answer();
+    fleet.restart_decodes();
+    let answer = fleet.whole("g0", &kept).answer();
+    fleet.kill("g0");
+    assert_eq!(fleet.whole("g1", &kept).answer(), answer);
+    fleet.whole("g1", &lost).assert_failed_with(MISSING);
+}
+
+#[test]
+fn a_lone_gateway_that_has_restarted_finds_its_answers_on_the_workers() {
+    let mut fleet = Fleet::new(&["g0", "p0", "d0", "d1"]);
+    let answer = fleet.whole("g0", &chat()).answer();
+    fleet.start("g0");
+    fleet.run(SECOND);
+    assert_eq!(fleet.whole("g0", &chat()).answer(), answer);
+}
+
+#[test]
+fn a_stream_that_has_moved_resumes_after_its_gateway_dies() {
+    let mut fleet = Fleet::new(&NODES);
+    let client = fleet.ask("g0", &chat());
+    fleet.read(client, 10);
+    fleet.cut_off(fleet.busy_decode());
+    let start = fleet.read(client, 20);
+    fleet.cut_off.clear();
+    fleet.kill("g0");
+    fleet.run(SECOND / 2);
+    fleet.rest("g1", &start).answer();
+}
+
+#[test]
+fn a_resume_never_takes_what_a_worker_made_after_its_stream_had_left() {
+    let mut fleet = Fleet::new(&NODES);
+    let (start, answer, _) = fleet.across_decodes();
+    assert_eq!(fleet.rest("g1", &start).answer(), answer);
+
+    let mut fleet = Fleet::new(&NODES);
+    let (start, ..) = fleet.across_decodes();
+    fleet.kill("g0");
+    fleet.rest("g1", &start).assert_failed_with("cannot be continued");
+}
+
+#[test]
+fn a_gateway_that_was_cut_off_does_not_go_on_with_an_answer_that_another_has_taken() {
+    for tokens_meanwhile in [20, 100] {
+        let mut fleet = Fleet::new(&NODES);
+        let first = fleet.ask("g0", &chat());
+        let start = fleet.read(first, 10);
+        fleet.cut_off("g0");
+        let second = fleet.resume("g1", &start);
+        fleet.read(second, tokens_meanwhile);
+        fleet.cut_off.clear();
+        let [first, second] = [first, second].map(|it| fleet.read_all(it).tokens);
+        assert_eq!(first.len().max(second.len()), 100);
+        assert!(first.iter().zip(&second).all(|(one, other)| one == other));
+    }
+}
+
+#[test]
+fn a_stream_outlives_its_worker_while_another_gateway_is_dead() {
+    let mut fleet = Fleet::new(&NODES);
+    let client = fleet.ask("g0", &chat());
+    fleet.read(client, 10);
+    fleet.kill("g1");
+    fleet.kill(fleet.busy_decode());
+    fleet.read_all(client).answer();
+}
+
+#[test]
+fn a_seeded_resume_does_not_repeat_its_start() {
+    let mut fleet = Fleet::repeatable(&NODES);
+    let mut chat = chat();
+    chat.sampling.opaque = Some(r#"{"sampling_params": {"seed": 42}}"#.into());
+    let start = fleet.first_tokens("g0", &chat);
+    let answer = fleet.rest("g0", &start).answer();
+    assert!(!answer[1..].contains(&answer[0]));
+}
+
+#[test]
+fn a_stream_whose_model_has_gone_gets_an_error_within_seconds() {
+    let mut fleet = Fleet::new(&["g0", "p0", "p1", "d0", "d1"]);
+    ["p1", "d1"].into_iter().for_each(|name| fleet.start_worker(name, Vllm::with_weights(1)));
+    fleet.run(SECOND);
+    let client = fleet.ask("g0", &chat());
+    fleet.read(client, 10);
+    fleet.kill(fleet.busy_decode());
+    let killed_at = fleet.now;
+    fleet.read_all(client).assert_failed_with(MODEL_GONE);
+    assert!(fleet.now - killed_at < 4 * SECOND);
+}
+
+#[test]
+fn no_resume_goes_on_with_weights_that_were_reloaded_in_place() {
+    for is_holder_alive in [true, false] {
+        let mut fleet = Fleet::new(&NODES);
+        let start = fleet.first_tokens("g0", &chat());
+        for (worker, vllm) in fleet.workers.values_mut() {
+            vllm.weights += 1;
+            worker.engine_lost(fleet.now);
+            worker.engine_found(vllm.engine());
+        }
+        fleet.run(SECOND);
+        if !is_holder_alive {
+            fleet.kill("g0");
+        }
+        let why = if is_holder_alive { MODEL_GONE } else { MISSING };
+        fleet.rest("g1", &start).assert_failed_with(why);
+    }
+}
+
+#[test]
+fn no_resume_goes_on_from_a_prompt_that_another_template_has_made() {
+    let mut fleet = Fleet::new(&NODES);
+    let mut start = fleet.first_tokens("g0", &chat());
+    start.chat.prompt = Prompt::new(start.chat.tenant, "", vec![TokenId(10)]);
+    for gateway in ["g0", "g1"] {
+        fleet.rest(gateway, &start).assert_failed_with(MODEL_GONE);
+    }
+    fleet.kill("g0");
+    fleet.rest("g1", &start).assert_failed_with(MODEL_GONE);
+}
+
+#[test]
+fn an_answer_with_state_is_drawn_again_after_a_hang_up_or_the_loss_of_its_worker() {
+    let chat = with_state(chat());
+    let answer = Fleet::repeatable(&NODES).whole("g0", &chat).answer();
+
+    let mut fleet = Fleet::repeatable(&NODES);
+    let start = fleet.first_tokens("g0", &chat);
+    let client = fleet.resume("g1", &start);
+    fleet.read(client, 50);
+    fleet.kill(fleet.busy_decode());
+    assert_eq!(fleet.read_all(client).answer(), answer);
+}
+
+#[test]
+fn a_resume_waits_for_a_long_log_to_be_drawn_again() {
+    let (mut fleet, chat) =
+        (Fleet::repeatable(&NODES), with_state(Chat { max_tokens: 900, ..chat() }));
+    let client = fleet.ask("g0", &chat);
+    let start = fleet.hang_up_after(client, 800);
+    fleet.rest("g0", &start).answer();
+}
+
+#[test]
+fn an_answer_with_state_outlasts_a_pause_for_memory() {
+    let mut fleet = Fleet::repeatable(&NODES);
+    fleet.start_gateway("g0", 24_000);
+    fleet.run(SECOND);
+    let long = |id| with_state(Chat { max_tokens: 1500, ..chat_of(id, HARMLESS) });
+    let clients = ["one", "two", "three"].map(|id| fleet.ask("g0", &long(id)));
+    clients.into_iter().for_each(|it| _ = fleet.read(it, 10));
+    while fleet.workers.values().map(|(_, vllm)| vllm.requests()).sum::<usize>() == clients.len() {
+        fleet.run(STEP);
+    }
+    assert!(fleet.clients.values().all(|it| it.tokens.len() < 1400), "none was paused");
+    clients.into_iter().for_each(|it| _ = fleet.read_all(it).answer());
+}
+
+#[test]
+fn an_answer_with_state_that_is_drawn_otherwise_ends_with_an_error() {
+    let mut fleet = Fleet::new(&NODES);
+    let start = fleet.first_tokens("g0", &with_state(chat()));
+    let rest = fleet.rest("g0", &start);
+    rest.assert_failed_with("cannot be continued");
+    assert_eq!(rest.tokens, start.tokens);
+}
+
+const MANY: [Name; 12] = ["g0", "g1", "g2", "p0", "p1", "p2", "p3", "d0", "d1", "d2", "d3", "d4"];
+
+#[test]
+fn neither_a_request_nor_its_retries_harm_every_engine() {
+    for (poison, harmed_max) in [
+        (KILLS_PREFILL, 2),
+        (KILLS_DECODE, 2),
+        (HANGS_PREFILL, 2),
+        (HANGS_DECODE, 2),
+        (KILLS_LATER, 3),
+    ] {
+        let mut fleet = Fleet::new(&MANY);
+        let retries = [("g0", "id"), ("g0", "id"), ("g1", "new"), ("g2", "newer")];
+        let endings = retries.map(|(gateway, id)| fleet.whole(gateway, &chat_of(id, poison)));
+        assert_eq!(fleet.harmed_engines(), harmed_max, "{poison:?}");
+        endings[3].assert_failed_with(HARMFUL);
+        fleet.whole("g0", &chat_of("bystander", HARMLESS)).answer();
+    }
+}
+
+#[test]
+fn a_stream_outlives_three_engines_and_any_number_of_workers() {
+    let mut fleet = Fleet::new(&MANY);
+    let client = fleet.ask("g0", &chat());
+    for fault in 1..10 {
+        fleet.read(client, 10 * fault);
+        let decode = fleet.busy_decode();
+        if fault <= 3 {
+            fleet.vllm(decode).is_dead = true;
+        } else {
+            fleet.start(decode);
+        }
+    }
+    fleet.read_all(client).answer();
+}
+
+#[test]
+fn a_stream_outlives_a_request_that_kills_its_engines() {
+    let mut fleet = Fleet::new(&["g0", "p0", "d0", "d1"]);
+    let client = fleet.ask("g0", &chat());
+    fleet.read(client, 10);
+    fleet.whole("g0", &chat_of("poison", KILLS_DECODE)).assert_failed_with(HARMFUL);
+    fleet.restart_decodes();
+    fleet.read_all(client).answer();
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "an ID had two answers")]
+    fn a_gateway_that_has_restarted_does_not_sample_its_ids_again() {
+        let mut fleet = Fleet::new(&NODES);
+        let answer = fleet.whole("g0", &chat()).answer();
+        fleet.start("g0");
+        fleet.restart_decodes();
+        assert!(answer.starts_with(&fleet.whole("g0", &chat()).tokens), "an ID had two answers");
+    }
+
+    #[test]
+    #[should_panic(expected = "an ID had two answers")]
+    fn an_old_resume_is_refused_when_only_a_decode_that_the_stream_had_left_remembers_it() {
+        let mut fleet = Fleet::new(&NODES);
+        let (start, answer, last_decode) = fleet.across_decodes();
+        fleet.kill("g0");
+        fleet.start(last_decode);
+        assert!(answer.starts_with(&fleet.rest("g1", &start).tokens), "an ID had two answers");
+    }
+}

@@ -1,0 +1,108 @@
+//! A stand-in for vLLM. As with a real one, a seed does not make two streams draw alike, unless a test says so.
+
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
+use std::time::Duration;
+
+use baton_protocol::{Finish, TokenId, mix};
+use baton_vllm::worker::{Cost, Engine, Event, Job, Request, Worker};
+use serde_json::Value;
+
+use crate::fleet::STEP;
+
+pub const MODEL: &str = "model";
+
+/// It dies or hangs on a prompt that begins with one of these: at prefill, at decode, or after some tokens.
+pub const KILLS_PREFILL: TokenId = TokenId(1);
+pub const KILLS_DECODE: TokenId = TokenId(2);
+pub const KILLS_LATER: TokenId = TokenId(3);
+pub const HANGS_PREFILL: TokenId = TokenId(4);
+pub const HANGS_DECODE: TokenId = TokenId(5);
+const LATER_TOKENS: usize = 20;
+
+#[derive(Default)]
+pub struct Vllm {
+    pub weights: u64,
+    pub is_repeatable: bool,
+    pub is_dead: bool,
+    pub is_hung: bool,
+    jobs: BTreeMap<Job, Work>,
+}
+
+struct Work {
+    tokens: Vec<TokenId>,
+    /// None for a prefill.
+    tokens_left: Option<u32>,
+    random: u64,
+}
+
+impl Vllm {
+    pub fn with_weights(weights: u64) -> Self {
+        Self { weights, ..Self::default() }
+    }
+
+    pub fn engine(&self) -> Engine {
+        Engine {
+            identity: MODEL.into(),
+            layout: self.weights.to_string().into(),
+            pool_tokens: 100_000,
+            block_tokens: 16,
+            streams_max: 256,
+            cost: Cost::through(STEP, 101, 2 * STEP),
+        }
+    }
+
+    pub fn start(&mut self, job: Job, request: &Request) {
+        let body: Value = serde_json::from_slice(&request.to_json(None).unwrap()).unwrap();
+        let params = &body["sampling_params"];
+        let seed = params["seed"].as_u64().filter(|_| self.is_repeatable);
+        let work = Work {
+            tokens: serde_json::from_value(body["token_ids"].clone()).unwrap(),
+            tokens_left: params["max_tokens"]
+                .as_u64()
+                .filter(|_| body["stream"] == true)
+                .map(|it| it as u32),
+            random: seed.unwrap_or_else(|| RandomState::new().hash_one(0)),
+        };
+        self.jobs.insert(job, work);
+    }
+
+    pub fn requests(&self) -> usize {
+        self.jobs.len()
+    }
+
+    pub fn stop(&mut self, job: Job) {
+        self.jobs.remove(&job);
+    }
+
+    pub fn step(&mut self, now: Duration, worker: &mut Worker) {
+        for Work { tokens, tokens_left, .. } in self.jobs.values() {
+            match (tokens[0], tokens_left) {
+                (KILLS_PREFILL, None) | (KILLS_DECODE, Some(_)) => self.is_dead = true,
+                (KILLS_LATER, Some(_)) => self.is_dead |= tokens.len() > LATER_TOKENS,
+                (HANGS_PREFILL, None) | (HANGS_DECODE, Some(_)) => self.is_hung = true,
+                _ => {}
+            }
+        }
+        if self.is_dead {
+            return worker.engine_died(now);
+        } else if self.is_hung {
+            return;
+        }
+        self.jobs.retain(|&job, Work { tokens, tokens_left, random }| {
+            let Some(left) = tokens_left else {
+                worker.handle(now, job, Event::Staged { cached_tokens: 0, handle: "{}".into() });
+                return false;
+            };
+            (*left, *random) = (*left - 1, mix(random.wrapping_add(1)));
+            let token = TokenId(*random as u32);
+            tokens.push(token);
+            worker.handle(
+                now,
+                job,
+                Event::Tokens(vec![token], (*left == 0).then_some(Finish::Length)),
+            );
+            *left > 0
+        });
+    }
+}
