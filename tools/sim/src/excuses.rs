@@ -34,6 +34,23 @@ impl Scenario {
         self.faults.iter().filter(move |it| it.is_felt(&time, RECOVERY))
     }
 
+    /// What is left of that time without the faults that can hold up a stream at that gateway. The
+    /// other gateways' never can.
+    pub(crate) fn calm_parts(
+        &self,
+        time: Range<Duration>,
+        gateway: ProcessId,
+    ) -> Vec<Range<Duration>> {
+        let faults =
+            self.faults_in(time.clone()).filter(|it| !self.concerns_only_peers(it, gateway));
+        faults.fold(vec![time], |parts, fault| {
+            let (start, end) = (fault.during.start, fault.healed_at() + RECOVERY);
+            let around =
+                |it: Range<Duration>| [it.start..it.end.min(start), it.start.max(end)..it.end];
+            parts.into_iter().flat_map(around).filter(|it| !it.is_empty()).collect()
+        })
+    }
+
     /// Whether a fault is reason for `busy` or `unavailable` before the first token.
     pub(crate) fn may_refuse(&self, record: &Record, connection: &Connection) -> bool {
         let (gateway, time) = (ProcessId(connection.gateway), connection.sent..connection.ended);

@@ -150,11 +150,10 @@ impl Scenario {
             if !self.may_end_so(record, connection, rivals, all) {
                 problems.push(format!("{:?} without cause: {record:?}", connection.outcome));
             }
-            let has_cause = |pause: &Range<Duration>| {
-                self.faults_in(pause.clone()).next().is_some()
-                    || self.was_decode_full(pause.clone(), all)
-            };
-            for pause in long_pauses(connection).filter(|pause| !has_cause(pause)) {
+            let gateway = ProcessId(connection.gateway);
+            let pauses = pauses(connection).flat_map(|it| self.calm_parts(it, gateway));
+            let is_long = |it: &Range<Duration>| it.end.saturating_sub(it.start) > PAUSE_MAX;
+            for pause in pauses.filter(|it| is_long(it) && !self.was_decode_full(it.clone(), all)) {
                 problems.push(format!("a reader waited without cause in {pause:?}: {record:?}"));
             }
         }
@@ -197,8 +196,13 @@ impl Scenario {
             ErrorCode::Timeout => {
                 record.conduct.timeout.is_some_and(|it| connection.ended >= connection.sent + it)
             }
-            ErrorCode::Cancelled => rivals.iter().chain([&record]).any(|it| it.cancel.is_some()),
-            ErrorCode::Conflict => !rivals.is_empty() && connection.tokens == 0,
+            ErrorCode::Cancelled => {
+                let mut cancels = rivals.iter().chain([&record]).filter_map(|it| it.cancel);
+                cancels.any(|it| it.sent <= connection.ended)
+            }
+            ErrorCode::Conflict => {
+                connection.tokens == 0 && rivals.iter().any(|it| it.due <= connection.ended)
+            }
             ErrorCode::Superseded => record.connections.len() > READERS_MAX,
             ErrorCode::TooLarge => {
                 let tokens = record.prompt_tokens + self.script(record).plan.max_tokens - 1;
@@ -291,11 +295,11 @@ fn was_let_in_beside(record: &Record, rival: &Record, history: &History) -> bool
 }
 
 /// Between tokens, and after the last. The checker times the wait for the first.
-fn long_pauses(connection: &Connection) -> impl Iterator<Item = Range<Duration>> {
+fn pauses(connection: &Connection) -> impl Iterator<Item = Range<Duration>> {
     let Connection { first_token, longest_gap: gap, last_token, ended, .. } = *connection;
     let pauses =
         first_token.map(|first| [gap.began.max(first)..gap.began + gap.length, last_token..ended]);
-    pauses.into_iter().flatten().filter(|it| it.end.saturating_sub(it.start) > PAUSE_MAX)
+    pauses.into_iter().flatten()
 }
 
 /// The checker takes a conflict for a refused retry, as it cannot know of another body.
