@@ -252,9 +252,9 @@ async def cancels_are_prompt_at_four_and_eight_times_the_rated_load(lab):
 
 @known_issue()
 async def cancels_are_prompt_at_a_gateway_that_restarts_under_a_flood(lab):
-    """The flood is that of the audit's `saturated`."""
+    """The flood is that of the audit's `saturated`. More workers on these cores would make it late with no restart."""
     os.environ["BATON_THREADS"] = "1"
-    await lab.up("--gateways 2 --prefill 2 --decode 10 --profile instant")
+    await lab.up("--gateways 2 --prefill 2 --decode 2 --profile instant", FLEET_CORES, FLEET_CORES)
     end, processes = now() + 22, corners.FLOOD_PROCESSES
     with concurrent.futures.ProcessPoolExecutor(processes, multiprocessing.get_context("spawn"), make_way) as pool:
         floods = [asyncio.wrap_future(pool.submit(corners.flood, lab.url, "restart", n, end)) for n in range(processes)]
