@@ -46,7 +46,7 @@ fn a_short_stream_that_loses_its_worker_passes_a_long_queue() {
 #[test]
 #[should_panic(expected = "a stream waited behind new prompts")]
 fn a_stream_that_loses_its_worker_gets_prefills_pages_before_new_prompts() {
-    let mut scenario = fleet(4200).sending(MODEST, ask(60_000, ENDLESS), [500]);
+    let mut scenario = fleet(4200).sending(MODEST, ask(60_000, 2000), [500]);
     scenario.setup.decode_pages = 20_000;
     assert_streams_go_on(scenario.sending(HOG, ask(2000, 1), every(4, 1500..17_000)), 5000);
 }
