@@ -67,7 +67,7 @@ def on_new_weights(notify: Callable[[Any, float | None], None]) -> None:
         finally:
             notify(core.model_executor, read_since)
 
-    EngineCoreProc.collective_rpc = collective_rpc  # type: ignore[method-assign, assignment]
+    EngineCoreProc.collective_rpc = collective_rpc
 
 
 def fail_requests(is_refused: Callable[[Request], bool]) -> None:
@@ -79,7 +79,7 @@ def fail_requests(is_refused: Callable[[Request], bool]) -> None:
         if is_refused(request):
             _fail(core, request.request_id)
 
-    EngineCoreProc.add_request = add_request  # type: ignore[method-assign, assignment]
+    EngineCoreProc.add_request = add_request
 
 
 def _fail(core: Any, id: str | None) -> None:

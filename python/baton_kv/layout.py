@@ -64,7 +64,7 @@ def layout(config: VllmConfig, rank: int, shape: str) -> str:
     """All but the prompt and the weights that decides a page's bytes, as words of `key=value`."""
     parallel, speculation = config.parallel_config, config.speculative_config
     layers = config.compilation_config.static_forward_context.values()
-    fields = {
+    fields: dict[str, object] = {
         "vllm": vllm.__version__,
         "transformers": transformers.__version__,
         # `fp8` is not the same format on every device.

@@ -15,8 +15,8 @@ FILE_FORMATS = """auto hf safetensors fastsafetensors instanttensor mistral pt r
     runai_streamer_sharded sharded_state"""
 
 # Every other file counts. What vLLM made of `config.json` is in the layout.
-NOT_WEIGHTS = """.* __pycache__ *.md LICENSE* config.json generation_config.json *token*.json
-    tokenizer.model vocab.* merges.txt chat_template.* *.jinja"""
+NOT_WEIGHTS = """.* __pycache__ original *.md LICENSE* config.json generation_config.json
+    *token*.json tokenizer.model vocab.* merges.txt chat_template.* *.jinja"""
 
 COMMIT = re.compile(r"[0-9a-f]{40}")
 

@@ -49,7 +49,7 @@ SPEC = FullAttentionSpec(block_size=BLOCK_TOKENS, num_kv_heads=3, head_size=64, 
 @functools.cache
 def started_with(**flags: Any) -> VllmConfig:
     transfer = KVTransferConfig(kv_connector="BatonConnector", kv_role="kv_both")
-    usual = {"dtype": "float32", "max_model_len": 1024, "block_size": BLOCK_TOKENS}
+    usual: dict[str, Any] = {"dtype": "float32", "max_model_len": 1024, "block_size": BLOCK_TOKENS}
     arguments = EngineArgs(str(MODEL), kv_transfer_config=transfer, **usual | flags)
     # vLLM sets variables, which the engines of other tests would inherit.
     with mock.patch.dict(os.environ):

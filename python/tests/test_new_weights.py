@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 import torch
 from clients import Json, ask, chat, prefill_half, salted, user, verdict
-from fleet import HTTP, MODEL, Vllm, wait_until
+from fleet import HTTP, MODEL, Router, Vllm, running, wait_until
 from gateway import Fleet, Stream, behind_gateways, engine, plainly
 from safetensors.torch import load_file, save_file
 
@@ -38,6 +38,12 @@ def other_model(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
     shutil.rmtree(folder)
 
 
+@pytest.fixture(scope="module")
+def router(fleet: Fleet, logs: Path) -> Iterator[Router]:
+    with running(router := Router(logs, *fleet.engines)):
+        yield router
+
+
 def post(engines: list[Vllm], path: str, body: Json | None = None) -> None:
     for vllm in engines:
         HTTP.post(vllm.url + path, json=body).raise_for_status()
@@ -48,18 +54,12 @@ def reload(engines: list[Vllm], model: Path) -> None:
     post(engines, "/collective_rpc", call)
 
 
-def served(fleet: Fleet, request: Json) -> str:
-    """The verdict on what a router would get."""
-    prefill, decode = fleet.engines
-    first = {"max_tokens": 1, "kv_transfer_params": {"do_remote_decode": True}}
-    staged = ask(prefill, request | first)
-    assert staged.finish_reason, staged
-    answer = ask(decode, request | {"kv_transfer_params": staged.params})
-    return verdict(answer, ask(decode, salted(request)))
+def served(fleet: Fleet, router: Router, request: Json) -> str:
+    return verdict(ask(router, request), ask(fleet.engines[1], salted(request)))
 
 
 def test_an_adapter_that_is_replaced_in_place_gets_no_page_of_the_old_one(
-    fleet: Fleet, tmp_path: Path
+    fleet: Fleet, router: Router, tmp_path: Path
 ) -> None:
     def load_an_adapter(engines: list[Vllm]) -> None:
         config = {"peft_type": "LORA", "r": 8, "lora_alpha": 8, "target_modules": ["v_proj"]}
@@ -73,11 +73,11 @@ def test_an_adapter_that_is_replaced_in_place_gets_no_page_of_the_old_one(
 
     torch.manual_seed(0)
     load_an_adapter(fleet.engines)
-    assert served(fleet, request := salted(user(0, model="tuned"))) == "right"
+    assert served(fleet, router, request := salted(user(0, model="tuned"))) == "right"
     # Nor does the same prompt with no adapter get the adapter's pages.
-    assert served(fleet, request | {"model": "model"}) == "right"
+    assert served(fleet, router, request | {"model": "model"}) == "right"
     load_an_adapter(fleet.engines[1:])
-    assert served(fleet, salted(request)) == "right"
+    assert served(fleet, router, salted(request)) == "right"
 
 
 def test_a_reset_of_the_prefix_cache_renames_the_pages(fleet: Fleet) -> None:
@@ -89,14 +89,16 @@ def test_a_reset_of_the_prefix_cache_renames_the_pages(fleet: Fleet) -> None:
     assert salt() != before
 
 
-def test_no_page_or_cached_block_outlasts_a_reload(fleet: Fleet, other_model: Path) -> None:
+def test_no_page_or_cached_block_outlasts_a_reload(
+    fleet: Fleet, router: Router, other_model: Path
+) -> None:
     prefill, decode = fleet.engines
-    assert served(fleet, request := salted(user(1))) == "right"
+    assert served(fleet, router, request := salted(user(1))) == "right"
     reload([decode], other_model)
-    assert served(fleet, request) == "error"
+    assert served(fleet, router, request) == "error"
     reload([prefill], other_model)
     arrived = decode.fetches("arrived")
-    assert served(fleet, request) == "right"
+    assert served(fleet, router, request) == "right"
     assert decode.fetches("arrived") == arrived + 1
 
 
@@ -126,8 +128,10 @@ def test_a_request_for_another_layout_fails(fleet: Fleet) -> None:
         assert [ask(vllm, it).status for it in asked] == [200, 500]
 
 
-def test_no_page_moves_after_a_call_that_is_not_known_to_keep_the_weights(fleet: Fleet) -> None:
-    assert served(fleet, salted(user(4))) == "right"
+def test_no_page_moves_after_a_call_that_is_not_known_to_keep_the_weights(
+    fleet: Fleet, router: Router
+) -> None:
+    assert served(fleet, router, salted(user(4))) == "right"
     post(fleet.engines[:1], "/collective_rpc", {"method": "reset_weights"})
-    assert served(fleet, salted(user(4))) == "error"
+    assert served(fleet, router, salted(user(4))) == "error"
     assert "cannot identify the weights" in fleet.engines[0].log()
