@@ -58,7 +58,7 @@ fn a_silent_stream_is_not_taken_for_paused_in_a_pool_with_room() {
 
 #[test]
 fn tenants_with_long_answers_leave_room_for_another() {
-    for (hogs, start, max_tokens) in [(1, 1, 99), (1, 1, 30), (1, 19, 1), (2, 1, 45), (3, 1, 30)] {
+    for (hogs, start, max_tokens) in [(1, 1, 99), (1, 1, 30), (1, 24, 1), (2, 1, 45), (3, 1, 30)] {
         let mut worker = worker(Role::Decode);
         (0..6)
             .for_each(|it| _ = is_admitted(&mut worker, stream(it, it % hogs, start, max_tokens)));
