@@ -11,6 +11,9 @@ agent       the process that owns the pool, and keeping one running
 copy        blocks to pages and back, with nothing but torch
 metrics     the agents' metrics on vLLM's /metrics
 routes      what Baton's own gateway and worker ask of a vLLM
+renders     a client's body as tokens, with each of its grammars tried first
+trials      the processes that try them, and may die
+schemas     which JSON schemas xgrammar enforces in full
 """
 
 import time

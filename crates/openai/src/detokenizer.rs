@@ -2,12 +2,15 @@
 //!
 //! A token may end inside a UTF-8 character. Its text then waits for the next token, all of it, so
 //! that every piece of text ends where a token does. A client that resumes after any piece gets
-//! exactly the rest. Bytes that are not UTF-8 become U+FFFD.
+//! exactly the rest. Bytes that are not UTF-8 become U+FFFD. As in vLLM, text waits for as long as it
+//! ends in U+FFFD, and the tokens that still wait when the answer ends have no text.
 //!
 //! A token that may hold the start of a `stop` string waits likewise. So no match straddles a place
 //! where a client can resume, and the matcher needs none of the text before it.
 
 use std::cell::RefCell;
+use std::mem;
+use std::str::Utf8Chunk;
 
 use baton_gateway::{StopMatcher, Tail};
 use baton_protocol::{TokenId, Vocabulary};
@@ -18,8 +21,10 @@ thread_local! {
 }
 
 pub(crate) struct Detokenizer {
-    /// The text of tokens that ended inside a character.
+    /// The text of tokens that wait.
     held: Vec<u8>,
+    /// How much of that is left if the answer ends here.
+    held_whole: usize,
     holdback: Option<Box<Holdback>>,
 }
 
@@ -39,7 +44,7 @@ impl Detokenizer {
             let (tokens, ends, text) = Default::default();
             Box::new(Holdback { matcher, tokens, ends, text, tail: Tail::Partial(0) })
         });
-        Self { held: Vec::new(), holdback }
+        Self { held: Vec::new(), held_whole: 0, holdback }
     }
 
     /// Takes tokens until their text has about `bytes` bytes, and returns how many. Calls `emit` with
@@ -59,17 +64,23 @@ impl Detokenizer {
         SCRATCH.with_borrow_mut(|text| {
             text.clear();
             text.append(&mut self.held);
-            let mut taken = 0;
+            let (mut taken, mut whole) = (0, mem::take(&mut self.held_whole));
             // The count is bounded too, because tokens may have no text.
             for &token in tokens.iter().take(bytes) {
                 vocabulary.decode(token, text);
                 taken += 1;
-                if text.len() >= bytes && !ends_inside_character(text) {
-                    break;
+                if ends_whole(text) {
+                    whole = text.len();
+                    if whole >= bytes {
+                        break;
+                    }
                 }
             }
-            if ends_inside_character(text) && !(is_last && taken == tokens.len()) {
+            if is_last && taken == tokens.len() {
+                text.truncate(whole);
+            } else if whole < text.len() {
                 self.held.append(text);
+                self.held_whole = whole;
             }
             let text = String::from_utf8_lossy(text);
             emit(&tokens[..taken], Some(&*text).filter(|text| !text.is_empty()));
@@ -98,11 +109,12 @@ impl Holdback {
 
         let has_ended = is_last && taken == tokens.len();
         let clear = match self.tail {
-            Tail::Partial(_) if has_ended => self.text.len(),
+            Tail::Partial(_) if has_ended => {
+                self.ends.iter().copied().rfind(|&end| ends_whole(&self.text[..end])).unwrap_or(0)
+            }
             Tail::Partial(bytes) | Tail::Match(bytes) => self.text.len() - bytes,
         };
-        let may_leave =
-            |&end: &usize| has_ended || (end <= clear && !ends_inside_character(&self.text[..end]));
+        let may_leave = |&end: &usize| has_ended || (end <= clear && ends_whole(&self.text[..end]));
         if let Some(last) = self.ends.iter().rposition(may_leave) {
             let end = self.ends[last];
             let text = String::from_utf8_lossy(&self.text[..end.min(clear)]);
@@ -120,9 +132,11 @@ impl Holdback {
     }
 }
 
-fn ends_inside_character(text: &[u8]) -> bool {
-    let is_start = |byte: &u8| byte & 0xc0 != 0x80;
-    let tail = &text[text.len().saturating_sub(3)..];
-    let last = tail.iter().rposition(is_start).map_or(&[][..], |start| &tail[start..]);
-    !last.is_ascii() && str::from_utf8(last).is_err_and(|error| error.error_len().is_none())
+/// Whether it does not end in U+FFFD, or in bytes that would become that.
+fn ends_whole(text: &[u8]) -> bool {
+    let is_whole = |end: Utf8Chunk| {
+        end.invalid().is_empty() && !end.valid().ends_with(char::REPLACEMENT_CHARACTER)
+    };
+    text.last().is_none_or(u8::is_ascii)
+        || text[text.len().saturating_sub(4)..].utf8_chunks().last().is_some_and(is_whole)
 }

@@ -94,6 +94,24 @@ fn what_is_wrong_or_not_built_is_invalid() {
 }
 
 #[test]
+fn a_field_within_a_message_or_a_list_is_ignored_or_refused_like_any_other() {
+    let chat = Chat::new(1, 1).without("x-request-id");
+    let saying = |message| chat.with("messages", json!([message]));
+    let part = json!({"type": "text", "text": "Hello", "uuid": "a"});
+    let audio = json!({"role": "assistant", "audio": {"id": "a"}});
+    let logprobs = json!({"input": "Hello", "include": ["message.output_text.logprobs"]});
+    survives(|fleet| {
+        let gateway = gateway(fleet, 0);
+        let answer = gateway.ask(&saying(json!({"role": "user", "content": [part]})));
+        assert_eq!(answer.ending, "length");
+        assert_eq!(gateway.ask(&saying(audio)).ending, "invalid_request");
+        let body = logprobs.to_string();
+        let pending = gateway.request("POST", "/v1/responses", &chat.headers, body);
+        assert_eq!(pending.reply().answer().ending, "invalid_request");
+    });
+}
+
+#[test]
 fn a_body_may_be_eight_mebibytes_and_no_more() {
     let of_size = |bytes: usize| {
         let chat = Chat::new(1, 2).with("padding", "");

@@ -65,19 +65,23 @@ fn cases() -> impl Strategy<Value = Case> {
 }
 
 impl Case {
-    /// The text, by a plain search after each token.
+    /// The text, by a plain search after each token. As in vLLM, last tokens that leave it ending in
+    /// U+FFFD add nothing.
     fn expected(&self) -> String {
-        let mut text = Vec::new();
+        let (mut text, mut shown) = (Vec::new(), String::new());
         for piece in &self.pieces {
             text.extend(piece);
             let is_match =
                 |&at: &usize| self.stop.iter().any(|it| text[at..].starts_with(it.as_bytes()));
             if let Some(start) = (0..text.len()).find(is_match).filter(|_| !self.stop.is_empty()) {
-                text.truncate(start);
-                break;
+                return String::from_utf8_lossy(&text[..start]).into_owned();
+            }
+            let so_far = String::from_utf8_lossy(&text);
+            if !so_far.ends_with(char::REPLACEMENT_CHARACTER) {
+                shown = so_far.into_owned();
             }
         }
-        String::from_utf8_lossy(&text).into_owned()
+        shown
     }
 
     /// A renderer that starts after `skipped` tokens, what it is told first, and the gateway's log.
@@ -178,6 +182,16 @@ proptest! {
         let places = ["/choices/0/message/content", "/choices/0/text", "/output/0/content/0/text"];
         prop_assert_eq!(&body["model"], MODEL);
         prop_assert_eq!(body.pointer(places[case.dialect]).unwrap(), &case.expected());
+    }
+}
+
+#[test]
+fn an_answer_that_is_cut_off_inside_a_character_ends_before_it() {
+    for stop in [Vec::new(), vec!["x".to_owned()]] {
+        let pieces = [&b"a"[..], b"\xff", b"b", b" \xf0\x9f", b"\xa6"].map(Vec::from).into();
+        let body = Case { pieces, stop, dialect: 1 }.respond(Framing::Whole, 0, 100, 100);
+        let body: Value = serde_json::from_str(&body).unwrap();
+        assert_eq!(body["choices"][0]["text"], "a\u{fffd}b");
     }
 }
 

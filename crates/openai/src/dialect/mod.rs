@@ -3,7 +3,7 @@
 mod chat;
 mod choices;
 mod completions;
-pub(crate) mod messages;
+mod messages;
 pub(crate) mod options;
 mod responses;
 

@@ -1,0 +1,102 @@
+"""A render for a gateway. No grammar gets to vLLM's own code, or to a decode, without a trial."""
+
+import json
+from collections.abc import Iterator
+from typing import Any
+from urllib.parse import parse_qs
+
+from starlette.requests import Request
+from starlette.responses import JSONResponse, Response
+from starlette.types import ASGIApp, Message, Receive, Scope
+
+from .trials import Grammar, Trials, Unfit, Untried
+
+# Only a body with one of these is parsed here.
+FIELDS = [b'"structured_outputs":', b'"response_format":', b'"text":{', b'"bad_words":']
+BAD_WORDS_LETTERS_MAX = 16 << 10
+
+
+async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -> Response:
+    tenant = "".join(parse_qs(scope["query_string"].decode()).get("tenant", []))
+    body, field, tried = await Request(scope, receive).body(), None, []
+    try:
+        request = json.loads(body) if any(it in body for it in FIELDS) else {}
+        if words := request.get(field := "bad_words"):
+            _check_bad_words(words, scope["app"].state.online_renderer.renderer.get_tokenizer())
+        # vLLM converts some of these while it renders.
+        for field, outputs in _asked_for(request):  # noqa: B007 - an error names it
+            tried.append(grammar := _grammar(outputs))
+            await trials.run(tenant, grammar)
+        answer, field = await _call(app, scope, body, receive), "tools"
+        if answer.status_code == 200 and b'"structured_outputs":{' in (text := bytes(answer.body)):
+            rendered = json.loads(text)
+            for it in rendered if isinstance(rendered, list) else [rendered]:
+                outputs = it["sampling_params"].get("structured_outputs")
+                if outputs and (grammar := _grammar(outputs)) not in tried:
+                    await trials.run(tenant, grammar)
+    except (Unfit, RecursionError) as error:
+        why = f"`{field}` cannot be used: {error}." if field else "The body is nested too deeply."
+        return JSONResponse({"error": {"message": why, "param": field}}, 400)
+    except Untried:
+        return JSONResponse({"error": {"message": "The grammar could not be tried."}}, 429)
+    return answer
+
+
+async def _call(app: ASGIApp, scope: Scope, body: bytes, receive: Receive) -> Response:
+    unread: list[Message] = [{"type": "http.request", "body": body}]
+    sent: list[Message] = []
+
+    async def replay() -> Message:
+        return unread.pop() if unread else await receive()
+
+    async def keep(message: Message) -> None:
+        sent.append(message)
+
+    await app(scope, replay, keep)
+    body = b"".join(it.get("body", b"") for it in sent)
+    return Response(body, sent[0]["status"], media_type="application/json")
+
+
+def _asked_for(request: dict[str, Any]) -> Iterator[tuple[str, dict[str, Any]]]:
+    """Each field that has a grammar, and that in the form of `structured_outputs`."""
+    if "structured_outputs" in request:
+        yield "structured_outputs", request["structured_outputs"]
+    match request.get("response_format"):
+        case {"type": "structural_tag"} as tag:
+            yield "response_format", {"structural_tag": json.dumps(tag)}
+        case {"json_schema": {"schema": schema}}:
+            yield "response_format", {"json": schema}
+    match request.get("text"):
+        case {"format": {"schema": schema}}:
+            yield "text", {"json": schema}
+
+
+def _grammar(outputs: dict[str, Any]) -> Grammar:
+    from vllm.v1.structured_output.utils import choice_as_grammar, grammar_is_likely_lark
+
+    kinds = "json", "json_object", "regex", "choice", "grammar", "structural_tag"
+    match [(kind, outputs[kind]) for kind in kinds if outputs.get(kind) is not None]:
+        case [("json", schema)]:
+            return "json_schema", schema if isinstance(schema, str) else json.dumps(schema)
+        case [("json_object", _)]:
+            return "json_schema", '{"type": "object"}'
+        case [("choice", choices)]:
+            return "ebnf", choice_as_grammar(choices)
+        case [("grammar", text)]:
+            return "lark" if grammar_is_likely_lark(text) else "ebnf", text
+        case [(kind, text)]:
+            return kind, text
+    raise Unfit("it must have exactly one kind of constraint")
+
+
+def _check_bad_words(words: list[str], tokenizer: Any) -> None:
+    """vLLM's runner for GPUs is the first to count their tokens, and too many end its engine."""
+    from vllm import envs
+
+    limit = envs.VLLM_MAX_BAD_WORDS_TOTAL_TOKENS
+    # Each is banned with a space before it too.
+    forms = [space + it.lstrip() for it in words for space in ("", " ")]
+    is_short = sum(map(len, words)) <= BAD_WORDS_LETTERS_MAX
+    counts = (len(tokenizer.encode(it, add_special_tokens=False)) for it in forms)
+    if not is_short or sum(counts) > limit:
+        raise Unfit(f"it may have {limit // 2} tokens in all")

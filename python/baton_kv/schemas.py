@@ -1,0 +1,193 @@
+"""Which JSON schemas xgrammar enforces in full.
+
+It reads one group of each subschema's keywords, and passes over the rest without a word. vLLM looks
+for a few such cases, and for none in a tool's schema.
+"""
+
+import json
+from typing import Any
+
+from jsonschema import Draft202012Validator
+
+Schema = dict[str, Any]
+
+NUMBER = {"minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum"}
+# With no `type`, any of these implies one.
+IMPLYING = {
+    "object": {"properties", "additionalProperties", "unevaluatedProperties"},
+    "array": {"items", "prefixItems", "unevaluatedItems"},
+}
+ENFORCED = {
+    "integer": NUMBER,
+    "number": NUMBER,
+    "string": {"minLength", "maxLength", "pattern"},
+    "array": IMPLYING["array"] | {"minItems", "maxItems"},
+    "object": IMPLYING["object"]
+    | {"required", "minProperties", "maxProperties", "patternProperties", "propertyNames"},
+}
+IGNORED = {
+    "integer": {"multipleOf"},
+    "number": {"multipleOf"},
+    "array": {"uniqueItems", "contains"},
+    "object": {"dependencies", "dependentRequired", "dependentSchemas"},
+}
+# It reads the first of these that is there, and nothing beside it.
+EXCLUSIVE = ["$ref", "const", "enum", "anyOf", "oneOf", "allOf"]
+GENERAL = {"type", "not", "if", "$dynamicRef", "$recursiveRef", *EXCLUSIVE}
+# Any other keyword is an annotation.
+ASSERTIONS = GENERAL.union(*ENFORCED.values(), *IGNORED.values())
+SCALAR = {"type", "const", "enum", "multipleOf", *NUMBER, *ENFORCED["string"]}
+# It takes two subschemas for the same if they differ only in these keys, even as names of properties.
+OVERLOOKED = {"title", "description", "default", "examples", "deprecated", "readOnly", "writeOnly"}
+OVERLOOKED |= {"$comment", "$schema"}
+
+
+def check(root: Any) -> None:
+    """Raises ValueError if an answer that xgrammar allows could break the schema."""
+    waiting, seen = [root], set()
+    meanings: dict[str, str] = {}
+    while waiting:
+        schema = waiting.pop()
+        if not isinstance(schema, dict) or id(schema) in seen:
+            continue
+        seen.add(id(schema))
+        if unenforced := _unenforced(schema, root):
+            raise ValueError(f"`{min(unenforced)}` cannot be enforced where it stands")
+        meaning = json.dumps(_meaning(schema), sort_keys=True)
+        if meanings.setdefault(json.dumps(_blurred(schema), sort_keys=True), meaning) != meaning:
+            raise ValueError("two parts differ only in a property like `title` or `description`")
+        waiting += _parts(schema, root)
+
+
+def _unenforced(schema: Schema, root: Any) -> set[str]:
+    asserted = schema.keys() & ASSERTIONS
+    head = next((it for it in EXCLUSIVE if it in schema), None)
+    if head in ("const", "enum"):
+        values = [schema["const"]] if head == "const" else schema["enum"]
+        validators = {
+            it: Draft202012Validator({it: schema[it]}) for it in asserted & SCALAR - {head}
+        }
+        kept = {it for it, validator in validators.items() if all(map(validator.is_valid, values))}
+        return asserted - kept - {head}
+    if head == "allOf" and len(schema[head]) != 1:
+        return {head}
+    if head == "oneOf" and not _are_disjoint(schema[head], root):
+        return {head}
+    if head:
+        is_implied = "type" in schema and _types(schema, root) <= _declared(schema)
+        return asserted - {head, "type"} if is_implied else asserted - {head}
+    if not (types := _declared(schema)):
+        return asserted
+    unenforced = asserted & GENERAL - {"type"}
+    unenforced |= {it for kind in types for it in asserted & IGNORED.get(kind, set())}
+    if "string" in types and schema.keys() & {"pattern", "format"}:
+        unenforced |= asserted & ENFORCED["string"] - (set() if "format" in schema else {"pattern"})
+    if "object" in types:
+        unenforced |= _unenforced_of_object(schema)
+    return unenforced
+
+
+def _unenforced_of_object(schema: Schema) -> set[str]:
+    namers = schema.keys() & {"properties", "patternProperties", "propertyNames"}
+    is_open = namers - {"properties"} or schema.get("additionalProperties", False) is not False
+    faults = {
+        "required": not set(schema.get("required", [])) <= set(schema.get("properties", {})),
+        "patternProperties": len(namers) > 1 or len(schema.get("patternProperties", {})) > 1,
+        "propertyNames": len(namers) > 1 or "unevaluatedProperties" in schema,
+        # One name could be written twice.
+        "minProperties": is_open and schema.get("minProperties", 0) > 1,
+    }
+    return {keyword for keyword, is_so in faults.items() if is_so and keyword in schema}
+
+
+def _are_disjoint(branches: list[Any], root: Any) -> bool:
+    """`oneOf` is enforced as `anyOf`, so each pair must differ in its types, its values or a tag."""
+
+    def values(schema: Any) -> list[Any] | None:
+        if not isinstance(schema := _resolved(schema, root), dict):
+            return None
+        return [schema["const"]] if "const" in schema else schema.get("enum")
+
+    def differ_in_value(one: Any, other: Any) -> bool:
+        ours, theirs = values(one), values(other)
+        return bool(ours and theirs and not any(it in theirs for it in ours))
+
+    def differ(one: Any, other: Any) -> bool:
+        one, other = _resolved(one, root), _resolved(other, root)
+        ours, theirs = _types(one, root), _types(other, root)
+        if ours.isdisjoint(theirs) or differ_in_value(one, other):
+            return True
+        if not ours == theirs == {"object"} or "type" not in one or "type" not in other:
+            return False
+        tags = set(one.get("required", [])) & set(other.get("required", []))
+        fields = one.get("properties", {}), other.get("properties", {})
+        return any(differ_in_value(fields[0].get(tag), fields[1].get(tag)) for tag in tags)
+
+    return all(differ(it, other) for index, it in enumerate(branches) for other in branches[:index])
+
+
+def _declared(schema: Schema) -> set[str]:
+    """A number may be an integer."""
+    if "type" not in schema:
+        return set([kind for kind, keywords in IMPLYING.items() if schema.keys() & keywords][:1])
+    types = {schema["type"]} if isinstance(schema["type"], str) else set(schema["type"])
+    return types | {"integer"} if "number" in types else types
+
+
+def _types(schema: Any, root: Any) -> set[str]:
+    """Of all that it could allow."""
+    every = {"null", "boolean", *ENFORCED}
+    if not isinstance(schema := _resolved(schema, root), dict):
+        return every
+    if branches := next((schema[it] for it in ("anyOf", "oneOf", "allOf") if it in schema), None):
+        return set().union(*(_types(it, root) for it in branches))
+    if "const" in schema or "enum" in schema:
+        values = [schema["const"]] if "const" in schema else schema["enum"]
+        is_type = Draft202012Validator({}).is_type
+        return {kind for kind in every if any(is_type(it, kind) for it in values)}
+    return _declared(schema) or every
+
+
+def _resolved(schema: Any, root: Any) -> Any:
+    if not isinstance(schema, dict) or "$ref" not in schema:
+        return schema
+    start, *steps = schema["$ref"].split("/")
+    for step in steps:
+        root = root.get(step) if isinstance(root, dict) else None
+    if start != "#" or root is None:
+        raise ValueError("a `$ref` points at nothing in the schema")
+    return root
+
+
+def _parts(schema: Schema, root: Any) -> list[Any]:
+    if "$ref" in schema:
+        return [_resolved(schema, root)]
+    if isinstance(names := schema.get("propertyNames"), dict):
+        names.setdefault("type", "string")
+    ones = "items unevaluatedItems additionalProperties unevaluatedProperties propertyNames"
+    parts = [schema.get(it) for it in ones.split()]
+    for keyword in ("anyOf", "oneOf", "allOf", "prefixItems"):
+        parts += schema.get(keyword, [])
+    for keyword in ("properties", "patternProperties"):
+        parts += schema.get(keyword, {}).values()
+    return parts
+
+
+def _blurred(tree: Any) -> Any:
+    if isinstance(tree, dict):
+        return {key: _blurred(it) for key, it in tree.items() if key not in OVERLOOKED}
+    return [_blurred(it) for it in tree] if isinstance(tree, list) else tree
+
+
+def _meaning(schema: Any) -> Any:
+    """Without those keys where they are annotations."""
+    if not isinstance(schema, dict):
+        return [_meaning(it) for it in schema] if isinstance(schema, list) else schema
+    meaning = {}
+    for keyword in schema.keys() & ASSERTIONS:
+        if keyword in ("properties", "patternProperties"):
+            meaning[keyword] = {name: _meaning(it) for name, it in schema[keyword].items()}
+        else:
+            is_literal = keyword in ("const", "enum")
+            meaning[keyword] = schema[keyword] if is_literal else _meaning(schema[keyword])
+    return meaning

@@ -1,0 +1,305 @@
+"""What a client sends is obeyed or refused, and harms no vLLM. These vLLMs have an operator's flags."""
+
+import json
+import re
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any, get_args
+
+import httpx
+import pytest
+from clients import Json, ask, chat
+from fleet import HTTP, Metrics, Vllm, wait_until
+from gateway import CITY, Fleet, behind_gateways, engine, plainly
+
+CHAT, COMPLETIONS, RESPONSES = "/v1/chat/completions", "/v1/completions", "/v1/responses"
+HI = [{"role": "user", "content": "Hi"}]
+PROMPTS: dict[str, Json] = {
+    CHAT: {"messages": HI, "max_tokens": 8},
+    COMPLETIONS: {"prompt": "Once upon", "max_tokens": 8},
+    RESPONSES: {"input": "Hi", "max_output_tokens": 8},
+}
+OVERFLOW = {"type": "string", "pattern": "(" * 100_000 + "a" + ")" * 100_000}
+
+
+@pytest.fixture(scope="module")
+def fleet(logs: Path) -> Iterator[Fleet]:
+    engines = [engine("vllm-0", logs, "kv_producer"), engine("vllm-1", logs, "kv_consumer")]
+    with behind_gateways(engines, 1, "--ttft-objective=5m") as fleet:
+        yield fleet
+
+
+def post(fleet: Fleet, route: str, fields: Json) -> httpx.Response:
+    """On a busy machine, a render may be told `busy`."""
+    body = {"model": "model", "temperature": 0} | PROMPTS[route] | fields
+
+    def answer() -> httpx.Response | None:
+        response = HTTP.post(fleet.gateways[0].api + route, json=body)
+        return None if response.status_code == 429 else response
+
+    return wait_until(answer, "it was not busy")
+
+
+def refusal(fleet: Fleet, route: str, fields: Json) -> str:
+    """The message of a 400 that names one of the fields. Every vLLM has outlived it."""
+    response = post(fleet, route, fields)
+    assert response.status_code == 400, response.text[:500]
+    assert all(HTTP.get(f"{it.url}/health").is_success for it in fleet.engines)
+    error = response.json()["error"]
+    assert error["param"] in fields, error
+    return str(error["message"])
+
+
+def text_of(response: httpx.Response) -> str:
+    answer = response.raise_for_status().json()
+    if "output" in answer:
+        return str(answer["output"][0]["content"][0]["text"])
+    [choice] = answer["choices"]
+    return str(choice["text"] if "text" in choice else choice["message"]["content"])
+
+
+def assert_as_plain(fleet: Fleet, plain: Vllm, route: str, fields: Json) -> str:
+    body = {"model": "model", "temperature": 0} | PROMPTS[route] | fields
+    text = text_of(post(fleet, route, fields))
+    assert text == text_of(HTTP.post(plain.url + route, json=body))
+    return text
+
+
+def formatted(schema: Json) -> Json:
+    return {
+        "response_format": {"type": "json_schema", "json_schema": {"name": "s", "schema": schema}}
+    }
+
+
+def tool(parameters: Json) -> Json:
+    function = {"name": "f", "parameters": parameters, "strict": True}
+    return {"tools": [{"type": "function", "function": function}]}
+
+
+def models() -> Iterator[tuple[str, Any, Any, set[str]]]:
+    """A route, one of vLLM's models, what puts that in a body, and the fields that need no listing.
+
+    Those are the gateway's own, or do nothing to an answer.
+    """
+    from openai.types import responses, shared
+    from vllm.entrypoints.generate.base import protocol as base
+    from vllm.entrypoints.openai.chat_completion import protocol as chats
+    from vllm.entrypoints.openai.completion.protocol import CompletionRequest
+    from vllm.entrypoints.openai.responses.protocol import ResponsesRequest
+    from vllm.renderers.chat_utils import CustomChatCompletionMessageParam
+    from vllm.sampling_params import StructuredOutputsParams
+
+    own = {"model", "stream", "stop", "cache_salt", "user"}
+    idle = {"metadata", "store", "service_tier", "prompt_cache_key"}
+    idle |= {"max_tool_calls", "parallel_tool_calls"}
+    yield CHAT, chats.ChatCompletionRequest, lambda it: it, own
+    yield COMPLETIONS, CompletionRequest, lambda it: it, own
+    yield RESPONSES, ResponsesRequest, lambda it: it, own | idle
+    yield CHAT, base.StreamOptions, lambda it: {"stream_options": it}, {"include_usage"}
+    yield CHAT, CustomChatCompletionMessageParam, lambda it: {"messages": [HI[0] | it]}, set()
+    yield CHAT, StructuredOutputsParams, lambda it: {"structured_outputs": it}, set()
+    yield CHAT, chats.ChatCompletionToolsParam, lambda it: {"tools": [it]}, set()
+    yield CHAT, base.FunctionDefinition, lambda it: {"tools": [{"function": it}]}, set()
+    yield RESPONSES, shared.Reasoning, lambda it: {"reasoning": it}, set()
+    yield RESPONSES, responses.ResponseTextConfig, lambda it: {"text": it}, set()
+
+    def in_format(it: Json) -> Json:
+        return {"response_format": {"type": "json_schema", "json_schema": it}}
+
+    def in_tag(it: Json) -> Json:
+        return {"response_format": {"type": "structural_tag"} | it}
+
+    yield CHAT, base.JsonSchemaResponseFormat, in_format, set()
+    for model in get_args(base.AnyStructuralTagResponseFormat):
+        yield CHAT, model, in_tag, set()
+
+
+def names_in(model: Any) -> set[str]:
+    if fields := getattr(model, "model_fields", None):
+        return {it.alias or name for name, it in fields.items()}
+    return {name for name in model.__annotations__ if not name.startswith("_")}
+
+
+def test_the_gateway_reads_each_field_that_vllm_knows_and_passes_on_no_other(fleet: Fleet) -> None:
+    def complaint(route: str, fields: Json) -> str:
+        """The gateway's own begin with a field's path. Nothing fits a list of lists of nulls."""
+        response = post(fleet, route, one_token[route] | fields)
+        message = "" if response.is_success else response.json()["error"]["message"]
+        return message if message.startswith(("`", "This value of `", "The body is not")) else ""
+
+    one_token = {route: {list(fields)[-1]: 1} for route, fields in PROMPTS.items()}
+    every = {name for _, model, _, _ in list(models())[:3] for name in names_in(model)}
+    for index, (route, model, place, unlisted) in enumerate(models()):
+        for name in names_in(model) - unlisted:
+            said = complaint(route, place({name: [[None]]}))
+            assert name in said or said.startswith("The body is not"), (model, name, said)
+        # vLLM would ignore one of these, if the gateway took it for allowed.
+        for name in every - names_in(model) if index < 3 else ():
+            said = complaint(route, {name: [[None]]})
+            is_renamed = name in ("max_completion_tokens", "stream_options", "tool_choice")
+            assert is_renamed or not re.match("`.*` must be", said), (model, name, said)
+
+
+def test_each_variable_that_a_parser_reads_is_passed_on() -> None:
+    import vllm
+
+    from baton_kv.routes import PARSERS_VARIABLES
+
+    folders = [Path(vllm.__file__).parent / it for it in ("parser", "reasoning", "tool_parsers")]
+    code = "".join(file.read_text() for it in folders for file in it.rglob("*.py"))
+    assert set(re.findall(r'chat\w*kwargs\.get\(\s*"(\w+)"', code)) == PARSERS_VARIABLES
+
+
+def test_a_schemas_fields_keep_their_order(fleet: Fleet, plain: Vllm) -> None:
+    fields = {"working": {"enum": ["a"]}, "answer": {"enum": [1]}}
+    schema = {"type": "object", "properties": fields, "required": list(fields)}
+    question = [{"role": "user", "content": "What is 7 times 6? Answer in JSON."}]
+    options = formatted(schema) | {"messages": question, "max_tokens": 12}
+    assert re.match(r'{\s*"working"', assert_as_plain(fleet, plain, CHAT, options))
+
+
+@pytest.mark.parametrize("rules", [{"multipleOf": 7}, {"not": {"const": 1}}])
+def test_a_schema_that_cannot_be_enforced_is_refused_wherever_it_is(
+    fleet: Fleet, rules: Json
+) -> None:
+    schema = {"type": "object", "properties": {"a": {"type": "integer"} | rules}}
+    text = {"text": {"format": {"type": "json_schema", "name": "s", "schema": schema}}}
+    for route, fields in [
+        (CHAT, formatted(schema)),
+        (CHAT, tool(schema) | {"tool_choice": "required"}),
+        (COMPLETIONS, {"structured_outputs": {"json": json.dumps(schema)}}),
+        (RESPONSES, text),
+    ]:
+        assert f"`{next(iter(rules))}` cannot be enforced" in refusal(fleet, route, fields)
+
+
+def test_a_decode_keeps_to_one_grammar_backend(fleet: Fleet) -> None:
+    body = plainly(chat("Hi", **formatted({"type": "integer", "multipleOf": 7})))
+    assert "not supported by xgrammar" in ask(fleet.engines[1], body).error
+
+
+@pytest.mark.parametrize(
+    ("route", "fields"),
+    [
+        (CHAT, {"messages": [*HI, {"role": "assistant", "content": "Once"}]}),
+        (CHAT, {"allowed_token_ids": [100, 200], "add_generation_prompt": False}),
+        (CHAT, {"bad_words": ["Hello"], "min_tokens": 8, "max_output_tokens": 1}),
+        (CHAT, {"chat_template_kwargs": {"unused": 1}, "user": "me", "new_in_vllm": [{}]}),
+        (CHAT, {"structured_outputs": {"grammar": 'start: "a" | "b"'}, "top_k": 2**40}),
+        (CHAT, {"response_format": {"type": "json_object"}}),
+        (COMPLETIONS, {"prompt": [[100, 200]], "logit_bias": {"300": 100}}),
+        (RESPONSES, {"instructions": "Be rude.", "store": False, "reasoning": {"effort": "low"}}),
+        (RESPONSES, {"text": {"format": {"type": "json_schema", "name": "s", "schema": CITY}}}),
+        (
+            RESPONSES,
+            {
+                "input": [
+                    {"role": "user", "content": [{"type": "input_text", "text": "Weather?"}]},
+                    {"type": "function_call", "call_id": "1", "name": "f", "arguments": "{}"},
+                    {"type": "function_call_output", "call_id": "1", "output": "Rain."},
+                    {
+                        "type": "message",
+                        "role": "assistant",
+                        "status": "incomplete",
+                        "content": [{"type": "output_text", "text": "It is"}],
+                    },
+                ]
+            },
+        ),
+    ],
+)
+def test_what_is_allowed_is_obeyed(fleet: Fleet, plain: Vllm, route: str, fields: Json) -> None:
+    assert_as_plain(fleet, plain, route, fields)
+
+
+@pytest.mark.parametrize("stop", [[], ["never"]])
+def test_an_answer_that_ends_inside_a_character_is_plain_vllms(
+    fleet: Fleet, plain: Vllm, stop: list[str]
+) -> None:
+    fields = {"structured_outputs": {"choice": ["a🦀 𓀀é"]}, "stop": stop}
+    texts = [assert_as_plain(fleet, plain, CHAT, fields | {"max_tokens": it}) for it in range(1, 9)]
+    assert len(set(texts)) < len(texts)
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"allowed_token_ids": [100]},
+        {"bad_words": ["Hello"]},
+        {"min_tokens": 8},
+        {"response_format": {"type": "json_object"}},
+        {"include": ["message.output_text.logprobs"]},
+    ],
+    ids=min,
+)
+def test_what_a_route_cannot_honour_is_refused(fleet: Fleet, fields: Json) -> None:
+    refusal(fleet, RESPONSES, fields)
+
+
+@pytest.mark.parametrize("kind", ["function_call_output", "custom_tool_call_output"])
+def test_no_url_reaches_vllm(fleet: Fleet, kind: str) -> None:
+    image = {"type": "input_image", "detail": "auto", "image_url": fleet.gateways[0].url}
+    items = [*HI, {"type": kind, "call_id": "1", "output": [image]}]
+    assert refusal(fleet, RESPONSES, {"input": items}).startswith("`input[1].")
+
+
+def test_no_argument_reaches_the_tokenizer(fleet: Fleet) -> None:
+    padding = {"tokenize": True, "padding": "max_length", "max_length": 10**17}
+    for route in (CHAT, RESPONSES):
+        assert "is not supported" in refusal(fleet, route, {"chat_template_kwargs": padding})
+
+
+@pytest.mark.parametrize(
+    ("route", "fields", "why"),
+    [
+        (RESPONSES, {"input": [{}] * 100}, "`input[0].role` must be"),
+        (RESPONSES, {"input": HI * 4000}, "`input[512]` is past"),
+        (CHAT, {"tools": [{}] * 1000}, "`tools[0].function` is missing"),
+        (CHAT, {"allowed_token_ids": ["a"] * 1000}, "`allowed_token_ids[0]` must be"),
+        (CHAT, {"bad_words": ["a b " * 300]}, "`bad_words` cannot be used"),
+    ],
+    ids=lambda it: it if isinstance(it, str) else "",
+)
+def test_no_list_that_would_stall_or_end_vllm_reaches_it(
+    fleet: Fleet, route: str, fields: Json, why: str
+) -> None:
+    assert refusal(fleet, route, fields).startswith(why)
+
+
+def test_a_schema_that_would_stall_or_end_vllm_is_refused_wherever_it_is(fleet: Fleet) -> None:
+    nulls = {f"p{index}": {"type": "null"} for index in range(1100)}
+    slow: Json = {"type": "object", "properties": nulls, "minProperties": 330, "maxProperties": 770}
+    deadly: Json = {"type": "object", "properties": {"a": OVERFLOW}}
+    for schema in [deadly, slow]:
+        tag = {"type": "structural_tag", "format": {"type": "json_schema", "json_schema": schema}}
+        for fields in [
+            formatted(schema),
+            tool(schema) | {"tool_choice": "required"},
+            # vLLM converts these while it renders.
+            {"response_format": tag},
+            {"structured_outputs": {"structural_tag": json.dumps(tag)}},
+            tool(CITY) | formatted(schema),
+        ]:
+            assert "cannot be used" in refusal(fleet, CHAT, fields)
+    post(fleet, CHAT, formatted(CITY)).raise_for_status()
+
+
+def test_what_is_rendered_never_breaks_the_link_to_decode(fleet: Fleet) -> None:
+    tools = [{"function": {"name": f"{index:x}"}} for index in range(9000)]
+    assert post(fleet, CHAT, {"tools": tools, "tool_choice": "required"}).status_code == 400
+    metrics = Metrics(HTTP.get(f"{fleet.workers[1].url}/metrics").text)
+    assert not any(it.value for it in metrics.samples if it.name.startswith("baton_bad_frames"))
+
+
+def test_no_body_is_sent_to_a_decode(fleet: Fleet) -> None:
+    prefill, decode = fleet.engines
+
+    def renders(vllm: Vllm) -> float:
+        samples = [it for it in vllm.metrics().samples if it.name == "http_requests_total"]
+        return sum(it.value for it in samples if it.labels["handler"].endswith("/render"))
+
+    with prefill.frozen():
+        response = HTTP.post(fleet.gateways[0].api + CHAT, json=PROMPTS[CHAT])
+    assert response.status_code in (429, 503)
+    assert renders(prefill) > 0
+    assert renders(decode) == 0
