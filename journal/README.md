@@ -139,3 +139,8 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A recalled log passed no admission](a-recalled-log-is-admitted.md)
 - [One process to a name](one-process-to-a-name.md)
 - [A way out for the operator](a-way-out-for-the-operator.md)
+- [A request that changed on its way](a-request-that-changed-on-its-way.md)
+- [What was passed on unread](what-was-passed-on-unread.md)
+- [A request that was tried on every engine](a-request-that-was-tried-on-every-engine.md)
+- [Half a character](half-a-character.md)
+- [Fields that were neither ignored nor refused](fields-neither-ignored-nor-refused.md)
