@@ -18,12 +18,14 @@ import re
 import resource
 import signal
 import socket
+import ssl
 import struct
 import sys
 import traceback
 from urllib.parse import urlsplit
 
 import h2.connection
+import trustme
 
 import corners
 import wire
@@ -187,7 +189,7 @@ async def a_tenant_at_its_limit_can_cancel_on_http2(lab):
     return showed, f"with {len(link.streams)} streams open, a cancel was {'refused' if showed else 'answered'}"
 
 
-@known_issue(always=True)
+@known_issue()
 async def a_lost_handshake_does_not_delay_a_cancel(lab):
     """A filter on our own socket drops all that it is sent for the first 100 ms."""
     await lab.up("--decode 1")
@@ -231,6 +233,24 @@ async def a_cancel_does_not_wait_behind_a_health_check(lab):
         return status
 
     await asyncio.gather(flood(), lab.probe(3, behind_a_check, every_s=0.1))
+    return lab.verdict()
+
+
+@known_issue()
+async def a_cancel_on_a_new_connection_does_not_wait_behind_tls_hellos(lab):
+    """One hello is replayed on 2,000 connections, from the cancels' own address."""
+    pem = lab.fleet.directory / "server.pem"
+    trustme.CA().issue_cert("localhost", key_type=trustme.KeyType.RSA).private_key_and_cert_chain_pem.write_to_path(pem)
+    await lab.up(f"--decode 1 --tls-cert {pem} --tls-key {pem}")
+    output, address = ssl.MemoryBIO(), urlsplit(lab.url)
+    with contextlib.suppress(ssl.SSLWantReadError):
+        wire.TRUSTING.wrap_bio(ssl.MemoryBIO(), output).do_handshake()
+    hello = output.read()
+    with contextlib.ExitStack() as held:
+        for sock in [held.enter_context(socket.create_connection((address.hostname, address.port))) for _ in range(2000)]:
+            with contextlib.suppress(OSError):
+                sock.send(hello)
+        await lab.probe(2, every_s=0.1)
     return lab.verdict()
 
 
@@ -293,7 +313,7 @@ async def cancels_are_prompt_when_the_workers_of_30000_streams_stall(lab):
 async def play(name, options):
     (options.out / name).mkdir(parents=True, exist_ok=True)
     async with Lab(options.baton, options.out / name) as lab:
-        verdict = await TRIALS[name][0](lab)
+        verdict = await asyncio.wait_for(TRIALS[name][0](lab), 4 * PATIENCE_S)
         await lab.recovers()
         return verdict
 

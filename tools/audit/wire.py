@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import ssl
 from urllib.parse import urlsplit
 
 import h2.config
@@ -10,6 +11,8 @@ import h2.events
 import h2.exceptions
 
 BROKEN = (OSError, EOFError, h2.exceptions.H2Error)
+TRUSTING = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+TRUSTING.check_hostname, TRUSTING.verify_mode = False, ssl.CERT_NONE
 
 
 async def connect(url, receive_bytes=None):
@@ -24,7 +27,8 @@ async def connect(url, receive_bytes=None):
     except BaseException:
         sock.close()
         raise
-    return await asyncio.open_connection(sock=sock, limit=receive_bytes or 65536)
+    tls = {"ssl": TRUSTING, "server_hostname": ""} if address.scheme == "https" else {}
+    return await asyncio.open_connection(sock=sock, limit=receive_bytes or 65536, **tls)
 
 
 def widen(reply):
