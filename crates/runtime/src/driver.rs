@@ -105,6 +105,11 @@ impl<S: Shell> Driver<S> {
         look(&mut self.0.state.lock().shell)
     }
 
+    /// The time on the shell's clock.
+    pub fn now(&self) -> Duration {
+        self.0.started.elapsed()
+    }
+
     /// Resolves once `condition` holds. It polls, so it is for starting and stopping only.
     pub async fn until(&self, condition: impl Fn(&S) -> bool) {
         while !self.inspect(|shell| condition(shell)) {

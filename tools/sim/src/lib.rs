@@ -23,8 +23,6 @@ mod history;
 mod hits;
 mod ids;
 mod judge;
-#[cfg(test)]
-mod known_issues;
 mod load;
 #[cfg(test)]
 mod membership_tests;
@@ -39,6 +37,8 @@ pub mod rig;
 mod scenario;
 mod setup;
 mod shells;
+#[cfg(test)]
+mod shortages;
 mod stages;
 mod sweep;
 mod world;

@@ -118,8 +118,13 @@ impl WorkerShell {
         self.worker.drain();
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.worker.is_idle()
+    pub fn is_drained(&self) -> bool {
+        self.worker.is_drained
+    }
+
+    /// It has logs that the clients of a gateway which has gone may come for.
+    pub fn has_orphans(&self, now: Duration) -> bool {
+        self.worker.decode.has_logs() && now < self.worker.gateways.resumable_until()
     }
 
     /// A vLLM that has loaded other weights is another engine, and is met anew.

@@ -164,3 +164,15 @@ fn a_silent_stream_is_said_to_be_alive_only_for_a_while() {
     };
     assert!(is_said_alive(ms(1900)) && !is_said_alive(ms(2100)));
 }
+
+#[test]
+fn a_draining_worker_keeps_a_dead_gateways_logs_for_thirty_seconds() {
+    let mut decode = streaming();
+    decode.call(NOW, GATEWAY, Call::Abort(AttemptId(1)));
+    decode.hang_up(NOW, GATEWAY);
+    decode.drain();
+    for second in 1..=30 {
+        decode.tick(Duration::from_secs(second));
+        assert_eq!(decode.is_drained, second == 30, "after {second} s");
+    }
+}

@@ -1,6 +1,7 @@
 //! A bound on memory that tenants share, which one of them cannot use to push out another.
 //!
 //! Longest queue drop: what has to go is the oldest entry of the tenant that has the most bytes.
+//! Those that it has had spared go last.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,8 +10,8 @@ use baton_protocol::Tenant;
 pub(super) struct Budget {
     bytes_max: usize,
     bytes: usize,
-    /// The bytes of each entry, by its tenant and its serial.
-    entries: BTreeMap<(Tenant, u64), usize>,
+    /// The bytes of each entry, by its tenant, whether it is spared, and its serial.
+    entries: BTreeMap<(Tenant, bool, u64), usize>,
     totals: BTreeMap<Tenant, usize>,
     by_total: BTreeSet<(usize, Tenant)>,
 }
@@ -23,15 +24,22 @@ impl Budget {
 
     pub(super) fn charge(&mut self, tenant: Tenant, serial: u64, bytes: usize) {
         if bytes > 0 {
-            self.entries.insert((tenant, serial), bytes);
+            self.entries.insert((tenant, false, serial), bytes);
             self.bytes += bytes;
             self.change_total(tenant, |total| total + bytes);
         }
     }
 
+    pub(super) fn spare(&mut self, tenant: Tenant, serial: u64) {
+        if let Some(bytes) = self.entries.remove(&(tenant, false, serial)) {
+            self.entries.insert((tenant, true, serial), bytes);
+        }
+    }
+
     /// Does nothing if the entry is not charged.
     pub(super) fn refund(&mut self, tenant: Tenant, serial: u64) {
-        if let Some(bytes) = self.entries.remove(&(tenant, serial)) {
+        let mut remove = |is_spared| self.entries.remove(&(tenant, is_spared, serial));
+        if let Some(bytes) = remove(false).or_else(|| remove(true)) {
             self.bytes -= bytes;
             self.change_total(tenant, |total| total - bytes);
         }
@@ -40,7 +48,7 @@ impl Budget {
     /// The serial of the entry that must go, while the budget is exceeded.
     pub(super) fn victim(&self) -> Option<u64> {
         let &(_, tenant) = self.by_total.last().filter(|_| self.bytes > self.bytes_max)?;
-        self.entries.range((tenant, 0)..).next().map(|(&(_, serial), _)| serial)
+        self.entries.range((tenant, false, 0)..).next().map(|(&(.., serial), _)| serial)
     }
 
     fn change_total(&mut self, tenant: Tenant, change: impl FnOnce(usize) -> usize) {

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_protocol::{BodyDigest, LOG_LIFETIME, RequestKey};
+use baton_protocol::{BodyDigest, CallerId, LOG_LIFETIME, RequestKey};
 use rustc_hash::FxHashMap;
 
 use super::budget::Budget;
@@ -36,6 +36,8 @@ pub(super) struct Parked {
     by_key: BTreeMap<RequestKey, (u64, usize)>,
     logs: Budget,
     page_lists: Budget,
+    /// None expires before then, since a client that reads slowly may be far behind its answer's end.
+    kept_until: Duration,
 }
 
 struct Record {
@@ -47,7 +49,7 @@ impl Default for Parked {
     fn default() -> Self {
         let (records, serials, by_owner, by_key) = Default::default();
         let (logs, page_lists) = (Budget::new(LOG_BYTES_MAX), Budget::new(PAGE_LIST_BYTES_MAX));
-        Self { records, serials, by_owner, by_key, logs, page_lists }
+        Self { records, serials, by_owner, by_key, logs, page_lists, kept_until: Duration::ZERO }
     }
 }
 
@@ -76,6 +78,16 @@ impl Parked {
         }
     }
 
+    /// That gateway has gone, so these may be the only copies of its logs.
+    pub(super) fn orphan(&mut self, caller: CallerId, resumable_until: Duration) {
+        self.kept_until = resumable_until;
+        for (&serial, Record { stream, .. }) in &self.records {
+            if stream.answer.owner.caller == caller {
+                self.logs.spare(stream.answer.tenant, serial);
+            }
+        }
+    }
+
     pub(super) fn of_owner(&self, owner: Owner) -> Option<&ParkedStream> {
         Some(&self.records[self.by_owner.get(&owner)?].stream)
     }
@@ -96,14 +108,14 @@ impl Parked {
 
     pub(super) fn expire(&mut self, now: Duration) {
         while let Some((&oldest, record)) = self.records.first_key_value()
-            && record.expires_at() <= now
+            && record.expires_at().max(self.kept_until) <= now
         {
             self.take(oldest);
         }
     }
 
     pub(super) fn expires_at(&self) -> Option<Duration> {
-        self.records.values().next().map(Record::expires_at)
+        Some(self.records.values().next()?.expires_at().max(self.kept_until))
     }
 
     fn take_pages(&mut self, serial: u64) -> Suspended {

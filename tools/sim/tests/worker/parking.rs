@@ -1,8 +1,8 @@
 //! Streams that outlive their gateways.
 
 use baton_protocol::{
-    Adopt, AttemptId, BodyDigest, Call, Failure, Reply, RequestKey, Reserve, Role, SealedLog,
-    TokenId,
+    Adopt, AttemptId, BodyDigest, Call, Failure, Member, Reply, RequestKey, Reserve, Role,
+    SealedLog, TokenId,
 };
 use baton_sim::rig::{Solo, sealed_pages};
 
@@ -107,49 +107,73 @@ fn a_draining_worker_steps_until_its_streams_have_left() {
     assert!(decode.machine.worker.is_drained());
 }
 
-/// A stream can be resumed for 30 s after its gateway dies.
-mod known_issues {
-    use super::*;
+#[test]
+fn a_draining_worker_waits_for_a_dead_gateways_streams_to_be_resumed() {
+    let (mut decode, _) = streaming();
+    decode.machine.worker.hang_up(decode.now, GATEWAY);
+    decode.machine.worker.drain();
+    decode.run_ms(29_000);
+    assert!(!decode.machine.worker.is_drained(), "it would exit with the only copy");
+    assert!(decode.machine.worker.has_orphans(decode.now), "it would leave the list");
+    decode.run_ms(1000);
+    assert!(decode.machine.worker.is_drained());
+}
 
-    #[test]
-    #[should_panic(expected = "it would exit with the only copy")]
-    fn a_draining_worker_waits_for_a_dead_gateways_streams_to_be_resumed() {
+/// Every other worker may be draining too.
+#[test]
+fn an_orphan_goes_on_at_a_draining_worker() {
+    let (mut decode, request) = streaming();
+    decode.machine.worker.hang_up(decode.now, GATEWAY);
+    decode.machine.worker.drain();
+    assert!(adopt(&mut decode, request.reservation()).1);
+}
+
+/// A frozen gateway does not hang up.
+#[test]
+fn a_draining_worker_keeps_its_logs_until_each_gateway_has_spoken() {
+    for speaks in [true, false] {
         let (mut decode, _) = streaming();
-        decode.machine.worker.hang_up(decode.now, GATEWAY);
+        let (name, life) = Default::default();
+        let gateway = Member { name, role: Role::Gateway, address: "gateway:1".into(), life };
+        decode.call(GATEWAY, Call::Hello(gateway));
         decode.machine.worker.drain();
         decode.run_ms(29_000);
         assert!(!decode.machine.worker.is_drained(), "it would exit with the only copy");
-    }
-
-    #[test]
-    #[should_panic(expected = "the log was dropped early")]
-    fn a_slow_reader_has_thirty_seconds_from_its_gateways_death() {
-        let (mut decode, request) = streaming();
-        decode.run_ms(50_000);
-        decode.machine.worker.hang_up(decode.now, GATEWAY);
-        decode.run_ms(29_000);
-        let (log, _) = adopt(&mut decode, request.reservation());
-        assert_eq!(log, request.answer(), "the log was dropped early");
-    }
-
-    /// They leave 40 MiB of logs. To refuse them would keep the promise too.
-    #[test]
-    #[should_panic(expected = "the log was dropped early")]
-    fn a_tenants_later_streams_do_not_push_out_its_orphan() {
-        let (mut decode, request) = streaming();
-        decode.machine.worker.hang_up(decode.now, GATEWAY);
-        let later = Request::new(2, 10, 1);
-        for number in 100..180 {
-            let reserve = Reserve {
-                attempt: AttemptId(1000 + u64::from(number)),
-                key: RequestKey([number; 16]),
-                earlier: SealedLog(vec![0; 512 << 10]),
-                ..later.reservation()
-            };
-            decode.reserve(OTHER_GATEWAY, reserve, &sealed_pages(&later.prompt));
-            decode.run_ms(50);
+        if speaks {
+            decode.call(GATEWAY, Call::Ping);
+        } else {
+            decode.run_ms(2000);
         }
-        let (log, _) = adopt(&mut decode, request.reservation());
-        assert_eq!(log, request.answer()[..5], "the log was dropped early");
+        assert!(decode.machine.worker.is_drained());
     }
+}
+
+#[test]
+fn a_slow_reader_has_thirty_seconds_from_its_gateways_death() {
+    let (mut decode, request) = streaming();
+    decode.run_ms(50_000);
+    decode.machine.worker.hang_up(decode.now, GATEWAY);
+    decode.run_ms(29_000);
+    let (log, _) = adopt(&mut decode, request.reservation());
+    assert_eq!(log, request.answer(), "the log was dropped early");
+}
+
+/// They leave 40 MiB of logs.
+#[test]
+fn a_tenants_later_streams_do_not_push_out_its_orphan() {
+    let (mut decode, request) = streaming();
+    decode.machine.worker.hang_up(decode.now, GATEWAY);
+    let later = Request::new(2, 10, 1);
+    for number in 100..180 {
+        let reserve = Reserve {
+            attempt: AttemptId(1000 + u64::from(number)),
+            key: RequestKey([number; 16]),
+            earlier: SealedLog(vec![0; 512 << 10]),
+            ..later.reservation()
+        };
+        decode.reserve(OTHER_GATEWAY, reserve, &sealed_pages(&later.prompt));
+        decode.run_ms(50);
+    }
+    let (log, _) = adopt(&mut decode, request.reservation());
+    assert_eq!(log, request.answer()[..5], "the log was dropped early");
 }

@@ -1,6 +1,5 @@
-//! Open bugs, which `docs/known-issues.md` lists. Each test asserts a promise, and is expected to fail.
-//!
-//! Its set-up and its control panic with other words, so it cannot fail unseen for another reason.
+//! What a fleet owes its clients when it is short of time or pages. A test in `known_issues` is expected to fail, and
+//! its set-up and its control panic with other words, so that it cannot fail unseen for another reason.
 
 mod admitted;
 mod fairness;

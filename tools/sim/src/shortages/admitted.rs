@@ -22,7 +22,6 @@ fn assert_streams_go_on(scenario: Scenario, killed_at_ms: u64) {
 }
 
 #[test]
-#[should_panic(expected = "a stream waited behind new prompts")]
 fn a_long_stream_that_loses_its_worker_is_not_deferred_for_new_prompts() {
     let mut scenario = fleet(40_000).sending(MODEST, ask(200_000, ENDLESS), [500]);
     for tenant in 1..=8 {
@@ -34,7 +33,6 @@ fn a_long_stream_that_loses_its_worker_is_not_deferred_for_new_prompts() {
 
 /// Each turn of these conversations may wait for 7 s, so prefill's queue is long though nobody is late.
 #[test]
-#[should_panic(expected = "a stream waited behind new prompts")]
 fn a_short_stream_that_loses_its_worker_passes_a_long_queue() {
     let turn = Ask { shared: 240_000, ..ask(10_000, 1) };
     let mut scenario = fleet(250_000).sending(MODEST, ask(100, ENDLESS), [500]);
@@ -44,7 +42,6 @@ fn a_short_stream_that_loses_its_worker_passes_a_long_queue() {
 }
 
 #[test]
-#[should_panic(expected = "a stream waited behind new prompts")]
 fn a_stream_that_loses_its_worker_gets_prefills_pages_before_new_prompts() {
     let mut scenario = fleet(4200).sending(MODEST, ask(60_000, 2000), [500]);
     scenario.setup.decode_pages = 20_000;
@@ -53,7 +50,6 @@ fn a_stream_that_loses_its_worker_gets_prefills_pages_before_new_prompts() {
 
 /// Prefill only just has time for some. The short ones first teach the gateway that transfers are quick.
 #[test]
-#[should_panic(expected = "an admitted request failed with no fault")]
 fn a_very_long_prompt_is_served_or_refused_as_busy() {
     let records = fleet(100_000)
         .sending(MODEST, ask(20, 1), every(20, 500..30_000))
@@ -66,7 +62,6 @@ fn a_very_long_prompt_is_served_or_refused_as_busy() {
 
 /// Both outgrow prefill's pool, and then fill decode's. A refusal at the start would do too.
 #[test]
-#[should_panic(expected = "an admitted stream failed for a full pool")]
 fn a_stream_that_outgrows_prefills_pool_does_not_fail() {
     let failure = |prefill_pages| {
         let mut scenario = fleet(40).sending(MODEST, ask(200, 200), [500, 600]);
@@ -78,11 +73,15 @@ fn a_stream_that_outgrows_prefills_pool_does_not_fail() {
     assert_eq!(failure(16), None, "an admitted stream failed for a full pool");
 }
 
-/// The pool holds either whole, and one waits until the other has ended.
-#[test]
-#[should_panic(expected = "a stream stood still")]
-fn streams_that_outgrow_a_pool_are_slowed_and_not_stopped() {
-    let records = fleet(200).sending(HOG, ask(1000, 2000), [500, 600]).until(100_000);
-    let pause = records.longest_pause(HOG);
-    assert!(pause < PAUSE_MAX, "a stream stood still for {pause:?}");
+mod known_issues {
+    use super::*;
+
+    /// The pool holds either whole, and one waits until the other has ended.
+    #[test]
+    #[should_panic(expected = "a stream stood still")]
+    fn streams_that_outgrow_a_pool_are_slowed_and_not_stopped() {
+        let records = fleet(200).sending(HOG, ask(1000, 2000), [500, 600]).until(100_000);
+        let pause = records.longest_pause(HOG);
+        assert!(pause < PAUSE_MAX, "a stream stood still for {pause:?}");
+    }
 }

@@ -1,0 +1,60 @@
+//! Refusals that outlast their cause, or leave something behind.
+
+use std::iter;
+
+use baton_lab::record::Fate;
+use baton_transport::FaultKind;
+
+use super::{DECODE, HOG, MODEST, PREFILL, ask, every, fleet};
+use crate::Scenario;
+use crate::faults::Harm;
+use crate::ids::ProcessId;
+
+fn hold_writes(decode: ProcessId) -> Harm {
+    Harm::Nic { decode, kind: FaultKind::HoldWrites, up_to_ms: None }
+}
+
+/// The trouble is over by 8 s, and the burst comes 15 s later.
+fn assert_forgotten(trouble: fn(Scenario) -> Scenario) {
+    let served = |trouble: fn(Scenario) -> Scenario| {
+        let mut scenario = fleet(250_000).sending(MODEST, ask(20, 1), iter::repeat_n(23_000, 400));
+        scenario.setup.decode = 4;
+        trouble(scenario).until(26_000).served(MODEST, 0)
+    };
+    assert_eq!(served(|calm| calm), 100, "the control");
+    assert_eq!(served(trouble), 100, "an idle fleet refused a burst");
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "an idle fleet refused a burst")]
+    fn an_overload_is_forgotten_within_ten_seconds() {
+        assert_forgotten(|scenario| scenario.sending(HOG, ask(8000, 1), every(2, 2000..4000)));
+    }
+
+    #[test]
+    #[should_panic(expected = "an idle fleet refused a burst")]
+    fn a_fault_is_forgotten_within_ten_seconds() {
+        assert_forgotten(|mut scenario| {
+            for decode in scenario.setup.receivers() {
+                scenario = scenario.with(1000..4000, hold_writes(decode));
+            }
+            scenario.sending(HOG, ask(100, 20), every(100, 1000..7000))
+        });
+    }
+
+    #[test]
+    #[should_panic(expected = "a refused request made its ID known")]
+    fn a_refused_request_does_not_make_its_id_known() {
+        for harm in [hold_writes(DECODE), Harm::Freeze(PREFILL)] {
+            let mut scenario =
+                fleet(1000).with(1000..7000, harm).sending(MODEST, ask(100, 5), [1100, 20_000]);
+            scenario.scripts[1].request_id = scenario.scripts[0].request_id;
+            let records = scenario.until(22_000);
+            assert_eq!(records.0[0].first_token(), None, "the first was not refused");
+            assert_eq!(records.0[1].fate(), Fate::Complete, "a refused request made its ID known");
+        }
+    }
+}
