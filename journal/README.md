@@ -144,3 +144,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A request that was tried on every engine](a-request-that-was-tried-on-every-engine.md)
 - [Half a character](half-a-character.md)
 - [Fields that were neither ignored nor refused](fields-neither-ignored-nor-refused.md)
+- [Streams that waited behind new prompts](streams-behind-new-prompts.md)
+- [Admitted, and then failed](admitted-and-then-failed.md)
+- [Logs that left with a drain](logs-that-left-with-a-drain.md)
+- [Two silent failures](two-silent-failures.md)

@@ -5,6 +5,7 @@
 **Cause.** One question served for two. `/health` says whether a gateway could take a new request, and the proxies took it for whether it could take a cancel.
 
 **Fix.** A cancel goes to any gateway that answers `/health` at all. Until HAProxy has noticed a silent one, it asks another after 150 ms.
+The Kubernetes Service had the same fault, so a gateway's readiness probe is now `/in-service`, which does not depend on workers.
 
 **Test.** `cargo test --test end_to_end a_cancel_reaches_its_stream_while`.
 

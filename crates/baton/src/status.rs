@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use baton_admin::Fleet;
 use baton_admin::status::{Contact, FleetStatus};
 use baton_cluster::membership::{Record, Servers};
+use baton_protocol::Role;
 
 use crate::state_dir;
 
@@ -31,17 +32,26 @@ pub struct Args {
 
 /// Fails if there is any trouble.
 pub fn run(args: Args) -> Result<ExitCode> {
+    let mut has_no_gateway = false;
     let contacts: Vec<Contact> = if !args.admin.is_empty() {
         let contact = |admin: String| Contact { name: admin.clone(), role: None, admin };
         args.admin.into_iter().map(contact).collect()
     } else if let (None, Some(etcd)) = (&args.state_dir, args.etcd.checked()?) {
-        listed_in(etcd)?
+        let records = listed_in(etcd)?;
+        has_no_gateway = records.iter().all(|it| it.member.role != Role::Gateway);
+        let contact = |Record { member, admin, .. }| Contact {
+            name: member.name.to_string(),
+            role: None,
+            admin,
+        };
+        records.into_iter().map(contact).collect()
     } else {
         let fleet = Fleet::attach(&args.state_dir.unwrap_or_else(state_dir::default_path))
             .context("no fleet is running there (start one with `baton up`, or give --etcd)")?;
         fleet.nodes()?.into_iter().map(Contact::from).collect()
     };
-    let status = FleetStatus::take(&contacts);
+    let mut status = FleetStatus::take(&contacts);
+    status.troubles.extend(has_no_gateway.then(|| "the fleet has no gateway".into()));
     let text = if args.json { serde_json::to_string(&status)? } else { status.to_string() };
     // Whoever is reading may have seen enough.
     _ = writeln!(io::stdout(), "{text}");
@@ -49,11 +59,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 #[tokio::main(flavor = "current_thread")]
-async fn listed_in(etcd: Servers) -> Result<Vec<Contact>> {
+async fn listed_in(etcd: Servers) -> Result<Vec<Record>> {
     let mut records = etcd.records().await.context("cannot read the list in --etcd")?;
     ensure!(!records.is_empty(), "--etcd lists no node");
     records.sort_by_key(|record| record.member.role as u8);
-    let contact =
-        |Record { member, admin, .. }| Contact { name: member.name.to_string(), role: None, admin };
-    Ok(records.into_iter().map(contact).collect())
+    Ok(records)
 }

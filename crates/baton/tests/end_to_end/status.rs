@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use baton_lab::fleet::{NicFaultKind, Signal, signal};
 
 use crate::support::{
-    BATON, Chat, ENDLESS, PATIENCE, gateway, heal, inject, output, start, wait_for,
+    BATON, Chat, ENDLESS, Etcd, Lone, PATIENCE, gateway, heal, inject, output, start, wait_for,
     wait_for_delayed_writes, wait_until,
 };
 
@@ -116,4 +116,16 @@ fn status_and_metrics_name_the_build_that_version_does() {
     let (build, wire) = release.split_once(", wire version ").unwrap();
     let series = format!(r#"baton_build_info{{build="{build}",wire_version="{wire}"}}"#);
     assert!(fleet.nodes().unwrap().iter().all(|it| it.metrics().unwrap().get(&series) == 1.0));
+}
+
+#[test]
+fn status_fails_for_a_fleet_with_no_gateway() {
+    let [etcd] = Etcd::cluster();
+    let (flags, _workers) = (etcd.flags(), start(&format!("--gateways 0 {}", etcd.flags())));
+    let mut last = Lone::start(&format!("gateway {flags}"));
+    last.ready_api();
+    last.drain();
+    last.wait_for_exit();
+    let flags = Vec::from_iter(flags.split_whitespace());
+    assert!(!wait_to_be_told(&flags, "TROUBLE: the fleet has no gateway"));
 }

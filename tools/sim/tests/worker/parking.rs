@@ -177,3 +177,17 @@ fn a_tenants_later_streams_do_not_push_out_its_orphan() {
     let (log, _) = adopt(&mut decode, request.reservation());
     assert_eq!(log, request.answer()[..5], "the log was dropped early");
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the log was dropped early")]
+    fn a_reader_that_is_over_a_minute_behind_can_resume() {
+        let (mut decode, request) = streaming();
+        decode.run_ms(70_000);
+        decode.machine.worker.hang_up(decode.now, GATEWAY);
+        let (log, _) = adopt(&mut decode, request.reservation());
+        assert_eq!(log, request.answer(), "the log was dropped early");
+    }
+}
