@@ -104,6 +104,9 @@ impl From<baton_registry::Error> for Error {
             Unconfirmed => Code::Unavailable.because(
                 "A gateway that may be running the request did not answer. Cancel it again.",
             ),
+            TooManyIds => {
+                Code::Busy.because("Too many request IDs are being remembered. Try again shortly.")
+            }
             TooManyCancels => {
                 Code::Busy.because("Too many cancels of unknown request IDs. Try again shortly.")
             }

@@ -1,9 +1,11 @@
 //! A map whose entries expire.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter;
 use std::time::Duration;
 
 use baton_protocol::RequestKey;
+use baton_protocol::directory::Shards;
 
 /// For how long an ID is remembered: a minute, and a little for the reply to reach the client.
 pub const MEMORY: Duration = Duration::from_secs(61);
@@ -43,13 +45,26 @@ impl<V> Expiring<V> {
 
     /// Each with the time at which it expires.
     pub fn iter(&self) -> impl Iterator<Item = (RequestKey, Duration, &V)> {
-        self.iter_from(RequestKey([0; 16]))
+        self.iter_from(Shards::ALL, RequestKey::first_in(0))
     }
 
-    pub fn iter_from(&self, first: RequestKey) -> impl Iterator<Item = (RequestKey, Duration, &V)> {
-        self.entries
-            .range(first..)
-            .map(|(&key, (until, value))| (key, Duration::from_millis(*until), value))
+    /// Those in `shards`, from `first` on.
+    pub(crate) fn iter_from(
+        &self,
+        shards: Shards,
+        first: RequestKey,
+    ) -> impl Iterator<Item = (RequestKey, Duration, &V)> {
+        let mut rest = self.entries.range(first..);
+        iter::from_fn(move || {
+            loop {
+                let (&key, (until, value)) = rest.next()?;
+                if shards.contains(key.shard()) {
+                    return Some((key, Duration::from_millis(*until), value));
+                }
+                let next = shards.iter().find(|&shard| shard > key.shard())?;
+                rest = self.entries.range(RequestKey::first_in(next)..);
+            }
+        })
     }
 
     /// Returns the value that was there.

@@ -22,6 +22,8 @@ pub enum Error {
     /// A gateway that must hear of the cancel has not answered.
     Unconfirmed,
     TooManyCancels,
+    /// This gateway has no room to remember another ID of that tenant's.
+    TooManyIds,
 }
 
 pub(crate) enum Output {
@@ -35,7 +37,8 @@ pub(crate) enum Output {
 }
 
 pub enum Event {
-    /// Tokens may go to the ID's clients. `holders` are other gateways that may have its log.
+    /// Tokens may go to the ID's clients. `holders` have run it before, and may have its log. This
+    /// gateway may be among them, from an earlier request or an earlier life.
     Granted {
         key: RequestKey,
         holders: Vec<NodeId>,

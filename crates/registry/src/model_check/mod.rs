@@ -1,12 +1,16 @@
 //! Every order of events among a few real [`Directory`](crate::directory::Directory)s, through
-//! restarts, broken links, partitions and changes of membership.
+//! restarts, broken links, partitions, joins, drains and retirements. Then random orders with many
+//! more faults: see [`walk`].
 //!
-//! The tests allow one fault among up to four gateways. For more:
+//! The tests allow one fault among up to four gateways, and take a few thousand walks. For more:
 //!
 //! ```text
 //! BATON_FAULTS=2 BATON_FLEETS="gghc GGhc" cargo test -p baton-registry past_a_200 -- --nocapture
+//! BATON_WALKS=1000000 cargo test -p baton-registry many_faults
 //! ```
 
+mod ledger;
+mod walk;
 mod world;
 
 use std::collections::BTreeSet;
@@ -16,16 +20,27 @@ use baton_protocol::{NodeId, RequestKey};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::view::homes_among;
-use world::{ClaimState, KEY, Move, World};
+use ledger::Ledger;
+use world::{KEY, Move, World};
 
 const NO_SURVIVOR: &str = "no request that came before its cancel is served after a 200";
-const NO_LATECOMER: &str = "nor is a later one, unless a gateway has died since the cancel";
+const NO_LATECOMER: &str = "nor is a later one, while any gateway that knew of the cancel lives";
+const ONE_BODY: &str = "no ID is served with two bodies, unless a gateway has died with the first";
 const STAYS_KNOWN: &str = "every home learns of an ID that has ended, unless its holder dies";
+const CATCHES_UP: &str = "once all is healed, every gateway is a home and has its votes";
+
+type IsBroken = fn(&Ledger) -> bool;
+
+const PROMISES: [(&str, IsBroken); 3] = [
+    (NO_SURVIVOR, Ledger::has_survivor),
+    (NO_LATECOMER, Ledger::has_latecomer),
+    (ONE_BODY, |ledger| ledger.bodies() > 1),
+];
 
 /// A wrong protocol, made by tampering with a directory's inputs.
 #[derive(Clone, Copy, PartialEq)]
 enum Mistake {
-    /// A home that is replaced keeps its tombstones to itself.
+    /// A gateway keeps its tombstones to itself.
     NoHandover,
     /// A gateway whose homes change takes it that the old ones know at once.
     TrustUnconfirmedDelegation,
@@ -35,25 +50,41 @@ enum Mistake {
     OnlyOpenClaimsAreResent,
     /// A new gateway learns of a death only if its own dial fails.
     NoWordOfDeaths,
+    /// A gateway whose dial fails takes the other for dead.
+    RefusalIsDeath,
+    VoteBeforeCatchingUp,
+    /// A home counts a handover from before a gateway restarted.
+    AnyEpochWillDo,
+    /// What is handed over does not overrule a claim that came first.
+    FirstRivalStays,
+    /// A gateway leaves what it knows to one that is leaving too.
+    AnyHeirWillDo,
+    /// The gateways on the list are taken for all that there are.
+    SizeIsNotGiven,
+    /// The cancel of a made-up ID waits only for gateways that are known.
+    MakerIsNotAwaited,
 }
 
+#[derive(Clone)]
 struct Fleet {
     founders: BTreeSet<NodeId>,
     newcomers: BTreeSet<NodeId>,
     holder: NodeId,
-    canceller: NodeId,
+    rival: Option<NodeId>,
+    canceller: Option<NodeId>,
     faults: u8,
+    /// By each claimant.
     claims: u8,
-    /// If not, the request is served to its end.
-    cancels: bool,
     /// The holder makes the ID up. A second claim is a retry.
     makes_id_up: bool,
+    /// Every gateway may be slow, and may drain or be retired.
+    is_unhurried: bool,
     mistake: Option<Mistake>,
 }
 
 impl Fleet {
-    /// A letter for each gateway, in their order as homes of the ID: `h` is the holder, `c` the
-    /// canceller, and `g` any other. One in capitals may join later.
+    /// A letter for each gateway, in their order as homes of the ID: `h` is the holder, `r` its rival,
+    /// `c` the canceller, and `g` any other. One in capitals may join later.
     fn new(letters: &str, faults: u8) -> Self {
         let mut rest = BTreeSet::from_iter((1..=letters.len() as u64).map(NodeId));
         let ranked = Vec::from_iter(letters.chars().map(|letter| {
@@ -63,20 +94,23 @@ impl Fleet {
         let all = |is_it: fn(&char) -> bool| {
             BTreeSet::from_iter(ranked.iter().filter(|it| is_it(&it.0)).map(|it| it.1))
         };
-        let the = |letter| ranked[letters.to_lowercase().find(letter).unwrap()].1;
-        let (founders, newcomers) = (all(char::is_ascii_lowercase), all(char::is_ascii_uppercase));
-        let (holder, canceller) = (the('h'), the('c'));
+        let the = |letter| letters.to_lowercase().find(letter).map(|index| ranked[index].1);
         Self {
-            founders,
-            newcomers,
-            holder,
-            canceller,
+            founders: all(char::is_ascii_lowercase),
+            newcomers: all(char::is_ascii_uppercase),
+            holder: the('h').unwrap(),
+            rival: the('r'),
+            canceller: the('c'),
             faults,
             claims: 1,
-            cancels: true,
             makes_id_up: false,
+            is_unhurried: false,
             mistake: None,
         }
+    }
+
+    fn for_walks(letters: &str) -> Self {
+        Self { claims: 3, is_unhurried: true, ..Self::new(letters, 6) }
     }
 
     fn key(&self) -> RequestKey {
@@ -87,12 +121,26 @@ impl Fleet {
         key
     }
 
-    fn is_pair(&self) -> bool {
-        self.founders.len() == 2 && self.newcomers.is_empty()
+    fn is_claimant(&self, node: NodeId) -> bool {
+        node == self.holder || Some(node) == self.rival
     }
 
     fn is_actor(&self, node: NodeId) -> bool {
-        node == self.holder || node == self.canceller
+        self.is_unhurried || self.is_claimant(node) || Some(node) == self.canceller
+    }
+
+    fn may_go(&self, node: NodeId) -> bool {
+        self.is_unhurried || !self.is_actor(node)
+    }
+
+    /// Where there is only a cancel to outlive, the end of a client's own ID adds nothing.
+    fn ends_requests(&self) -> bool {
+        self.canceller.is_none() || self.rival.is_some() || self.makes_id_up
+    }
+
+    /// With nobody to contend with, there is only the ID's memory to check.
+    fn is_quiet(&self) -> bool {
+        self.canceller.or(self.rival).is_none()
     }
 
     fn check(self) -> impl Checker<Self> {
@@ -110,7 +158,7 @@ impl Model for Fleet {
     }
 
     fn actions(&self, world: &World, moves: &mut Vec<Move>) {
-        if !world.is_decided() {
+        if self.is_quiet() || !world.ledger.is_decided() {
             moves.extend(world.moves(self));
         }
     }
@@ -122,7 +170,7 @@ impl Model for Fleet {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        if !self.cancels {
+        if self.is_quiet() {
             return vec![
                 Property::always(STAYS_KNOWN, |fleet: &Self, world: &World| {
                     world.is_known_at_its_homes(fleet.holder) != Some(false)
@@ -133,17 +181,15 @@ impl Model for Fleet {
             ];
         }
         vec![
-            Property::always(NO_SURVIVOR, |_, world: &World| {
-                !world.is_confirmed() || world.claim != ClaimState::Granted || !world.is_claim_older
+            Property::always(NO_SURVIVOR, |_, world: &World| !world.ledger.has_survivor()),
+            Property::always(NO_LATECOMER, |_, world: &World| !world.ledger.has_latecomer()),
+            Property::always(ONE_BODY, |_, world: &World| world.ledger.bodies() <= 1),
+            Property::sometimes("a request is served", |_, world: &World| {
+                world.ledger.bodies() > 0
             }),
-            Property::always(NO_LATECOMER, |_, world: &World| {
-                let is_granted = world.claim == ClaimState::Granted;
-                !world.is_confirmed()
-                    || !is_granted
-                    || world.may_be_forgotten
-                    || world.is_in_the_dark
+            Property::sometimes("a 200 ends a stream", |fleet: &Self, world: &World| {
+                fleet.canceller.is_none() || world.ledger.was_revoked
             }),
-            Property::sometimes("a 200 ends a stream", |_, world: &World| world.was_revoked),
             Property::sometimes(
                 "an ID that is made up needs nobody",
                 |fleet: &Self, world: &World| {
@@ -154,13 +200,17 @@ impl Model for Fleet {
     }
 }
 
+fn setting<T: std::str::FromStr>(name: &str, default: T) -> T {
+    env::var(name).map_or(default, |it| it.parse().ok().expect(name))
+}
+
 /// `BATON_FLEETS` and `BATON_FAULTS` replace the arguments.
 fn holds(fleets: &str, faults: u8, claims: u8, makes_id_up: bool) {
-    let faults = env::var("BATON_FAULTS").map_or(faults, |it| it.parse().unwrap());
-    for letters in env::var("BATON_FLEETS").unwrap_or(fleets.into()).split_whitespace() {
+    let faults = setting("BATON_FAULTS", faults);
+    for letters in setting("BATON_FLEETS", fleets.to_owned()).split_whitespace() {
         let checker = Fleet { claims, makes_id_up, ..Fleet::new(letters, faults) }.check();
         println!("{letters}, {faults} faults: {} states", checker.unique_state_count());
-        for promise in [NO_SURVIVOR, NO_LATECOMER] {
+        for (promise, _) in PROMISES {
             if let Some(path) = checker.discovery(promise) {
                 panic!("{letters}: it is false that {promise}, after {:?}", path.into_actions());
             }
@@ -169,12 +219,28 @@ fn holds(fleets: &str, faults: u8, claims: u8, makes_id_up: bool) {
     }
 }
 
+fn holds_on_walks(fleets: &str, makes_id_up: bool) {
+    for letters in setting("BATON_FLEETS", fleets.to_owned()).split_whitespace() {
+        let fleet = Fleet { makes_id_up, ..Fleet::for_walks(letters) };
+        if let Some((promise, seed, path)) =
+            walk::first_breach(&fleet, 0..setting("BATON_WALKS", 500))
+        {
+            panic!("{letters}, walk {seed}: it is false that {promise}, after {path:?}");
+        }
+    }
+}
+
 fn is_found_out(mistake: Mistake, letters: &str, faults: u8, promise: &'static str) {
-    let cancels = promise != STAYS_KNOWN;
-    let fleet = Fleet { mistake: Some(mistake), cancels, ..Fleet::new(letters, faults) };
+    let fleet = Fleet { mistake: Some(mistake), ..Fleet::new(letters, faults) };
     let until = HasDiscoveries::AnyOf([promise].into());
     let checker = fleet.checker().finish_when(until).spawn_dfs().join();
     println!("{:?}", checker.assert_any_discovery(promise).into_actions());
+}
+
+fn is_found_out_on_a_walk(mistake: Mistake, fleet: Fleet) {
+    let fleet = Fleet { mistake: Some(mistake), ..fleet };
+    let (promise, seed, path) = walk::first_breach(&fleet, 0..200_000).expect("none found it");
+    println!("walk {seed}: it is false that {promise}, after {path:?}");
 }
 
 #[test]
@@ -201,9 +267,31 @@ fn a_late_answer_to_an_earlier_claim_grants_nothing() {
 }
 
 #[test]
+fn no_order_of_events_serves_one_id_with_two_bodies() {
+    holds("hr Hr", 2, 1, false);
+    holds("hrg", 0, 1, false);
+    holds("hr rh", 1, 1, true);
+}
+
+#[test]
+fn many_faults_break_no_promise_among_few_gateways() {
+    holds_on_walks("hrc hrC Hrc hRC", false);
+}
+
+#[test]
+fn many_faults_break_no_promise_among_more() {
+    holds_on_walks("gghrc ggghrc GGhrc GHgRc", false);
+}
+
+#[test]
+fn many_faults_break_no_promise_to_an_id_that_was_made_up() {
+    holds_on_walks("hrc ggHrc Ggchr", true);
+}
+
+#[test]
 fn an_ended_id_outlives_its_homes() {
-    for letters in ["hc", "hcg", "ggch", "Gghc"] {
-        let checker = Fleet { cancels: false, ..Fleet::new(letters, 1) }.check();
+    for letters in ["hg", "hgg", "gggh", "Gghg"] {
+        let checker = Fleet::new(letters, 1).check();
         println!("{letters}: {} states", checker.unique_state_count());
         checker.assert_properties();
     }
@@ -211,20 +299,57 @@ fn an_ended_id_outlives_its_homes() {
 
 #[test]
 fn resending_only_open_claims_is_found_out() {
-    is_found_out(Mistake::OnlyOpenClaimsAreResent, "hcg", 1, STAYS_KNOWN);
+    is_found_out(Mistake::OnlyOpenClaimsAreResent, "hgg", 1, STAYS_KNOWN);
 }
 
 #[test]
-fn an_old_home_that_keeps_its_tombstones_is_found_out() {
+fn a_gateway_that_keeps_its_tombstones_is_found_out() {
     is_found_out(Mistake::NoHandover, "Gghc", 1, NO_LATECOMER);
 }
 
 #[test]
 fn trusting_a_change_of_homes_before_it_is_confirmed_is_found_out() {
-    is_found_out(Mistake::TrustUnconfirmedDelegation, "Ghgc", 1, NO_SURVIVOR);
+    is_found_out_on_a_walk(Mistake::TrustUnconfirmedDelegation, Fleet::for_walks("GGhrc"));
 }
 
 #[test]
 fn forgetting_what_an_earlier_life_delegated_is_found_out() {
-    is_found_out(Mistake::ForgetEarlierLife, "hcg", 1, NO_SURVIVOR);
+    is_found_out_on_a_walk(Mistake::ForgetEarlierLife, Fleet::for_walks("Gghc"));
+}
+
+#[test]
+fn taking_a_refused_dial_for_a_death_is_found_out() {
+    is_found_out(Mistake::RefusalIsDeath, "hc", 1, NO_SURVIVOR);
+    is_found_out(Mistake::RefusalIsDeath, "hr", 1, ONE_BODY);
+}
+
+#[test]
+fn voting_before_catching_up_is_found_out() {
+    is_found_out_on_a_walk(Mistake::VoteBeforeCatchingUp, Fleet::for_walks("hrc"));
+}
+
+#[test]
+fn counting_a_handover_from_before_a_restart_is_found_out() {
+    is_found_out_on_a_walk(Mistake::AnyEpochWillDo, Fleet::for_walks("hrc"));
+}
+
+#[test]
+fn letting_a_rival_that_came_first_stay_is_found_out() {
+    is_found_out_on_a_walk(Mistake::FirstRivalStays, Fleet::for_walks("hrg"));
+}
+
+#[test]
+fn leaving_everything_to_a_gateway_that_is_leaving_is_found_out() {
+    is_found_out_on_a_walk(Mistake::AnyHeirWillDo, Fleet::for_walks("hrc"));
+}
+
+#[test]
+fn taking_a_wiped_list_for_the_whole_fleet_is_found_out() {
+    is_found_out_on_a_walk(Mistake::SizeIsNotGiven, Fleet::for_walks("hc"));
+}
+
+#[test]
+fn confirming_a_cancel_without_the_ids_maker_is_found_out() {
+    let fleet = Fleet { makes_id_up: true, ..Fleet::for_walks("Hc") };
+    is_found_out_on_a_walk(Mistake::MakerIsNotAwaited, fleet);
 }
