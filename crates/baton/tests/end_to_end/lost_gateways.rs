@@ -316,7 +316,7 @@ fn beyond_loopback_the_fleets_size_is_demanded() {
         "up --host localhost --port 0 --base-port 0 --insecure-without-api-keys --state-dir .",
     ] {
         let directory = tempfile::tempdir().unwrap();
-        let mut command = baton(&format!("{command} --etcd http://127.0.0.1:1"));
+        let mut command = baton(&format!("{command} --supervised --etcd http://127.0.0.1:1"));
         let said = complaint(command.current_dir(&directory));
         assert!(
             said.contains("--min-gateways") && said.contains("list of members is lost"),
