@@ -80,7 +80,7 @@ impl Name {
         }
     }
 
-    /// Gives the gateway each new list, until the list or another gateway says that the name is no longer its own.
+    /// Gives the gateway each new list, until the list or a peer says that it has lost the name.
     pub async fn keep(self, mut tenure: Tenure, driver: &Driver<GatewayShell>) -> Error {
         let lost = Notify::new();
         let follow = self.membership.clone().watch(|members| {
