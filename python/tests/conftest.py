@@ -9,7 +9,8 @@ from pathlib import Path
 import psutil
 import pytest
 from clients import Judge
-from fleet import TARGET, Vllm, running
+from fleet import MODEL, TARGET, Vllm, running
+from safetensors.torch import load_file, save_file
 
 
 def pytest_xdist_auto_num_workers() -> int:
@@ -38,3 +39,14 @@ def plain(worker_id: str) -> Iterator[Vllm]:
 @pytest.fixture(scope="module")
 def judge(plain: Vllm, logs: Path) -> Judge:
     return Judge(plain, logs / "record.jsonl")
+
+
+@pytest.fixture(scope="module")
+def other_model(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
+    folder = tmp_path_factory.mktemp("other") / "model"
+    shutil.copytree(MODEL, folder, ignore=shutil.ignore_patterns("*.safetensors"))
+    weights = load_file(MODEL / "model.safetensors")
+    weights["model.layers.7.input_layernorm.weight"] *= 2
+    save_file(weights, folder / "model.safetensors", metadata={"format": "pt"})
+    yield folder
+    shutil.rmtree(folder)

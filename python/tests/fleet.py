@@ -147,6 +147,7 @@ class Vllm(Server):
         sabotage: str = "",
     ) -> None:
         super().__init__(name, logs, cores)
+        self.role = role
         self.agents = ranks if role and connector == "BatonConnector" else 0
         self.command = (
             f"""

@@ -55,7 +55,7 @@ class Node(Server):
 
 @dataclass
 class Fleet:
-    """The first engine, and the first worker, are for prefill."""
+    """The engines and workers for prefill come first."""
 
     engines: list[Vllm]
     workers: list[Node]
@@ -67,7 +67,9 @@ def behind_gateways(
     engines: list[Vllm], count: int, *flags: str, cores: Sequence[int] = ()
 ) -> Iterator[Fleet]:
     logs = engines[0].log_file.parent
-    names = ["prefill-0", *(f"decode-{index}" for index in range(len(engines) - 1))]
+    prefills = sum(vllm.role == "kv_producer" for vllm in engines)
+    names = [f"prefill-{index}" for index in range(prefills)]
+    names += [f"decode-{index}" for index in range(len(engines) - prefills)]
     workers = [
         Node(name, logs, "--vllm", vllm.url, cores=cores)
         for name, vllm in zip(names, engines, strict=True)
@@ -112,7 +114,9 @@ class Stream:
     usage: Json = field(default_factory=dict)
     verdict: str = ""
 
-    def read(self, api: str, end_by: str = "", after_s: float = 0) -> "Stream":
+    def read(
+        self, api: str, end_by: str = "", after_s: float = 0, events_max: float = math.inf
+    ) -> "Stream":
         """Asks, or resumes. `end_by` is `close`, `cancel` or `deadline`."""
         headers = {"Authorization": f"Bearer {self.tenant}", "X-Request-Id": self.id}
         headers |= {"Last-Event-ID": self.event_ids[-1]} if self.event_ids else {}
@@ -133,6 +137,9 @@ class Stream:
                 for line in response.iter_lines():
                     if (data := line.removeprefix("data: ")).startswith("{"):
                         self._take(json.loads(data))
+                    if len(self.event_ids) >= events_max:
+                        self.error = "closed"
+                        break
         except httpx.TransportError as error:
             self.error = "closed" if isinstance(error, httpx.ReadTimeout) else "broken"
         self.ended_at = time.time()

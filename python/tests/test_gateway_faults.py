@@ -11,12 +11,13 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
+from copy import deepcopy
 from pathlib import Path
 
 import jsonschema
 import pytest
 from clients import Json, chat, in_background, prose, salted, user
-from fleet import BLOCK_TOKENS, Vllm, wait_until
+from fleet import BLOCK_TOKENS, MODEL, Vllm, wait_until
 from gateway import Control, Fleet, Judge, Stream, behind_gateways, engine, plainly
 
 # Three ordinary prompts fill a decode's pool.
@@ -151,6 +152,14 @@ def under_way(streams: list[Stream], tenant: str, tokens_max: int) -> list[Strea
     return [it for it in mine if 0 < len(it.event_ids) <= tokens_max]
 
 
+def worker_of(event_id: str) -> str:
+    return event_id[-16:-8]
+
+
+def has_moved(stream: Stream) -> bool:
+    return len(set(map(worker_of, stream.event_ids))) > 1
+
+
 def expect_promises(fleet: Fleet, judge: Judge, streams: list[Stream], *also: str) -> None:
     def is_idle(vllm: Vllm) -> bool:
         return vllm.pages_in_use() == 0 == vllm.metrics().sum("vllm:kv_cache_usage_perc")
@@ -272,6 +281,47 @@ def test_a_duplicate_at_another_gateway_gets_the_same_sample(fleet: Fleet, judge
     judge.expect(streams, "sampled", "superseded", *REFUSED)
 
 
+def first_tokens(stream: Stream, api: str, count: int) -> Stream:
+    """Hangs up after that many more events."""
+    wanted = len(stream.event_ids) + count
+    wait_until(lambda: len(stream.read(api, events_max=wanted).event_ids) >= wanted, "it had begun")
+    return stream
+
+
+def test_an_old_resume_gets_the_answer_that_another_gateway_has_finished(fleet: Fleet) -> None:
+    first, second = (gateway.api for gateway in fleet.gateways)
+    for _ in range(6):
+        stream = first_tokens(begin([], story(temperature=1.5) | {"max_tokens": 40}), first, 4)
+        again = deepcopy(stream)
+        assert first_tokens(stream, second, 4).insist([second]).finish_reason
+        assert again.insist([first]).text == stream.text
+
+
+def test_a_seeded_resume_does_not_repeat_its_start(fleet: Fleet) -> None:
+    api, agreements = fleet.gateways[0].api, 0
+    vocabulary = json.loads((MODEL / "tokenizer.json").read_text())["model"]["vocab"]
+    digits = {"allowed_token_ids": [vocabulary[it] for it in "0123456789"], "temperature": 2}
+    for seed in (42, 1, 2, 3):
+        request = chat("Give me a long random number.", max_tokens=60, seed=seed, **digits)
+        start = first_tokens(begin([], request), api, 20)
+        text, rest = start.text, start.insist([api]).text[20:]
+        assert len(rest) == 40
+        # A few tokens may have been made after the hang-up.
+        agreements += max(sum(map(str.__eq__, text[:20], rest[skip:])) for skip in range(10))
+    # Of 80. True samples agree in about one place of five.
+    assert agreements <= 52
+
+
+def test_an_answer_with_state_is_had_after_its_client_hangs_up(fleet: Fleet, judge: Judge) -> None:
+    first, second = (gateway.api for gateway in fleet.gateways)
+    schema = {"type": "json_schema", "json_schema": {"name": "trip", "schema": TRIP}}
+    trip = chat("Plan a trip, as JSON.", response_format=schema, max_tokens=120)
+    streams: list[Stream] = []
+    for request in (story(presence_penalty=0.1), trip):
+        first_tokens(begin(streams, request), first, 5).insist([second])
+    judge.expect(streams)
+
+
 def test_answers_resume_after_their_gateway_is_killed(fleet: Fleet, judge: Judge) -> None:
     doomed, other = fleet.gateways
 
@@ -302,9 +352,8 @@ def test_a_schema_is_never_spliced_whenever_its_worker_is_killed(
     fleet: Fleet, judge: Judge
 ) -> None:
     def interrupted() -> list[int]:
-        return [
-            len(it.event_ids) for it in streams if it.text and it.error and it.tenant == "trips"
-        ]
+        trips = (it for it in streams if it.text and it.tenant == "trips")
+        return [len(it.event_ids) for it in trips if it.error or has_moved(it)]
 
     kills = 0
     with load(fleet, *[traveller] * 6, storyteller) as streams:
@@ -316,7 +365,7 @@ def test_a_schema_is_never_spliced_whenever_its_worker_is_killed(
             worker.kill()
             worker.start()
             worker.wait_until_ready()
-    print("Interrupted after this many tokens:", interrupted())
+    print("The lengths of those that were interrupted:", interrupted())
     for stream in streams:
         if stream.tenant == "trips" and stream.finish_reason == "stop":
             jsonschema.validate(json.loads(stream.text), TRIP)
@@ -324,9 +373,6 @@ def test_a_schema_is_never_spliced_whenever_its_worker_is_killed(
 
 
 def test_plain_streams_go_on_when_their_vllm_is_killed(fleet: Fleet, judge: Judge) -> None:
-    def worker_of(event_id: str) -> str:
-        return event_id[-16:-8]
-
     with load(fleet, *[storyteller] * 6, *[traveller] * 2, patient) as streams:
         wait_until(
             lambda: (
@@ -335,7 +381,7 @@ def test_plain_streams_go_on_when_their_vllm_is_killed(fleet: Fleet, judge: Judg
             "both decodes had a story under way",
         )
         fleet.engines[2].kill()
-    moved = [it for it in streams if len(set(map(worker_of, it.event_ids))) > 1]
+    moved = [it for it in streams if has_moved(it)]
     print(f"{len(moved)} streams went on at the other decode")
     assert moved and all(it.finish_reason for it in moved)
     expect_promises(fleet, judge, streams)

@@ -4,7 +4,6 @@ The tests share two engines, and the last leaves them unable to serve together.
 """
 
 import json
-import shutil
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -14,7 +13,7 @@ import torch
 from clients import Json, ask, chat, prefill_half, salted, user, verdict
 from fleet import HTTP, MODEL, Router, Vllm, running, wait_until
 from gateway import Fleet, Stream, behind_gateways, engine, plainly
-from safetensors.torch import load_file, save_file
+from safetensors.torch import save_file
 
 
 @pytest.fixture(scope="module")
@@ -25,17 +24,6 @@ def fleet(logs: Path) -> Iterator[Fleet]:
         vllm.environment |= {"VLLM_SERVER_DEV_MODE": "1", "VLLM_ALLOW_RUNTIME_LORA_UPDATING": "1"}
     with behind_gateways(engines, 1, "--ttft-objective=3s", "--ttft-objective-per-1k=3s") as fleet:
         yield fleet
-
-
-@pytest.fixture(scope="module")
-def other_model(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
-    folder = tmp_path_factory.mktemp("other") / "model"
-    shutil.copytree(MODEL, folder, ignore=shutil.ignore_patterns("*.safetensors"))
-    weights = load_file(MODEL / "model.safetensors")
-    weights["model.layers.7.input_layernorm.weight"] *= 2
-    save_file(weights, folder / "model.safetensors", metadata={"format": "pt"})
-    yield folder
-    shutil.rmtree(folder)
 
 
 @pytest.fixture(scope="module")

@@ -1,0 +1,17 @@
+# A request that went round the fleet
+
+**How it showed.** An independent check sent one schema that overflowed the stack of vLLM's grammar compiler. The gateway took the death for an ordinary fault, and tried the request on each decode in turn.
+
+**The cause.** Grammars are now tried where a crash is harmless, but the next such request will kill in some other way. Retries had no limit but time, and nothing was remembered for the client's own retry.
+
+**The fix.** A worker whose vLLM dies or hangs tells every gateway which requests were in it, before it fails them. A decode tells a hang from a slow transfer by asking its vLLM for one token, and takes no streams until that comes.
+Gateways keep points by tenant and body, since an SDK's retry has no ID ([`suspects.rs`](../crates/gateway/src/suspects.rs)): two if that engine had made no token for it, and one if it had. At four, the body is refused for ten minutes.
+So a request harms two engines, or three if it kills in mid-answer, and a stream beside it goes on. An answer that ends well clears its points. A worker or a link that is lost counts for nothing.
+
+A gateway likewise refuses a body under which two of its renders have lost their server.
+
+**The tests.** In `cargo test -p baton-sim --test sampling`, `neither_a_request_nor_its_retries_harm_every_engine` has five ways to do harm, and the `a_stream_outlives_…` tests have the bystanders.
+`python/tests/test_gateway_versions.py` gives real vLLMs a seed that kills them.
+
+**The cost.** One death cannot be told from an ordinary fault, so a stage needs three engines for one to be spared. A bystander that has had no token in both of two engines is refused too.
+A client that changes its body is a new suspect, and a gateway that starts later knows of none.
