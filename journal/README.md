@@ -148,3 +148,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Admitted, and then failed](admitted-and-then-failed.md)
 - [Logs that left with a drain](logs-that-left-with-a-drain.md)
 - [Two silent failures](two-silent-failures.md)
+- [A name is not a model](a-name-is-not-a-model.md)
+- [One ID, one sample](one-id-one-sample.md)
+- [A request that went round the fleet](a-request-that-went-round-the-fleet.md)
+- [An answer with state is drawn again](an-answer-with-state-is-drawn-again.md)

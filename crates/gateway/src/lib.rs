@@ -8,7 +8,8 @@
 //! | `admission` | who is let in, and what each tenant holds |
 //! | `router` | the workers: their load, their health, and which to ask |
 //! | [`baton_registry`] | the other gateways: who serves which ID, and cancels |
-//! | `request` | one request's life, which uses those three |
+//! | `suspects` | the requests that engines have died under |
+//! | `request` | one request's life, which uses those four |
 
 mod action;
 mod admission;

@@ -281,6 +281,7 @@ impl Request {
         }
         self.details.retries.not_before = context.awake + ASK_AGAIN_AFTER;
         match running_on {
+            _ if self.is_troubled_for_too_long(context) => self.fail(context, &Error::INTERRUPTED),
             _ if is_busy => {}
             Some(_) if is_a_gateways && self.answer.has_any_reader_started() => {
                 self.fail(context, &Error::SUPERSEDED);
