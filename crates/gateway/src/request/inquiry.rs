@@ -55,7 +55,7 @@ pub(super) struct Inquiry {
     missing: Vec<NodeId>,
     /// Some log may exist that no gateway has shown.
     is_in_doubt: bool,
-    /// Somebody may be about to start a stream, so there can be no turn yet.
+    /// There can be no turn yet: somebody is starting a stream, or cannot be asked for a moment.
     is_busy: bool,
     running_on: Option<NodeId>,
     workers: Option<Workers>,
@@ -187,11 +187,12 @@ impl Request {
 
 /// What the request does.
 impl Request {
-    /// The ID is ours. `others` are the other gateways that have had it.
-    pub(super) fn note_holders(&mut self, context: &Context, others: &[NodeId]) {
-        let has_lost_its_log = context.registry.is_kept(self.key()) && !self.details.is_retry;
-        let mut holders = others.to_vec();
-        holders.extend(has_lost_its_log.then_some(context.registry.me()));
+    /// The ID is ours. `holders` are the gateways that have had it, perhaps this one too.
+    pub(super) fn note_holders(&mut self, context: &Context, holders: &[NodeId]) {
+        let (me, has_own_log) = (context.registry.me(), self.details.is_retry);
+        let mut holders = holders.to_vec();
+        holders.extend(context.registry.is_kept(self.key()).then_some(me));
+        holders.retain(|&it| it != me || !has_own_log);
         let is_new = holders.is_empty() && !self.may_be_only_on_workers(context);
         let taken_at = is_new.then_some(context.now);
         self.details.turn = Turn { is_caught_up: is_new, holders, taken_at, ..Turn::default() };
@@ -227,13 +228,14 @@ impl Request {
         let turn = &self.details.turn;
         let may_be_healing = turn.stranded_at.is_some_and(|at| context.awake - at < HEALING_TIME)
             && !gateways.iter().all(|&it| context.registry.is_linked_to(it));
+        let is_in_doubt = !turn.is_caught_up && self.may_be_only_on_workers(context);
         let inquiry = Inquiry {
             id,
             log: self.answer.log.clone(),
             gateways,
             missing: turn.holders.clone(),
-            is_in_doubt: !turn.is_caught_up && self.may_be_only_on_workers(context),
-            is_busy: may_be_healing,
+            is_in_doubt,
+            is_busy: may_be_healing || (is_in_doubt && context.router.is_meeting_a_decode()),
             running_on: None,
             workers: None,
         };

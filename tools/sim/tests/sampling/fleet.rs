@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use baton_gateway::{self as gateway, Chat, ClientId, Cursor, Error, Gateway, LinkId, Update};
 use baton_protocol::{
-    Call, CallerId, LOG_LIFETIME, Life, Member, Reply, Role, TokenId, TtftObjective, peer,
+    Call, CallerId, LOG_LIFETIME, Life, Member, Reply, Role, TokenId, TtftObjective, mix, peer,
 };
 use baton_runtime::Secret;
 use baton_vllm::worker::{Action, Worker};
@@ -28,6 +28,8 @@ pub struct Fleet {
     pub cut_off: BTreeSet<Name>,
     /// A gateway that answers all but inquiries.
     pub slow: Option<Name>,
+    /// Each link stands still for half of the steps.
+    pub lag_seed: Option<u64>,
     pub clients: BTreeMap<ClientId, Client>,
     serial: u64,
 }
@@ -66,6 +68,7 @@ impl Fleet {
             in_flight: VecDeque::new(),
             cut_off: BTreeSet::new(),
             slow: None,
+            lag_seed: None,
             clients: BTreeMap::new(),
             serial: 0,
         };
@@ -162,7 +165,7 @@ impl Fleet {
 
     pub fn hang_up_after(&mut self, id: ClientId, tokens: usize) -> Client {
         let client = self.read(id, tokens);
-        self.gateways.get_mut(client.gateway).expect("it is running").handle_close(self.now, id);
+        self.gateways.entry(client.gateway).and_modify(|it| it.handle_close(self.now, id));
         self.run(STEP);
         client
     }
@@ -177,10 +180,17 @@ impl Fleet {
             }
             self.gateways.values_mut().for_each(|gateway| gateway.tick(self.now));
             self.collect();
+            let mut held = VecDeque::new();
             while let Some((caller, message)) = self.in_flight.pop_front() {
-                self.deliver(caller, message);
-                self.collect();
+                let luck = |seed| mix(seed ^ mix(caller.0 ^ mix(self.now.as_millis() as u64)));
+                if self.lag_seed.is_some_and(|seed| luck(seed) % 2 == 0) {
+                    held.push_back((caller, message));
+                } else {
+                    self.deliver(caller, message);
+                    self.collect();
+                }
             }
+            self.in_flight = held;
         }
     }
 

@@ -7,12 +7,16 @@ use std::time::Duration;
 
 use baton_gateway::{Chat, Prompt};
 use baton_protocol::{BodyDigest, LOG_LIFETIME, Recovery, RequestKey, Sampling, Tenant, TokenId};
+use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
 
 use self::fleet::{Client, Fleet, Name, STEP};
 use self::vllm::{HANGS_DECODE, HANGS_PREFILL, KILLS_DECODE, KILLS_LATER, KILLS_PREFILL, Vllm};
 
 const NODES: [Name; 6] = ["g0", "g1", "g2", "p0", "d0", "d1"];
 const SECOND: Duration = Duration::from_secs(1);
+const SEEDS: u64 = 64;
 const HARMLESS: TokenId = TokenId(9);
 
 const MISSING: &str = "cannot be found";
@@ -115,6 +119,35 @@ fn duplicates_at_any_distance_get_one_answer() {
             assert!(complete.tokens.starts_with(&client.tokens), "{steps} steps apart");
             assert_eq!(fleet.whole(client.gateway, &chat()).answer(), complete.tokens);
         }
+    }
+}
+
+/// Clients ask, resume from anywhere and hang up, while one gateway or any workers fail.
+#[test]
+fn whatever_clients_do_an_id_has_one_answer() {
+    for seed in 0..SEEDS {
+        let (mut fleet, mut random) = (Fleet::new(&NODES), SmallRng::seed_from_u64(seed));
+        let (victims, mut places) = ([&["g0"][..], &["d0", "d1"]][seed as usize % 2], Vec::new());
+        fleet.lag_seed = Some(seed);
+        for _ in 0..30 {
+            let gateway = NODES[random.random_range(0..3)];
+            let client = fleet.clients.keys().copied().choose(&mut random);
+            let victim = *victims.iter().choose(&mut random).unwrap();
+            match (random.random_range(0..12), client, places.iter().choose(&mut random)) {
+                (0, ..) if seed % 4 < 2 => fleet.start(victim),
+                (0, ..) => fleet.cut_off(victim),
+                (1, ..) => fleet.cut_off.clear(),
+                (2..7, Some(client), _) => places.push(fleet.hang_up_after(client, 0)),
+                (7..10, _, Some(place)) => _ = fleet.resume(gateway, place),
+                _ => _ = fleet.ask(gateway, &chat()),
+            }
+            fleet.run(STEP * random.random_range(0..15));
+        }
+        fleet.cut_off.clear();
+        fleet.run(5 * SECOND);
+        let longest =
+            fleet.clients.values().map(|it| &it.tokens).max_by_key(|it| it.len()).unwrap();
+        assert!(fleet.clients.values().all(|it| longest.starts_with(&it.tokens)), "seed {seed}");
     }
 }
 
