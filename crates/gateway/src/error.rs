@@ -74,7 +74,7 @@ impl Error {
     );
     pub(crate) const MODEL_GONE: Self = Code::Unavailable
         .because("The model has changed since this answer began. Ask again with a new ID.");
-    pub(crate) const HARMFUL: Self = Code::Unavailable.because(
+    pub const HARMFUL: Self = Code::Unavailable.because(
         "Several engines have died or hung on this request, so it is not tried again. Change it.",
     );
     pub(crate) const TOO_LONG: Self = Code::TooLarge.because(

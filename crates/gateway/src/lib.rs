@@ -37,4 +37,5 @@ pub use event_id::{Cursor, EventId, WorkerHint};
 pub use gateway::Gateway;
 pub use links::LinkId;
 pub use stop::{StopMatcher, Tail};
+pub use suspects::Suspects;
 pub use telemetry::Counters;

@@ -18,11 +18,11 @@ const POINTS_IF_RUNNING: u8 = 1;
 
 /// Each one's points, and when they are forgotten.
 #[derive(Default)]
-pub(crate) struct Suspects(FxHashMap<(Tenant, BodyDigest), (u8, Duration)>);
+pub struct Suspects(FxHashMap<(Tenant, BodyDigest), (u8, Duration)>);
 
 impl Suspects {
     /// One engine's. Many requests with one body count once.
-    pub(crate) fn add(&mut self, now: Duration, mut suspects: Vec<Suspect>) {
+    pub fn add(&mut self, now: Duration, mut suspects: Vec<Suspect>) {
         self.0.retain(|_, (_, until)| now < *until);
         suspects.sort_by_key(|it| it.was_running);
         let mut counted = FxHashSet::default();
@@ -40,7 +40,7 @@ impl Suspects {
         self.0.remove(&(tenant, body));
     }
 
-    pub(crate) fn is_barred(&self, now: Duration, tenant: Tenant, body: BodyDigest) -> bool {
+    pub fn is_barred(&self, now: Duration, tenant: Tenant, body: BodyDigest) -> bool {
         let found = self.0.get(&(tenant, body));
         found.is_some_and(|&(points, until)| points >= POINTS_MAX && now < until)
     }
