@@ -190,9 +190,8 @@ impl Request {
     /// The ID is ours. `holders` are the gateways that have had it, perhaps this one too.
     pub(super) fn note_holders(&mut self, context: &Context, holders: &[NodeId]) {
         let (me, has_own_log) = (context.registry.me(), self.details.is_retry);
-        let mut holders = holders.to_vec();
-        holders.extend(context.registry.is_kept(self.key()).then_some(me));
-        holders.retain(|&it| it != me || !has_own_log);
+        let holders =
+            Vec::from_iter(holders.iter().copied().filter(|&it| it != me || !has_own_log));
         let is_new = holders.is_empty() && !self.may_be_only_on_workers(context);
         let taken_at = is_new.then_some(context.now);
         self.details.turn = Turn { is_caught_up: is_new, holders, taken_at, ..Turn::default() };

@@ -16,7 +16,7 @@ use self::vllm::{HANGS_DECODE, HANGS_PREFILL, KILLS_DECODE, KILLS_LATER, KILLS_P
 
 const NODES: [Name; 6] = ["g0", "g1", "g2", "p0", "d0", "d1"];
 const SECOND: Duration = Duration::from_secs(1);
-const SEEDS: u64 = 64;
+const SEEDS: u64 = 100;
 const HARMLESS: TokenId = TokenId(9);
 
 const MISSING: &str = "cannot be found";
@@ -186,6 +186,17 @@ fn a_retry_whose_gateway_has_died_gets_the_answer_from_its_worker_or_an_error() 
     fleet.kill("g0");
     assert_eq!(fleet.whole("g1", &kept).answer(), answer);
     fleet.whole("g1", &lost).assert_failed_with(MISSING);
+}
+
+#[test]
+fn a_gateway_that_has_restarted_does_not_sample_its_ids_again() {
+    let mut fleet = Fleet::new(&NODES);
+    fleet.whole("g0", &chat()).answer();
+    fleet.start("g0");
+    fleet.restart_decodes();
+    for gateway in ["g0", "g1", "g0"] {
+        fleet.whole(gateway, &chat()).assert_failed_with(MISSING);
+    }
 }
 
 #[test]
@@ -396,16 +407,6 @@ fn a_stream_outlives_a_request_that_kills_its_engines() {
 
 mod known_issues {
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "an ID had two answers")]
-    fn a_gateway_that_has_restarted_does_not_sample_its_ids_again() {
-        let mut fleet = Fleet::new(&NODES);
-        let answer = fleet.whole("g0", &chat()).answer();
-        fleet.start("g0");
-        fleet.restart_decodes();
-        assert!(answer.starts_with(&fleet.whole("g0", &chat()).tokens), "an ID had two answers");
-    }
 
     #[test]
     #[should_panic(expected = "an ID had two answers")]
