@@ -14,7 +14,7 @@ use crate::events::Input;
 use crate::faults::{Fault, Harm};
 use crate::ids::ProcessId;
 use crate::registry_tests::{FIRST, SECOND, THIRD};
-use crate::setup::ListKind;
+use crate::setup::{ListKind, Setup};
 
 const LISTS: [ListKind; 2] = [ListKind::File, ListKind::Etcd];
 
@@ -23,7 +23,8 @@ const CONFLICT: Fate = Fate::Failed(Outcome::Error(ErrorCode::Conflict));
 impl Scenario {
     fn listed_in(list: ListKind, gateways: usize) -> Self {
         let mut scenario = Self::of_gateways(gateways);
-        (scenario.setup.list, scenario.setup.decode_pages) = (list, 20_000);
+        scenario.setup =
+            Setup { list, prefill_pages: 20_000, decode_pages: 20_000, ..scenario.setup };
         scenario
     }
 
@@ -127,8 +128,8 @@ fn a_killed_gateway_is_waited_for_until_it_is_retired_or_has_a_successor() {
 /// The second alone remembers the cancels, and the others are a majority.
 #[test]
 fn homes_that_restart_while_another_is_cut_off_serve_no_id_that_it_knows_to_be_cancelled() {
-    for duplicate_after_ms in [3000, 55_000] {
-        let scenario = Scenario::listed_in(ListKind::File, 3);
+    for (list, duplicate_after_ms) in LISTS.into_iter().flat_map(|it| [(it, 3000), (it, 55_000)]) {
+        let scenario = Scenario::listed_in(list, 3);
         let harm = scenario.isolate(&[SECOND]);
         scenario
             .asking(500..520, Some(50))
@@ -185,16 +186,36 @@ fn homes_that_disagree_on_newcomers_serve_no_running_id_with_another_body() {
         .must_pass();
 }
 
+/// Those that go may be out of touch with the one that stays, just when they are told to.
 #[test]
 fn a_scale_in_loses_no_cancel() {
-    for list in LISTS {
+    for (list, cut_until_ms) in LISTS.into_iter().flat_map(|it| [(it, 900), (it, 3000)]) {
         let scenario = Scenario::listed_in(list, 6).asking(500..540, Some(50)).at(SECOND, ..);
-        (1..6)
+        let harm = scenario.cut_off(FIRST);
+        let fates = (1..6)
             .fold(scenario, |it, gateway| it.with(1000..9000, Harm::ScaleIn(ProcessId(gateway))))
+            .with(900..cut_until_ms, harm)
             .clashing(FIRST, 10_000..10_040)
-            .fates(40..80)
-            .into_iter()
-            .for_each(|fate| assert_eq!(fate, Fate::Failed(Outcome::Error(ErrorCode::Cancelled))));
+            .fates(40..80);
+        assert_eq!(fates, [Fate::Failed(Outcome::Error(ErrorCode::Cancelled)); 40]);
+    }
+}
+
+/// Each ID is tried twice, since a try that is turned away must not erase it either.
+#[test]
+fn a_rolling_restart_forgets_no_id() {
+    for (list, count) in LISTS.into_iter().flat_map(|list| [(list, 2), (list, 5)]) {
+        let scenario = Scenario::listed_in(list, count).streaming(FIRST, 500..520, 1, None);
+        let restart = |it: Scenario, turn: u64| {
+            let at_ms = 3000 + 2000 * turn;
+            it.with(at_ms..at_ms + 1000, Harm::Drain(ProcessId(turn as usize)))
+        };
+        let fates = (0..count as u64)
+            .fold(scenario, restart)
+            .clashing(FIRST, 15_000..15_020)
+            .clashing(FIRST, 16_000..16_020)
+            .fates(20..60);
+        assert_eq!(fates, [CONFLICT; 40]);
     }
 }
 
@@ -214,6 +235,16 @@ fn either_of_a_pair_resumes_the_streams_of_the_other() {
     let scenario = Scenario::listed_in(ListKind::Etcd, 2).streaming(SECOND, 500..540, 4, None);
     let fates = scenario.with(2000..20_000, Harm::Lose(SECOND)).fates(0..40);
     assert_eq!(fates, [Fate::Complete; 40]);
+}
+
+/// The duplicates come as the second is lost, and half of them wait in vain for its vote.
+#[test]
+fn and_does_so_beside_a_duplicate_that_it_cannot_grant() {
+    Scenario::listed_in(ListKind::Etcd, 2)
+        .streaming(SECOND, 500..540, 4, None)
+        .duplicated_after(1500)
+        .with(2000..20_000, Harm::Kill(SECOND))
+        .must_pass();
 }
 
 /// The first restarts where neither the list nor any worker in reach remembers the second.
