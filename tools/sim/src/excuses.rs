@@ -101,8 +101,11 @@ impl Scenario {
         let peers = || self.setup.with_role(Role::Gateway).filter(|&it| it != gateway);
         let is_parted =
             self.hindrances_in(&time).any(|it| peers().any(|peer| it.parts(peer, gateway)));
-        // Two others can speak for a gateway that has never had the ID.
-        let need_not_hear = |(lost, left)| left > 1 && lost != gateway && !holders.contains(&lost);
+        // Two others can speak for a gateway that has never had the ID, until it greets them again.
+        let is_lasting = |it: &Fault| time.end < it.during.end && !matches!(it.harm, Harm::Reset(_));
+        let need_not_hear = |(lost, left)| {
+            left > 1 && lost != gateway && !holders.contains(&lost) && self.hindrances_in(&time).all(is_lasting)
+        };
         cancel.status == Some(503)
             && ((is_parted && !self.only_loss(&time).is_some_and(need_not_hear))
                 || self.may_await_the_retired(&time)

@@ -3,7 +3,7 @@
 use std::{panic, thread};
 
 use baton_sim::{
-    BIT_FLIP_SEEDS_FROM, ELASTIC_SEEDS_FROM, Hits, SLOW_LINK_SEEDS_FROM, Scenario, sweep,
+    BIT_FLIP_SEEDS_FROM, ELASTIC_SEEDS_FROM, GATEWAY_SEEDS_FROM, Hits, SLOW_LINK_SEEDS_FROM, Scenario, sweep,
 };
 
 #[test]
@@ -26,7 +26,9 @@ fn a_thousand_seeds_keep_every_promise() {
 
 #[test]
 fn seeds_that_once_failed_pass() {
-    for seed in [7_009_449, 2_081_014_295, 3_081_011_401, 762_146_558, 5_762_138_247] {
+    let of_gateways = [1_709_743_394, 2_709_751_457, 1331, 6_000_002_257, 6_000_002_915, 6_000_004_281];
+    let others = [7_009_449, 2_081_014_295, 3_081_011_401, 762_146_558, 5_762_138_247];
+    for seed in others.into_iter().chain(of_gateways) {
         let sweep = sweep(seed..seed + 1, 1, || ());
         assert!(sweep.failures.is_empty(), "{:?}", sweep.failures);
     }
@@ -68,8 +70,18 @@ fn promises_hold_behind_slow_links() {
 }
 
 #[test]
+fn promises_hold_while_gateways_come_and_go_and_lists_are_lost() {
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    for first in [GATEWAY_SEEDS_FROM, GATEWAY_SEEDS_FROM + BIT_FLIP_SEEDS_FROM] {
+        let sweep = sweep(first..first + 300, threads, || ());
+        assert!(sweep.failures.is_empty(), "{:?}", sweep.failures);
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
-    let fingerprints = || (0..50).map(|seed| Scenario::from_seed(seed).run(false).fingerprint);
+    let seeds = || (0..50).chain(GATEWAY_SEEDS_FROM..GATEWAY_SEEDS_FROM + 20);
+    let fingerprints = || seeds().map(|seed| Scenario::from_seed(seed).run(false).fingerprint);
     assert!(fingerprints().eq(fingerprints()));
 }
 
