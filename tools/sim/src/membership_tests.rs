@@ -247,6 +247,18 @@ fn and_does_so_beside_a_duplicate_that_it_cannot_grant() {
         .must_pass();
 }
 
+/// The duplicates bring no event ID, so they find nothing of the answer and begin it again.
+#[test]
+fn a_resume_takes_its_stream_over_even_if_a_duplicate_came_first() {
+    let scenario = Scenario::listed_in(ListKind::File, 3)
+        .streaming(SECOND, 500..510, 12, None)
+        .duplicated_after(9000)
+        .with(9500..20_000, Harm::Kill(SECOND));
+    for record in scenario.play().1 {
+        assert!(record.connections.iter().all(|it| !matches!(it.outcome, Outcome::Error(_))));
+    }
+}
+
 /// The first restarts where neither the list nor any worker in reach remembers the second.
 fn beside_an_unknown_holder(list: ListKind) -> Scenario {
     let scenario = Scenario::listed_in(list, 2);
