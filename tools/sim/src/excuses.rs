@@ -54,13 +54,16 @@ impl Scenario {
     /// Whether a fault is reason for `busy` or `unavailable` before the first token.
     pub(crate) fn may_refuse(&self, record: &Record, connection: &Connection) -> bool {
         let (gateway, time) = (ProcessId(connection.gateway), connection.sent..connection.ended);
-        let brings_an_id =
-            !self.script(record).brings_no_id || !std::ptr::eq(connection, &record.connections[0]);
+        let first = &record.connections[0];
+        let maker = self.script(record).brings_no_id.then_some(ProcessId(first.gateway));
+        // A request with no ID is served even if every other gateway is silent.
+        let brings_an_id = maker.is_none() || !std::ptr::eq(connection, first);
+        // One with an ID needs those that could know it. The loss of one costs no resume, but it
+        // may be half of a pair, or have made the ID up with nobody to tell.
+        let is_spared = |(lost, left)| {
+            lost != gateway && (connection.resumed_at > 0 || (left > 1 && maker != Some(lost)))
+        };
         self.hindrances_in(&time).any(|fault| {
-            // A request with no ID is served even if every other gateway is silent. One with an ID
-            // needs those that could know it, and the loss of one costs only a pair's new IDs.
-            let is_spared =
-                |(lost, left)| lost != gateway && (left > 1 || connection.resumed_at > 0);
             !self.concerns_only_peers(fault, gateway)
                 || (brings_an_id && !self.only_loss(&time).is_some_and(is_spared))
         })
@@ -102,12 +105,18 @@ impl Scenario {
         let is_parted =
             self.hindrances_in(&time).any(|it| peers().any(|peer| it.parts(peer, gateway)));
         // Two others can speak for a gateway that has never had the ID, until it greets them again.
-        let is_lasting = |it: &Fault| time.end < it.during.end && !matches!(it.harm, Harm::Reset(_));
+        let is_lasting =
+            |it: &Fault| time.end < it.during.end && !matches!(it.harm, Harm::Reset(_));
         let need_not_hear = |(lost, left)| {
-            left > 1 && lost != gateway && !holders.contains(&lost) && self.hindrances_in(&time).all(is_lasting)
+            left > 1
+                && lost != gateway
+                && !holders.contains(&lost)
+                && self.hindrances_in(&time).all(is_lasting)
         };
+        // One that has said goodbye is a member no more, and the others do not answer it.
         cancel.status == Some(503)
-            && ((is_parted && !self.only_loss(&time).is_some_and(need_not_hear))
+            && (history.has_left(gateway, time.end)
+                || (is_parted && !self.only_loss(&time).is_some_and(need_not_hear))
                 || self.may_await_the_retired(&time)
                 || self.may_be_in_the_dark(gateway, started_at, &time))
     }
@@ -120,20 +129,24 @@ impl Scenario {
         self.faults.iter().any(is_retired) && self.hindrances_in(time).any(Fault::concerns_the_list)
     }
 
-    /// A gateway cannot reach those that it does not know of. It has yet to learn of them if it has
-    /// only just started, or if faults have kept it from the list or the workers ever since.
+    /// A gateway cannot reach those that it does not know of. Faults may have kept it from the list
+    /// ever since it started. Or from the workers, if no size above one tells it that the list is whole.
     fn may_be_in_the_dark(
         &self,
         gateway: ProcessId,
         started_at: Duration,
         time: &Range<Duration>,
     ) -> bool {
+        let is_always_there =
+            |&it: &ProcessId| it != gateway && !self.faults.iter().any(|fault| fault.changes(it));
+        let needs_workers = !self.setup.with_role(Role::Gateway).any(|it| is_always_there(&it));
         let blinds = |fault: &Fault| {
-            fault.concerns_the_list() || self.setup.workers().any(|it| fault.parts(it, gateway))
+            fault.concerns_the_list()
+                || (needs_workers
+                    && self.setup.workers().any(|it| fault.parts(it, gateway) || fault.slows(it)))
         };
         let start = started_at..started_at + GREETING;
-        time.start < start.end
-            || (self.hindrances_in(time).any(blinds) && self.hindrances_in(&start).any(blinds))
+        self.hindrances_in(time).any(blinds) && self.hindrances_in(&start).any(blinds)
     }
 
     /// As [`Self::faults_in`], but a gateway's return is soon known.
@@ -190,6 +203,14 @@ impl Fault {
         // Nobody misses a gateway that has yet to join.
         let start = if let Harm::Join(_) = self.harm { self.during.end } else { self.during.start };
         start <= time.end && time.start <= self.healed_at() + recovery
+    }
+
+    fn changes(&self, gateway: ProcessId) -> bool {
+        self.removes(gateway) || matches!(self.harm, Harm::Join(it) if it == gateway)
+    }
+
+    fn slows(&self, worker: ProcessId) -> bool {
+        matches!(&self.harm, Harm::SlowLink { machines, .. } if machines.contains(&worker))
     }
 
     /// One whose links keep breaking is worse than lost: with each hello it takes back what the

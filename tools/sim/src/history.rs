@@ -27,8 +27,8 @@ struct Tenure {
     gateway: ProcessId,
     during: Range<Duration>,
     drained_at: Duration,
-    /// It said goodbye before it ended, so it did not die.
-    has_left: bool,
+    /// When it said goodbye, if it did not die first.
+    left_at: Duration,
 }
 
 /// A gateway was told of a cancel by another, and so remembers it.
@@ -41,8 +41,8 @@ pub(crate) struct HeardCancel {
 /// What has happened.
 impl History {
     pub(crate) fn started(&mut self, gateway: ProcessId, at: Duration) {
-        let (during, drained_at) = (at..Duration::MAX, Duration::MAX);
-        self.tenures.push(Tenure { gateway, during, drained_at, has_left: false });
+        let (during, drained_at, left_at) = (at..Duration::MAX, Duration::MAX, Duration::MAX);
+        self.tenures.push(Tenure { gateway, during, drained_at, left_at });
     }
 
     pub(crate) fn drained(&mut self, gateway: ProcessId, at: Duration) {
@@ -50,9 +50,12 @@ impl History {
         tenure.drained_at = tenure.drained_at.min(at);
     }
 
-    pub(crate) fn ended(&mut self, gateway: ProcessId, at: Duration, has_left: bool) {
-        let tenure = self.latest(gateway);
-        (tenure.during.end, tenure.has_left) = (at, has_left);
+    pub(crate) fn left(&mut self, gateway: ProcessId, at: Duration) {
+        self.latest(gateway).left_at = at;
+    }
+
+    pub(crate) fn ended(&mut self, gateway: ProcessId, at: Duration) {
+        self.latest(gateway).during.end = at;
     }
 
     pub(crate) fn cancel_heard(&mut self, key: RequestKey, gateway: ProcessId, at: Duration) {
@@ -70,6 +73,11 @@ impl History {
     pub(crate) fn start_of(&self, gateway: ProcessId, time: Range<Duration>) -> Option<Duration> {
         let tenure = self.tenure(gateway, time.start).filter(|it| time.end < it.during.end)?;
         Some(tenure.during.start)
+    }
+
+    /// Whether it has said goodbye, and has yet to exit.
+    pub(crate) fn has_left(&self, gateway: ProcessId, at: Duration) -> bool {
+        self.tenure(gateway, at).is_some_and(|it| it.left_at <= at)
     }
 
     /// Whether a connection that is sent then may find the cancel forgotten: after its minute, or
@@ -102,7 +110,8 @@ impl History {
 
     /// A drain is not a death, unless there is nobody to hand over to.
     fn has_died(&self, tenure: &Tenure) -> bool {
-        !tenure.has_left || self.is_alone(tenure, tenure.drained_at..tenure.during.end)
+        tenure.left_at > tenure.during.end
+            || self.is_alone(tenure, tenure.drained_at..tenure.during.end)
     }
 
     /// Whether no other gateway served in all that time. One that nobody has met does not count.
@@ -139,7 +148,10 @@ mod tests {
         told.iter().for_each(|&(it, at)| history.cancel_heard(KEY, ProcessId(it), AT(at)));
         for &(gateway, at) in ends {
             history.drained(ProcessId(gateway), AT(at));
-            history.ended(ProcessId(gateway), AT(at), is_drain);
+            if is_drain {
+                history.left(ProcessId(gateway), AT(at));
+            }
+            history.ended(ProcessId(gateway), AT(at));
             history.started(ProcessId(gateway), AT(at + 100));
         }
         let cancel = Cancel { gateway: 0, sent: AT(1000), answered: AT(1000), status: Some(200) };

@@ -3,7 +3,8 @@
 use std::{panic, thread};
 
 use baton_sim::{
-    BIT_FLIP_SEEDS_FROM, ELASTIC_SEEDS_FROM, GATEWAY_SEEDS_FROM, Hits, SLOW_LINK_SEEDS_FROM, Scenario, sweep,
+    BIT_FLIP_SEEDS_FROM, ELASTIC_SEEDS_FROM, GATEWAY_SEEDS_FROM, Hits, SLOW_LINK_SEEDS_FROM,
+    Scenario, sweep,
 };
 
 #[test]
@@ -26,7 +27,8 @@ fn a_thousand_seeds_keep_every_promise() {
 
 #[test]
 fn seeds_that_once_failed_pass() {
-    let of_gateways = [1_709_743_394, 2_709_751_457, 1331, 6_000_002_257, 6_000_002_915, 6_000_004_281];
+    let of_gateways =
+        [1_709_743_394, 2_709_751_457, 1331, 6_000_002_257, 6_000_002_915, 6_000_004_281];
     let others = [7_009_449, 2_081_014_295, 3_081_011_401, 762_146_558, 5_762_138_247];
     for seed in others.into_iter().chain(of_gateways) {
         let sweep = sweep(seed..seed + 1, 1, || ());

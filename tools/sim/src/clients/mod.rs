@@ -138,14 +138,8 @@ impl Clients {
         self.desk(gateway).maker = Some(maker);
     }
 
-    /// `has_left`: it had drained, and said goodbye.
-    pub(crate) fn gateway_ended(
-        &mut self,
-        gateway: ProcessId,
-        has_left: bool,
-        network: &mut Network,
-    ) {
-        self.history.ended(gateway, network.now(), has_left);
+    pub(crate) fn gateway_ended(&mut self, gateway: ProcessId, network: &mut Network) {
+        self.history.ended(gateway, network.now());
         self.desk(gateway).break_all(network.now());
         self.follow_up(gateway, network);
         self.break_cancels(gateway, network.now());
