@@ -118,3 +118,25 @@ Another independent check read the tests of 297bc26, 43d997c, 1106bed, 82a5931 a
 | Up to 82a5931, six new tests, and one that moved with its body unchanged | Yes. No limit, timing, workload or seed of an older test differs. None of the new ones has a gateway whose own list is stale, or names only workers, and [there cancels were still late](the-fourth-audit.md#what-the-mends-leave) |
 | A dead process is dialled ten times a second (2a2ef5a) | New. The tests of the two rules that it replaces are unchanged. It tests the rule alone, so no test has a stale list yet |
 | [On four machines](the-fourth-audit.md#on-four-machines), the client now reaches the gateway that is cut off | For P2 and P5, stricter: that gateway must now answer in time, and the judge excuses no timing for a cut. The old layout was wrong for them, since they bind only a client that can reach its gateway. But it also had clients lose a gateway that was still running, so that only a resume elsewhere could go on. The new one has that only for a pause and a loss of power |
+
+## Round 4
+
+### The simulator, for gateways that leave only on proof
+
+Seeds below 6,000,000,000 keep their requests and faults. Their gateways are now given `--min-gateways`, and one that drains exits only after its goodbye, as a real one does.
+
+| Change | As strict? |
+|---|---|
+| `a_gateway_that_restarts_cut_off…` demanded that it serve alone after 61 s | Reversed, since the other's streams outlast any wait. It must refuse at 63 s, and serve once they have met. Its demand on the cancelled IDs is the same |
+| The rig's second gateway was silent, and the first served alone. Now it grants every claim and names itself as a holder | Yes. Without that, the fuzz target's requests would be refused before they reached a worker. `a_recalled_log…` now also asserts that the log was asked for |
+| P5 was not judged within 6 s of a fault | Stricter: it is, as the contract says |
+| Two bodies under one ID were looked for only in runs with no fault | Stricter: in all, until the ID's gateway dies. A drain is no death. It found that a refused rival could erase an ID, and that drains lost IDs |
+| `may_miss` excused a forgotten cancel once those told before the 200 had died or drained | Stricter: those that were handed it later count too, and a drain excuses nothing. It is looser in two places, both the contract's: the cancel lasts 60 s, counted to when a frozen gateway reads the request; and a gateway that has met no other is alone. Its two tests moved to `history.rs`, with the same cases and three more |
+| Any connection that met a frozen gateway was not timed, and a short answer could be served within a cancel's 200 ms | Stricter: an ending is timed from the thaw, and after a 200 no new connection gets a token |
+| Any fault within 6 s excused `busy`, `unavailable` and any pause, however long | Stricter: other gateways' faults excuse no pause and no refusal of a request with no ID, and one lost gateway excuses only a pair's new IDs. A fault excuses only its own part of a pause |
+| Any gateway's fault excused any cancel's 503 | Stricter: not one lost gateway of three or more that never had the ID. A cancel loses its connection only if its gateway is down. New, and the contract's: a 503 while the list may have lost a retirement |
+| Two endings are newly excused, which only streams and faults of minutes can reach | The resume of a long answer of which nothing need survive, as the contract allows. And `unavailable` after a minute with no workers |
+| Under the drain fence, no page's owner was checked in a run that flips bits | Stricter: each pool is, until a flipped bit reaches its own NIC |
+| `--failure gateway-loss` took the gateway off the list after 3 s | It stays, since its record has no lease |
+| A starting gateway's 503 was excused for 120 ms, and for longer behind a slow link (`slow_introduction`) | Stricter: only while a fault keeps it from the list. What is left is a gateway with no `--min-gateways` above one, which waits for a worker. That is a known issue |
+| A gateway that has said goodbye may answer a cancel with 503 | New. It is no member in its last 250 ms, and the others do not answer it |

@@ -130,7 +130,8 @@ impl Scenario {
     }
 
     /// A gateway cannot reach those that it does not know of. Faults may have kept it from the list
-    /// ever since it started. Or from the workers, if no size above one tells it that the list is whole.
+    /// ever since it started. Or from the workers, if no size above one tells it that the list is whole:
+    /// the contract does not give that, and it is a known issue.
     fn may_be_in_the_dark(
         &self,
         gateway: ProcessId,

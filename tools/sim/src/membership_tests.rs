@@ -402,3 +402,20 @@ fn a_gateway_that_starts_while_no_prefill_node_lives_serves_and_confirms_cancels
         assert_eq!(record.cancel.unwrap().status, Some(200));
     }
 }
+
+mod known_issues {
+    use super::*;
+    use crate::conditions::Speed;
+
+    /// No list can tell it that it is alone, so it waits to hear who else calls the workers.
+    #[test]
+    #[should_panic(expected = "a lone gateway refused a cancel")]
+    fn a_lone_gateway_confirms_cancels_from_its_start() {
+        let scenario = Scenario::listed_in(ListKind::File, 1);
+        let machines = scenario.setup.workers().collect();
+        let speed = Speed { bytes_per_s: 2_000_000, delay: Duration::from_millis(50) };
+        let slow = scenario.with(0..1000, Harm::SlowLink { machines, speed });
+        let status = slow.asking(10..11, Some(1)).play().1[0].cancel.unwrap().status;
+        assert_eq!(status, Some(200), "a lone gateway refused a cancel");
+    }
+}
