@@ -49,22 +49,22 @@ def served(fleet: Fleet, router: Router, request: Json) -> str:
 def test_an_adapter_that_is_replaced_in_place_gets_no_page_of_the_old_one(
     fleet: Fleet, router: Router, tmp_path: Path
 ) -> None:
-    def load_an_adapter(engines: list[Vllm]) -> None:
+    def load_an_adapter(engines: list[Vllm], in_place: bool) -> None:
         config = {"peft_type": "LORA", "r": 8, "lora_alpha": 8, "target_modules": ["v_proj"]}
         (tmp_path / "adapter_config.json").write_text(json.dumps(config))
         layer = "base_model.model.model.layers.0.self_attn.v_proj"
         parts = {"lora_A": torch.randn(8, 576), "lora_B": torch.randn(192, 8)}
         tensors = {f"{layer}.{part}.weight": it / 10 for part, it in parts.items()}
         save_file(tensors, tmp_path / "adapter_model.safetensors")
-        adapter = {"lora_name": "tuned", "lora_path": str(tmp_path), "load_inplace": True}
+        adapter = {"lora_name": "tuned", "lora_path": str(tmp_path), "load_inplace": in_place}
         post(engines, "/v1/load_lora_adapter", adapter)
 
     torch.manual_seed(0)
-    load_an_adapter(fleet.engines)
+    load_an_adapter(fleet.engines, in_place=False)
     assert served(fleet, router, request := salted(user(0, model="tuned"))) == "right"
     # Nor does the same prompt with no adapter get the adapter's pages.
     assert served(fleet, router, request | {"model": "model"}) == "right"
-    load_an_adapter(fleet.engines[1:])
+    load_an_adapter(fleet.engines[1:], in_place=True)
     assert served(fleet, router, salted(request)) == "right"
 
 
