@@ -8,4 +8,4 @@
 
 **The test.** `test_a_grammar_costs_as_much_when_somebody_has_just_used_it`, in `python/tests/test_layout.py`, compiles each of five grammars twice with vLLM's own backend, and compares processor time.
 
-**The cost.** Every request compiles its grammar, even if its own tenant has just used it. The test's pattern takes about 0.3 s of processor time, and a plain schema about 60 ms.
+**The cost.** Every request compiles its grammar, even if its own tenant has just used it. The test's pattern takes about 0.2 s of processor time, and a plain schema about 60 ms.
