@@ -26,6 +26,8 @@ pub struct Fleet {
     in_flight: VecDeque<(CallerId, Message)>,
     /// Nodes that no other can reach.
     pub cut_off: BTreeSet<Name>,
+    /// Except these pairs, of a gateway and a worker.
+    pub spared: Vec<(Name, Name)>,
     /// A gateway that answers all but inquiries.
     pub slow: Option<Name>,
     /// Each link stands still for half of the steps.
@@ -67,6 +69,7 @@ impl Fleet {
             links: BTreeMap::new(),
             in_flight: VecDeque::new(),
             cut_off: BTreeSet::new(),
+            spared: Vec::new(),
             slow: None,
             lag_seed: None,
             clients: BTreeMap::new(),
@@ -259,7 +262,8 @@ impl Fleet {
     fn dial(&mut self, from: Name, id: LinkId, address: &str) {
         let caller = CallerId(self.next_serial());
         let to = self.gateways.keys().chain(self.workers.keys()).copied().find(|it| *it == address);
-        let to = to.filter(|to| !self.cut_off.contains(to) && !self.cut_off.contains(from));
+        let is_cut = |to| self.cut_off.contains(to) || self.cut_off.contains(from);
+        let to = to.filter(|&to| !is_cut(to) || self.spared.contains(&(from, to)));
         let gateway = self.gateways.get_mut(from).expect("it has just dialled");
         match to {
             Some(to) => {

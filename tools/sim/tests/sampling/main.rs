@@ -410,6 +410,19 @@ mod known_issues {
 
     #[test]
     #[should_panic(expected = "an ID had two answers")]
+    fn a_gateway_that_has_lost_its_peers_and_its_decode_does_not_go_on_with_an_adopted_stream() {
+        let mut fleet = Fleet::new(&NODES);
+        let first = fleet.ask("g0", &chat());
+        let start = fleet.read(first, 10);
+        let other_decode = if fleet.busy_decode() == "d0" { "d1" } else { "d0" };
+        fleet.cut_off("g0");
+        let answer = fleet.rest("g1", &start).answer();
+        fleet.spared = vec![("g0", "p0"), ("g0", other_decode)];
+        assert!(answer.starts_with(&fleet.read_all(first).tokens), "an ID had two answers");
+    }
+
+    #[test]
+    #[should_panic(expected = "an ID had two answers")]
     fn an_old_resume_is_refused_when_only_a_decode_that_the_stream_had_left_remembers_it() {
         let mut fleet = Fleet::new(&NODES);
         let (start, answer, last_decode) = fleet.across_decodes();
