@@ -13,8 +13,10 @@
 use std::mem;
 use std::time::Duration;
 
-use baton_protocol::peer::{self, Log, Origin};
-use baton_protocol::{Adopt, AttemptId, Call, Holding, LOG_LIFETIME, NodeId, ParkedLog, Priority};
+use baton_protocol::peer::{self, Log};
+use baton_protocol::{
+    Adopt, AttemptId, Call, Holding, LOG_LIFETIME, NodeId, Origin, ParkedLog, Priority,
+};
 
 use super::{Adoption, Claim, Context, Request, State};
 use crate::links::SILENT_AFTER;
