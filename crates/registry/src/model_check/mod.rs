@@ -1,6 +1,6 @@
 //! Every order of events among a few real [`Directory`](crate::directory::Directory)s, through
 //! restarts, broken links, partitions, joins, drains and retirements. Then random orders with many
-//! more faults: see [`walk`].
+//! more faults: see [`walk`]. A few that neither would come upon are written out in [`plots`].
 //!
 //! The tests allow one fault among up to four gateways, and take a few thousand walks. For more:
 //!
@@ -10,13 +10,14 @@
 //! ```
 
 mod ledger;
+mod plots;
 mod walk;
 mod world;
 
 use std::collections::BTreeSet;
 use std::{env, thread};
 
-use baton_protocol::{NodeId, RequestKey};
+use baton_protocol::{Life, NodeId, RequestKey};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::view::homes_among;
@@ -67,6 +68,8 @@ enum Mistake {
 
 #[derive(Clone)]
 struct Fleet {
+    /// In their order as homes of the ID.
+    ranked: Vec<NodeId>,
     founders: BTreeSet<NodeId>,
     newcomers: BTreeSet<NodeId>,
     holder: NodeId,
@@ -96,6 +99,7 @@ impl Fleet {
         };
         let the = |letter| letters.to_lowercase().find(letter).map(|index| ranked[index].1);
         Self {
+            ranked: ranked.iter().map(|it| it.1).collect(),
             founders: all(char::is_ascii_lowercase),
             newcomers: all(char::is_ascii_uppercase),
             holder: the('h').unwrap(),
@@ -119,6 +123,11 @@ impl Fleet {
             key.0[12..].copy_from_slice(&(self.holder.0 as u32).to_be_bytes());
         }
         key
+    }
+
+    /// The life that a directory is told of.
+    fn told(&self, life: Life) -> Life {
+        if self.mistake == Some(Mistake::AnyEpochWillDo) { Life(1) } else { life }
     }
 
     fn is_claimant(&self, node: NodeId) -> bool {
@@ -308,16 +317,6 @@ fn a_gateway_that_keeps_its_tombstones_is_found_out() {
 }
 
 #[test]
-fn trusting_a_change_of_homes_before_it_is_confirmed_is_found_out() {
-    is_found_out_on_a_walk(Mistake::TrustUnconfirmedDelegation, Fleet::for_walks("GGhrc"));
-}
-
-#[test]
-fn forgetting_what_an_earlier_life_delegated_is_found_out() {
-    is_found_out_on_a_walk(Mistake::ForgetEarlierLife, Fleet::for_walks("Gghc"));
-}
-
-#[test]
 fn taking_a_refused_dial_for_a_death_is_found_out() {
     is_found_out(Mistake::RefusalIsDeath, "hc", 1, NO_SURVIVOR);
     is_found_out(Mistake::RefusalIsDeath, "hr", 1, ONE_BODY);
@@ -326,16 +325,6 @@ fn taking_a_refused_dial_for_a_death_is_found_out() {
 #[test]
 fn voting_before_catching_up_is_found_out() {
     is_found_out_on_a_walk(Mistake::VoteBeforeCatchingUp, Fleet::for_walks("hrc"));
-}
-
-#[test]
-fn counting_a_handover_from_before_a_restart_is_found_out() {
-    is_found_out_on_a_walk(Mistake::AnyEpochWillDo, Fleet::for_walks("hrc"));
-}
-
-#[test]
-fn letting_a_rival_that_came_first_stay_is_found_out() {
-    is_found_out_on_a_walk(Mistake::FirstRivalStays, Fleet::for_walks("hrg"));
 }
 
 #[test]

@@ -50,9 +50,7 @@ fn walk(fleet: &Fleet, world: &mut World, seed: u64, path: &mut Vec<Move>) -> Op
     if fleet.mistake.is_some() {
         return None;
     }
-    // A dial to a dead gateway would fail for ever, so those come last.
-    let healing = |world: &World| world.moves(fleet).into_iter().filter(|next| next.is_healing());
-    while let Some(next) = healing(world).min_by_key(|next| matches!(next, Move::Dial(..))) {
+    while let Some(next) = world.moves(fleet).into_iter().find(|next| next.is_healing()) {
         path.push(next);
         world.play(fleet, next);
         if path.len() > 10 * MOVES_MAX {

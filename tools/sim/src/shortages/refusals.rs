@@ -25,6 +25,18 @@ fn assert_forgotten(trouble: fn(Scenario) -> Scenario) {
     assert_eq!(served(trouble), 100, "an idle fleet refused a burst");
 }
 
+#[test]
+fn a_refused_request_does_not_make_its_id_known() {
+    for harm in [hold_writes(DECODE), Harm::Freeze(PREFILL)] {
+        let mut scenario =
+            fleet(1000).with(1000..7000, harm).sending(MODEST, ask(100, 5), [1100, 20_000]);
+        scenario.scripts[1].request_id = scenario.scripts[0].request_id;
+        let records = scenario.until(22_000);
+        assert_eq!(records.0[0].first_token(), None, "the first was not refused");
+        assert_eq!(records.0[1].fate(), Fate::Complete, "a refused request made its ID known");
+    }
+}
+
 mod known_issues {
     use super::*;
 
@@ -43,18 +55,5 @@ mod known_issues {
             }
             scenario.sending(HOG, ask(100, 20), every(100, 1000..7000))
         });
-    }
-
-    #[test]
-    #[should_panic(expected = "a refused request made its ID known")]
-    fn a_refused_request_does_not_make_its_id_known() {
-        for harm in [hold_writes(DECODE), Harm::Freeze(PREFILL)] {
-            let mut scenario =
-                fleet(1000).with(1000..7000, harm).sending(MODEST, ask(100, 5), [1100, 20_000]);
-            scenario.scripts[1].request_id = scenario.scripts[0].request_id;
-            let records = scenario.until(22_000);
-            assert_eq!(records.0[0].first_token(), None, "the first was not refused");
-            assert_eq!(records.0[1].fate(), Fate::Complete, "a refused request made its ID known");
-        }
     }
 }

@@ -1,0 +1,155 @@
+//! Orders of events that are too long to be come upon. Each must break a promise with its mistake,
+//! and none without it.
+
+use baton_protocol::NodeId;
+
+use super::world::{Move, World};
+use super::{Fleet, Mistake, NO_LATECOMER, NO_SURVIVOR, ONE_BODY, PROMISES};
+
+struct Plot {
+    fleet: Fleet,
+    world: World,
+    broken: Option<&'static str>,
+}
+
+impl Plot {
+    fn play(&mut self, moves: &[Move]) {
+        for &next in moves {
+            assert!(self.world.moves(&self.fleet).contains(&next), "{next:?} is not possible");
+            self.world.play(&self.fleet, next);
+            let broken = PROMISES.iter().find(|(_, is_broken)| is_broken(&self.world.ledger));
+            self.broken = self.broken.or(broken.map(|it| it.0));
+        }
+    }
+
+    /// With the mistake, or without it, there may be no need.
+    fn try_to(&mut self, next: Move) {
+        if self.world.moves(&self.fleet).contains(&next) {
+            self.play(&[next]);
+        }
+    }
+
+    /// Everything happens that can over those links, each from the gateway that dials.
+    fn flow(&mut self, is_open: impl Fn(NodeId, NodeId) -> bool) {
+        let is_due = |next: &Move| match *next {
+            Move::Dial(from, to) | Move::DeliverCall(from, to) | Move::DeliverReply(from, to) => {
+                is_open(from, to)
+            }
+            next => matches!(next, Move::ReadList(_)),
+        };
+        while let Some(next) = self.world.moves(&self.fleet).into_iter().find(is_due) {
+            self.play(&[next]);
+        }
+    }
+}
+
+/// `plot` is given the gateways in the order of `letters`.
+fn only_the_mistake_breaks<const GATEWAYS: usize>(
+    promise: &'static str,
+    mistake: Mistake,
+    letters: &str,
+    plot: impl Fn(&mut Plot, [NodeId; GATEWAYS]),
+) {
+    for mistake in [None, Some(mistake)] {
+        let fleet = Fleet { mistake, faults: u8::MAX, ..Fleet::for_walks(letters) };
+        let gateways = fleet.ranked.clone().try_into().unwrap();
+        let mut run = Plot { world: World::new(&fleet), fleet, broken: None };
+        plot(&mut run, gateways);
+        assert_eq!(run.broken, mistake.map(|_| promise));
+    }
+}
+
+/// The old homes never hear that a newcomer has taken their place, and still speak when it has gone.
+#[test]
+fn trusting_a_change_of_homes_before_it_is_confirmed_is_found_out() {
+    let mistake = Mistake::TrustUnconfirmedDelegation;
+    only_the_mistake_breaks(NO_SURVIVOR, mistake, "Ghgc", |plot, [new, holder, _, _]| {
+        let is_open = |from, to| from != holder || to == new;
+        plot.play(&[Move::Join(new)]);
+        plot.flow(|from, _| from == holder);
+        plot.flow(is_open);
+        plot.play(&[Move::Claim(holder)]);
+        plot.flow(is_open);
+        plot.play(&[Move::Kill(new), Move::Retire(new)]);
+        plot.flow(is_open);
+        plot.play(&[Move::Cancel]);
+        plot.flow(|from, to| from != holder && to != holder);
+    });
+}
+
+/// The same, but it is the holder's next life that they speak for.
+#[test]
+fn forgetting_what_an_earlier_life_delegated_is_found_out() {
+    let mistake = Mistake::ForgetEarlierLife;
+    only_the_mistake_breaks(
+        NO_SURVIVOR,
+        mistake,
+        "GGgch",
+        |plot, [first, second, old, other, holder]| {
+            let is_open = |from, to| from != holder || to == first || to == second;
+            plot.play(&[Move::Join(first), Move::Join(second)]);
+            plot.flow(|from, _| from == holder);
+            plot.flow(is_open);
+            plot.play(&[Move::Kill(holder), Move::Restart(holder)]);
+            plot.try_to(Move::Break(holder, old));
+            plot.try_to(Move::Break(holder, other));
+            plot.flow(is_open);
+            plot.play(&[Move::Claim(holder)]);
+            plot.flow(is_open);
+            plot.play(&[
+                Move::Kill(first),
+                Move::Retire(first),
+                Move::Kill(second),
+                Move::Retire(second),
+            ]);
+            plot.flow(is_open);
+            plot.play(&[Move::Cancel]);
+            plot.flow(|from, to| from != holder && to != holder);
+        },
+    );
+}
+
+/// A home takes the cancel and restarts. Another hands over to it, and only then takes the cancel.
+/// The canceller restarts too, and so has nothing to hand over.
+#[test]
+fn counting_a_handover_from_before_a_restart_is_found_out() {
+    let mistake = Mistake::AnyEpochWillDo;
+    only_the_mistake_breaks(
+        NO_LATECOMER,
+        mistake,
+        "gghc",
+        |plot, [first, second, holder, canceller]| {
+            plot.play(&[Move::Cancel]);
+            plot.flow(|_, to| to == first);
+            plot.play(&[Move::Kill(first), Move::Restart(first)]);
+            plot.flow(|from, _| from != canceller);
+            plot.flow(|from, to| (from, to) == (canceller, second));
+            plot.play(&[
+                Move::Kill(canceller),
+                Move::Restart(canceller),
+                Move::Dial(canceller, holder),
+            ]);
+            plot.play(&[Move::Dial(second, canceller)]);
+            plot.flow(|from, to| from != second && to != second);
+            plot.play(&[Move::Claim(holder)]);
+            plot.flow(|from, to| from != second && to != second);
+        },
+    );
+}
+
+/// The rival's claim is still waiting when the home has caught up.
+#[test]
+fn letting_a_rival_that_came_first_stay_is_found_out() {
+    let mistake = Mistake::FirstRivalStays;
+    only_the_mistake_breaks(ONE_BODY, mistake, "hrg", |plot, [holder, rival, home]| {
+        plot.play(&[Move::Claim(holder)]);
+        plot.flow(|_, to| to == home);
+        plot.play(&[Move::Break(holder, rival), Move::Kill(home), Move::Restart(home)]);
+        plot.play(&[Move::Dial(rival, home), Move::Claim(rival)]);
+        plot.flow(|from, to| (from, to) == (rival, home) || from == home);
+        plot.play(&[Move::Dial(holder, rival)]);
+        plot.flow(|from, to| (from, to) != (rival, holder) && (from, to) != (holder, rival));
+        plot.try_to(Move::Tick(rival));
+        plot.flow(|from, to| (from, to) == (rival, home));
+    });
+}
