@@ -8,13 +8,13 @@ A third request was rendered to more than a frame may hold, and decode dropped t
 **Fix.** The gateway hedges a probe, and sends the body once, to the server that answered. A decode's vLLM answers no probe. What is rendered may have 1 MiB.
 
 The renderer [tries each grammar](../python/baton_kv/trials.py) in a forked process with a small stack, and limits on CPU and memory. A client's own grammar is tried before the render, because vLLM converts
-some while it renders. The one that it makes of the tools is tried afterwards. Compiling with no vocabulary hid a schema that takes a minute, so the trial has about 200 tokens.
+some while it renders. The one that it makes of the tools is tried afterwards. Compiling with no vocabulary hid a schema that takes a minute, so a trial has about 200 tokens: some of the model's, and some that straddle JSON's punctuation.
 
 Only the trial's own CPU time counts against a grammar. A trial that is starved passes late, and one that something else kills gives `busy`. A tenant has two of the eight turns.
 
 **Tests.** `cargo xtask test-vllm tests/test_trials.py tests/test_gateway_fields.py`, and `cargo test -p baton-openai vllm::tests`.
 
 **Cost.** A render has one more round trip, and fails if its renderer dies. With one prefill and no other renderer, no request is read and no tool call is parsed while that vLLM is away.
-A grammar takes about 30 ms more, and each renderer has one more process, of 550 MB.
+A grammar takes about 50 ms more, and each renderer has one more process, of 550 MB.
 
 **Left.** A grammar that passes may still take 0.2 s of a decode's loop, and many seconds of its compiling threads, and a tenant may send one after another. No trial measures what a grammar costs for each token.

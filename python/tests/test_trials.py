@@ -9,7 +9,7 @@ from typing import Any, Literal
 import psutil
 import pytest
 from clients import Json
-from fleet import wait_until
+from fleet import MODEL, wait_until
 from pydantic import BaseModel, Field
 
 from baton_kv.trials import TRIALS_MAX, Grammar, Trials, Unfit, Untried
@@ -20,7 +20,11 @@ SEVENS = {"type": "number", "multipleOf": 7}
 
 class Bench:
     def __init__(self) -> None:
-        self.loop, self.trials = asyncio.new_event_loop(), Trials()
+        from transformers import AutoTokenizer
+        from xgrammar import TokenizerInfo
+
+        tokens = TokenizerInfo.from_huggingface(AutoTokenizer.from_pretrained(MODEL)).decoded_vocab
+        self.loop, self.trials = asyncio.new_event_loop(), Trials(tokens)
         self.run(schema({}))
 
     def run(self, grammar: Grammar) -> None:
@@ -91,6 +95,7 @@ class Home(BaseModel):
         schema({"enum": [f"value {index}" for index in range(2000)]}),
         ("regex", r"\d{3}-[a-z]+"),
         ("ebnf", 'root ::= "a" | "b" root'),
+        ("ebnf", "root ::= Token(40000)"),
         ("lark", 'start: "a" | "b" start'),
     ],
     ids=lambda it: it[1][:40],
@@ -147,7 +152,7 @@ def test_a_schema_that_xgrammar_would_half_obey_fails(
     [
         STRING | {"pattern": "(" * 100_000 + "a" + ")" * 100_000},
         wide(1100, minProperties=330, maxProperties=770),
-        wide(4000),
+        wide(2000),
     ],
     ids=["stack", "conversion", "compilation"],
 )
@@ -178,7 +183,7 @@ def test_trials_go_on_after_their_process_is_killed(bench: Bench) -> None:
 
 def test_one_tenants_trials_do_not_make_anothers_wait(bench: Bench) -> None:
     async def crowd() -> None:
-        slow = (bench.trials.run("hog", schema(wide(4000))) for _ in range(4 * TRIALS_MAX))
+        slow = (bench.trials.run("hog", schema(wide(2000))) for _ in range(4 * TRIALS_MAX))
         hogs = [asyncio.ensure_future(it) for it in slow]
         await asyncio.sleep(0)
         await bench.trials.run("other", schema(INTEGER))

@@ -157,7 +157,7 @@ const MESSAGE_FIELDS: &[Field] = &[
     ("tool_calls", May(List(ANY, &Object(&[&[
         ("id", Must(Text)),
         ("type", Must(FUNCTION)),
-        ("function", Must(Object(&[&[("name", Must(Text)), ("arguments", Must(Text))]]))),
+        ("function", Must(Object(&[&[("name", Must(Text)), ("arguments", Must(Arguments))]]))),
     ]])))),
     ("audio", NEVER), ("function_call", NEVER), ("refusal", NEVER), ("tools", NEVER), ("task", NEVER),
 ];
@@ -178,7 +178,7 @@ const ITEM: Shape = Tagged("type", &[
     ])),
     (&["function_call"], Object(&[&[
         ("type", Must(Text)), ("call_id", Must(Text)), ("name", Must(Text)),
-        ("arguments", Must(Text)), ("namespace", May(Text)),
+        ("arguments", Must(Arguments)), ("namespace", May(Text)),
     ]])),
     (&["function_call_output"], Object(&[&[
         ("type", Must(Text)), ("call_id", Must(Text)), ("output", Must(INPUT_CONTENT)),

@@ -20,6 +20,8 @@ pub(super) enum Shape {
     Integer,
     Number,
     Text,
+    /// A string that vLLM parses as JSON.
+    Arguments,
     TokenId,
     /// One in quotes.
     TokenKey,
@@ -55,6 +57,9 @@ pub(super) const NEVER: Rule = Rule::Only("null");
 /// A list of objects needs no limit of its own, since a [`Writer`] counts those.
 pub(super) const ANY: usize = usize::MAX;
 
+/// In the arguments of all calls. vLLM builds that many lists in about 0.1 s.
+const BRACKETS_MAX: usize = 1 << 17;
+
 /// The listed fields that an object has, in its order. A null counts as absent.
 pub(super) type Found<'a> = Vec<(&'static Field, &'a RawValue)>;
 
@@ -64,6 +69,7 @@ pub(super) struct Writer {
     bytes: Vec<u8>,
     objects: usize,
     objects_max: usize,
+    brackets: usize,
 }
 
 /// What is wrong, and where in its field.
@@ -74,7 +80,7 @@ struct Fault {
 
 impl Writer {
     pub(super) fn new(objects_max: usize) -> Self {
-        Self { bytes: vec![b'{'], objects: 0, objects_max }
+        Self { bytes: vec![b'{'], objects: 0, objects_max, brackets: 0 }
     }
 
     /// Writes fields of a body.
@@ -131,6 +137,14 @@ impl Writer {
             Shape::Integer => parsed::<f64>(json).is_some_and(|it| it.fract() == 0.0),
             Shape::Number => parsed::<f64>(json).is_some(),
             Shape::Text => parsed::<String>(json).is_some(),
+            Shape::Arguments => {
+                let text = parsed::<String>(json).ok_or_else(wrong)?;
+                self.brackets += text.bytes().filter(|byte| b"[{".contains(byte)).count();
+                if self.brackets > BRACKETS_MAX {
+                    return Err(Fault::new("has too many lists and objects"));
+                }
+                true
+            }
             Shape::TokenId => parsed::<u32>(json).is_some(),
             Shape::TokenKey => parsed::<String>(json).is_some_and(|it| it.parse::<u32>().is_ok()),
             Shape::Word(words) => word(words),
@@ -223,7 +237,7 @@ impl Shape {
             Self::Integer | Self::Number | Self::TokenId => {
                 json.starts_with(|it: char| it == '-' || it.is_ascii_digit())
             }
-            Self::Text | Self::TokenKey | Self::Word(_) | Self::Synonyms(_) => {
+            Self::Text | Self::Arguments | Self::TokenKey | Self::Word(_) | Self::Synonyms(_) => {
                 json.starts_with('"')
             }
             Self::List(..) => json.starts_with('['),
@@ -241,7 +255,7 @@ impl fmt::Display for Shape {
             Self::Bool => "true or false".into(),
             Self::Integer => "an integer".into(),
             Self::Number => "a number".into(),
-            Self::Text => "a string".into(),
+            Self::Text | Self::Arguments => "a string".into(),
             Self::TokenId | Self::TokenKey => "a token id".into(),
             Self::Word(words) | Self::Synonyms(words) => one_of(words.iter()),
             Self::List(..) => "a list".into(),
