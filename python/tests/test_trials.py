@@ -3,57 +3,26 @@
 import asyncio
 import json
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
+from contextlib import closing
 from typing import Any, Literal
 
 import psutil
 import pytest
 from clients import Json
-from fleet import MODEL, wait_until
 from pydantic import BaseModel, Field
+from trier import Trier, schema
 
-from baton_kv.trials import TRIALS_MAX, Grammar, Trials, Unfit, Untried
+from baton_kv.trials import TRIALS_MAX, Grammar, Unfit, Untried
 
 INTEGER, STRING = {"type": "integer"}, {"type": "string"}
 SEVENS = {"type": "number", "multipleOf": 7}
 
 
-class Bench:
-    def __init__(self) -> None:
-        from transformers import AutoTokenizer
-        from xgrammar import TokenizerInfo
-
-        tokens = TokenizerInfo.from_huggingface(AutoTokenizer.from_pretrained(MODEL)).decoded_vocab
-        self.loop, self.trials = asyncio.new_event_loop(), Trials(tokens)
-        self.run(schema({}))
-
-    def run(self, grammar: Grammar) -> None:
-        self.loop.run_until_complete(self.trials.run("tenant", grammar))
-
-    def process(self) -> psutil.Process:
-        [process] = [it for it in psutil.Process().children() if "baton_kv.trials" in it.cmdline()]
-        return process
-
-    def run_beside(self, meddle: Callable[[psutil.Process], None]) -> None:
-        """The schema is too long for one write, so its trial cannot end before it is meddled with."""
-        process, grammar = self.process(), schema({"description": "a" * 2_000_000})
-        wait_until(lambda: not process.children(), "no trial was under way")
-        trial = self.loop.create_task(self.trials.run("tenant", grammar))
-        while not process.children():
-            self.loop.run_until_complete(asyncio.sleep(0))
-            time.sleep(0.05)
-        meddle(process.children()[0])
-        self.loop.run_until_complete(trial)
-
-
 @pytest.fixture(scope="module")
-def bench() -> Iterator[Bench]:
-    yield (bench := Bench())
-    bench.process().kill()
-
-
-def schema(it: Any) -> Grammar:
-    return "json_schema", json.dumps(it)
+def trier() -> Iterator[Trier]:
+    with closing(Trier()) as trier:
+        yield trier
 
 
 def record(required: bool = True, **properties: Any) -> Json:
@@ -100,8 +69,8 @@ class Home(BaseModel):
     ],
     ids=lambda it: it[1][:40],
 )
-def test_what_clients_usually_send_passes(bench: Bench, grammar: Grammar) -> None:
-    bench.run(grammar)
+def test_what_clients_usually_send_passes(trier: Trier, grammar: Grammar) -> None:
+    trier.run(grammar)
 
 
 @pytest.mark.parametrize(
@@ -134,7 +103,7 @@ def test_what_clients_usually_send_passes(bench: Bench, grammar: Grammar) -> Non
     ids=json.dumps,
 )
 def test_a_schema_that_xgrammar_would_half_obey_fails(
-    bench: Bench, rules: Json, breach: Any
+    trier: Trier, rules: Json, breach: Any
 ) -> None:
     from jsonschema import Draft202012Validator
     from xgrammar import Grammar, testing
@@ -144,7 +113,7 @@ def test_a_schema_that_xgrammar_would_half_obey_fails(
     tag = {"type": "structural_tag", "format": {"type": "json_schema", "json_schema": rules}}
     for grammar in [schema(rules), ("structural_tag", json.dumps(tag))]:
         with pytest.raises(Unfit, match="cannot be enforced|points at nothing|differ only"):
-            bench.run(grammar)
+            trier.run(grammar)
 
 
 @pytest.mark.parametrize(
@@ -156,38 +125,38 @@ def test_a_schema_that_xgrammar_would_half_obey_fails(
     ],
     ids=["stack", "conversion", "compilation"],
 )
-def test_a_schema_that_would_harm_an_engine_fails(bench: Bench, rules: Json) -> None:
+def test_a_schema_that_would_harm_an_engine_fails(trier: Trier, rules: Json) -> None:
     with pytest.raises(Unfit):
-        bench.run(schema(rules))
+        trier.run(schema(rules))
 
 
-def test_a_trial_that_gets_no_cpu_for_a_while_still_passes(bench: Bench) -> None:
+def test_a_trial_that_gets_no_cpu_for_a_while_still_passes(trier: Trier) -> None:
     def starve(child: psutil.Process) -> None:
         child.suspend()
         time.sleep(3)
         child.resume()
 
-    bench.run_beside(starve)
+    trier.run_beside(starve)
 
 
-def test_a_trial_that_something_else_ends_blames_no_grammar(bench: Bench) -> None:
+def test_a_trial_that_something_else_ends_blames_no_grammar(trier: Trier) -> None:
     with pytest.raises(Untried):
-        bench.run_beside(psutil.Process.kill)
+        trier.run_beside(psutil.Process.kill)
 
 
-def test_trials_go_on_after_their_process_is_killed(bench: Bench) -> None:
-    (process := bench.process()).kill()
+def test_trials_go_on_after_their_process_is_killed(trier: Trier) -> None:
+    (process := trier.process()).kill()
     process.wait()
-    bench.run(schema({}))
+    trier.run(schema({}))
 
 
-def test_one_tenants_trials_do_not_make_anothers_wait(bench: Bench) -> None:
+def test_one_tenants_trials_do_not_make_anothers_wait(trier: Trier) -> None:
     async def crowd() -> None:
-        slow = (bench.trials.run("hog", schema(wide(2000))) for _ in range(4 * TRIALS_MAX))
+        slow = (trier.trials.run("hog", schema(wide(2000))) for _ in range(4 * TRIALS_MAX))
         hogs = [asyncio.ensure_future(it) for it in slow]
         await asyncio.sleep(0)
-        await bench.trials.run("other", schema(INTEGER))
+        await trier.trials.run("other", schema(INTEGER))
         assert sum(it.done() for it in hogs) < TRIALS_MAX
         await asyncio.gather(*hogs, return_exceptions=True)
 
-    bench.loop.run_until_complete(crowd())
+    trier.loop.run_until_complete(crowd())
