@@ -1,8 +1,8 @@
-//! Orders of events that are too long to be come upon. Each must break a promise with its mistake,
-//! and none without it.
+//! Orders of events that are too long to be come upon in a few walks.
 
 use baton_protocol::NodeId;
 
+use super::ledger::ClaimState;
 use super::world::{Move, World};
 use super::{Fleet, Mistake, NO_LATECOMER, NO_SURVIVOR, ONE_BODY, PROMISES};
 
@@ -13,6 +13,16 @@ struct Plot {
 }
 
 impl Plot {
+    /// With the gateways in the order of `letters`.
+    fn new<const GATEWAYS: usize>(
+        letters: &str,
+        mistake: Option<Mistake>,
+    ) -> (Self, [NodeId; GATEWAYS]) {
+        let fleet = Fleet { mistake, faults: u8::MAX, ..Fleet::for_walks(letters) };
+        let gateways = fleet.ranked.clone().try_into().unwrap();
+        (Self { world: World::new(&fleet), fleet, broken: None }, gateways)
+    }
+
     fn play(&mut self, moves: &[Move]) {
         for &next in moves {
             assert!(self.world.moves(&self.fleet).contains(&next), "{next:?} is not possible");
@@ -43,7 +53,6 @@ impl Plot {
     }
 }
 
-/// `plot` is given the gateways in the order of `letters`.
 fn only_the_mistake_breaks<const GATEWAYS: usize>(
     promise: &'static str,
     mistake: Mistake,
@@ -51,9 +60,7 @@ fn only_the_mistake_breaks<const GATEWAYS: usize>(
     plot: impl Fn(&mut Plot, [NodeId; GATEWAYS]),
 ) {
     for mistake in [None, Some(mistake)] {
-        let fleet = Fleet { mistake, faults: u8::MAX, ..Fleet::for_walks(letters) };
-        let gateways = fleet.ranked.clone().try_into().unwrap();
-        let mut run = Plot { world: World::new(&fleet), fleet, broken: None };
+        let (mut run, gateways) = Plot::new(letters, mistake);
         plot(&mut run, gateways);
         assert_eq!(run.broken, mistake.map(|_| promise));
     }
@@ -152,4 +159,31 @@ fn letting_a_rival_that_came_first_stay_is_found_out() {
         plot.try_to(Move::Tick(rival));
         plot.flow(|from, to| (from, to) == (rival, home));
     });
+}
+
+#[test]
+fn an_answer_from_before_a_bequest_grants_nothing_once_the_gateway_has_left() {
+    let (mut plot, [holder, heir, canceller]) = Plot::new("hgc", None);
+    plot.play(&[Move::Cancel]);
+    plot.flow(|_, _| true);
+    for restarted in [holder, heir] {
+        plot.play(&[Move::Kill(restarted), Move::Restart(restarted)]);
+    }
+    plot.play(&[Move::Dial(holder, canceller), Move::Dial(holder, heir), Move::Claim(holder)]);
+    plot.flow(|from, to| (from, to) == (holder, heir));
+    plot.play(&[Move::Dial(canceller, heir), Move::Drain(canceller)]);
+    plot.flow(|from, to| (from, to) == (canceller, heir));
+    plot.play(&[Move::Exit(canceller)]);
+    assert_eq!(plot.broken, None);
+}
+
+#[test]
+fn a_newcomer_that_comes_before_a_silence_is_noticed_displaces_no_home() {
+    let (mut plot, [new, holder, frozen, _]) = Plot::new("Ghcg", None);
+    let is_open = |from, to| from != frozen && to != frozen;
+    plot.play(&[Move::Join(new)]);
+    plot.flow(is_open);
+    plot.play(&[Move::Claim(holder)]);
+    plot.flow(is_open);
+    assert!(plot.world.ledger.claim(holder) == ClaimState::Granted);
 }
