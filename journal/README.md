@@ -153,3 +153,12 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A request that went round the fleet](a-request-that-went-round-the-fleet.md)
 - [An answer with state is drawn again](an-answer-with-state-is-drawn-again.md)
 - [A duplicate that came first](a-duplicate-that-came-first.md)
+- [Silence is not death](silence-is-not-death.md)
+- [Catch up before voting](catch-up-before-voting.md)
+- [A drain is not a death](a-drain-is-not-a-death.md)
+- [A pair grants an ID once](a-pair-grants-once.md)
+- [Gateways that nobody has heard of](gateways-nobody-has-heard-of.md)
+- [A home that forgot, and granted](a-home-that-forgot.md)
+- [A handover that stalled cancels](a-handover-that-stalled-cancels.md)
+- [Any worker can introduce](any-worker-can-introduce.md)
+- [A refusal that left a trace](a-refusal-that-left-a-trace.md)

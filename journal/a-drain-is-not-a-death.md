@@ -1,0 +1,15 @@
+# A drain is not a death
+
+**How it showed.** An independent check sent SIGTERM to three gateways of six. They drained and exited, and some IDs whose cancels they had confirmed were served within the minute. The simulator then showed ended IDs being served with another body after a rolling restart.
+
+**The cause.** A gateway left with what it knew. One at a time that was hidden, since two homes know everything.
+
+**The fix.** Before its goodbye a gateway sends each shard's cancels and ended IDs to its *heirs*: the homes that the shard would have among the gateways that answer ([`heirs.rs`](../crates/registry/src/heirs.rs)). It waits until they say that they have it all.
+One that is leaving too says so, and the next takes its place. If no heir can be reached while a member is silent, it waits until its records have expired. Heirs pass these records on as they do their own.
+
+**The tests.** `cargo test -p baton-sim -- a_scale_in_loses_no_cancel a_rolling_restart_forgets_no_id`. In the model check, `leaving_everything_to_a_gateway_that_is_leaving_is_found_out` and `an_answer_from_before_a_bequest…`.
+
+**The cost.** A drain takes a round trip longer, and a second more for every 33,000 cancels or IDs that the gateway remembers. With no heir in reach it takes up to 61 s more, as it does for one of a pair whose partner is lost.
+A cancel that reaches a gateway between its goodbye and its exit gets 503.
+
+**What is left.** If every gateway that knows of each other drains at once, they take it that the fleet is stopping. One that starts at that moment, unknown to them, inherits nothing.
