@@ -9,6 +9,7 @@ and copied for every reader, whatever the limits.
 **Fix.** When a log comes, its waiting clients are admitted again, for its memory and for the time that it takes. Those that do not fit get `busy`, and the log stays where it was.
 Time is counted in replayed tokens, and is owed from tick to tick. It is shared by what each tenant owes, and no longer by its number of clients, since one client can ask for all of it.
 A tenant that owes too much is refused before any log is asked for. A running answer that could not be made again is never refused for time once it has been adopted.
+One log is still taken in one piece, so a long one is searched for `stop` as one text. A token at a time, that took 100 ms.
 
 **Test.** `a_recalled_log_is_given_only_to…` and `a_burst_of_recalled_logs_is_refused…` in the simulator, and `a_long_recall_is_paid_off…` in `baton-gateway`.
 

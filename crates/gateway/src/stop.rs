@@ -7,6 +7,10 @@ use std::fmt;
 use std::sync::Arc;
 
 use baton_protocol::{TokenId, Vocabulary};
+use memchr::memmem;
+
+/// More than this are searched as one text. A token at a time, the longest log would take 100 ms.
+const STEPPED_TOKENS_MAX: usize = 256;
 
 #[derive(Clone)]
 pub struct StopMatcher {
@@ -46,7 +50,7 @@ impl StopMatcher {
 
     /// Goes on from the end of `tokens`, which hold no match.
     pub fn restart_after(&mut self, tokens: &[TokenId]) {
-        let longest = self.patterns.iter().map(|pattern| pattern.bytes.len()).max().unwrap_or(0);
+        let longest = self.longest();
         self.text.clear();
         let start = tokens.iter().rposition(|&token| {
             self.vocabulary.decode(token, &mut self.text);
@@ -54,6 +58,42 @@ impl StopMatcher {
         });
         self.matched.fill(0);
         tokens[start.unwrap_or(0)..].iter().for_each(|&token| _ = self.push(token));
+    }
+
+    /// Pushes `tokens`, and returns which of them completes the first match.
+    pub(crate) fn find(&mut self, tokens: &[TokenId]) -> Option<usize> {
+        // Until then, a match may have begun in earlier tokens.
+        let overlap = if tokens.len() > STEPPED_TOKENS_MAX { self.longest() } else { usize::MAX };
+        let mut bytes = 0;
+        for (index, &token) in tokens.iter().enumerate() {
+            match self.push(token) {
+                (_, Tail::Match(_)) => return Some(index),
+                (text, Tail::Partial(_)) => bytes += text.len(),
+            }
+            if bytes >= overlap {
+                return self.find_within(tokens);
+            }
+        }
+        None
+    }
+
+    /// Only a match that also begins in `tokens`, whose text is no shorter than any pattern.
+    fn find_within(&mut self, tokens: &[TokenId]) -> Option<usize> {
+        let mut text = Vec::new();
+        let ends = Vec::from_iter(tokens.iter().map(|&token| {
+            self.vocabulary.decode(token, &mut text);
+            text.len()
+        }));
+        let end_of = |it: &Pattern| Some(memmem::find(&text, &it.bytes)? + it.bytes.len());
+        let Some(first) = self.patterns.iter().filter_map(end_of).min() else {
+            self.restart_after(tokens);
+            return None;
+        };
+        Some(ends.partition_point(|&end| end < first))
+    }
+
+    fn longest(&self) -> usize {
+        self.patterns.iter().map(|pattern| pattern.bytes.len()).max().unwrap_or(0)
     }
 
     /// Returns the token's text too.
@@ -96,5 +136,46 @@ impl Pattern {
 impl fmt::Debug for StopMatcher {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_struct("StopMatcher").finish_non_exhaustive()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    /// Up to three of two letters, so that matches begin and end anywhere in a token.
+    struct Letters;
+
+    impl Vocabulary for Letters {
+        fn decode(&self, TokenId(bits): TokenId, bytes: &mut Vec<u8>) {
+            bytes.extend((0..bits % 4).map(|index| b'a' + (bits >> (2 + index) & 1) as u8));
+        }
+    }
+
+    #[test]
+    fn long_runs_of_tokens_stop_where_they_would_have_one_by_one() {
+        for seed in 0..2000 {
+            let mut random = StdRng::seed_from_u64(seed);
+            let mut string = |_| {
+                let letters = 0..random.random_range(6..14);
+                String::from_iter(letters.map(|_| if random.random() { 'a' } else { 'b' }))
+            };
+            let mut stepped = StopMatcher::new(Arc::new(Letters), &[0, 1].map(&mut string));
+            let mut whole = stepped.clone();
+            loop {
+                let count = random.random_range(0..2 * STEPPED_TOKENS_MAX);
+                let tokens = Vec::from_iter((0..count).map(|_| TokenId(random.random())));
+                let found =
+                    tokens.iter().position(|&it| matches!(stepped.push(it).1, Tail::Match(_)));
+                assert_eq!(whole.find(&tokens), found, "seed {seed}");
+                if found.is_some() {
+                    break;
+                }
+                assert_eq!(whole.matched, stepped.matched, "seed {seed}");
+            }
+        }
     }
 }
