@@ -162,3 +162,6 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A handover that stalled cancels](a-handover-that-stalled-cancels.md)
 - [Any worker can introduce](any-worker-can-introduce.md)
 - [A refusal that left a trace](a-refusal-that-left-a-trace.md)
+- [An answer that outlasted its cancel](an-answer-that-outlasted-its-cancel.md)
+- [A request that was deaf while it waited](a-request-that-was-deaf-while-it-waited.md)
+- [A cancel that paid for others](a-cancel-that-paid-for-others.md)

@@ -24,7 +24,6 @@ import sys
 import traceback
 from urllib.parse import urlsplit
 
-import h2.connection
 import trustme
 
 import corners
@@ -116,15 +115,15 @@ class Lab(contextlib.AsyncExitStack):
         writer.transport.abort()
         return echo
 
-    async def cancel(self, via="h1"):
+    async def cancel(self):
         """Its status, or None if its connection broke."""
         with contextlib.suppress(*wire.BROKEN):
             async with asyncio.timeout(PATIENCE_S):
-                status = (await wire.fetch(self.url, "POST", f"/v1/requests/probe-{next(serial)}/cancel", KEY, via=via))[0]
+                status = (await wire.fetch(self.url, "POST", f"/v1/requests/probe-{next(serial)}/cancel", KEY))[0]
             assert status in (200, 429, 503), f"a cancel got {status}"
             return status
 
-    async def probe(self, seconds, cancel=None, every_s=0.025):
+    async def probe(self, seconds, every_s=0.025):
         """Times each from when it was due, so that a stall of our own makes the control late too."""
 
         async def time(timings, due, send):
@@ -134,7 +133,7 @@ class Lab(contextlib.AsyncExitStack):
 
         start = now()
         dues = [start + n * every_s for n in range(int(seconds / every_s))]
-        ours = [time(self.cancels, due, cancel or self.cancel) for due in dues]
+        ours = [time(self.cancels, due, self.cancel) for due in dues]
         await asyncio.gather(*ours, *(time(self.controls, due, self.control) for due in dues))
 
     def verdict(self):
@@ -167,28 +166,6 @@ class Lab(contextlib.AsyncExitStack):
                 await asyncio.sleep(0.2)
 
 
-@known_issue(always=True)
-async def a_tenant_at_its_limit_can_cancel_on_http2(lab):
-    """Replies that wait behind a window of 0 use up the tenant's memory, and the connection's spare streams."""
-    os.environ["BATON_MEMORY_MIB"] = "16"
-    await lab.up("--decode 1")
-    link = await wire.Http2.open(lab.url, window_bytes=0)
-
-    async def is_refused(method, path):
-        try:
-            await (await link.send(method, path, KEY, b"")).start()
-        except OSError as error:
-            assert "REFUSED_STREAM" in str(error), error
-            return True
-
-    assert not await is_refused("POST", "/v1/requests/control/cancel"), "the control was refused"
-    while not await is_refused("GET", "/v1/models"):
-        pass
-    showed = await is_refused("POST", "/v1/requests/any/cancel")
-    link.writer.transport.abort()
-    return showed, f"with {len(link.streams)} streams open, a cancel was {'refused' if showed else 'answered'}"
-
-
 @known_issue()
 async def a_lost_handshake_does_not_delay_a_cancel(lab):
     """A filter on our own socket drops all that it is sent for the first 100 ms."""
@@ -205,35 +182,6 @@ async def a_lost_handshake_does_not_delay_a_cancel(lab):
     assert (await reply.start()).status == 200, reply.status
     reply.close()
     return now() - start > PROMPT_S, f"it took {1000 * (now() - start):.0f} ms"
-
-
-@known_issue()
-async def a_cancel_does_not_wait_behind_a_health_check(lab):
-    """The flood has no key, and sends 10,000 checks a second. Its frames are made once, as `h2` is too slow."""
-    await lab.up("--decode 1")
-    client = h2.connection.H2Connection()
-    client.initiate_connection()
-    for stream in range(1, 200, 2):
-        client.send_headers(stream, {":method": "GET", ":scheme": "http", ":authority": "baton", ":path": "/health"}.items(), True)
-    checks = client.data_to_send()
-
-    async def flood():
-        for _ in range(400):
-            _, writer = await wire.connect(lab.url)
-            writer.write(checks)
-            asyncio.get_running_loop().call_later(1, writer.transport.abort)
-            await asyncio.sleep(0.01)
-
-    async def behind_a_check():
-        link = await wire.Http2.open(lab.url)
-        await link.send("GET", "/health", {}, b"")
-        await asyncio.sleep(0.01)
-        status = await lab.cancel(link)
-        link.writer.transport.abort()
-        return status
-
-    await asyncio.gather(flood(), lab.probe(3, behind_a_check, every_s=0.1))
-    return lab.verdict()
 
 
 @known_issue()

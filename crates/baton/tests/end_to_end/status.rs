@@ -126,6 +126,9 @@ fn status_fails_for_a_fleet_with_no_gateway() {
     last.ready_api();
     last.drain();
     last.wait_for_exit();
-    let flags = Vec::from_iter(flags.split_whitespace());
-    assert!(!wait_to_be_told(&flags, "TROUBLE: the fleet has no gateway"));
+    let access = etcd.access();
+    assert!(!wait_to_be_told(
+        &Vec::from_iter(access.split_whitespace()),
+        "TROUBLE: the fleet has no gateway"
+    ));
 }

@@ -220,14 +220,9 @@ fn a_long_closing_event_is_rendered_in_pieces_and_an_error_waits_for_its_end() {
     assert_eq!([&events[1]["code"], &events[1]["error"]["code"]], ["timeout"; 2]);
 }
 
-mod known_issues {
-    use super::*;
-
-    /// The first closing event ends in the middle of a piece.
-    #[test]
-    #[should_panic(expected = "more closing events began")]
-    fn an_error_waits_for_only_one_closing_event() {
-        let events = events_around_an_error(10_050);
-        assert_eq!(events.len(), 2, "more closing events began");
-    }
+/// The first closing event ends in the middle of a piece.
+#[test]
+fn an_error_waits_for_only_one_closing_event() {
+    let events = events_around_an_error(10_050);
+    assert_eq!(events.len(), 2, "more closing events began");
 }

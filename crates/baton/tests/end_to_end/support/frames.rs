@@ -14,11 +14,20 @@ const CONTINUATION: u8 = 9;
 pub const END_STREAM: u8 = 1;
 pub const END_HEADERS: u8 = 4;
 
+/// In HPACK's static table.
+pub const GET: u8 = 0x82;
+pub const POST: u8 = 0x83;
+
 const PAYLOAD_BYTES_MAX: usize = 16 << 10;
 
 pub fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
     let length = (payload.len() as u32).to_be_bytes();
     [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+}
+
+/// In HPACK: the method, http, an authority and a short path.
+pub fn head(method: u8, path: &str) -> Vec<u8> {
+    [&[method, 0x86, 1, 1, b'x', 4, path.len() as u8], path.as_bytes()].concat()
 }
 
 /// A block of HPACK of any length, which ends its stream.
@@ -49,12 +58,22 @@ pub fn connect_with_no_window(address: &str) -> TcpStream {
 pub fn exchange(socket: &mut TcpStream, frames: &[u8]) -> bool {
     let mut exchange = || {
         socket.write_all(&[frames, &frame(PING, 0, 0, &[0; 8])].concat())?;
-        let mut head = [0; 9];
-        while head[3] != PING {
-            socket.read_exact(&mut head)?;
-            socket.read_exact(&mut vec![0; u16::from_be_bytes([head[1], head[2]]).into()])?;
-        }
-        std::io::Result::Ok(())
+        skip_to(socket, PING)
     };
     exchange().is_ok()
+}
+
+/// The stream whose response begins next.
+pub fn first_answered(socket: &mut TcpStream) -> u32 {
+    skip_to(socket, HEADERS).unwrap()
+}
+
+/// Reads as far as a frame of that kind, and returns its stream.
+fn skip_to(socket: &mut TcpStream, kind: u8) -> std::io::Result<u32> {
+    let mut head = [0; 9];
+    while head[3] != kind {
+        socket.read_exact(&mut head)?;
+        socket.read_exact(&mut vec![0; u16::from_be_bytes([head[1], head[2]]).into()])?;
+    }
+    Ok(u32::from_be_bytes([head[5], head[6], head[7], head[8]]))
 }
