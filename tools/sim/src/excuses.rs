@@ -98,9 +98,9 @@ impl Scenario {
     ) -> bool {
         let (gateway, time) = (ProcessId(cancel.gateway), cancel.sent..cancel.answered);
         // The promise binds only a running gateway.
-        let Some(started_at) = history.start_of(gateway, time.clone()) else {
+        if history.start_of(gateway, time.clone()).is_none() {
             return cancel.status.is_none();
-        };
+        }
         let peers = || self.setup.with_role(Role::Gateway).filter(|&it| it != gateway);
         let is_parted =
             self.hindrances_in(&time).any(|it| peers().any(|peer| it.parts(peer, gateway)));
@@ -118,7 +118,10 @@ impl Scenario {
             && (history.has_left(gateway, time.end)
                 || (is_parted && !self.only_loss(&time).is_some_and(need_not_hear))
                 || self.may_await_the_retired(&time)
-                || self.may_be_in_the_dark(gateway, started_at, &time))
+                || holders
+                    .iter()
+                    .chain([&gateway])
+                    .any(|&it| self.may_be_in_the_dark(it, &time, history)))
     }
 
     /// A gateway that is gone is waited for until it is retired, which only the list can say.
@@ -129,15 +132,16 @@ impl Scenario {
         self.faults.iter().any(is_retired) && self.hindrances_in(time).any(Fault::concerns_the_list)
     }
 
-    /// A gateway cannot reach those that it does not know of. Faults may have kept it from the list
-    /// ever since it started. Or from the workers, if no size above one tells it that the list is whole:
-    /// the contract does not give that, and it is a known issue.
+    /// Whether it and the others may have had no way to learn of each other. Faults may have kept it
+    /// from the list ever since it started. Or from the workers, if no size above one tells it that
+    /// the list is whole: the contract does not give that, and it is a known issue.
     fn may_be_in_the_dark(
         &self,
         gateway: ProcessId,
-        started_at: Duration,
         time: &Range<Duration>,
+        history: &History,
     ) -> bool {
+        let Some(started_at) = history.start_of(gateway, time.clone()) else { return false };
         let is_always_there =
             |&it: &ProcessId| it != gateway && !self.faults.iter().any(|fault| fault.changes(it));
         let needs_workers = !self.setup.with_role(Role::Gateway).any(|it| is_always_there(&it));

@@ -114,17 +114,21 @@ impl History {
             || self.is_alone(tenure, tenure.drained_at..tenure.during.end)
     }
 
-    /// Whether no other gateway served in all that time. One that nobody has met does not count.
+    /// Whether no other gateway was a serving member in all that time.
     fn is_alone(&self, tenure: &Tenure, time: Range<Duration>) -> bool {
         !self.tenures.iter().any(|it| {
             it.gateway != tenure.gateway
-                && self
-                    .greetings
-                    .iter()
-                    .any(|&(gateway, at)| gateway == it.gateway && at <= time.start)
                 && it.during.start <= time.start
                 && time.end < it.during.end.min(it.drained_at)
+                && self.is_member(it.gateway, time.start)
         })
+    }
+
+    /// Whether another has met it, and since its last goodbye.
+    fn is_member(&self, gateway: ProcessId, at: Duration) -> bool {
+        let has_left = |it: &&Tenure| it.gateway == gateway && it.left_at <= at;
+        let since = self.tenures.iter().rfind(has_left).map_or(Duration::ZERO, |it| it.during.end);
+        self.greetings.iter().any(|it| it.0 == gateway && (since..=at).contains(&it.1))
     }
 
     fn tenure(&self, gateway: ProcessId, at: Duration) -> Option<&Tenure> {

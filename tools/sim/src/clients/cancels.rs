@@ -1,6 +1,5 @@
 //! How a client cancels. It can aim at the moment when its pages leave, which no real one sees.
 
-use std::mem;
 use std::time::Duration;
 
 use baton_gateway::ClientId;
@@ -44,7 +43,7 @@ impl Clients {
         request.has_cancelled = true;
         if let Some((_, CancelBy::Close)) = request.script.plan.conduct.cancel {
             request.recorder.lock().end_all(sent, Outcome::Closed);
-            for (gateway, client) in mem::take(&mut request.clients) {
+            for (gateway, client) in request.clients.clone() {
                 self.end(gateway, client, Outcome::Closed, network);
             }
             return;
