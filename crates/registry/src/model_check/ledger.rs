@@ -88,7 +88,7 @@ impl Ledger {
     }
 
     pub(super) fn note_answer(&mut self, result: Result<(), Error>) {
-        if self.cancel == CancelState::Sent {
+        if self.is_cancel_waiting() {
             self.cancel = result.map_or(CancelState::Over, |()| CancelState::Confirmed);
         }
     }
@@ -140,6 +140,14 @@ impl Ledger {
         self.cancel == CancelState::NotSent
     }
 
+    pub(super) fn is_cancel_waiting(&self) -> bool {
+        self.cancel == CancelState::Sent
+    }
+
+    pub(super) fn is_confirmed(&self) -> bool {
+        self.cancel == CancelState::Confirmed
+    }
+
     pub(super) fn has_survivor(&self) -> bool {
         self.served_after_a_200().any(|it| it.is_older)
     }
@@ -168,7 +176,6 @@ impl Ledger {
     }
 
     fn served_after_a_200(&self) -> impl Iterator<Item = &Claimant> {
-        let is_confirmed = self.cancel == CancelState::Confirmed;
-        self.claimants.values().filter(move |it| is_confirmed && it.claim == ClaimState::Granted)
+        self.claimants.values().filter(|it| self.is_confirmed() && it.claim == ClaimState::Granted)
     }
 }

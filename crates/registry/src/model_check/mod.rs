@@ -328,11 +328,6 @@ fn voting_before_catching_up_is_found_out() {
 }
 
 #[test]
-fn leaving_everything_to_a_gateway_that_is_leaving_is_found_out() {
-    is_found_out_on_a_walk(Mistake::AnyHeirWillDo, Fleet::for_walks("hrc"));
-}
-
-#[test]
 fn taking_a_wiped_list_for_the_whole_fleet_is_found_out() {
     is_found_out_on_a_walk(Mistake::SizeIsNotGiven, Fleet::for_walks("hc"));
 }

@@ -32,11 +32,13 @@ impl Plot {
         }
     }
 
-    /// With the mistake, or without it, there may be no need.
-    fn try_to(&mut self, next: Move) {
-        if self.world.moves(&self.fleet).contains(&next) {
+    /// False if it is not possible.
+    fn try_to(&mut self, next: Move) -> bool {
+        let is_possible = self.world.moves(&self.fleet).contains(&next);
+        if is_possible {
             self.play(&[next]);
         }
+        is_possible
     }
 
     /// Everything happens that can over those links, each from the gateway that dials.
@@ -161,6 +163,22 @@ fn letting_a_rival_that_came_first_stay_is_found_out() {
     });
 }
 
+/// The one that stays has restarted, and neither can reach it.
+#[test]
+fn leaving_everything_to_a_gateway_that_is_leaving_is_found_out() {
+    let mistake = Mistake::AnyHeirWillDo;
+    only_the_mistake_breaks(NO_LATECOMER, mistake, "hgc", |plot, [holder, home, canceller]| {
+        plot.play(&[Move::Cancel]);
+        plot.flow(|_, _| true);
+        plot.play(&[Move::Kill(holder), Move::Restart(holder)]);
+        plot.flow(|_, _| false);
+        plot.play(&[Move::Break(holder, home), Move::Break(holder, canceller)]);
+        plot.play(&[Move::Drain(home), Move::Drain(canceller)]);
+        plot.flow(|from, to| from != holder && to != holder);
+        plot.play(&[Move::Claim(holder)]);
+    });
+}
+
 #[test]
 fn an_answer_from_before_a_bequest_grants_nothing_once_the_gateway_has_left() {
     let (mut plot, [holder, heir, canceller]) = Plot::new("hgc", None);
@@ -186,4 +204,28 @@ fn a_newcomer_that_comes_before_a_silence_is_noticed_displaces_no_home() {
     plot.play(&[Move::Claim(holder)]);
     plot.flow(is_open);
     assert!(plot.world.ledger.claim(holder) == ClaimState::Granted);
+}
+
+#[test]
+fn a_cancel_is_confirmed_though_its_homes_hear_of_a_goodbye_late() {
+    let (mut plot, [first, second, leaver, canceller]) = Plot::new("hggc", None);
+    plot.play(&[Move::Drain(leaver), Move::Hear(canceller, leaver), Move::Cancel]);
+    for home in [first, second] {
+        while plot.try_to(Move::DeliverCall(canceller, home)) {}
+    }
+    plot.flow(|_, _| true);
+    plot.try_to(Move::Tick(canceller));
+    plot.flow(|_, _| true);
+    assert!(plot.world.ledger.is_confirmed());
+}
+
+#[test]
+fn and_though_the_ids_maker_says_goodbye_in_place_of_an_answer() {
+    let (mut plot, [_, _, _, maker]) = Plot::new("ggch", None);
+    plot.fleet.makes_id_up = true;
+    plot.play(&[Move::Claim(maker)]);
+    plot.flow(|_, _| true);
+    plot.play(&[Move::End(maker), Move::Drain(maker), Move::Cancel]);
+    plot.flow(|_, to| to != maker);
+    assert!(plot.world.ledger.is_confirmed());
 }
