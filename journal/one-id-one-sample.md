@@ -13,7 +13,8 @@ must show one that has all that the client has read. If none can, or two differ,
 The log's length is mixed into every seed.
 
 **The tests.** `cargo test -p baton-sim --test sampling` runs real gateways and vLLM workers on a simulated clock, with engines that never draw alike, and has a test for each path, and one of random clients and faults.
-`python/tests/test_gateway_faults.py` has the two cases that first showed it.
+`python/tests/test_gateway_faults.py` has the two cases that first showed it. Its test of a killed gateway now restarts that one before it asks for each whole answer again, since
+one of a pair may refuse an ID that is no resume.
 
 **The cost.** A request that brings an ID waits for its claim before it is prefilled. A retry or a move takes one more round trip, or up to 1 s more while a gateway is silent. A request whose gateway died
 before its first token gets an error under that ID, since nothing proves that there was no token.

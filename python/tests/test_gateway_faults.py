@@ -339,12 +339,13 @@ def test_answers_resume_after_their_gateway_is_killed(fleet: Fleet, judge: Judge
         doomed.kill()
     resumed = [it for it in streams if it.connections > 1]
     assert any(it.tenant == "temperature-1" for it in resumed)
+    # A replay is no resume, and one of a pair may refuse it while the other is away.
+    doomed.start()
+    doomed.wait_until_ready()
     for stream in resumed:
         replay = Stream(stream.request, stream.tenant, stream.id).insist([other.api])
         assert (replay.text, replay.usage["completion_tokens"]) == (stream.text, 100)
     print(f"{len(resumed)} resumed, {other.metric('baton_streams_adopted_total')} of them running")
-    doomed.start()
-    doomed.wait_until_ready()
     expect_promises(fleet, judge, streams, "sampled", "broken")
 
 
