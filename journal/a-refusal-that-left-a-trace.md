@@ -10,4 +10,4 @@
 
 **The cost.** None.
 
-**What is left.** A home that has recorded a claim cannot tell that it was refused while that gateway is silent, or has died, or has just taken the shard back. It may answer `conflict` for a minute.
+**What is left.** A home that has recorded a claim cannot tell that it was refused while that gateway is silent, or has died, or has just taken the shard back. It answers `conflict` until that gateway is back, or for a minute after the claim is known to be over.

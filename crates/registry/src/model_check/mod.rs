@@ -80,6 +80,8 @@ struct Fleet {
     claims: u8,
     /// The holder makes the ID up. A second claim is a retry.
     makes_id_up: bool,
+    /// A claim that follows an end is a resume.
+    resumes: bool,
     /// Every gateway may be slow, and may drain or be retired.
     is_unhurried: bool,
     mistake: Option<Mistake>,
@@ -108,6 +110,7 @@ impl Fleet {
             faults,
             claims: 1,
             makes_id_up: false,
+            resumes: false,
             is_unhurried: false,
             mistake: None,
         }

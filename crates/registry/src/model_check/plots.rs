@@ -229,3 +229,63 @@ fn and_though_the_ids_maker_says_goodbye_in_place_of_an_answer() {
     plot.flow(|_, to| to != maker);
     assert!(plot.world.ledger.is_confirmed());
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "a cancel missed a gateway that the list had lost")]
+    fn a_cancel_is_true_though_the_list_is_lost_and_the_size_is_too_low() {
+        let (mut plot, [holder, canceller]) = Plot::new("hc", Some(Mistake::SizeIsNotGiven));
+        plot.play(&[Move::Claim(holder)]);
+        plot.flow(|_, _| true);
+        plot.play(&[Move::WipeList, Move::Kill(canceller), Move::Restart(canceller), Move::Cancel]);
+        assert_eq!(plot.broken, None, "a cancel missed a gateway that the list had lost");
+    }
+
+    #[test]
+    #[should_panic(expected = "a cancel was lost with the last gateway to drain")]
+    fn a_cancel_outlives_a_fleet_that_drains_as_a_stranger_starts() {
+        let (mut plot, [holder, canceller]) = Plot::new("Hc", None);
+        plot.play(&[Move::Cancel, Move::Join(holder), Move::Drain(canceller)]);
+        plot.play(&[Move::ReadList(holder), Move::Claim(holder)]);
+        let is_served = plot.world.ledger.claim(holder) == ClaimState::Granted;
+        assert!(!is_served, "a cancel was lost with the last gateway to drain");
+    }
+
+    #[test]
+    #[should_panic(expected = "a resumed ID was served with another body")]
+    fn an_id_that_one_of_a_pair_resumes_alone_stays_known_at_the_other() {
+        let (mut plot, [rival, holder]) = Plot::new("rh", None);
+        plot.fleet.resumes = true;
+        plot.play(&[Move::Claim(holder)]);
+        plot.flow(|_, _| true);
+        plot.play(&[Move::End(holder)]);
+        plot.flow(|_, _| true);
+        plot.play(&[Move::Break(holder, rival), Move::Break(rival, holder), Move::Claim(holder)]);
+        plot.play(&[Move::MinutesPass, Move::Claim(rival)]);
+        assert_eq!(plot.broken, None, "a resumed ID was served with another body");
+    }
+
+    #[test]
+    #[should_panic(expected = "a made-up ID was served with another body")]
+    fn an_id_that_an_unknown_gateway_made_up_gets_no_other_body() {
+        let (mut plot, [holder, rival]) = Plot::new("Hr", None);
+        plot.fleet.makes_id_up = true;
+        plot.play(&[Move::Join(holder), Move::Claim(holder), Move::TimeOut(holder)]);
+        plot.world.play(&plot.fleet, Move::Claim(rival));
+        assert_eq!(plot.world.ledger.bodies(), 1, "a made-up ID was served with another body");
+    }
+
+    #[test]
+    #[should_panic(expected = "a refused claim kept another body out")]
+    fn a_claim_that_is_refused_as_its_gateway_is_cut_off_leaves_its_id_unknown() {
+        let (mut plot, [holder, rival, home]) = Plot::new("hrg", None);
+        plot.play(&[Move::Claim(holder), Move::DeliverCall(holder, home)]);
+        plot.play(&[Move::Break(holder, home), Move::Break(holder, rival), Move::TimeOut(holder)]);
+        plot.play(&[Move::Claim(rival)]);
+        plot.flow(|from, to| from != holder && to != holder);
+        let is_served = plot.world.ledger.claim(rival) == ClaimState::Granted;
+        assert!(is_served, "a refused claim kept another body out");
+    }
+}
