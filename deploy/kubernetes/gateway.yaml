@@ -17,7 +17,7 @@ spec:
       annotations: {prometheus.io/scrape: "true", prometheus.io/port: "7001"}
     spec:
       # The delay, the drain, and a minute to hand its cancels over.
-      terminationGracePeriodSeconds: 375
+      terminationGracePeriodSeconds: 385
       topologySpreadConstraints:
         - maxSkew: 1
           topologyKey: kubernetes.io/hostname

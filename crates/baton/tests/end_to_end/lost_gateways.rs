@@ -2,6 +2,8 @@
 
 use std::fs;
 use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
 
 use baton_lab::fleet::{Fleet, Signal, signal};
 use serde_json::json;
@@ -168,6 +170,19 @@ fn a_gateway_can_be_retired_though_the_list_has_lost_it_and_its_name_can_be_used
         wait_until("the pair to meet", || knows(&a, "b"));
         assert_normal(&b);
     }
+}
+
+#[test]
+fn a_gateway_that_drains_is_retired_though_etcd_stalls() {
+    let stage = Stage::on_etcd();
+    let (etcd, mut a) = (stage.etcd(), stage.start("a"));
+    wait_until_whole(&[&a]);
+    signal(etcd.pid(), Signal::STOP).unwrap();
+    a.drain();
+    sleep(Duration::from_secs(2));
+    signal(etcd.pid(), Signal::CONT).unwrap();
+    a.wait_for_exit();
+    assert!(record(etcd, "a").1.contains("retired"));
 }
 
 #[test]
