@@ -23,4 +23,4 @@ A gateway that cannot read etcd within a second starts with its clock's life. If
 
 **The tests.** In `lost_gateways`: `a_successor_answers_for_its_name_only_once…`, `a_worker_takes_a_gateways_name…`, `an_old_record_that_is_put_back…` and `a_gateway_starts_under_a_name_whose_last_life…`. In `baton-cluster`: those of `names.rs` and `watch.rs`.
 
-**The cost.** Wire version 9, and a new form of record. A replacement under the same name no longer overlaps its predecessor's drain. A gateway's start takes 250 ms longer while another is silent, and 1.2 s longer if its predecessor's address drops packets.
+**The cost.** Wire version 9, and a new form of record. A replacement under the same name no longer overlaps its predecessor's drain. A gateway's start takes half a second longer while another is silent, and 1.2 s longer if its predecessor's address drops packets.

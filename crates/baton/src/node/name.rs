@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Error, Result, anyhow, ensure};
+use baton_cluster::links::SILENT_AFTER;
 use baton_cluster::membership::{Membership, Namesakes, Tenure};
 use baton_gateway::shell::GatewayShell;
 use baton_protocol::Member;
@@ -13,8 +14,8 @@ use tokio::time::{sleep, timeout};
 /// A start waits no longer for the list. If that then has a later life, the gateway exits.
 const LIST_PATIENCE: Duration = Duration::from_secs(1);
 
-/// Short, since every start takes this long while another gateway is silent.
-const WITNESS_PATIENCE: Duration = Duration::from_millis(250);
+/// Every start takes this long while another gateway is silent.
+const WITNESS_PATIENCE: Duration = SILENT_AFTER;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
