@@ -165,3 +165,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [An answer that outlasted its cancel](an-answer-that-outlasted-its-cancel.md)
 - [A request that was deaf while it waited](a-request-that-was-deaf-while-it-waited.md)
 - [A cancel that paid for others](a-cancel-that-paid-for-others.md)
+- [An ID that went with its cancel](an-id-that-went-with-its-cancel.md)

@@ -118,10 +118,10 @@ impl Scenario {
             && (history.has_left(gateway, time.end)
                 || (is_parted && !self.only_loss(&time).is_some_and(need_not_hear))
                 || self.may_await_the_retired(&time)
-                || holders
-                    .iter()
-                    .chain([&gateway])
-                    .any(|&it| self.may_be_in_the_dark(it, &time, history)))
+                || self
+                    .setup
+                    .with_role(Role::Gateway)
+                    .any(|it| self.may_be_in_the_dark(it, &time, history)))
     }
 
     /// A gateway that is gone is waited for until it is retired, which only the list can say.

@@ -71,7 +71,9 @@ impl History {
 impl History {
     /// When the process that was running in all that time started, if one was.
     pub(crate) fn start_of(&self, gateway: ProcessId, time: Range<Duration>) -> Option<Duration> {
-        let tenure = self.tenure(gateway, time.start).filter(|it| time.end < it.during.end)?;
+        let tenure = self
+            .tenure(gateway, time.start)
+            .filter(|it| it.during.start < time.start && time.end < it.during.end)?;
         Some(tenure.during.start)
     }
 
