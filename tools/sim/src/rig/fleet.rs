@@ -9,7 +9,7 @@ use std::time::Duration;
 use baton_gateway::{self as gateway, Chat, ClientId, Gateway, LinkId};
 use baton_model::Profile;
 use baton_pool::{Counts, Ticket};
-use baton_protocol::directory::{self, ClaimVerdict};
+use baton_protocol::directory::{self, ClaimVerdict, Delegation, Shards};
 use baton_protocol::{Call, CallerId, Reply, Role, peer};
 use baton_transport::send;
 use baton_transport::verbs::Command;
@@ -80,6 +80,16 @@ impl Rig {
     /// otherwise says only what the test says for it.
     pub fn with_peer(mut self) -> Self {
         self.list(&MEMBERS);
+        // It is a home only once it has said that it knows the same gateways.
+        let peer = member("peer", Role::Gateway);
+        let mut gateways = vec![self.gateway.id(), peer.id()];
+        gateways.sort();
+        let delegation = Delegation { shards: Shards::ALL, gateways, unseated: Vec::new() };
+        let delegate = Call::Peer(peer::Call::Directory(directory::Call::Delegate(delegation)));
+        for call in [Call::Hello(peer), delegate] {
+            self.gateway.handle_call(self.now, CallerId(0), call);
+        }
+        self.settle();
         self
     }
 
