@@ -1,6 +1,6 @@
 """The open bugs of docs/known-issues.md that need load, or a client of our own.
 
-Most depend on the machine, so each is reported as "showed" or "did not show", and neither fails the run.
+They depend on the machine, so each is reported as "showed" or "did not show", and neither fails the run.
 Anything else that goes wrong does.
 """
 
@@ -41,9 +41,10 @@ KEY = {"authorization": "Bearer modest"}
 TRIALS = {}
 
 
-def known_issue(always=False):
-    """A trial returns whether its bug showed, and what it saw. One that `always` shows fails the run if it does not."""
-    return lambda trial: TRIALS.setdefault(trial.__name__, (trial, always))[0]
+def known_issue(trial):
+    """A trial returns whether its bug showed, and what it saw."""
+    TRIALS[trial.__name__] = trial
+    return trial
 
 
 def pin(pid, cores):
@@ -166,7 +167,7 @@ class Lab(contextlib.AsyncExitStack):
                 await asyncio.sleep(0.2)
 
 
-@known_issue()
+@known_issue
 async def a_lost_handshake_does_not_delay_a_cancel(lab):
     """A filter on our own socket drops all that it is sent for the first 100 ms."""
     await lab.up("--decode 1")
@@ -184,7 +185,7 @@ async def a_lost_handshake_does_not_delay_a_cancel(lab):
     return now() - start > PROMPT_S, f"it took {1000 * (now() - start):.0f} ms"
 
 
-@known_issue()
+@known_issue
 async def a_cancel_on_a_new_connection_does_not_wait_behind_tls_hellos(lab):
     """One hello is replayed on 2,000 connections, from the cancels' own address."""
     pem = lab.fleet.directory / "server.pem"
@@ -202,14 +203,14 @@ async def a_cancel_on_a_new_connection_does_not_wait_behind_tls_hellos(lab):
     return lab.verdict()
 
 
-@known_issue()
+@known_issue
 async def cancels_are_prompt_at_twice_the_rated_load_of_prompts(lab):
     await lab.up("--prefill 2 --decode 2 --profile instant")
     traffic = "--mix fixed --input-tokens 7000 --output-tokens 30"
     return await lab.overload(traffic, 2 * await lab.rated_load(traffic))
 
 
-@known_issue()
+@known_issue
 async def cancels_are_prompt_at_four_and_eight_times_the_rated_load(lab):
     await lab.up("--prefill 2 --decode 2 --profile instant")
     traffic = "--mix fixed --input-tokens 100 --output-tokens 100 --http2"
@@ -218,7 +219,7 @@ async def cancels_are_prompt_at_four_and_eight_times_the_rated_load(lab):
     return any(showed), "; ".join(seen)
 
 
-@known_issue()
+@known_issue
 async def cancels_are_prompt_at_a_gateway_that_restarts_under_a_flood(lab):
     """The flood is that of the audit's `saturated`. More workers on these cores would make it late with no restart."""
     os.environ["BATON_THREADS"] = "1"
@@ -236,7 +237,7 @@ async def cancels_are_prompt_at_a_gateway_that_restarts_under_a_flood(lab):
     return showed, f"{seen}. Before any restart, {before}"
 
 
-@known_issue()
+@known_issue
 async def busy_workers_leave_their_gateway_its_share_of_the_cores(lab):
     await lab.up("--prefill 2 --decode 8 --page-bytes 16384 --pages 20000", FLEET_CORES, FLEET_CORES)
     async with lab.load("--load 3", 13):
@@ -244,7 +245,7 @@ async def busy_workers_leave_their_gateway_its_share_of_the_cores(lab):
     return lab.verdict()
 
 
-@known_issue()
+@known_issue
 async def cancels_are_prompt_when_the_workers_of_30000_streams_stall(lab):
     """Slow steps let ten workers hold as many streams as two hundred would."""
     os.environ["BATON_ITL_OBJECTIVE"] = "400ms"
@@ -261,7 +262,7 @@ async def cancels_are_prompt_when_the_workers_of_30000_streams_stall(lab):
 async def play(name, options):
     (options.out / name).mkdir(parents=True, exist_ok=True)
     async with Lab(options.baton, options.out / name) as lab:
-        verdict = await asyncio.wait_for(TRIALS[name][0](lab), 4 * PATIENCE_S)
+        verdict = await asyncio.wait_for(TRIALS[name](lab), 4 * PATIENCE_S)
         await lab.recovers()
         return verdict
 
@@ -275,9 +276,8 @@ def run(name, options):
     except Exception:
         print(f"{name}: FAILED for another reason\n{traceback.format_exc()}", flush=True)
         return False
-    is_stale = TRIALS[name][1] and not showed
-    print(f"{name}: {'showed' if showed else 'did not show'}: {seen}" + ". FAILED: if it is fixed, unlist it" * is_stale, flush=True)
-    return not is_stale
+    print(f"{name}: {'showed' if showed else 'did not show'}: {seen}", flush=True)
+    return True
 
 
 def main():
