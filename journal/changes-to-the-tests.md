@@ -140,3 +140,17 @@ Seeds below 6,000,000,000 keep their requests and faults. Their gateways are now
 | `--failure gateway-loss` took the gateway off the list after 3 s | It stays, since its record has no lease |
 | A starting gateway's 503 was excused for 120 ms, and for longer behind a slow link (`slow_introduction`) | Stricter: only while a fault keeps it from the list. What is left is a gateway with no `--min-gateways` above one, which waits for a worker. That is a known issue |
 | A gateway that has said goodbye may answer a cancel with 503 | New. It is no member in its last 250 ms, and the others do not answer it |
+
+### Limits, keys, proxies and late cancels
+
+An independent check read these changes.
+
+| Change | As strict? |
+|---|---|
+| The simulator's clients, and the rig's, close after an error too | Yes. A real client does, and is now charged until then. No judge changed, and a client that does not close has a test of its own |
+| `retries.rs` closes its secret's file before the fleet starts | Yes. A file that is open and has no last newline is now refused on purpose, and no assertion changed |
+| `fleet_under_load.rs` makes its last secret with `Secret::of_file` | Yes: the same text, and the same two demands of each NIC |
+| `bodies_do_not_pile_up…` uses shared helpers | Yes: the same frames, sizes and limit. It also asserts that the connection stays open |
+| `proxies.rs` scales HAProxy's limit for an address with its limit for all | Yes. No older test comes near it. But it is a half of the whole there, and a quarter in the file, so nothing tests the file's own numbers |
+| The trial of a cancel at its tenant's limit became a test in `endings.rs` | Stricter: the cancel must end a stream, and not only be taken. It no longer asserts that the limit was reached, but 3,000 streams need several times the 3 MiB that the tenant has |
+| So did the trial of a cancel behind a health check | It judges by the order of two replies, and one success is enough, where the trial timed 30 cancels. But the trial could only report, and the test can fail CI |

@@ -14,5 +14,8 @@ The secret and the certificates are read in the same way. A file of only comment
 **Cost.** Files are read four times a second. A program that keeps the file open, or changes it in place with no last newline, must send SIGHUP, and the node's log says so.
 A node that is starting waits 5 s for a file that is both open and unfinished, and then fails. One test kept its secret like that, and now closes it.
 
-Only a file's owner or root gets a lease, and only on a local file. Elsewhere, a writer that pauses between two lines has those lines taken until it goes on,
-and so has half a line in a new file that is first seen during the pause. Renaming a finished file into place is always safe.
+Only a file's owner or root gets a lease, and only on a local file. Elsewhere, half a line in a new file was taken too. Since an independent check, such a file needs its last newline or SIGHUP,
+unless a link was turned to it (`where_no_writer_can_be_seen…`).
+
+**Still open.** There, a writer that pauses between two lines has those lines taken until it goes on, and a start or SIGHUP takes half a line. Nothing in the format marks a file's end, and most secrets have no newline.
+Renaming a finished file into place is always safe.

@@ -2,9 +2,10 @@
 //!
 //! The start of a key would be a valid key, so a file is used only when it is whole. The kernel says
 //! whether anybody is still writing it. A writer that has died leaves no such sign, so a file that was
-//! changed in place must also end with a line.
+//! changed in place must also end with a line. So must one whose writers the kernel will not tell of,
+//! unless a link was turned to it.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
@@ -33,6 +34,8 @@ const UNFINISHED: &str = "its last line has no end: finish it, or send SIGHUP";
 struct Reading {
     file: File,
     inode: u64,
+    /// Its path, without links.
+    target: PathBuf,
     text: String,
 }
 
@@ -41,6 +44,9 @@ struct Follower {
     previous: Option<Reading>,
     /// This inode has been seen with another text.
     has_changed_in_place: bool,
+    /// This inode came by a change of a link, so it was not created where it is being read.
+    was_linked: bool,
+    has_writer: fn(&File) -> Option<bool>,
     /// The last text that was whole.
     taken: Option<String>,
 }
@@ -99,7 +105,8 @@ pub fn follow_secret(secret: Secret) -> io::Result<()> {
 
 impl Follower {
     fn new(path: PathBuf) -> Self {
-        Self { path, previous: None, has_changed_in_place: false, taken: None }
+        let (previous, has_changed_in_place, was_linked, taken) = Default::default();
+        Self { path, previous, has_changed_in_place, was_linked, has_writer, taken }
     }
 
     /// The text, if it is new or is asked for. Asking is the operator's word that the file is ready, but
@@ -107,6 +114,9 @@ impl Follower {
     fn poll(&mut self, is_asked: bool) -> Result<Option<String>, String> {
         let read = || Reading::of(&self.path).map_err(|error| error.to_string());
         let (reading, previous) = (read()?, self.previous.take());
+        if let Some(replaced) = previous.as_ref().filter(|it| it.inode != reading.inode) {
+            self.was_linked = replaced.target != reading.target;
+        }
         let previous = previous.filter(|it| it.inode == reading.inode);
         let has_settled = previous.as_ref().is_some_and(|it| it.text == reading.text);
         self.has_changed_in_place =
@@ -118,11 +128,13 @@ impl Follower {
 
         let is_known = |last| self.taken.iter().flat_map(|it| it.lines()).any(|it| it == last);
         let ends_a_line = text.ends_with('\n') || text.lines().next_back().is_none_or(is_known);
+        let has_writer = (self.has_writer)(file);
         // A writer may have finished since the first read.
-        if (has_writer(file) || read()?.text != *text) && !(is_asked && ends_a_line) {
+        if (has_writer == Some(true) || read()?.text != *text) && !(is_asked && ends_a_line) {
             return Err(BEING_WRITTEN.into());
         }
-        if !ends_a_line && self.has_changed_in_place && !is_asked {
+        let may_be_cut = self.has_changed_in_place || (has_writer.is_none() && !self.was_linked);
+        if !ends_a_line && may_be_cut && !is_asked {
             return Err(UNFINISHED.into());
         }
         Ok(Some(self.taken.insert(text.clone()).clone()))
@@ -133,26 +145,29 @@ impl Reading {
     fn of(path: &Path) -> io::Result<Self> {
         let (mut file, mut text) = (File::open(path)?, String::new());
         file.read_to_string(&mut text)?;
-        Ok(Self { inode: file.metadata()?.ino(), file, text })
+        // A pipe has no path.
+        let target = fs::canonicalize(path).unwrap_or_else(|_| path.into());
+        Ok(Self { inode: file.metadata()?.ino(), target, file, text })
     }
 }
 
 /// Linux refuses a read lease on a file that any process has open for writing. It tells only the file's
-/// owner, or root, and only of local files. For others this is false.
+/// owner, or root, and only of local files. For others this is `None`.
 #[allow(unsafe_code)]
-fn has_writer(file: &File) -> bool {
+fn has_writer(file: &File) -> Option<bool> {
     // SAFETY: the descriptor is open, and these commands take an integer and touch no memory of ours.
     let control =
         |command, value: libc::c_int| unsafe { libc::fcntl(file.as_raw_fd(), command, value) };
     // A writer that came during the lease would send us SIGIO, which ends a process. This one is ignored.
     if control(F_SETSIG, libc::SIGURG) != 0 {
-        return false;
+        return None;
     }
     if control(libc::F_SETLEASE, libc::F_RDLCK) != 0 {
-        return io::Error::last_os_error().kind() == io::ErrorKind::WouldBlock && is_local(file);
+        let is_refused = io::Error::last_os_error().kind() == io::ErrorKind::WouldBlock;
+        return (is_refused && is_local(file)).then_some(true);
     }
     control(libc::F_SETLEASE, libc::F_UNLCK);
-    false
+    Some(false)
 }
 
 /// NFS and SMB refuse a lease in the same way whenever their server has not delegated the file.
@@ -163,8 +178,8 @@ fn is_local(file: &File) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::fs;
     use std::io::Write;
+    use std::os::unix::fs::symlink;
     use std::sync::mpsc::sync_channel;
 
     use tempfile::TempDir;
@@ -224,6 +239,40 @@ mod tests {
             fs::write(&next, text).and_then(|()| fs::rename(&next, &path)).unwrap();
         }
         assert_eq!(taken(&mut follower), ["dave key-d"]);
+    }
+
+    /// As on NFS, or when the file is another user's.
+    fn following_blindly() -> (TempDir, PathBuf, Follower) {
+        let (directory, path, follower) = following();
+        (directory, path, Follower { has_writer: |_| None, ..follower })
+    }
+
+    #[test]
+    fn where_no_writer_can_be_seen_a_new_file_needs_its_last_newline_unless_a_link_led_to_it() {
+        let (directory, path, mut follower) = following_blindly();
+        fs::remove_file(&path).and_then(|()| fs::write(&path, "alice k")).unwrap();
+        assert_eq!(taken(&mut follower), [""; 0]);
+
+        let [next, link] = ["next", "link"].map(|name| directory.path().join(name));
+        fs::write(&next, "carol key-c").unwrap();
+        symlink(next, &link).and_then(|()| fs::rename(link, &path)).unwrap();
+        assert_eq!(taken(&mut follower), ["carol key-c"]);
+    }
+
+    mod known_issues {
+        use super::*;
+
+        #[test]
+        #[should_panic(expected = "part of a file was taken")]
+        fn a_file_whose_writer_cannot_be_seen_is_not_taken_in_part() {
+            let (_directory, path, mut follower) = following_blindly();
+            let mut file = File::create(path).unwrap();
+            file.write_all(b"alice key-1\nbob k").unwrap();
+            let on_request = follower.poll(true);
+            file.write_all(b"ey-2\n").unwrap();
+            let between_lines = taken(&mut follower);
+            assert!(on_request.is_err() && between_lines.is_empty(), "part of a file was taken");
+        }
     }
 
     #[tokio::test]

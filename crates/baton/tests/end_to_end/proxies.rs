@@ -46,8 +46,10 @@ impl Proxy {
             .replace("127.0.0.1:8001", &gateways[1].address.to_string())
             .replace("listen 8080", &format!("listen {address}"))
             .replace("bind :8080", &format!("bind {address}"))
+            .replace("127.0.0.1:8079", &format!("{}:8079", address.ip()))
             // So that it needs neither root, nor more files than a laptop allows.
-            .replace("maxconn 8000", "maxconn 200")
+            .replace("maxconn 8000", "maxconn 220")
+            .replace("maxconn 7900", "maxconn 200")
             .replace("gt 2000", "gt 100")
             .replace("http {", &format!("http {{ {}", temporary.concat()));
         fs::write(&path, &config).unwrap();
@@ -180,6 +182,47 @@ fn a_drain_fails_no_request() {
     }
 }
 
+/// Its port closes once its answers are made, and the proxy must not take that for a freeze.
+#[test]
+fn a_slow_reader_gets_all_of_the_answer_of_a_gateway_that_has_drained() {
+    for config in shipped() {
+        let [etcd] = Etcd::cluster();
+        let _workers =
+            start(&format!("--gateways 0 --decode 1 --profile instant {}", etcd.flags()));
+        let leaving = Lone::start(&format!("gateway {}", etcd.flags()));
+        // On loopback the kernel would take the whole answer from HAProxy.
+        let small_buffers = config.replace("global\n", "global\n tune.sndbuf.client 16384\n");
+        let proxy = Proxy::start(&small_buffers, [leaving.ready_api(); 2]);
+        let chat = Chat::new(1, 200_000);
+        let unread = proxy.api.open(&chat);
+        let address = leaving.api().address;
+        leaving.drain();
+        wait_until("its port to close", || TcpStream::connect(address).is_err());
+        // Long enough for a few checks.
+        thread::sleep(Duration::from_secs(2));
+        chat.assert_answered(&unread.answer());
+    }
+}
+
+#[test]
+fn a_body_that_is_too_large_is_refused_as_a_gateway_would() {
+    for config in shipped() {
+        let fleet = two_gateways();
+        let proxy = Proxy::before(&fleet, &config);
+        let head = head("/v1/completions", "Connection: close\r\n", 9_000_000);
+        let mut socket = stranger(&proxy, (head + "{").as_bytes());
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        let mut reply = Vec::new();
+        while !reply.ends_with(b"}}") && !reply.ends_with(b"</html>") {
+            let mut byte = [0];
+            socket.read_exact(&mut byte).unwrap();
+            reply.extend(byte);
+        }
+        let reply = String::from_utf8_lossy(&reply);
+        assert!(reply.starts_with("HTTP/1.1 413") && reply.contains(r#""too_large""#), "{reply}");
+    }
+}
+
 #[test]
 fn the_largest_body_passes_and_an_address_has_limits_that_spare_its_cancels() {
     for config in shipped() {
@@ -240,6 +283,19 @@ fn one_address_cannot_fill_a_proxy_with_unfinished_heads_or_cancels() {
 
         let _heads = Vec::from_iter((0..300).map(|_| stranger(&proxy, b"POST /v1/")));
         proxy.api.assert_answers(&Chat::new(1, 1));
+    }
+}
+
+/// Its health checks pass through a port of its own, and must find room there.
+#[test]
+fn many_addresses_that_fill_haproxy_end_no_stream() {
+    if let [_, haproxy] = &shipped()[..] {
+        let fleet = two_gateways();
+        let patient = haproxy.replace(" 10s", " 1h").replace("gt 2000", "gt 9999");
+        let (proxy, chat) = (Proxy::before(&fleet, &patient), Chat::new(1, 300));
+        let stream = proxy.api.open(&chat);
+        let _heads = Vec::from_iter((0..300).map(|_| stranger(&proxy, b"POST /v1/")));
+        chat.assert_answered(&stream.answer());
     }
 }
 

@@ -351,6 +351,18 @@ fn an_answer_with_state_outlasts_a_pause_for_memory() {
 }
 
 #[test]
+fn a_running_answer_is_not_stopped_by_a_resume_at_a_gateway_that_is_short_of_memory() {
+    let mut fleet = Fleet::new(&NODES);
+    fleet.start_gateway("g1", 12_000);
+    fleet.run(SECOND);
+    let client = fleet.ask("g0", &with_state(Chat { max_tokens: 1500, ..chat() }));
+    let start = fleet.read(client, 1300);
+    fleet.kill("g0");
+    fleet.run(SECOND / 2);
+    assert_eq!(fleet.rest("g1", &start).answer().len(), 1500);
+}
+
+#[test]
 fn an_answer_with_state_that_is_drawn_otherwise_ends_with_an_error() {
     let mut fleet = Fleet::new(&NODES);
     let start = fleet.first_tokens("g0", &with_state(chat()));
