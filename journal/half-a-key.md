@@ -9,6 +9,8 @@ After a byte-order mark, the comment `# keys` was a tenant with the key `keys`.
 A writer that dies leaves no sign, so a file that was changed in place must also end with a newline, or with a line that it had before. SIGHUP and a node's start override either rule, but not both.
 The secret and the certificates are read in the same way. A file of only comments revokes every key, and byte-order marks are skipped.
 
+A NIC reads the secret for itself. An independent check found that it kept an old one which SIGHUP had made its worker drop, so a worker now passes SIGHUP on (`a_nic_takes_the_secret…`).
+
 **Test.** `a_file_is_not_taken_while_it_is_being_written_however_slowly` and its neighbours in `baton-transport`, and `keys::tests` in `baton-openai`.
 
 **Cost.** Files are read four times a second. A program that keeps the file open, or changes it in place with no last newline, must send SIGHUP, and the node's log says so.

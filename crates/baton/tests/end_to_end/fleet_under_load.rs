@@ -16,6 +16,8 @@ use baton_lab::fleet::{Fleet, Node, Role, Signal, signal};
 use baton_lab::load::{Load, Tally};
 use baton_lab::traffic::{Lane, Mix, PEAK_RATE, Traffic};
 use baton_runtime::{Purpose, Secret, net};
+use tempfile::NamedTempFile;
+use tokio::runtime::Runtime;
 
 use crate::support::{
     Chat, ENDLESS, Etcd, Lone, SECRET, gateway, peers_up, start, wait_for, wait_until,
@@ -210,7 +212,7 @@ fn the_secret_is_changed_and_no_request_fails_or_loses_its_name() {
             write(&text);
             nodes.iter().for_each(|node| signal(node.pid, Signal::HUP).unwrap());
             wait_until("every node to have it", || nodes.iter().all(|it| secrets(it) != before));
-            // A NIC has not been signalled, and sees for itself.
+            // A NIC does not say which secrets it has.
             sleep(Duration::from_secs(2));
             // Old connections would prove nothing, so each step makes new ones.
             restart(&fleet, &fleet.node("prefill-0").unwrap());
@@ -238,7 +240,7 @@ fn the_secret_is_changed_and_no_request_fails_or_loses_its_name() {
         outdated.wait_for_log("not signed with the cluster secret");
         assert!(peers_up(&outdated).is_empty());
     });
-    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let runtime = Runtime::new().unwrap();
     let text = format!("salt {SECRET}\nnew");
     write(&text);
     let latest = Secret::of_file(&etcd.file("secret"), &text).unwrap();
@@ -247,6 +249,28 @@ fn the_secret_is_changed_and_no_request_fails_or_loses_its_name() {
             |secret| runtime.block_on(net::dial(nic, &secret, Purpose::writes_to(nic))).is_ok();
         assert!(admits(latest.clone()) && !admits(Secret::new(SECRET)));
     }
+}
+
+#[test]
+fn a_nic_takes_the_secret_that_sighup_has_made_its_worker_take() {
+    let file = NamedTempFile::new().unwrap().into_temp_path();
+    fs::write(&file, SECRET).unwrap();
+    let fleet = start(&format!("--decode 1 --secret-file {}", file.display()));
+    let (decode, runtime) = (fleet.node("decode-0").unwrap(), Runtime::new().unwrap());
+    let nic = decode.nic_address.as_deref().unwrap();
+    let admits =
+        |secret| runtime.block_on(net::dial(nic, &secret, Purpose::writes_to(nic))).is_ok();
+    assert!(admits(Secret::new(SECRET)));
+
+    // Its last line has no end, so it is taken only on request.
+    let text = format!("salt {SECRET}\nnew");
+    fs::write(&file, &text).unwrap();
+    wait_until("the new secret", || {
+        signal(decode.pid, Signal::HUP).unwrap();
+        admits(Secret::of_file(&file, &text).unwrap())
+    });
+    assert!(!admits(Secret::new(SECRET)));
+    assert_eq!(fleet.node("decode-0").unwrap().nic_pid, decode.nic_pid);
 }
 
 #[test]
