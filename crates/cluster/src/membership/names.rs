@@ -10,7 +10,6 @@ use std::{fmt, io};
 use baton_protocol::peer::{self, Sighting};
 use baton_protocol::{Call, Life, Member, Reply, Role};
 use baton_runtime::{Link, Purpose, Secret, net};
-use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -143,7 +142,7 @@ pub(super) fn precedence(member: &Member) -> (Life, bool) {
 pub(super) async fn probe(member: &Member, secret: &Secret) -> Option<Holder> {
     let address = member.address.clone();
     let dial = net::dial(&address, secret, Purpose::Calls(member.id().0));
-    let connect = TcpStream::connect(&*address);
+    let connect = baton_runtime::connect(&address);
     match tokio::join!(timeout(PROBE_TIMEOUT, dial), timeout(PROBE_TIMEOUT, connect)) {
         (Ok(Ok(_)), _) => Some(Holder::AnswersAt(address)),
         (Err(_), Ok(Ok(_))) => Some(Holder::PausedAt(address)),
