@@ -22,6 +22,9 @@ sends the layout that it announced with every request, and a vLLM with another f
 vLLM has no hook for any of this, so the connector wraps four functions, and refuses to start without them. Hashing the weights in memory would need no files, but the CPU
 kernels repack them and drop the originals.
 
+A second reading of vLLM's source found two more. A plugin can replace a model or a layer just by being installed, so plugins and their versions are in the layout. And the Transformers backend picks dynamic and LongRoPE
+factors by the longest sequence in each batch, so the connector refuses that. It also found variables that kept equal engines apart, like `VLLM_PROCESS_NAME_PREFIX` and `CUDA_HOME`, which are now free.
+
 **The tests.** `python/tests/test_new_weights.py` runs two engines. `test_layout.py` needs none, and has a case for each setting and each refusal. It caught our first version
 leaving out the model's own config. Nothing here has run on a GPU.
 

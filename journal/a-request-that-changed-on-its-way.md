@@ -14,6 +14,12 @@ will not use a decode that was given another backend. [`schemas.py`](../python/b
 
 **Tests.** `cargo xtask test-vllm tests/test_gateway_fields.py tests/test_trials.py`. The first holds our lists against the installed vLLM's request models. The second shows, for each schema that is refused, an answer that xgrammar would have allowed.
 
-**Cost.** A schema that another backend could have enforced gets a 400. So do `request_id`, `session_id` and `continuous_usage_stats`, which were ignored. guidellm sends the last of those.
+**Cost.** A schema that another backend could have enforced gets a 400. So do `request_id` and `session_id`, which were ignored.
 
-**Left.** xgrammar's faults within a keyword that it does enforce are its own. We know of one: a string with a `maxLength` may hold a raw tab, which strict JSON forbids.
+**A second check** found three more ways for a schema to be half obeyed, and each now gets a 400 (`tests/test_renders.py`, and `test_of_two_grammars_neither_is_dropped`). `response_format` silently replaced
+`structured_outputs.json`. For a required call vLLM may nest a tool's schema in a list of calls, and a `$ref` to `#` then means that list. And Cohere's parser converts tools' schemas while it renders,
+so they were neither judged nor tried: now they are tried first. That parser needs a package that we lack, so its test uses a stand-in.
+The fix had also refused `continuous_usage_stats`, which guidellm always sends. The gateway now gives it (`cargo test -p baton-openai continuous_usage`).
+
+**Left.** xgrammar's faults within a keyword that it does enforce are its own. We know of two: a string with a `maxLength` may hold a raw tab, which strict JSON forbids,
+and an open object may have a listed property under an escaped name. Refusing either kind of schema would refuse a great many ordinary ones.

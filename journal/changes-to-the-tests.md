@@ -154,3 +154,15 @@ An independent check read these changes.
 | `proxies.rs` scales HAProxy's limit for an address with its limit for all | Yes. No older test comes near it. But it is a half of the whole there, and a quarter in the file, so nothing tests the file's own numbers |
 | The trial of a cancel at its tenant's limit became a test in `endings.rs` | Stricter: the cancel must end a stream, and not only be taken. It no longer asserts that the limit was reached, but 3,000 streams need several times the 3 MiB that the tenant has |
 | So did the trial of a cancel behind a health check | It judges by the order of two replies, and one success is enough, where the trial timed 30 cancels. But the trial could only report, and the test can fail CI |
+
+### Requests and pages with vLLM
+
+An independent check read these against the old tests and vLLM's source.
+
+| Change | As strict? |
+|---|---|
+| The expected text in `answer/tests.rs` follows vLLM's rule for half a character | Yes. It is still one exact text, worked out without the detokenizer. The old one demanded a U+FFFD that vLLM does not send. A fixed case and a comparison with a real vLLM are new |
+| The two unit tests of `vllm/fields.rs` were rewritten | Stricter. Each old case is there, and a refusal must now name its path, on two routes. `request_id` was dropped and is now refused, which the test against vLLM's own models covers |
+| `conftest.py`, `fleet.py` and `gateway.py` gained a second model, several prefills, and a client that hangs up | Yes. With their defaults, the old tests get the same fleets and clients |
+| `test_a_schema_is_never_spliced…` counts a stream that moved as interrupted, and not only one that failed | Yes. Such an answer is now drawn again. The count only shows that the kills hit something, and every text is still judged |
+| `test_answers_resume_after_their_gateway_is_killed` restarts the gateway before the replays, and not after | Not quite, as no replay was judged while the gateway was dead. Now one is again: it must be the same text, or be refused, as the contract allows |

@@ -16,6 +16,9 @@ and the values of the template's own variables. The renderer says what those are
 
 Reading vLLM's runner for GPUs showed three more ways to end an engine: over 1,024 entries in `allowed_token_ids` or in `logit_bias`, and over 1,024 tokens of `bad_words`. Those get a 400 too.
 
+A second check found two ways to multiply what a template writes. `eos_token` counted as a variable of the template's, so 250 KB of it could be written for each of 4,000 messages: special tokens are now refused.
+And vLLM limits the nesting only of a schema that becomes a grammar, though some templates print every tool indented. The gateway now has that limit, 64, for all that it passes on as written.
+
 **Tests.** `cargo test -p baton-openai vllm::fields`, and `cargo xtask test-vllm tests/test_gateway_fields.py`.
 
 **Cost.** A body may have 4,096 objects, and a response's `input` 512, since vLLM takes far longer over each of those.

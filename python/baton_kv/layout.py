@@ -12,13 +12,14 @@ import os
 import re
 from collections.abc import Iterator
 from fnmatch import fnmatchcase
+from importlib.metadata import entry_points
 from typing import Any
 
 import torch
 import transformers
 import vllm
 from pydantic.fields import FieldInfo
-from vllm import envs
+from vllm import envs, plugins
 from vllm.config import VllmConfig
 from vllm.distributed.kv_transfer.kv_connector.utils import get_current_attn_backends
 from vllm.platforms import current_platform
@@ -28,6 +29,7 @@ FREE_TO_DIFFER = [
     # Where things are. `weights` covers what is in the model's folder.
     "model.model model.model_weights model.revision model.hf_config_path model.hf_token",
     "model.served_model_name load.download_dir device.device instance_id",
+    "CUDA_HOME VLLM_*_SO_PATH VLLM_GPU_NIC_PCIE_MAPPING VLLM_NIC_SELECTION_VARS *MOONCAKE_*",
     # These are applied to settings that count, or made from them.
     "model.hf_overrides model.config_format quant cache.user_specified_block_size",
     "cache._block_size_resolved VLLM_KV_CACHE_LAYOUT",
@@ -36,6 +38,7 @@ FREE_TO_DIFFER = [
     "model.*generation_config model.*logprobs* model.logits_processors model.use_fp64_gumbel",
     "model.return_sampling_mask model.enable_trace_replay structured_outputs reasoning watermark",
     "VLLM_USE_FASTOKENS VLLM_*_SAMPLER* VLLM_XGRAMMAR_* VLLM_*TOOL* VLLM_MAX_N_SEQUENCES",
+    "VLLM_MAX_*BAD_WORDS* VLLM_MAX_STOP_STRINGS VLLM_MAX_COMPLETION_PROMPTS VLLM_ENABLE_*_API*",
     # Prompts with an adapter, an image or embeddings have no pages.
     "lora model.multimodal_config model.allowed_*media* model.enable_prompt_embeds ec_transfer",
     "ec_manager VLLM_*LORA*",
@@ -50,10 +53,12 @@ FREE_TO_DIFFER = [
     "model.disable_cascade_attn kernel.ir_op_priority kernel.enable_*_warmup kernel.*_autotune",
     "load.safetensors_* load.use_tqdm_on_load VLLM_*_COMPILE* VLLM_*CUDAGRAPH* VLLM_*RAY_*",
     "VLLM_CPU_OMP_* VLLM_CPU_NUM_OF_RESERVED_CPU VLLM_DP_* VLLM_DEEPEP_* VLLM_*NCCL*",
+    "RAY_* NVCC_THREADS VLLM_DEEP_GEMM_WARMUP",
     # What is reported, and to whom.
     "observability logging profiler aux_output kv_events kv_transfer shutdown_timeout",
     "VLLM_*_HOST VLLM_*_PORT VLLM_*_IP VLLM_*TIMEOUT* VLLM_LOG* VLLM_*_LOGGING VLLM_*_LOGO",
     "VLLM_DEBUG_* VLLM_USAGE_* VLLM_BUILD_* VLLM_IMAGE_TAG VLLM_ALLOW_INSECURE_SERIALIZATION",
+    "VLLM_PROCESS_NAME_PREFIX VLLM_*_FOR_PROFILING VLLM_GC_DEBUG VLLM_KV_EVENTS_* VERBOSE",
 ]
 
 # A value that is not like this is given as a digest.
@@ -70,6 +75,7 @@ def layout(config: VllmConfig, rank: int, shape: str) -> str:
         # `fp8` is not the same format on every device.
         "platform": f"{current_platform.device_name}/{current_platform.fp8_dtype()}",
         "worker": [parallel.worker_cls, parallel.worker_extension_cls],
+        "plugins": _plugins(),
         "rank": f"{rank}/{parallel.tensor_parallel_size}",
         "shape": shape,
         "attention": "+".join(it.get_name() for it in get_current_attn_backends(config)),
@@ -83,6 +89,14 @@ def layout(config: VllmConfig, rank: int, shape: str) -> str:
     variables = envs.compile_factors().keys() & os.environ.keys()
     fields |= {name: os.environ[name] for name in sorted(variables) if _counts(name)}
     return " ".join(f"{key}={_word(value)}" for key, value in fields.items())
+
+
+def _plugins() -> list[str]:
+    """vLLM loads every one that is installed, and any may replace a model or a layer."""
+    groups = plugins.DEFAULT_PLUGINS_GROUP, plugins.PLATFORM_PLUGINS_GROUP
+    found = (it for group in groups for it in entry_points(group=group))
+    others = (it for it in found if it.module != __package__)
+    return sorted({f"{it.value}@{it.dist and it.dist.version}" for it in others})
 
 
 def _counts(name: str) -> bool:

@@ -13,26 +13,34 @@ from .trials import Grammar, Trials, Unfit, Untried
 
 # Only a body with one of these is parsed here.
 FIELDS = [b'"structured_outputs":', b'"response_format":', b'"text":{', b'"bad_words":']
+FIELDS += [b'"tools":']
 BAD_WORDS_LETTERS_MAX = 16 << 10
 
 
 async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -> Response:
     tenant = "".join(parse_qs(scope["query_string"].decode()).get("tenant", []))
     body, field, tried = await Request(scope, receive).body(), None, []
+    renderer = scope["app"].state.online_renderer
     try:
         request = json.loads(body) if any(it in body for it in FIELDS) else {}
         if words := request.get(field := "bad_words"):
-            _check_bad_words(words, scope["app"].state.online_renderer.renderer.get_tokenizer())
+            _check_bad_words(words, renderer.renderer.get_tokenizer())
         # vLLM converts some of these while it renders.
         for field, outputs in _asked_for(request):  # noqa: B007 - an error names it
+            if tried:
+                raise Unfit("another field has a grammar too, and vLLM would obey only one")
             tried.append(grammar := _grammar(outputs))
             await trials.run(tenant, grammar)
-        answer, field = await _call(app, scope, body, receive), "tools"
+        if (tools := request.get(field := "tools")) and _converts_tools(renderer.parser):
+            await trials.run(tenant, _as_converted(tools))
+        answer = await _call(app, scope, body, receive)
         if answer.status_code == 200 and b'"structured_outputs":{' in (text := bytes(answer.body)):
             rendered = json.loads(text)
             for it in rendered if isinstance(rendered, list) else [rendered]:
                 outputs = it["sampling_params"].get("structured_outputs")
                 if outputs and (grammar := _grammar(outputs)) not in tried:
+                    if grammar[0] == "json_schema" and request.get("tool_choice") == "required":
+                        _check_nestable(grammar[1])
                     await trials.run(tenant, grammar)
     except (Unfit, RecursionError) as error:
         why = f"`{field}` cannot be used: {error}." if field else "The body is nested too deeply."
@@ -87,6 +95,30 @@ def _grammar(outputs: dict[str, Any]) -> Grammar:
         case [(kind, text)]:
             return kind, text
     raise Unfit("it must have exactly one kind of constraint")
+
+
+def _converts_tools(parser: type | None) -> bool:
+    """Cohere's has xgrammar convert their schemas while vLLM renders, and leaves only the result."""
+    return any(it.__name__ == "CohereCommandParser" for it in getattr(parser, "__mro__", ()))
+
+
+def _as_converted(tools: list[Any]) -> Grammar:
+    """All in one trial, since they are converted in one go."""
+    calls = []
+    for tool in tools:
+        schema = dict(tool["function"].get("parameters", {}))
+        definitions = {key: schema.pop(key) for key in ("$defs", "definitions") if key in schema}
+        call = {"type": "object", "properties": {"parameters": schema}} | definitions
+        calls.append({"type": "json_schema", "json_schema": call})
+    text = json.dumps({"type": "structural_tag", "format": {"type": "or", "elements": calls}})
+    _check_nestable(text)
+    return "structural_tag", text
+
+
+def _check_nestable(schemas: str) -> None:
+    """vLLM puts a tool's schema within one of its own, which `#` then stands for."""
+    if '"$ref": "#"' in schemas:
+        raise Unfit("a `$ref` to `#` cannot be enforced here. Point it at one of `$defs`")
 
 
 def _check_bad_words(words: list[str], tokenizer: Any) -> None:

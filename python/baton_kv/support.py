@@ -3,6 +3,7 @@
 import torch
 from vllm import envs
 from vllm.config import VllmConfig
+from vllm.transformers_utils.config import iter_rope_parameters
 from vllm.v1.kv_cache_interface import (
     AttentionSpec,
     FullAttentionSpec,
@@ -26,6 +27,7 @@ def check_support(config: VllmConfig, cache: KVCacheConfig) -> int:
     model, parallel = config.model_config, config.parallel_config
     specs = [it for group in cache.kv_cache_groups for it in _layers(group.kv_cache_spec)]
     attention = [it for it in specs if isinstance(it, AttentionSpec)]
+    ropes = {it.get("rope_type", "") for it in iter_rope_parameters(model.hf_text_config)}
     unsupported = {
         "pipeline parallelism": parallel.pipeline_parallel_size > 1,
         "context parallelism": (
@@ -37,6 +39,11 @@ def check_support(config: VllmConfig, cache: KVCacheConfig) -> int:
             or model.is_encoder_decoder
             or not getattr(model.hf_text_config, "is_causal", True)
             or any(getattr(it, "non_causal", False) for it in specs)
+        ),
+        # Transformers picks them anew in each step, by the longest sequence in the batch.
+        "rotary factors that change as it runs": (
+            any(it == "longrope" or "dynamic" in it for it in ropes)
+            and model.using_transformers_backend()
         ),
         "a KV cache that is not of full attention": (
             len(cache.kv_cache_groups) != 1

@@ -340,6 +340,9 @@ def test_answers_resume_after_their_gateway_is_killed(fleet: Fleet, judge: Judge
     resumed = [it for it in streams if it.connections > 1]
     assert any(it.tenant == "temperature-1" for it in resumed)
     # A replay is no resume, and one of a pair may refuse it while the other is away.
+    for stream in resumed:
+        replay = Stream(stream.request, stream.tenant, stream.id).read(other.api)
+        assert replay.text == stream.text or replay.status in (429, 503)
     doomed.start()
     doomed.wait_until_ready()
     for stream in resumed:

@@ -249,6 +249,26 @@ def test_no_argument_reaches_the_tokenizer(fleet: Fleet) -> None:
         assert "is not supported" in refusal(fleet, route, {"chat_template_kwargs": padding})
 
 
+def test_a_client_cannot_replace_a_special_token(fleet: Fleet) -> None:
+    fields = {"chat_template_kwargs": {"eos_token": "a" * 200_000}}
+    assert "is not supported" in refusal(fleet, CHAT, fields)
+
+
+def test_of_two_grammars_neither_is_dropped(fleet: Fleet) -> None:
+    fields = formatted(CITY) | {"structured_outputs": {"json": {"type": "integer"}}}
+    assert "only one" in refusal(fleet, CHAT, fields)
+
+
+def test_continuous_usage_is_in_every_event(fleet: Fleet) -> None:
+    options = {"include_usage": True, "continuous_usage_stats": True}
+    for route, fields in [(CHAT, {}), (CHAT, tool(CITY)), (COMPLETIONS, {})]:
+        text = post(fleet, route, fields | {"stream": True, "stream_options": options}).text
+        usages = [json.loads(it)["usage"] for it in re.findall(r"^data: ({.*)", text, re.MULTILINE)]
+        counts = [it["completion_tokens"] for it in usages]
+        assert len(counts) > 2 and counts == sorted(counts)
+        assert len({it["prompt_tokens"] for it in usages}) == 1
+
+
 @pytest.mark.parametrize(
     ("route", "fields", "why"),
     [

@@ -29,6 +29,17 @@ def test_a_string_of_limited_length_is_strict_json(trier: Trier) -> None:
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_a_property_keeps_its_type_however_its_name_is_written(trier: Trier) -> None:
+    from xgrammar import Grammar, testing
+
+    rules = {"properties": {"a": {"type": "integer"}}, "additionalProperties": True}
+    answer = r'{"\u0061": "x"}'
+    with suppress(Unfit):
+        trier.run(schema(rules))
+        assert not testing._is_grammar_accept_string(Grammar.from_json_schema(rules), answer)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_a_grammar_that_passes_its_trial_is_cheap_for_a_decode(trier: Trier) -> None:
     from xgrammar import GrammarCompiler
 

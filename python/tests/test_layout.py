@@ -123,10 +123,32 @@ def test_so_does_a_setting_that_a_later_vllm_adds() -> None:
     assert "mamba.novelty=2" in words(changed(mamba_config=later(novelty=2)))
 
 
+def test_so_does_a_plugin_that_is_installed(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    usual = words(changed())
+    (package := tmp_path / "mine-1.dist-info").mkdir()
+    (package / "METADATA").write_text("Name: mine\nVersion: 1\n")
+    (package / "entry_points.txt").write_text("[vllm.general_plugins]\nmine = mine:register\n")
+    monkeypatch.syspath_prepend(tmp_path)
+    assert words(changed()) != usual
+
+
 def test_so_does_the_kind_of_fp8() -> None:
     usual = words(changed())
     with mock.patch("baton_kv.layout.current_platform.fp8_dtype", lambda: torch.float8_e4m3fnuz):
         assert words(changed()) != usual
+
+
+@pytest.mark.parametrize(
+    "name", ["VLLM_PROCESS_NAME_PREFIX", "CUDA_HOME", "VLLM_GPU_NIC_PCIE_MAPPING", "VERBOSE"]
+)
+def test_a_variable_of_the_machine_or_the_stage_does_not(
+    name: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    usual = words(changed())
+    monkeypatch.setenv(name, "1")
+    assert words(changed()) == usual
 
 
 def test_the_stages_may_differ_in_place_memory_and_batching(
@@ -170,6 +192,15 @@ def test_the_connector_refuses_what_no_layout_covers(
 ) -> None:
     with pytest.raises(ValueError, match=why):
         connector(changed(**settings), dataclasses.replace(SPEC, **spec))
+
+
+@pytest.mark.parametrize("kind", ["dynamic", "longrope"])
+def test_the_connector_refuses_rotary_factors_that_follow_the_batch(kind: str) -> None:
+    config = changed(**{"model_config.hf_text_config.rope_parameters": {"rope_type": kind}})
+    connector(config)
+    is_used = mock.patch.object(type(config.model_config), "using_transformers_backend")
+    with is_used, pytest.raises(ValueError, match="rotary factors"):
+        connector(config)
 
 
 def test_the_connector_refuses_a_vllm_that_lacks_a_function_that_it_wraps(

@@ -26,7 +26,7 @@ use std::sync::Arc;
 
 use baton_protocol::{Tokenizer, Vocabulary};
 
-pub use self::dialect::{Ask, DIALECTS, Dialect};
+pub use self::dialect::{Ask, DIALECTS, Dialect, Usage};
 pub use self::error::status;
 pub use self::http::Tls;
 pub use self::keys::ApiKeys;

@@ -7,6 +7,7 @@ use serde_json::Value;
 
 use super::*;
 use crate::DIALECTS;
+use crate::dialect::Usage;
 
 const MODEL: &str = "a \"quoted\" model";
 
@@ -100,7 +101,7 @@ impl Case {
         }
         let mut cursor = Cursor::start(RequestKey([0; 16]), BodyDigest::of("", b""));
         cursor.advance(&log[..skipped]);
-        let envelope = Envelope::new(RequestName::of("id"), skipped as u32, framing, true);
+        let envelope = Envelope::new(RequestName::of("id"), skipped as u32, framing, Usage::Last);
         let renderer = Renderer::new(model, DIALECTS[self.dialect], envelope, stop);
         (renderer, Unread { start: Some(Box::new(cursor)), ..Unread::default() }, log)
     }
@@ -225,4 +226,26 @@ fn a_long_closing_event_is_rendered_in_pieces_and_an_error_waits_for_its_end() {
 fn an_error_waits_for_only_one_closing_event() {
     let events = events_around_an_error(10_050);
     assert_eq!(events.len(), 2, "more closing events began");
+}
+
+#[test]
+fn with_continuous_usage_each_event_counts_the_tokens_up_to_its_end() {
+    for dialect in [0, 1] {
+        let case = Case { pieces: vec![b"a".into(); 3], stop: Vec::new(), dialect };
+        let (mut renderer, mut unread, log) = case.begin(Framing::IdFields, 1);
+        let usage = Usage::Continuous { prompt_tokens: 7 };
+        renderer.envelope = Envelope::new(RequestName::of("id"), 1, Framing::IdFields, usage);
+        unread.tokens.extend_from_slice(&log[1..]);
+        unread.end = Some(Box::new(Ok(Ending { completion_tokens: 3, ..ending(&log) })));
+        let mut bytes = Vec::new();
+        while !renderer.has_ended && renderer.take(&mut unread) {
+            renderer.render(1, &mut bytes);
+        }
+        let body = String::from_utf8(bytes).unwrap();
+        let data = body.lines().filter_map(|it| it.strip_prefix("data: "));
+        let usage = |it| serde_json::from_str::<Value>(it).unwrap()["usage"].take();
+        let usages = Vec::from_iter(data.filter(|&it| it != "[DONE]").map(usage));
+        assert_eq!(Vec::from_iter(usages.iter().map(|it| &it["completion_tokens"])), [2, 3, 3, 3]);
+        assert_eq!([&usages[0]["prompt_tokens"], &usages[0]["total_tokens"]], [7, 9]);
+    }
 }

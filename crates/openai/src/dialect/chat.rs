@@ -83,6 +83,7 @@ impl Dialect for ChatCompletions {
         bytes.extend_from_slice(br#""content":""#);
         escape(text, bytes);
         bytes.extend_from_slice(br#""},"finish_reason":null}]"#);
+        envelope.usage_so_far(id.tokens, bytes);
         envelope.id_field(id, bytes);
     }
 
@@ -101,7 +102,7 @@ impl Dialect for ChatCompletions {
         } else {
             begin_delta(model, envelope, bytes);
             let role = if envelope.has_begun { "" } else { r#""role":"assistant""# };
-            _ = write!(bytes, "{role}}},\"finish_reason\":\"{reason}\"}}]}}\n\n");
+            _ = write!(bytes, r#"{role}}},"finish_reason":"{reason}"}}]"#);
             CHUNK.end_stream(model, envelope, ending, bytes);
         }
         Vec::new()
@@ -117,9 +118,9 @@ pub(crate) struct Message {
 /// The first event of a stream whose message comes all at once.
 pub(crate) fn begin_parsed(model: &Model, envelope: &Envelope, bytes: &mut Vec<u8>) {
     begin_delta(model, envelope, bytes);
-    bytes.extend_from_slice(
-        b"\"role\":\"assistant\",\"content\":\"\"},\"finish_reason\":null}]}\n\n",
-    );
+    bytes.extend_from_slice(br#""role":"assistant","content":""},"finish_reason":null}]"#);
+    envelope.usage_so_far(envelope.skipped, bytes);
+    bytes.extend_from_slice(b"}\n\n");
 }
 
 /// The rest of it, or a whole answer. `id` is `None` if the client has had the message.
@@ -142,10 +143,11 @@ pub(crate) fn end_parsed(
         envelope.id_line(id, bytes);
         CHUNK.begin_event(model, envelope, bytes);
         _ = write!(bytes, r#"{{"index":0,"delta":{fields},"finish_reason":null}}]"#);
+        envelope.usage_so_far(id.tokens, bytes);
         envelope.id_field(id, bytes);
     }
     begin_delta(model, envelope, bytes);
-    _ = write!(bytes, "}},\"finish_reason\":\"{finish_reason}\"}}]}}\n\n");
+    _ = write!(bytes, r#"}},"finish_reason":"{finish_reason}"}}]"#);
     CHUNK.end_stream(model, envelope, ending, bytes);
 }
 

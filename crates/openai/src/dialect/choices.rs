@@ -5,7 +5,7 @@ use std::io::Write;
 
 use baton_gateway::Ending;
 
-use super::Envelope;
+use super::{Envelope, Usage};
 use crate::Model;
 
 /// A kind of JSON object: how its `id` begins, and its `object`.
@@ -35,7 +35,7 @@ impl Object {
         self.begin(model, envelope, bytes);
     }
 
-    /// All that follows a stream's `finish_reason`.
+    /// All that follows the `choices` with a stream's `finish_reason`.
     pub(super) fn end_stream(
         self,
         model: &Model,
@@ -43,7 +43,9 @@ impl Object {
         ending: &Ending,
         bytes: &mut Vec<u8>,
     ) {
-        if envelope.include_usage {
+        envelope.usage_so_far(ending.completion_tokens, bytes);
+        bytes.extend_from_slice(b"}\n\n");
+        if envelope.usage != Usage::Omitted {
             self.begin_event(model, envelope, bytes);
             bytes.push(b']');
             usage(ending, bytes);

@@ -72,6 +72,7 @@ impl Dialect for Completions {
         escape(text, bytes);
         if envelope.framing != Framing::Whole {
             bytes.extend_from_slice(br#"","finish_reason":null}]"#);
+            envelope.usage_so_far(id.tokens, bytes);
             envelope.id_field(id, bytes);
         }
     }
@@ -88,7 +89,6 @@ impl Dialect for Completions {
         if envelope.framing == Framing::Whole {
             usage(ending, bytes);
         } else {
-            bytes.extend_from_slice(b"}\n\n");
             COMPLETION.end_stream(model, envelope, ending, bytes);
         }
         Vec::new()

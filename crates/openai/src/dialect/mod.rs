@@ -65,7 +65,19 @@ pub struct Ask {
     pub sampling: Sampling,
     pub stop: Option<StopMatcher>,
     pub stream: bool,
-    pub include_usage: bool,
+    pub usage: Usage,
+}
+
+/// Which of a stream's events count its tokens.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Usage {
+    Omitted,
+    /// One after the text.
+    Last,
+    /// That one, and every one before it.
+    Continuous {
+        prompt_tokens: u32,
+    },
 }
 
 /// An event with the whole text in a JSON string, between these.
@@ -83,7 +95,7 @@ pub struct Envelope {
     skipped: u32,
     /// How many events this connection has had, where the dialect numbers them.
     events: u32,
-    include_usage: bool,
+    usage: Usage,
     pub(crate) framing: Framing,
     /// Some text has been written.
     pub(crate) has_begun: bool,
@@ -100,12 +112,7 @@ pub(crate) enum Framing {
 }
 
 impl Envelope {
-    pub(crate) fn new(
-        name: RequestName,
-        skipped: u32,
-        framing: Framing,
-        include_usage: bool,
-    ) -> Self {
+    pub(crate) fn new(name: RequestName, skipped: u32, framing: Framing, usage: Usage) -> Self {
         let digit = |index: usize| name.0[index / 2] >> (4 - 4 * (index % 2)) & 15;
         let name = std::array::from_fn(|index| b"0123456789abcdef"[usize::from(digit(index))]);
         let since_epoch = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
@@ -114,7 +121,7 @@ impl Envelope {
             created: since_epoch.as_secs() as u32,
             skipped,
             events: 0,
-            include_usage,
+            usage,
             framing,
             has_begun: false,
         }
@@ -127,6 +134,18 @@ impl Envelope {
             bytes.extend_from_slice(b"id: ");
             id.write(bytes);
             bytes.push(b'\n');
+        }
+    }
+
+    /// Follows the `choices` of an event that ends after so many tokens.
+    #[inline]
+    fn usage_so_far(&self, completion_tokens: u32, bytes: &mut Vec<u8>) {
+        if let Usage::Continuous { prompt_tokens } = self.usage {
+            let total_tokens = prompt_tokens + completion_tokens;
+            _ = write!(
+                bytes,
+                r#","usage":{{"prompt_tokens":{prompt_tokens},"completion_tokens":{completion_tokens},"total_tokens":{total_tokens}}}"#
+            );
         }
     }
 

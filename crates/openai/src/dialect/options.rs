@@ -11,7 +11,7 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 
-use super::{Ask, check_model};
+use super::{Ask, Usage, check_model};
 use crate::Model;
 
 /// For a request that names no limit. The legacy completions route has a default of its own.
@@ -115,7 +115,10 @@ impl Options<'_> {
             sampling: Sampling { ignore_eos: self.ignore_eos == Some(true), ..Sampling::default() },
             stop: stop.map(|strings| StopMatcher::new(model.vocabulary.clone(), &strings)),
             stream: self.stream == Some(true),
-            include_usage: self.stream_options.is_some_and(|it| it.include_usage == Some(true)),
+            usage: match self.stream_options {
+                Some(StreamOptions { include_usage: Some(true) }) => Usage::Last,
+                _ => Usage::Omitted,
+            },
         })
     }
 }

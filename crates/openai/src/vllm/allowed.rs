@@ -131,8 +131,10 @@ const REFUSED: &[Field] = &[
     ("modalities", Only("[\"text\"]")), ("audio", NEVER), ("web_search_options", NEVER),
     ("previous_response_id", NEVER), ("previous_input_messages", NEVER), ("conversation", NEVER),
     ("background", Only("false")),
-    ("stream_options", May(Object(&[&[("continuous_usage_stats", Only("false"))]]))),
+    ("stream_options", May(Object(&[&[CONTINUOUS_USAGE]]))),
 ];
+
+pub(super) const CONTINUOUS_USAGE: Field = ("continuous_usage_stats", May(Bool));
 
 /// These are checked, and then vLLM has no use for them.
 pub(super) const UNTOLD: [&str; 2] = ["stream_options", "include"];

@@ -60,6 +60,10 @@ pub(super) const ANY: usize = usize::MAX;
 /// In the arguments of all calls. vLLM builds that many lists in about 0.1 s.
 const BRACKETS_MAX: usize = 1 << 17;
 
+/// A template may print a schema indented, in time and space that grow with its depth times its length.
+const DEPTH_MAX: usize = 64;
+pub(super) const TOO_DEEP: &str = "is nested too deeply";
+
 /// The listed fields that an object has, in its order. A null counts as absent.
 pub(super) type Found<'a> = Vec<(&'static Field, &'a RawValue)>;
 
@@ -133,6 +137,7 @@ impl Writer {
             return Err(wrong());
         }
         let fits = match shape {
+            Shape::Schema if is_too_deep(json) => return Err(Fault::new(TOO_DEEP)),
             Shape::Bool | Shape::Schema => true,
             Shape::Integer => parsed::<f64>(json).is_some_and(|it| it.fract() == 0.0),
             Shape::Number => parsed::<f64>(json).is_some(),
@@ -311,6 +316,20 @@ pub(super) fn is_same(json: &RawValue, other: &str) -> bool {
         value => Some(value),
     };
     json.get().len() <= 64 && value(json.get()) == value(other)
+}
+
+pub(super) fn is_too_deep(json: &RawValue) -> bool {
+    let (mut bytes, mut depth, mut is_in_string) = (json.get().bytes(), 0, false);
+    while let Some(byte) = bytes.next().filter(|_| depth <= DEPTH_MAX) {
+        match byte {
+            b'\\' => _ = bytes.next(),
+            b'"' => is_in_string = !is_in_string,
+            b'[' | b'{' if !is_in_string => depth += 1,
+            b']' | b'}' if !is_in_string => depth -= 1,
+            _ => {}
+        }
+    }
+    depth > DEPTH_MAX
 }
 
 fn case_of(tag: &str, cases: &[(&[&str], Shape)], object: &RawValue) -> Result<Shape, Fault> {

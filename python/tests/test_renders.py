@@ -1,0 +1,86 @@
+"""What a renderer lets through to vLLM's parsers, with no vLLM running."""
+
+import json
+from collections.abc import Iterator
+from contextlib import closing
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
+
+import pytest
+import vllm
+from clients import Json
+from starlette.responses import JSONResponse
+from starlette.types import Message, Receive, Scope, Send
+from trier import Trier
+from vllm.entrypoints.openai.chat_completion.protocol import ChatCompletionToolsParam
+from vllm.tool_parsers.utils import get_json_schema_from_tools
+
+from baton_kv.renders import render
+
+TREE = {"type": "object", "properties": {"left": {"$ref": "#"}}}
+NODE = {"type": "object", "properties": {"left": {"$ref": "#/$defs/node"}}}
+NAMED_TREE = NODE | {"$defs": {"node": NODE}}
+
+
+class CohereCommandParser:
+    """vLLM's own needs a package that is not installed."""
+
+
+@pytest.fixture(scope="module")
+def trier() -> Iterator[Trier]:
+    with closing(Trier()) as trier:
+        yield trier
+
+
+def refusal(trier: Trier, parser: type | None, parameters: Json, choice: Any = "auto") -> str:
+    """Empty if vLLM rendered it. It makes a grammar as it does for a parser with no tags."""
+    tools = [{"type": "function", "function": {"name": "f", "parameters": parameters}}]
+    body = json.dumps({"tools": tools, "tool_choice": choice}).encode()
+
+    async def app(scope: Scope, receive: Receive, send: Send) -> None:
+        schema = get_json_schema_from_tools(choice, [ChatCompletionToolsParam(**tools[0])])
+        params = {"structured_outputs": schema and {"json": schema}}
+        await JSONResponse({"sampling_params": params})(scope, receive, send)
+
+    async def receive() -> Message:
+        return {"type": "http.request", "body": body}
+
+    state = SimpleNamespace(online_renderer=SimpleNamespace(parser=parser))
+    scope = {"type": "http", "query_string": b"", "app": SimpleNamespace(state=state)}
+    answer = trier.loop.run_until_complete(render(app, trier.trials, scope, receive))
+    return "" if answer.status_code == 200 else json.loads(bytes(answer.body))["error"]["message"]
+
+
+@pytest.mark.parametrize(
+    "rules",
+    [
+        {"type": "string", "pattern": "(" * 100_000 + "a" + ")" * 100_000},
+        {"type": "integer", "multipleOf": 7},
+        {"$ref": "#"},
+    ],
+    ids=["deadly", "unenforced", "root"],
+)
+def test_a_tools_schema_is_tried_before_coheres_parser_converts_it(
+    trier: Trier, rules: Json
+) -> None:
+    schema = {"type": "object", "properties": {"a": rules}}
+    assert refusal(trier, CohereCommandParser, schema).startswith("`tools` cannot be used")
+    assert not refusal(trier, None, schema)
+
+
+def test_no_other_parser_converts_a_schema() -> None:
+    folders = [Path(vllm.__file__).parent / it for it in ("parser", "reasoning", "tool_parsers")]
+    codes = [file.read_text() for it in folders for file in it.rglob("*.py")]
+    [code] = [it for it in codes if "from_json_schema(" in it]
+    assert f"class {CohereCommandParser.__name__}(" in code
+
+
+def test_a_tools_schema_is_not_taken_for_the_list_of_calls(trier: Trier) -> None:
+    assert "a `$ref` to `#`" in refusal(trier, None, TREE, "required")
+
+
+@pytest.mark.parametrize("parser", [None, CohereCommandParser])
+@pytest.mark.parametrize("parameters", [NAMED_TREE, {}])
+def test_an_ordinary_tool_passes(trier: Trier, parser: type | None, parameters: Json) -> None:
+    assert not refusal(trier, parser, parameters, "required")
