@@ -8,9 +8,14 @@
 One that is leaving too says so, and the next takes its place. If no heir can be reached while a member is silent, it waits until its records have expired. Heirs pass these records on as they do their own.
 A cancel that is under way stops waiting for a maker that has left, and asks again of a home that had not yet heard the goodbye.
 
-**The tests.** `cargo test -p baton-sim -- a_scale_in_loses_no_cancel a_rolling_restart_forgets_no_id`. In the model check, `leaving_everything_to_a_gateway_that_is_leaving_is_found_out` and `an_answer_from_before_a_bequest…`.
+That wait caused a bug of its own. The goodbye follows the last claim, and a client that was still reading a finished answer kept its claim, so it could hold a gateway past `--drain-timeout` for as long as it liked. The limit now ends those too.
+
+**The tests.** `cargo test -p baton-sim -- a_scale_in_loses_no_cancel a_rolling_restart_forgets_no_id the_end_of_a_drain`. In the model check, `leaving_everything_to_a_gateway_that_is_leaving_is_found_out` and `an_answer_from_before_a_bequest…`.
 
 **The cost.** A drain takes a round trip longer, and a second more for every 33,000 cancels or IDs that the gateway remembers. With no heir in reach it takes up to 61 s more, as it does for one of a pair whose partner is lost.
 A cancel that reaches a gateway between its goodbye and its exit gets 503.
 
 **What is left.** If every gateway that knows of each other drains at once, they take it that the fleet is stopping. One that starts at that moment, unknown to them, inherits nothing.
+They could only stay for a minute in case one comes, on every stop of a fleet.
+
+With no heir in reach, two promises conflict: to exit at `--drain-timeout`, and to lose no cancel in a drain. Its records are nowhere else, so one must give. A late exit is the lesser harm.

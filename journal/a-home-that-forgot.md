@@ -7,7 +7,8 @@ By reading, a home whose table was full would do so too.
 
 **The fix** is in [`home.rs`](../crates/registry/src/home.rs). A home forgets no holder, and a claim that is turned away undoes only itself. A home with no room for an ID does not grant it.
 A request with no ID must be served all the same, so it is recorded while it runs. When a home has had to drop such a record, or one that was handed over, it grants none of that tenant's own IDs until the record would have expired.
+Its handovers lack that record too, so they say so, and whoever catches up from it refuses likewise.
 
-**The tests.** `cargo test -p baton-registry -- duplicates_that_are_turned_away a_home_that_is_full`, and `cargo test -p baton-sim duplicates_that_are_turned_away`.
+**The tests.** `cargo test -p baton-registry -- duplicates_that_are_turned_away a_home_that_is_full catches_up_from_a_full_one`, and `cargo test -p baton-sim duplicates_that_are_turned_away`.
 
 **The cost.** Once a home knows two million IDs, a tenant with over 100,000 of them gets `busy` for its own IDs. At three million every tenant does. Dropped records are noted by the first byte of the tenant's hash, so one other tenant in 256 shares that minute.

@@ -21,4 +21,4 @@ The StatefulSet therefore updates only on deletion, and the same script does the
 **The tests.** In `lost_gateways`: `a_killed_gateway_is_named…`, `a_gateway_can_be_retired_though…`, `retire_refuses…`, `a_rolling_restart…`, `beyond_loopback…` and `a_gateway_that_knows_too_few…`. The alerts have a `promtool` test.
 
 **The cost.** [In availability](../docs/deploying.md#when-a-gateway-is-lost), until somebody acts. A gateway beyond loopback needs one more flag, and Kubernetes a third gateway and a volume.
-Half of a pair's new IDs are refused while one is frozen, so `clients_of_a_gateway_that_goes_silent…` now has three gateways, and a pair's resumes have a test of their own.
+A pair's new IDs are refused while one is frozen, so `clients_of_a_gateway_that_goes_silent…` now has three gateways, and a pair's resumes have a test of their own.

@@ -141,6 +141,32 @@ Seeds below 6,000,000,000 keep their requests and faults. Their gateways are now
 | A starting gateway's 503 was excused for 120 ms, and for longer behind a slow link (`slow_introduction`) | Stricter: only while a fault keeps it from the list. What is left is a gateway with no `--min-gateways` above one, which waits for a worker. That is a known issue |
 | A gateway that has said goodbye may answer a cancel with 503 | New. It is no member in its last 250 ms, and the others do not answer it |
 
+### The verdicts of an independent check on those, and on the registry's tests
+
+| Change | As strict? |
+|---|---|
+| The judge, `registry_tests.rs`, `regressions.rs` and `nonsense.rs`, as above | Yes, or as the contract demands. A cancel's minute is counted from its sending, and so ends up to 200 ms early |
+| The new excuses for a 503: after a goodbye, and while a gateway is kept from the list | Yes: in both it cannot reach those that must hear. Any other 503 of a starting gateway is no longer excused |
+| A 503 while the list may have lost a retirement | **Wider than it need be.** It does not ask whether that gateway had already read the retirement. No older seed retires a gateway, and it hides no false 200 |
+| An error for a long resume, and `unavailable` after a minute with no workers | The first is the contract's. The second looks for a fault only at the two ends of that minute. Neither hides a wrong token |
+| `…only_a_wiped_list_confirms_no_cancel` waits 110 ms for its 503, which used to come at once | Yes. It still demands that the first answer is an error, within the 200 ms |
+| The model check's two masked mistakes became written orders | Yes: each must break the promise with its mistake, and none without. A search no longer finds them |
+| Its searches deliver handovers and a newcomer's first round at once | **Not in the searches**, which now miss orders with a slow handover. Only the walks have those, and they sample. The fleets and faults are the same, and a latecomer has fewer excuses |
+| `Leave` became a kill and a retirement, or a drain | Yes. To leave the list no longer removes a gateway |
+| `a_goodbye_does_not_make_a_gateway_forgotten_while_it_is_calling` is gone | Obsolete: a goodbye is now proof, and is said only when no stream is left. `a_retired_gateway_that_calls…` has the demand for anyone else's word |
+| `clients_of_a_gateway_that_goes_silent…` has three gateways | Yes, with the same load and assertions, and `one_of_a_pair_resumes_every_stream…` beside it. A pair no longer serves new IDs, as the contract allows |
+| `hosts_that_each_run…` gives `--min-gateways 1`. The manifests' test runs three gateways, and waits for `baton status` | Yes. Nothing else changed |
+
+That check made these changes itself, when a pair stopped granting new IDs alone.
+
+| Change | Why |
+|---|---|
+| `a_pair_that_is_parted…` demands that neither side serves a new ID, and not exactly one | That is the new rule |
+| Taking a refused dial for a death needs two faults to give two bodies, and not one | Both sides must now make the mistake |
+| The model check lets a rival claim an ID whose maker it has never heard of | Stricter: it was excused |
+| `old-incarnation` has a third gateway, with no clients | The second must go on filling a pool while the first is frozen. The traffic and faults are the same |
+| `a_gateway_starts_under_a_name…` starts that gateway again if it exits | It needed a peer to answer within 500 ms. With no census it would exit every time, and the test would fail |
+
 ### Limits, keys, proxies and late cancels
 
 An independent check read these changes.

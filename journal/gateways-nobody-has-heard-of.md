@@ -8,12 +8,12 @@
 
 - A gateway confirms no cancel and grants no client's ID until it knows `--min-gateways` names, and its own record is on the list. With a file it also greets them all before it grants.
 - An ID that a gateway makes up bears a mark, and its maker's name and life. Its cancel gets 200 only once that life or a later one has answered, or is known to be over. So every gateway serves requests with no ID from its start, whoever is silent.
-- Another body under such an ID must ask the maker too, which may have told no home.
+- Another body under such an ID must ask the maker too, which may have told no home. A gateway that has never heard of the maker refuses it, unless that life is known to be over.
 
 The life has 48 bits in the ID, so that lives compare rightly however far apart they are. A hash of a client's ID never bears the mark.
 
-**The tests.** `cargo test -p baton-sim -- knows_fewer_than_the_fleet nor_one_of_a_made_up_id joins_while_one_is_lost`. In the model check, `taking_a_wiped_list…` and `confirming_a_cancel_without_the_ids_maker…`.
+**The tests.** `cargo test -p baton-sim -- knows_fewer_than_the_fleet nor_one_of_a_made_up_id joins_while_one_is_lost`. In the model check, `taking_a_wiped_list…`, `confirming_a_cancel_without_the_ids_maker…` and `an_id_that_an_unknown_gateway_made_up…`.
 
-**The cost.** Made-up IDs, and the `id` of every answer, are 16 characters longer. The cancel of one whose maker nobody remembers gets 503 for good. A gateway that starts in a fleet smaller than its `--min-gateways` serves only requests with no ID, and says so.
+**The cost.** Made-up IDs, and the `id` of every answer, are 16 characters longer. The cancel of one whose maker nobody remembers gets 503 for good, and its retry from the first token `busy`. A gateway that starts in a fleet smaller than its `--min-gateways` serves only requests with no ID, and says so.
 
-**What is left.** With the list lost and too low a `--min-gateways`, a gateway that restarts sees exactly a new fleet. And a gateway that has never heard of an ID's maker, or knows it to have left, cannot refuse another body under an ID that the maker told no home of.
+**What is left.** With the list lost and too low a `--min-gateways`, a gateway that restarts sees exactly a new fleet: the same flags, an empty list and no callers. A new fleet must confirm cancels, so no rule can mend that.

@@ -18,9 +18,10 @@ And when a killed gateway came back as a worker of the same name, its partner ke
 - Of two that start at once, the one whose record is written first keeps the name. A gateway that finds itself replaced or retired ends its streams and exits. It reads that in the list, and asks the others while it is waiting for any.
 
 A gateway that cannot read etcd within a second starts with its clock's life. If the list then turns out to have a later one, it exits, and its next start gets that right. That spares a running process any change of life.
+It also exits if a peer that missed the census tells it that a later life of its name has ended. The others would forget it whenever it fell silent, and confirm the cancels of its streams.
 
 **What is left.** A predecessor that nobody can reach looks dead, so the use of its name is the operator's word that it is. With a file that names no gateway, nobody can be asked, and only the peers' refusal of a second process protects the first.
 
-**The tests.** In `lost_gateways`: `a_successor_answers_for_its_name_only_once…`, `a_worker_takes_a_gateways_name…`, `an_old_record_that_is_put_back…` and `a_gateway_starts_under_a_name_whose_last_life…`. In `baton-cluster`: those of `names.rs` and `watch.rs`.
+**The tests.** In `lost_gateways`: `a_successor_answers_for_its_name_only_once…`, `a_worker_takes_a_gateways_name…`, `an_old_record_that_is_put_back…` and `a_gateway_starts_under_a_name_whose_last_life…`, with `and_exits_if_it_hears…`. In `baton-cluster`: those of `names.rs` and `watch.rs`.
 
 **The cost.** Wire version 9, and a new form of record. A replacement under the same name no longer overlaps its predecessor's drain. A gateway's start takes half a second longer while another is silent, and 1.2 s longer if its predecessor's address drops packets.

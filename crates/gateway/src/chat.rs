@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_protocol::{
-    BLOCK_TOKENS, BlockHash, BodyDigest, Finish, RequestKey, Sampling, Tenant, TokenId,
+    BLOCK_TOKENS, BlockHash, BodyDigest, Finish, Maker, RequestKey, Sampling, Tenant, TokenId,
 };
 use smallvec::SmallVec;
 
@@ -25,6 +25,8 @@ pub struct Chat {
     pub key: RequestKey,
     /// It brought no ID, and this gateway has just made one up.
     pub has_new_id: bool,
+    /// Who made the ID up, if the client has brought it back.
+    pub maker: Option<Maker>,
     pub body: BodyDigest,
     pub prompt: Prompt,
     pub max_tokens: u32,
@@ -46,6 +48,8 @@ pub struct Early {
     pub key: RequestKey,
     pub body: BodyDigest,
     pub has_new_id: bool,
+    /// Who made the ID up, if the client has brought it back.
+    pub maker: Option<Maker>,
 }
 
 /// Tokens, and the names of their blocks. Hashing takes a while, so the connection's thread does it.

@@ -56,6 +56,10 @@ impl Clients {
         Some((deadline, id, self.connected[&id].key))
     }
 
+    pub(crate) fn finished(&self) -> impl Iterator<Item = ClientId> {
+        self.by_key.iter().map(|&(_, id)| id).filter(|id| self.connected[id].has_finished)
+    }
+
     pub(crate) fn finished_with(&self, key: RequestKey) -> impl Iterator<Item = ClientId> {
         self.with(key).filter(|id| self.connected[id].has_finished)
     }

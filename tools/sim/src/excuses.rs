@@ -59,7 +59,7 @@ impl Scenario {
         // A request with no ID is served even if every other gateway is silent.
         let brings_an_id = maker.is_none() || !std::ptr::eq(connection, first);
         // One with an ID needs those that could know it. The loss of one costs no resume, but it
-        // may be half of a pair, or have made the ID up with nobody to tell.
+        // may be one of a pair, or have made the ID up with nobody to tell.
         let is_spared = |(lost, left)| {
             lost != gateway && (connection.resumed_at > 0 || (left > 1 && maker != Some(lost)))
         };

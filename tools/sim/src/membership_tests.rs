@@ -220,13 +220,20 @@ fn a_rolling_restart_forgets_no_id() {
 }
 
 #[test]
-fn a_pair_that_is_parted_serves_each_id_on_one_side_only() {
+fn a_pair_that_is_parted_serves_no_new_id() {
     let scenario = Scenario::listed_in(ListKind::Etcd, 2);
     let harm = scenario.cut_off(SECOND);
     let scenario = scenario.with(2000..9000, harm).asking(5000..5040, None).only_at_first();
     let fates = scenario.clashing(SECOND, 5100..5140).fates(0..80);
-    for (here, there) in fates[..40].iter().zip(&fates[40..]) {
-        assert!((*here == Fate::Complete) != (*there == Fate::Complete), "{here:?}, {there:?}");
+    assert!(!fates.contains(&Fate::Complete), "{fates:?}");
+}
+
+#[test]
+fn one_of_a_pair_serves_again_what_it_has_served_itself() {
+    let scenario = Scenario::listed_in(ListKind::Etcd, 2).streaming(FIRST, 500..520, 1, None);
+    let scenario = scenario.duplicated_after(5000).with(3000..20_000, Harm::Lose(SECOND));
+    for record in scenario.play().1 {
+        assert_eq!(record.connections.iter().filter(|it| it.tokens > 0).count(), 2, "{record:?}");
     }
 }
 
@@ -237,7 +244,7 @@ fn either_of_a_pair_resumes_the_streams_of_the_other() {
     assert_eq!(fates, [Fate::Complete; 40]);
 }
 
-/// The duplicates come as the second is lost, and half of them wait in vain for its vote.
+/// The duplicates come as the second is lost, and wait in vain for its vote.
 #[test]
 fn and_does_so_beside_a_duplicate_that_it_cannot_grant() {
     Scenario::listed_in(ListKind::Etcd, 2)

@@ -22,6 +22,9 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// How often a gateway that is waiting for others asks whether they have given it up.
 const DOUBT_INTERVAL: Duration = Duration::from_secs(5);
 
+/// Within a cancel's 200 ms.
+const OUTLIVED_POLL: Duration = Duration::from_millis(100);
+
 pub(super) struct Name {
     pub me: Member,
     membership: Membership,
@@ -61,12 +64,7 @@ impl Name {
             };
             let Some(holder) = found.holder(Some(me), secret).await else {
                 let last = found.last(Some(me));
-                ensure!(
-                    last.is_none_or(|it| it.life < me.life),
-                    "--name {}: a later process has had this name, or the clock has gone back: \
-                     start this one again",
-                    me.name
-                );
+                ensure!(last.is_none_or(|it| it.life < me.life), outlived(me));
                 driver.inspect(|shell| shell.doubt_name(false));
                 return Ok(Tenure::new(me.clone(), last));
             };
@@ -95,6 +93,7 @@ impl Name {
             () = follow => {}
             () = lost.notified() => {}
             () = self.until_given_up(driver) => {}
+            () = until_outlived(driver) => return outlived(&self.me),
         }
         let name = self.me.name;
         anyhow!("--name {name}: it is retired, or another process has taken it")
@@ -118,4 +117,19 @@ impl Name {
             }
         }
     }
+}
+
+/// A gateway that did not answer the census may know of a later life, and says so when it is greeted.
+async fn until_outlived(driver: &Driver<GatewayShell>) {
+    while !driver.inspect(|shell| shell.gateway.is_outlived()) {
+        sleep(OUTLIVED_POLL).await;
+    }
+}
+
+fn outlived(me: &Member) -> Error {
+    anyhow!(
+        "--name {}: a later process has had this name, or the clock has gone back: start this one \
+         again, and if that does not help, set the clock or give it a new name",
+        me.name
+    )
 }

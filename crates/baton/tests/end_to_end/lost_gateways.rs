@@ -14,6 +14,8 @@ use crate::support::{
     wait_until,
 };
 
+const FUTURE_LIFE: u64 = 1 << 46;
+
 /// Two workers, and a list that gateways can join.
 enum Stage {
     Etcd { etcd: Etcd, _workers: Fleet },
@@ -30,6 +32,15 @@ impl Stage {
     fn on_a_file() -> Self {
         let workers = ["prefill --name prefill", "decode --name decode"].map(Lone::start).into();
         Self::File { file: NamedTempFile::new().unwrap(), workers }
+    }
+
+    /// Its file says that `b` has been retired, in a life that no clock has reached.
+    fn after_a_life_in_the_future() -> Self {
+        let stage = Self::on_a_file();
+        let Self::File { file, .. } = &stage else { unreachable!() };
+        let b = json!({"name": "b", "role": "gateway", "address": "retired", "life": FUTURE_LIFE});
+        fs::write(file, json!([b]).to_string()).unwrap();
+        stage
     }
 
     fn etcd(&self) -> &Etcd {
@@ -133,7 +144,6 @@ fn a_killed_gateway_is_named_and_waited_for_until_it_is_retired() {
 fn one_of_a_pair_resumes_every_stream_of_the_other_and_serves_requests_with_no_id() {
     let stage = Stage::on_etcd();
     let [a, b] = stage.pair();
-    // So many that each gateway is the first home of some.
     let streams = [(); 20].map(|()| Chat::new(1, 100)).map(|chat| {
         let mut stream = b.api().open(&chat);
         (stream.read_events(2), chat, stream)
@@ -307,21 +317,37 @@ fn an_old_record_that_is_put_back_hides_no_stream_and_is_overwritten() {
 
 #[test]
 fn a_gateway_starts_under_a_name_whose_last_life_is_ahead_of_its_clock() {
-    let stage = Stage::on_a_file();
+    let stage = Stage::after_a_life_in_the_future();
     let Stage::File { file, .. } = &stage else { unreachable!() };
-    let life = 1_u64 << 46;
-    let retired = json!([{"name": "b", "role": "gateway", "address": "retired", "life": life}]);
-    fs::write(file, retired.to_string()).unwrap();
     let [a, b] = stage.pair();
 
-    // Only its peer knows the life that it took.
+    // Only its peer knows the life that it took. If that one is slow to say so, it must start again.
     drop(b);
-    let b = stage.start("b");
+    let mut b = stage.start("b");
+    wait_until("it to join", || {
+        if !b.is_running() {
+            b = stage.start("b");
+        }
+        trouble(&[&b]).is_none()
+    });
     stage.list(&[("a", &a), ("b", &b)]);
     assert_normal(&b);
     drop(b);
     wait_until("it to be retired", || stage.retire("b").output().unwrap().status.success());
-    assert!(fs::read_to_string(file).unwrap().contains(&(life + 2).to_string()));
+    assert!(fs::read_to_string(file).unwrap().contains(&(FUTURE_LIFE + 2).to_string()));
+}
+
+/// The others would forget it whenever it fell silent, and confirm the cancels of its streams.
+#[test]
+fn and_exits_if_it_hears_of_that_life_only_once_it_has_started() {
+    let stage = Stage::after_a_life_in_the_future();
+    let [a, b] = stage.pair();
+    drop(b);
+    stage.list(&[]);
+    let mut b = stage.start("b");
+    stage.list(&[("a", &a)]);
+    wait_until("it to exit", || !b.is_running());
+    assert!(b.log().contains("the clock has gone back"), "{}", b.log());
 }
 
 #[test]
@@ -376,4 +402,24 @@ fn a_rolling_restart_goes_through_a_whole_fleet_and_stops_while_a_gateway_is_sil
     signal(silent.pid, Signal::STOP).unwrap();
     let said = complaint(&mut roll("0"));
     assert!(said.contains(&format!("Not restarted: {}", untouched.pid)), "{said}");
+}
+
+mod known_issues {
+    use super::*;
+
+    /// What it remembers can go to nobody, and a drain must not lose it.
+    #[test]
+    #[should_panic(expected = "a gateway outstayed its --drain-timeout")]
+    fn a_gateway_with_no_heir_in_reach_exits_at_its_drain_timeout() {
+        let stage = Stage::on_a_file();
+        let start = |name| format!("gateway --name {name} --drain-timeout 100ms {}", stage.flags());
+        let [mut a, b] = ["a", "b"].map(|name| Lone::start(&start(name)));
+        stage.list(&[("a", &a), ("b", &b)]);
+        wait_until("the pair to meet", || knows(&a, "b"));
+        assert_normal(&a);
+        drop(b);
+        a.drain();
+        sleep(Duration::from_secs(2));
+        assert!(!a.is_running(), "a gateway outstayed its --drain-timeout");
+    }
 }

@@ -37,6 +37,10 @@ impl Gateway {
         !self.registry.awaited().is_empty()
     }
 
+    pub fn is_outlived(&self) -> bool {
+        self.registry.is_outlived()
+    }
+
     pub fn census(&self) -> Vec<Sighting> {
         self.registry.census()
     }

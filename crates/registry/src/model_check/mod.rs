@@ -282,7 +282,7 @@ fn a_late_answer_to_an_earlier_claim_grants_nothing() {
 fn no_order_of_events_serves_one_id_with_two_bodies() {
     holds("hr Hr", 2, 1, false);
     holds("hrg", 0, 1, false);
-    holds("hr rh", 1, 1, true);
+    holds("hr rh Hr", 1, 1, true);
 }
 
 #[test]
@@ -322,7 +322,7 @@ fn a_gateway_that_keeps_its_tombstones_is_found_out() {
 #[test]
 fn taking_a_refused_dial_for_a_death_is_found_out() {
     is_found_out(Mistake::RefusalIsDeath, "hc", 1, NO_SURVIVOR);
-    is_found_out(Mistake::RefusalIsDeath, "hr", 1, ONE_BODY);
+    is_found_out(Mistake::RefusalIsDeath, "hr", 2, ONE_BODY);
 }
 
 #[test]

@@ -230,6 +230,29 @@ fn and_though_the_ids_maker_says_goodbye_in_place_of_an_answer() {
     assert!(plot.world.ledger.is_confirmed());
 }
 
+#[test]
+fn an_id_that_one_of_a_pair_resumes_alone_gets_no_other_body_at_the_other() {
+    let (mut plot, [rival, holder]) = Plot::new("rh", None);
+    plot.fleet.resumes = true;
+    plot.play(&[Move::Claim(holder)]);
+    plot.flow(|_, _| true);
+    plot.play(&[Move::End(holder)]);
+    plot.flow(|_, _| true);
+    plot.play(&[Move::Break(holder, rival), Move::Break(rival, holder), Move::Claim(holder)]);
+    assert!(plot.world.ledger.claim(holder) == ClaimState::Granted);
+    plot.play(&[Move::MinutesPass, Move::Claim(rival)]);
+    assert_eq!(plot.broken, None, "a resumed ID was served with another body");
+}
+
+#[test]
+fn an_id_that_an_unknown_gateway_made_up_gets_no_other_body() {
+    let (mut plot, [holder, rival]) = Plot::new("Hr", None);
+    plot.fleet.makes_id_up = true;
+    plot.play(&[Move::Join(holder), Move::Claim(holder), Move::TimeOut(holder)]);
+    plot.play(&[Move::Claim(rival)]);
+    assert_eq!(plot.world.ledger.bodies(), 1, "a made-up ID was served with another body");
+}
+
 mod known_issues {
     use super::*;
 
@@ -251,30 +274,6 @@ mod known_issues {
         plot.play(&[Move::ReadList(holder), Move::Claim(holder)]);
         let is_served = plot.world.ledger.claim(holder) == ClaimState::Granted;
         assert!(!is_served, "a cancel was lost with the last gateway to drain");
-    }
-
-    #[test]
-    #[should_panic(expected = "a resumed ID was served with another body")]
-    fn an_id_that_one_of_a_pair_resumes_alone_stays_known_at_the_other() {
-        let (mut plot, [rival, holder]) = Plot::new("rh", None);
-        plot.fleet.resumes = true;
-        plot.play(&[Move::Claim(holder)]);
-        plot.flow(|_, _| true);
-        plot.play(&[Move::End(holder)]);
-        plot.flow(|_, _| true);
-        plot.play(&[Move::Break(holder, rival), Move::Break(rival, holder), Move::Claim(holder)]);
-        plot.play(&[Move::MinutesPass, Move::Claim(rival)]);
-        assert_eq!(plot.broken, None, "a resumed ID was served with another body");
-    }
-
-    #[test]
-    #[should_panic(expected = "a made-up ID was served with another body")]
-    fn an_id_that_an_unknown_gateway_made_up_gets_no_other_body() {
-        let (mut plot, [holder, rival]) = Plot::new("Hr", None);
-        plot.fleet.makes_id_up = true;
-        plot.play(&[Move::Join(holder), Move::Claim(holder), Move::TimeOut(holder)]);
-        plot.world.play(&plot.fleet, Move::Claim(rival));
-        assert_eq!(plot.world.ledger.bodies(), 1, "a made-up ID was served with another body");
     }
 
     #[test]

@@ -22,6 +22,7 @@ pub fn chat(name: &str, pages: usize) -> Chat {
         stop: None,
         wants_transcript: false,
         has_new_id: false,
+        maker: None,
         waited: Duration::ZERO,
         resume_after: None,
         timeout: None,

@@ -122,3 +122,20 @@ fn a_cancel_or_a_deadline_cuts_short_an_answer_that_is_complete_but_unread() {
         assert_eq!(errors(&rig), [Some(Code::Cancelled), Some(Code::Timeout), None]);
     });
 }
+
+#[test]
+fn so_does_the_end_of_a_drain_which_it_would_hold_up() {
+    with_each_fence(8, |mut rig| {
+        let client = rig.open(chat("slow", 2));
+        rig.answers.values_mut().for_each(|answer| answer.is_unread = true);
+        rig.run_ms(1000);
+        rig.gateway.drain();
+        rig.run_ms(1000);
+        assert!(rig.answers[&client].succeeded() && !rig.gateway.has_left());
+
+        rig.gateway.stop(rig.now);
+        rig.run_ms(100);
+        assert!(rig.gateway.has_left());
+        assert_eq!(rig.answers[&client].error(), Some(Code::Unavailable));
+    });
+}

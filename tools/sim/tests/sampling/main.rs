@@ -29,6 +29,7 @@ fn chat_of(id: &str, prompt: TokenId) -> Chat {
         tenant,
         key: RequestKey::new(tenant, id),
         has_new_id: false,
+        maker: None,
         body: BodyDigest::of("", &prompt.0.to_le_bytes()),
         prompt: Prompt::new(tenant, "", vec![prompt]),
         max_tokens: 100,

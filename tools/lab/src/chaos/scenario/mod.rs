@@ -246,7 +246,9 @@ impl ScriptBuilder {
     /// It must hold no connection to the old NIC, or the orders would die with that. So the NIC is
     /// killed just before, during a lull in the traffic.
     fn old_incarnation(&mut self) -> Vec<Expect> {
-        self.needs_two(Role::Gateway);
+        // One of a pair would take no new ID meanwhile.
+        self.script.gateways = self.script.gateways.max(2) + 1;
+        self.script.idle_gateways = 1;
         self.needs_two(Role::Prefill);
         let lulls: Vec<_> = self.moments().iter().map(|&at| at - ms(500)..at + ms(20)).collect();
         self.send_altered(PEAK, 0.25, self.whole(), move |plan, _| {
