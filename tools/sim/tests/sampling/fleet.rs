@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use baton_gateway::{self as gateway, Chat, ClientId, Cursor, Error, Gateway, LinkId, Update};
+use baton_gateway::{
+    self as gateway, Chat, ClientId, Cursor, Early, Error, Gateway, LinkId, Update,
+};
 use baton_protocol::{
     Call, CallerId, LOG_LIFETIME, Life, Member, Reply, Role, TokenId, TtftObjective, mix, peer,
 };
@@ -142,6 +144,19 @@ impl Fleet {
     pub fn resume(&mut self, gateway: Name, earlier: &Client) -> ClientId {
         let chat = Chat { resume_after: earlier.cursor.map(|it| it.id()), ..earlier.chat.clone() };
         self.open(Client { gateway, chat, ending: None, ..earlier.clone() })
+    }
+
+    /// Its body waits to be parsed, and is then found to be bad.
+    pub fn ask_in_vain(
+        &mut self,
+        gateway: Name,
+        &Chat { tenant, key, body, has_new_id, maker, .. }: &Chat,
+    ) {
+        let (id, early) =
+            (ClientId(self.next_serial()), Early { tenant, key, body, has_new_id, maker });
+        self.gateways.entry(gateway).and_modify(|it| it.handle_early(self.now, id, early));
+        self.run(STEP);
+        self.gateways.entry(gateway).and_modify(|it| it.handle_close(self.now, id));
     }
 
     fn open(&mut self, client: Client) -> ClientId {

@@ -422,6 +422,14 @@ mod known_issues {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "a mended body was refused")]
+    fn a_bad_body_that_waited_to_be_parsed_leaves_its_id_free_at_once() {
+        let mut fleet = Fleet::new(&NODES);
+        fleet.ask_in_vain("g0", &chat_of("id", TokenId(10)));
+        assert_eq!(fleet.whole("g1", &chat()).ending, Some(Ok(())), "a mended body was refused");
+    }
+
+    #[test]
     #[should_panic(expected = "an ID had two answers")]
     fn a_gateway_that_has_lost_its_peers_and_its_decode_does_not_go_on_with_an_adopted_stream() {
         let mut fleet = Fleet::new(&NODES);
