@@ -9,13 +9,16 @@
 //! ```
 //!
 //! It is Ricart and Agrawala's mutual exclusion: of two that ask at once, the lower id goes first.
+//!
+//! A silent gateway may have gone on. So whoever does leaves a [`Mark`] with all the others, and one
+//! that hears from no majority of them goes on only from a worker's log.
 
 use std::mem;
 use std::time::Duration;
 
 use baton_protocol::peer::{self, Log};
 use baton_protocol::{
-    Adopt, AttemptId, Call, Holding, LOG_LIFETIME, NodeId, Origin, ParkedLog, Priority,
+    Adopt, AttemptId, Call, Holding, LOG_LIFETIME, Mark, NodeId, Origin, ParkedLog, Priority,
 };
 
 use super::{Adoption, Claim, Context, Request, State};
@@ -55,6 +58,10 @@ pub(super) struct Inquiry {
     gateways: Vec<NodeId>,
     /// The holders that have shown no log.
     missing: Vec<NodeId>,
+    /// The gateways that have shown one, perhaps this one too.
+    shown: Vec<NodeId>,
+    /// The latest that a gateway has.
+    mark: Option<Mark>,
     /// Some log may exist that no gateway has shown.
     is_in_doubt: bool,
     /// There can be no turn yet: somebody is starting a stream, or cannot be asked for a moment.
@@ -114,6 +121,7 @@ impl Request {
         from: NodeId,
         id: AttemptId,
         holding: Holding,
+        mark: Option<Mark>,
         log: Log,
     ) {
         let is_foreign = self.is_of_another_prompt(context, &log);
@@ -121,7 +129,9 @@ impl Request {
         inquiry.gateways.retain(|it| *it != from);
         if holding != Holding::Nothing {
             inquiry.missing.retain(|it| *it != from);
+            inquiry.shown.push(from);
         }
+        inquiry.mark = inquiry.mark.max(mark);
         inquiry.note(holding, log.worker);
         if is_foreign {
             self.fail(context, &Error::MODEL_GONE);
@@ -138,9 +148,11 @@ impl Request {
         holding: Holding,
         parked: ParkedLog,
     ) {
+        let made = parked.tokens.len();
         let log = self.open_parked(context, link, parked);
         let has_been_read = log.as_ref().is_some_and(|log| self.has_every_event(log));
         let Some(inquiry) = self.inquiry(id) else { return };
+        let start_min = inquiry.start() as usize;
         let Some(workers) = &mut inquiry.workers else { return };
         workers.awaited.retain(|it| *it != link);
         let log = match (holding, log) {
@@ -148,6 +160,7 @@ impl Request {
             (Holding::Busy, _) => return inquiry.note(holding, None),
             (_, None) => return self.fail(context, &Error::MODEL_GONE),
             // A worker keeps what it made after its stream had left, though no client was sent that.
+            (_, Some(log)) if log.tokens.len() - made < start_min => return,
             (_, Some(log)) if !has_been_read || !extends(&log, &inquiry.log) => return,
             (_, Some(log)) => Log { cached_tokens: inquiry.log.cached_tokens, ..log },
         };
@@ -235,6 +248,8 @@ impl Request {
             log: self.answer.log.clone(),
             gateways,
             missing: turn.holders.clone(),
+            shown: Vec::from_iter((!self.answer.log.tokens.is_empty()).then_some(asker)),
+            mark: context.marks.get(key, body),
             is_in_doubt,
             is_busy: may_be_healing || (is_in_doubt && context.router.is_meeting_a_decode()),
             running_on: None,
@@ -273,14 +288,18 @@ impl Request {
         let State::Inquiring(inquiry) = mem::replace(&mut self.state, State::Queued) else {
             return;
         };
+        let could_be_overtaken = self.details.turn.is_caught_up || !inquiry.log.tokens.is_empty();
+        let is_outnumbered = 2 * inquiry.gateways.len() > context.registry.others().len();
+        let is_latest = inquiry.has_heard_the_last() && !(could_be_overtaken && is_outnumbered);
+        let start = inquiry.start();
         let Inquiry { log, missing, is_busy, running_on, workers, .. } = *inquiry;
         let is_a_gateways = workers.is_none();
         let parked = workers.and_then(|it| it.log);
         // A worker that has all of the log speaks for the gateways that cannot.
-        let is_whole = missing.is_empty() || parked.is_some();
+        let is_whole = (missing.is_empty() && is_latest) || parked.is_some();
         let log = parked.unwrap_or(log);
         if log.finish.is_some() || (is_whole && !is_busy && running_on.is_none()) {
-            return self.take_turn(context, &log);
+            return self.take_turn(context, &log, start);
         }
         self.details.retries.not_before = context.awake + ASK_AGAIN_AFTER;
         match running_on {
@@ -293,10 +312,12 @@ impl Request {
                 self.answer.log.cached_tokens = log.cached_tokens.min(self.answer.prompt_tokens);
                 self.begin_recall(context, Adoption::Dialling(WorkerHint::of(worker)));
             }
+            // The link to a gateway or to the stream's worker may yet heal.
+            None if self.answer.has_any_reader_started() => {}
             None if context.awake - self.details.opened_at > MISSING_LOG_WAIT_MAX => {
                 self.fail(context, &Error::LOG_MISSING);
             }
-            None if missing.contains(&context.registry.me()) => {}
+            None if missing.is_empty() || missing.contains(&context.registry.me()) => {}
             // The homes know whether those are holders still.
             None => {
                 context.registry.release(context.now, self.key());
@@ -305,13 +326,48 @@ impl Request {
         }
     }
 
-    fn take_turn(&mut self, context: &mut Context, log: &Log) {
+    fn take_turn(&mut self, context: &mut Context, log: &Log, start: u32) {
         if !self.answer.take_over(context, &self.details.chat, log) {
             return self.fail(context, &Error::INTERRUPTED);
         }
         let turn = &mut self.details.turn;
         turn.catch_up();
         (turn.taken_at, turn.is_contested) = (Some(context.now), false);
+        if !log.tokens.is_empty() {
+            self.leave_mark(context, start);
+        }
+    }
+
+    /// A new stream has made its first token. No other log of the answer may be gone on with.
+    pub(super) fn disown_earlier_streams(&self, context: &mut Context, decode: LinkId) {
+        let log = &self.answer.log;
+        // A mark may have outlived an earlier use of the ID.
+        if !log.tokens.is_empty() || context.marks.get(self.key(), self.body()).is_some() {
+            self.leave_mark(context, log.tokens.len() as u32);
+        }
+        if !log.tokens.is_empty() || self.details.retries.faults > 0 {
+            self.forget_elsewhere(context, decode);
+        }
+    }
+
+    /// Any attempt that was given up may have made tokens of its own.
+    pub(super) fn forget_elsewhere(&self, context: &mut Context, decode: LinkId) {
+        if self.is_sampled() {
+            for link in context.router.decodes_that_pull().into_iter().filter(|&it| it != decode) {
+                context.router.tell(link, Call::Forget(self.key()));
+            }
+        }
+    }
+
+    /// It goes out before any token does. The latest stream began after `start` of them.
+    pub(super) fn leave_mark(&self, context: &mut Context, start: u32) {
+        if self.is_sampled() {
+            let (key, body, tokens) =
+                (self.key(), self.body(), self.answer.log.tokens.len() as u32);
+            let mark = Mark { start, tokens, gateway: context.registry.me() };
+            context.marks.insert(context.now, key, body, mark);
+            context.registry.tell_all(&peer::Call::Mark { key, body, mark });
+        }
     }
 
     /// No client knows an ID that was made up before its first token.
@@ -334,9 +390,19 @@ impl Inquiry {
         }
     }
 
+    fn start(&self) -> u32 {
+        self.mark.map_or(0, |it| it.start)
+    }
+
+    /// Whether the gateway that last went on has shown its log.
+    fn has_heard_the_last(&self) -> bool {
+        self.mark.is_none_or(|it| self.shown.contains(&it.gateway))
+    }
+
     fn needs_workers(&self) -> bool {
         let is_decided = self.is_busy || self.running_on.is_some() || self.log.finish.is_some();
-        !is_decided && (self.is_in_doubt || !self.gateways.is_empty() || !self.missing.is_empty())
+        let lacks_a_log = !self.missing.is_empty() || !self.has_heard_the_last();
+        !is_decided && (self.is_in_doubt || !self.gateways.is_empty() || lacks_a_log)
     }
 }
 

@@ -15,6 +15,7 @@ use self::fleet::{Client, Fleet, Name, STEP};
 use self::vllm::{HANGS_DECODE, HANGS_PREFILL, KILLS_DECODE, KILLS_LATER, KILLS_PREFILL, Vllm};
 
 const NODES: [Name; 6] = ["g0", "g1", "g2", "p0", "d0", "d1"];
+const PAIR: [Name; 5] = ["g0", "g1", "p0", "d0", "d1"];
 const SECOND: Duration = Duration::from_secs(1);
 const SEEDS: u64 = 100;
 const HARMLESS: TokenId = TokenId(9);
@@ -52,6 +53,10 @@ fn with_state(mut chat: Chat) -> Chat {
     chat
 }
 
+fn other_decode(name: Name) -> Name {
+    if name == "d0" { "d1" } else { "d0" }
+}
+
 impl Fleet {
     fn repeatable(names: &[Name]) -> Self {
         let mut fleet = Self::new(names);
@@ -83,7 +88,7 @@ impl Fleet {
         let answer = self.read_all(client).answer();
         self.cut_off.clear();
         self.run(SECOND);
-        (start, answer, if first == "d0" { "d1" } else { "d0" })
+        (start, answer, other_decode(first))
     }
 
     fn restart_decodes(&mut self) {
@@ -229,9 +234,73 @@ fn a_resume_never_takes_what_a_worker_made_after_its_stream_had_left() {
     assert_eq!(fleet.rest("g1", &start).answer(), answer);
 
     let mut fleet = Fleet::new(&NODES);
-    let (start, ..) = fleet.across_decodes();
+    let (start, answer, _) = fleet.across_decodes();
     fleet.kill("g0");
-    fleet.rest("g1", &start).assert_failed_with("cannot be continued");
+    assert_eq!(fleet.rest("g1", &start).answer(), answer);
+}
+
+#[test]
+fn an_old_resume_is_refused_when_only_a_decode_that_the_stream_had_left_remembers_it() {
+    for names in [&NODES[..], &PAIR] {
+        let mut fleet = Fleet::new(names);
+        let (start, _, last_decode) = fleet.across_decodes();
+        fleet.kill("g0");
+        fleet.start(last_decode);
+        fleet.rest("g1", &start).assert_failed_with(MISSING);
+    }
+}
+
+#[test]
+fn a_decode_forgets_a_stream_that_has_gone_on_elsewhere() {
+    let mut fleet = Fleet::new(&["g0", "p0", "d0", "d1"]);
+    let client = fleet.ask("g0", &chat());
+    let start = fleet.read(client, 10);
+    let first = fleet.busy_decode();
+    fleet.workers.get_mut(first).unwrap().0.drain();
+    fleet.read(client, 60);
+    ["g0", other_decode(first)].into_iter().for_each(|name| fleet.start(name));
+    fleet.run(SECOND);
+    fleet.rest("g0", &start).assert_failed_with("cannot be continued");
+}
+
+#[test]
+fn a_stream_resumes_though_its_gateway_and_another_decode_are_lost() {
+    for names in [&NODES[..], &PAIR] {
+        let mut fleet = Fleet::new(names);
+        let client = fleet.ask("g0", &chat());
+        let start = fleet.read(client, 10);
+        fleet.kill(other_decode(fleet.busy_decode()));
+        fleet.kill("g0");
+        fleet.rest("g1", &start).answer();
+    }
+}
+
+#[test]
+fn one_of_a_pair_resumes_wherever_the_other_has_died_in_a_resume() {
+    for steps in 0..20 {
+        let mut fleet = Fleet::new(&PAIR);
+        let start = fleet.first_tokens("g0", &chat());
+        fleet.resume("g1", &start);
+        fleet.run(STEP * steps);
+        fleet.kill("g1");
+        let client = fleet.resume("g0", &start);
+        let later = fleet.hang_up_after(client, 50);
+        fleet.rest("g0", &later).answer();
+    }
+}
+
+#[test]
+fn a_gateway_that_has_lost_its_peers_and_its_decode_does_not_go_on_with_an_adopted_stream() {
+    for (names, witness) in [(&NODES[..], None), (&NODES, Some(("g0", "g2"))), (&PAIR, None)] {
+        let mut fleet = Fleet::new(names);
+        let first = fleet.ask("g0", &chat());
+        let start = fleet.read(first, 10);
+        let other_decode = other_decode(fleet.busy_decode());
+        fleet.cut_off("g0");
+        fleet.rest("g1", &start).answer();
+        fleet.spared = [("g0", "p0"), ("g0", other_decode)].into_iter().chain(witness).collect();
+        assert_eq!(fleet.read(first, 11).tokens, start.tokens);
+    }
 }
 
 #[test]
@@ -431,24 +500,11 @@ mod known_issues {
 
     #[test]
     #[should_panic(expected = "an ID had two answers")]
-    fn a_gateway_that_has_lost_its_peers_and_its_decode_does_not_go_on_with_an_adopted_stream() {
-        let mut fleet = Fleet::new(&NODES);
-        let first = fleet.ask("g0", &chat());
-        let start = fleet.read(first, 10);
-        let other_decode = if fleet.busy_decode() == "d0" { "d1" } else { "d0" };
-        fleet.cut_off("g0");
-        let answer = fleet.rest("g1", &start).answer();
-        fleet.spared = vec![("g0", "p0"), ("g0", other_decode)];
-        assert!(answer.starts_with(&fleet.read_all(first).tokens), "an ID had two answers");
-    }
-
-    #[test]
-    #[should_panic(expected = "an ID had two answers")]
-    fn an_old_resume_is_refused_when_only_a_decode_that_the_stream_had_left_remembers_it() {
-        let mut fleet = Fleet::new(&NODES);
+    fn an_old_resume_is_refused_when_all_that_knew_of_a_move_are_lost() {
+        let mut fleet = Fleet::new(&["g0", "p0", "d0", "d1"]);
         let (start, answer, last_decode) = fleet.across_decodes();
-        fleet.kill("g0");
-        fleet.start(last_decode);
-        assert!(answer.starts_with(&fleet.rest("g1", &start).tokens), "an ID had two answers");
+        ["g0", last_decode].into_iter().for_each(|name| fleet.start(name));
+        fleet.run(SECOND);
+        assert!(answer.starts_with(&fleet.rest("g0", &start).tokens), "an ID had two answers");
     }
 }
