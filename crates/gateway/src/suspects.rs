@@ -35,9 +35,9 @@ impl Suspects {
         }
     }
 
-    /// An engine has answered it to its end.
-    pub(crate) fn clear(&mut self, tenant: Tenant, body: BodyDigest) {
-        self.0.remove(&(tenant, body));
+    /// An engine has answered it to its end. False if it was no suspect.
+    pub(crate) fn clear(&mut self, tenant: Tenant, body: BodyDigest) -> bool {
+        self.0.remove(&(tenant, body)).is_some()
     }
 
     pub fn is_barred(&self, now: Duration, tenant: Tenant, body: BodyDigest) -> bool {

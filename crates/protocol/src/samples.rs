@@ -1,9 +1,15 @@
 //! What began a sampled answer, and who has it now.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::ids::digest;
 use crate::{BlockHash, NodeId};
+
+/// A gateway starts a stream within this time of hearing that no other is going on, or asks again.
+/// One that is cut off for longer is not asked, so its turn may have passed to another.
+pub const TURN_LIFETIME: Duration = Duration::from_millis(500);
 
 /// What began an answer. Nothing else may go on with it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

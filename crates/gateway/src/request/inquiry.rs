@@ -11,23 +11,23 @@
 //! It is Ricart and Agrawala's mutual exclusion: of two that ask at once, the lower id goes first.
 //!
 //! A silent gateway may have gone on. So whoever does leaves a [`Mark`] with all the others, and one
-//! that hears from no majority of them goes on only from a worker's log.
+//! that hears from no majority of them goes on only from a worker's log. A worker lends that to one
+//! gateway at a time.
 
+use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
-use baton_protocol::peer::{self, Log};
+use baton_protocol::peer::{self, Log, Testimony};
 use baton_protocol::{
     Adopt, AttemptId, Call, Holding, LOG_LIFETIME, Mark, NodeId, Origin, ParkedLog, Priority,
+    TURN_LIFETIME,
 };
 
 use super::{Adoption, Claim, Context, Request, State};
 use crate::links::SILENT_AFTER;
 use crate::router::Reach;
 use crate::{Cursor, Error, LinkId, WorkerHint};
-
-/// A gateway that is cut off is not asked, so an older turn may have passed to another.
-const TURN_LIFETIME: Duration = SILENT_AFTER;
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
@@ -58,8 +58,10 @@ pub(super) struct Inquiry {
     gateways: Vec<NodeId>,
     /// The holders that have shown no log.
     missing: Vec<NodeId>,
-    /// The gateways that have shown one, perhaps this one too.
-    shown: Vec<NodeId>,
+    /// The length of each gateway's log, and of this one's.
+    shown: Vec<(NodeId, usize)>,
+    /// The gateways that others can hear.
+    alive: BTreeSet<NodeId>,
     /// The latest that a gateway has.
     mark: Option<Mark>,
     /// Some log may exist that no gateway has shown.
@@ -120,17 +122,16 @@ impl Request {
         context: &mut Context,
         from: NodeId,
         id: AttemptId,
-        holding: Holding,
-        mark: Option<Mark>,
-        log: Log,
+        Testimony { holding, log, mark, hears }: Testimony,
     ) {
         let is_foreign = self.is_of_another_prompt(context, &log);
         let Some(inquiry) = self.inquiry(id) else { return };
         inquiry.gateways.retain(|it| *it != from);
         if holding != Holding::Nothing {
             inquiry.missing.retain(|it| *it != from);
-            inquiry.shown.push(from);
         }
+        inquiry.shown.push((from, log.tokens.len()));
+        inquiry.alive.extend(hears);
         inquiry.mark = inquiry.mark.max(mark);
         inquiry.note(holding, log.worker);
         if is_foreign {
@@ -207,7 +208,8 @@ impl Request {
         let (me, has_own_log) = (context.registry.me(), self.details.is_retry);
         let holders =
             Vec::from_iter(holders.iter().copied().filter(|&it| it != me || !has_own_log));
-        let is_new = holders.is_empty() && !self.may_be_only_on_workers(context);
+        // One of a pair may have resumed it alone, and so be no holder here.
+        let is_new = holders.is_empty() && !has_own_log && !self.may_be_only_on_workers(context);
         let taken_at = is_new.then_some(context.now);
         self.details.turn = Turn { is_caught_up: is_new, holders, taken_at, ..Turn::default() };
     }
@@ -224,7 +226,8 @@ impl Request {
 
     pub(super) fn has_turn(&self, context: &Context) -> bool {
         // Nobody goes on with an answer that was never admitted, unless this gateway agrees.
-        let is_fresh = |at| self.priority == Priority::New || context.now - at < TURN_LIFETIME;
+        let is_unborn = self.priority == Priority::New && self.answer.log.tokens.is_empty();
+        let is_fresh = |at| is_unborn || context.now - at < TURN_LIFETIME;
         !self.could_have_rivals() || self.details.turn.taken_at.is_some_and(is_fresh)
     }
 
@@ -248,7 +251,8 @@ impl Request {
             log: self.answer.log.clone(),
             gateways,
             missing: turn.holders.clone(),
-            shown: Vec::from_iter((!self.answer.log.tokens.is_empty()).then_some(asker)),
+            shown: vec![(asker, self.answer.log.tokens.len())],
+            alive: BTreeSet::new(),
             mark: context.marks.get(key, body),
             is_in_doubt,
             is_busy: may_be_healing || (is_in_doubt && context.router.is_meeting_a_decode()),
@@ -291,14 +295,16 @@ impl Request {
         let could_be_overtaken = self.details.turn.is_caught_up || !inquiry.log.tokens.is_empty();
         let is_outnumbered = 2 * inquiry.gateways.len() > context.registry.others().len();
         let is_latest = inquiry.has_heard_the_last() && !(could_be_overtaken && is_outnumbered);
-        let start = inquiry.start();
-        let Inquiry { log, missing, is_busy, running_on, workers, .. } = *inquiry;
+        let (start, has_finished) = (inquiry.start(), inquiry.log.finish.is_some());
+        let has_parked = inquiry.workers.as_ref().is_some_and(|it| it.log.is_some());
+        let is_busy = inquiry.is_busy || (has_parked && inquiry.is_the_last_out_of_earshot());
+        let Inquiry { log, missing, running_on, workers, .. } = *inquiry;
         let is_a_gateways = workers.is_none();
         let parked = workers.and_then(|it| it.log);
         // A worker that has all of the log speaks for the gateways that cannot.
-        let is_whole = (missing.is_empty() && is_latest) || parked.is_some();
+        let is_whole = (missing.is_empty() && is_latest) || has_parked;
         let log = parked.unwrap_or(log);
-        if log.finish.is_some() || (is_whole && !is_busy && running_on.is_none()) {
+        if has_finished || (is_whole && !is_busy && running_on.is_none()) {
             return self.take_turn(context, &log, start);
         }
         self.details.retries.not_before = context.awake + ASK_AGAIN_AFTER;
@@ -396,7 +402,15 @@ impl Inquiry {
 
     /// Whether the gateway that last went on has shown its log.
     fn has_heard_the_last(&self) -> bool {
-        self.mark.is_none_or(|it| self.shown.contains(&it.gateway))
+        self.mark.is_none_or(|Mark { tokens, gateway, .. }| {
+            self.shown.iter().any(|&(it, shown)| it == gateway && shown >= tokens as usize)
+        })
+    }
+
+    /// It is silent only to this one, so it may have a majority too, and be going on.
+    fn is_the_last_out_of_earshot(&self) -> bool {
+        let is_last = |it| self.mark.map_or(self.missing.contains(it), |mark| mark.gateway == *it);
+        self.gateways.iter().any(|it| is_last(it) && self.alive.contains(it))
     }
 
     fn needs_workers(&self) -> bool {

@@ -30,6 +30,7 @@ pub struct Fleet {
     pub cut_off: BTreeSet<Name>,
     /// Except these pairs, of a gateway and a worker.
     pub spared: Vec<(Name, Name)>,
+    pub severed: BTreeSet<(Name, Name)>,
     /// A gateway that answers all but inquiries.
     pub slow: Option<Name>,
     /// Each link stands still for half of the steps.
@@ -72,6 +73,7 @@ impl Fleet {
             in_flight: VecDeque::new(),
             cut_off: BTreeSet::new(),
             spared: Vec::new(),
+            severed: BTreeSet::new(),
             slow: None,
             lag_seed: None,
             clients: BTreeMap::new(),
@@ -112,12 +114,18 @@ impl Fleet {
     pub fn kill(&mut self, name: Name) {
         self.gateways.remove(name);
         self.workers.remove(name);
-        self.break_links(name);
+        self.break_links(|from, to| [from, to].contains(&name));
     }
 
     pub fn cut_off(&mut self, name: Name) {
         self.cut_off.insert(name);
-        self.break_links(name);
+        self.break_links(|from, to| [from, to].contains(&name));
+    }
+
+    /// Only those two lose touch.
+    pub fn sever(&mut self, one: Name, other: Name) {
+        self.severed.extend([(one, other), (other, one)]);
+        self.break_links(|from, to| [(one, other), (other, one)].contains(&(from, to)));
     }
 
     pub fn vllm(&mut self, name: Name) -> &mut Vllm {
@@ -279,6 +287,7 @@ impl Fleet {
         let to = self.gateways.keys().chain(self.workers.keys()).copied().find(|it| *it == address);
         let is_cut = |to| self.cut_off.contains(to) || self.cut_off.contains(from);
         let to = to.filter(|&to| !is_cut(to) || self.spared.contains(&(from, to)));
+        let to = to.filter(|&to| !self.severed.contains(&(from, to)));
         let gateway = self.gateways.get_mut(from).expect("it has just dialled");
         match to {
             Some(to) => {
@@ -289,9 +298,9 @@ impl Fleet {
         }
     }
 
-    fn break_links(&mut self, name: Name) {
+    fn break_links(&mut self, is_broken: impl Fn(Name, Name) -> bool) {
         for (caller, link) in self.links.clone() {
-            if link.from == name || link.to == name {
+            if is_broken(link.from, link.to) {
                 self.close(caller);
                 let lose = |it: &mut Gateway| it.handle_link_down(self.now, link.id, false);
                 self.gateways.entry(link.from).and_modify(lose);

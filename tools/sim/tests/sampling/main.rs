@@ -96,6 +96,15 @@ impl Fleet {
         self.run(SECOND);
     }
 
+    /// Once all has healed.
+    fn expect_one_answer(&mut self, seed: u64) {
+        self.cut_off.clear();
+        self.severed.clear();
+        self.run(5 * SECOND);
+        let longest = self.clients.values().map(|it| &it.tokens).max_by_key(|it| it.len()).unwrap();
+        assert!(self.clients.values().all(|it| longest.starts_with(&it.tokens)), "seed {seed}");
+    }
+
     fn harmed_engines(&self) -> usize {
         self.workers.values().filter(|(_, vllm)| vllm.is_dead || vllm.is_hung).count()
     }
@@ -149,12 +158,58 @@ fn whatever_clients_do_an_id_has_one_answer() {
             }
             fleet.run(STEP * random.random_range(0..15));
         }
-        fleet.cut_off.clear();
-        fleet.run(5 * SECOND);
-        let longest =
-            fleet.clients.values().map(|it| &it.tokens).max_by_key(|it| it.len()).unwrap();
-        assert!(fleet.clients.values().all(|it| longest.starts_with(&it.tokens)), "seed {seed}");
+        fleet.expect_one_answer(seed);
     }
+}
+
+#[test]
+fn whichever_links_break_an_id_has_one_answer() {
+    for (seed, names) in (0..SEEDS).flat_map(|seed| [(seed, &NODES[..]), (seed, &PAIR)]) {
+        let (mut fleet, mut random) = (Fleet::new(names), SmallRng::seed_from_u64(seed));
+        let (gateways, mut places) = (names.iter().filter(|it| it.starts_with('g')), Vec::new());
+        fleet.lag_seed = Some(seed);
+        for _ in 0..30 {
+            let gateway = *gateways.clone().choose(&mut random).unwrap();
+            let client = fleet.clients.keys().copied().choose(&mut random);
+            let other = *["g1", "d0", "d1"].iter().choose(&mut random).unwrap();
+            match (random.random_range(0..14), client, places.iter().choose(&mut random)) {
+                (0..3, ..) => fleet.sever("g0", other),
+                (3, ..) => fleet.severed.clear(),
+                (4..9, Some(client), _) => places.push(fleet.hang_up_after(client, 0)),
+                (9..12, _, Some(place)) => _ = fleet.resume(gateway, place),
+                _ => _ = fleet.ask(gateway, &chat()),
+            }
+            fleet.run(STEP * random.random_range(0..15));
+        }
+        fleet.expect_one_answer(seed);
+    }
+}
+
+#[test]
+fn gateways_that_cannot_hear_each_other_do_not_both_go_on() {
+    for steps in 0..20 {
+        let mut fleet = Fleet::new(&NODES);
+        let first = fleet.ask("g0", &chat());
+        let start = fleet.read(first, 10);
+        fleet.lag_seed = Some(steps.into());
+        fleet.sever("g0", "g1");
+        fleet.sever("g0", fleet.busy_decode());
+        fleet.run(STEP * steps);
+        fleet.resume("g1", &start);
+        fleet.read_all(first);
+        fleet.expect_one_answer(steps.into());
+    }
+}
+
+#[test]
+fn a_split_pair_does_not_go_on_twice_from_one_log() {
+    let mut fleet = Fleet::new(&PAIR);
+    let start = fleet.first_tokens("g0", &chat());
+    fleet.sever("g0", "g1");
+    fleet.run(SECOND);
+    ["g0", "g1"].into_iter().for_each(|gateway| _ = fleet.resume(gateway, &start));
+    fleet.expect_one_answer(0);
+    assert!(fleet.clients.values().any(|it| it.ending == Some(Ok(()))));
 }
 
 #[test]
@@ -487,6 +542,20 @@ fn a_stream_outlives_a_request_that_kills_its_engines() {
     fleet.read_all(client).answer();
 }
 
+#[test]
+fn an_answer_that_ends_well_clears_its_body_at_every_gateway() {
+    let mut fleet = Fleet::new(&NODES);
+    for id in ["1", "2", "3", "4"] {
+        let client = fleet.ask("g0", &chat_of(id, HARMLESS));
+        fleet.read(client, 10);
+        let decode = fleet.busy_decode();
+        fleet.vllm(decode).is_dead = true;
+        fleet.read_all(client).answer();
+        fleet.restart_decodes();
+    }
+    fleet.whole("g1", &chat()).answer();
+}
+
 mod known_issues {
     use super::*;
 
@@ -506,5 +575,25 @@ mod known_issues {
         ["g0", last_decode].into_iter().for_each(|name| fleet.start(name));
         fleet.run(SECOND);
         assert!(answer.starts_with(&fleet.rest("g0", &start).tokens), "an ID had two answers");
+    }
+
+    #[test]
+    #[should_panic(expected = "a bystander was barred")]
+    fn a_request_that_begins_beside_a_harmful_one_is_not_barred() {
+        let mut fleet = Fleet::new(&NODES);
+        let tenant = Tenant::named(b"another");
+        let innocent = |id| Chat { tenant, key: RequestKey::new(tenant, id), ..chat() };
+        for id in ["1", "2"] {
+            let harmful = Chat { body: BodyDigest::of(id, &[]), ..chat_of(id, KILLS_PREFILL) };
+            let clients = [harmful, innocent(id)].map(|it| fleet.ask("g0", &it));
+            clients.into_iter().for_each(|it| _ = fleet.read_all(it));
+            fleet.start("p0");
+            fleet.run(SECOND);
+        }
+        assert_eq!(
+            fleet.whole("g0", &innocent("3")).ending,
+            Some(Ok(())),
+            "a bystander was barred"
+        );
     }
 }
