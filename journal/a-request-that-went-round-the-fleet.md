@@ -6,7 +6,7 @@
 
 **The fix.** A worker whose vLLM dies or hangs tells every gateway which requests were in it, before it fails them. A decode tells a hang from a slow transfer by asking its vLLM for one token, and takes no streams until that comes.
 Gateways keep points by tenant and body, since an SDK's retry has no ID ([`suspects.rs`](../crates/gateway/src/suspects.rs)): two if that engine had made no token for it, and one if it had. At four, the body is refused for ten minutes.
-So a request harms two engines, or three if it kills in mid-answer, and a stream beside it goes on. An answer that ends well clears its points. A worker or a link that is lost counts for nothing.
+So a request harms two engines, or three if it kills in mid-answer, and a stream beside it goes on. An answer that ends well clears its points, at every gateway: at first only its own did, so ordinary faults added up at the others until they barred it. A worker or a link that is lost counts for nothing.
 
 A gateway likewise refuses a body under which two of its renders have lost their server.
 

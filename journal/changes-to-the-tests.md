@@ -192,3 +192,12 @@ An independent check read these against the old tests and vLLM's source.
 | `conftest.py`, `fleet.py` and `gateway.py` gained a second model, several prefills, and a client that hangs up | Yes. With their defaults, the old tests get the same fleets and clients |
 | `test_a_schema_is_never_spliced…` counts a stream that moved as interrupted, and not only one that failed | Yes. Such an answer is now drawn again. The count only shows that the kills hit something, and every text is still judged |
 | `test_answers_resume_after_their_gateway_is_killed` restarts the gateway before the replays, and not after | Not quite, as no replay was judged while the gateway was dead. Now one is again: it must be the same text, or be refused, as the contract allows |
+
+### One ID, one sample
+
+An independent check read these against the contract. It agrees with the last two rows above.
+
+| Change | As strict? |
+|---|---|
+| `a_body_under_which_one_renderer_dies…` expects `DIED`, and not `NO_ANSWER` | Yes. Both are `unavailable`, it is still one exact error, and it still counts one body |
+| `a_resume_never_takes_what_a_worker_made…` expected an error once the gateway was dead, and now the very answer | The check made this change itself. A mark tells the two logs apart, so it demands the resume that is promised, and still fails on a wrong token |

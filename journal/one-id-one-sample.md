@@ -19,5 +19,4 @@ one of a pair may refuse an ID that is no resume.
 **The cost.** A request that brings an ID waits for its claim before it is prefilled. A retry or a move takes one more round trip, or up to 1 s more while a gateway is silent. A request whose gateway died
 before its first token gets an error under that ID, since nothing proves that there was no token.
 
-**What is left.** If a stream has moved, and its gateway and its last decode are both lost, the first decode's log looks like the latest. A client's own last event shows that it is not, but an older event does not.
-The same goes for a gateway that has lost its decode and every other gateway, and still reaches other workers. To tell, each move would have to wait for a quorum, and a running stream would then fail when gateways lose touch.
+That left gateways that are silent: [a move that nobody witnessed](a-move-that-nobody-witnessed.md).

@@ -235,16 +235,19 @@ impl Request {
     pub(super) fn inquire(&mut self, context: &mut Context) {
         let (id, asker) = (self.slot.attempt(context.next_serial()), context.registry.me());
         let (key, body, gateways) = (self.key(), self.body(), context.registry.others());
+        let silent = Vec::from_iter(
+            gateways.iter().copied().filter(|&it| !context.registry.is_linked_to(it)),
+        );
         for &gateway in &gateways {
             context.registry.ask(
                 context.now,
                 gateway,
-                peer::Call::Inquire { id, asker, key, body },
+                peer::Call::Inquire { id, asker, silent: silent.clone(), key, body },
             );
         }
         let turn = &self.details.turn;
         let may_be_healing = turn.stranded_at.is_some_and(|at| context.awake - at < HEALING_TIME)
-            && !gateways.iter().all(|&it| context.registry.is_linked_to(it));
+            && !silent.is_empty();
         let is_in_doubt = !turn.is_caught_up && self.may_be_only_on_workers(context);
         let inquiry = Inquiry {
             id,

@@ -31,6 +31,8 @@ pub struct Fleet {
     /// Except these pairs, of a gateway and a worker.
     pub spared: Vec<(Name, Name)>,
     pub severed: BTreeSet<(Name, Name)>,
+    /// Nothing crosses its links, which stay open.
+    pub unplugged: Option<Name>,
     /// A gateway that answers all but inquiries.
     pub slow: Option<Name>,
     /// Each link stands still for half of the steps.
@@ -74,6 +76,7 @@ impl Fleet {
             cut_off: BTreeSet::new(),
             spared: Vec::new(),
             severed: BTreeSet::new(),
+            unplugged: None,
             slow: None,
             lag_seed: None,
             clients: BTreeMap::new(),
@@ -223,6 +226,7 @@ impl Fleet {
     fn deliver(&mut self, caller: CallerId, message: Message) {
         let (Some(link), now) = (self.links.get(&caller), self.now) else { return };
         match message {
+            _ if self.unplugged.is_some_and(|it| [link.from, link.to].contains(&it)) => {}
             Message::Reply(reply) => {
                 self.gateways
                     .entry(link.from)
@@ -285,7 +289,9 @@ impl Fleet {
     fn dial(&mut self, from: Name, id: LinkId, address: &str) {
         let caller = CallerId(self.next_serial());
         let to = self.gateways.keys().chain(self.workers.keys()).copied().find(|it| *it == address);
-        let is_cut = |to| self.cut_off.contains(to) || self.cut_off.contains(from);
+        let is_cut = |to| {
+            [from, to].iter().any(|&it| self.cut_off.contains(it) || self.unplugged == Some(it))
+        };
         let to = to.filter(|&to| !is_cut(to) || self.spared.contains(&(from, to)));
         let to = to.filter(|&to| !self.severed.contains(&(from, to)));
         let gateway = self.gateways.get_mut(from).expect("it has just dialled");

@@ -331,6 +331,18 @@ fn a_stream_resumes_though_its_gateway_and_another_decode_are_lost() {
 }
 
 #[test]
+fn a_stream_resumes_whenever_its_gateway_loses_power() {
+    for tenths in 0..16 {
+        let mut fleet = Fleet::new(&NODES);
+        fleet.run(SECOND * tenths / 10);
+        let client = fleet.ask("g0", &Chat { max_tokens: 400, ..chat() });
+        let start = fleet.read(client, 10);
+        fleet.unplugged = Some("g0");
+        fleet.rest("g1", &start).answer();
+    }
+}
+
+#[test]
 fn one_of_a_pair_resumes_wherever_the_other_has_died_in_a_resume() {
     for steps in 0..20 {
         let mut fleet = Fleet::new(&PAIR);
