@@ -7,7 +7,7 @@ as a success with a text that was neither model's. It also restarted a gateway's
 
 **The fix.** A log has an *origin* from its first token: a digest of the prompt's tokens and the vocabulary, and one of the engine's weights and layout. It travels with the log, and only a worker
 with that engine is asked to go on. The prompt stands for the template, and so covers a template that writes today's date. A log that a worker keeps is sealed under its prompt, and is dropped when that worker
-meets another engine, as it does after a reload in place. Each render's path has the digest of the gateway's tokenizer and template, and any other renderer is passed over.
+meets another engine, as it does after a reload in place. Each render's path has the digest of the gateway's tokenizer, its template and the settings that feed that, and any other renderer is passed over.
 
 If none of an answer's workers is left and others run another model, a retry gets its error at once, and a stream after 3 s.
 

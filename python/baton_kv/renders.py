@@ -19,7 +19,8 @@ BAD_WORDS_LETTERS_MAX = 16 << 10
 
 async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -> Response:
     tenant = "".join(parse_qs(scope["query_string"].decode()).get("tenant", []))
-    body, field, tried = await Request(scope, receive).body(), None, []
+    body, field = await Request(scope, receive).body(), None
+    tried: list[Grammar] = []
     renderer = scope["app"].state.online_renderer
     try:
         request = json.loads(body) if any(it in body for it in FIELDS) else {}

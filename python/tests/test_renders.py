@@ -6,17 +6,21 @@ from contextlib import closing
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
+from unittest import mock
 
 import pytest
 import vllm
 from clients import Json
+from fleet import MODEL
 from starlette.responses import JSONResponse
 from starlette.types import Message, Receive, Scope, Send
+from transformers import AutoTokenizer
 from trier import Trier
 from vllm.entrypoints.openai.chat_completion.protocol import ChatCompletionToolsParam
 from vllm.tool_parsers.utils import get_json_schema_from_tools
 
 from baton_kv.renders import render
+from baton_kv.routes import _model
 
 TREE = {"type": "object", "properties": {"left": {"$ref": "#"}}}
 NODE = {"type": "object", "properties": {"left": {"$ref": "#/$defs/node"}}}
@@ -35,7 +39,7 @@ def trier() -> Iterator[Trier]:
 
 def refusal(trier: Trier, parser: type | None, parameters: Json, choice: Any = "auto") -> str:
     """Empty if vLLM rendered it. It makes a grammar as it does for a parser with no tags."""
-    tools = [{"type": "function", "function": {"name": "f", "parameters": parameters}}]
+    tools: list[Json] = [{"type": "function", "function": {"name": "f", "parameters": parameters}}]
     body = json.dumps({"tools": tools, "tool_choice": choice}).encode()
 
     async def app(scope: Scope, receive: Receive, send: Send) -> None:
@@ -84,3 +88,23 @@ def test_a_tools_schema_is_not_taken_for_the_list_of_calls(trier: Trier) -> None
 @pytest.mark.parametrize("parameters", [NAMED_TREE, {}])
 def test_an_ordinary_tool_passes(trier: Trier, parser: type | None, parameters: Json) -> None:
     assert not refusal(trier, parser, parameters, "required")
+
+
+@pytest.mark.parametrize(
+    "setting",
+    [{"chat_template_content_format": "openai"}, {"exclude_tools_when_tool_choice_none": True}],
+    ids=min,
+)
+def test_a_renderer_that_gives_its_template_other_input_has_other_routes(setting: Json) -> None:
+    def prefix(settings: Json) -> str:
+        app = mock.Mock()
+        app.state.openai_serving_models.model_name.return_value = "model"
+        app.state.online_renderer.configure_mock(chat_template=None, **settings)
+        app.state.online_renderer.renderer.get_tokenizer.return_value = tokenizer
+        with mock.patch("vllm.renderers.hf.resolve_chat_template", return_value="template"):
+            return _model(app).prefix
+
+    tokenizer = AutoTokenizer.from_pretrained(MODEL)
+    usual: Json = {"default_chat_template_kwargs": {}, "chat_template_content_format": "auto"}
+    usual |= {"exclude_tools_when_tool_choice_none": False}
+    assert prefix(usual) == prefix(usual) != prefix(usual | setting)
