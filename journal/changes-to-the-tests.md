@@ -151,7 +151,7 @@ Seeds below 6,000,000,000 keep their requests and faults. Their gateways are now
 | An error for a long resume, and `unavailable` after a minute with no workers | The first is the contract's. The second looks for a fault only at the two ends of that minute. Neither hides a wrong token |
 | `…only_a_wiped_list_confirms_no_cancel` waits 110 ms for its 503, which used to come at once | Yes. It still demands that the first answer is an error, within the 200 ms |
 | The model check's two masked mistakes became written orders | Yes: each must break the promise with its mistake, and none without. A search no longer finds them |
-| Its searches deliver handovers and a newcomer's first round at once | **Not in the searches**, which now miss orders with a slow handover. Only the walks have those, and they sample. The fleets and faults are the same, and a latecomer has fewer excuses |
+| Its searches deliver handovers and a newcomer's first round at once | **Not at first**: only the walks, which sample, had a slow handover. `nor_does_a_slow_handover` searches those orders again, in five fleets. Four gateways with a newcomer have too many for a test. A latecomer has fewer excuses than it had |
 | `Leave` became a kill and a retirement, or a drain | Yes. To leave the list no longer removes a gateway |
 | `a_goodbye_does_not_make_a_gateway_forgotten_while_it_is_calling` is gone | Obsolete: a goodbye is now proof, and is said only when no stream is left. `a_retired_gateway_that_calls…` has the demand for anyone else's word |
 | `clients_of_a_gateway_that_goes_silent…` has three gateways | Yes, with the same load and assertions, and `one_of_a_pair_resumes_every_stream…` beside it. A pair no longer serves new IDs, as the contract allows |

@@ -84,6 +84,8 @@ struct Fleet {
     resumes: bool,
     /// Every gateway may be slow, and may drain or be retired.
     is_unhurried: bool,
+    /// Everything on a claimant's links may wait, and not only its claims.
+    has_slow_handovers: bool,
     mistake: Option<Mistake>,
 }
 
@@ -112,6 +114,7 @@ impl Fleet {
             makes_id_up: false,
             resumes: false,
             is_unhurried: false,
+            has_slow_handovers: false,
             mistake: None,
         }
     }
@@ -218,9 +221,13 @@ fn setting<T: std::str::FromStr>(name: &str, default: T) -> T {
 
 /// `BATON_FLEETS` and `BATON_FAULTS` replace the arguments.
 fn holds(fleets: &str, faults: u8, claims: u8, makes_id_up: bool) {
+    holds_for(fleets, faults, |fleet| Fleet { claims, makes_id_up, ..fleet });
+}
+
+fn holds_for(fleets: &str, faults: u8, alter: impl Fn(Fleet) -> Fleet) {
     let faults = setting("BATON_FAULTS", faults);
     for letters in setting("BATON_FLEETS", fleets.to_owned()).split_whitespace() {
-        let checker = Fleet { claims, makes_id_up, ..Fleet::new(letters, faults) }.check();
+        let checker = alter(Fleet::new(letters, faults)).check();
         println!("{letters}, {faults} faults: {} states", checker.unique_state_count());
         for (promise, _) in PROMISES {
             if let Some(path) = checker.discovery(promise) {
@@ -258,6 +265,11 @@ fn is_found_out_on_a_walk(mistake: Mistake, fleet: Fleet) {
 #[test]
 fn no_order_of_events_gets_a_stream_past_a_200() {
     holds("hc hcg gghc Gghc Ghgc Hgc Hggc Cggh", 1, 1, false);
+}
+
+#[test]
+fn nor_does_a_slow_handover() {
+    holds_for("hc hcg gghc Hc Hgc", 1, |fleet| Fleet { has_slow_handovers: true, ..fleet });
 }
 
 #[test]
