@@ -20,3 +20,6 @@ Two planted mistakes, a change of homes that is trusted too soon and a restart t
 
 **The cost.** A gateway that restarts while another is silent has no votes until that one is back or retired, so each further restart refuses more of the clients' own IDs.
 Every change of members makes each gateway send its tables to their homes again, at 100,000 records a second. A gateway that has just joined refuses an ID whose other homes are as new, for as long as that takes.
+
+**At 50 gateways.** An independent check ran 50 real ones on three busy cores. They were whole 2.5 s after a cold start, and about a second after each restart in turn. No cancelled ID was served, nor any other body.
+But 19 of 294 cancels got 503. The simulator, where no processor is short, confirms them all: `cargo test -p baton-sim fifty_gateways`.

@@ -220,6 +220,20 @@ fn a_rolling_restart_forgets_no_id() {
 }
 
 #[test]
+fn fifty_gateways_confirm_every_cancel_while_some_restart_in_turn() {
+    let restart = |it: Scenario, turn: u64| {
+        let at_ms = 1000 * turn;
+        let it = (0..20).fold(it, |it, step| {
+            let due_ms = at_ms + 50 * step - 50;
+            it.asking(due_ms..due_ms + 2, Some(50))
+        });
+        it.with(at_ms..at_ms + 500, Harm::Drain(ProcessId(turn as usize)))
+    };
+    let scenario = (1..4).fold(Scenario::listed_in(ListKind::Etcd, 50), restart);
+    scenario.only_at_first().must_confirm_every_cancel();
+}
+
+#[test]
 fn a_pair_that_is_parted_serves_no_new_id() {
     let scenario = Scenario::listed_in(ListKind::Etcd, 2);
     let harm = scenario.cut_off(SECOND);
