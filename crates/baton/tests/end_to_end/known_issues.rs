@@ -7,14 +7,13 @@ use baton_lab::fleet::call_admin;
 
 use crate::support::{Chat, Etcd, Lone, PATIENCE, own_loopback};
 
-/// How a request ends once every health check passes, if they ever do.
+/// How a request ends once its gateway's health check passes, if it ever does.
 fn ending_when_healthy(decode_flags: &str) -> Option<String> {
     let ([etcd], decode) = (Etcd::cluster(), format!("decode --roles fixed {decode_flags}"));
     let nodes = ["gateway", "prefill --roles fixed", &decode]
         .map(|node| Lone::start(&format!("{node} {}", etcd.flags())));
-    let (began, is_healthy) =
-        (Instant::now(), |node: &Lone| call_admin(&node.admin, "GET /health", "").is_ok());
-    while !nodes.iter().all(is_healthy) {
+    let began = Instant::now();
+    while call_admin(&nodes[0].admin, "GET /health", "").is_err() {
         if began.elapsed() > PATIENCE {
             return None;
         }
@@ -23,20 +22,10 @@ fn ending_when_healthy(decode_flags: &str) -> Option<String> {
     Some(nodes[0].api().ask(&Chat::new(1, 2)).ending)
 }
 
-fn assert_health_is_true(decode_flags: &str) {
+#[test]
+#[should_panic(expected = "the gateway's health check passed")]
+fn a_gateways_health_fails_if_no_nic_can_be_reached() {
     assert_eq!(ending_when_healthy("").as_deref(), Some("length"), "the control");
-    let failure = ending_when_healthy(decode_flags).filter(|ending| ending != "length");
-    assert_eq!(failure, None, "every health check passed");
-}
-
-#[test]
-#[should_panic(expected = "every health check passed")]
-fn health_fails_if_only_some_workers_encrypt_pages() {
-    assert_health_is_true("--insecure-plaintext-pages");
-}
-
-#[test]
-#[should_panic(expected = "every health check passed")]
-fn health_fails_if_a_nic_cannot_be_reached() {
-    assert_health_is_true(&format!("--nic-advertise {}:1", own_loopback()));
+    let ending = ending_when_healthy(&format!("--nic-advertise {}:1", own_loopback()));
+    assert_eq!(ending.filter(|it| it != "length"), None, "the gateway's health check passed");
 }

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use tempfile::NamedTempFile;
 
 use crate::support::{
-    Chat, ENDLESS, Etcd, Lone, baton, complaint, gateway, peers_up, start, wait_until,
+    Chat, ENDLESS, Etcd, Lone, baton, complaint, gateway, own_loopback, peers_up, start, wait_until,
 };
 
 /// Lists each node's address under that name.
@@ -200,6 +200,32 @@ fn a_fleet_runs_on_an_etcd_that_demands_tls_and_a_login_and_status_finds_it_ther
         let said = complaint(&mut status(&etcd.access().replace(&ours, &theirs)));
         assert!(said.contains("cannot read the list") && said.contains(reason), "{said}");
     }
+}
+
+#[test]
+fn health_fails_if_only_some_workers_encrypt_pages() {
+    let [etcd] = Etcd::cluster();
+    let node = |flags: &str| Lone::start(&format!("{flags} {}", etcd.flags()));
+    let (gateway, prefill) = (node("gateway"), node("prefill"));
+    let decode = node("decode --insecure-plaintext-pages");
+    decode.assert_unready("no worker for the other stage has 256 bytes a page, in plain text");
+    prefill.assert_unready("others have 256 bytes a page, in plain text");
+    gateway.assert_unready("1 linked with 256 bytes a page, in plain text");
+}
+
+#[test]
+fn a_workers_health_fails_if_its_nic_is_not_at_the_advertised_address() {
+    let [etcd] = Etcd::cluster();
+    let node = |flags: &str| Lone::start(&format!("{flags} --roles fixed {}", etcd.flags()));
+    let _gateway = Lone::start(&format!("gateway {}", etcd.flags()));
+    let nowhere = format!("--nic-advertise {}:1", own_loopback());
+    // Nobody sends pages to a worker that only prefills.
+    let sound = [node(&format!("prefill {nowhere}")), node("decode")];
+    for worker in &sound {
+        wait_until("a worker to be ready", || worker.status().is_ok_and(|it| it["ready"] == true));
+    }
+    let lost = node(&format!("decode {nowhere}"));
+    lost.assert_unready("check --nic-advertise");
 }
 
 #[test]

@@ -1,5 +1,5 @@
-//! Which workers can be used at all. Pages go only between workers with the same layout, so each
-//! layout needs a worker for each stage. A worker calls nobody, and has to be told.
+//! Which workers can be used at all. Pages go only between workers with the same layout and encryption, so each
+//! such group needs a worker for each stage. A worker calls nobody, and has to be told.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use baton_protocol::{Call, Role};
 use super::Router;
 use super::choice::WorkerLink;
 
-/// The workers that share a layout.
+/// The workers that can exchange pages.
 #[derive(Default)]
 struct Group {
     workers: usize,
@@ -44,14 +44,11 @@ impl Router {
         let (groups, mut changed) = (self.groups(), Vec::new());
         for link in self.links.iter_mut().filter(|link| link.takes_work()) {
             let Some(info) = &link.node.info else { continue };
-            let others = groups.keys().filter(|it| **it != info.layout);
+            let own = info.describe_pages();
+            let others = groups.keys().filter(|it| **it != own);
             let others = others.map(|it| format!("; others have {it}"));
-            let verdict = groups[&info.layout].can_serve().then_some(()).ok_or_else(|| {
-                format!(
-                    "no worker for the other stage has {}{}",
-                    info.layout,
-                    String::from_iter(others)
-                )
+            let verdict = groups[&own].can_serve().then_some(()).ok_or_else(|| {
+                format!("no worker for the other stage has {own}{}", String::from_iter(others))
             });
             if link.node.verdict.replace(verdict.clone()).as_ref() != Some(&verdict) {
                 changed.push((link.id, verdict));
@@ -64,7 +61,7 @@ impl Router {
         let mut groups = BTreeMap::<_, Group>::new();
         for link in self.links.iter().filter(|link| link.takes_work()) {
             let Some(info) = &link.node.info else { continue };
-            let group = groups.entry(info.layout.clone()).or_default();
+            let group = groups.entry(info.describe_pages()).or_default();
             group.workers += 1;
             group.can_prefill |= link.is_elastic() || link.member.role == Role::Prefill;
             group.can_decode |= link.is_elastic() || link.member.role == Role::Decode;
