@@ -14,12 +14,12 @@ fn hold_writes(decode: ProcessId) -> Harm {
     Harm::Nic { decode, kind: FaultKind::HoldWrites, up_to_ms: None }
 }
 
-/// The trouble is over by 8 s, and the burst comes 15 s later.
+/// The trouble is over at 4 s, and the burst comes 10 s later.
 fn assert_forgotten(trouble: fn(Scenario) -> Scenario) {
     let served = |trouble: fn(Scenario) -> Scenario| {
-        let mut scenario = fleet(250_000).sending(MODEST, ask(20, 1), iter::repeat_n(23_000, 400));
+        let mut scenario = fleet(250_000).sending(MODEST, ask(20, 1), iter::repeat_n(14_000, 400));
         scenario.setup.decode = 4;
-        trouble(scenario).until(26_000).served(MODEST, 0)
+        trouble(scenario).until(17_000).served(MODEST, 0)
     };
     assert_eq!(served(|calm| calm), 100, "the control");
     assert_eq!(served(trouble), 100, "an idle fleet refused a burst");
@@ -37,23 +37,17 @@ fn a_refused_request_does_not_make_its_id_known() {
     }
 }
 
-mod known_issues {
-    use super::*;
+#[test]
+fn an_overload_is_forgotten_within_ten_seconds() {
+    assert_forgotten(|scenario| scenario.sending(HOG, ask(8000, 1), every(2, 2000..4000)));
+}
 
-    #[test]
-    #[should_panic(expected = "an idle fleet refused a burst")]
-    fn an_overload_is_forgotten_within_ten_seconds() {
-        assert_forgotten(|scenario| scenario.sending(HOG, ask(8000, 1), every(2, 2000..4000)));
-    }
-
-    #[test]
-    #[should_panic(expected = "an idle fleet refused a burst")]
-    fn a_fault_is_forgotten_within_ten_seconds() {
-        assert_forgotten(|mut scenario| {
-            for decode in scenario.setup.receivers() {
-                scenario = scenario.with(1000..4000, hold_writes(decode));
-            }
-            scenario.sending(HOG, ask(100, 20), every(100, 1000..7000))
-        });
-    }
+#[test]
+fn a_fault_is_forgotten_within_ten_seconds() {
+    assert_forgotten(|mut scenario| {
+        for decode in scenario.setup.receivers() {
+            scenario = scenario.with(1000..4000, hold_writes(decode));
+        }
+        scenario.sending(HOG, ask(100, 20), every(100, 1000..7000))
+    });
 }
