@@ -169,3 +169,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [An ID that went with its cancel](an-id-that-went-with-its-cancel.md)
 - [Healthy where no page could cross](healthy-where-no-page-could-cross.md)
 - [Trouble that was never forgotten](trouble-that-was-never-forgotten.md)
+- [A fence that waited for nobody](a-fence-that-waited-for-nobody.md)

@@ -123,6 +123,12 @@ impl<M: Memory> Nic<M> {
         }
     }
 
+    /// Closes a ticket that no sender has been given, so there is no last write to wait for.
+    pub fn withdraw(&mut self, now: Duration, key: Key) {
+        self.sender_finished(key);
+        self.close(now, key);
+    }
+
     /// Every write that the sender sent under `key` has been checked, and it will send no more.
     pub fn sender_finished(&mut self, key: Key) {
         if self.fence.sender_finished(key) {

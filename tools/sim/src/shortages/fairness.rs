@@ -16,6 +16,23 @@ fn assert_served(control_percent: usize, percent: usize) {
     assert!(percent >= 90, "a modest tenant was kept out: {percent}% were served");
 }
 
+/// Each transfer takes over a second, and each hang-up leaves a ticket that no sender will end.
+#[test]
+fn hang_ups_do_not_restart_another_tenants_transfers() {
+    let served = |fence| {
+        let cancel = Some((Duration::from_micros(300), CancelBy::Close));
+        let rude = Ask { conduct: Conduct { cancel, ..Conduct::default() }, ..ask(20, 1) };
+        let speed = Speed { bytes_per_s: 450_000, delay: Duration::ZERO };
+        let mut scenario = fleet(6000)
+            .with(0..30_000, Harm::SlowLink { machines: [DECODE].into(), speed })
+            .sending(HOG, rude, every(33, 500..30_000))
+            .sending(MODEST, ask(40_000, 2), every(6000, 2000..26_000));
+        scenario.setup.fence = fence;
+        scenario.until(30_000).served(MODEST, 0)
+    };
+    assert_served(served(FenceKind::Revoke), served(FenceKind::Drain));
+}
+
 mod known_issues {
     use super::*;
 
@@ -89,23 +106,5 @@ mod known_issues {
                 .served(MODEST, 6000)
         };
         assert_served(served(300), served(0));
-    }
-
-    /// Each transfer takes over a second, and each hang-up leaves a ticket that no sender will end.
-    #[test]
-    #[should_panic(expected = "a modest tenant was kept out")]
-    fn hang_ups_do_not_restart_another_tenants_transfers() {
-        let served = |fence| {
-            let cancel = Some((Duration::from_micros(300), CancelBy::Close));
-            let rude = Ask { conduct: Conduct { cancel, ..Conduct::default() }, ..ask(20, 1) };
-            let speed = Speed { bytes_per_s: 450_000, delay: Duration::ZERO };
-            let mut scenario = fleet(6000)
-                .with(0..30_000, Harm::SlowLink { machines: [DECODE].into(), speed })
-                .sending(HOG, rude, every(33, 500..30_000))
-                .sending(MODEST, ask(40_000, 2), every(6000, 2000..26_000));
-            scenario.setup.fence = fence;
-            scenario.until(30_000).served(MODEST, 0)
-        };
-        assert_served(served(FenceKind::Revoke), served(FenceKind::Drain));
     }
 }

@@ -22,11 +22,12 @@ use world::Move;
 /// How many writes may wait between their check and their copy.
 const COPIES_UNDER_WAY_MAX: usize = 2;
 
-/// A wrong fence, made by handing decode a forged proof.
+/// A wrong fence, made by handing decode a forged proof or a false word.
 #[derive(Clone, Copy, PartialEq)]
 enum Mistake {
     FreeAtCancel,
     CheckButDoNotWaitForCopies,
+    WithdrawWhatWasPassedOn,
 }
 
 /// What stays the same in every order of events.
@@ -79,8 +80,8 @@ fn holds_in(tiny: Tiny, name: &str) {
     checker.assert_properties();
 }
 
-fn counterexample(mistake: Mistake) -> Vec<Move> {
-    let tiny = Tiny { mistake: Some(mistake), ..Tiny::new(FenceKind::Revoke, 2, &[2, 2]) };
+fn counterexample(fence: FenceKind, mistake: Mistake) -> Vec<Move> {
+    let tiny = Tiny { mistake: Some(mistake), ..Tiny::new(fence, 2, &[2, 2]) };
     let checker = tiny.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
     checker.assert_any_discovery(NO_STRAY).into_actions()
 }
@@ -107,14 +108,20 @@ fn no_order_of_events_gets_a_write_into_a_page_that_is_shared_or_cached() {
 
 #[test]
 fn freeing_at_cancel_is_found_out() {
-    let moves = counterexample(Mistake::FreeAtCancel);
+    let moves = counterexample(FenceKind::Revoke, Mistake::FreeAtCancel);
     println!("{moves:?}");
     assert!(matches!(moves[..], [.., Move::Copy(_)]));
 }
 
 #[test]
 fn checking_writes_without_waiting_for_their_copies_is_found_out() {
-    let moves = counterexample(Mistake::CheckButDoNotWaitForCopies);
+    let moves = counterexample(FenceKind::Revoke, Mistake::CheckButDoNotWaitForCopies);
     println!("{moves:?}");
     assert!(matches!(moves[..], [.., Move::Copy(_)]));
+}
+
+#[test]
+fn withdrawing_a_ticket_that_a_sender_has_is_found_out() {
+    let moves = counterexample(FenceKind::Drain, Mistake::WithdrawWhatWasPassedOn);
+    assert!(matches!(moves[..], [.., Move::Copy(_)]), "{moves:?}");
 }

@@ -24,6 +24,8 @@ const NOW: Duration = Duration::ZERO;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Move {
     Reserve,
+    /// Drain only: a reservation whose grant is never passed on. Its cancel is a withdrawal.
+    ReserveInVain,
     Cancel(usize),
     DeliverCommand,
     DeliverEvent,
@@ -69,6 +71,8 @@ struct Request {
     /// Its sender has the ticket, and has not sent `End`.
     may_write: Option<Epoch>,
     is_wanted: bool,
+    /// Its gateway keeps the grant, and will withdraw it.
+    is_in_vain: bool,
     /// What the NIC has been told since it bound the ticket, until it reports it closed.
     at_nic: Option<AtNic>,
 }
@@ -104,8 +108,10 @@ impl<'a> World<'a> {
         let Seen { requests, commands, events, nic_was_killed, .. } = &self.seen;
         let is_drain = self.tiny.fence == FenceKind::Drain;
         let fits = |prompt: &Prompt| prompt.sealed.len() <= self.decode.worker.pool().available();
+        let may_reserve = self.tiny.prompts.get(requests.len()).is_some_and(fits);
         let mut moves = vec![
-            (Move::Reserve, self.tiny.prompts.get(requests.len()).is_some_and(fits)),
+            (Move::Reserve, may_reserve),
+            (Move::ReserveInVain, may_reserve && is_drain),
             (Move::DeliverCommand, !commands.is_empty()),
             (Move::DeliverEvent, !events.is_empty()),
             (Move::LosePatience, self.nic.wake_at().is_some()),
@@ -129,14 +135,18 @@ impl<'a> World<'a> {
     pub(crate) fn play(&mut self, next: Move) {
         let requests = &mut self.seen.requests;
         match next {
-            Move::Reserve => {
+            Move::Reserve | Move::ReserveInVain => {
                 let reserve = self.tiny.prompts[requests.len()].reserve.clone();
-                requests.push(Request { is_wanted: true, ..Request::default() });
+                let is_in_vain = next == Move::ReserveInVain;
+                requests.push(Request { is_wanted: true, is_in_vain, ..Request::default() });
                 self.decode.worker.call(NOW, GATEWAY, Call::Reserve(reserve));
             }
             Move::Cancel(index) => {
                 requests[index].is_wanted = false;
-                self.decode.worker.call(NOW, GATEWAY, Call::Abort(AttemptId(index as u64)));
+                let is_withdrawn = requests[index].is_in_vain
+                    || self.tiny.mistake == Some(Mistake::WithdrawWhatWasPassedOn);
+                let end = if is_withdrawn { Call::Withdraw } else { Call::Abort };
+                self.decode.worker.call(NOW, GATEWAY, end(AttemptId(index as u64)));
             }
             Move::DeliverCommand => self.deliver_command(),
             Move::DeliverEvent => {
@@ -191,6 +201,10 @@ impl<'a> World<'a> {
                 self.nic.close(NOW, key);
                 self.forge_proof_if(Mistake::CheckButDoNotWaitForCopies, key);
             }
+            Some(Command::Withdraw(key)) => {
+                self.note(key, |at_nic| (at_nic.closed, at_nic.ended) = (true, true));
+                self.nic.withdraw(NOW, key);
+            }
             _ => {}
         }
     }
@@ -231,7 +245,8 @@ impl<'a> World<'a> {
                 }
                 Action::Job(job) => self.decode.jobs.push_back(job),
                 Action::Reply(_, Reply::Granted { attempt, destination }) => {
-                    requests[attempt.0 as usize].may_write = Some(destination.epoch);
+                    let request = &mut requests[attempt.0 as usize];
+                    request.may_write = Some(destination.epoch).filter(|_| !request.is_in_vain);
                 }
                 Action::Reply(_, Reply::Failed { attempt, .. }) => {
                     requests[attempt.0 as usize].is_wanted = false;
@@ -256,7 +271,14 @@ impl<'a> World<'a> {
     /// True if every page is back by then.
     pub(crate) fn wind_down(mut self) -> bool {
         let helps = |next: &Move| {
-            !matches!(next, Move::Reserve | Move::Check { .. } | Move::End(_) | Move::KillNic)
+            !matches!(
+                next,
+                Move::Reserve
+                    | Move::ReserveInVain
+                    | Move::Check { .. }
+                    | Move::End(_)
+                    | Move::KillNic
+            )
         };
         for _ in 0..100 {
             let Some(next) = self.moves().into_iter().find(helps) else { break };
