@@ -14,6 +14,7 @@
 
 mod action;
 mod admission;
+mod asked;
 mod chat;
 mod clients;
 mod error;

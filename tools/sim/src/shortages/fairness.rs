@@ -33,6 +33,26 @@ fn hang_ups_do_not_restart_another_tenants_transfers() {
     assert_served(served(FenceKind::Revoke), served(FenceKind::Drain));
 }
 
+/// The hog's requests are refused at once, so it has few connections. In the control it has streams too.
+#[test]
+fn open_streams_do_not_count_against_a_share_of_prefill() {
+    let served = |hogs_streams: u64| {
+        let stream = ask(20, ENDLESS);
+        let mut scenario = fleet(250_000).sending(MODEST, stream, every(10, 500..900));
+        for tenant in (2..5).map(Tenant) {
+            scenario = scenario.sending(tenant, stream, [900]);
+        }
+        scenario.setup.decode = 2;
+        scenario
+            .sending(HOG, stream, every(5, 1000..1000 + 5 * hogs_streams))
+            .sending(HOG, ask(8000, 1), every(7, 3000..10_000))
+            .sending(MODEST, ask(100, 5), every(100, 6000..10_000))
+            .until(12_000)
+            .served(MODEST, 6000)
+    };
+    assert_served(served(300), served(0));
+}
+
 mod known_issues {
     use super::*;
 
@@ -85,26 +105,5 @@ mod known_issues {
                 .served(MODEST, 0)
         };
         assert_served(served(90), served(100));
-    }
-
-    /// The hog's requests are refused at once, so it has few connections. In the control it has streams too.
-    #[test]
-    #[should_panic(expected = "a modest tenant was kept out")]
-    fn open_streams_do_not_count_against_a_share_of_prefill() {
-        let served = |hogs_streams: u64| {
-            let stream = ask(20, ENDLESS);
-            let mut scenario = fleet(250_000).sending(MODEST, stream, every(10, 500..900));
-            for tenant in (2..5).map(Tenant) {
-                scenario = scenario.sending(tenant, stream, [900]);
-            }
-            scenario.setup.decode = 2;
-            scenario
-                .sending(HOG, stream, every(5, 1000..1000 + 5 * hogs_streams))
-                .sending(HOG, ask(8000, 1), every(7, 3000..10_000))
-                .sending(MODEST, ask(100, 5), every(100, 6000..10_000))
-                .until(12_000)
-                .served(MODEST, 6000)
-        };
-        assert_served(served(300), served(0));
     }
 }
