@@ -201,3 +201,10 @@ An independent check read these against the contract. It agrees with the last tw
 |---|---|
 | `a_body_under_which_one_renderer_dies…` expects `DIED`, and not `NO_ANSWER` | Yes. Both are `unavailable`, it is still one exact error, and it still counts one body |
 | `a_resume_never_takes_what_a_worker_made…` expected an error once the gateway was dead, and now the very answer | The check made this change itself. A mark tells the two logs apart, so it demands the resume that is promised, and still fails on a wrong token |
+
+### Equal shares
+
+| Change | As strict? |
+|---|---|
+| `a_popular_tenant_is_refused_first_and_is_not_slowed` passed only because two tenants at half an equal share were refused | Replaced by two tests with the same requests. One keeps both assertions, up to the second refusal. The other demands what the contract does: nobody under an equal share is refused, only the popular tenant is slowed, and every answer is whole |
+| The bursts after an overload and a fault came 19 s later | Stricter: 10 s |

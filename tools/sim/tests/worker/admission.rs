@@ -57,16 +57,35 @@ fn a_few_of_a_hogs_streams_are_slowed_and_none_is_paused_for_as_long_as_others_n
     assert_eq!(step.tokens.len() as u64, hogs);
 }
 
-/// It sends two fifths of the requests, and four others the rest.
+/// Tenant 0 sends two fifths of the requests, 1 and 2 a fifth each, and 3 and 4 half an equal share.
+fn skewed(number: u64) -> Request {
+    let tenant = [0, 1, 0, 2, 3, 0, 4, 1, 0, 2][number as usize % 10];
+    Request { tenant, ..Request::new(number, 1, 30) }
+}
+
 #[test]
-fn a_popular_tenant_is_refused_first_and_is_not_slowed() {
+fn a_popular_tenant_is_refused_first_and_is_not_slowed_while_that_leaves_room() {
     let mut decode = worker(Role::Decode, 4000);
-    let tenant = |number: u64| [0, 1, 0, 2, 3, 0, 4, 1, 0, 2][number as usize % 10];
-    let request = |number| Request { tenant: tenant(number), ..Request::new(number, 1, 30) };
-    let refused = Vec::from_iter((0..600).filter(|&it| request(it).send_to(&mut decode).is_some()));
+    let refused = (0..600).map(skewed).filter(|it| it.send_to(&mut decode).is_some());
+    assert_eq!(Vec::from_iter(refused.take(2).map(|it| it.tenant)), [0, 0]);
     decode.run_ms(500);
-    assert_eq!([tenant(refused[0]), tenant(refused[1])], [0, 0]);
     assert_eq!(decode.machine.worker.counters().streams_held_back, 0);
+}
+
+#[test]
+fn a_popular_tenant_is_then_slowed_so_that_those_under_an_equal_share_are_served() {
+    let mut decode = worker(Role::Decode, 4000);
+    let (admitted, refused): (Vec<_>, Vec<_>) =
+        (0..600).map(skewed).partition(|it| it.send_to(&mut decode).is_none());
+    assert!(refused.iter().all(|it| it.tenant < 3), "a tenant under its share was refused");
+    decode.run_ms(500);
+    let made = |request: &Request| decode.tokens(request.attempt()).len();
+    let most = admitted.iter().map(made).max().unwrap();
+    // Streams join in one of two steps.
+    let slowed = admitted.iter().filter(|it| made(it) + 1 < most);
+    assert_eq!(BTreeSet::from_iter(slowed.map(|it| it.tenant)), [0].into());
+    decode.run_ms(5000);
+    admitted.iter().for_each(|it| assert_eq!(decode.tokens(it.attempt()), it.answer()));
 }
 
 #[test]

@@ -1,0 +1,21 @@
+# Only one hog gave way
+
+**How it showed.** In an independent check, a tenant that held nothing was refused for as long as two others had long answers. So it was beside one tenant with a paused stream, or with prompts as long as a pool.
+
+**The cause.** Only a tenant far above the rest gave way, and two equal hogs are not that. And shares were counted among those who held something, so a tenant that was refused had none.
+
+**The fix.** Every tenant over an equal share gives way to one that is within it, in steps, passes and pages. A tenant counts for 3 s from when it asks a worker for pages (`room.rs`).
+Meanwhile those over an equal share must leave room for its next request, and a sixteenth of the pool besides, so that as a rule a new request is refused and no stream is preempted.
+
+**The tests.** `cargo test -p baton-sim shortages::fairness`, with two, three and eight hogs, and `cargo test -p baton-sim --test worker a_popular_tenant`.
+
+**The cost.** A merely popular tenant's streams are now slowed in overload. With [the other](a-share-measured-in-connections.md) [two](trouble-that-was-never-forgotten.md) changes to admission, `baton sim --seed 7` gives:
+
+| | Good requests a second, before | After | Longest pause, before | After |
+|---|---|---|---|---|
+| `--load 1.55 --duration 150s` | 240.7 | 240.8 | 69 ms | 194 ms |
+| `--load 3 --duration 70s` | 266.2 | 267.8 | 74 ms | 288 ms |
+| `--prefill 1 --decode 8 --roles fixed --load 1.5 --duration 60s` | 198.6 | 193.3 | 39 ms | 38 ms |
+| `--pages 18000 --load 1.3 --duration 100s` | 181.3 | 175.8 | 659 ms | 91 ms |
+
+**What is left.** Prompts that already fill the pools are not preempted, since that could fail admitted requests. So a newcomer is refused until one ends, which is a [known issue](../docs/known-issues.md#unfair-refusals).
