@@ -187,9 +187,10 @@ fn whichever_links_break_an_id_has_one_answer() {
 
 #[test]
 fn gateways_that_cannot_hear_each_other_do_not_both_go_on() {
-    for steps in 0..20 {
+    // The shorter answer ends on the decode that its stream has left.
+    for (steps, max_tokens) in (0..20).flat_map(|steps| [(steps, 11), (steps, 100)]) {
         let mut fleet = Fleet::new(&NODES);
-        let first = fleet.ask("g0", &chat());
+        let first = fleet.ask("g0", &Chat { max_tokens, ..chat() });
         let start = fleet.read(first, 10);
         fleet.lag_seed = Some(steps.into());
         fleet.sever("g0", "g1");
