@@ -44,6 +44,8 @@ pub(super) struct Turn {
     /// Until then, the gateways whose logs must be accounted for. This one too, if it has lost its own.
     holders: Vec<NodeId>,
     taken_at: Option<Duration>,
+    /// It is not known to be the first request with its ID.
+    has_inquired: bool,
     /// When this gateway last had no workers. It may have been cut off, and links heal one by one.
     stranded_at: Option<Duration>,
     /// Another gateway has been told of the running stream, and may be adopting it.
@@ -341,7 +343,7 @@ impl Request {
         }
         let turn = &mut self.details.turn;
         turn.catch_up();
-        (turn.taken_at, turn.is_contested) = (Some(context.now), false);
+        (turn.taken_at, turn.is_contested, turn.has_inquired) = (Some(context.now), false, true);
         if !log.tokens.is_empty() {
             self.leave_mark(context, start);
         }
@@ -354,7 +356,10 @@ impl Request {
         if !log.tokens.is_empty() || context.marks.get(self.key(), self.body()).is_some() {
             self.leave_mark(context, log.tokens.len() as u32);
         }
-        if !log.tokens.is_empty() || self.details.retries.faults > 0 {
+        if !log.tokens.is_empty()
+            || self.details.turn.has_inquired
+            || self.details.retries.faults > 0
+        {
             self.forget_elsewhere(context, decode);
         }
     }

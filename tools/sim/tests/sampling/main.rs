@@ -162,9 +162,12 @@ fn whatever_clients_do_an_id_has_one_answer() {
     }
 }
 
+/// In the last seed, a stream makes its first tokens as its client hangs up, and another begins anew.
 #[test]
 fn whichever_links_break_an_id_has_one_answer() {
-    for (seed, names) in (0..SEEDS).flat_map(|seed| [(seed, &NODES[..]), (seed, &PAIR)]) {
+    for (seed, names) in
+        (0..SEEDS).chain([754]).flat_map(|seed| [(seed, &NODES[..]), (seed, &PAIR)])
+    {
         let (mut fleet, mut random) = (Fleet::new(names), SmallRng::seed_from_u64(seed));
         let (gateways, mut places) = (names.iter().filter(|it| it.starts_with('g')), Vec::new());
         fleet.lag_seed = Some(seed);
