@@ -1,7 +1,7 @@
 # The journal
 
 Each entry is one decision: the problem, the options with their numbers, and the guesses that were wrong. An entry is true of the commits that it names.
-[docs/](../docs/README.md) says what is true now. Round 1 ended at `a686986`, and round 2 at `e54d9a3`.
+[docs/](../docs/README.md) says what is true now. Round 1 ended at `a686986`, round 2 at `e54d9a3`, and round 3 at `1073c16`.
 
 ## Ten decisions that last
 
