@@ -172,3 +172,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A fence that waited for nobody](a-fence-that-waited-for-nobody.md)
 - [A share measured in connections](a-share-measured-in-connections.md)
 - [Only one hog gave way](only-one-hog-gave-way.md)
+- [A tag out of bounds](a-tag-out-of-bounds.md)
