@@ -157,15 +157,15 @@ Seeds below 6,000,000,000 keep their requests and faults. Their gateways are now
 | `clients_of_a_gateway_that_goes_silent…` has three gateways | Yes, with the same load and assertions, and `one_of_a_pair_resumes_every_stream…` beside it. A pair no longer serves new IDs, as the contract allows |
 | `hosts_that_each_run…` gives `--min-gateways 1`. The manifests' test runs three gateways, and waits for `baton status` | Yes. Nothing else changed |
 
-That check made these changes itself, when a pair stopped granting new IDs alone.
+That check made these changes itself, when a pair stopped granting new IDs alone. A second independent check gave the verdicts.
 
-| Change | Why |
-|---|---|
-| `a_pair_that_is_parted…` demands that neither side serves a new ID, and not exactly one | That is the new rule |
-| Taking a refused dial for a death needs two faults to give two bodies, and not one | Both sides must now make the mistake |
-| The model check lets a rival claim an ID whose maker it has never heard of | Stricter: it was excused |
-| `old-incarnation` has a third gateway, with no clients | The second must go on filling a pool while the first is frozen. The traffic and faults are the same |
-| `a_gateway_starts_under_a_name…` starts that gateway again if it exits | It needed a peer to answer within 500 ms. With no census it would exit every time, and the test would fail |
+| Change | Why | As strict? |
+|---|---|---|
+| `a_pair_that_is_parted…` demands that neither side serves a new ID, and not exactly one | That is the new rule | Yes. It still forbids two bodies. It no longer demands that one side serves, and the contract does not |
+| Taking a refused dial for a death needs two faults to give two bodies, and not one | Both sides must now make the mistake | Yes. It tests the model check and not the system, and the search that must find nothing has two faults in that fleet too |
+| The model check lets a rival claim an ID whose maker it has never heard of | Stricter: it was excused | Stricter. It also searches one more fleet |
+| `old-incarnation` has a third gateway, with no clients | The second must go on filling a pool while the first is frozen. The traffic and faults are the same | Yes. Clients reach the same two gateways, and it still demands outdated writes and no failure |
+| `a_gateway_starts_under_a_name…` starts that gateway again if it exits | It needed a peer to answer within 500 ms. With no census it would exit every time, and the test would fail | **Not quite**: a census that worked only now and then would pass. It still demands the exact life, and the exit has a test of its own |
 
 ### Limits, keys, proxies and late cancels
 
@@ -201,6 +201,7 @@ An independent check read these against the contract. It agrees with the last tw
 |---|---|
 | `a_body_under_which_one_renderer_dies…` expects `DIED`, and not `NO_ANSWER` | Yes. Both are `unavailable`, it is still one exact error, and it still counts one body |
 | `a_resume_never_takes_what_a_worker_made…` expected an error once the gateway was dead, and now the very answer | The check made this change itself. A mark tells the two logs apart, so it demands the resume that is promised, and still fails on a wrong token |
+| That change, as a second independent check found it | Stricter for that case, as it allows no error. But the old test also showed that two logs which differ give an error. `nor_either_of_two_logs…` demands that again, where no mark is left |
 
 ### Equal shares
 

@@ -299,6 +299,15 @@ fn a_resume_never_takes_what_a_worker_made_after_its_stream_had_left() {
 }
 
 #[test]
+fn nor_either_of_two_logs_that_no_mark_tells_apart() {
+    let mut fleet = Fleet::new(&["g0", "p0", "d0", "d1"]);
+    let (start, ..) = fleet.across_decodes();
+    fleet.start("g0");
+    fleet.run(SECOND);
+    fleet.rest("g0", &start).assert_failed_with("cannot be continued");
+}
+
+#[test]
 fn an_old_resume_is_refused_when_only_a_decode_that_the_stream_had_left_remembers_it() {
     for names in [&NODES[..], &PAIR] {
         let mut fleet = Fleet::new(names);
@@ -397,6 +406,18 @@ fn a_stream_outlives_its_worker_while_another_gateway_is_dead() {
     fleet.read(client, 10);
     fleet.kill("g1");
     fleet.kill(fleet.busy_decode());
+    fleet.read_all(client).answer();
+}
+
+#[test]
+fn and_in_a_pair_goes_on_once_the_other_is_back() {
+    let mut fleet = Fleet::new(&PAIR);
+    let client = fleet.ask("g0", &chat());
+    fleet.read(client, 10);
+    fleet.kill("g1");
+    fleet.kill(fleet.busy_decode());
+    fleet.run(50 * SECOND);
+    fleet.start("g1");
     fleet.read_all(client).answer();
 }
 
@@ -591,6 +612,57 @@ mod known_issues {
         ["g0", last_decode].into_iter().for_each(|name| fleet.start(name));
         fleet.run(SECOND);
         assert!(answer.starts_with(&fleet.rest("g0", &start).tokens), "an ID had two answers");
+    }
+
+    #[test]
+    #[should_panic(expected = "an ID had two answers")]
+    fn a_retry_never_takes_a_stream_whose_tokens_reached_no_gateway() {
+        let mut fleet = Fleet::new(&NODES);
+        let client = fleet.ask("g0", &chat());
+        while ["d0", "d1"].into_iter().all(|it| fleet.vllm(it).requests() == 0) {
+            fleet.run(STEP);
+        }
+        let first = fleet.busy_decode();
+        fleet.unplugged = Some(first);
+        let answer = fleet.read_all(client).answer();
+        ["g0", other_decode(first)].into_iter().for_each(|name| fleet.kill(name));
+        fleet.unplugged = None;
+        fleet.run(5 * SECOND);
+        assert!(answer.starts_with(&fleet.whole("g1", &chat()).tokens), "an ID had two answers");
+    }
+
+    #[test]
+    #[should_panic(expected = "an ID had two answers")]
+    fn a_log_stays_lent_for_as_long_as_its_prefill_takes() {
+        let mut fleet = Fleet::new(&["g0", "g1", "p0", "d0", "d1", "d2"]);
+        let client = fleet.ask("g0", &chat());
+        fleet.read(client, 10);
+        let first = fleet.busy_decode();
+        let start = fleet.hang_up_after(client, 10);
+        fleet.sever("g0", "g1");
+        fleet.workers.get_mut(first).unwrap().0.drain();
+        fleet.run(SECOND);
+
+        fleet.vllm("p0").is_hung = true;
+        let here = fleet.resume("g0", &start);
+        fleet.run(SECOND * 6 / 5);
+        fleet.sever("g1", fleet.busy_decode());
+        let there = fleet.resume("g1", &start);
+        fleet.run(SECOND / 5);
+        fleet.vllm("p0").is_hung = false;
+        let [here, there] = [here, there].map(|it| fleet.read_all(it).tokens);
+        assert!(here.iter().zip(&there).all(|(one, other)| one == other), "an ID had two answers");
+    }
+
+    #[test]
+    #[should_panic(expected = "a running stream was lost")]
+    fn a_stream_outlives_its_decode_while_one_of_a_pair_is_away() {
+        let mut fleet = Fleet::new(&PAIR);
+        let client = fleet.ask("g0", &Chat { has_new_id: true, ..chat() });
+        fleet.read(client, 10);
+        fleet.kill("g1");
+        fleet.kill(fleet.busy_decode());
+        assert_eq!(fleet.read_all(client).ending, Some(Ok(())), "a running stream was lost");
     }
 
     #[test]
