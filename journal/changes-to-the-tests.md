@@ -209,3 +209,14 @@ An independent check read these against the contract. It agrees with the last tw
 |---|---|
 | `a_popular_tenant_is_refused_first_and_is_not_slowed` passed only because two tenants at half an equal share were refused | Replaced by two tests with the same requests. One keeps both assertions, up to the second refusal. The other demands what the contract does: nobody under an equal share is refused, only the popular tenant is slowed, and every answer is whole |
 | The bursts after an overload and a fault came 19 s later | Stricter: 10 s |
+
+An independent check read those two, and these others. It did not take their fixes out again.
+
+| Change | As strict? |
+|---|---|
+| The popular tenant's two tests | As the contract demands. The old one forbade any slowing to the end, which the contract asks for once refusals are not enough. The second cannot pass idly, as it needs a slowed stream |
+| The bursts come 10 s after the trouble | Stricter. The trouble, the 400 requests, their 3 s, the control and the demand for all of them are the same |
+| The two expected failures of `/health` became direct tests | Stricter for encryption: all three nodes must fail, each with its reason, where any one would have done. For the NIC its worker must fail and two sound ones pass. The old control and its real request live on in the gateway's expected failure |
+| `Proxy::start` gives HAProxy 220 connections, of which clients have 200 | Yes. Clients had 200 before, so 300 strangers still fill it. The checks have 20 to spare, and 100 in the file, whose own numbers nothing tests |
+| The test in `limits/mod.rs` uses shared helpers | Yes: the same tenants, sizes and assertions. Its listener now closes early, which cannot cause an eviction |
+| `a_cancel_ends_a_request_that_waits_to_be_parsed` queues 16 bodies, knows that they are queued from a later reply, and tries for 60 s, not five times | In each try, yes: a request that waits its turn leaves at most three unanswered, however many were ahead. **The number of tries is looser.** That matters only if the request can get ahead of the bodies, and it is now sent a whole round trip after their last bytes |

@@ -7,6 +7,9 @@
 **The fix.** Every tenant over an equal share gives way to one that is within it, in steps, passes and pages. A tenant counts for 3 s from when it asks a worker for pages (`room.rs`).
 Meanwhile those over an equal share must leave room for its next request, and a sixteenth of the pool besides, so that as a rule a new request is refused and no stream is preempted.
 
+A later independent check found that streams which have moved or grown can hold twice what a step has. An equal share of *that* left nothing to claim, so others were still refused.
+A tenant within an equal share of the step itself is now admitted, whatever the rest hold (`tenants_that_have_overfilled_a_step_keep_no_other_out`).
+
 **The tests.** `cargo test -p baton-sim shortages::fairness`, with two, three and eight hogs, and `cargo test -p baton-sim --test worker a_popular_tenant`.
 
 **The cost.** A merely popular tenant's streams are now slowed in overload. With [the other](a-share-measured-in-connections.md) [two](trouble-that-was-never-forgotten.md) changes to admission, `baton sim --seed 7` gives:

@@ -121,4 +121,19 @@ mod known_issues {
         };
         assert_served(served(90), served(100));
     }
+
+    /// Their decode worker is killed. In the control, prefill has pages for all of them at once.
+    #[test]
+    #[should_panic(expected = "a modest tenant was kept out")]
+    fn streams_that_wait_for_prefills_pages_keep_no_other_tenant_out() {
+        let served = |prefill_pages| {
+            let mut scenario = fleet(100_000)
+                .sending(HOG, ask(60_000, ENDLESS), every(1000, 500..20_000))
+                .with(22_000..22_100, Harm::Kill(DECODE))
+                .sending(MODEST, ask(20, 2), every(300, 24_000..30_000));
+            scenario.setup.prefill_pages = prefill_pages;
+            scenario.until(32_000).served(MODEST, 0)
+        };
+        assert_served(served(100_000), served(5000));
+    }
 }

@@ -57,6 +57,26 @@ fn a_few_of_a_hogs_streams_are_slowed_and_none_is_paused_for_as_long_as_others_n
     assert_eq!(step.tokens.len() as u64, hogs);
 }
 
+/// Streams that have lost their worker may overfill a step, as may those that grow.
+#[test]
+fn tenants_that_have_overfilled_a_step_keep_no_other_out() {
+    for hogs in [1, 2, 8] {
+        let mut decode = worker(Role::Decode, 20_000);
+        let moved = |number| Request {
+            tenant: HOG + (number % hogs) as u8,
+            priority: Priority::Running,
+            ..Request::new(number, 1, 500)
+        };
+        assert!((0..2000).map(moved).any(|it| it.send_to(&mut decode).is_some()));
+        decode.run_ms(100);
+        for bystander in (2000..2010).map(|number| Request::new(number, 20, 3)) {
+            assert_eq!(bystander.send_to(&mut decode), None, "beside {hogs}");
+            decode.run_ms(500);
+            assert_eq!(decode.tokens(bystander.attempt()), bystander.answer());
+        }
+    }
+}
+
 /// Tenant 0 sends two fifths of the requests, 1 and 2 a fifth each, and 3 and 4 half an equal share.
 fn skewed(number: u64) -> Request {
     let tenant = [0, 1, 0, 2, 3, 0, 4, 1, 0, 2][number as usize % 10];
