@@ -220,3 +220,8 @@ An independent check read those two, and these others. It did not take their fix
 | `Proxy::start` gives HAProxy 220 connections, of which clients have 200 | Yes. Clients had 200 before, so 300 strangers still fill it. The checks have 20 to spare, and 100 in the file, whose own numbers nothing tests |
 | The test in `limits/mod.rs` uses shared helpers | Yes: the same tenants, sizes and assertions. Its listener now closes early, which cannot cause an eviction |
 | `a_cancel_ends_a_request_that_waits_to_be_parsed` queues 16 bodies, knows that they are queued from a later reply, and tries for 60 s, not five times | In each try, yes: a request that waits its turn leaves at most three unanswered, however many were ahead. **The number of tries is looser.** That matters only if the request can get ahead of the bodies, and it is now sent a whole round trip after their last bytes |
+
+### A test that hung now and then
+
+`faults_reach_large_pages` hung in 32 of 886 runs on crowded cores. Its harness looked only at the last of each batch of the sender's events, and missed a transfer's end when another event came after it.
+It now looks at all of them, and hung in none of 700. Its faults, limits and assertions are the same.

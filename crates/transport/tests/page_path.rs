@@ -133,8 +133,10 @@ impl Bench {
         sender.command(send::Command::Open { id, nic, ticket, epoch });
         sender.command(send::Command::Send { id, pages: pages(PAGES) });
         loop {
-            if let Some(send::Event::Ended { outcome, .. }) = sender.events().await.pop() {
-                return (outcome, bytes);
+            for event in sender.events().await {
+                if let send::Event::Ended { outcome, .. } = event {
+                    return (outcome, bytes);
+                }
             }
         }
     }
