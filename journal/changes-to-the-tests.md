@@ -225,3 +225,8 @@ An independent check read those two, and these others. It did not take their fix
 
 `faults_reach_large_pages` hung in 32 of 886 runs on crowded cores. Its harness looked only at the last of each batch of the sender's events, and missed a transfer's end when another event came after it.
 It now looks at all of them, and hung in none of 700. Its faults, limits and assertions are the same.
+
+### A fault that missed now and then
+
+`a_frozen_prefill_fails_no_request` and `a_prefill_that_dies_mid_transfer…` failed in 3 of 96 runs, because their fault hit nothing. Each waited for a long prompt at the first prefill node, and a gateway can send all six to the other.
+The fault now hits whichever gets the next one. The traffic, the timing and the verdicts are the same, and only a node that was killed is left out of the count of what is held.

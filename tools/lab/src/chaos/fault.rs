@@ -139,6 +139,11 @@ impl fmt::Display for Injected {
 }
 
 impl Injected {
+    pub fn killed(&self) -> Option<String> {
+        let FaultKind::Stop { victim, how: Stop::Kill, .. } = self.kind else { return None };
+        Some(victim.node_name())
+    }
+
     pub fn mark(&self) -> Mark {
         let label = match self.kind {
             FaultKind::Nic { fault, only: None } => name_of(fault.kind),
@@ -175,23 +180,35 @@ impl Victim {
         }
     }
 
-    /// Returns when the victim is in the middle of a transfer.
-    fn aim(self, node: &Node) {
-        let gauge = |name| node.metrics().map_or(0.0, |metrics| metrics.get(name));
+    /// Returns a victim that is in the middle of a transfer. Gateways may send every long prompt past
+    /// one prefill node, so that is whichever gets the next.
+    fn aim(self, fleet: &Fleet) -> Result<Self> {
+        let gauge = |node: &Node, name| node.metrics().map_or(0.0, |metrics| metrics.get(name));
+        let (node, mut victim) = (fleet.node(&self.node_name())?, self);
         match self {
             Self::Gateway(_) => {}
             Self::Prefill(_) => {
                 let long_prompt = baton_model::pages_for(AIMING_PROMPT_TOKENS as usize) as f64;
-                wait_until(|| gauge(PAGES_LIVE) < long_prompt);
-                wait_until(|| gauge(PAGES_LIVE) >= long_prompt);
+                let nodes = fleet.nodes_of(Role::Prefill)?;
+                let mut was_without = vec![false; nodes.len()];
+                wait_until(|| {
+                    let found =
+                        nodes.iter().zip(&mut was_without).position(|(node, was_without)| {
+                            let has_one = gauge(node, PAGES_LIVE) >= long_prompt;
+                            *was_without |= !has_one;
+                            *was_without && has_one
+                        });
+                    found.inspect(|&index| victim = Self::Prefill(index as u32)).is_some()
+                });
                 sleep(HALFWAY);
             }
             Self::Decode(_) | Self::Nic(_) => wait_until(|| {
                 let hold =
                     NicFault { kind: NicFaultKind::HoldWrites, lasts: AIMING_HOLD, up_to: None };
-                node.inject(hold).is_ok() && gauge("baton_nic_writes_delayed") > 0.0
+                node.inject(hold).is_ok() && gauge(&node, "baton_nic_writes_delayed") > 0.0
             }),
         }
+        Ok(victim)
     }
 }
 
@@ -218,12 +235,12 @@ impl Fault {
             counts.insert(name.into(), count);
             now
         };
+        let mut kind = self.kind.clone();
         let began = match self.kind {
             FaultKind::Nic { fault, only } => misbehave(fleet, fault, only)?,
             FaultKind::Stop { victim, how, aimed } => {
-                if aimed {
-                    victim.aim(&node(victim)?);
-                }
+                let victim = if aimed { victim.aim(fleet)? } else { victim };
+                kind = FaultKind::Stop { victim, how, aimed };
                 stop(fleet, victim, how)?
             }
             FaultKind::FlipBits { link, lasts } => {
@@ -257,7 +274,7 @@ impl Fault {
             }
         };
         let during = began - start..start.elapsed();
-        Ok(Injected { kind: self.kind.clone(), during, counts, drained })
+        Ok(Injected { kind, during, counts, drained })
     }
 }
 

@@ -230,8 +230,10 @@ fn play(
         let void_seconds = lone_core
             .map(|_| tally.score.find_void_seconds(&load.target.machines()))
             .unwrap_or_default();
-        let injected: Result<_> = injectors.into_iter().map(join).collect();
-        let leftovers = Leftovers::await_none(fleet, &script.never_back);
+        let injected: Result<Vec<_>> = injectors.into_iter().map(join).collect();
+        let killed = injected.iter().flatten().filter_map(fault::Injected::killed);
+        let dead = Vec::from_iter(killed.filter(|name| script.never_back.contains(name)));
+        let leftovers = Leftovers::await_none(fleet, &dead);
         stop.store(true, Ordering::Relaxed);
         let logs = watchers.into_iter().map(join).collect();
         let flips = relays.iter().flat_map(|it| LinkKind::ALL.map(|link| (link, it.flips(link))));

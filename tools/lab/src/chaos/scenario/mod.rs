@@ -185,7 +185,8 @@ impl ScriptBuilder {
         self.send(PEAK, 0.25, self.whole());
         let mut moments = self.moments();
         if how == Stop::Kill {
-            self.script.never_back.push(Victim::Prefill(0).node_name());
+            let any = (0..self.script.prefill).map(|index| Victim::Prefill(index).node_name());
+            self.script.never_back.extend(any);
             moments.truncate(1);
         }
         for (at, round) in moments.into_iter().zip(0..) {
