@@ -35,7 +35,7 @@ pub struct Chat {
     /// Its [`Ending`] is to have the whole answer, even if it resumes in the middle.
     pub wants_transcript: bool,
     pub resume_after: Option<EventId>,
-    /// How long an engine took to turn it into tokens. That counts towards its first token.
+    /// How long it took to be turned into tokens. That counts towards its first token.
     pub waited: Duration,
     pub timeout: Option<Duration>,
     pub connection: Option<ConnectionId>,

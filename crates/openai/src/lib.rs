@@ -20,6 +20,7 @@ mod parsers;
 mod routes;
 mod server;
 mod socket;
+mod turns;
 mod vllm;
 
 use std::sync::Arc;

@@ -3,9 +3,13 @@
 use std::array;
 use std::sync::Arc;
 
+use baton_gateway::Error;
 use baton_protocol::Tenant;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use crate::turns::WAIT_MAX;
 
 /// A body of up to this size is parsed where it was read, which wakes no thread.
 const INLINE_BYTES_MAX: usize = 64 << 10;
@@ -31,13 +35,16 @@ impl Parsers {
         tenant: Tenant,
         bytes: usize,
         parse: impl FnOnce() -> T + Send + 'static,
-    ) -> Option<T> {
+    ) -> Result<T, Error> {
         if bytes <= INLINE_BYTES_MAX {
-            return Some(parse());
+            return Ok(parse());
         }
-        let place = self.queues[usize::from(tenant.0[0])].clone().acquire_owned().await;
-        let permits = (place, self.threads.clone().acquire_owned().await);
-        spawn_blocking(move || (parse(), permits).0).await.ok()
+        let permits = async {
+            let place = self.queues[usize::from(tenant.0[0])].clone().acquire_owned().await;
+            (place, self.threads.clone().acquire_owned().await)
+        };
+        let permits = timeout(WAIT_MAX, permits).await.map_err(|_| Error::BUSY)?;
+        spawn_blocking(move || (parse(), permits).0).await.map_err(|_| Error::STOPPING)
     }
 }
 
@@ -70,5 +77,13 @@ mod tests {
 
         let _waiting = [heavy, heavy, other].map(|tenant| submit(tenant, 0));
         assert_eq!(begun.recv().await, Some(other));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_body_that_waits_too_long_for_a_thread_is_refused() {
+        let parsers = Parsers::new();
+        let _taken = parsers.threads.acquire_many(THREADS_MAX as u32).await;
+        let parsed = timeout(2 * WAIT_MAX, parsers.run(Tenant([1; 16]), usize::MAX, || ())).await;
+        assert_eq!(parsed, Ok(Err(Error::BUSY)));
     }
 }

@@ -1,0 +1,200 @@
+//! New requests wait here, outside tokio's run queue, as tokens do in their mailboxes.
+//!
+//! A request is parsed and admitted in its turn, and each round of the run queue gives out one batch of
+//! turns. So a cancel finds the run queue short, however many prompts have come. Tenants share the turns
+//! by deficit round robin, and one whose requests wait too long has its next ones refused unread.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_gateway::Error;
+use baton_protocol::Tenant;
+use baton_runtime::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::{Notify, oneshot};
+use tokio::task::yield_now;
+use tokio::time::{Instant, timeout};
+
+/// Bodies of this size in all take a millisecond or two to parse, hash and send on.
+const BYTES_PER_BATCH: usize = 128 << 10;
+
+/// What any request costs beside its body, counted in bytes of a body.
+const REQUEST_BYTES: usize = 4 << 10;
+
+/// A tenant is behind once a request of its own has waited this long.
+const DELAY_MAX: Duration = Duration::from_millis(150);
+
+/// A large body may wait as long again for a parser, and `busy` is promised within 2 s.
+pub(crate) const WAIT_MAX: Duration = Duration::from_millis(750);
+
+/// One thread's.
+#[derive(Default)]
+pub(crate) struct Turns {
+    queues: Mutex<Queues>,
+    has_waiters: Notify,
+}
+
+#[derive(Default)]
+struct Queues {
+    /// Tenants are keyed hashes, so no client can make them collide.
+    by_tenant: FxHashMap<Tenant, Queue>,
+    order: VecDeque<Tenant>,
+    /// Of the current batch, which lasts until it is used up. So an idle thread seldom makes anyone wait.
+    bytes_given: usize,
+}
+
+#[derive(Default)]
+struct Queue {
+    waiters: VecDeque<Waiter>,
+    /// What is left to pay for its last turn. Each pass of the tenants pays for `REQUEST_BYTES`.
+    bytes_owed: usize,
+}
+
+struct Waiter {
+    since: Instant,
+    bytes: usize,
+    turn: oneshot::Sender<()>,
+}
+
+impl Turns {
+    /// Never returns. While any request waits, it gives out one batch in each round of the run queue.
+    pub(crate) async fn run(self: Arc<Self>) {
+        loop {
+            if self.queues.lock().order.is_empty() {
+                self.has_waiters.notified().await;
+            }
+            yield_now().await;
+            self.queues.lock().give_turns();
+        }
+    }
+
+    /// Refuses a tenant that is behind. To do so before its body is read costs the least.
+    pub(crate) fn check(&self, tenant: Tenant) -> Result<(), Error> {
+        let queues = self.queues.lock();
+        let oldest = queues.by_tenant.get(&tenant).and_then(|queue| queue.waiters.front());
+        let is_behind = oldest.is_some_and(|waiter| waiter.since.elapsed() > DELAY_MAX);
+        if is_behind { Err(Error::BUSY) } else { Ok(()) }
+    }
+
+    /// Returns in the turn of a request with a body of that size.
+    pub(crate) async fn wait(&self, tenant: Tenant, body_bytes: usize) -> Result<(), Error> {
+        let bytes = (REQUEST_BYTES + body_bytes).min(BYTES_PER_BATCH);
+        let Some(turn) = self.queues.lock().join(tenant, bytes) else { return Ok(()) };
+        self.has_waiters.notify_one();
+        timeout(WAIT_MAX, turn).await.ok().and_then(Result::ok).ok_or(Error::BUSY)
+    }
+}
+
+impl Queues {
+    /// `None` if it is its turn already.
+    fn join(&mut self, tenant: Tenant, bytes: usize) -> Option<oneshot::Receiver<()>> {
+        if self.order.is_empty() && self.bytes_given < BYTES_PER_BATCH {
+            self.bytes_given += bytes;
+            return None;
+        }
+        let queue = self.by_tenant.entry(tenant).or_insert_with(|| {
+            self.order.push_back(tenant);
+            Queue::default()
+        });
+        let (turn, receiver) = oneshot::channel();
+        queue.waiters.push_back(Waiter { since: Instant::now(), bytes, turn });
+        Some(receiver)
+    }
+
+    fn give_turns(&mut self) {
+        self.bytes_given = 0;
+        while self.bytes_given < BYTES_PER_BATCH
+            && let Some(tenant) = self.order.pop_front()
+        {
+            let queue = self.by_tenant.get_mut(&tenant).expect("it is in the order");
+            queue.bytes_owed = queue.bytes_owed.saturating_sub(REQUEST_BYTES);
+            if queue.bytes_owed < REQUEST_BYTES {
+                let Some(Waiter { bytes, turn, .. }) = queue.waiters.pop_front() else {
+                    self.by_tenant.remove(&tenant);
+                    continue;
+                };
+                if turn.send(()).is_ok() {
+                    queue.bytes_owed += bytes;
+                    self.bytes_given += bytes;
+                }
+            }
+            self.order.push_back(tenant);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::task::JoinSet;
+    use tokio::time::advance;
+
+    use super::*;
+
+    const HOG: Tenant = Tenant([1; 16]);
+    const MODEST: Tenant = Tenant([2; 16]);
+
+    /// Four of these fill a batch.
+    const LONG_BYTES: usize = BYTES_PER_BATCH / 4 - REQUEST_BYTES;
+
+    /// They have all asked, and no batch has been given out but the first.
+    async fn ask(
+        turns: &Arc<Turns>,
+        tenant: Tenant,
+        bytes: usize,
+        count: usize,
+    ) -> JoinSet<Result<(), Error>> {
+        let mut requests = JoinSet::new();
+        for turns in std::iter::repeat_n(turns.clone(), count) {
+            requests.spawn(async move { turns.wait(tenant, bytes).await });
+        }
+        while requests.len() > waiting(turns, tenant) {
+            yield_now().await;
+            while requests.try_join_next().is_some() {}
+        }
+        requests
+    }
+
+    fn waiting(turns: &Turns, tenant: Tenant) -> usize {
+        turns.queues.lock().by_tenant.get(&tenant).map_or(0, |queue| queue.waiters.len())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn other_work_waits_for_a_batch_of_prompts_and_not_for_all() {
+        let turns = Arc::<Turns>::default();
+        let requests = ask(&turns, HOG, LONG_BYTES, 1000).await;
+        assert_eq!(requests.len(), 996);
+        tokio::spawn(turns.clone().run());
+        while waiting(&turns, HOG) > 0 {
+            let before = waiting(&turns, HOG);
+            tokio::spawn(async {}).await.unwrap();
+            yield_now().await;
+            assert!(before - waiting(&turns, HOG) <= 8);
+        }
+        assert!(requests.join_all().await.iter().all(Result::is_ok));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn tenants_have_equal_shares_of_bytes() {
+        let turns = Arc::<Turns>::default();
+        let _long = ask(&turns, HOG, LONG_BYTES, 104).await;
+        let _short = ask(&turns, MODEST, 0, 100).await;
+        (0..4).for_each(|_| turns.queues.lock().give_turns());
+        assert_eq!([HOG, MODEST].map(|tenant| 100 - waiting(&turns, tenant)), [8, 64]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_tenant_that_is_behind_is_refused_and_nothing_waits_for_long() {
+        let (turns, began) = (Arc::<Turns>::default(), Instant::now());
+        let requests = ask(&turns, HOG, LONG_BYTES, 100).await;
+        assert_eq!(turns.check(HOG), Ok(()));
+        advance(2 * DELAY_MAX).await;
+        assert_eq!([turns.check(HOG), turns.check(MODEST)], [Err(Error::BUSY), Ok(())]);
+        assert!(requests.join_all().await.iter().all(|it| *it == Err(Error::BUSY)));
+        assert_eq!(began.elapsed(), WAIT_MAX);
+
+        turns.queues.lock().give_turns();
+        assert_eq!(turns.check(HOG), Ok(()));
+        assert!(turns.queues.lock().by_tenant.is_empty());
+    }
+}
