@@ -173,3 +173,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A share measured in connections](a-share-measured-in-connections.md)
 - [Only one hog gave way](only-one-hog-gave-way.md)
 - [A tag out of bounds](a-tag-out-of-bounds.md)
+- [A grammar wider than its schema](a-grammar-wider-than-its-schema.md)

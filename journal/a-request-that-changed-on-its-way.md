@@ -21,5 +21,4 @@ will not use a decode that was given another backend. [`schemas.py`](../python/b
 so they were neither judged nor tried: now they are tried first. That parser needs a package that we lack, so its test uses a stand-in.
 The fix had also refused `continuous_usage_stats`, which guidellm always sends. The gateway now gives it (`cargo test -p baton-openai continuous_usage`).
 
-**Left.** xgrammar's faults within a keyword that it does enforce are its own. We know of two: a string with a `maxLength` may hold a raw tab, which strict JSON forbids,
-and an open object may have a listed property under an escaped name. Refusing either kind of schema would refuse a great many ordinary ones.
+xgrammar's faults within the keywords that it does enforce are [another story](a-grammar-wider-than-its-schema.md).

@@ -18,3 +18,6 @@ Only the trial's own CPU time counts against a grammar. A trial that is starved 
 A grammar takes about 50 ms more, and each renderer has one more process, of 550 MB.
 
 **Left.** A grammar that passes may still take 0.2 s of a decode's loop, and many seconds of its compiling threads, and a tenant may send one after another. No trial measures what a grammar costs for each token.
+
+We tried to refuse such grammars by compiling them with the whole vocabulary, but no limit tells them from ordinary ones. With 49,000 tokens, one string with a `maxLength` of 100 takes 1.5 s of CPU, ten such strings 14 s, and
+the known issue's own schema 7 s. Written as an automaton, that string still takes 0.9 s. Above 128 repeats an automaton compiles at once, and then costs 20 ms for each token. A cure needs a compiler that can be stopped, and turns among tenants inside vLLM.

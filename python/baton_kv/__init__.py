@@ -14,6 +14,7 @@ routes      what Baton's own gateway and worker ask of a vLLM
 renders     a client's body as tokens, with each of its grammars tried first
 trials      the processes that try them, and may die
 schemas     which JSON schemas xgrammar enforces in full
+grammars    what it would allow that they do not
 """
 
 import time

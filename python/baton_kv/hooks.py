@@ -1,4 +1,4 @@
-"""The four functions that the connector wraps, where vLLM tells a connector nothing.
+"""The functions that the connector wraps, where vLLM tells a connector nothing.
 
 They all run in the scheduler's process. If one is missing, vLLM does not start.
 """
@@ -12,7 +12,10 @@ import xgrammar
 from vllm.v1.core.kv_cache_manager import KVCacheManager
 from vllm.v1.engine.core import EngineCoreProc
 from vllm.v1.request import Request, RequestStatus
+from vllm.v1.structured_output.backend_types import StructuredOutputOptions
+from vllm.v1.structured_output.backend_xgrammar import XgrammarBackend
 
+from .grammars import mask_without, narrowed, special_ids
 from .support import Unsupported
 
 # Any other call to the workers may change the weights.
@@ -28,6 +31,42 @@ def cache_no_grammars() -> None:
         init(*arguments, **named | {"cache_enabled": False})
 
     xgrammar.GrammarCompiler.__init__ = uncached  # type: ignore[method-assign]
+
+
+def narrow_grammars() -> None:
+    def converting(kind: str) -> None:
+        _find(xgrammar.GrammarCompiler, f"compile_{kind}")
+        convert = _find(xgrammar.Grammar, f"from_{kind}")
+
+        def compile(compiler: Any, *arguments: Any, **named: Any) -> Any:
+            return compiler.compile_grammar(narrowed(convert(*arguments, **named)))
+
+        setattr(xgrammar.GrammarCompiler, f"compile_{kind}", compile)
+
+    converting("json_schema")
+    converting("structural_tag")
+
+
+def mask_special_tokens() -> None:
+    """xgrammar would count one as its name, such as `<|im_start|>`, but an answer leaves it out."""
+    compile = _find(XgrammarBackend, "compile_grammar", "stop_token_ids")
+
+    def compile_grammar(backend: Any, kind: Any, text: str, stop_token_ids: Any = None) -> Any:
+        grammar = compile(backend, kind, text, stop_token_ids)
+        # Any other kind may ask for one, as the format of a tool call does.
+        if kind in (StructuredOutputOptions.JSON, StructuredOutputOptions.REGEX):
+            matcher = grammar.matcher
+            banned = special_ids(backend.tokenizer) - set(matcher.stop_token_ids)
+            allowed = mask_without(banned, backend.vocab_size)
+
+            def fill_bitmask(masks: Any, index: int) -> None:
+                matcher.fill_next_token_bitmask(masks, index)
+                masks[index] &= allowed
+
+            grammar.fill_bitmask = fill_bitmask
+        return grammar
+
+    XgrammarBackend.compile_grammar = compile_grammar  # type: ignore[assignment, method-assign]
 
 
 def on_reset(manager: KVCacheManager, notify: Callable[[], object]) -> None:

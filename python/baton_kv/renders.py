@@ -9,11 +9,12 @@ from starlette.requests import Request
 from starlette.responses import JSONResponse, Response
 from starlette.types import ASGIApp, Message, Receive, Scope
 
+from .grammars import special_ids
 from .trials import Grammar, Trials, Unfit, Untried
 
 # Only a body with one of these is parsed here.
 FIELDS = [b'"structured_outputs":', b'"response_format":', b'"text":{', b'"bad_words":']
-FIELDS += [b'"tools":']
+FIELDS += [b'"tools":', b'"allowed_token_ids":']
 BAD_WORDS_LETTERS_MAX = 16 << 10
 
 
@@ -24,12 +25,22 @@ async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -
     renderer = scope["app"].state.online_renderer
     try:
         request = json.loads(body) if any(it in body for it in FIELDS) else {}
+        banned: set[int] = set()
         if words := request.get(field := "bad_words"):
-            _check_bad_words(words, renderer.renderer.get_tokenizer())
+            banned = _last_tokens(words, renderer.renderer.get_tokenizer())
+        if request.get("min_tokens"):
+            banned |= special_ids(renderer.renderer.get_tokenizer())
+        # With no token left, vLLM would write token 0.
+        if (allowed := request.get(field := "allowed_token_ids")) and banned.issuperset(allowed):
+            raise Unfit("`bad_words` or `min_tokens` may forbid all of them")
         # vLLM converts some of these while it renders.
-        for field, outputs in _asked_for(request):  # noqa: B007 - an error names it
+        for field, outputs in _asked_for(request):
             if tried:
                 raise Unfit("another field has a grammar too, and vLLM would obey only one")
+            # A forced call has no content, so a schema for that asks nothing of it.
+            is_for_content = field == "response_format" and "json" in outputs
+            if request.get("tool_choice", "auto") not in ("auto", "none") and not is_for_content:
+                raise Unfit("`tool_choice` makes a grammar too, and vLLM would obey only one")
             tried.append(grammar := _grammar(outputs))
             await trials.run(tenant, grammar)
         if (tools := request.get(field := "tools")) and _converts_tools(renderer.parser):
@@ -122,14 +133,15 @@ def _check_nestable(schemas: str) -> None:
         raise Unfit("a `$ref` to `#` cannot be enforced here. Point it at one of `$defs`")
 
 
-def _check_bad_words(words: list[str], tokenizer: Any) -> None:
+def _last_tokens(bad_words: list[str], tokenizer: Any) -> set[int]:
     """vLLM's runner for GPUs is the first to count their tokens, and too many end its engine."""
     from vllm import envs
 
     limit = envs.VLLM_MAX_BAD_WORDS_TOTAL_TOKENS
-    # Each is banned with a space before it too.
-    forms = [space + it.lstrip() for it in words for space in ("", " ")]
-    is_short = sum(map(len, words)) <= BAD_WORDS_LETTERS_MAX
-    counts = (len(tokenizer.encode(it, add_special_tokens=False)) for it in forms)
-    if not is_short or sum(counts) > limit:
-        raise Unfit(f"it may have {limit // 2} tokens in all")
+    if sum(map(len, bad_words)) <= BAD_WORDS_LETTERS_MAX:
+        # Each is banned with a space before it too.
+        forms = [space + it.lstrip() for it in bad_words for space in ("", " ")]
+        encoded = [tokenizer.encode(it, add_special_tokens=False) for it in forms]
+        if sum(map(len, encoded)) <= limit:
+            return {it[-1] for it in encoded if it}
+    raise Unfit(f"it may have {limit // 2} tokens in all")

@@ -5,9 +5,12 @@ for a few such cases, and for none in a tool's schema.
 """
 
 import json
+import math
+import re
 from typing import Any
 
 from jsonschema import Draft202012Validator
+from xgrammar import Grammar
 
 Schema = dict[str, Any]
 
@@ -41,8 +44,18 @@ SCALAR = {"type", "const", "enum", "multipleOf", *NUMBER, *ENFORCED["string"]}
 OVERLOOKED = {"title", "description", "default", "examples", "deprecated", "readOnly", "writeOnly"}
 OVERLOOKED |= {"$comment", "$schema"}
 
+# What a JSON string cannot hold without an escape.
+ESCAPED = ['"', "\\", *map(chr, range(32))]
+# What stands for one character in a pattern.
+ATOM = re.compile(r"\[(?:\\.|[^\\\]])*\]|\\x..|\\u....|\\.|[^()*+?{}|^$]", re.DOTALL)
+REPEATS_MAX = 128
+# These allow a raw quote too.
+LOOSE_FORMATS = ["json-pointer", "relative-json-pointer"]
+# A number with a limit has six decimals. If there is no such number, it writes nothing.
+WIDTH_MIN = 2e-6
 
-def check(root: Any) -> None:
+
+def check(root: Any, style: str = "json") -> None:
     """Raises ValueError if an answer that xgrammar allows could break the schema."""
     waiting, seen = [root], set()
     meanings: dict[str, str] = {}
@@ -53,6 +66,9 @@ def check(root: Any) -> None:
         seen.add(id(schema))
         if unenforced := _unenforced(schema, root):
             raise ValueError(f"`{min(unenforced)}` cannot be enforced where it stands")
+        # As XML, a listed property could be written again as an additional one.
+        if style != "json" and schema.get("properties") and _allows_others(schema):
+            raise ValueError("`additionalProperties` cannot be enforced in this model's calls")
         meaning = json.dumps(_meaning(schema), sort_keys=True)
         if meanings.setdefault(json.dumps(_blurred(schema), sort_keys=True), meaning) != meaning:
             raise ValueError("two parts differ only in a property like `title` or `description`")
@@ -82,6 +98,10 @@ def _unenforced(schema: Schema, root: Any) -> set[str]:
     unenforced |= {it for kind in types for it in asserted & IGNORED.get(kind, set())}
     if "string" in types and schema.keys() & {"pattern", "format"}:
         unenforced |= asserted & ENFORCED["string"] - (set() if "format" in schema else {"pattern"})
+        unenforced |= {"pattern"} if _leaves_its_string(schema.get("pattern", "")) else set()
+        unenforced |= {"format"} if schema.get("format") in LOOSE_FORMATS else set()
+    if "number" in types and _width(schema) < WIDTH_MIN:
+        unenforced |= asserted & NUMBER
     if "object" in types:
         unenforced |= _unenforced_of_object(schema)
     return unenforced
@@ -89,15 +109,50 @@ def _unenforced(schema: Schema, root: Any) -> set[str]:
 
 def _unenforced_of_object(schema: Schema) -> set[str]:
     namers = schema.keys() & {"properties", "patternProperties", "propertyNames"}
-    is_open = namers - {"properties"} or schema.get("additionalProperties", False) is not False
+    names, patterns = schema.get("properties", {}), schema.get("patternProperties", {})
+    has_others = _allows_others(schema)
+    is_open = namers - {"properties"} or has_others
+    # It keeps only such names from being taken for an additional property's.
+    are_plain = all(it.isascii() and set(it).isdisjoint(ESCAPED) for it in names)
     faults = {
-        "required": not set(schema.get("required", [])) <= set(schema.get("properties", {})),
-        "patternProperties": len(namers) > 1 or len(schema.get("patternProperties", {})) > 1,
+        "required": not set(schema.get("required", [])) <= set(names),
+        "patternProperties": (
+            len(namers) > 1 or len(patterns) > 1 or any(map(_leaves_its_string, patterns))
+        ),
         "propertyNames": len(namers) > 1 or "unevaluatedProperties" in schema,
+        "additionalProperties": not are_plain if has_others else "propertyNames" in schema,
+        "unevaluatedProperties": has_others and not are_plain,
         # One name could be written twice.
         "minProperties": is_open and schema.get("minProperties", 0) > 1,
     }
     return {keyword for keyword, is_so in faults.items() if is_so and keyword in schema}
+
+
+def _allows_others(schema: Schema) -> bool:
+    others = schema.get("additionalProperties", schema.get("unevaluatedProperties", False))
+    return others is not False
+
+
+def _width(schema: Schema) -> float:
+    low = max(schema.get(it, -math.inf) for it in ("minimum", "exclusiveMinimum"))
+    return float(min(schema.get(it, math.inf) for it in ("maximum", "exclusiveMaximum")) - low)
+
+
+def _leaves_its_string(pattern: str) -> bool:
+    """It keeps a raw quote out of a match only where it makes an automaton, with no long repeat."""
+
+    def needs_an_escape(atom: str) -> bool:
+        try:
+            return any(map(re.compile(atom).fullmatch, ESCAPED))
+        except re.error:
+            return True
+
+    if not any(map(needs_an_escape, set(ATOM.findall(pattern)))):
+        return False
+    if any(int(it) > REPEATS_MAX for it in re.findall(r"[{,]\s*(\d+)", pattern)):
+        return True
+    rules = str(Grammar.from_json_schema({"type": "string", "pattern": pattern}))
+    return not re.search(r"^\S+ ::= Regex\(", rules, re.MULTILINE)
 
 
 def _are_disjoint(branches: list[Any], root: Any) -> bool:

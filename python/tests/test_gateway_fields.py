@@ -9,8 +9,9 @@ from typing import Any, get_args
 import httpx
 import pytest
 from clients import Json, ask, chat
-from fleet import HTTP, Metrics, Vllm, wait_until
+from fleet import HTTP, MODEL, Metrics, Vllm, wait_until
 from gateway import CITY, Fleet, behind_gateways, engine, plainly
+from transformers import AutoTokenizer
 
 CHAT, COMPLETIONS, RESPONSES = "/v1/chat/completions", "/v1/completions", "/v1/responses"
 HI = [{"role": "user", "content": "Hi"}]
@@ -173,6 +174,16 @@ def test_a_schema_that_cannot_be_enforced_is_refused_wherever_it_is(
         assert f"`{next(iter(rules))}` cannot be enforced" in refusal(fleet, route, fields)
 
 
+@pytest.mark.parametrize("token", ["\t", "<|im_start|>"])
+def test_a_string_keeps_to_its_schema_whatever_the_model_would_write(
+    fleet: Fleet, token: str
+) -> None:
+    encode = AutoTokenizer.from_pretrained(MODEL).encode
+    schema = {"type": "string", "minLength": 12, "maxLength": 12}
+    fields = formatted(schema) | {"logit_bias": {encode(token)[0]: 100}, "max_tokens": 60}
+    assert len(json.loads(text_of(post(fleet, CHAT, fields)))) == 12
+
+
 def test_a_decode_keeps_to_one_grammar_backend(fleet: Fleet) -> None:
     body = plainly(chat("Hi", **formatted({"type": "integer", "multipleOf": 7})))
     assert "not supported by xgrammar" in ask(fleet.engines[1], body).error
@@ -257,6 +268,21 @@ def test_a_client_cannot_replace_a_special_token(fleet: Fleet) -> None:
 def test_of_two_grammars_neither_is_dropped(fleet: Fleet) -> None:
     fields = formatted(CITY) | {"structured_outputs": {"json": {"type": "integer"}}}
     assert "only one" in refusal(fleet, CHAT, fields)
+
+
+def test_a_forced_call_drops_no_grammar(fleet: Fleet) -> None:
+    forced = tool(CITY) | {"tool_choice": "required"}
+    assert "only one" in refusal(fleet, CHAT, forced | {"structured_outputs": {"regex": "a"}})
+    post(fleet, CHAT, forced | formatted(CITY)).raise_for_status()
+
+
+def test_a_request_that_leaves_no_token_to_choose_is_refused(fleet: Fleet) -> None:
+    tokenizer = AutoTokenizer.from_pretrained(MODEL)
+    for fields in [
+        {"allowed_token_ids": tokenizer.encode("Hello"), "bad_words": ["Hello"]},
+        {"allowed_token_ids": [tokenizer.eos_token_id], "min_tokens": 3},
+    ]:
+        assert "forbid all" in refusal(fleet, CHAT, fields)
 
 
 def test_continuous_usage_is_in_every_event(fleet: Fleet) -> None:

@@ -1,6 +1,5 @@
 """Open bugs. Each has a line in docs/known-issues.md."""
 
-import json
 import time
 from collections.abc import Iterator
 from contextlib import closing, suppress
@@ -15,28 +14,6 @@ from baton_kv.trials import Unfit
 def trier() -> Iterator[Trier]:
     with closing(Trier()) as trier:
         yield trier
-
-
-@pytest.mark.xfail(strict=True, raises=json.JSONDecodeError)
-def test_a_string_of_limited_length_is_strict_json(trier: Trier) -> None:
-    from xgrammar import Grammar, testing
-
-    rules, answer = {"type": "string", "maxLength": 9}, '"a\tb"'
-    with suppress(Unfit):
-        trier.run(schema(rules))
-        if testing._is_grammar_accept_string(Grammar.from_json_schema(rules), answer):
-            json.loads(answer)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_a_property_keeps_its_type_however_its_name_is_written(trier: Trier) -> None:
-    from xgrammar import Grammar, testing
-
-    rules = {"properties": {"a": {"type": "integer"}}, "additionalProperties": True}
-    answer = r'{"\u0061": "x"}'
-    with suppress(Unfit):
-        trier.run(schema(rules))
-        assert not testing._is_grammar_accept_string(Grammar.from_json_schema(rules), answer)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError)

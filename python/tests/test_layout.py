@@ -5,14 +5,12 @@ import dataclasses
 import functools
 import os
 import time
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 from unittest import mock
 
 import pytest
 import torch
-import xgrammar
 from fleet import BLOCK_TOKENS, MODEL, SECRET
 from safetensors.torch import save_file
 from transformers import AutoTokenizer
@@ -38,6 +36,7 @@ from vllm.v1.kv_cache_interface import (
 from vllm.v1.request import Request
 from vllm.v1.structured_output.backend_types import StructuredOutputOptions
 from vllm.v1.structured_output.backend_xgrammar import XgrammarBackend
+from xgrammar import GrammarCompiler
 
 from baton_kv.connector import BatonConnector
 from baton_kv.layout import layout
@@ -66,13 +65,14 @@ def changed(**settings: object) -> VllmConfig:
 
 
 @pytest.fixture(autouse=True)
-def unwrapped(monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
+def unwrapped(monkeypatch: pytest.MonkeyPatch) -> None:
     """Puts back what a connector wraps."""
     monkeypatch.setenv("BATON_SECRET", SECRET)
     for name in ("add_request", "collective_rpc"):
         monkeypatch.setattr(EngineCoreProc, name, getattr(EngineCoreProc, name))
-    with mock.patch.object(xgrammar.GrammarCompiler, "__init__", xgrammar.GrammarCompiler.__init__):
-        yield
+    for name in ("__init__", "compile_json_schema", "compile_structural_tag"):
+        monkeypatch.setattr(GrammarCompiler, name, getattr(GrammarCompiler, name))
+    monkeypatch.setattr(XgrammarBackend, "compile_grammar", XgrammarBackend.compile_grammar)
 
 
 def connector(config: VllmConfig, spec: FullAttentionSpec = SPEC) -> BatonConnector:

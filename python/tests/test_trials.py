@@ -61,6 +61,9 @@ class Home(BaseModel):
         schema({"type": "object", "anyOf": [{"properties": {"a": INTEGER}, "required": ["a"]}]}),
         schema({"type": ["string", "null"], "enum": ["a", None], "maxLength": 1, "x-mine": 1}),
         schema({"oneOf": [INTEGER, STRING | {"format": "date"}]}),
+        schema(record(a=INTEGER) | {"additionalProperties": True}),
+        schema(STRING | {"pattern": r"^[^@\s]+@.{1,100}$"}),
+        schema(STRING | {"pattern": r"^[\wé]{1,255}$"}),
         schema({"enum": [f"value {index}" for index in range(2000)]}),
         ("regex", r"\d{3}-[a-z]+"),
         ("ebnf", 'root ::= "a" | "b" root'),
@@ -88,6 +91,9 @@ def test_what_clients_usually_send_passes(trier: Trier, grammar: Grammar) -> Non
         (STRING | {"pattern": "^a+$", "maxLength": 1}, "aa"),
         (STRING | {"pattern": "^2", "format": "date"}, "1999-01-01"),
         (STRING | {"pattern": "^(?!a).$"}, "a"),
+        (STRING | {"pattern": r"^a\\b$"}, "a\b"),
+        (STRING | {"pattern": "^.{2,200}$"}, "\n"),
+        ({"type": "object", "propertyNames": STRING, "additionalProperties": False}, {"a": 1}),
         ({"$defs": {"a": INTEGER}, "$ref": "#/$defs/a", "minimum": 5}, 1),
         ({"$defs": {"a": STRING | {"$anchor": "a"}}, "$ref": "#a"}, 1),
         ({"elsewhere": SEVENS, "$ref": "#/elsewhere"}, 1),
@@ -114,6 +120,18 @@ def test_a_schema_that_xgrammar_would_half_obey_fails(
     for grammar in [schema(rules), ("structural_tag", json.dumps(tag))]:
         with pytest.raises(Unfit, match="cannot be enforced|points at nothing|differ only"):
             trier.run(grammar)
+
+
+def test_an_open_object_fails_if_a_listed_property_could_be_written_again(trier: Trier) -> None:
+    from xgrammar import Grammar, testing
+
+    rules = record(a=INTEGER) | {"additionalProperties": True}
+    call = {"type": "json_schema", "style": "qwen_xml", "json_schema": rules}
+    tag = json.dumps({"type": "structural_tag", "format": call})
+    breach = "<parameter=a>1</parameter><parameter=a>x</parameter>"
+    assert testing._is_grammar_accept_string(Grammar.from_structural_tag(tag), breach)
+    with pytest.raises(Unfit, match="`additionalProperties` cannot be enforced"):
+        trier.run(("structural_tag", tag))
 
 
 @pytest.mark.parametrize(

@@ -1,0 +1,127 @@
+"""Whatever a decode's grammar allows satisfies its schema, if that has passed its trial."""
+
+import json
+import random
+from collections.abc import Iterator
+from contextlib import suppress
+from typing import Any
+
+import numpy
+import pytest
+import xgrammar
+from clients import Json
+from jsonschema import Draft202012Validator
+from xgrammar import GrammarCompiler, GrammarMatcher, TokenizerInfo
+
+from baton_kv import schemas
+from baton_kv.grammars import narrowed
+
+INTEGER, STRING = {"type": "integer"}, {"type": "string"}
+OPEN = {"properties": {"a": INTEGER}, "additionalProperties": True}
+NAMES = ["a", "ab", "é", 'a"', "a\\", "a\n", ""]
+NUMBERS = [0, -1, 99, 0.5, 1e-7, 2.25]
+PATTERNS = [
+    "a",
+    "^.{1,3}$",
+    "^.{2,200}$",
+    r"^[\w ]+$",
+    "^[^a]+$",
+    "^é+$",
+    "^[^é]$",
+    '^a"$',
+    r"^\n$",
+]
+FORMATS = ["email", "uri", "uri-template", "duration", "json-pointer"]
+
+# What a JSON text is likeliest to go wrong with is drawn most often.
+AWKWARD = [it.encode() for it in ['"', "}", "]", ",", "\\", "é", "a", r"\u0061", r"\n", '"a"']]
+TOKENS = [b"end", *AWKWARD, *(bytes([it]) for it in range(1, 127))]
+WEIGHTS = numpy.array([20] * (1 + len(AWKWARD)) + [1] * 126)
+TOKENIZER = TokenizerInfo(TOKENS, stop_token_ids=[0])
+COMPILER = GrammarCompiler(TOKENIZER, max_threads=1, cache_enabled=False)
+
+
+def allows(grammar: xgrammar.Grammar, text: str) -> bool:
+    matcher = GrammarMatcher(COMPILER.compile_grammar(narrowed(grammar)))
+    return bool(matcher.accept_string(text) and matcher.accept_token(0))
+
+
+def in_each_place(rules: Json) -> Iterator[xgrammar.Grammar]:
+    schemas.check(rules)
+    yield xgrammar.Grammar.from_json_schema(rules)
+    parts = [{"type": "json_schema", "json_schema": it} for it in (STRING | {"const": ""}, rules)]
+    tag = {"type": "structural_tag", "format": {"type": "or", "elements": parts}}
+    yield xgrammar.Grammar.from_structural_tag(tag)
+
+
+@pytest.mark.parametrize("limits", [{"maxLength": 9}, {"maxLength": 1}, {"minLength": 1}], ids=str)
+def test_a_string_of_limited_length_is_strict_json(limits: Json) -> None:
+    for grammar in in_each_place(STRING | limits):
+        assert allows(grammar, '"é"') and not allows(grammar, '"\t"')
+
+
+def test_a_property_keeps_its_type_however_its_name_is_written() -> None:
+    for grammar in in_each_place(OPEN):
+        assert allows(grammar, r'{"a": 1, "b\n": "x", "ab": "\u0061"}')
+        assert not allows(grammar, r'{"\u0061": "x"}')
+
+
+def random_schema(rng: random.Random, depth: int) -> Any:
+    def part() -> Any:
+        return random_schema(rng, depth - 1)
+
+    def some(**choices: Any) -> Json:
+        return {key: rng.choice(it) for key, it in choices.items() if rng.random() < 0.4}
+
+    counts = range(4)
+    if not depth:
+        limits = some(minimum=NUMBERS, exclusiveMinimum=NUMBERS, maximum=NUMBERS)
+        strings = [some(minLength=counts, maxLength=counts), some(pattern=PATTERNS, format=FORMATS)]
+        numbers = [INTEGER | limits, {"type": "number"} | limits]
+        return rng.choice([*numbers, *(STRING | it for it in strings), {"enum": NAMES}])
+    others = [True, False, part()]
+    named = {name: part() for name in rng.sample(NAMES, rng.randrange(3))}
+    namers = [{"properties": named, "required": list(named)[:1]}, {"properties": named}]
+    namers += [{"patternProperties": {rng.choice(PATTERNS): part()}}, {"propertyNames": part()}]
+    record = some(additionalProperties=others, unevaluatedProperties=others, minProperties=counts)
+    array = some(items=others, prefixItems=[[part()]], minItems=counts, maxItems=counts)
+    objects = [{"type": "object"} | it | record for it in namers]
+    return rng.choice([*objects, {"type": "array"} | array, {"anyOf": [part(), part()]}])
+
+
+def random_answer(rng: random.Random, grammar: xgrammar.CompiledGrammar) -> bytes | None:
+    matcher, text = GrammarMatcher(grammar), b""
+    mask = xgrammar.allocate_token_bitmask(1, len(TOKENS))
+    for _ in range(60):
+        matcher.fill_next_token_bitmask(mask)
+        bits = numpy.unpackbits(mask.numpy().view("uint8"), count=len(TOKENS), bitorder="little")
+        if not bits.any():
+            break
+        [token] = rng.choices(range(len(TOKENS)), (bits * WEIGHTS).tolist())
+        if not token:
+            return text
+        matcher.accept_token(token)
+        text += TOKENS[token]
+    return None
+
+
+def test_random_answers_to_random_schemas_satisfy_them() -> None:
+    rng, answers = random.Random(0), 0
+    for _ in range(1500):
+        rules = random_schema(rng, rng.randrange(2))
+        try:
+            schemas.check(json.loads(json.dumps(rules)))
+            grammar = COMPILER.compile_grammar(narrowed(xgrammar.Grammar.from_json_schema(rules)))
+        except (ValueError, RuntimeError):
+            continue
+        for text in (random_answer(rng, grammar) for _ in range(5)):
+            if text is not None:
+                answers += 1
+                assert is_valid(rules, text), (rules, text)
+    assert answers > 2000
+
+
+def is_valid(rules: Json, text: bytes) -> bool:
+    with suppress(json.JSONDecodeError):
+        return Draft202012Validator(rules).is_valid(json.loads(text))
+    return False
