@@ -1,20 +1,25 @@
 //! The clients that are connected, and their deadlines.
 //!
 //! A client outlasts its request. Its answer may be complete and still unread, and a cancel or a
-//! deadline must cut that short too.
+//! deadline must cut that short too. Meanwhile its worker is reminded to keep the log, for a resume.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use baton_protocol::RequestKey;
+use baton_protocol::{RESUME_WINDOW, RequestKey};
 use rustc_hash::FxHashMap;
 
-use crate::ClientId;
+use crate::{ClientId, WorkerHint};
+
+/// Most clients have gone by then. A replay may begin when its log has little longer to live.
+const FIRST_REMINDER_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Clients {
     connected: FxHashMap<ClientId, Client>,
     deadlines: BTreeSet<(Duration, ClientId)>,
+    /// Some are of clients that have gone.
+    reminders: BTreeSet<(Duration, ClientId)>,
     by_key: BTreeSet<(RequestKey, ClientId)>,
 }
 
@@ -23,11 +28,16 @@ struct Client {
     deadline: Option<Duration>,
     /// It has been handed the whole answer.
     has_finished: bool,
+    /// Where its event ids lead.
+    worker: WorkerHint,
 }
 
 impl Clients {
     pub(crate) fn add(&mut self, id: ClientId, key: RequestKey, deadline: Option<Duration>) {
-        self.connected.insert(id, Client { key, deadline, has_finished: false });
+        self.connected.insert(
+            id,
+            Client { key, deadline, has_finished: false, worker: WorkerHint::default() },
+        );
         self.by_key.insert((key, id));
         self.deadlines.extend(deadline.map(|deadline| (deadline, id)));
     }
@@ -36,9 +46,29 @@ impl Clients {
         self.connected.entry(id).and_modify(|client| client.has_finished = true);
     }
 
+    pub(crate) fn move_to(&mut self, id: ClientId, worker: WorkerHint) {
+        self.connected.entry(id).and_modify(|client| client.worker = worker);
+    }
+
+    pub(crate) fn remind_while_unread(&mut self, now: Duration, id: ClientId) {
+        self.reminders.insert((now + FIRST_REMINDER_AFTER, id));
+    }
+
+    /// A worker that is due to hear that an answer is still being read.
+    pub(crate) fn pop_reminder(&mut self, now: Duration) -> Option<(WorkerHint, RequestKey)> {
+        loop {
+            self.reminders.first().filter(|&&(at, _)| at <= now)?;
+            let (_, id) = self.reminders.pop_first()?;
+            if let Some(client) = self.connected.get(&id) {
+                self.reminders.insert((now + RESUME_WINDOW, id));
+                return Some((client.worker, client.key));
+            }
+        }
+    }
+
     /// Returns its request, and whether it had been handed the whole answer.
     pub(crate) fn remove(&mut self, id: ClientId) -> Option<(RequestKey, bool)> {
-        let Client { key, deadline, has_finished } = self.connected.remove(&id)?;
+        let Client { key, deadline, has_finished, .. } = self.connected.remove(&id)?;
         if let Some(deadline) = deadline {
             self.deadlines.remove(&(deadline, id));
         }

@@ -51,13 +51,13 @@ impl RetryCache {
         remains.log.tokens.shrink_to_fit();
         self.bytes += weight(&remains);
         self.bytes -= self.logs.insert(now + MEMORY, key, remains).as_ref().map_or(0, weight);
-        while self.bytes > bytes_max {
-            self.bytes -= self.logs.pop(Duration::MAX).as_ref().map_or(0, weight);
-        }
+        self.tick(now, bytes_max);
     }
 
-    pub(crate) fn tick(&mut self, now: Duration) {
-        while let Some(entry) = self.logs.pop(now) {
+    pub(crate) fn tick(&mut self, now: Duration, bytes_max: usize) {
+        while let Some(entry) =
+            self.logs.pop(if self.bytes > bytes_max { Duration::MAX } else { now })
+        {
             self.bytes -= weight(&entry);
         }
     }
@@ -69,7 +69,10 @@ fn weight(remains: &Remains) -> usize {
 
 #[cfg(test)]
 mod tests {
+    use baton_protocol::TokenId;
+
     use super::*;
+    use crate::admission::Admission;
 
     #[test]
     fn a_log_is_kept_for_a_minute_and_never_given_to_another_body() {
@@ -78,21 +81,12 @@ mod tests {
         cache.insert(Duration::ZERO, key, Remains::new(key, body), usize::MAX);
         assert!(cache.get(key, BodyDigest([2; 16])).is_none());
         for (now, is_kept) in [(Duration::from_secs(60), true), (MEMORY, false)] {
-            cache.tick(now);
+            cache.tick(now, usize::MAX);
             assert_eq!((cache.get(key, body).is_some(), cache.bytes > 0), (is_kept, is_kept));
         }
     }
-}
-
-#[cfg(test)]
-mod known_issues {
-    use baton_protocol::TokenId;
-
-    use super::*;
-    use crate::admission::MemoryLimits;
 
     #[test]
-    #[should_panic(expected = "an answer was forgotten early")]
     fn answers_are_kept_for_a_minute_at_five_hundred_requests_a_second() {
         let (mut cache, body) = (RetryCache::default(), BodyDigest([1; 16]));
         let key = |ms: u64| RequestKey(u128::from(ms).to_le_bytes());
@@ -103,9 +97,11 @@ mod known_issues {
                 Duration::from_millis(ms),
                 key(ms),
                 remains,
-                MemoryLimits::default().ended,
+                Admission::default().bytes_spare(),
             );
         }
         assert!(cache.get(key(0), body).is_some(), "an answer was forgotten early");
+        cache.tick(Duration::from_secs(60), 1 << 20);
+        assert!(cache.bytes <= 1 << 20 && cache.get(key(59_998), body).is_some());
     }
 }

@@ -36,7 +36,7 @@ pub(super) struct Parked {
     by_key: BTreeMap<RequestKey, (u64, usize)>,
     logs: Budget,
     page_lists: Budget,
-    /// None expires before then, since a client that reads slowly may be far behind its answer's end.
+    /// None expires before then, since a gateway that has gone cannot say which are still wanted.
     kept_until: Duration,
 }
 
@@ -76,6 +76,15 @@ impl Parked {
         while let Some(victim) = self.page_lists.victim() {
             self.take_pages(victim);
         }
+    }
+
+    /// A client has yet to read some of it.
+    pub(super) fn keep(&mut self, now: Duration, key: RequestKey) {
+        let Some(&(serial, position)) = self.by_key.get(&key) else { return };
+        let stream = self.take(serial);
+        let tenant = stream.answer.tenant;
+        self.insert(now, stream, position);
+        self.logs.spare(tenant, self.serials);
     }
 
     /// That gateway has gone, so these may be the only copies of its logs.

@@ -37,6 +37,8 @@ pub struct Fleet {
     pub slow: Option<Name>,
     /// Each link stands still for half of the steps.
     pub lag_seed: Option<u64>,
+    /// A client that never gets to the end of what it has been handed.
+    pub slow_reader: Option<ClientId>,
     pub clients: BTreeMap<ClientId, Client>,
     serial: u64,
 }
@@ -79,6 +81,7 @@ impl Fleet {
             unplugged: None,
             slow: None,
             lag_seed: None,
+            slow_reader: None,
             clients: BTreeMap::new(),
             serial: 0,
         };
@@ -259,7 +262,7 @@ impl Fleet {
             for (id, update) in Vec::from_iter(gateway.poll_updates()) {
                 let client = self.clients.get_mut(&id).expect("only clients get updates");
                 client.hear(update);
-                if client.ending == Some(Ok(())) {
+                if client.ending == Some(Ok(())) && self.slow_reader != Some(id) {
                     gateway.handle_close(self.now, id);
                 }
             }

@@ -219,14 +219,35 @@ fn a_split_pair_does_not_go_on_twice_from_one_log() {
 #[test]
 fn a_retry_whose_log_was_dropped_early_gets_it_from_its_worker_or_an_error() {
     let mut fleet = Fleet::new(&NODES);
-    // Its logs may take 500 bytes.
+    // It has room for 18 logs beside a request.
     fleet.start_gateway("g0", 12_000);
     fleet.run(LOG_LIFETIME + SECOND);
-    let answer = fleet.whole("g0", &chat()).answer();
-    assert_eq!(fleet.whole("g0", &chat()).answer(), answer);
+    let answers = ["a", "b"].map(|round| {
+        let answer = fleet.whole("g0", &chat()).answer();
+        (0..20).for_each(|it| {
+            _ = fleet.whole("g0", &chat_of(&format!("{round}{it}"), HARMLESS)).answer()
+        });
+        answer
+    });
+    assert_eq!(answers[0], answers[1]);
     fleet.restart_decodes();
     for gateway in ["g0", "g1", "g0"] {
         fleet.whole(gateway, &chat()).assert_failed_with(MISSING);
+    }
+}
+
+#[test]
+fn a_reader_that_is_over_a_minute_behind_can_resume() {
+    for (nodes, seconds) in [(&NODES[..], 70), (&NODES, 300), (&PAIR, 300)] {
+        let mut fleet = Fleet::new(nodes);
+        let reader = fleet.ask("g0", &chat());
+        fleet.slow_reader = Some(reader);
+        let (start, answer) = (fleet.read(reader, 5), fleet.read_all(reader).answer());
+        fleet.run(seconds * SECOND);
+        fleet.kill("g0");
+        fleet.run(29 * SECOND);
+        let resumed = fleet.resume("g1", &start);
+        assert_eq!(fleet.read_all(resumed).answer(), answer);
     }
 }
 

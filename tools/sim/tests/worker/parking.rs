@@ -158,11 +158,7 @@ fn a_slow_reader_has_thirty_seconds_from_its_gateways_death() {
     assert_eq!(log, request.answer(), "the log was dropped early");
 }
 
-/// They leave 40 MiB of logs.
-#[test]
-fn a_tenants_later_streams_do_not_push_out_its_orphan() {
-    let (mut decode, request) = streaming();
-    decode.machine.worker.hang_up(decode.now, GATEWAY);
+fn leave_40_mib_of_logs(decode: &mut Solo) {
     let later = Request::new(2, 10, 1);
     for number in 100..180 {
         let reserve = Reserve {
@@ -174,20 +170,27 @@ fn a_tenants_later_streams_do_not_push_out_its_orphan() {
         decode.reserve(OTHER_GATEWAY, reserve, &sealed_pages(&later.prompt));
         decode.run_ms(50);
     }
+}
+
+#[test]
+fn a_tenants_later_streams_do_not_push_out_its_orphan() {
+    let (mut decode, request) = streaming();
+    decode.machine.worker.hang_up(decode.now, GATEWAY);
+    leave_40_mib_of_logs(&mut decode);
     let (log, _) = adopt(&mut decode, request.reservation());
     assert_eq!(log, request.answer()[..5], "the log was dropped early");
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "the log was dropped early")]
-    fn a_reader_that_is_over_a_minute_behind_can_resume() {
-        let (mut decode, request) = streaming();
-        decode.run_ms(70_000);
-        decode.machine.worker.hang_up(decode.now, GATEWAY);
-        let (log, _) = adopt(&mut decode, request.reservation());
-        assert_eq!(log, request.answer(), "the log was dropped early");
+#[test]
+fn a_log_is_kept_for_as_long_as_its_gateway_says_that_it_is_being_read() {
+    let (mut decode, request) = streaming();
+    for _ in 0..5 {
+        decode.run_ms(30_000);
+        decode.call(GATEWAY, Call::Keep(request.reservation().key));
     }
+    leave_40_mib_of_logs(&mut decode);
+    let (log, _) = adopt(&mut decode, request.reservation());
+    assert_eq!(log, request.answer(), "the log was dropped early");
+    decode.run_ms(63_000);
+    assert_eq!(adopt(&mut decode, request.reservation()).0, []);
 }
