@@ -174,3 +174,6 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Only one hog gave way](only-one-hog-gave-way.md)
 - [A tag out of bounds](a-tag-out-of-bounds.md)
 - [A grammar wider than its schema](a-grammar-wider-than-its-schema.md)
+- [A floor for every tenant](a-floor-for-every-tenant.md)
+- [An honest connection winds up](an-honest-connection-winds-up.md)
+- [Logs that were still wanted](logs-that-were-still-wanted.md)

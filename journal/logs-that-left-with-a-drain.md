@@ -14,5 +14,5 @@
 
 **Cost.** A worker cannot tell a gateway's clean exit from its death, so a drain within 30 s of either lasts until those are up. Any other takes one ping more.
 
-**Still open.** A log that was dropped while its gateway lived is gone when that gateway dies: after 65 s, or behind 32 MiB of others. The worker is not told how far a client has read, and a client can read as slowly as it likes,
+**Left open, and [mended later](logs-that-were-still-wanted.md).** A log that was dropped while its gateway lived is gone when that gateway dies: after 65 s, or behind 32 MiB of others. The worker is not told how far a client has read, and a client can read as slowly as it likes,
 so no bounded memory covers every case. The fake model then generates the answer again. A sampled one gets an error.

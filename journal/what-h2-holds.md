@@ -19,4 +19,4 @@ connection's surplus, and h2's limits on resets and small frames are gone, as is
 `a_connection_is_closed_with_its_answers_only_if…` in `baton-openai` has the rule for who is closed.
 
 **Cost.** Eight bytes on every allocation of every node, and an allocator with `unsafe`. A tenant can be charged for what others did to a connection that they share, until it closes.
-A connection whose tenants are all at their limits can lose its streams, once overdrafts pass 48 MiB. That is [a known issue](../docs/known-issues.md): only closing frees what h2 has, and a connection that is not read cannot be cancelled on. The worst peak, with 5,000 connections that grew at once, was 770 MiB.
+A connection whose tenants are all at their limits can lose its streams, once overdrafts pass 48 MiB. [That was mended later](an-honest-connection-winds-up.md), but for floods. The worst peak, with 5,000 connections that grew at once, was 770 MiB.

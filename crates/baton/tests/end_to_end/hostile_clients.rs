@@ -2,11 +2,11 @@
 
 use std::collections::VecDeque;
 use std::io::Write;
-use std::net::{Shutdown, TcpStream};
+use std::net::Shutdown;
 use std::time::Duration;
 use std::{fs, thread};
 
-use baton_lab::fleet::Fleet;
+use baton_lab::fleet::{Fleet, Signal, signal};
 use hyper::HeaderMap;
 
 use crate::support::frames::{
@@ -180,42 +180,34 @@ fn a_connection_outlasts_the_refusal_of_thousands_of_requests_whose_bodies_are_o
     assert!(exchange(&mut socket, &each(DATA, END_STREAM, b"x")));
 }
 
-/// Each has an answer, and their tenant has no memory left.
-fn connections_of_a_tenant_at_its_limit(gateway: &Lone) -> Vec<TcpStream> {
-    let body = Chat::new(1, ENDLESS).body.to_string();
-    let chat = |id| {
-        let headers = frame(HEADERS, END_HEADERS, id, &head(POST, "/v1/chat/completions"));
-        [headers, frame(DATA, END_STREAM, id, body.as_bytes())].concat()
-    };
-    let mut sockets = Vec::from_iter((0..24).map(|_| {
-        let mut socket = connect_with_no_window(gateway.address("http"));
-        socket.write_all(&chat(1)).unwrap();
-        first_answered(&mut socket);
-        socket
-    }));
-    let mut filler = connect_with_no_window(gateway.address("http"));
-    let models = (1..1000).step_by(2).flat_map(|id| last_headers(id, &head(GET, "/v1/models")));
-    assert!(exchange(&mut filler, &Vec::from_iter(models)));
-    sockets.push(filler);
-    sockets
-}
-
 #[test]
 fn bodies_on_their_way_close_no_connection_of_a_tenant_at_its_limit() {
     let [etcd] = Etcd::cluster();
     let _workers = start(&format!("--gateways 0 --decode 1 {}", etcd.flags()));
     let gateway = Lone::start(&format!("gateway --memory-mib 16 --threads 1 {}", etcd.flags()));
     gateway.ready_api();
-    let post = [
-        frame(HEADERS, END_HEADERS, 1001, &head(POST, "/v1/chat/completions")),
-        frame(DATA, 0, 1001, &[b' '; 16_000]).repeat(60),
-    ];
-    let mut sockets = connections_of_a_tenant_at_its_limit(&gateway);
-    thread::scope(|scope| {
-        for socket in &mut sockets[..24] {
-            scope.spawn(|| assert!(exchange(socket, &post.concat()), "it was closed"));
-        }
-    });
+    let begin = |id| frame(HEADERS, END_HEADERS, id, &head(POST, "/v1/chat/completions"));
+    let body = Chat::new(1, ENDLESS).body.to_string();
+    let mut sockets = Vec::from_iter((0..36).map(|_| {
+        let mut socket = connect_with_no_window(gateway.address("http"));
+        socket
+            .write_all(&[begin(1), frame(DATA, END_STREAM, 1, body.as_bytes())].concat())
+            .unwrap();
+        first_answered(&mut socket);
+        socket
+    }));
+    let mut filler = connect_with_no_window(gateway.address("http"));
+    let models = (1..1000).step_by(2).flat_map(|id| last_headers(id, &head(GET, "/v1/models")));
+    assert!(exchange(&mut filler, &Vec::from_iter(models)));
+
+    // So that it finds them all at once.
+    signal(gateway.pid, Signal::STOP).unwrap();
+    let post = [begin(3), frame(DATA, 0, 3, &[b' '; 16_000]).repeat(6)].concat();
+    sockets.iter_mut().for_each(|socket| socket.write_all(&post).unwrap());
+    signal(gateway.pid, Signal::CONT).unwrap();
+    for socket in &mut sockets {
+        assert!(exchange(socket, &[]), "an honest connection was closed");
+    }
 }
 
 #[test]
