@@ -7,7 +7,6 @@ import json
 import mmap
 import os
 import random
-import socket
 import struct
 import subprocess
 
@@ -16,7 +15,7 @@ import model
 import wire
 from client import CHAT, Call, Record, now, prompt
 from fleet import Remote
-from insider import GREETING_BYTES, TAG_BYTES
+from insider import GREETING_BYTES, TAG_BYTES, running, spare_address
 from rules import MIB, Probe, each, raw
 
 
@@ -318,28 +317,13 @@ async def intruder(record, fleet, v, seed):
 
     @contextlib.asynccontextmanager
     async def gateway(secret):
-        with socket.create_server(("127.0.0.1", 0)) as spare:
-            url = f"127.0.0.1:{spare.getsockname()[1]}"
-        process = await asyncio.create_subprocess_exec(
-            fleet.binary,
-            "gateway",
-            "--members",
-            listing,
-            "--listen",
-            "127.0.0.1:0",
-            "--admin",
-            "127.0.0.1:0",
-            "--http",
-            url,
-            env={"BATON_SECRET": secret} if secret else {},
-            stderr=asyncio.subprocess.DEVNULL,
-        )
-        try:
+        url = spare_address()
+        # With one name, the fleet never lacks more than one gateway of three, which must cost it nothing.
+        flags = f"--name intruder --members {listing} --listen 127.0.0.1:0 --admin 127.0.0.1:0 --http {url}"
+        environment = {"BATON_SECRET": secret} if secret else {}
+        async with running(fleet.directory / "intruder.log", fleet.binary, "gateway", *flags.split(), env=environment):
             await asyncio.sleep(2)
             yield url
-        finally:
-            process.kill()
-            await process.wait()
 
     async def intrude():
         aside = Record()  # What the intruder's own clients get is not Baton's promise.
@@ -354,7 +338,6 @@ async def intruder(record, fleet, v, seed):
             refused = heard is not None and len(heard) <= GREETING_BYTES + TAG_BYTES
             v.check("attacks", refused, f"{meddler.address} answered a replay with {heard}")
             meddler.spoils = True
-        fault["start"] = now()
         for _ in range(6):
             async with gateway(secret) as url:
                 with contextlib.suppress(TimeoutError):
@@ -363,11 +346,8 @@ async def intruder(record, fleet, v, seed):
                     )
         v.figures["frames spoilt"] = sum(meddler.spoilt for meddler in meddlers)
 
-    fault = {"kind": "tamper", "url": "intruder"}
     await asyncio.gather(load.traffic(record, fleet, seed, 70, 10), intrude())
     v.check("attacks", fleet.pids() == pids, "a node died")
-    # A spoilt digest does break a seal. A spoilt address makes a gateway that cannot be told of cancels, so they may get 503.
-    record.faults.append({**fault, "end": now()})
     failed = [call for call in record.calls if call.ending in ("unavailable", "busy")]
     v.check("attacks", not failed, f"{len(failed)} of the bystanders' requests failed")
     await p.idle("the intruder's death")

@@ -142,7 +142,7 @@ class Record:
 
     def __init__(self):
         self.calls, self.cancels, self.faults, self.stalls, self.pools = [], [], [], [], []
-        self.profiles, self.starved = [], []
+        self.profiles, self.starved, self.gateways = [], [], []
 
     async def watch_own_stalls(self):
         while True:
@@ -173,8 +173,9 @@ class Record:
                 reply.close()
         return call
 
-    async def cancel(self, url, id, tenant="t0", via="h1", spelt=None, headers={}):
-        cancel = {"url": url, "id": id, "tenant": tenant, "sent": now(), "status": None}
+    async def cancel(self, url, id, tenant="t0", via="h1", spelt=None, headers={}, holders=()):
+        """`holders` are the gateways that have had this ID on connections which are not in the record."""
+        cancel = {"url": url, "id": id, "tenant": tenant, "holders": list(holders), "sent": now(), "status": None}
         self.cancels.append(cancel)
         try:
             async with asyncio.timeout(30):

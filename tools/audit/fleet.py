@@ -9,6 +9,9 @@ import signal
 import wire
 from client import now
 
+# A fleet under test has no balancer to wait for.
+PROMPT_DRAIN = {"BATON_DRAIN_DELAY": "0s", "BATON_DRAIN_TIMEOUT": "30s"}
+
 
 async def metrics(admin):
     """Empty if the node does not answer."""
@@ -41,7 +44,7 @@ class Fleet:
     def __init__(self, binary, directory, record, flags):
         self.binary, self.directory, self.record, self.flags, self.process = binary, directory, record, flags, None
 
-    async def up(self, flags):
+    async def up(self, flags, drain=PROMPT_DRAIN):
         flags = f"{self.flags} {flags}".split()
         self.size = int(flags[flags.index("--pages") + 1]) if "--pages" in flags else 250_000
         self.record.profiles.append("instant" if "instant" in flags else "quillmark")
@@ -51,13 +54,14 @@ class Fleet:
                 *(self.binary, "up", "--port", "0", "--state-dir", self.directory, *flags),
                 stdout=log,
                 stderr=log,
-                env={"BATON_DRAIN_DELAY": "0s", "BATON_DRAIN_TIMEOUT": "30s", **os.environ},
+                env={**drain, **os.environ},
             )
         async with asyncio.timeout(60):
             while not (self.directory / "fleet.json").exists():
                 assert self.process.returncode is None, (self.directory / "fleet.log").read_text()
                 await asyncio.sleep(0.05)
         self.urls = [node["url"] for node in self.nodes("gateway")]
+        self.record.gateways += self.urls
         self.admins = [node["admin"] for node in self.nodes("worker")]
 
     def nodes(self, role=None):

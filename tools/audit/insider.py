@@ -25,13 +25,16 @@ GREETING_BYTES, TAG_BYTES, TERMS_BYTES, PAGE_BYTES = 55, 16, 21, 256
 
 
 def spare_address():
-    with socket.create_server(("127.0.0.1", 0)) as spare:
-        return f"127.0.0.1:{spare.getsockname()[1]}"
+    """On a loopback address of its own, since a free port of 127.0.0.1 may be taken before its process has started."""
+    host = "127.{}.{}.{}".format(*(1 + byte % 254 for byte in os.urandom(3)))
+    with socket.create_server((host, 0)) as spare:
+        return f"{host}:{spare.getsockname()[1]}"
 
 
 @contextlib.asynccontextmanager
-async def running(*command):
-    process = await asyncio.create_subprocess_exec(*command, stderr=asyncio.subprocess.DEVNULL)
+async def running(log, *command, **options):
+    with open(log, "a") as file:
+        process = await asyncio.create_subprocess_exec(*command, stderr=file, **options)
     try:
         yield process
     finally:
@@ -43,7 +46,7 @@ async def running(*command):
 def empty_etcd(fleet, url):
     shutil.rmtree(data := fleet.directory / "etcd", ignore_errors=True)
     urls = f"--listen-client-urls {url} --advertise-client-urls {url} --listen-peer-urls http://{spare_address()}"
-    return running("etcd", "--data-dir", data, "--unsafe-no-fsync", *urls.split())
+    return running(fleet.directory / "etcd.log", "etcd", "--data-dir", data, "--unsafe-no-fsync", *urls.split())
 
 
 async def on_etcd(record, fleet, v, seed):
@@ -165,7 +168,7 @@ async def forger(record, fleet, v, seed, fence):
     it, shared = Forger(nic, secret, random.Random(seed)), f"--etcd {url} --fence {fence} --pages 1000 --insecure-plaintext-pages"
     tap = (await asyncio.start_server(it.tap, "127.0.0.1", 0)).sockets[0].getsockname()[1]
     flags = f"{shared} --listen 127.0.0.1:0 --admin {admin} --nic-listen {nic} --nic-advertise 127.0.0.1:{tap}"
-    async with empty_etcd(fleet, url), running(fleet.binary, "decode", *flags.split()) as decode:
+    async with empty_etcd(fleet, url), running(fleet.directory / "decode.log", fleet.binary, "decode", *flags.split()) as decode:
         await fleet.up(f"{shared} --gateways 2 --prefill 2 --decode 0")
         fleet.admins, it.link, start = [admin], await it.dial(), now()
         malformed = asyncio.create_task(it.malformed())

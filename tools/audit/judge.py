@@ -22,6 +22,8 @@ STATUS = {
 PROMPT_S = 0.2
 # How long after a fault has ended it may still explain an explicit error. It never excuses a token.
 AFTERMATH_S = 3
+# How long the others may take to find a gateway that is back, and it to catch up.
+REUNION_S = 1
 # How long a first token may take, and a later one on average.
 SILENCE_S, GAP_S = 5, 0.05
 SHARED_TOKENS_MAX = 112
@@ -40,6 +42,12 @@ class Verdicts:
 
     def stalled_s(self, start, end):
         return sum(max(0, min(end, b) - max(start, a)) for a, b in self.stalls)
+
+    def refused_needlessly(self, start, end, detail):
+        """Gateways give up on each other within a cancel's time, so this is set apart if the machine stood still."""
+        self.checks["cancels"] += 1
+        misses = self.stalled if self.stalled_s(start, end) > 0.05 else self.broken
+        misses.append(("cancels", f"{detail}: no gateway that it needed was away"))
 
     def timed(self, promise, start, end, limit_s, detail):
         """A miss is set apart only if this process itself stood still for at least the time that was missed."""
@@ -71,6 +79,32 @@ def faults(record, start, end, url=None, kinds=None, slack_s=AFTERMATH_S):
 
 def down(record, start, end, url):
     return faults(record, start, end, url, ("kill", "freeze"), slack_s=0)
+
+
+def running_since(record, start, end, url):
+    """P2 and P5 bind a gateway that is running, so a wait that met a frozen or dead one is timed from its return."""
+    return max([start, *(math.inf if f.get("silent") else f["end"] for f in down(record, start, end, url))])
+
+
+def is_out_of_touch(record, start, end, url, holders=()):
+    """Whether a gateway that must hear of an ID could not be reached from `url`. `holders` have had that ID.
+
+    Of three or more, one that is lost costs only the IDs that it has had. One that drains has handed its own over.
+    """
+    lost = {f["url"] for f in faults(record, start, end, "any", slack_s=REUNION_S) if f["kind"] != "drain" or f["url"] == url}
+    return len(lost) >= 2 or lost and len(record.gateways) <= 2 or lost & {url, *holders, "links"}
+
+
+def may_refuse(record, start, end, url):
+    """Whether a fault explains that a request was turned away. Another gateway's does only if it was needed."""
+    return any(f.get("url") in (None, "links") for f in faults(record, start, end)) or is_out_of_touch(record, start, end, url)
+
+
+def may_forget(record, start, end, url):
+    """A 200 means that another gateway knows too, if there is one. A drain is no death, unless nobody can inherit."""
+    is_alone = len(record.gateways) == 1
+    dead = {f["url"] for f in faults(record, start, end, "any", ("kill", "drain") if is_alone else ("kill",), 0)}
+    return url in dead and (is_alone or len(dead) >= 2)
 
 
 def name(call):
@@ -116,7 +150,7 @@ def lost_power(call, cancels, record):
     return any(f.get("silent") for f in faults(record, call.sent, min(dues), call.url, ("kill",), 0))
 
 
-def ending(call, twins, cancels, record, v):
+def ending(call, twins, cancels, record, v, has_room):
     v.check("streams", not call.oddities, f"{name(call)}: {call.oddities}")
     if call.status:
         v.check("streams", call.headers.get("x-request-id") == call.id or call.expect, f"{name(call)}: ID not echoed")
@@ -133,50 +167,54 @@ def ending(call, twins, cancels, record, v):
         "cancelled": any(c["sent"] <= call.ended for c in cancels),
         "timeout": call.timeout_ms and call.ended >= call.sent + call.timeout_ms / 1000 - 0.002,
         "superseded": any(t is not call and t.sent <= call.ended for t in twins),
-        "busy": not call.text or faults(*span),
-        "unavailable": faults(*span),
+        "busy": not call.text and (not has_room or may_refuse(*span, call.url)),
+        # A stream that has begun outlives every fault but the end of its own gateway's drain.
+        "unavailable": faults(*span, call.url, ("drain",), 0) if call.text else may_refuse(*span, call.url),
         "hung": call.ending == "hung" and lost_power(call, cancels, record),
         "broken": faults(*span, call.url, ("kill",), 0.1) or not call.status and faults(*span, call.url, ("drain",), 0.1),
     }
     v.check("errors", call.ending == call.expect or reasons.get(call.ending), f"{name(call)}: no cause for {call.error}")
-    if call.timeout_ms and not call.stall_s and not call.expect and not down(*span, call.url):
-        if call.status or not faults(*span, call.url, slack_s=0):
-            v.timed("P2", call.sent + call.timeout_ms / 1000, call.ended, PROMPT_S, f"deadline of {name(call)}")
+    if call.timeout_ms and not call.stall_s and not call.expect:
+        # A gateway's clock starts when it reads the request.
+        read = running_since(record, call.sent, call.first or call.ended, call.url)
+        due = running_since(record, read + call.timeout_ms / 1000, call.ended, call.url)
+        v.timed("P2", due, call.ended, PROMPT_S, f"deadline of {name(call)}")
 
 
 def cancel(c, twins, record, v):
     span, what = (record, c["sent"], c["ended"]), f"cancel of {c['id']} at {c['url']} ({c['status']})"
-    if down(*span, c["url"]) or not c["status"] and faults(*span, c["url"]):
+    if not c["status"] and faults(*span, c["url"], ("kill", "drain"), 0.1):
         return
-    if c["status"] == 503 and not faults(*span, "any"):
-        v.checks["cancels"] += 1
-        stalled = v.stalled_s(c["sent"], c["ended"]) > 0.05
-        (v.stalled if stalled else v.broken).append(("cancels", f"{what}: every gateway was up"))
+    holders = {call.url for call in twins if call.sent <= c["ended"]} | set(c.get("holders", ()))
+    if c["status"] == 503 and not is_out_of_touch(*span, c["url"], holders):
+        v.refused_needlessly(c["sent"], c["ended"], what)
     else:
         v.check("cancels", c["status"] in (200, 503) or c["status"] == 429 and not twins, what)
-    if c["status"] or not faults(*span, c["url"]):
-        v.timed("P2", c["sent"], c["ended"], PROMPT_S, what)
-    # A 503 that only an intruder explains must still take effect, as every true gateway was up.
-    binds = c["status"] == 200 or c["status"] == 503 and {f["url"] for f in faults(*span, "any")} == {"intruder"}
-    for call in twins if binds else []:
-        forgotten = faults(record, c["sent"], max(c["sent"], call.first or call.ended), "any", ("kill", "drain"), 0)
+    heard = min(running_since(*span, c["url"]), c["ended"])
+    v.timed("P2", heard, c["ended"], PROMPT_S, what)
+    for call in twins if c["status"] == 200 else []:
+        met = (record, call.sent, call.first or call.ended)
+        if call.sent > c["sent"] and may_forget(record, c["sent"], met[2], c["url"]):
+            continue
         if call.sent > c["ended"]:
-            if call.sent < c["sent"] + 60 and not forgotten and call.status:
-                refused = call.ending in ("cancelled", "timeout", "unavailable") and not call.text
-                v.check("cancels", refused, f"{name(call)} came {call.sent - c['ended']:.1f} s after the {what}")
-        elif call.ended > c["sent"] and not call.stall_s and not down(record, c["sent"], call.ended, call.url):
-            if not forgotten or call.first and call.first < c["sent"]:
-                v.timed("P2", max(c["sent"], call.sent), call.ended, PROMPT_S, f"{name(call)} after the {what}")
+            if call.sent < c["sent"] + 60 and call.status:
+                detail = f"{name(call)} came {call.sent - c['ended']:.1f} s after the {what}"
+                is_refused = call.ending in ("busy", "unavailable")
+                v.check("cancels", (is_refused or call.ending in ("cancelled", "timeout")) and not call.text, detail)
+                if is_refused and not is_out_of_touch(*met, call.url, {c["url"], *holders}):
+                    v.refused_needlessly(call.sent, call.ended, detail)
+        elif call.ended > c["sent"] and not call.stall_s:
+            start = running_since(record, max(heard, call.sent), call.ended, call.url)
+            v.timed("P2", start, call.ended, PROMPT_S, f"{name(call)} after the {what}")
 
 
 def first_token(call, record, v):
     """Every request and every retry, whatever the faults. Only a stream or a refusal shows when its wait ended."""
     heard = call.first or call.ended
-    is_seen = call.body.get("stream") or call.status == 429
-    if is_seen and not down(record, call.sent, heard, call.url) and not any(f.get("silent") for f in faults(record, call.sent, heard, call.url)):
+    if call.body.get("stream") or call.status == 429:
         is_long = heard - call.sent > SILENCE_S
         limit_s = max(SILENCE_S, 1 + 25e-6 * len(model.prompt_states(call.body["messages"])) if is_long else 0)
-        v.timed("P5", call.sent, heard, limit_s, f"the status of {name(call)}")
+        v.timed("P5", running_since(record, call.sent, heard, call.url), heard, limit_s, f"the status of {name(call)}")
 
 
 def overload(record, v, binding):
@@ -220,7 +258,7 @@ def by_node_before(samples):
         last[admin] = sample
 
 
-def judge(record, v, size=None, overloaded=False, may_run_on=False, is_timed=False):
+def judge(record, v, size=None, overloaded=False, has_room=False, is_timed=False):
     twins, cancels, answers = collections.defaultdict(list), collections.defaultdict(list), {}
     for call in record.calls:
         twins[call.tenant, call.id].append(call)
@@ -235,9 +273,8 @@ def judge(record, v, size=None, overloaded=False, may_run_on=False, is_timed=Fal
                 tokens(call, answers[id(call.body)], v)
                 if is_timed and len(calls) == 1 and call.usage:
                     model_time(call, answers[id(call.body)], v)
-            ending(call, calls, cancels[key], record, v)
-            if not may_run_on:
-                first_token(call, record, v)
+            ending(call, calls, cancels[key], record, v, has_room)
+            first_token(call, record, v)
         if len(calls) > 1:
             v.check("retries", any(c.ending != "superseded" for c in calls), f"every duplicate of {key} was superseded")
     for fault in record.faults:

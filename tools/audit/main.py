@@ -26,7 +26,7 @@ import rules
 import survival
 import unnamed
 from client import Record
-from fleet import Fleet, Remote
+from fleet import PROMPT_DRAIN, Fleet, Remote
 from judge import Verdicts, judge
 
 ROOT = pathlib.Path(__file__).resolve().parents[2]
@@ -56,8 +56,8 @@ PROMISES = {
 }
 
 
-async def storm(record, fleet, v, seed, flags, roles=(), nics=(), seconds=80, **traffic):
-    await fleet.up(f"--faults {flags}")
+async def storm(record, fleet, v, seed, flags, roles=(), nics=(), seconds=80, drain=PROMPT_DRAIN, **traffic):
+    await fleet.up(f"--faults {flags}", drain)
     async with asyncio.TaskGroup() as group:
         group.create_task(load.traffic(record, fleet, seed, seconds, **traffic))
         if roles:
@@ -75,6 +75,7 @@ PARTS = {
     "workers-revoke": partial(storm, flags=WIDE, **WORKERS),
     "workers-drain": partial(storm, flags=f"{WIDE} --fence drain", **WORKERS),
     "gateways": partial(storm, flags=WIDE, roles=("gateway",), rate=40, seconds=100),
+    "default-drains": partial(storm, flags=WIDE, roles=("gateway", "prefill", "decode"), drain={}, rate=20, seconds=100),
     "etcd": insider.on_etcd,
     "full-revoke": partial(storm, flags=SMALL, **FULL),
     "full-drain": partial(storm, flags=f"{SMALL} --fence drain", **FULL),
@@ -141,6 +142,8 @@ PARTS = {
     "saturated-threads": partial(corners.saturated, threads=8),
     "saturated-own": partial(corners.saturated, threads=1, tenants=("rogue",)),
 }
+# These fleets have capacity to spare, so `busy` needs a fault to explain it.
+ROOMY = {"gateways", "etcd", "default-drains", "intruder", "bad-links", "limping", "brief-freezes", "flipped-pools", "new-gateway"}
 # These take several cores, and so wait for the rest to end.
 GREEDY = {"grid", "reconnects", "pesterers", "long-heads", "saturated", "saturated-threads", "saturated-own"}
 
@@ -158,6 +161,7 @@ async def play(name, record, v, options):
         return None
     if name == "remote":
         fleet = Remote(options.urls, options.admins)
+        record.gateways += fleet.urls
         watchers.append(asyncio.create_task(load.watch_pools(record, fleet)))
         await load.traffic(record, fleet, options.seed, options.seconds, options.rate, tenants=options.keys)
         record.faults = logged_faults(options)
@@ -176,7 +180,8 @@ async def play(name, record, v, options):
     finally:
         left = await fleet.down()
     v.check("up", not left, f"{left} outlived `baton up`")
-    v.check("up", "panicked" not in (directory / "fleet.log").read_text(), "a node panicked: see fleet.log")
+    for log in directory.glob("*.log"):
+        v.check("up", "panicked" not in log.read_text(), f"a node panicked: see {log.name}")
     return fleet.size
 
 
@@ -185,6 +190,8 @@ def run(name, options):
     gc.disable()  # A collection would be a stall of our own making.
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     (options.out / name).mkdir(parents=True, exist_ok=True)
+    for old in (options.out / name).glob("*.log"):
+        old.unlink()
     record, size = Record(), None
     v = Verdicts(record.stalls, record.starved)
     try:
@@ -195,7 +202,7 @@ def run(name, options):
     record.cancels = [cancel for cancel in record.cancels if "ended" in cancel]
     record.save(options.out / name / "record.json")
     overloaded = name.startswith("overload") or options.overloaded
-    judge(record, v, size, overloaded, may_run_on=name == "large-pages", is_timed="quillmark" in record.profiles)
+    judge(record, v, size, overloaded, has_room=name in ROOMY, is_timed="quillmark" in record.profiles)
     v = proof.can_fail(name, record, v)
     describe(name, v)
     return v

@@ -31,6 +31,28 @@ def lies():
         call.ending, call.ended = "hung", call.sent + 100
         record.faults.append({"kind": "kill", "silent": True, "url": call.url, "start": call.ended - 1, "end": call.ended})
 
+    def among_three(kind, tell):
+        """Another gateway has that fault, from 1 s before the call to just before its first token."""
+
+        def lie(record, call):
+            record.gateways += [call.url, "other", "third"]
+            record.faults.append({"kind": kind, "url": "other", "start": call.sent - 1, "end": call.first - 0.001})
+            tell(record, call)
+
+        return lie
+
+    def cancel_before(status):
+        def lie(record, call):
+            cancel(0.01, call.ended - call.sent + 0.5)(record, call)
+            record.cancels[0]["status"] = status
+
+        return lie
+
+    def frozen_canceller(record, call):
+        cancel(0.05, 0.3)(record, call)
+        record.cancels[0]["url"] = "other"
+        record.faults.append({"kind": "freeze", "url": "other", "start": call.ended - 0.4, "end": call.ended - 0.26})
+
     return [
         ("P1", "a stranger's token", words(lambda w: [*w[:5], "stranger", *w[6:]])),
         ("P4", "a gap", words(lambda w: w[:5] + w[6:])),
@@ -39,6 +61,11 @@ def lies():
         ("P2", "a slow cancel", cancel(0.21, 0)),
         ("P2", "a stream that outlives its cancel", cancel(0.01, 0.21)),
         ("P2", "a late deadline", lambda record, call: setattr(call, "timeout_ms", 1000 * (call.ended - call.sent) - 210)),
+        ("P2", "a stream that outlives its cancel at a gateway that has thawed", frozen_canceller),
+        ("cancels", "a cancel that is lost in another gateway's death", among_three("kill", cancel_before(200))),
+        ("cancels", "a cancel that is lost in a drain", among_three("drain", cancel_before(200))),
+        ("cancels", "a 503 for a gateway that was not needed", among_three("freeze", cancel_before(503))),
+        ("errors", "a stream that fails with another gateway", among_three("kill", lambda _, call: setattr(call, "ending", "unavailable"))),
         ("P5", "a late first token", late_start),
         ("P5", "a retry that waits too long", lambda record, call: vars(call).update(resume="x", sent=call.first - 5.01)),
         ("honesty", "an answer that comes too soon", lambda record, call: setattr(call, "sent", call.ended - 0.3)),

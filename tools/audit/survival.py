@@ -261,7 +261,7 @@ async def bad_links(record, fleet, v, seed):
         async def start(role, name, flags, address=None):
             address, admin = address or spare_address(), spare_address()
             command = f"{role} --name {name} --listen {address} --admin {admin} {flags}".split()
-            processes.append(await stack.enter_async_context(running(fleet.binary, *command)))
+            processes.append(await stack.enter_async_context(running(fleet.directory / f"{name}.log", fleet.binary, *command)))
             nodes.append({"name": name, "role": role, "address": address, "admin": admin})
 
         for n in range(2):

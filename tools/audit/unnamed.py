@@ -10,7 +10,7 @@ import model
 import wire
 from client import CHAT, now
 from dialects import COMPLETIONS, RESPONSES, request, stopped
-from judge import down, faults
+from judge import faults, is_out_of_touch, may_forget, may_refuse, running_since
 
 SECONDS, RATE = 60, 25
 
@@ -21,10 +21,12 @@ class Answer:
     def __init__(self, route, body):
         self.route, self.body, self.text, self.headers = route, json.dumps(body).encode(), "", {"authorization": "Bearer t0"}
         self.name = self.has_stopped = self.recap = None
+        self.urls = set()
 
     async def read(self, url, via):
         """Returns how the connection ended."""
         reply, rest = None, b""
+        self.urls.add(url)
         try:
             async with asyncio.timeout(60):
                 reply = await wire.send(url, "POST", self.route, self.headers, self.body, via)
@@ -77,14 +79,20 @@ async def unnamed(record, fleet, v, seed):
         if reading.done() or not answer.name:
             return False
         start, id, asked = now(), answer.headers["x-request-id"], rng.choice(fleet.urls)
-        if await record.cancel(asked, id, spelt=rng.choice([id, answer.name])) != 200:
+        if await record.cancel(asked, id, spelt=rng.choice([id, answer.name]), holders=answer.urls) != 200:
             return False
+        heard = min(running_since(record, start, now(), asked), now())
         await reading
-        if not any(down(record, start, now(), it) for it in (url, asked)):
-            v.timed("P2", start, now(), 0.2, f"{id} at {url}, after its cancel ({reading.result()})")
-        ending = await answer.read(rng.choice(fleet.urls), "h1")
-        is_excused = ending == "unavailable" or faults(record, start, now(), "any", ("kill", "drain"), 0.1)
-        v.check("cancels", ending == "cancelled" or is_excused, f"{id} was cancelled, and its retry got {ending}")
+        v.timed("P2", running_since(record, heard, now(), url), now(), 0.2, f"{id} at {url}, after its cancel ({reading.result()})")
+        sent, url, text = now(), rng.choice(fleet.urls), answer.text
+        ending = await answer.read(url, "h1")
+        reasons = {
+            "cancelled": True,
+            "broken": faults(record, sent, now(), url, ("kill", "drain"), 0.1),
+            **dict.fromkeys(("busy", "unavailable"), is_out_of_touch(record, sent, now(), url, {asked, *answer.urls})),
+        }
+        is_barred = reasons.get(ending) and answer.text == text
+        v.check("cancels", is_barred or may_forget(record, start, now(), asked), f"{id} was cancelled, and its retry got {ending}")
         return True
 
     async def client(rng):
@@ -99,12 +107,15 @@ async def unnamed(record, fleet, v, seed):
         due, has_match = stopped(words, stops)
         answer = Answer(route, body | {"stream": True, "ignore_eos": True, "stop": stops})
         for _ in range(8):
-            url, start = rng.choice(fleet.urls), now()
+            url, start, text = rng.choice(fleet.urls), now(), answer.text
             reading = asyncio.create_task(answer.read(url, via))
             was_cancelled = cancels and await cancel(answer, reading, url, rng)
             endings[ending := await reading] += 1
             what = f"{route} {answer.headers} at {url} ({ending})"
-            has_cause = ending in ("busy", "unavailable", "broken") and faults(record, start, now())
+            if ending == "broken":
+                has_cause = faults(record, start, now(), url, ("kill", "drain"), 0.1)
+            else:
+                has_cause = ending in ("busy", "unavailable") and answer.text == text and may_refuse(record, start, now(), url)
             v.check("errors", ending == "done" or ending == "cancelled" and cancels or has_cause, f"{what} had no cause")
             v.check("P4", due.startswith(answer.text), f"{what}: {answer.text!r} does not begin {due!r}")
             if ending == "done":
