@@ -135,7 +135,7 @@ The fleet is 1 + 1, 1 + 2 for `admin-idle` and `endless-streams`, and 1 + 4 for 
 
 puts a TCP relay on every link, and restarts the gateways so that they dial through it. For half the run the relays flip
 bits on the gateways' links, in both directions, and then on the connections that carry pages. At most 1% of requests may fail with
-`unavailable`. Any may fail with `integrity` once pages are flipped, and none may wait 15 s for a token. A cancel may get 503 while the
+`unavailable`, and none after its first token. One may fail with `integrity` for every two failed seals. None may wait 5 s for its first token, or 15 s for a later one. A cancel may get 503 while the
 links between gateways are flipped.
 
 With pages encrypted, that command also gave no wrong, truncated or hung answer, and failed 4 requests of 52,842. Earlier, under each fence, it made over 12,000 flips on each of the gateways' three kinds of link, and over 5,000 between

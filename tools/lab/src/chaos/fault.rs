@@ -1,7 +1,7 @@
 //! What is done to a fleet. Random faults seldom meet a transfer, so one can be aimed at a transfer.
 
 use std::{
-    fmt, fs,
+    fmt, fs, mem,
     ops::Range,
     sync::Arc,
     thread::sleep,
@@ -29,6 +29,9 @@ pub const AIMING_PROMPT_TOKENS: u32 = 24_000;
 
 /// By then the first pass of a long prompt has been sent, and the last has not.
 const HALFWAY: Duration = Duration::from_millis(80);
+
+/// How long only the prefill node that a script names may be hit: for two of the six long prompts.
+const NAMED_VICTIM_ONLY: Duration = Duration::from_secs(1);
 
 /// Short enough that a gateway does not yet give up on the transfer.
 const AIMING_HOLD: Duration = Duration::from_millis(300);
@@ -181,24 +184,24 @@ impl Victim {
     }
 
     /// Returns a victim that is in the middle of a transfer. Gateways may send every long prompt past
-    /// one prefill node, so that is whichever gets the next.
+    /// one prefill node, so if it gets none at first, that is whichever gets the next.
     fn aim(self, fleet: &Fleet) -> Result<Self> {
         let gauge = |node: &Node, name| node.metrics().map_or(0.0, |metrics| metrics.get(name));
         let (node, mut victim) = (fleet.node(&self.node_name())?, self);
         match self {
             Self::Gateway(_) => {}
-            Self::Prefill(_) => {
+            Self::Prefill(named) => {
                 let long_prompt = baton_model::pages_for(AIMING_PROMPT_TOKENS as usize) as f64;
                 let nodes = fleet.nodes_of(Role::Prefill)?;
-                let mut was_without = vec![false; nodes.len()];
+                let (began, mut had_one) = (Instant::now(), vec![true; nodes.len()]);
                 wait_until(|| {
-                    let found =
-                        nodes.iter().zip(&mut was_without).position(|(node, was_without)| {
-                            let has_one = gauge(node, PAGES_LIVE) >= long_prompt;
-                            *was_without |= !has_one;
-                            *was_without && has_one
-                        });
-                    found.inspect(|&index| victim = Self::Prefill(index as u32)).is_some()
+                    let found = (0..).zip(&nodes).find(|&(index, node)| {
+                        let has_one = gauge(node, PAGES_LIVE) >= long_prompt;
+                        let is_new =
+                            !mem::replace(&mut had_one[index as usize], has_one) && has_one;
+                        is_new && (index == named || began.elapsed() > NAMED_VICTIM_ONLY)
+                    });
+                    found.inspect(|&(index, _)| victim = Self::Prefill(index)).is_some()
                 });
                 sleep(HALFWAY);
             }

@@ -1,15 +1,15 @@
 //! What flipped bits may do: drop a link, or fail the seal of the page that they are in.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{ops::Range, time::Duration};
 
 use super::Judge;
 use crate::{
     chaos::fault::FaultKind,
     fleet::{Flips, LinkKind, metrics::SEAL_FAILURES},
-    record::{ErrorCode, Outcome, Record},
+    record::{Connection, ErrorCode, Outcome},
 };
 
-/// A stream may lose one attempt after another, but one that is silent for this long has hung.
+/// A stream may lose one attempt after another, but one that stops for this long has hung.
 const SILENCE_MAX: Duration = Duration::from_secs(15);
 
 const UNAVAILABLE_PERCENT_MAX: usize = 1;
@@ -35,18 +35,25 @@ impl Judge<'_> {
         self.require("flips noticed", dropped > 0.0, format!("{dropped} links dropped"));
 
         let records = &self.history.tally.records;
-        let mut failed = BTreeMap::<_, u64>::new();
-        let mut is_explicit = true;
-        for outcome in records.iter().filter_map(Record::failure) {
-            *failed.entry(format!("{outcome:?}")).or_default() += 1;
-            is_explicit &=
-                matches!(outcome, Outcome::Error(ErrorCode::Integrity | ErrorCode::Unavailable));
-        }
-        let figures = format!("{} requests, of which failed {failed:?}", records.len());
-        self.require("clean failures", is_explicit, figures);
+        let count_of =
+            |code| records.iter().filter(|it| it.failure() == Some(Outcome::Error(code))).count();
+        // A stream that has begun outlives its links. Only a request that has had no token may be refused.
+        self.no_failure_except(|record| {
+            let is_cut_short = |it: &Connection| {
+                it.outcome == Outcome::Error(ErrorCode::Unavailable) && it.tokens > 0
+            };
+            matches!(
+                record.failure(),
+                Some(Outcome::Error(ErrorCode::Integrity | ErrorCode::Unavailable))
+            ) && !record.connections.iter().any(is_cut_short)
+        });
 
-        let is_unavailable = |it: &Outcome| *it == Outcome::Error(ErrorCode::Unavailable);
-        let count = records.iter().filter_map(Record::failure).filter(is_unavailable).count();
+        // A page that fails its check is made again, so it takes two failures to end a request.
+        let (count, failures) = (count_of(ErrorCode::Integrity), self.totals.get(SEAL_FAILURES));
+        let figures = format!("{count} requests, for {failures} failed seals");
+        self.require("integrity", 2.0 * count as f64 <= failures, figures);
+
+        let count = count_of(ErrorCode::Unavailable);
         let allowed = records.len() * UNAVAILABLE_PERCENT_MAX / 100;
         self.require(
             "unavailable",
@@ -54,11 +61,9 @@ impl Judge<'_> {
             format!("{count} requests; {allowed} allowed"),
         );
 
-        let silences = records
-            .iter()
-            .flat_map(|it| &it.connections)
-            .map(|it| it.longest_gap.length.max(it.first_token.unwrap_or(it.ended) - it.sent));
-        let longest = silences.max().unwrap_or_default();
+        self.first_tokens_in_time();
+        let gaps = records.iter().flat_map(|it| &it.connections).map(|it| it.longest_gap.length);
+        let longest = gaps.max().unwrap_or_default();
         let figures = format!("{} ms at most; {SILENCE_MAX:?} allowed", longest.as_millis());
         self.require_speed("silence", longest <= SILENCE_MAX, figures);
     }

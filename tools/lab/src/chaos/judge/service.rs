@@ -96,9 +96,8 @@ impl<'a> Judge<'a> {
         self.require_speed("all resumed", lost == 0, format!("{lost} refused or failed"));
     }
 
-    /// P5 for every request, and not only at p99. A request that waited through the fault may be
-    /// refused as `unavailable`, and no other may fail.
-    pub(super) fn answered_in_time(&mut self) {
+    /// P5 for every request, and not only at p99.
+    pub(super) fn first_tokens_in_time(&mut self) {
         let (mut late, mut longest) = (0, Duration::ZERO);
         for record in self.records() {
             for connection in &record.connections {
@@ -114,7 +113,11 @@ impl<'a> Judge<'a> {
             longest.as_millis()
         );
         self.require_speed("answered", late == 0, figures);
+    }
 
+    /// A request that waited through the fault may be refused as `unavailable`, and no other may fail.
+    pub(super) fn answered_in_time(&mut self) {
+        self.first_tokens_in_time();
         let during = self.fault_period();
         self.no_failure_except(|record| {
             record.connections.iter().all(|it| {
