@@ -177,3 +177,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A floor for every tenant](a-floor-for-every-tenant.md)
 - [An honest connection winds up](an-honest-connection-winds-up.md)
 - [Logs that were still wanted](logs-that-were-still-wanted.md)
+- [Old failures, tried again](old-failures-tried-again.md)

@@ -230,3 +230,53 @@ It now looks at all of them, and hung in none of 700. Its faults, limits and ass
 
 `a_frozen_prefill_fails_no_request` and `a_prefill_that_dies_mid_transfer…` failed in 3 of 96 runs, because their fault hit nothing. Each waited for a long prompt at the first prefill node, and a gateway can send all six to the other.
 The fault now hits whichever gets the next one. The traffic, the timing and the verdicts are the same, and only a node that was killed is left out of the count of what is held.
+
+That change had two side effects.
+
+| Change | As strict? |
+|---|---|
+| A long `prefill-freeze` no longer took its victims in turn | **It was not**: one node could be frozen all three times. Now only the script's own victim is hit for the first second, as before, and another only if that one has had no long prompt by then |
+| `prefill-crash` starts every prefill node with `--no-restart` | Yes. One that died by itself is no longer counted as a restart, but the last count of pages needs an answer from every node that was not killed, so the run still fails |
+
+### The excuses of the audit and the chaos runs
+
+These went, since the contract does not give them. Five new lies in `proof.py` passed the old judge, and the new one catches each.
+
+| It excused | Now |
+|---|---|
+| A cancelled ID that was served, after any gateway's kill or drain | Only if the gateway that gave the 200 was killed, and so was another. A drain excuses nothing, unless its gateway is alone |
+| All that followed a 200 from a gateway that had been frozen, in `unnamed` too | The 200 binds. A cancel, a deadline or a first token that met a frozen gateway is timed from the thaw |
+| A cancel's 503, for 3 s after any gateway's fault | For 1 s, and only if that gateway was the one asked, had the ID, or was one of a pair or of two that were away. Another's drain excuses nothing. In `bad-links` it found gateways that took each other for rivals |
+| `unavailable` for a cancelled ID, always | It needs the same cause as a 503, and `busy` is judged alike. Like a 503, either is set apart if the checker itself stalled |
+| `busy` or `unavailable` in mid-stream, beside any fault | Only `unavailable`, in its own gateway's drain |
+| `unavailable` before a token, beside any fault, and `busy` always | Another gateway's fault counts only if that one was needed. `busy` needs a cause too, in the nine parts that have capacity to spare |
+| Any wait for a first token in `large-pages` | P5 is judged there too |
+| In `intruder`, any 503 and any failed seal | Nothing. That part had begun to fail: it killed seven true gateways and retired none, so the fleet rightly refused IDs. They now share a name, so one of three is lost, which must cost nothing |
+| In `bit-flips`, 15 s for a first token, `unavailable` in mid-stream, and any number of `integrity` | 5 s, none, and one for every two failed seals |
+| No run had the drain's default times | The part `default-drains` has |
+
+These stay.
+
+| It excuses | Why that is right |
+|---|---|
+| A hang at a gateway that has lost power, if nothing was overdue by then | The promises bind a running gateway. The hang is [a known issue](../docs/known-issues.md#admitted-requests-that-hang-or-fail), with a test |
+| `busy` before a token, in parts that overload their fleet | P5 asks for it. The parts on shares demand that a modest tenant is served |
+| In `replays`, a retry from the start is generated again | It must be the same answer. Only a resume is promised not to be made again, and that is checked |
+| In `pause`, `unavailable` before a token | P5 asks for it within 5 s, and the writes are held for 10 |
+| In `bit-flips`, `unavailable` for 1% of requests, and a pause of 15 s | A gateway whose links keep dropping must refuse a client's own ID. The contract limits neither, so these only catch a collapse or a hang |
+| The pause in `long-prompts` | The contract allows one when a stream's pages are needed. A stream that never goes on still fails the run |
+| In the soak, one step of memory at the first takeover | Memory is promised to be bounded, and a single step is. A leak at each kill is caught sooner than before |
+| The first 20 s of a surge, for the best goodput | That is a goal of speed, and no empty batch can be sustained. Every promise is judged from the start |
+| Nine tries to find the rated load | A run is chosen before its fault, and giving up is an error |
+| `cargo xtask test` times neither P2 nor P5, and runs its fleets in turn | It has neither quiet cores nor a control, so a timing there proves nothing. The simulator times both, and so does the audit in CI. [Fleets that are starved](old-failures-tried-again.md) do refuse more |
+
+### The unit tests that were deleted
+
+| Of the 24 | Now |
+|---|---|
+| Two of the door's, and one of the parsers' | They live on in `limits/memory.rs` and `parsers.rs` |
+| One of `delivery.rs` | It was never deleted: it moved with its file |
+| One tenant's answers cannot take every connection | Only its bytes were tested. `one_tenants_streams_cannot_take_every_file` is new |
+| Workers are not given up while our end of their links is stalled | `workers_are_not_given_up_for_a_silence_that_was_the_gateways_own` is new |
+| h2 reads little before the streams run, a reader sleeps, and a lagging gateway refuses | `read_budget.rs`, `mailboxes.rs` and `crowds.rs` test what replaced them |
+| The rest, of the scheduler's lanes, the cork and unparsed heads | Their code is gone. What they were for is tested by the attacks and by `saturated-own` |

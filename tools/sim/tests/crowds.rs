@@ -136,6 +136,17 @@ fn a_refusal_that_is_due_does_not_wait_behind_streams_that_have_lost_their_worke
 }
 
 #[test]
+fn workers_are_not_given_up_for_a_silence_that_was_the_gateways_own() {
+    let mut gateway = gateway_asked(1, 1);
+    let mut hangs_up_at = |tenths: u64| {
+        tick(&mut gateway, Duration::from_millis(100 * tenths));
+        gateway.poll_actions().any(|action| matches!(action, Action::HangUp(_)))
+    };
+    assert!(![1, 100, 101].into_iter().any(&mut hangs_up_at));
+    assert!((102..150).any(hangs_up_at));
+}
+
+#[test]
 fn a_gateway_refuses_new_requests_for_as_long_as_tokens_wait_to_be_written() {
     let mut gateway = gateway_asked(1, 1);
     for (number, delay_ms, is_behind) in [(1, 100, false), (2, 300, true), (3, 0, false)] {

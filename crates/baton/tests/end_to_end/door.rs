@@ -10,14 +10,18 @@ use crate::support::{
 
 const FILES_MAX: usize = 400;
 
+fn gateway_with_few_files(etcd: &Etcd) -> Lone {
+    let mut command = Command::new("sh");
+    command.args(["-c", &format!(r#"ulimit -n {FILES_MAX}; exec "$0" "$@""#), BATON]);
+    let flags = format!("gateway --listen 127.0.0.1:0 --http 127.0.0.1:0 {}", etcd.flags());
+    Lone::run(command.args(flags.split_whitespace()).env("BATON_SECRET", SECRET))
+}
+
 #[test]
 fn idle_connections_are_closed_to_make_room_and_streams_are_not() {
     let [etcd] = Etcd::cluster();
     let _workers = start(&format!("--gateways 0 --decode 1 {}", etcd.flags()));
-    let mut command = Command::new("sh");
-    command.args(["-c", &format!(r#"ulimit -n {FILES_MAX}; exec "$0" "$@""#), BATON]);
-    let flags = format!("gateway --listen 127.0.0.1:0 --http 127.0.0.1:0 {}", etcd.flags());
-    let gateway = Lone::run(command.args(flags.split_whitespace()).env("BATON_SECRET", SECRET));
+    let gateway = gateway_with_few_files(&etcd);
     let models = "GET /v1/models HTTP/1.1\r\nHost: baton\r\n\r\n";
 
     for (port, request) in [("http", ""), ("http", models), ("admin", "")] {
@@ -34,6 +38,24 @@ fn idle_connections_are_closed_to_make_room_and_streams_are_not() {
         }
     }
     assert!(!gateway.log().contains("cannot accept"), "{}", gateway.log());
+}
+
+#[test]
+fn one_tenants_streams_cannot_take_every_file() {
+    let [etcd] = Etcd::cluster();
+    let _workers = start(&format!("--gateways 0 --decode 1 {}", etcd.flags()));
+    let gateway = gateway_with_few_files(&etcd);
+    let (api, first) = (gateway.ready_api(), Chat::new(1, ENDLESS));
+    let stream = api.open(&first);
+    let mut held = Vec::new();
+    for _ in 0..FILES_MAX / 20 {
+        let batch = [(); 20].map(|()| api.send(&Chat::new(1, ENDLESS)));
+        held.extend(batch.into_iter().map(|it| it.reply()).filter(|it| it.status == 200));
+    }
+    assert!((20..FILES_MAX / 2).contains(&held.len()), "{}", held.len());
+    api.assert_answers(&Chat::new(1, 2).key("another"));
+    assert_eq!(api.cancel(&first), 200);
+    first.assert_cut_short(&stream.answer(), "cancelled");
 }
 
 #[test]
