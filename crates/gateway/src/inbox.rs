@@ -11,8 +11,8 @@ use baton_protocol::{AttemptId, Failure, Step};
 
 use crate::LinkId;
 
-/// One run of one token is one unit of work, and a turn takes about a millisecond.
-const WORK_PER_TURN: usize = 2048;
+/// One run of one token is one unit of work, and a turn takes about a quarter of a millisecond.
+const WORK_PER_TURN: usize = 512;
 const TOKENS_PER_WORK: usize = 32;
 
 /// Several seconds of work. What is over goes ahead regardless, as a last bound on memory.

@@ -1,7 +1,7 @@
 //! New requests wait here, outside tokio's run queue, as tokens do in their mailboxes.
 //!
-//! A request is parsed and admitted in its turn, and each round of the run queue gives out one batch of
-//! turns. So a cancel finds the run queue short, however many prompts have come. Tenants share the turns
+//! A request is parsed and admitted in its turn, and every few rounds of the run queue give out one batch
+//! of turns. So a cancel finds the run queue short, however many prompts have come. Tenants share the turns
 //! by deficit round robin, and one whose requests wait too long has its next ones refused unread.
 
 use std::collections::VecDeque;
@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use baton_gateway::Error;
 use baton_protocol::Tenant;
-use baton_runtime::Mutex;
+use baton_runtime::{Mutex, ROUNDS_PER_BATCH};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
 use tokio::task::yield_now;
@@ -58,13 +58,15 @@ struct Waiter {
 }
 
 impl Turns {
-    /// Never returns. While any request waits, it gives out one batch in each round of the run queue.
+    /// Never returns. It gives out batches while any request waits.
     pub(crate) async fn run(self: Arc<Self>) {
         loop {
             if self.queues.lock().order.is_empty() {
                 self.has_waiters.notified().await;
             }
-            yield_now().await;
+            for _ in 0..ROUNDS_PER_BATCH {
+                yield_now().await;
+            }
             self.queues.lock().give_turns();
         }
     }
@@ -160,16 +162,17 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn other_work_waits_for_a_batch_of_prompts_and_not_for_all() {
+    async fn a_cancel_of_eight_rounds_waits_for_two_batches_of_prompts() {
         let turns = Arc::<Turns>::default();
         let requests = ask(&turns, HOG, LONG_BYTES, 1000).await;
         assert_eq!(requests.len(), 996);
         tokio::spawn(turns.clone().run());
         while waiting(&turns, HOG) > 0 {
             let before = waiting(&turns, HOG);
-            tokio::spawn(async {}).await.unwrap();
-            yield_now().await;
-            assert!(before - waiting(&turns, HOG) <= 8);
+            for _ in 0..8 {
+                yield_now().await;
+            }
+            assert!(before - waiting(&turns, HOG) <= 2 * 4);
         }
         assert!(requests.join_all().await.iter().all(Result::is_ok));
     }

@@ -16,6 +16,10 @@ use crate::Mutex;
 const POSTED_EVENTS_MAX: usize = 1024;
 const LOCK_RETRY: Duration = Duration::from_millis(1);
 
+/// Work that can wait is done a batch at a time, once in so many rounds of the run queue. A cancel on a
+/// new connection takes eight rounds, and so waits for two batches.
+pub const ROUNDS_PER_BATCH: usize = 4;
+
 /// By default, a busy thread would look at its sockets only after every 61 tasks, and at tasks that other
 /// threads have woken after every 31. A cancel waits for several of each.
 pub fn single_threaded_runtime() -> io::Result<Runtime> {

@@ -267,14 +267,14 @@ fn a_cancel_does_not_wait_behind_a_backlog_of_tokens() {
     let (mut gateway, chat) = (gateway_with_a_backlog(), chat("first", 1));
     gateway.handle_cancel(Duration::ZERO, ClientId(1), chat.tenant, chat.key, None);
     assert!(gateway.poll_actions().any(|action| matches!(action, Action::CancelDone(_, Ok(())))));
-    assert_eq!(turns_to_catch_up(&mut gateway, Duration::ZERO), 12);
+    assert_eq!(turns_to_catch_up(&mut gateway, Duration::ZERO), 49);
 }
 
 #[test]
 fn a_gateway_that_is_far_behind_refuses_new_requests_and_still_takes_turns() {
     let (mut gateway, now) = (gateway_with_a_backlog(), Duration::from_millis(300));
     assert!(is_refused(&mut gateway, now, 1));
-    assert_eq!(turns_to_catch_up(&mut gateway, now), 12);
+    assert_eq!(turns_to_catch_up(&mut gateway, now), 49);
     assert!(!is_refused(&mut gateway, now, 2));
 }
 

@@ -2,8 +2,8 @@
 //!
 //! They are most of a gateway's work, and the only work that gets cheaper by waiting: a stream's tokens
 //! merge in its mailbox, and leave in one write. So a stream may write only when it is given a turn,
-//! and each round of the run queue gives out one batch of turns, oldest first. Everything else is first
-//! come, first served, and finds the run queue short however overloaded the thread is.
+//! and every few rounds of the run queue give out one batch of turns, oldest first. So a cancel finds
+//! the run queue short, however overloaded the thread is.
 //!
 //! A first token needs no turn, and nor does a failure. How long the oldest has waited is the
 //! [one signal](crate::admission) that the gateway is behind.
@@ -13,7 +13,7 @@ use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
 use baton_protocol::TokenId;
-use baton_runtime::prefetch_bytes;
+use baton_runtime::{ROUNDS_PER_BATCH, prefetch_bytes};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -44,6 +44,8 @@ pub struct Unread {
 pub(super) struct Mailboxes {
     by_client: FxHashMap<ClientId, Mailbox>,
     queue: VecDeque<Waiter>,
+    /// What later rounds have still to pay for the last batch.
+    turns_owed: usize,
 }
 
 struct Mailbox {
@@ -109,18 +111,21 @@ impl Mailboxes {
         }
     }
 
-    /// Gives out one batch of turns.
+    /// Called once in each round. It gives out a batch of turns, if the last has been paid for.
     pub(super) fn give_turns(&mut self) {
+        self.turns_owed = self.turns_owed.saturating_sub(TURNS_PER_BATCH / ROUNDS_PER_BATCH);
+        if self.turns_owed > 0 {
+            return;
+        }
         // Nothing of a stream is in the processor's cache by its next token. Misses are cheaper together.
         let batch = self.queue.iter().take(TURNS_PER_BATCH);
         for mailbox in batch.filter_map(|waiter| self.by_client.get(&waiter.client)) {
             prefetch_bytes(mailbox.reader.data(), TASK_BYTES);
         }
-        let mut given = 0;
-        while given < TURNS_PER_BATCH
+        while self.turns_owed < TURNS_PER_BATCH
             && let Some(Waiter { client, weight, .. }) = self.queue.pop_front()
         {
-            given += weight;
+            self.turns_owed += weight;
             if let Some(mailbox) = self.by_client.get_mut(&client) {
                 mailbox.turn = Turn::Given;
                 mailbox.reader.wake_by_ref();
@@ -192,6 +197,13 @@ mod tests {
         assert_eq!(with_turns(&mut mailboxes), Vec::from_iter(0..TURNS_PER_BATCH as u64));
         assert!(mailboxes.use_turn(ClientId(0), |unread| unread.tokens.len() == 3));
         assert_eq!(mailboxes.queue.back().unwrap().client, ClientId(0));
+    }
+
+    #[test]
+    fn a_cancel_of_eight_rounds_waits_for_two_batches() {
+        let mut mailboxes = crowd();
+        (0..8).for_each(|_| mailboxes.give_turns());
+        assert_eq!(with_turns(&mut mailboxes).len(), 2 * TURNS_PER_BATCH);
     }
 
     #[test]
