@@ -8,10 +8,13 @@
 Gateways keep points by tenant and body, since an SDK's retry has no ID ([`suspects.rs`](../crates/gateway/src/suspects.rs)): two if that engine had made no token for it, and one if it had. At four, the body is refused for ten minutes.
 So a request harms two engines, or three if it kills in mid-answer, and a stream beside it goes on. An answer that ends well clears its points, at every gateway: at first only its own did, so ordinary faults added up at the others until they barred it. A worker or a link that is lost counts for nothing.
 
+At first a bystander was barred too, if it twice began beside a harmful request. Nothing in two such deaths tells the two apart. So the gateway marks a request that has two points, and a worker begins that alone:
+after those before it have a token, and before any other begins (`a_request_that_begins_beside_a_harmful_one_is_not_barred`).
+
 A gateway likewise refuses a body under which two of its renders have lost their server.
 
 **The tests.** In `cargo test -p baton-sim --test sampling`, `neither_a_request_nor_its_retries_harm_every_engine` has five ways to do harm, and the `a_stream_outlives_…` tests have the bystanders.
 `python/tests/test_gateway_versions.py` gives real vLLMs a seed that kills them.
 
-**The cost.** One death cannot be told from an ordinary fault, so a stage needs three engines for one to be spared. A bystander that has had no token in both of two engines is refused too.
+**The cost.** One death cannot be told from an ordinary fault, so a stage needs three engines for one to be spared. After an engine's death, each request that it had just begun can delay others' first tokens by its own, or at a decode by up to half of the worker's patience. A death in mid-answer still counts against all who are there.
 A client that changes its body is a new suspect, and a gateway that starts later knows of none.

@@ -41,7 +41,14 @@ impl Suspects {
     }
 
     pub fn is_barred(&self, now: Duration, tenant: Tenant, body: BodyDigest) -> bool {
-        let found = self.0.get(&(tenant, body));
-        found.is_some_and(|&(points, until)| points >= POINTS_MAX && now < until)
+        self.points(now, tenant, body) >= POINTS_MAX
+    }
+
+    pub(crate) fn is_nearly_barred(&self, now: Duration, tenant: Tenant, body: BodyDigest) -> bool {
+        self.points(now, tenant, body) >= POINTS_MAX - POINTS_IF_NEW
+    }
+
+    fn points(&self, now: Duration, tenant: Tenant, body: BodyDigest) -> u8 {
+        self.0.get(&(tenant, body)).filter(|(_, until)| now < *until).map_or(0, |it| it.0)
     }
 }

@@ -55,6 +55,7 @@ fn prompt(attempt: u8, tenant: u8, due_in_ms: u64) -> Call {
         priority: Priority::New,
         tenant: Tenant([tenant; 16]),
         body: BodyDigest([attempt; 16]),
+        is_suspect: false,
         due_in: ms(due_in_ms),
         prefers_hits: false,
         tokens: vec![TokenId(tenant.into()); 100],
@@ -66,7 +67,7 @@ fn prompt(attempt: u8, tenant: u8, due_in_ms: u64) -> Call {
 
 fn pull(attempt: u8, log: &[TokenId]) -> Call {
     let (attempt, prompt) = (AttemptId(attempt.into()), vec![TokenId(0)]);
-    Call::Pull { attempt, prompt, log: log.to_vec(), handle: "{}".into() }
+    Call::Pull { attempt, prompt, log: log.to_vec(), handle: "{}".into(), is_suspect: false }
 }
 
 fn actions(worker: &mut Worker) -> Vec<Action> {

@@ -45,6 +45,7 @@ pub fn order(attempt: u64, tokens: &[TokenId]) -> Prefill {
         priority: Priority::New,
         tenant: Tenant([0; 16]),
         body: BodyDigest([0; 16]),
+        is_suspect: false,
         due_in: Duration::from_millis(650),
         tokens: tokens.to_vec(),
         blocks: blocks_of(tokens),

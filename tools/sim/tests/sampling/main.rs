@@ -601,6 +601,23 @@ fn a_stream_outlives_a_request_that_kills_its_engines() {
 }
 
 #[test]
+fn a_request_that_begins_beside_a_harmful_one_is_not_barred() {
+    let tenant = Tenant::named(b"another");
+    let innocent = |id| Chat { tenant, key: RequestKey::new(tenant, id), ..chat() };
+    for poison in [KILLS_PREFILL, KILLS_DECODE, HANGS_PREFILL, HANGS_DECODE] {
+        let mut fleet = Fleet::new(&["g0", "g1", "g2", "p0", "d0"]);
+        for id in ["1", "2"] {
+            let harmful = Chat { body: BodyDigest::of(id, &[]), ..chat_of(id, poison) };
+            let clients = [harmful, innocent(id)].map(|it| fleet.ask("g0", &it));
+            clients.into_iter().for_each(|it| _ = fleet.read_all(it));
+            ["p0", "d0"].into_iter().for_each(|name| fleet.start(name));
+            fleet.run(SECOND);
+        }
+        assert_eq!(fleet.whole("g0", &innocent("3")).ending, Some(Ok(())), "{poison:?}");
+    }
+}
+
+#[test]
 fn an_answer_that_ends_well_clears_its_body_at_every_gateway() {
     let mut fleet = Fleet::new(&NODES);
     for id in ["1", "2", "3", "4"] {
@@ -684,25 +701,5 @@ mod known_issues {
         fleet.kill("g1");
         fleet.kill(fleet.busy_decode());
         assert_eq!(fleet.read_all(client).ending, Some(Ok(())), "a running stream was lost");
-    }
-
-    #[test]
-    #[should_panic(expected = "a bystander was barred")]
-    fn a_request_that_begins_beside_a_harmful_one_is_not_barred() {
-        let mut fleet = Fleet::new(&NODES);
-        let tenant = Tenant::named(b"another");
-        let innocent = |id| Chat { tenant, key: RequestKey::new(tenant, id), ..chat() };
-        for id in ["1", "2"] {
-            let harmful = Chat { body: BodyDigest::of(id, &[]), ..chat_of(id, KILLS_PREFILL) };
-            let clients = [harmful, innocent(id)].map(|it| fleet.ask("g0", &it));
-            clients.into_iter().for_each(|it| _ = fleet.read_all(it));
-            fleet.start("p0");
-            fleet.run(SECOND);
-        }
-        assert_eq!(
-            fleet.whole("g0", &innocent("3")).ending,
-            Some(Ok(())),
-            "a bystander was barred"
-        );
     }
 }
