@@ -21,10 +21,14 @@ stream that vLLM had paused for a lost one. It handed over a prompt of any lengt
 
 Reserving alone would let one stream with no `max_tokens` hold a whole pool while it was nearly empty. Overcommitting alone was the bug.
 
-**What is left.** A pool that is really full refuses a newcomer. The worker could stop a stream to make room, but one with a grammar or a penalty could then not go on, and any other fails if
-room is not back in a minute. That would trade a refusal for a failure, so it is a [known issue](../docs/known-issues.md).
+**A pool that is really full** still refused a newcomer, as did overfilled steps. The worker cannot stop a stream to make room, since one with a grammar or a penalty could not go on. But vLLM can pause one and keep its state.
+So a new stream names those that are in its way: the newest of tenants over their share of the blocks, or of the batch. The connector has vLLM preempt them, and keeps them waiting until the new one ends.
+A tenant within its share of a step is now admitted however full the steps are.
 
-**The tests** are in `crates/vllm/src/worker/tests/shares.rs`.
+**What is left.** A stream with no token yet is never in the way. We tried turning it out, but it has been admitted, and would then fail for want of a first token. That is a [known issue](../docs/known-issues.md).
+
+**The tests** are in `crates/vllm/src/worker/tests/shares.rs`, and `python/tests/test_gateway_full_pool.py` has a real vLLM.
 
 **The cost.** Fewer streams fit where `max_tokens` is large or unset, and one tenant with several streams has only seven eighths of a pool. A long prompt pays for one more request for each
 slice, even if it is all cached: about 40 ms in 400 on a CPU. A prefill that only stalls for over 2 s has its prompts tried again. `/baton/engine` has a new field, so a worker needs the wheel of its own version.
+A paused stream stands still for as long as other tenants need its room. Many small tenants can slow a step several times over. The connector calls a private function of vLLM's scheduler, and does not start without it.

@@ -10,6 +10,7 @@ from typing import Any
 
 import xgrammar
 from vllm.v1.core.kv_cache_manager import KVCacheManager
+from vllm.v1.core.sched.scheduler import Scheduler
 from vllm.v1.engine.core import EngineCoreProc
 from vllm.v1.request import Request, RequestStatus
 from vllm.v1.structured_output.backend_types import StructuredOutputOptions
@@ -117,6 +118,22 @@ def fail_requests(is_refused: Callable[[Request], bool]) -> None:
         add(core, request, *arguments, **named)
         if is_refused(request):
             _fail(core, request.request_id)
+
+    EngineCoreProc.add_request = add_request
+
+
+def preempt_requests(is_paused: Callable[[Request], bool]) -> None:
+    """Looks for them whenever another arrives, and does as vLLM does when it resets its cache."""
+    add = _find(EngineCoreProc, "add_request", "request")
+    _find(Scheduler, "_preempt_request", "drop_stale_output")
+
+    def add_request(core: Any, *arguments: Any, **named: Any) -> None:
+        add(core, *arguments, **named)
+        scheduler = core.scheduler
+        for request in [it for it in reversed(scheduler.running) if is_paused(it)]:
+            scheduler.running.remove(request)
+            scheduler._preempt_request(request, time.monotonic(), drop_stale_output=True)
+            scheduler.prev_step_scheduled_req_ids.discard(request.request_id)
 
     EngineCoreProc.add_request = add_request
 

@@ -1,12 +1,14 @@
 """A decode whose KV cache is too small for the answers that it has admitted."""
 
 import random
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
 from clients import chat, prose
 from fleet import wait_until
-from gateway import Stream, behind_gateways, engine, plainly
+from gateway import Fleet, Judge, Stream, behind_gateways, engine, plainly
 
 
 def story(tenant: str, prompt_tokens: int, max_tokens: int) -> Stream:
@@ -16,15 +18,38 @@ def story(tenant: str, prompt_tokens: int, max_tokens: int) -> Stream:
     return Stream(plainly(request), tenant)
 
 
-def test_a_stream_that_vllm_pauses_does_not_fail(logs: Path) -> None:
-    # It holds 1,280 tokens. The second stream fits beside the first, until both have grown.
+@pytest.fixture(scope="module")
+def fleet(logs: Path) -> Iterator[Fleet]:
+    # It holds 1,280 tokens.
     decode = engine("vllm-decode", logs, "kv_consumer", blocks=41)
     engines = [engine("vllm-prefill", logs, "kv_producer"), decode]
-    streams = [story("first", 470, 500), story("second", 370, 230)]
-    with behind_gateways(engines, 1, "--ttft-objective=60s") as fleet, ThreadPoolExecutor() as pool:
-        first = pool.submit(streams[0].read, api := fleet.gateways[0].api)
-        wait_until(lambda: streams[0].text or first.done(), "the first had begun")
-        streams[1].read(api)
-        first.result()
-        assert [(it.error, it.finish_reason) for it in streams] == [("", "length")] * 2
-        assert decode.metrics().sum("vllm:num_preemptions_total") > 0
+    with behind_gateways(engines, 1, "--ttft-objective=60s") as fleet:
+        yield fleet
+
+
+def one_beside_another(fleet: Fleet, first: Stream, second: Stream) -> None:
+    def pauses() -> float:
+        return fleet.engines[1].metrics().sum("vllm:num_preemptions_total")
+
+    api, before = fleet.gateways[0].api, pauses()
+    with ThreadPoolExecutor() as pool:
+        reading = pool.submit(first.read, api)
+        wait_until(lambda: first.text or reading.done(), "the first had begun")
+        second.read(api)
+        reading.result()
+    assert [(it.error, it.finish_reason) for it in (first, second)] == [("", "length")] * 2
+    assert pauses() > before
+
+
+def test_a_stream_that_vllm_pauses_does_not_fail(fleet: Fleet) -> None:
+    # The second stream fits beside the first, until both have grown.
+    one_beside_another(fleet, story("first", 470, 500), story("second", 370, 230))
+
+
+def test_a_tenant_that_has_filled_the_pool_is_paused_for_another(fleet: Fleet, logs: Path) -> None:
+    # So that its prompt is in prefill's cache, and it comes long before the large answer's end.
+    story("modest", 480, 1).read(fleet.gateways[0].api)
+    large, modest = story("large", 800, 100), story("modest", 480, 5)
+    one_beside_another(fleet, large, modest)
+    assert modest.ended_at < large.ended_at
+    Judge(fleet.engines[0], logs / "record.jsonl").expect([large, modest])

@@ -20,6 +20,10 @@ const fn ms(count: u64) -> Duration {
 
 /// A prompt of 100 tokens takes 140 ms, and a step has time for eight streams.
 fn worker(role: Role) -> Worker {
+    with_a_batch_of(256, role)
+}
+
+fn with_a_batch_of(streams_max: usize, role: Role) -> Worker {
     let mut worker = Worker::new(role, Some(ItlObjective(ms(125))));
     let each = if role == Role::Decode { ms(10) } else { ms(1) };
     worker.engine_found(Engine {
@@ -27,7 +31,7 @@ fn worker(role: Role) -> Worker {
         layout: "layout".into(),
         pool_tokens: POOL_TOKENS.into(),
         block_tokens: 10,
-        streams_max: 256,
+        streams_max,
         cost: Cost::through(ms(40) + each, 11, ms(40) + each * 11),
     });
     worker
@@ -110,8 +114,9 @@ fn adopt(worker: &mut Worker) -> (usize, bool) {
 fn a_tenant_that_fills_the_batch_leaves_room_for_another() {
     let mut worker = worker(Role::Decode);
     assert_eq!((0..20).filter(|&it| is_admitted(&mut worker, reserve(it, 0))).count(), 8);
-    assert_eq!((20..40).filter(|&it| is_admitted(&mut worker, reserve(it, 1))).count(), 3);
-    assert!((40..99).all(|it| !is_admitted(&mut worker, reserve(it, it))));
+    assert_eq!((20..40).filter(|&it| is_admitted(&mut worker, reserve(it, 1))).count(), 4);
+    // With more than eight tenants, one stream is over a share.
+    assert_eq!((40..99).filter(|&it| is_admitted(&mut worker, reserve(it, it))).count(), 6);
 }
 
 #[test]

@@ -74,6 +74,44 @@ fn a_stream_that_would_wait_for_blocks_is_refused_at_once() {
     assert!(!is_admitted(&mut worker, stream(2, 1, 20, 3)));
 }
 
+/// The streams that vLLM is told to pause for it.
+fn paused_for(worker: &mut Worker, attempt: u8) -> Vec<u8> {
+    worker.call(NOW, GATEWAY, pull(attempt, &[]));
+    match actions(worker).pop() {
+        Some(Action::Start(_, Request::Decode { place: Some(place), .. })) => {
+            place.pauses.iter().map(|it| it.0[0]).collect()
+        }
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_pool_that_one_sequence_has_filled_makes_room_for_another_tenant() {
+    let mut worker = worker(Role::Decode);
+    assert!(is_admitted(&mut worker, stream(1, 0, 97, 3)));
+    begin(&mut worker, 1);
+    let Call::Reserve(over_its_share) = stream(2, 1, 48, 3) else { unreachable!() };
+    let lost = Reserve { priority: Priority::Running, ..over_its_share };
+    assert!(!is_admitted(&mut worker, Call::Reserve(lost)));
+    for attempt in [2, 3] {
+        assert!(is_admitted(&mut worker, stream(attempt, attempt, 2, 3)));
+        assert_eq!(paused_for(&mut worker, attempt), [1]);
+    }
+}
+
+#[test]
+fn a_full_batch_pauses_the_newest_stream_of_a_tenant_over_its_share() {
+    let mut worker = with_a_batch_of(4, Role::Decode);
+    for (attempt, tenant) in [(1, 0), (2, 0), (3, 0), (4, 1)] {
+        assert!(is_admitted(&mut worker, stream(attempt, tenant, 1, 1)));
+        begin(&mut worker, attempt);
+    }
+    assert!(is_admitted(&mut worker, stream(5, 2, 1, 1)));
+    assert_eq!(paused_for(&mut worker, 5), [3]);
+    worker.handle(ms(60_000), Job(5), Event::Tokens(vec![TokenId(7)], None));
+    assert!(is_said_alive(&mut worker, ms(60_000), 3));
+}
+
 /// A prefill whose vLLM takes as long as it was measured to, for one job at a time.
 struct Bench {
     worker: Worker,
@@ -215,7 +253,7 @@ mod known_issues {
 
     #[test]
     #[should_panic(expected = "a tenant under its share was refused")]
-    fn a_pool_that_one_sequence_has_filled_makes_room_for_another_tenant() {
+    fn a_pool_that_is_reserved_for_one_prompt_makes_room_for_another_tenant() {
         let mut worker = worker(Role::Decode);
         assert!(is_admitted(&mut worker, stream(1, 0, 97, 3)));
         assert!(
