@@ -4,40 +4,23 @@ They depend on the machine, so each is reported as "showed" or "did not show", a
 Anything else that goes wrong does.
 """
 
-import argparse
 import asyncio
-import concurrent.futures
 import contextlib
 import ctypes
-import gc
-import glob
-import multiprocessing
 import os
-import pathlib
-import re
-import resource
-import signal
 import socket
 import ssl
 import struct
-import sys
-import traceback
 from urllib.parse import urlsplit
 
 import trustme
 
-import corners
 import wire
-from client import Call, Record, now, prompt, serial
-from fleet import Fleet, metrics
+from client import now
+from fleet import metrics
 from judge import PROMPT_S
+from timings import FLEET_CORES, KEY, LOADS, main
 
-ROOT = pathlib.Path(__file__).resolve().parents[2]
-CORES = sorted(os.sched_getaffinity(0))
-# With fewer than three cores these overlap, and the control says whether that mattered.
-GATEWAY_CORE, FLEET_CORES, OTHER_CORES, OWN_CORE = CORES[:1], CORES[:-1][:2] or CORES, CORES[1:] or CORES, CORES[-1:]
-CONTROL_S, RATED_BUSY, PATIENCE_S = 0.05, 0.65, 60
-KEY = {"authorization": "Bearer modest"}
 TRIALS = {}
 
 
@@ -45,126 +28,6 @@ def known_issue(trial):
     """A trial returns whether its bug showed, and what it saw."""
     TRIALS[trial.__name__] = trial
     return trial
-
-
-def pin(pid, cores):
-    for thread in os.listdir(f"/proc/{pid}/task"):
-        with contextlib.suppress(ProcessLookupError):
-            os.sched_setaffinity(int(thread), cores)
-
-
-def make_way():
-    """For load, which must starve neither the gateway nor the process that times it."""
-    os.sched_setaffinity(0, OTHER_CORES)
-    os.nice(10)
-
-
-def used_s(pid):
-    return sum(int(pathlib.Path(path).read_text().split()[0]) for path in glob.glob(f"/proc/{pid}/task/*/schedstat")) / 1e9
-
-
-class Lab(contextlib.AsyncExitStack):
-    """A fleet, a trivial server on its gateway's cores, and the cancels that were sent to both."""
-
-    def __init__(self, binary, directory):
-        super().__init__()
-        self.fleet, self.cancels, self.controls = Fleet(binary, directory, Record(), ""), [], []
-
-    async def up(self, flags, cores=GATEWAY_CORE, worker_cores=OTHER_CORES):
-        os.sched_setaffinity(0, cores)
-        self.push_async_callback(self.down)
-        await self.fleet.up(flags)
-        control = await self.spawn("bench", "control", "--listen", "127.0.0.1:0")
-        self.control_url = (await control.stdout.readline()).decode().split()[-1]
-        os.sched_setaffinity(0, OWN_CORE)
-        for worker in self.fleet.nodes("worker"):
-            for pid in filter(None, (worker["pid"], worker.get("nic_pid"))):
-                pin(pid, worker_cores)
-        self.url = self.fleet.urls[0]
-
-    async def down(self):
-        left = await self.fleet.down()
-        assert not left, f"{left} outlived `baton up`"
-        assert "panicked" not in (self.fleet.directory / "fleet.log").read_text(), "a node panicked: see fleet.log"
-
-    async def spawn(self, *arguments, **options):
-        process = await asyncio.create_subprocess_exec(self.fleet.binary, *arguments, stdout=asyncio.subprocess.PIPE, **options)
-
-        async def stop():
-            if process.returncode is None:
-                process.kill()
-                await process.wait()
-
-        self.push_async_callback(stop)
-        return process
-
-    @contextlib.asynccontextmanager
-    async def load(self, flags, seconds):
-        """`baton bench` runs for that long, and the block begins after its first second."""
-        flags = f"bench --url {self.url} {flags} --duration {seconds} --warmup 1 --drain 1".split()
-        bench = await self.spawn(*flags, stderr=asyncio.subprocess.STDOUT, preexec_fn=make_way)
-        output = asyncio.create_task(bench.communicate())
-        await asyncio.sleep(1)
-        yield
-        report = (await output)[0].decode()
-        assert re.search(r"\bwrong=0\b", report), report
-
-    async def control(self):
-        reader, writer = await wire.connect(self.control_url)
-        writer.write(b"?")
-        echo = await reader.readexactly(1)
-        writer.transport.abort()
-        return echo
-
-    async def cancel(self):
-        """Its status, or None if its connection broke."""
-        with contextlib.suppress(*wire.BROKEN):
-            async with asyncio.timeout(PATIENCE_S):
-                status = (await wire.fetch(self.url, "POST", f"/v1/requests/probe-{next(serial)}/cancel", KEY))[0]
-            assert status in (200, 429, 503), f"a cancel got {status}"
-            return status
-
-    async def probe(self, seconds, every_s=0.025):
-        """Times each from when it was due, so that a stall of our own makes the control late too."""
-
-        async def time(timings, due, send):
-            await asyncio.sleep(due - now())
-            if await send() or now() - due > PATIENCE_S:
-                timings.append((due, now()))
-
-        start = now()
-        dues = [start + n * every_s for n in range(int(seconds / every_s))]
-        ours = [time(self.cancels, due, self.cancel) for due in dues]
-        await asyncio.gather(*ours, *(time(self.controls, due, self.control) for due in dues))
-
-    def verdict(self):
-        void = {second for due, end in self.controls if end - due > CONTROL_S for second in range(int(due), int(end) + 1)}
-        took = [end - due for due, end in self.cancels if void.isdisjoint(range(int(due), int(end) + 1))]
-        late, voided = sum(it > PROMPT_S for it in took), len(self.cancels) - len(took)
-        self.cancels, self.controls = [], []
-        return late > 0, f"{late} of {len(took)} cancels were late, the slowest took {1000 * max(took, default=0):.0f} ms, and {voided} were void"
-
-    async def rated_load(self, traffic):
-        """In requests a second. Batches make a busy gateway cheaper, so it is approached in steps."""
-        pid, rate = self.fleet.nodes("gateway")[0]["pid"], 500
-        for _ in range(3):
-            async with self.load(f"{traffic} --rate {rate}", 3):
-                start, before_s = now(), used_s(pid)
-                await asyncio.sleep(1.5)
-                busy = (used_s(pid) - before_s) / (now() - start)
-            rate = round(rate * RATED_BUSY / max(busy, RATED_BUSY / 3))
-        return rate
-
-    async def overload(self, traffic, rate):
-        async with self.load(f"{traffic} --rate {rate}", 7):
-            await self.probe(6)
-        showed, seen = self.verdict()
-        return showed, f"at {rate} a second, {seen}"
-
-    async def recovers(self):
-        async with asyncio.timeout(PATIENCE_S):
-            while (await self.fleet.record.chat(Call(self.url, prompt()))).ending != "done":
-                await asyncio.sleep(0.2)
 
 
 @known_issue
@@ -204,37 +67,8 @@ async def a_cancel_on_a_new_connection_does_not_wait_behind_tls_hellos(lab):
 
 
 @known_issue
-async def cancels_are_prompt_at_twice_the_rated_load_of_prompts(lab):
-    await lab.up("--prefill 2 --decode 2 --profile instant")
-    traffic = "--mix fixed --input-tokens 7000 --output-tokens 30"
-    return await lab.overload(traffic, 2 * await lab.rated_load(traffic))
-
-
-@known_issue
-async def cancels_are_prompt_at_four_and_eight_times_the_rated_load(lab):
-    await lab.up("--prefill 2 --decode 2 --profile instant")
-    traffic = "--mix fixed --input-tokens 100 --output-tokens 100 --http2"
-    rated = await lab.rated_load(traffic)
-    showed, seen = zip(*[await lab.overload(traffic, times * rated) for times in (4, 8)])
-    return any(showed), "; ".join(seen)
-
-
-@known_issue
-async def cancels_are_prompt_at_a_gateway_that_restarts_under_a_flood(lab):
-    """The flood is that of the audit's `saturated`. More workers on these cores would make it late with no restart."""
-    os.environ["BATON_THREADS"] = "1"
-    await lab.up("--gateways 2 --prefill 2 --decode 2 --profile instant", FLEET_CORES, FLEET_CORES)
-    end, processes = now() + 22, corners.FLOOD_PROCESSES
-    with concurrent.futures.ProcessPoolExecutor(processes, multiprocessing.get_context("spawn"), make_way) as pool:
-        floods = [asyncio.wrap_future(pool.submit(corners.flood, lab.url, "restart", n, end)) for n in range(processes)]
-        await asyncio.sleep(2)
-        await lab.probe(3)
-        before = lab.verdict()[1]
-        while now() < end - 3:
-            await asyncio.gather(lab.fleet.hurt("kill", "gateway", 0), lab.probe(3))
-        await asyncio.gather(*floods)
-    showed, seen = lab.verdict()
-    return showed, f"{seen}. Before any restart, {before}"
+async def cancels_are_prompt_at_eight_times_the_rated_load(lab):
+    return await lab.overloads(LOADS, 8)
 
 
 @known_issue
@@ -259,37 +93,5 @@ async def cancels_are_prompt_when_the_workers_of_30000_streams_stall(lab):
     return showed, f"with {streams:.0f} streams, {seen}"
 
 
-async def play(name, options):
-    (options.out / name).mkdir(parents=True, exist_ok=True)
-    async with Lab(options.baton, options.out / name) as lab:
-        verdict = await asyncio.wait_for(TRIALS[name](lab), 4 * PATIENCE_S)
-        await lab.recovers()
-        return verdict
-
-
-def run(name, options):
-    """Whether all went as expected."""
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the fleet is stopped too.
-    gc.disable()  # A collection would be a stall of our own making.
-    try:
-        showed, seen = asyncio.run(play(name, options))
-    except Exception:
-        print(f"{name}: FAILED for another reason\n{traceback.format_exc()}", flush=True)
-        return False
-    print(f"{name}: {'showed' if showed else 'did not show'}: {seen}", flush=True)
-    return True
-
-
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("trials", nargs="*", help=f"default: {' '.join(TRIALS)}")
-    parser.add_argument("--baton", required=True, help="the binary")
-    parser.add_argument("--out", type=pathlib.Path, default=ROOT / "target/audit")
-    options = parser.parse_args()
-    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    with concurrent.futures.ProcessPoolExecutor(1, max_tasks_per_child=1) as pool:
-        sys.exit(not all([pool.submit(run, name, options).result() for name in options.trials or TRIALS]))
-
-
 if __name__ == "__main__":
-    main()
+    main(__doc__, TRIALS, may_be_late=True)
