@@ -178,3 +178,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [An honest connection winds up](an-honest-connection-winds-up.md)
 - [Logs that were still wanted](logs-that-were-still-wanted.md)
 - [Old failures, tried again](old-failures-tried-again.md)
+- [The last gateway's cancels](the-last-gateways-cancels.md)
+- [A home that was asked too soon](a-home-that-was-asked-too-soon.md)
+- [A claim with no body](a-claim-with-no-body.md)
+- [An address is not a process](an-address-is-not-a-process.md)

@@ -15,7 +15,7 @@ That wait caused a bug of its own. The goodbye follows the last claim, and a cli
 **The cost.** A drain takes a round trip longer, and a second more for every 33,000 cancels or IDs that the gateway remembers. With no heir in reach it takes up to 61 s more, as it does for one of a pair whose partner is lost.
 A cancel that reaches a gateway between its goodbye and its exit gets 503.
 
-**What is left.** If every gateway that knows of each other drains at once, they take it that the fleet is stopping. One that starts at that moment, unknown to them, inherits nothing.
-They could only stay for a minute in case one comes, on every stop of a fleet.
+**What is left.** The last gateway has no heir, and [leaves it all with the workers](the-last-gateways-cancels.md).
 
 With no heir in reach, two promises conflict: to exit at `--drain-timeout`, and to lose no cancel in a drain. Its records are nowhere else, so one must give. A late exit is the lesser harm.
+An independent check looked for a third way. To exit with no goodbye keeps the others refusing only until it is restarted or retired, and the silent gateway may reach none of the workers that could keep its cancels.

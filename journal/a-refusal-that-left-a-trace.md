@@ -11,3 +11,5 @@
 **The cost.** None.
 
 **What is left.** A home that has recorded a claim cannot tell that it was refused while that gateway is silent, or has died, or has just taken the shard back. It answers `conflict` until that gateway is back, or for a minute after the claim is known to be over.
+No home can serve that other body: if its own vote had arrived, the first would be running behind the cut. It could say `unavailable` in place of `conflict` until it had been told that a claim was admitted.
+That costs a second message for every request, and gives `unavailable` where `conflict` is true and promised, so it was not built.

@@ -8,6 +8,4 @@
 
 **Test.** `cargo test --test end_to_end waits_to_be_parsed`.
 
-**Cost.** A body that waits that long is hashed twice.
-
-**Still open.** An independent check found that the 400 of a bad body can overtake the release of that claim, so that a mended body gets `conflict` at another gateway. On loopback the gap was 2 ms. A home does not confirm a release, so the 400 has nothing to wait for.
+**Cost.** That claim first had the body's digest, which was a bug of its own: see [a claim with no body](a-claim-with-no-body.md).

@@ -9,3 +9,6 @@
 **The test.** `cargo test -p baton-sim starts_while_no_prefill_node_lives`.
 
 **The cost.** In a grid, a gateway's decode workers may not know every other gateway. `--min-gateways` is what guards against that.
+
+**What is left.** A gateway with a size of one still answers cancels with 503 until a worker has named its callers. Without that wait it confirms cancels on the word of a wiped list, and `…only_a_wiped_list_confirms_no_cancel` fails.
+A false 200 is worse than a 503 from a gateway that fails `/health`, so the wait stays.

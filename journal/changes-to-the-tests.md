@@ -280,3 +280,32 @@ These stay.
 | Workers are not given up while our end of their links is stalled | `workers_are_not_given_up_for_a_silence_that_was_the_gateways_own` is new |
 | h2 reads little before the streams run, a reader sleeps, and a lagging gateway refuses | `read_budget.rs`, `mailboxes.rs` and `crowds.rs` test what replaced them |
 | The rest, of the scheduler's lanes, the cork and unparsed heads | Their code is gone. What they were for is tested by the attacks and by `saturated-own` |
+
+### The simulator's last excuses
+
+| Change | As strict? |
+|---|---|
+| A 503 while the list may have lost a retirement | Stricter: only if that gateway's process has not read it. With a file, which knows no lives, only if it is missing from some gateway's latest reading |
+| `unavailable` after a minute with no workers | Stricter: the stream has had no token in that minute, and no moment of it was calm |
+| `unavailable` at a draining gateway | Stricter: only as its time runs out |
+| A 503 after a lost gateway's return, for an ID that it never had | Excused only if it was lost again before it could hand over. The wider excuse hid [a bug](a-home-that-was-asked-too-soon.md) |
+| A lone gateway's drain was a death | Stricter: only where workers have faults too |
+| `…cut_off_ends_in_time_for_its_cancel` | Stricter: it also demands each refusal within 130 ms |
+| The expected failure of a fleet that drains as a stranger starts has a new name | The same order of events. The model check has no workers, which is now the case that is left |
+
+These stay, and why.
+
+| Excuse | Why it is right |
+|---|---|
+| No first token was timed within 6 s of a fault | It is gone. Only a frozen gateway's connections are not timed, and P5 binds only a running one |
+| What `may_miss` became: a cancel is forgotten once all that were told of it have died | The contract's own words. Handovers count, and so does a worker's keeping where no worker has a fault |
+| What `slow_introduction` became: a 503 while faults keep a starting gateway from the list | It cannot reach gateways that it cannot know of. For a lone one that waits for workers, the contract does not give it: that is a known issue, with its test |
+| Under the drain fence, a pool's pages have no checked owner once a flipped bit has reached its NIC | The contract promises P1 when bits change, and every token is still checked. That fence does not look at a write's address, so a changed one lands on another page without being stale. At most two seals may fail for each bit, and every other pool is checked |
+| `unavailable` after a minute | The other choice is to hang, which is forbidden |
+
+An independent check gave these verdicts on two tests that try again.
+
+| Test | As strict? |
+|---|---|
+| `a_cancel_ends_a_request_that_waits_to_be_parsed` | Yes. With the early claim taken out it fails, in every try of its minute. It would pass a fix that worked only now and then, but the simulator's tests of that claim have no such slack |
+| `a_gateway_starts_under_a_name…` | Yes for a census that is missing or wrong: with its answers dropped, it fails. A second start is what the gateway's own error asks for, and the life that it ends with must still be exact |

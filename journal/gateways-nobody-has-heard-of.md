@@ -17,3 +17,4 @@ The life has 48 bits in the ID, so that lives compare rightly however far apart 
 **The cost.** Made-up IDs, and the `id` of every answer, are 16 characters longer. The cancel of one whose maker nobody remembers gets 503 for good, and its retry from the first token `busy`. A gateway that starts in a fleet smaller than its `--min-gateways` serves only requests with no ID, and says so.
 
 **What is left.** With the list lost and too low a `--min-gateways`, a gateway that restarts sees exactly a new fleet: the same flags, an empty list and no callers. A new fleet must confirm cancels, so no rule can mend that.
+An independent check agrees. Only a gateway's own disk, or an operator's step to found each fleet, would tell the two apart, and nodes are promised to start in any order with neither. Workers that remembered every caller would only move the case to their own restart.

@@ -46,7 +46,6 @@ pub struct Chat {
 pub struct Early {
     pub tenant: Tenant,
     pub key: RequestKey,
-    pub body: BodyDigest,
     pub has_new_id: bool,
     /// Who made the ID up, if the client has brought it back.
     pub maker: Option<Maker>,

@@ -1,7 +1,7 @@
 //! A drain is not a death: a gateway leaves only once what it remembers is with gateways that stay.
 //!
 //! Each shard goes to the homes that it would have among those that answer. One that is leaving too
-//! says so, and the next takes its place.
+//! says so, and the next takes its place. If none stays, it all goes to the workers.
 
 use std::collections::BTreeMap;
 
@@ -61,8 +61,12 @@ impl Heirs {
         let mut reached = self.staying(view).filter(|&node| view.is_up(node)).peekable();
         match reached.peek() {
             Some(_) => reached.all(has_taken),
-            None => view.is_complete() && self.staying(view).next().is_none(),
+            None => view.is_complete() && self.are_none(view),
         }
+    }
+
+    pub(crate) fn are_none(&self, view: &View) -> bool {
+        self.staying(view).next().is_none()
     }
 
     fn staying(&self, view: &View) -> impl Iterator<Item = NodeId> {

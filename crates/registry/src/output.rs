@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_protocol::directory::Call;
+use baton_protocol::directory::{Bequest, Call};
 use baton_protocol::{CallerId, NodeId, Reply, RequestKey};
 
 /// The caller's own number for a cancel.
@@ -53,6 +53,8 @@ pub enum Event {
         result: Result<(), Error>,
         took: Duration,
     },
+    /// For workers to keep, since no gateway stays.
+    Bequest(Bequest),
     /// For a gateway that calls this one.
     Reply(CallerId, Reply),
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use baton_lab::check::FIRST_TOKEN_LIMIT;
+use baton_lab::check::{CANCEL_LIMIT, FIRST_TOKEN_LIMIT};
 use baton_lab::record::{Cancel, Connection, Record};
 use baton_protocol::Role;
 
@@ -12,6 +12,7 @@ use crate::Scenario;
 use crate::faults::{Fault, Harm};
 use crate::history::History;
 use crate::ids::ProcessId;
+use crate::setup::ListKind;
 
 /// From the last fault until every link should be back: a dial's timeout, and a redial.
 pub(crate) const RECOVERY: Duration = Duration::from_secs(6);
@@ -83,10 +84,18 @@ impl Scenario {
     /// Whether a stream that has begun may end with `unavailable`.
     pub(crate) fn may_give_up(&self, connection: &Connection) -> bool {
         let (gateway, ended) = (ProcessId(connection.gateway), connection.ended);
-        let lacks_workers =
-            |at| self.faults_in(at..at).any(|it| !self.concerns_only_peers(it, gateway));
-        self.faults_in(ended..ended).any(|fault| fault.drains(gateway))
-            || (lacks_workers(ended) && ended.checked_sub(PATIENCE).is_some_and(lacks_workers))
+        // Its time to drain ends with any fault after which it is to be started again, or to be gone.
+        let stops_it = |it: &Fault| {
+            it.victim() == Some(gateway) && it.during.end.abs_diff(ended) < CANCEL_LIMIT
+        };
+        let is_draining = self.faults_in(ended..ended).any(|it| it.drains(gateway));
+        // One that has joined the stream meanwhile is sent its log at once.
+        let has_starved = |since: Duration| {
+            connection.last_token <= since.max(connection.sent) + CANCEL_LIMIT
+                && self.calm_parts(since..ended, gateway).is_empty()
+        };
+        (is_draining && self.faults.iter().any(stops_it))
+            || ended.checked_sub(PATIENCE).is_some_and(has_starved)
     }
 
     /// Whether a cancel may end with no 200. `holders` have been asked for its ID.
@@ -104,32 +113,69 @@ impl Scenario {
         let peers = || self.setup.with_role(Role::Gateway).filter(|&it| it != gateway);
         let is_parted =
             self.hindrances_in(&time).any(|it| peers().any(|peer| it.parts(peer, gateway)));
-        // Two others can speak for a gateway that has never had the ID, until it greets them again.
-        let is_lasting =
-            |it: &Fault| time.end < it.during.end && !matches!(it.harm, Harm::Reset(_));
+        // Two others can speak for a gateway that has never had the ID, unless it was lost again as it
+        // greeted them.
+        let cuts_a_greeting = |fault: &Fault| {
+            let at = fault.during.start;
+            matches!(fault.harm, Harm::Reset(_))
+                || self.hindrances_in(&(at..at)).any(|it| it.during.end <= at)
+        };
         let need_not_hear = |(lost, left)| {
             left > 1
                 && lost != gateway
                 && !holders.contains(&lost)
-                && self.hindrances_in(&time).all(is_lasting)
+                && !self.hindrances_in(&time).any(cuts_a_greeting)
         };
         // One that has said goodbye is a member no more, and the others do not answer it.
         cancel.status == Some(503)
             && (history.has_left(gateway, time.end)
                 || (is_parted && !self.only_loss(&time).is_some_and(need_not_hear))
-                || self.may_await_the_retired(&time)
+                || self.may_await_the_retired(gateway, &time, history)
                 || self
                     .setup
                     .with_role(Role::Gateway)
                     .any(|it| self.may_be_in_the_dark(it, &time, history)))
     }
 
-    /// A gateway that is gone is waited for until it is retired, which only the list can say.
-    fn may_await_the_retired(&self, time: &Range<Duration>) -> bool {
-        let is_retired = |it: &Fault| {
-            it.during.end <= time.end && it.victim().is_some_and(|gateway| it.removes(gateway))
+    /// A gateway that is gone is waited for until it is retired, which only the list can say. What etcd
+    /// has said is remembered and passed on. A file knows no lives, so each reader has only its latest.
+    fn may_await_the_retired(
+        &self,
+        gateway: ProcessId,
+        time: &Range<Duration>,
+        history: &History,
+    ) -> bool {
+        let has_read = |reader, gone| {
+            let mut lists = history.lists_read_by(reader, time.start);
+            match self.setup.list {
+                ListKind::Etcd => lists.any(|it| it.contains(&gone)),
+                ListKind::File => lists.next_back().is_some_and(|it| it.contains(&gone)),
+            }
         };
-        self.faults.iter().any(is_retired) && self.hindrances_in(time).any(Fault::concerns_the_list)
+        let has_missed = |gone| {
+            let mut readers = self.setup.with_role(Role::Gateway).filter(|&it| {
+                (it == gateway || self.setup.list == ListKind::File)
+                    && history.start_of(it, time.start..time.start).is_some()
+            });
+            readers.any(|it| !has_read(it, gone))
+        };
+        let is_missed = |it: &Fault| {
+            it.during.end <= time.end
+                && it.victim().is_some_and(|gone| it.removes(gone) && has_missed(gone))
+        };
+        self.faults.iter().any(is_missed) && self.hindrances_in(time).any(Fault::concerns_the_list)
+    }
+
+    /// Whether every worker lives, and stays in the reach of every gateway.
+    pub(crate) fn spares_the_workers(&self) -> bool {
+        let are_gateways = |nodes: &BTreeSet<_>| nodes.iter().all(|&it| self.setup.is_gateway(it));
+        self.faults.iter().all(|fault| match (&fault.harm, fault.sides()) {
+            (_, Some((one, other))) => are_gateways(one) && are_gateways(other),
+            (Harm::Unlist(nodes), _) => are_gateways(nodes),
+            (Harm::Restore { .. }, _) => true,
+            (Harm::Reset(_) | Harm::FlipBits { .. }, _) => false,
+            _ => fault.victim().is_some_and(|it| self.setup.is_gateway(it)),
+        })
     }
 
     /// Whether it and the others may have had no way to learn of each other. Faults may have kept it

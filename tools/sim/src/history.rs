@@ -1,6 +1,7 @@
 //! Which gateways lived when, and which were told of each cancel. The contract lets a fleet forget
 //! only what has died with them.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -19,6 +20,10 @@ pub(crate) struct History {
     pub(crate) cancels_heard: Vec<HeardCancel>,
     /// Each time that a gateway was greeted by another.
     pub(crate) greetings: Vec<(ProcessId, Duration)>,
+    /// Each time that a gateway read the list, with those that it showed as retired.
+    pub(crate) lists_read: Vec<(ProcessId, Duration, BTreeSet<ProcessId>)>,
+    /// So the last gateway to drain can leave what it knows with them.
+    pub(crate) are_workers_spared: bool,
 }
 
 /// One life of a gateway. What has yet to happen is at [`Duration::MAX`].
@@ -77,6 +82,19 @@ impl History {
         Some(tenure.during.start)
     }
 
+    /// Who was retired in each list that the process of that time had read by then.
+    pub(crate) fn lists_read_by(
+        &self,
+        gateway: ProcessId,
+        at: Duration,
+    ) -> impl DoubleEndedIterator<Item = &BTreeSet<ProcessId>> {
+        let time = self.tenure(gateway, at).map_or(at, |it| it.during.start)..at;
+        self.lists_read
+            .iter()
+            .filter(move |it| it.0 == gateway && time.contains(&it.1))
+            .map(|it| &it.2)
+    }
+
     /// Whether it has said goodbye, and has yet to exit.
     pub(crate) fn has_left(&self, gateway: ProcessId, at: Duration) -> bool {
         self.tenure(gateway, at).is_some_and(|it| it.left_at <= at)
@@ -110,10 +128,11 @@ impl History {
         Some(from..lost_at.min(connection.last_token + MEMORY - CANCEL_LIMIT))
     }
 
-    /// A drain is not a death, unless there is nobody to hand over to.
+    /// A drain is not a death, unless there is no gateway to hand over to, and no worker.
     fn has_died(&self, tenure: &Tenure) -> bool {
         tenure.left_at > tenure.during.end
-            || self.is_alone(tenure, tenure.drained_at..tenure.during.end)
+            || (!self.are_workers_spared
+                && self.is_alone(tenure, tenure.drained_at..tenure.during.end))
     }
 
     /// Whether no other gateway was a serving member in all that time.

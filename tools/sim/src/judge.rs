@@ -53,6 +53,7 @@ impl Scenario {
         let clients = Clients::new(self.setup.gateways, Range::default());
         let mut world = World::new(self.seed, self.setup, clients, &self.faults);
         (world.logs, world.clients.keeps_records) = (logs, true);
+        world.clients.history.are_workers_spared = self.spares_the_workers();
         world.clients.add(self.scripts.clone().into_iter(), &mut world.network);
         world
     }

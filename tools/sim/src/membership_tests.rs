@@ -10,6 +10,7 @@ use baton_lab::record::{ErrorCode, Fate, Outcome, Record};
 use baton_protocol::{RequestKey, Role, Tenant};
 
 use crate::Scenario;
+use crate::conditions::Speed;
 use crate::events::Input;
 use crate::faults::{Fault, Harm};
 use crate::ids::ProcessId;
@@ -18,6 +19,7 @@ use crate::setup::{ListKind, Setup};
 
 const LISTS: [ListKind; 2] = [ListKind::File, ListKind::Etcd];
 
+const CANCELLED: Fate = Fate::Failed(Outcome::Error(ErrorCode::Cancelled));
 const CONFLICT: Fate = Fate::Failed(Outcome::Error(ErrorCode::Conflict));
 
 impl Scenario {
@@ -197,7 +199,7 @@ fn a_scale_in_loses_no_cancel() {
             .with(900..cut_until_ms, harm)
             .clashing(FIRST, 10_000..10_040)
             .fates(40..80);
-        assert_eq!(fates, [Fate::Failed(Outcome::Error(ErrorCode::Cancelled)); 40]);
+        assert_eq!(fates, [CANCELLED; 40]);
     }
 }
 
@@ -216,6 +218,42 @@ fn a_rolling_restart_forgets_no_id() {
             .clashing(FIRST, 16_000..16_020)
             .fates(20..60);
         assert_eq!(fates, [CONFLICT; 40]);
+    }
+}
+
+/// The next starts only when all have gone, or is a stranger that starts just as they go.
+#[test]
+fn the_last_gateways_to_drain_lose_no_cancel_and_no_id() {
+    for (list, count) in LISTS.into_iter().flat_map(|list| [(list, 1), (list, 3)]) {
+        for back_ms in (3000..3060).step_by(10).chain([5000]) {
+            let (newcomer, scenario) = (ProcessId(count), Scenario::listed_in(list, count + 1));
+            let scenario = scenario
+                .with(0..back_ms, Harm::Join(newcomer))
+                .streaming(FIRST, 500..510, 1, Some(50))
+                .streaming(FIRST, 510..520, 1, None);
+            let fates = (0..count)
+                .fold(scenario, |it, gateway| {
+                    it.with(3000..6000, Harm::ScaleIn(ProcessId(gateway)))
+                })
+                .clashing(newcomer, 8000..8020)
+                .fates(20..40);
+            assert_eq!(fates, [[CANCELLED; 10], [CONFLICT; 10]].concat());
+        }
+    }
+}
+
+#[test]
+fn nor_a_cancel_that_is_confirmed_while_the_workers_take_the_others() {
+    let scenario = Scenario::listed_in(ListKind::File, 1);
+    let machines = scenario.setup.workers().collect();
+    let speed = Speed { bytes_per_s: 2_000_000, delay: Duration::from_millis(50) };
+    let scenario = scenario
+        .streaming(FIRST, 500..550, 1, Some(2550))
+        .duplicated_after(7000)
+        .with(2900..3500, Harm::SlowLink { machines, speed })
+        .with(3000..4000, Harm::Drain(FIRST));
+    for record in scenario.play().1 {
+        assert_eq!((record.cancel.unwrap().status, record.connections[1].tokens), (Some(200), 0));
     }
 }
 
@@ -426,7 +464,6 @@ fn a_gateway_that_starts_while_no_prefill_node_lives_serves_and_confirms_cancels
 
 mod known_issues {
     use super::*;
-    use crate::conditions::Speed;
 
     /// No list can tell it that it is alone, so it waits to hear who else calls the workers.
     #[test]

@@ -3,6 +3,7 @@
 use std::slice::SliceIndex;
 use std::time::Duration;
 
+use baton_lab::check::CANCEL_LIMIT;
 use baton_lab::record::{ErrorCode, Fate, Outcome, Record};
 use baton_protocol::Role;
 
@@ -106,6 +107,18 @@ fn one_silent_gateway_holds_up_no_cancel_and_no_request() {
     }
 }
 
+/// Its hello takes back, for a round trip, what the homes could say for it. The first cannot ask it.
+#[test]
+fn nor_does_one_that_is_greeting_the_homes_again() {
+    for count in [3, 5] {
+        let scenario = Scenario::of_gateways(count);
+        let harm = scenario.cut_off(SECOND);
+        let mut scenario = scenario.with(500..3000, harm).asking(3000..4500, Some(0));
+        scenario.setup.conditions.latency = Duration::from_millis(2);
+        scenario.only_at_first().must_confirm_every_cancel();
+    }
+}
+
 #[test]
 fn cancels_are_confirmed_while_a_machine_that_has_vanished_is_forgotten() {
     let mut scenario = Scenario::of_gateways(4)
@@ -152,7 +165,11 @@ fn cancels_are_confirmed_through_a_rolling_restart() {
 fn a_request_at_a_gateway_that_is_cut_off_ends_in_time_for_its_cancel() {
     let scenario = Scenario::of_gateways(4);
     let harm = scenario.cut_off(SECOND);
-    scenario.with(500..4000, harm).asking(490..600, Some(1)).must_pass();
+    let (_, records) = scenario.with(500..4000, harm).asking(490..600, Some(1)).play();
+    // It may have waited 20 ms to be parsed, and its client's machine may stall for 50.
+    let limit = CANCEL_LIMIT - Duration::from_millis(70);
+    let refused = records.iter().filter(|it| it.first_token().is_none());
+    assert!(refused.map(|it| it.ended() - it.due).max().unwrap() < limit);
 }
 
 #[test]

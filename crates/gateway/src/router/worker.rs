@@ -41,6 +41,8 @@ pub(super) struct Worker {
     pub(super) kept_until: Duration,
     /// A prefill node has said who else calls it.
     pub(super) has_introduced: bool,
+    /// Sent on the current link, and not yet kept.
+    pub(super) bequests: usize,
 }
 
 /// Its last report, and what we have sent it or been refused since.

@@ -266,9 +266,10 @@ mod known_issues {
         assert_eq!(plot.broken, None, "a cancel missed a gateway that the list had lost");
     }
 
+    /// This world has no workers.
     #[test]
     #[should_panic(expected = "a cancel was lost with the last gateway to drain")]
-    fn a_cancel_outlives_a_fleet_that_drains_as_a_stranger_starts() {
+    fn a_cancel_outlives_the_last_gateway_though_no_worker_keeps_it() {
         let (mut plot, [holder, canceller]) = Plot::new("Hc", None);
         plot.play(&[Move::Cancel, Move::Join(holder), Move::Drain(canceller)]);
         plot.play(&[Move::ReadList(holder), Move::Claim(holder)]);

@@ -145,13 +145,7 @@ impl Fleet {
     }
 
     pub fn ask(&mut self, gateway: Name, chat: &Chat) -> ClientId {
-        self.open(Client {
-            gateway,
-            chat: chat.clone(),
-            tokens: vec![],
-            cursor: None,
-            ending: None,
-        })
+        self.open(Client::new(gateway, chat))
     }
 
     /// Goes on from the last event that `earlier` has had.
@@ -161,16 +155,20 @@ impl Fleet {
     }
 
     /// Its body waits to be parsed, and is then found to be bad.
-    pub fn ask_in_vain(
-        &mut self,
-        gateway: Name,
-        &Chat { tenant, key, body, has_new_id, maker, .. }: &Chat,
-    ) {
-        let (id, early) =
-            (ClientId(self.next_serial()), Early { tenant, key, body, has_new_id, maker });
-        self.gateways.entry(gateway).and_modify(|it| it.handle_early(self.now, id, early));
+    pub fn ask_in_vain(&mut self, gateway: Name, chat: &Chat) {
+        let id = self.ask_early(gateway, chat);
         self.run(STEP);
         self.gateways.entry(gateway).and_modify(|it| it.handle_close(self.now, id));
+    }
+
+    /// Its body waits to be parsed.
+    pub fn ask_early(&mut self, gateway: Name, chat: &Chat) -> ClientId {
+        let (id, &Chat { tenant, key, has_new_id, maker, .. }) =
+            (ClientId(self.next_serial()), chat);
+        let early = Early { tenant, key, has_new_id, maker };
+        self.gateways.entry(gateway).and_modify(|it| it.handle_early(self.now, id, early));
+        self.clients.insert(id, Client::new(gateway, chat));
+        id
     }
 
     fn open(&mut self, client: Client) -> ClientId {
@@ -330,6 +328,10 @@ impl Fleet {
 }
 
 impl Client {
+    fn new(gateway: Name, chat: &Chat) -> Self {
+        Self { gateway, chat: chat.clone(), tokens: vec![], cursor: None, ending: None }
+    }
+
     fn hear(&mut self, update: Update) {
         match (update, &mut self.cursor) {
             (Update::Start(start), cursor) => *cursor = Some(start),

@@ -631,16 +631,33 @@ fn an_answer_that_ends_well_clears_its_body_at_every_gateway() {
     fleet.whole("g1", &chat()).answer();
 }
 
+#[test]
+fn a_bad_body_that_waited_to_be_parsed_leaves_its_id_free_at_once() {
+    let mut fleet = Fleet::new(&NODES);
+    fleet.ask_in_vain("g0", &chat_of("id", TokenId(10)));
+    assert_eq!(fleet.whole("g1", &chat()).ending, Some(Ok(())), "a mended body was refused");
+}
+
+/// The others would confirm its cancel. Its wait does not begin again once it has been parsed.
+#[test]
+fn a_body_that_waits_to_be_parsed_at_a_gateway_that_is_cut_off_is_refused_in_time() {
+    for is_parsed in [false, true] {
+        let mut fleet = Fleet::new(&NODES);
+        fleet.severed.extend([("g0", "g1"), ("g0", "g2")]);
+        fleet.cut_off("g0");
+        fleet.cut_off.clear();
+        let mut client = fleet.ask_early("g0", &chat());
+        fleet.run(10 * STEP);
+        if is_parsed {
+            client = fleet.ask("g0", &chat());
+        }
+        fleet.run(3 * STEP);
+        fleet.clients[&client].assert_failed_with("cut off");
+    }
+}
+
 mod known_issues {
     use super::*;
-
-    #[test]
-    #[should_panic(expected = "a mended body was refused")]
-    fn a_bad_body_that_waited_to_be_parsed_leaves_its_id_free_at_once() {
-        let mut fleet = Fleet::new(&NODES);
-        fleet.ask_in_vain("g0", &chat_of("id", TokenId(10)));
-        assert_eq!(fleet.whole("g1", &chat()).ending, Some(Ok(())), "a mended body was refused");
-    }
 
     #[test]
     #[should_panic(expected = "an ID had two answers")]

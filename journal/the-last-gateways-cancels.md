@@ -1,0 +1,16 @@
+# The last gateway's cancels
+
+**How it showed.** The model check drained every gateway just as a stranger started, which then served an ID whose cancel had been confirmed. It needs no race: a lone gateway that was restarted with SIGTERM did the same, and served ended IDs with another body.
+
+**The cause.** A gateway handed over only to other gateways. With none staying, it took the fleet to be stopping, though its workers went on.
+
+**The fix.** With no heir, a gateway sends its cancels and ended IDs to three workers, prefill first, and says goodbye once they have them or are lost. A cancel that it confirms meanwhile follows them.
+A worker keeps these for the rest of their minute, and answers each hello with them, before it names its other callers ([`gateways.rs`](../crates/cluster/src/gateways.rs)). A starting gateway grants no client's ID until the workers have named those.
+A stranger that had called already is named to the one that leaves, before the worker's answer, and so becomes its heir.
+
+**The tests.** `cargo test -p baton-sim -- the_last_gateways_to_drain while_the_workers_take`, and `a_worker_keeps_only_so_many_cancels…` in `baton-cluster`. The simulator's judge no longer takes a lone gateway's drain for a death, unless workers have faults too.
+
+**The cost.** Three more messages in wire version 9. The last drain takes a round trip longer, or up to 2 s beside a frozen worker. A worker holds up to 13 MB, and lets it go at the first hello after the minute.
+A gateway that starts beside a silent prefill worker refuses clients' own IDs for up to 3 s, as one with a size of one always did.
+
+**What is left.** Workers keep 100,000 records of each kind, and have no disk either. A gateway that reaches no worker cannot wait for one, or every stop of a whole fleet would take a minute.
