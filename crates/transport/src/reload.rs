@@ -3,7 +3,7 @@
 //! The start of a key would be a valid key, so a file is used only when it is whole. The kernel says
 //! whether anybody is still writing it. A writer that has died leaves no such sign, so a file that was
 //! changed in place must also end with a line. So must one whose writers the kernel will not tell of,
-//! unless a link was turned to it.
+//! even at a start or on SIGHUP, unless a link was turned to it or it is a mounted secret.
 
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -14,6 +14,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use baton_runtime::{Secret, single_threaded_runtime};
+use rustix::fs::{StatVfsMountFlags, fstatfs, fstatvfs};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 
@@ -29,6 +30,8 @@ const F_SETSIG: libc::c_int = 10;
 
 const BEING_WRITTEN: &str = "it is still open for writing: close it";
 const UNFINISHED: &str = "its last line has no end: finish it, or send SIGHUP";
+const MAY_BE_UNFINISHED: &str =
+    "its last line has no end, and its writer cannot be seen from here: end it with a newline";
 
 /// One read of a file. It keeps the file open, so that no other can get its inode.
 struct Reading {
@@ -56,7 +59,10 @@ pub fn read(path: &Path) -> Result<String, String> {
     let (mut follower, began) = (Follower::new(path.into()), Instant::now());
     loop {
         match follower.poll(true) {
-            Err(error) if error == BEING_WRITTEN && began.elapsed() < WRITER_WAIT_MAX => {
+            Err(error)
+                if [BEING_WRITTEN, MAY_BE_UNFINISHED].contains(&&*error)
+                    && began.elapsed() < WRITER_WAIT_MAX =>
+            {
                 thread::sleep(POLL_INTERVAL)
             }
             text => return Ok(text?.expect("it was asked for")),
@@ -121,7 +127,7 @@ impl Follower {
         let has_settled = previous.as_ref().is_some_and(|it| it.text == reading.text);
         self.has_changed_in_place =
             previous.is_some() && (self.has_changed_in_place || !has_settled);
-        let Reading { file, text, .. } = self.previous.insert(reading);
+        let Reading { file, target, text, .. } = self.previous.insert(reading);
         if !is_asked && (!has_settled || self.taken.as_ref() == Some(text)) {
             return Ok(None);
         }
@@ -133,8 +139,12 @@ impl Follower {
         if (has_writer == Some(true) || read()?.text != *text) && !(is_asked && ends_a_line) {
             return Err(BEING_WRITTEN.into());
         }
-        let may_be_cut = self.has_changed_in_place || (has_writer.is_none() && !self.was_linked);
-        if !ends_a_line && may_be_cut && !is_asked {
+        let came_whole =
+            || !self.has_changed_in_place && (self.was_linked || is_mounted_secret(file, target));
+        if !ends_a_line && has_writer.is_none() && !came_whole() {
+            return Err(MAY_BE_UNFINISHED.into());
+        }
+        if !ends_a_line && self.has_changed_in_place && !is_asked {
             return Err(UNFINISHED.into());
         }
         Ok(Some(self.taken.insert(text.clone()).clone()))
@@ -173,7 +183,17 @@ fn has_writer(file: &File) -> Option<bool> {
 /// NFS and SMB refuse a lease in the same way whenever their server has not delegated the file.
 fn is_local(file: &File) -> bool {
     const REMOTE: [u32; 3] = [0x6969, 0xff53_4d42, 0xfe53_4d42];
-    rustix::fs::fstatfs(file).is_ok_and(|it| !REMOTE.contains(&(it.f_type as u32)))
+    fstatfs(file).is_ok_and(|it| !REMOTE.contains(&(it.f_type as u32)))
+}
+
+/// Kubernetes finishes a directory named `..TIME` before it links to it. Docker Swarm and systemd fill
+/// a file system in memory before they mount it read-only, as Kubernetes does for a `subPath`.
+fn is_mounted_secret(file: &File, target: &Path) -> bool {
+    const IN_MEMORY: [u32; 2] = [0x0102_1994, 0x8584_58f6];
+    let is_read_only = fstatvfs(file).is_ok_and(|it| it.f_flag.contains(StatVfsMountFlags::RDONLY));
+    let is_in_memory = fstatfs(file).is_ok_and(|it| IN_MEMORY.contains(&(it.f_type as u32)));
+    target.iter().any(|it| it.as_encoded_bytes().starts_with(b"..2"))
+        || is_read_only && is_in_memory
 }
 
 #[cfg(test)]
@@ -259,6 +279,31 @@ mod tests {
         assert_eq!(taken(&mut follower), ["carol key-c"]);
     }
 
+    fn starting_blindly(path: &Path) -> Result<Option<String>, String> {
+        Follower { has_writer: |_| None, ..Follower::new(path.into()) }.poll(true)
+    }
+
+    #[test]
+    fn half_a_line_whose_writer_cannot_be_seen_is_taken_neither_at_a_start_nor_on_request() {
+        let (_directory, path, mut follower) = following_blindly();
+        let mut file = File::create(&path).unwrap();
+        for byte in NEW.bytes() {
+            file.write_all(&[byte]).unwrap();
+            assert_eq!(follower.poll(true).is_ok(), byte == b'\n');
+            assert_eq!(starting_blindly(&path).is_ok(), byte == b'\n');
+        }
+    }
+
+    #[test]
+    fn a_secret_that_kubernetes_has_mounted_needs_no_newline() {
+        let directory = tempfile::tempdir().unwrap();
+        let [version, data, path] =
+            ["..2027_01_05_17_30_00.1", "..data", "keys"].map(|it| directory.path().join(it));
+        fs::create_dir(&version).and_then(|()| fs::write(version.join("keys"), OLD)).unwrap();
+        symlink(version, data).and_then(|()| symlink("..data/keys", &path)).unwrap();
+        assert_eq!(starting_blindly(&path), Ok(Some(OLD.into())));
+    }
+
     mod known_issues {
         use super::*;
 
@@ -267,11 +312,8 @@ mod tests {
         fn a_file_whose_writer_cannot_be_seen_is_not_taken_in_part() {
             let (_directory, path, mut follower) = following_blindly();
             let mut file = File::create(path).unwrap();
-            file.write_all(b"alice key-1\nbob k").unwrap();
-            let on_request = follower.poll(true);
-            file.write_all(b"ey-2\n").unwrap();
-            let between_lines = taken(&mut follower);
-            assert!(on_request.is_err() && between_lines.is_empty(), "part of a file was taken");
+            file.write_all(b"alice key-1\n").unwrap();
+            assert!(taken(&mut follower).is_empty(), "part of a file was taken");
         }
     }
 
