@@ -1,0 +1,238 @@
+//! Whose TLS handshake goes next.
+//!
+//! Addresses go in round robin, each with its newest handshake, so nobody waits for a burst that came
+//! before. Some need not wait for their round: a handshake that has been signed, one from an address
+//! that has shown an API key and, as in FQ-CoDel, one from an address that had nothing waiting. Those get
+//! at most every other turn, so they cannot shut the rest out.
+
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
+use std::net::{IpAddr, Ipv6Addr};
+use std::sync::Arc;
+
+use baton_runtime::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tokio::task::yield_now;
+
+/// Addresses that have shown a key are hashed to so many slots, each of which keeps its latest.
+const KEYED_SLOTS: u64 = 1 << 16;
+
+/// An address, or with IPv6 a /64, since one machine may have all of that.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct Client(IpAddr);
+
+/// A later stage goes first, so that no signature is wasted.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Stage {
+    Unsigned,
+    Signed,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    stage: Stage,
+    has_shown_key: bool,
+    arrival: u64,
+}
+
+#[derive(Default)]
+pub(super) struct FairQueue {
+    state: Mutex<State>,
+    joined: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    by_client: BTreeMap<(Client, Rank), oneshot::Sender<()>>,
+    /// Those of them that need not wait for their round.
+    express: BTreeMap<Rank, Client>,
+    arrivals: u64,
+    /// Where the round robin has got to.
+    latest: Option<Client>,
+    was_express: bool,
+    keyed: BTreeMap<u64, Client>,
+    hasher: RandomState,
+}
+
+/// In the queue until it is dropped.
+struct Place<'a>(&'a FairQueue, Client, Rank);
+
+impl Client {
+    pub(super) fn at(address: IpAddr) -> Self {
+        Self(match address.to_canonical() {
+            IpAddr::V6(it) => Ipv6Addr::from_bits(it.to_bits() >> 64 << 64).into(),
+            address => address,
+        })
+    }
+}
+
+impl Rank {
+    const LOWEST: Self = Self { stage: Stage::Unsigned, has_shown_key: false, arrival: 0 };
+}
+
+impl FairQueue {
+    /// Gives one turn in each round of the thread's run queue, so that it hears of newcomers in between.
+    pub(super) async fn deal(self: Arc<Self>) {
+        loop {
+            let Some(turn) = self.state.lock().pop() else {
+                self.joined.notified().await;
+                continue;
+            };
+            _ = turn.send(());
+            yield_now().await;
+        }
+    }
+
+    pub(super) fn note_key(&self, client: Client) {
+        let mut state = self.state.lock();
+        let slot = state.slot_of(client);
+        state.keyed.insert(slot, client);
+    }
+
+    /// The turn lasts until the caller next waits.
+    pub(super) async fn wait(&self, client: Client, stage: Stage) {
+        let (turn, given) = oneshot::channel();
+        let _place = Place(self, client, self.state.lock().push(client, stage, turn));
+        self.joined.notify_one();
+        _ = given.await;
+    }
+}
+
+impl State {
+    fn push(&mut self, client: Client, stage: Stage, turn: oneshot::Sender<()>) -> Rank {
+        self.arrivals += 1;
+        let has_shown_key = self.keyed.get(&self.slot_of(client)) == Some(&client);
+        let rank = Rank { stage, has_shown_key, arrival: self.arrivals };
+        let next = self.by_client.range((client, Rank::LOWEST)..).next();
+        let is_alone = next.is_none_or(|(&(it, _), _)| it != client);
+        if stage == Stage::Signed || has_shown_key || is_alone {
+            self.express.insert(rank, client);
+        }
+        self.by_client.insert((client, rank), turn);
+        rank
+    }
+
+    fn pop(&mut self) -> Option<oneshot::Sender<()>> {
+        let express = self.express.last_key_value().filter(|_| !self.was_express);
+        self.was_express = express.is_some();
+        if let Some((&rank, &client)) = express {
+            return self.remove(client, rank);
+        }
+        // It goes downwards, so that it meets each client's highest rank first.
+        let next =
+            self.latest.and_then(|it| self.by_client.range(..(it, Rank::LOWEST)).next_back());
+        let (&(client, rank), _) = next.or_else(|| self.by_client.last_key_value())?;
+        self.latest = Some(client);
+        self.remove(client, rank)
+    }
+
+    fn remove(&mut self, client: Client, rank: Rank) -> Option<oneshot::Sender<()>> {
+        self.express.remove(&rank);
+        self.by_client.remove(&(client, rank))
+    }
+
+    fn slot_of(&self, client: Client) -> u64 {
+        self.hasher.hash_one(client) % KEYED_SLOTS
+    }
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        self.0.state.lock().remove(self.1, self.2);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+
+    use tokio::task::JoinSet;
+
+    use super::Stage::{Signed, Unsigned};
+    use super::*;
+
+    const OURS: u8 = 7;
+
+    fn client(number: u8) -> Client {
+        Client::at([10, 0, 0, number].into())
+    }
+
+    /// How many turns come before ours, when others' hellos have arrived before it and after it.
+    async fn turns_before(stage: Stage, earlier: Vec<u8>, later: Vec<u8>) -> usize {
+        let (queue, order) = (Arc::new(FairQueue::default()), Arc::new(Mutex::new(Vec::new())));
+        let (mut tasks, ours) = (JoinSet::new(), earlier.len());
+        for (place, from) in [earlier, vec![OURS], later].concat().into_iter().enumerate() {
+            let (queue, order) = (queue.clone(), order.clone());
+            tasks.spawn(async move {
+                queue.wait(client(from), if place == ours { stage } else { Unsigned }).await;
+                order.lock().push(place);
+            });
+        }
+        tokio::spawn(queue.deal());
+        tasks.join_all().await;
+        order.lock().iter().position(|&it| it == ours).unwrap()
+    }
+
+    fn others() -> impl Iterator<Item = u8> + Clone {
+        (0..100).filter(|&it| it != OURS)
+    }
+
+    #[tokio::test]
+    async fn a_hello_does_not_wait_behind_earlier_ones_from_its_own_address_or_from_many() {
+        assert!(turns_before(Unsigned, vec![OURS; 200], vec![]).await <= 1);
+        assert!(turns_before(Unsigned, others().collect(), vec![]).await <= 1);
+    }
+
+    #[tokio::test]
+    async fn a_hello_does_not_wait_for_the_backlogs_of_other_addresses() {
+        let flood = || others().cycle().take(500).collect();
+        assert!(turns_before(Unsigned, flood(), flood()).await <= 1);
+        assert!(turns_before(Unsigned, vec![], vec![OURS + 1; 200]).await <= 2);
+    }
+
+    #[test]
+    fn an_address_that_has_shown_a_key_goes_before_any_number_of_new_ones() {
+        let queue = FairQueue::default();
+        queue.note_key(client(OURS));
+        let mut state = queue.state.lock();
+        let (turn, mut ours) = oneshot::channel();
+        state.push(client(OURS), Unsigned, turn);
+        others().for_each(|it| _ = state.push(client(it), Unsigned, oneshot::channel().0));
+        _ = state.pop().unwrap().send(());
+        assert_eq!(ours.try_recv(), Ok(()));
+    }
+
+    #[tokio::test]
+    async fn ever_new_addresses_do_not_shut_out_one_that_has_a_backlog() {
+        assert!(turns_before(Unsigned, vec![OURS], (0..OURS).collect()).await <= 1);
+    }
+
+    #[tokio::test]
+    async fn a_silent_client_keeps_nobody_waiting() {
+        let queue = Arc::new(FairQueue::default());
+        tokio::spawn(queue.clone().deal());
+        let silent = async { (queue.wait(client(OURS), Signed).await, pending::<()>().await) };
+        tokio::select! {
+            biased;
+            _ = silent => unreachable!("it never ends"),
+            () = queue.wait(client(OURS), Unsigned) => {}
+        }
+    }
+
+    #[tokio::test]
+    async fn a_handshake_that_has_been_signed_ends_before_newer_hellos() {
+        assert_eq!(turns_before(Signed, vec![], vec![OURS; 200]).await, 0);
+    }
+
+    #[tokio::test]
+    async fn a_client_that_has_gone_leaves_nothing_in_the_queue() {
+        let queue = FairQueue::default();
+        tokio::select! {
+            biased;
+            () = queue.wait(client(OURS), Unsigned) => unreachable!("nobody deals"),
+            () = async {} => {}
+        }
+        let state = queue.state.lock();
+        assert!(state.by_client.is_empty() && state.express.is_empty());
+    }
+}
