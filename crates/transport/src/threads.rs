@@ -1,5 +1,7 @@
 //! The threads for work that grows with bytes. None starts before it is needed, because a test
 //! fleet puts hundreds of workers on one machine.
+//!
+//! They yield to other threads. A worker's main thread does not, or it could be taken for silent.
 
 use std::future::pending;
 use std::sync::{Arc, LazyLock};
@@ -20,13 +22,17 @@ const INLINE_BYTES_MAX: usize = 256 << 10;
 /// More would only wait for memory.
 pub(crate) const THREADS_MAX: usize = 8;
 
+/// The kernel shares a core by thread, so dozens of these would starve a gateway beside them. With
+/// this much `nice`, nine weigh as much as one other thread.
+const NICENESS: i32 = 10;
+
 static THREADS: LazyLock<usize> =
     LazyLock::new(|| thread::available_parallelism().map_or(1, usize::from).min(THREADS_MAX));
 
 /// Only its blocking pool is used, which starts threads on demand and lets idle ones go.
 static JOBS: LazyLock<Runtime> = LazyLock::new(|| {
     let mut builder = Builder::new_current_thread();
-    builder.max_blocking_threads(*THREADS).thread_name("baton-pages");
+    builder.max_blocking_threads(*THREADS).thread_name("baton-pages").on_thread_start(make_way);
     builder.build().expect("a runtime with no drivers opens no file")
 });
 
@@ -121,7 +127,30 @@ pub(crate) fn socket_thread(page_bytes: usize) -> Handle {
 fn start_socket_thread() -> std::io::Result<Handle> {
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let handle = runtime.handle().clone();
-    let serve = move || runtime.block_on(pending::<()>());
+    let serve = move || {
+        make_way();
+        runtime.block_on(pending::<()>())
+    };
     thread::Builder::new().name("baton-sockets".into()).spawn(serve)?;
     Ok(handle)
+}
+
+/// On Linux this affects only the calling thread. A sandbox may forbid it.
+fn make_way() {
+    _ = rustix::process::nice(NICENESS);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn threads_for_pages_yield_and_the_thread_that_starts_them_does_not() {
+        let niceness = || rustix::process::getpriority_process(None).unwrap();
+        let before = niceness();
+        let job = JOBS.spawn_blocking(niceness).await.unwrap();
+        let socket = socket_thread(JOB_BYTES).spawn(async move { niceness() }).await.unwrap();
+        let lower = (before + NICENESS).min(19);
+        assert_eq!([job, socket, niceness()], [lower, lower, before]);
+    }
 }
