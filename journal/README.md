@@ -182,3 +182,5 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A home that was asked too soon](a-home-that-was-asked-too-soon.md)
 - [A claim with no body](a-claim-with-no-body.md)
 - [An address is not a process](an-address-is-not-a-process.md)
+- [A cancel behind TLS hellos](a-cancel-behind-hellos.md)
+- [Workers that starved their gateway](workers-that-starved-their-gateway.md)

@@ -62,3 +62,18 @@ measure the round trip. A step's tokens are a small packet, so four of them in a
 
 A socket that would have had BBR now asks for CUBIC, or else Reno. The price falls on clients that are far away behind lossy links, where BBR is better. They
 normally end at a proxy, and one stream is 6 KB a second.
+
+## A lost handshake
+
+A lost SYN never reaches the server, so only the client's kernel can send it again, after 1 s. The server does resend a lost SYN-ACK, so we tried to hurry that, on Linux 6.18, with a client that heard nothing for 100 ms.
+
+| On the listener | The connection took |
+|---|---|
+| Nothing | 1.02 s |
+| `TCP_RTO_MIN_US` of 50 ms, with linear timeouts | 1.02 s |
+| `TCP_RTO_MAX_MS` | It refuses less than 1,000, and with that 1.02 s |
+| `TCP_FASTOPEN` and `TCP_DEFER_ACCEPT` | 1.03 s |
+| A route with `rto_min 20ms rtt 10ms` | 1.01 s |
+
+The first timeout is a constant in the kernel, which only a BPF program can change, and loading one takes privileges that a gateway should not have. It would mend only one of the two losses.
+P2 is for a client that can reach its gateway, but the cancel is late, so this stays among the known issues.

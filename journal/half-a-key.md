@@ -19,5 +19,9 @@ A node that is starting waits 5 s for a file that is both open and unfinished, a
 Only a file's owner or root gets a lease, and only on a local file. Elsewhere, half a line in a new file was taken too. Since an independent check, such a file needs its last newline or SIGHUP,
 unless a link was turned to it (`where_no_writer_can_be_seen…`).
 
-**Still open.** There, a writer that pauses between two lines has those lines taken until it goes on, and a start or SIGHUP takes half a line. Nothing in the format marks a file's end, and most secrets have no newline.
-Renaming a finished file into place is always safe.
+A start or SIGHUP still took half a line there, since most secrets have no newline. Now a line with no end counts only if the file is known to have come whole: a link was turned to it, it is in one of
+Kubernetes' `..TIME` directories, or it is mounted read-only from memory (`half_a_line_whose_writer_cannot_be_seen…`, `a_secret_that_kubernetes_has_mounted…`). Any other such file stops a node's start after 5 s, with an error that asks for the newline.
+
+**Still open.** A writer that cannot be seen and pauses between two lines leaves the same bytes as one that has finished, so those lines are taken until it goes on. No false key is valid then.
+To wait for SIGHUP would lose revocations, and inotify hears nothing on NFS, nor of what came before a start.
+Half a line that a dead writer has left in a node's own file looks like a finished file with no newline, and a start or SIGHUP takes it. Renaming a finished file into place is always safe.

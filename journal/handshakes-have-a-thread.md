@@ -7,6 +7,6 @@
 **Fix.** Whole handshakes run on one thread that serves no streams. A turn before the first hello would have missed the second, after a retry request.
 On that thread addresses take turns, one step of a handshake each, so a flood waits behind itself. Nothing is signed for a client that has gone.
 
-**Test.** `tls::handshakes_are_signed_on_a_thread_that_serves_no_streams`, on real processes, and `a_handshake_waits_neither_for…` in `baton-openai`.
+**Test.** `tls::handshakes_are_signed_on_a_thread_that_serves_no_streams`, on real processes, and `fair_queue::tests` in `baton-openai`.
 
-**Cost.** Handshakes have one core: about 300 a second with RSA-4096. A new connection still waits behind a flood from its own address or from many, and so does a cancel on it.
+**Cost.** Handshakes have one core: about 300 a second with RSA-4096. A new connection still waited behind a flood from its own address or from many, until [the order changed](a-cancel-behind-hellos.md).

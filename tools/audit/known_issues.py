@@ -5,21 +5,17 @@ Anything else that goes wrong does.
 """
 
 import asyncio
-import contextlib
 import ctypes
 import os
 import socket
-import ssl
 import struct
 from urllib.parse import urlsplit
-
-import trustme
 
 import wire
 from client import now
 from fleet import metrics
 from judge import PROMPT_S
-from timings import FLEET_CORES, KEY, LOADS, main
+from timings import KEY, LOADS, main
 
 TRIALS = {}
 
@@ -49,34 +45,14 @@ async def a_lost_handshake_does_not_delay_a_cancel(lab):
 
 
 @known_issue
-async def a_cancel_on_a_new_connection_does_not_wait_behind_tls_hellos(lab):
-    """One hello is replayed on 2,000 connections, from the cancels' own address."""
-    pem = lab.fleet.directory / "server.pem"
-    trustme.CA().issue_cert("localhost", key_type=trustme.KeyType.RSA).private_key_and_cert_chain_pem.write_to_path(pem)
-    await lab.up(f"--decode 1 --tls-cert {pem} --tls-key {pem}")
-    output, address = ssl.MemoryBIO(), urlsplit(lab.url)
-    with contextlib.suppress(ssl.SSLWantReadError):
-        wire.TRUSTING.wrap_bio(ssl.MemoryBIO(), output).do_handshake()
-    hello = output.read()
-    with contextlib.ExitStack() as held:
-        for sock in [held.enter_context(socket.create_connection((address.hostname, address.port))) for _ in range(2000)]:
-            with contextlib.suppress(OSError):
-                sock.send(hello)
-        await lab.probe(2, every_s=0.1)
-    return lab.verdict()
+async def a_cancel_does_not_wait_behind_a_lasting_flood_of_hellos_from_its_own_address(lab):
+    await lab.up_with_tls()
+    return await lab.beside_hellos(["127.0.0.1"])
 
 
 @known_issue
 async def cancels_are_prompt_at_eight_times_the_rated_load(lab):
     return await lab.overloads(LOADS, 8)
-
-
-@known_issue
-async def busy_workers_leave_their_gateway_its_share_of_the_cores(lab):
-    await lab.up("--prefill 2 --decode 8 --page-bytes 16384 --pages 20000", FLEET_CORES, FLEET_CORES)
-    async with lab.load("--load 3", 13):
-        await lab.probe(12)
-    return lab.verdict()
 
 
 @known_issue

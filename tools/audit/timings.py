@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import collections
 import concurrent.futures
 import contextlib
 import gc
@@ -12,8 +13,14 @@ import pathlib
 import re
 import resource
 import signal
+import socket
+import ssl
 import sys
+import time
 import traceback
+from urllib.parse import urlsplit
+
+import trustme
 
 import corners
 import wire
@@ -26,6 +33,7 @@ CORES = sorted(os.sched_getaffinity(0))
 # With fewer than three cores these overlap, and the control says whether that mattered.
 GATEWAY_CORE, FLEET_CORES, OTHER_CORES, OWN_CORE = CORES[:1], CORES[:-1][:2] or CORES, CORES[1:] or CORES, CORES[-1:]
 CONTROL_S, RATED_BUSY, PATIENCE_S = 0.05, 0.65, 60
+HELLOS_A_SECOND, HELLOS_HELD = 2500, 4000
 KEY = {"authorization": "Bearer modest"}
 LOADS = [
     "--mix fixed --input-tokens 7000 --output-tokens 30",
@@ -57,6 +65,25 @@ def used_s(pid):
     return sum(int(pathlib.Path(path).read_text().split()[0]) for path in glob.glob(f"/proc/{pid}/task/*/schedstat")) / 1e9
 
 
+def client_hello():
+    output = ssl.MemoryBIO()
+    with contextlib.suppress(ssl.SSLWantReadError):
+        wire.TRUSTING.wrap_bio(ssl.MemoryBIO(), output).do_handshake()
+    return output.read()
+
+
+def replay_hellos(url, sources, seconds):
+    """Faster than a gateway can sign them, from each of those addresses in turn."""
+    address, hello, held, start = urlsplit(url), client_hello(), collections.deque(), now()
+    for n in range(seconds * HELLOS_A_SECOND):
+        time.sleep(max(0, start + n / HELLOS_A_SECOND - now()))
+        held.append(socket.create_connection((address.hostname, address.port), source_address=(sources[n % len(sources)], 0)))
+        with contextlib.suppress(OSError):
+            held[-1].send(hello)
+        if len(held) > HELLOS_HELD:
+            held.popleft().close()
+
+
 class Lab(contextlib.AsyncExitStack):
     """A fleet, a trivial server on its gateway's cores, and the cancels that were sent to both."""
 
@@ -75,6 +102,11 @@ class Lab(contextlib.AsyncExitStack):
             for pid in filter(None, (worker["pid"], worker.get("nic_pid"))):
                 pin(pid, worker_cores)
         self.url = self.fleet.urls[0]
+
+    async def up_with_tls(self):
+        pem = self.fleet.directory / "server.pem"
+        trustme.CA().issue_cert("localhost", key_type=trustme.KeyType.RSA).private_key_and_cert_chain_pem.write_to_path(pem)
+        await self.up(f"--decode 1 --tls-cert {pem} --tls-key {pem}")
 
     async def down(self):
         left = await self.fleet.down()
@@ -160,6 +192,16 @@ class Lab(contextlib.AsyncExitStack):
         late, seen = zip(*[await self.overload(it, times * await self.rated_load(it)) for it in loads])
         return any(late), "; ".join(seen)
 
+    async def beside_hellos(self, sources):
+        """The cancels' address has shown its key before, as it would with the request."""
+        await self.cancel()
+        with concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), make_way) as pool:
+            flood = asyncio.wrap_future(pool.submit(replay_hellos, self.url, sources, 3))
+            await asyncio.sleep(1)
+            await self.probe(2, every_s=0.1)
+            await flood
+        return self.verdict()
+
     async def recovers(self):
         async with asyncio.timeout(PATIENCE_S):
             while (await self.fleet.record.chat(Call(self.url, prompt()))).ending != "done":
@@ -192,6 +234,35 @@ async def cancels_are_prompt_at_a_gateway_that_restarts_under_a_flood(lab):
         await asyncio.gather(*floods)
     late, seen = lab.verdict()
     return late, f"{seen}. Before any restart, {before}"
+
+
+@timing
+async def busy_workers_leave_their_gateway_its_share_of_the_cores(lab):
+    await lab.up("--prefill 2 --decode 8 --page-bytes 16384 --pages 20000", FLEET_CORES, FLEET_CORES)
+    async with lab.load("--load 3", 13):
+        await lab.probe(12)
+    return lab.verdict()
+
+
+@timing
+async def a_cancel_on_a_new_connection_does_not_wait_behind_tls_hellos(lab):
+    """One hello is replayed on 2,000 connections, from the cancels' own address."""
+    await lab.up_with_tls()
+    hello, address = client_hello(), urlsplit(lab.url)
+    with contextlib.ExitStack() as held:
+        for sock in [held.enter_context(socket.create_connection((address.hostname, address.port))) for _ in range(2000)]:
+            with contextlib.suppress(OSError):
+                sock.send(hello)
+        await lab.probe(2, every_s=0.1)
+    return lab.verdict()
+
+
+@timing
+async def a_cancel_does_not_wait_behind_a_lasting_flood_of_hellos_from_other_addresses(lab):
+    await lab.up_with_tls()
+    sources = [f"127.9.{n // 250}.{n % 250 + 1}" for n in range(5000)]
+    late, seen = zip(*[await lab.beside_hellos(sources[:count]) for count in (1, 200, 5000)])
+    return any(late), "; ".join(seen)
 
 
 async def play(trial, options):
