@@ -188,7 +188,7 @@ fn bodies_on_their_way_close_no_connection_of_a_tenant_at_its_limit() {
     gateway.ready_api();
     let begin = |id| frame(HEADERS, END_HEADERS, id, &head(POST, "/v1/chat/completions"));
     let body = Chat::new(1, ENDLESS).body.to_string();
-    let mut sockets = Vec::from_iter((0..36).map(|_| {
+    let mut sockets = Vec::from_iter((0..8).map(|_| {
         let mut socket = connect_with_no_window(gateway.address("http"));
         socket
             .write_all(&[begin(1), frame(DATA, END_STREAM, 1, body.as_bytes())].concat())
@@ -197,7 +197,7 @@ fn bodies_on_their_way_close_no_connection_of_a_tenant_at_its_limit() {
         socket
     }));
     let mut filler = connect_with_no_window(gateway.address("http"));
-    let models = (1..1000).step_by(2).flat_map(|id| last_headers(id, &head(GET, "/v1/models")));
+    let models = (1..2000).step_by(2).flat_map(|id| last_headers(id, &head(GET, "/v1/models")));
     assert!(exchange(&mut filler, &Vec::from_iter(models)));
 
     // So that it finds them all at once.
@@ -206,7 +206,7 @@ fn bodies_on_their_way_close_no_connection_of_a_tenant_at_its_limit() {
     sockets.iter_mut().for_each(|socket| socket.write_all(&post).unwrap());
     signal(gateway.pid, Signal::CONT).unwrap();
     for socket in &mut sockets {
-        assert!(exchange(socket, &[]), "an honest connection was closed");
+        assert!(exchange(socket, &[]), "an honest connection was told to go away");
     }
 }
 

@@ -1,6 +1,6 @@
 //! HTTP/2 by hand, for what no HTTP client would send.
 
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 
 use super::connect_and_send;
@@ -9,6 +9,7 @@ pub const DATA: u8 = 0;
 pub const HEADERS: u8 = 1;
 pub const SETTINGS: u8 = 4;
 const PING: u8 = 6;
+const GOAWAY: u8 = 7;
 const CONTINUATION: u8 = 9;
 
 pub const END_STREAM: u8 = 1;
@@ -54,7 +55,7 @@ pub fn connect_with_no_window(address: &str) -> TcpStream {
     socket
 }
 
-/// Returns when the gateway has handled `frames`. False if it has hung up.
+/// Returns when the gateway has handled `frames`. False if it has hung up, or has said that it will.
 pub fn exchange(socket: &mut TcpStream, frames: &[u8]) -> bool {
     let mut exchange = || {
         socket.write_all(&[frames, &frame(PING, 0, 0, &[0; 8])].concat())?;
@@ -73,6 +74,9 @@ fn skip_to(socket: &mut TcpStream, kind: u8) -> std::io::Result<u32> {
     let mut head = [0; 9];
     while head[3] != kind {
         socket.read_exact(&mut head)?;
+        if head[3] == GOAWAY {
+            return Err(ErrorKind::ConnectionAborted.into());
+        }
         socket.read_exact(&mut vec![0; u16::from_be_bytes([head[1], head[2]]).into()])?;
     }
     Ok(u32::from_be_bytes([head[5], head[6], head[7], head[8]]))
