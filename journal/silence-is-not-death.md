@@ -13,4 +13,4 @@ A gateway remembers the latest 1,024 names that have ended. To forget one is saf
 **The tests.** `cargo test -p baton-sim -- cut_off_for_minutes nor_is_one_that_is_frozen a_refused_dial missed_a_goodbye`, and those of `peers.rs`. The model check finds the old guess when it is planted: `taking_a_refused_dial_for_a_death_is_found_out`.
 
 **The cost.** A gateway that was killed is waited for until it is back or [retired](a-way-out-for-the-operator.md). Meanwhile the cancels of its requests get 503, and so do all cancels in a fleet of two. [The table](../docs/deploying.md#when-a-gateway-is-lost) has the rest.
-Running streams, and requests with no ID, pay nothing, except [with vLLM, if a decode is lost too](a-move-that-nobody-witnessed.md). Wire version 9.
+Running streams, and requests with no ID, pay nothing, [with vLLM too](a-term-has-one-successor.md). Wire version 9.

@@ -8,7 +8,6 @@
 //! | `admission` | who is let in, and what each tenant holds |
 //! | `router` | the workers: their load, their health, and which to ask |
 //! | [`baton_registry`] | the other gateways: who serves which ID, and cancels |
-//! | `marks` | who has last gone on with a sampled answer |
 //! | `suspects` | the requests that engines have died under |
 //! | `request` | one request's life, which uses those four |
 
@@ -23,7 +22,6 @@ mod gateway;
 mod hash;
 mod inbox;
 mod log_cipher;
-mod marks;
 mod request;
 mod retry_cache;
 mod router;

@@ -64,7 +64,8 @@ impl RetryCache {
 }
 
 fn weight(remains: &Remains) -> usize {
-    size_of_val(&remains.log.tokens[..]) + ENTRY_OVERHEAD_BYTES
+    let Log { tokens, lineage, .. } = &remains.log;
+    size_of_val(&tokens[..]) + lineage.as_ref().map_or(0, |it| it.bytes()) + ENTRY_OVERHEAD_BYTES
 }
 
 #[cfg(test)]

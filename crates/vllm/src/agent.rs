@@ -190,6 +190,7 @@ impl<M: Memory> Agent<M> {
             pool_tokens: 0,
             itl_objective: Default::default(),
             capabilities: Default::default(),
+            life: None,
         }
     }
 

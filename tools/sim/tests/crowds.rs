@@ -29,6 +29,7 @@ fn list(gateway: &mut Gateway, nodes: &[(&str, Role)], capabilities: Capabilitie
                 pool_tokens: 4_000_000,
                 itl_objective: Default::default(),
                 capabilities,
+                life: None,
             };
             gateway.handle_reply(Duration::ZERO, link, Reply::Welcome(info));
             gateway.handle_reply(Duration::ZERO, link, Reply::Gateways(Vec::new()));
@@ -334,7 +335,7 @@ fn resume_long_answers(gateway: &mut Gateway, answers: u64) -> Vec<Chat> {
     assert_eq!(adoptions.len(), chats.len());
     for ((link, attempt), earlier) in adoptions.into_iter().zip(sealed) {
         let tokens = vec![TokenId(1); LONG_ANSWER_TOKENS as usize];
-        let log = ParkedLog { earlier, tokens, finish: Some(Finish::Length) };
+        let log = ParkedLog { earlier, tokens, finish: Some(Finish::Length), lineage: None };
         gateway.handle_reply(Duration::ZERO, link, Reply::Adopted { attempt, log, goes_on: false });
     }
     chats

@@ -45,7 +45,6 @@ impl Request {
         let is_standby = |stream: &mut Stream| stream.id == id && stream.decode == link;
         if let Some(stream) = self.details.standby.take_if(is_standby) {
             self.end_attempt(context);
-            self.forget_elsewhere(context, link);
             self.note(context, Milestone::Decode, link);
             self.details.retries.succeeded();
             self.enter(context, State::Streaming(stream));

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_cluster::{Callee, Callers};
-use baton_protocol::{Call, CallerId, ItlObjective, Role};
+use baton_protocol::{Call, CallerId, ItlObjective, Life, Role};
 use baton_runtime::client::Server;
 use baton_runtime::{Driver, Metrics, Shell, admin::Admin};
 use serde_json::{Value, json};
@@ -40,12 +40,13 @@ pub struct WorkerShell {
 /// With no `itl_objective`, it picks one that this vLLM can meet.
 pub fn start(
     role: Role,
+    life: Life,
     vllm: Server,
     itl_objective: Option<ItlObjective>,
     allow_faults: bool,
 ) -> io::Result<Driver<WorkerShell>> {
     let (callers, jobs, engine_pid, agents, agent_status, agent_metrics) = Default::default();
-    let worker = Worker::new(role, itl_objective);
+    let worker = Worker::new(role, life, itl_objective);
     Driver::start(WorkerShell {
         worker,
         callers,

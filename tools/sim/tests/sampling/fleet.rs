@@ -33,6 +33,8 @@ pub struct Fleet {
     pub severed: BTreeSet<(Name, Name)>,
     /// Nothing crosses its links, which stay open.
     pub unplugged: Option<Name>,
+    /// What the first of a pair sends to the second waits.
+    pub stalled: BTreeSet<(Name, Name)>,
     /// A gateway that answers all but inquiries.
     pub slow: Option<Name>,
     /// Each link stands still for half of the steps.
@@ -79,6 +81,7 @@ impl Fleet {
             spared: Vec::new(),
             severed: BTreeSet::new(),
             unplugged: None,
+            stalled: BTreeSet::new(),
             slow: None,
             lag_seed: None,
             slow_reader: None,
@@ -111,7 +114,7 @@ impl Fleet {
 
     pub fn start_worker(&mut self, name: Name, vllm: Vllm) {
         self.kill(name);
-        let mut worker = Worker::new(member(name).role, None);
+        let mut worker = Worker::new(member(name).role, Life(self.next_serial()), None);
         worker.tick(self.now);
         worker.engine_found(vllm.engine());
         self.workers.insert(name, (worker, vllm));
@@ -213,7 +216,12 @@ impl Fleet {
             let mut held = VecDeque::new();
             while let Some((caller, message)) = self.in_flight.pop_front() {
                 let luck = |seed| mix(seed ^ mix(caller.0 ^ mix(self.now.as_millis() as u64)));
-                if self.lag_seed.is_some_and(|seed| luck(seed) % 2 == 0) {
+                let way = self.links.get(&caller).map(|it| match message {
+                    Message::Call(_) => (it.from, it.to),
+                    Message::Reply(_) => (it.to, it.from),
+                });
+                let is_stalled = way.is_some_and(|it| self.stalled.contains(&it));
+                if is_stalled || self.lag_seed.is_some_and(|seed| luck(seed) % 2 == 0) {
                     held.push_back((caller, message));
                 } else {
                     self.deliver(caller, message);

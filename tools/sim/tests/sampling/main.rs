@@ -3,6 +3,8 @@
 mod fleet;
 mod vllm;
 
+use std::env;
+use std::ops::Range;
 use std::time::Duration;
 
 use baton_gateway::{Chat, Prompt};
@@ -16,6 +18,7 @@ use self::vllm::{HANGS_DECODE, HANGS_PREFILL, KILLS_DECODE, KILLS_LATER, KILLS_P
 
 const NODES: [Name; 6] = ["g0", "g1", "g2", "p0", "d0", "d1"];
 const PAIR: [Name; 5] = ["g0", "g1", "p0", "d0", "d1"];
+const LONE: [Name; 4] = ["g0", "p0", "d0", "d1"];
 const SECOND: Duration = Duration::from_secs(1);
 const SEEDS: u64 = 100;
 const HARMLESS: TokenId = TokenId(9);
@@ -51,6 +54,12 @@ fn chat() -> Chat {
 fn with_state(mut chat: Chat) -> Chat {
     chat.sampling.recovery = Recovery::Replay;
     chat
+}
+
+/// `SAMPLING_SEED` is the first of a longer run.
+fn seeds() -> Range<u64> {
+    let first = env::var("SAMPLING_SEED").map(|it| it.parse().unwrap());
+    first.map_or(0..SEEDS, |first| first..first + 10_000)
 }
 
 fn other_decode(name: Name) -> Name {
@@ -96,10 +105,13 @@ impl Fleet {
         self.run(SECOND);
     }
 
+    fn heal(&mut self) {
+        (self.cut_off, self.severed, self.stalled) = Default::default();
+    }
+
     /// Once all has healed.
     fn expect_one_answer(&mut self, seed: u64) {
-        self.cut_off.clear();
-        self.severed.clear();
+        self.heal();
         self.run(5 * SECOND);
         let longest = self.clients.values().map(|it| &it.tokens).max_by_key(|it| it.len()).unwrap();
         assert!(self.clients.values().all(|it| longest.starts_with(&it.tokens)), "seed {seed}");
@@ -287,7 +299,7 @@ fn a_gateway_that_has_restarted_does_not_sample_its_ids_again() {
 
 #[test]
 fn a_lone_gateway_that_has_restarted_finds_its_answers_on_the_workers() {
-    let mut fleet = Fleet::new(&["g0", "p0", "d0", "d1"]);
+    let mut fleet = Fleet::new(&LONE);
     let answer = fleet.whole("g0", &chat()).answer();
     fleet.start("g0");
     fleet.run(SECOND);
@@ -320,12 +332,12 @@ fn a_resume_never_takes_what_a_worker_made_after_its_stream_had_left() {
 }
 
 #[test]
-fn nor_either_of_two_logs_that_no_mark_tells_apart() {
-    let mut fleet = Fleet::new(&["g0", "p0", "d0", "d1"]);
-    let (start, ..) = fleet.across_decodes();
+fn nor_if_only_the_workers_can_tell_the_two_logs_apart() {
+    let mut fleet = Fleet::new(&LONE);
+    let (start, answer, _) = fleet.across_decodes();
     fleet.start("g0");
     fleet.run(SECOND);
-    fleet.rest("g0", &start).assert_failed_with("cannot be continued");
+    assert_eq!(fleet.rest("g0", &start).answer(), answer);
 }
 
 #[test]
@@ -340,8 +352,8 @@ fn an_old_resume_is_refused_when_only_a_decode_that_the_stream_had_left_remember
 }
 
 #[test]
-fn a_decode_forgets_a_stream_that_has_gone_on_elsewhere() {
-    let mut fleet = Fleet::new(&["g0", "p0", "d0", "d1"]);
+fn an_old_resume_is_refused_when_its_stream_has_left_a_draining_decode() {
+    let mut fleet = Fleet::new(&LONE);
     let client = fleet.ask("g0", &chat());
     let start = fleet.read(client, 10);
     let first = fleet.busy_decode();
@@ -349,7 +361,7 @@ fn a_decode_forgets_a_stream_that_has_gone_on_elsewhere() {
     fleet.read(client, 60);
     ["g0", other_decode(first)].into_iter().for_each(|name| fleet.start(name));
     fleet.run(SECOND);
-    fleet.rest("g0", &start).assert_failed_with("cannot be continued");
+    fleet.rest("g0", &start).assert_failed_with(MISSING);
 }
 
 #[test]
@@ -440,6 +452,199 @@ fn and_in_a_pair_goes_on_once_the_other_is_back() {
     fleet.run(50 * SECOND);
     fleet.start("g1");
     fleet.read_all(client).answer();
+}
+
+#[test]
+fn an_old_resume_is_refused_when_all_that_knew_of_a_move_are_lost() {
+    let mut fleet = Fleet::new(&LONE);
+    let (start, answer, last_decode) = fleet.across_decodes();
+    ["g0", last_decode].into_iter().for_each(|name| fleet.start(name));
+    fleet.run(SECOND);
+    assert!(answer.starts_with(&fleet.rest("g0", &start).tokens), "an ID had two answers");
+}
+
+#[test]
+fn a_retry_never_takes_a_stream_whose_tokens_reached_no_gateway() {
+    let mut fleet = Fleet::new(&NODES);
+    let client = fleet.ask("g0", &chat());
+    while ["d0", "d1"].into_iter().all(|it| fleet.vllm(it).requests() == 0) {
+        fleet.run(STEP);
+    }
+    let first = fleet.busy_decode();
+    fleet.unplugged = Some(first);
+    let answer = fleet.read_all(client).answer();
+    ["g0", other_decode(first)].into_iter().for_each(|name| fleet.kill(name));
+    fleet.unplugged = None;
+    fleet.run(5 * SECOND);
+    assert!(answer.starts_with(&fleet.whole("g1", &chat()).tokens), "an ID had two answers");
+}
+
+#[test]
+fn a_log_stays_lent_for_as_long_as_its_prefill_takes() {
+    let mut fleet = Fleet::new(&["g0", "g1", "p0", "d0", "d1", "d2"]);
+    let client = fleet.ask("g0", &chat());
+    fleet.read(client, 10);
+    let first = fleet.busy_decode();
+    let start = fleet.hang_up_after(client, 10);
+    fleet.sever("g0", "g1");
+    fleet.workers.get_mut(first).unwrap().0.drain();
+    fleet.run(SECOND);
+
+    fleet.vllm("p0").is_hung = true;
+    let here = fleet.resume("g0", &start);
+    fleet.run(SECOND * 6 / 5);
+    fleet.sever("g1", fleet.busy_decode());
+    let there = fleet.resume("g1", &start);
+    fleet.run(SECOND / 5);
+    fleet.vllm("p0").is_hung = false;
+    let [here, there] = [here, there].map(|it| fleet.read_all(it).tokens);
+    assert!(here.iter().zip(&there).all(|(one, other)| one == other), "an ID had two answers");
+}
+
+#[test]
+fn a_stream_outlives_its_decode_while_one_of_a_pair_is_away() {
+    let mut fleet = Fleet::new(&PAIR);
+    let client = fleet.ask("g0", &Chat { has_new_id: true, ..chat() });
+    fleet.read(client, 10);
+    fleet.kill("g1");
+    fleet.kill(fleet.busy_decode());
+    assert_eq!(fleet.read_all(client).ending, Some(Ok(())), "a running stream was lost");
+}
+
+#[test]
+fn a_stream_outlives_its_decode_while_every_other_gateway_is_away() {
+    for names in [&NODES[..], &PAIR, &["g0", "g1", "p0", "d0"], &MANY] {
+        let mut fleet = Fleet::new(names);
+        let client = fleet.ask("g0", &Chat { max_tokens: 1000, ..chat() });
+        fleet.read(client, 10);
+        ["g1", "g2"].into_iter().for_each(|name| fleet.kill(name));
+        for fault in 1..5 {
+            fleet.read(client, 200 * fault);
+            fleet.start(fleet.busy_decode());
+        }
+        fleet.read_all(client).answer();
+    }
+}
+
+#[test]
+fn a_stream_outlives_all_of_its_workers_while_one_of_three_gateways_is_away() {
+    let mut fleet = Fleet::new(&NODES);
+    let client = fleet.ask("g0", &chat());
+    fleet.read(client, 10);
+    fleet.kill("g1");
+    ["p0", "d0", "d1"].into_iter().for_each(|name| fleet.start(name));
+    fleet.read_all(client).answer();
+}
+
+#[test]
+fn a_stream_outlives_a_rolling_restart_and_then_its_gateway_or_its_decode() {
+    for is_its_gateway in [true, false] {
+        let mut fleet = Fleet::new(&NODES);
+        let client = fleet.ask("g0", &Chat { max_tokens: 800, ..chat() });
+        fleet.read(client, 10);
+        let decode = fleet.busy_decode();
+        for name in ["g1", "g2", "p0", other_decode(decode)] {
+            fleet.start(name);
+            fleet.run(SECOND * 3 / 2);
+        }
+        let start = fleet.read(client, 0);
+        fleet.kill(if is_its_gateway { "g0" } else { decode });
+        if is_its_gateway { fleet.rest("g1", &start) } else { fleet.read_all(client) }.answer();
+    }
+}
+
+/// The gateway moves the stream, and nothing that it says of that gets out, but to the new decode.
+#[test]
+fn no_token_of_a_moved_stream_is_sent_before_its_witnesses_know() {
+    let mut fleet = Fleet::new(&NODES);
+    let client = fleet.ask("g0", &chat());
+    let start = fleet.read(client, 10);
+    let first = fleet.busy_decode();
+    fleet.sever("g0", first);
+    while fleet.vllm(other_decode(first)).requests() == 0 {
+        fleet.run(STEP);
+        fleet.stalled.extend([("g0", "g1"), ("g0", "g2")]);
+    }
+    fleet.stalled.insert(("g0", "p0"));
+    fleet.run(SECOND / 4);
+    ["g0", other_decode(first)].into_iter().for_each(|name| fleet.kill(name));
+    fleet.rest("g1", &start).answer();
+    fleet.expect_one_answer(0);
+}
+
+/// Any node restarts, and any link breaks or stalls. Once a gateway has restarted, the ID may have
+/// been forgotten, so from then on clients only resume.
+#[test]
+fn whatever_fails_an_id_has_one_answer() {
+    let fleets = [&NODES[..], &PAIR, &LONE, &["g0", "g1", "p0", "p1", "d0", "d1", "d2"]];
+    for seed in seeds() {
+        let names = fleets[seed as usize % fleets.len()];
+        let (mut fleet, mut random) = (Fleet::new(names), SmallRng::seed_from_u64(seed));
+        let gateways = names.iter().filter(|it| it.starts_with('g'));
+        let chat = Chat { max_tokens: random.random_range(20..400), ..chat() };
+        let (mut places, mut may_ask) = (Vec::<Client>::new(), true);
+        let pause_max = random.random_range(2..80);
+        fleet.lag_seed = Some(seed);
+        fleet.ask("g0", &chat);
+        for _ in 0..40 {
+            let gateway = *gateways.clone().choose(&mut random).unwrap();
+            let node = *names.iter().choose(&mut random).unwrap();
+            let client = fleet.clients.keys().copied().choose(&mut random).unwrap();
+            let place = places.iter().filter(|it| !it.tokens.is_empty()).choose(&mut random);
+            match (random.random_range(0..24), place) {
+                (0..2, _) => {
+                    may_ask &= !node.starts_with('g');
+                    fleet.start(node);
+                }
+                (2, _) => fleet.cut_off(node),
+                (3..7, _) => fleet.sever(gateway, node),
+                (7, _) => _ = fleet.stalled.insert((gateway, node)),
+                (8, _) => _ = fleet.stalled.insert((node, gateway)),
+                (9..12, _) => fleet.heal(),
+                (12..14, _) => places.push(fleet.hang_up_after(client, 0)),
+                (14..21, Some(place)) if random.random() => _ = fleet.resume(gateway, place),
+                (21.., _) if may_ask => _ = fleet.ask(gateway, &chat),
+                _ => places.push(fleet.read(client, 0)),
+            }
+            fleet.run(STEP * random.random_range(0..pause_max));
+        }
+        fleet.expect_one_answer(seed);
+    }
+}
+
+/// The client hangs up and resumes, and a node is lost at any point of that.
+#[test]
+fn the_loss_of_one_node_costs_no_answer() {
+    for seed in seeds() {
+        let names = [&NODES[..], &PAIR][seed as usize % 2];
+        let (mut fleet, mut random) = (Fleet::new(names), SmallRng::seed_from_u64(seed));
+        fleet.lag_seed = Some(seed);
+        let first = fleet.ask("g0", &chat());
+        let start = match random.random() {
+            true => fleet.hang_up_after(first, 10),
+            false => fleet.read(first, 10),
+        };
+        let (gateway, other) = if random.random() { ("g0", "g1") } else { ("g1", "g0") };
+        let client = fleet.resume(gateway, &start);
+        fleet.run(STEP * random.random_range(0..40));
+        let victim = *names.iter().choose(&mut random).unwrap();
+        if victim == "p0" || random.random() {
+            fleet.start(victim);
+        } else {
+            fleet.kill(victim);
+        }
+        let mut place =
+            if victim == gateway { fleet.read(client, 0) } else { fleet.read_all(client) };
+        // As a client would, it asks again after a refusal.
+        for _ in 0..2 {
+            if place.ending != Some(Ok(())) {
+                fleet.run(SECOND / 2);
+                place = fleet.rest(if victim == gateway { other } else { gateway }, &place);
+            }
+        }
+        assert_eq!(place.ending, Some(Ok(())), "seed {seed}: {victim}");
+        fleet.expect_one_answer(seed);
+    }
 }
 
 #[test]
@@ -592,7 +797,7 @@ fn a_stream_outlives_three_engines_and_any_number_of_workers() {
 
 #[test]
 fn a_stream_outlives_a_request_that_kills_its_engines() {
-    let mut fleet = Fleet::new(&["g0", "p0", "d0", "d1"]);
+    let mut fleet = Fleet::new(&LONE);
     let client = fleet.ask("g0", &chat());
     fleet.read(client, 10);
     fleet.whole("g0", &chat_of("poison", KILLS_DECODE)).assert_failed_with(HARMFUL);
@@ -653,70 +858,5 @@ fn a_body_that_waits_to_be_parsed_at_a_gateway_that_is_cut_off_is_refused_in_tim
         }
         fleet.run(3 * STEP);
         fleet.clients[&client].assert_failed_with("cut off");
-    }
-}
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "an ID had two answers")]
-    fn an_old_resume_is_refused_when_all_that_knew_of_a_move_are_lost() {
-        let mut fleet = Fleet::new(&["g0", "p0", "d0", "d1"]);
-        let (start, answer, last_decode) = fleet.across_decodes();
-        ["g0", last_decode].into_iter().for_each(|name| fleet.start(name));
-        fleet.run(SECOND);
-        assert!(answer.starts_with(&fleet.rest("g0", &start).tokens), "an ID had two answers");
-    }
-
-    #[test]
-    #[should_panic(expected = "an ID had two answers")]
-    fn a_retry_never_takes_a_stream_whose_tokens_reached_no_gateway() {
-        let mut fleet = Fleet::new(&NODES);
-        let client = fleet.ask("g0", &chat());
-        while ["d0", "d1"].into_iter().all(|it| fleet.vllm(it).requests() == 0) {
-            fleet.run(STEP);
-        }
-        let first = fleet.busy_decode();
-        fleet.unplugged = Some(first);
-        let answer = fleet.read_all(client).answer();
-        ["g0", other_decode(first)].into_iter().for_each(|name| fleet.kill(name));
-        fleet.unplugged = None;
-        fleet.run(5 * SECOND);
-        assert!(answer.starts_with(&fleet.whole("g1", &chat()).tokens), "an ID had two answers");
-    }
-
-    #[test]
-    #[should_panic(expected = "an ID had two answers")]
-    fn a_log_stays_lent_for_as_long_as_its_prefill_takes() {
-        let mut fleet = Fleet::new(&["g0", "g1", "p0", "d0", "d1", "d2"]);
-        let client = fleet.ask("g0", &chat());
-        fleet.read(client, 10);
-        let first = fleet.busy_decode();
-        let start = fleet.hang_up_after(client, 10);
-        fleet.sever("g0", "g1");
-        fleet.workers.get_mut(first).unwrap().0.drain();
-        fleet.run(SECOND);
-
-        fleet.vllm("p0").is_hung = true;
-        let here = fleet.resume("g0", &start);
-        fleet.run(SECOND * 6 / 5);
-        fleet.sever("g1", fleet.busy_decode());
-        let there = fleet.resume("g1", &start);
-        fleet.run(SECOND / 5);
-        fleet.vllm("p0").is_hung = false;
-        let [here, there] = [here, there].map(|it| fleet.read_all(it).tokens);
-        assert!(here.iter().zip(&there).all(|(one, other)| one == other), "an ID had two answers");
-    }
-
-    #[test]
-    #[should_panic(expected = "a running stream was lost")]
-    fn a_stream_outlives_its_decode_while_one_of_a_pair_is_away() {
-        let mut fleet = Fleet::new(&PAIR);
-        let client = fleet.ask("g0", &Chat { has_new_id: true, ..chat() });
-        fleet.read(client, 10);
-        fleet.kill("g1");
-        fleet.kill(fleet.busy_decode());
-        assert_eq!(fleet.read_all(client).ending, Some(Ok(())), "a running stream was lost");
     }
 }

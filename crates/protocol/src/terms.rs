@@ -1,0 +1,217 @@
+//! One ID has one sample, because each *term* of its answer has one successor.
+//!
+//! A term is one gateway's hold on one stream. It names its *witnesses*, which are gateways and workers.
+//! The next term's tokens reach no client until a quorum of those has voted for it. A witness votes once
+//! on each term, and any two quorums share a witness.
+//!
+//! | With the vote of the term's gateway, any one of | Without it, all of |
+//! |---|---|
+//! | its decode | its decode |
+//! | half of the workers | most of the workers |
+//! | most of the gateways, and a worker that is for it or has ended | half of the gateways, or every worker if the term's gateway has ended |
+//!
+//! These are flexible quorums, as in Howard's Paxos. The gateway that has a stream needs no other
+//! gateway to move it, and the burden of proof is on whoever takes it from a silent one.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Life, NodeId};
+
+/// Far more than are cast while one stream runs.
+const VOTES_MAX: usize = 1 << 16;
+
+/// One process. After a restart it would not know how it had voted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Witness {
+    pub node: NodeId,
+    pub life: Life,
+}
+
+/// Of one gateway's, the greater is the later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TermId {
+    pub gateway: Witness,
+    pub serial: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Term {
+    pub id: TermId,
+    /// Its own is the first.
+    pub gateways: Vec<Witness>,
+    /// Its decode is the first.
+    pub workers: Vec<Witness>,
+}
+
+/// The terms that have made a log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lineage {
+    /// An ID that has been forgotten may be used again, for an answer with another first term.
+    pub first: TermId,
+    /// How many came before `elected`.
+    pub earlier: u32,
+    /// The latest that is known to have been elected. The first needs no votes.
+    pub elected: Term,
+    /// Each stands to succeed the one before. Their gateways have left those for good, so anybody may
+    /// collect the votes.
+    pub candidates: Vec<Term>,
+    /// The log is a decode's, which may have run on after its gateway had moved the stream.
+    pub may_be_astray: bool,
+}
+
+/// "Let `to` succeed `from`."
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Motion {
+    pub from: TermId,
+    pub to: TermId,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Ballot {
+    pub life: Life,
+    pub is_for: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stance {
+    For,
+    Against,
+    Silent,
+    /// It will vote no more, and nobody can learn how it had voted.
+    Ended,
+}
+
+/// What a witness has voted.
+#[derive(Default)]
+pub struct Votes {
+    successors: BTreeMap<TermId, TermId>,
+    oldest_first: VecDeque<TermId>,
+    /// Each gateway's latest term on which a vote has been forgotten.
+    forgotten: BTreeMap<NodeId, TermId>,
+}
+
+impl Term {
+    /// Whether a successor is elected.
+    pub fn is_carried(&self, stance: impl Fn(Witness) -> Stance) -> bool {
+        let count = |all: &[Witness], it| all.iter().filter(|&&one| stance(one) == it).count();
+        let [(its_gateway, gateways, all_gateways), (its_decode, workers, all_workers)] =
+            [&self.gateways, &self.workers]
+                .map(|all| (all.first().map(|&it| stance(it)), count(all, Stance::For), all.len()));
+        let has_decode = its_decode == Some(Stance::For);
+        if its_gateway == Some(Stance::For) {
+            let has_a_worker = workers + count(&self.workers, Stance::Ended) > 0;
+            has_decode
+                || 2 * workers >= all_workers
+                || (2 * gateways > all_gateways && has_a_worker)
+        } else {
+            let is_orphaned = its_gateway == Some(Stance::Ended) && workers == all_workers;
+            has_decode && 2 * workers > all_workers && (2 * gateways >= all_gateways || is_orphaned)
+        }
+    }
+}
+
+impl Lineage {
+    pub fn new(first: Term) -> Self {
+        let (earlier, candidates, may_be_astray) = Default::default();
+        Self { first: first.id, earlier, elected: first, candidates, may_be_astray }
+    }
+
+    pub fn latest(&self) -> &Term {
+        self.candidates.last().unwrap_or(&self.elected)
+    }
+
+    /// The new term vouches for the whole log, if it is elected.
+    pub fn succeed_with(&mut self, term: Term) {
+        self.candidates.push(term);
+        self.may_be_astray = false;
+    }
+
+    /// The first candidate has its quorum.
+    pub fn elect(&mut self) {
+        (self.earlier, self.elected) = (self.earlier + 1, self.candidates.remove(0));
+    }
+
+    /// Whether clients may be sent all of its log.
+    pub fn is_settled(&self) -> bool {
+        self.candidates.is_empty() && !self.may_be_astray
+    }
+
+    /// Of two logs of one answer, the greater is the one to go on from.
+    pub fn rank(&self) -> (u32, usize) {
+        (self.earlier, self.candidates.len())
+    }
+
+    pub fn bytes(&self) -> usize {
+        let bytes = |it: &Term| {
+            size_of::<Term>() + size_of_val(&it.gateways[..]) + size_of_val(&it.workers[..])
+        };
+        size_of::<Self>() + self.candidates.iter().chain([&self.elected]).map(bytes).sum::<usize>()
+    }
+}
+
+impl Votes {
+    /// True if it is for the motion. It is against any on which it may have forgotten a vote.
+    pub fn cast(&mut self, Motion { from, to }: Motion) -> bool {
+        if let Some(&successor) = self.successors.get(&from) {
+            return successor == to;
+        } else if self.forgotten.get(&from.gateway.node).is_some_and(|&it| from <= it) {
+            return false;
+        }
+        self.successors.insert(from, to);
+        self.oldest_first.push_back(from);
+        if let Some(oldest) = self.oldest_first.pop_front_if(|_| self.successors.len() > VOTES_MAX)
+        {
+            self.successors.remove(&oldest);
+            let forgotten = self.forgotten.entry(oldest.gateway.node).or_insert(oldest);
+            *forgotten = oldest.max(*forgotten);
+        }
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn witness(node: u64) -> Witness {
+        Witness { node: NodeId(node), life: Life(1) }
+    }
+
+    fn term_id(serial: u64) -> TermId {
+        TermId { gateway: witness(0), serial }
+    }
+
+    /// Each witness is for one of two rivals, and ends before the first's election, before the second's, or never.
+    #[test]
+    fn no_two_successors_are_elected() {
+        for (gateways, all) in (1..=4).flat_map(|it| (it + 1..=7).map(move |all| (it, all))) {
+            let term = Term {
+                id: term_id(0),
+                gateways: (0..gateways).map(witness).collect(),
+                workers: (gateways..all).map(witness).collect(),
+            };
+            for fates in 0..6_u64.pow(all as u32) {
+                let is_elected = |rival| {
+                    term.is_carried(|it| match fates / 6_u64.pow(it.node.0 as u32) % 6 {
+                        fate if fate / 2 <= rival => Stance::Ended,
+                        fate if fate % 2 == rival => Stance::For,
+                        _ => Stance::Against,
+                    })
+                };
+                assert!(!(is_elected(0) && is_elected(1)), "{fates} of {term:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_witness_votes_once_on_a_term_though_it_forgets_how() {
+        let mut votes = Votes::default();
+        let mut cast = |from, to| votes.cast(Motion { from: term_id(from), to: term_id(to) });
+        assert_eq!([cast(0, 1), cast(0, 2), cast(0, 1)], [true, false, true]);
+        assert!((1..=VOTES_MAX as u64).all(|serial| cast(serial, serial + 1)));
+        assert!(!cast(0, 2));
+        assert_eq!(votes.successors.len(), VOTES_MAX);
+    }
+}
