@@ -3,6 +3,9 @@
 //! A request is parsed and admitted in its turn, and every few rounds of the run queue give out one batch
 //! of turns. So a cancel finds the run queue short, however many prompts have come. Tenants share the turns
 //! by deficit round robin, and one whose requests wait too long has its next ones refused unread.
+//!
+//! Refusals take turns too. A client that is refused may come straight back, and a crowd of those would
+//! otherwise wait in the kernel's queues, where nothing can tell a cancel from them.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -25,7 +28,7 @@ const REQUEST_BYTES: usize = 4 << 10;
 /// A tenant is behind once a request of its own has waited this long.
 const DELAY_MAX: Duration = Duration::from_millis(150);
 
-/// A large body may wait as long again for a parser, and `busy` is promised within 2 s.
+/// It may wait as long again for a parser, or to be refused, and `busy` is promised within 2 s.
 pub(crate) const WAIT_MAX: Duration = Duration::from_millis(750);
 
 /// One thread's.
@@ -38,16 +41,22 @@ pub(crate) struct Turns {
 #[derive(Default)]
 struct Queues {
     /// Tenants are keyed hashes, so no client can make them collide.
-    by_tenant: FxHashMap<Tenant, Queue>,
-    order: VecDeque<Tenant>,
+    by_party: FxHashMap<Party, Queue>,
+    order: VecDeque<Party>,
     /// Of the current batch, which lasts until it is used up. So an idle thread seldom makes anyone wait.
     bytes_given: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Party {
+    Tenant(Tenant),
+    Refusals,
 }
 
 #[derive(Default)]
 struct Queue {
     waiters: VecDeque<Waiter>,
-    /// What is left to pay for its last turn. Each pass of the tenants pays for `REQUEST_BYTES`.
+    /// What is left to pay for its last turn. Each pass of the parties pays for `REQUEST_BYTES`.
     bytes_owed: usize,
 }
 
@@ -74,7 +83,8 @@ impl Turns {
     /// Refuses a tenant that is behind. To do so before its body is read costs the least.
     pub(crate) fn check(&self, tenant: Tenant) -> Result<(), Error> {
         let queues = self.queues.lock();
-        let oldest = queues.by_tenant.get(&tenant).and_then(|queue| queue.waiters.front());
+        let oldest =
+            queues.by_party.get(&Party::Tenant(tenant)).and_then(|queue| queue.waiters.front());
         let is_behind = oldest.is_some_and(|waiter| waiter.since.elapsed() > DELAY_MAX);
         if is_behind { Err(Error::BUSY) } else { Ok(()) }
     }
@@ -82,21 +92,30 @@ impl Turns {
     /// Returns in the turn of a request with a body of that size.
     pub(crate) async fn wait(&self, tenant: Tenant, body_bytes: usize) -> Result<(), Error> {
         let bytes = (REQUEST_BYTES + body_bytes).min(BYTES_PER_BATCH);
-        let Some(turn) = self.queues.lock().join(tenant, bytes) else { return Ok(()) };
+        self.wait_as(Party::Tenant(tenant), bytes).await.ok_or(Error::BUSY)
+    }
+
+    /// Returns when a client may be told `busy`.
+    pub(crate) async fn wait_to_refuse(&self) {
+        self.wait_as(Party::Refusals, REQUEST_BYTES).await;
+    }
+
+    async fn wait_as(&self, party: Party, bytes: usize) -> Option<()> {
+        let Some(turn) = self.queues.lock().join(party, bytes) else { return Some(()) };
         self.has_waiters.notify_one();
-        timeout(WAIT_MAX, turn).await.ok().and_then(Result::ok).ok_or(Error::BUSY)
+        timeout(WAIT_MAX, turn).await.ok()?.ok()
     }
 }
 
 impl Queues {
     /// `None` if it is its turn already.
-    fn join(&mut self, tenant: Tenant, bytes: usize) -> Option<oneshot::Receiver<()>> {
+    fn join(&mut self, party: Party, bytes: usize) -> Option<oneshot::Receiver<()>> {
         if self.order.is_empty() && self.bytes_given < BYTES_PER_BATCH {
             self.bytes_given += bytes;
             return None;
         }
-        let queue = self.by_tenant.entry(tenant).or_insert_with(|| {
-            self.order.push_back(tenant);
+        let queue = self.by_party.entry(party).or_insert_with(|| {
+            self.order.push_back(party);
             Queue::default()
         });
         let (turn, receiver) = oneshot::channel();
@@ -107,13 +126,13 @@ impl Queues {
     fn give_turns(&mut self) {
         self.bytes_given = 0;
         while self.bytes_given < BYTES_PER_BATCH
-            && let Some(tenant) = self.order.pop_front()
+            && let Some(party) = self.order.pop_front()
         {
-            let queue = self.by_tenant.get_mut(&tenant).expect("it is in the order");
+            let queue = self.by_party.get_mut(&party).expect("it is in the order");
             queue.bytes_owed = queue.bytes_owed.saturating_sub(REQUEST_BYTES);
             if queue.bytes_owed < REQUEST_BYTES {
                 let Some(Waiter { bytes, turn, .. }) = queue.waiters.pop_front() else {
-                    self.by_tenant.remove(&tenant);
+                    self.by_party.remove(&party);
                     continue;
                 };
                 if turn.send(()).is_ok() {
@@ -121,7 +140,7 @@ impl Queues {
                     self.bytes_given += bytes;
                 }
             }
-            self.order.push_back(tenant);
+            self.order.push_back(party);
         }
     }
 }
@@ -129,7 +148,7 @@ impl Queues {
 #[cfg(test)]
 mod tests {
     use tokio::task::JoinSet;
-    use tokio::time::advance;
+    use tokio::time::{advance, sleep};
 
     use super::*;
 
@@ -158,7 +177,12 @@ mod tests {
     }
 
     fn waiting(turns: &Turns, tenant: Tenant) -> usize {
-        turns.queues.lock().by_tenant.get(&tenant).map_or(0, |queue| queue.waiters.len())
+        turns
+            .queues
+            .lock()
+            .by_party
+            .get(&Party::Tenant(tenant))
+            .map_or(0, |queue| queue.waiters.len())
     }
 
     #[tokio::test(start_paused = true)]
@@ -187,6 +211,23 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_crowd_is_refused_a_batch_at_a_time_and_in_time() {
+        let (turns, began, mut refusals) =
+            (Arc::<Turns>::default(), Instant::now(), JoinSet::new());
+        for turns in std::iter::repeat_n(turns.clone(), 1000) {
+            refusals.spawn(async move {
+                turns.wait_to_refuse().await;
+                began.elapsed()
+            });
+        }
+        sleep(DELAY_MAX).await;
+        turns.queues.lock().give_turns();
+        let times = refusals.join_all().await;
+        let count = |time| times.iter().filter(|it| **it == time).count();
+        assert_eq!([Duration::ZERO, DELAY_MAX, WAIT_MAX].map(count), [32, 32, 936]);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn only_a_tenant_that_is_behind_is_refused_and_nothing_waits_for_long() {
         let (turns, began) = (Arc::<Turns>::default(), Instant::now());
         let requests = ask(&turns, HOG, LONG_BYTES, 100).await;
@@ -198,6 +239,6 @@ mod tests {
 
         turns.queues.lock().give_turns();
         assert_eq!(turns.check(HOG), Ok(()));
-        assert!(turns.queues.lock().by_tenant.is_empty());
+        assert!(turns.queues.lock().by_party.is_empty());
     }
 }
