@@ -12,6 +12,7 @@ We then drew random answers from the grammars of 20,000 random schemas, and foun
 | A `minLength`, a `pattern` or a regex | a special token, counted as its name, which the answer leaves out |
 
 Odd requests showed two more, which a plain vLLM has too. A forced tool call dropped `structured_outputs`. If `bad_words` or `min_tokens` forbade all of `allowed_token_ids`, the answer was token 0.
+And a renderer with another tool parser passed for the same, so a call could come back as plain text. The parsers are now in a renderer's digest (`tests/test_renders.py`).
 
 **The cause.** We had listed the keywords that xgrammar passes over, and trusted it with the rest.
 

@@ -184,6 +184,8 @@ def test_the_stages_may_differ_in_place_memory_and_batching(
         ({}, {"non_causal": True}, "not causal"),
         ({}, {"tokens_per_state": 4}, "not of full attention"),
         ({"weight_transfer_config": WeightTransferConfig()}, {}, "sent to it while it runs"),
+        ({"parallel_config.pipeline_parallel_size": 2}, {}, "pipeline"),
+        ({"parallel_config.decode_context_parallel_size": 2}, {}, "context"),
         ({"model_config.enable_sleep_mode": True}, {}, "sleep mode"),
     ],
 )
@@ -279,6 +281,23 @@ def test_decode_loads_only_a_prompt_that_is_all_tokens(parts: dict[str, Any], lo
     decode, request = connector(changed()), Request("id", [1] * 64, sampling, None, **parts)
     decode.on_new_request(request)
     assert decode.get_num_new_matched_tokens(request, 0)[0] == loaded
+
+
+def test_a_stream_waits_for_as_long_as_one_that_pauses_it_lasts() -> None:
+    def request(id: str, **params: object) -> Request:
+        sampling = SamplingParams(extra_args={"kv_transfer_params": params})
+        decode.on_new_request(it := Request(id, [1] * 64, sampling, None))
+        return it
+
+    def is_waiting(it: Request) -> bool:
+        return decode.get_num_new_matched_tokens(it, 0)[0] is None
+
+    decode = connector(changed())
+    large, unnamed = request("large", baton_stream="1"), request("unnamed")
+    modest = request("modest", baton_stream="2", baton_pauses=["1", None, False])
+    assert [is_waiting(it) for it in (large, unnamed, modest)] == [True, False, False]
+    decode.request_finished(modest, [])
+    assert not is_waiting(large)
 
 
 def test_a_grammar_costs_as_much_when_somebody_has_just_used_it() -> None:

@@ -17,6 +17,7 @@ from starlette.types import Message, Receive, Scope, Send
 from transformers import AutoTokenizer
 from trier import Trier
 from vllm.entrypoints.openai.chat_completion.protocol import ChatCompletionToolsParam
+from vllm.parser.parser_manager import ParserManager
 from vllm.tool_parsers.utils import get_json_schema_from_tools
 
 from baton_kv.renders import render
@@ -92,10 +93,14 @@ def test_an_ordinary_tool_passes(trier: Trier, parser: type | None, parameters: 
 
 @pytest.mark.parametrize(
     "setting",
-    [{"chat_template_content_format": "openai"}, {"exclude_tools_when_tool_choice_none": True}],
+    [
+        {"chat_template_content_format": "openai"},
+        {"exclude_tools_when_tool_choice_none": True},
+        {"parser": ParserManager.get_parser("hermes", enable_auto_tools=True)},
+    ],
     ids=min,
 )
-def test_a_renderer_that_gives_its_template_other_input_has_other_routes(setting: Json) -> None:
+def test_a_renderer_that_reads_or_parses_otherwise_has_other_routes(setting: Json) -> None:
     def prefix(settings: Json) -> str:
         app = mock.Mock()
         app.state.openai_serving_models.model_name.return_value = "model"
@@ -106,5 +111,5 @@ def test_a_renderer_that_gives_its_template_other_input_has_other_routes(setting
 
     tokenizer = AutoTokenizer.from_pretrained(MODEL)
     usual: Json = {"default_chat_template_kwargs": {}, "chat_template_content_format": "auto"}
-    usual |= {"exclude_tools_when_tool_choice_none": False}
+    usual |= {"exclude_tools_when_tool_choice_none": False, "parser": None}
     assert prefix(usual) == prefix(usual) != prefix(usual | setting)
