@@ -185,3 +185,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [An address is not a process](an-address-is-not-a-process.md)
 - [A cancel behind TLS hellos](a-cancel-behind-hellos.md)
 - [Workers that starved their gateway](workers-that-starved-their-gateway.md)
+- [An overfilled queue with no slack](an-overfilled-queue-with-no-slack.md)

@@ -21,6 +21,8 @@ pub type Name = &'static str;
 
 pub struct Fleet {
     pub now: Duration,
+    /// Of the gateways that start from now on.
+    pub objective: TtftObjective,
     members: Vec<Member>,
     gateways: BTreeMap<Name, Gateway>,
     pub workers: BTreeMap<Name, (Worker, Vllm)>,
@@ -72,6 +74,7 @@ impl Fleet {
     pub fn new(names: &[Name]) -> Self {
         let mut fleet = Self {
             now: Duration::ZERO,
+            objective: TtftObjective::default(),
             members: names.iter().map(|name| member(name)).collect(),
             gateways: BTreeMap::new(),
             workers: BTreeMap::new(),
@@ -106,7 +109,7 @@ impl Fleet {
         self.kill(name);
         let me = Member { life: Life(self.next_serial()), ..member(name) };
         let count = self.members.iter().filter(|it| it.role == Role::Gateway).count();
-        let gateway = Gateway::new(me, vllm::MODEL, TtftObjective::default(), &Secret::new(""));
+        let gateway = Gateway::new(me, vllm::MODEL, self.objective, &Secret::new(""));
         let mut gateway = gateway.with_memory(memory_bytes).with_roster(count, false);
         gateway.handle_members(self.now, &self.members);
         self.gateways.insert(name, gateway);

@@ -7,7 +7,7 @@ use std::env;
 use std::ops::Range;
 use std::time::Duration;
 
-use baton_gateway::{Chat, Prompt};
+use baton_gateway::{Chat, Code, Prompt};
 use baton_protocol::{BodyDigest, LOG_LIFETIME, Recovery, RequestKey, Sampling, Tenant, TokenId};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
@@ -820,6 +820,29 @@ fn a_request_that_begins_beside_a_harmful_one_is_not_barred() {
         }
         assert_eq!(fleet.whole("g0", &innocent("3")).ending, Some(Ok(())), "{poison:?}");
     }
+}
+
+#[test]
+fn what_is_admitted_in_overload_is_served_though_the_engine_slows_down() {
+    let mut fleet = Fleet::new(&["g0", "p0", "d0"]);
+    fleet.objective.base = SECOND * 13 / 4;
+    fleet.start("g0");
+    fleet.start_worker("p0", Vllm::with_pass_time(SECOND / 4));
+    fleet.run(5 * SECOND);
+    let mut ask = |number: u32| {
+        // The first tenant fills the queue, and then others overfill it.
+        let tenant = Tenant::named(&[if number % 100 < 70 { 0 } else { number as u8 % 4 }]);
+        let key = RequestKey::new(tenant, &number.to_string());
+        let id = fleet.ask("g0", &Chat { tenant, key, has_new_id: true, max_tokens: 2, ..chat() });
+        fleet.run(SECOND / 20);
+        fleet.vllm("p0").pass_time = if number % 200 < 90 { SECOND / 4 } else { SECOND * 5 / 16 };
+        id
+    };
+    let clients = Vec::from_iter((0..600).map(&mut ask));
+    let endings = Vec::from_iter(clients.into_iter().flat_map(|it| fleet.read_all(it).ending));
+    assert!(endings.iter().filter(|it| it.is_ok()).count() > 100);
+    let errors = endings.iter().filter_map(|it| it.as_ref().err());
+    assert_eq!(errors.filter(|it| it.code != Code::Busy).count(), 0);
 }
 
 #[test]

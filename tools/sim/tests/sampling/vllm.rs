@@ -26,6 +26,9 @@ pub struct Vllm {
     pub is_repeatable: bool,
     pub is_dead: bool,
     pub is_hung: bool,
+    /// For each prompt in turn. With none, all are done in a step.
+    pub pass_time: Duration,
+    pass_ends_at: Duration,
     jobs: BTreeMap<Job, Work>,
 }
 
@@ -41,14 +44,19 @@ impl Vllm {
         Self { weights, ..Self::default() }
     }
 
+    pub fn with_pass_time(pass_time: Duration) -> Self {
+        Self { pass_time, ..Self::default() }
+    }
+
     pub fn engine(&self) -> Engine {
+        let one = self.pass_time.max(STEP);
         Engine {
             identity: MODEL.into(),
             layout: self.weights.to_string().into(),
             pool_tokens: 100_000,
             block_tokens: 16,
             streams_max: 256,
-            cost: Cost::through(STEP, 101, 2 * STEP),
+            cost: Cost::through(one, 101, 2 * one),
         }
     }
 
@@ -89,8 +97,15 @@ impl Vllm {
         } else if self.is_hung {
             return;
         }
+        if self.jobs.is_empty() {
+            self.pass_ends_at = now + self.pass_time;
+        }
         self.jobs.retain(|&job, Work { tokens, tokens_left, random }| {
             let Some(left) = tokens_left else {
+                if now < self.pass_ends_at {
+                    return true;
+                }
+                self.pass_ends_at = now + self.pass_time;
                 worker.handle(now, job, Event::Staged { cached_tokens: 0, handle: "{}".into() });
                 return false;
             };
