@@ -173,6 +173,9 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A fence that waited for nobody](a-fence-that-waited-for-nobody.md)
 - [A share measured in connections](a-share-measured-in-connections.md)
 - [Only one hog gave way](only-one-hog-gave-way.md)
+- [Pages that prompts had](pages-that-prompts-had.md)
+- [Shares that added up to six steps](shares-that-added-up.md)
+- [A stream that was still there](a-stream-that-was-still-there.md)
 - [A tag out of bounds](a-tag-out-of-bounds.md)
 - [A grammar wider than its schema](a-grammar-wider-than-its-schema.md)
 - [A floor for every tenant](a-floor-for-every-tenant.md)

@@ -309,3 +309,12 @@ An independent check gave these verdicts on two tests that try again.
 |---|---|
 | `a_cancel_ends_a_request_that_waits_to_be_parsed` | Yes. With the early claim taken out it fails, in every try of its minute. It would pass a fix that worked only now and then, but the simulator's tests of that claim have no such slack |
 | `a_gateway_starts_under_a_name…` | Yes for a census that is missing or wrong: with its answers dropped, it fails. A second start is what the gateway's own error asks for, and the life that it ends with must still be exact |
+
+### Pools, and a gateway's health
+
+| Change | Why |
+|---|---|
+| `streams_that_outgrow_a_pool_are_slowed_and_not_stopped`, an expected failure, is replaced | It forbade a pause that the promise allows. The new test has the same pool and streams, of one tenant and of two. All must end whole, and a modest tenant's streams beside them must not pause |
+| `a_hogs_stream_makes_a_token_before_it_is_preempted_for_another` expects `NoRoomYet` for `NoRoom` | That refusal has a name of its own now |
+| `a_gateways_health_fails_if_no_nic_can_be_reached` became a direct test | It waits for the gateway's reason, which must not pass meanwhile, with fixed and elastic roles. Its control is a sound worker that joins, and a real request |
+| `a_thawed_decodes_tokens_add_nothing` waits for two words or more, and not for exactly two | The stream is now taken back, with several tokens at once. The old link's frames still come after that, and the answer must be right |

@@ -16,4 +16,4 @@ While one waits for pages no new prompt gets any, as at decode.
 **Cost.** New requests get `busy` while streams catch up. A heavy hitter's stream can still wait 6 s or more for its turn. With no fault nothing changes: `baton sim --seed 7` has the goodput of 1073c16 to the last digit
 at `--load 1.55`, at `--load 3`, with `--pages 18000 --load 1.3`, and with one prefill worker for eight that decode.
 
-**Still open.** The room is saved from every tenant, so one tenant's long streams keep a modest one out until they all have their pages. That is a [known issue](../docs/known-issues.md#unfair-refusals).
+At first the room was saved from every tenant, which [kept a modest one out](pages-that-prompts-had.md).

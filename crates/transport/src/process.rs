@@ -18,10 +18,11 @@ use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 
-use crate::nic_shell::{Completion, NicShell};
+use crate::nic_shell::{Completion, NicShell, machine_time};
 use crate::queue_pair::{QueuePair, Side};
 use crate::receive::Receiver;
 use crate::threads::socket_thread;
+use crate::verbs::Event;
 use crate::wire::Terms;
 use crate::{Encryption, FaultyNic, FenceKind, Nic, SharedMemory, reload};
 
@@ -90,6 +91,10 @@ fn echo(mut owner: UnixStream) -> io::Result<()> {
 async fn serve_sender(connection: Connection, terms: Terms, table: Driver<NicShell>) -> io::Error {
     let (breaker, broken) = oneshot::channel();
     let number = table.with(|shell, _| {
+        if shell.connections_opened == 0 {
+            shell.queues.post(&Completion::Event(machine_time(), Event::Reached));
+            shell.queues.notify();
+        }
         shell.connections_opened += 1;
         shell.connections.insert(shell.connections_opened, breaker);
         shell.connections_opened

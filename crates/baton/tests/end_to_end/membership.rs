@@ -228,6 +228,36 @@ fn a_workers_health_fails_if_its_nic_is_not_at_the_advertised_address() {
     lost.assert_unready("check --nic-advertise");
 }
 
+/// A worker that is elastic can decode, but is given nothing while one that was started for it seems to.
+#[test]
+fn a_gateways_health_fails_if_no_nic_can_be_reached() {
+    for roles in ["fixed", "elastic"] {
+        let [etcd] = Etcd::cluster();
+        let node = |flags: &str| Lone::start(&format!("{flags} --roles {roles} {}", etcd.flags()));
+        let nowhere = format!("{}:1", own_loopback());
+        let (prefill, lost) = (node("prefill"), node(&format!("decode --nic-advertise {nowhere}")));
+        let gateway = Lone::start(&format!("gateway {}", etcd.flags()));
+        let is_ready = || prefill.status().is_ok_and(|it| it["ready"] == true);
+        wait_until("the sound worker to be ready", is_ready);
+        lost.assert_unready("check --nic-advertise");
+        gateway.assert_unready(&format!("none has reached the NIC at {nowhere}"));
+
+        let _sound = node("decode");
+        gateway.ready_api().assert_answers(&Chat::new(1, 2));
+    }
+}
+
+#[test]
+fn a_workers_health_fails_if_it_advertises_another_workers_nic() {
+    let [etcd] = Etcd::cluster();
+    let node = |flags: &str| Lone::start(&format!("{flags} --roles fixed {}", etcd.flags()));
+    let (gateway, _prefill) = (Lone::start(&format!("gateway {}", etcd.flags())), node("prefill"));
+    let sound = node("decode");
+    gateway.ready_api();
+    let twin = node(&format!("decode --nic-advertise {}", sound.address("nic")));
+    twin.assert_unready("check --nic-advertise");
+}
+
 #[test]
 fn a_node_with_other_pages_or_another_secret_is_never_ready_and_says_why() {
     let [etcd] = Etcd::cluster();

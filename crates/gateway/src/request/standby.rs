@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use baton_protocol::{AttemptId, NodeId, Recovery};
+use baton_protocol::{AttemptId, NodeId, Priority, Recovery};
 
 use super::{Context, Request, State, Stream};
 use crate::LinkId;
@@ -33,6 +33,13 @@ impl Request {
     }
 
     pub(crate) fn handle_links_lost(&mut self, context: &mut Context, lost: &BTreeSet<NodeId>) {
+        let mut streams = self.details.standby.into_iter().chain(self.stream());
+        if let Some(stream) = streams.find(|it| lost.contains(&it.decode.node))
+            && self.priority == Priority::Running
+            && !self.is_sampled()
+        {
+            self.details.parked_on = Some(stream.decode.node);
+        }
         if self.stands_by_on(lost) {
             self.end_standby(context);
         }
@@ -60,7 +67,9 @@ impl Request {
     fn leave_workers(&mut self, context: &mut Context, nodes: &BTreeSet<NodeId>) {
         match self.state {
             _ if !self.attempt_uses(nodes) => {}
-            State::Recalling(_) => self.give_up_adoption(context),
+            State::Recalling(_) if self.details.parked_on.is_none() => {
+                self.give_up_adoption(context)
+            }
             _ => self.retry_after_fault(context),
         }
     }

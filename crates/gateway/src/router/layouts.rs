@@ -1,25 +1,35 @@
 //! Which workers can be used at all. Pages go only between workers with the same layout and encryption, so each
 //! such group needs a worker for each stage. A worker calls nobody, and has to be told.
+//!
+//! Pages take another path than calls do, so a worker counts as able to decode only once another has
+//! reached its NIC. That is asked once in its life: proxies act on `/health`, so a fault must not fail it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use baton_protocol::{Call, Role};
+use baton_protocol::{Call, NodeId, Role};
 
 use super::Router;
 use super::choice::WorkerLink;
+use super::worker::Worker;
+use crate::links::Link;
 
 /// The workers that can exchange pages.
 #[derive(Default)]
 struct Group {
     workers: usize,
     can_prefill: bool,
-    can_decode: bool,
+    /// Of the best of those that can decode: whether it does so now, and whether it has been reached.
+    best_decode: Option<(bool, bool)>,
 }
 
 impl Group {
+    fn has_both_stages(&self) -> bool {
+        self.workers >= 2 && self.can_prefill && self.best_decode.is_some()
+    }
+
     fn can_serve(&self) -> bool {
-        self.workers >= 2 && self.can_prefill && self.can_decode
+        self.has_both_stages() && self.best_decode.is_some_and(|(_, is_reached)| is_reached)
     }
 }
 
@@ -36,7 +46,10 @@ impl Router {
             .groups()
             .into_iter()
             .map(|(layout, it)| format!(", {} linked with {layout}", it.workers));
-        format!("{listed} listed{}", String::from_iter(linked))
+        let unreached = self.links.iter().filter(|it| it.takes_work());
+        let unreached = unreached.filter_map(|it| it.node.unreached_nic.as_ref()).take(1);
+        let unreached = unreached.map(|nic| format!("; none has reached the NIC at {nic}"));
+        format!("{listed} listed{}", String::from_iter(linked.chain(unreached)))
     }
 
     /// Tells each worker for which the verdict has changed.
@@ -47,14 +60,48 @@ impl Router {
             let own = info.describe_pages();
             let others = groups.keys().filter(|it| **it != own);
             let others = others.map(|it| format!("; others have {it}"));
-            let verdict = groups[&own].can_serve().then_some(()).ok_or_else(|| {
-                format!("no worker for the other stage has {own}{}", String::from_iter(others))
-            });
+            let verdict = match &link.node.unreached_nic {
+                _ if !groups[&own].has_both_stages() => Err(format!(
+                    "no worker for the other stage has {own}{}",
+                    String::from_iter(others)
+                )),
+                Some(nic) => Err(format!(
+                    "no other worker has reached its NIC at {nic}: check --nic-advertise, and \
+                     any firewall"
+                )),
+                None => Ok(()),
+            };
             if link.node.verdict.replace(verdict.clone()).as_ref() != Some(&verdict) {
                 changed.push((link.id, verdict));
             }
         }
         changed.into_iter().for_each(|(link, it)| self.links.tell(link, Call::Verdict(it)));
+    }
+
+    pub(super) fn have_nics_dialled(&mut self) {
+        self.nic_rounds += 1;
+        let unreached = self.links.iter().filter(|it| it.node.unreached_nic.is_some());
+        Vec::from_iter(unreached.map(|it| it.id.node))
+            .into_iter()
+            .for_each(|node| self.have_nic_dialled(node));
+    }
+
+    /// By each worker in turn that might send it pages, if none has reached it yet.
+    pub(super) fn have_nic_dialled(&mut self, node: NodeId) {
+        let Some(Link { node: Worker { unreached_nic: Some(nic), info: Some(info), .. }, .. }) =
+            self.links.get(node).filter(|it| it.takes_work())
+        else {
+            return;
+        };
+        let senders = Vec::from_iter(self.links.iter().filter(|it| {
+            let is_like = it.node.info.as_ref().is_some_and(|its| its.can_send_to(info));
+            let may_send = can_do(it, Role::Prefill) || info.capabilities.is_elastic;
+            it.id.node != node && it.takes_work() && is_like && may_send
+        }));
+        let turn = self.nic_rounds.wrapping_add((node.0 ^ self.me.0) as usize);
+        if let Some(place) = turn.checked_rem(senders.len()) {
+            self.links.tell(senders[place].id, Call::DialNic(nic.clone()));
+        }
     }
 
     fn groups(&self) -> BTreeMap<Arc<str>, Group> {
@@ -63,9 +110,16 @@ impl Router {
             let Some(info) = &link.node.info else { continue };
             let group = groups.entry(info.describe_pages()).or_default();
             group.workers += 1;
-            group.can_prefill |= link.is_elastic() || link.member.role == Role::Prefill;
-            group.can_decode |= link.is_elastic() || link.member.role == Role::Decode;
+            group.can_prefill |= can_do(link, Role::Prefill);
+            if can_do(link, Role::Decode) {
+                let decode = (link.stage() == Role::Decode, link.node.unreached_nic.is_none());
+                group.best_decode = group.best_decode.max(Some(decode));
+            }
         }
         groups
     }
+}
+
+fn can_do(link: &Link<Worker>, stage: Role) -> bool {
+    link.is_elastic() || link.member.role == stage
 }

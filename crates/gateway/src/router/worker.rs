@@ -1,5 +1,6 @@
 //! What this gateway believes about one worker.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::{ItlObjective, Load, Priority, Refusal, WorkerInfo};
@@ -23,6 +24,8 @@ pub(super) struct Worker {
     pub(super) info: Option<WorkerInfo>,
     /// The last verdict sent on that link: whether this gateway can use it, or why not.
     pub(super) verdict: Option<Result<(), String>>,
+    /// Its NIC's address, until another worker has reached it there.
+    pub(super) unreached_nic: Option<Arc<str>>,
     pub(super) load: WorkerLoad,
     pub(super) health: Health,
     /// Attempts of ours that depend on it, and those among them that have no token yet.
@@ -31,6 +34,8 @@ pub(super) struct Worker {
     pub(super) window: Window,
     /// When it last took or refused an attempt. Unlike its tokens, that shows that it hears us.
     pub(super) answered_at: Duration,
+    /// When a link to it last went down.
+    pub(super) lost_at: Duration,
     /// No move from it begins before this.
     pub(super) keeps_streams_until: Duration,
     /// It does the stage that it was not started for.
@@ -184,7 +189,7 @@ impl Refusals {
         match refusal {
             Refusal::OverShare => self.over_share_until = until,
             Refusal::Busy => self.refusal = Some(LastRefusal { until, priority, from_tokens: 0 }),
-            Refusal::NoRoom | Refusal::NoTime | Refusal::SlowPath => {
+            Refusal::NoRoom | Refusal::NoRoomYet | Refusal::NoTime | Refusal::SlowPath => {
                 self.refusal = Some(LastRefusal { until, priority, from_tokens: tokens })
             }
             Refusal::TooLarge | Refusal::Gone => return,

@@ -145,10 +145,15 @@ impl Batch {
         }
     }
 
-    /// A stream is slowed, and never paused: it has a step now and then, room or no room.
-    pub(super) fn release_overdue(&mut self, now: Duration) {
-        let held_back_max = self.objective.0 * HELD_BACK_MAX;
-        while self.held.front().is_some_and(|(since, _)| now - *since >= held_back_max) {
+    /// A stream is slowed, and never paused: it has a step now and then, room or no room. But only
+    /// `work_max` of them have one together, or many that are held back would slow all the rest.
+    pub(super) fn release_overdue(&mut self, now: Duration, work_max: Duration) {
+        let (held_back_max, mut work) = (self.objective.0 * HELD_BACK_MAX, Duration::ZERO);
+        while let Some((since, stream)) = self.held.front()
+            && now - *since >= held_back_max
+            && work < work_max
+        {
+            work += stream.work();
             self.release(now);
         }
     }

@@ -3,6 +3,7 @@
 mod admission;
 mod backlog;
 mod fetch;
+mod pages;
 mod passes;
 mod queue;
 

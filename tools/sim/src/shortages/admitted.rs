@@ -2,15 +2,19 @@
 
 use std::time::Duration;
 
-use baton_lab::record::Record;
+use baton_lab::record::{Fate, Record};
 use baton_lab::traffic::Tenant;
+use baton_transport::FaultKind;
 
-use super::{Ask, DECODE, ENDLESS, HOG, MODEST, ask, every, fleet};
+use super::{Ask, DECODE, ENDLESS, GATEWAY, HOG, MODEST, ask, every, fleet};
 use crate::Scenario;
 use crate::faults::Harm;
 
 /// Time enough to prefill the longest stream again, three times over.
 const PAUSE_MAX: Duration = Duration::from_secs(10);
+
+/// Between two tokens of a stream that is good.
+const GAP_MAX: Duration = Duration::from_millis(500);
 
 /// The decode worker is killed, and is back at once.
 fn assert_streams_go_on(scenario: Scenario, killed_at_ms: u64) {
@@ -73,15 +77,43 @@ fn a_stream_that_outgrows_prefills_pool_does_not_fail() {
     assert_eq!(failure(16), None, "an admitted stream failed for a full pool");
 }
 
-mod known_issues {
-    use super::*;
-
-    /// The pool holds either whole, and one waits until the other has ended.
-    #[test]
-    #[should_panic(expected = "a stream stood still")]
-    fn streams_that_outgrow_a_pool_are_slowed_and_not_stopped() {
-        let records = fleet(200).sending(HOG, ask(1000, 2000), [500, 600]).until(100_000);
-        let pause = records.longest_pause(HOG);
-        assert!(pause < PAUSE_MAX, "a stream stood still for {pause:?}");
+/// The pool holds any one of the long streams whole, and no two.
+#[test]
+fn streams_that_outgrow_a_pool_all_end_whole_and_pause_no_tenant_within_its_share() {
+    for hogs in [[HOG, HOG], [HOG, Tenant(2)]] {
+        let records = fleet(200)
+            .sending(hogs[0], ask(1000, 2000), [500])
+            .sending(hogs[1], ask(1000, 2000), [600])
+            .sending(MODEST, ask(20, 600), [5000])
+            .sending(MODEST, ask(20, 20), every(2000, 20_000..60_000))
+            .until(100_000);
+        let pause = records.longest_pause(HOG).max(records.longest_pause(hogs[1]));
+        assert!(pause > GAP_MAX, "the pool was not outgrown");
+        assert!(records.0.iter().all(|it| it.fate() == Fate::Complete), "a stream did not end");
+        let pause = records.longest_pause(MODEST);
+        assert!(pause < GAP_MAX, "a modest tenant's stream stood still for {pause:?}");
     }
+}
+
+#[test]
+fn a_stream_whose_link_breaks_while_writes_are_held_goes_on_where_it_is() {
+    let hold = Harm::Nic { decode: DECODE, kind: FaultKind::HoldWrites, up_to_ms: None };
+    let mut scenario = fleet(6000)
+        .sending(MODEST, ask(500, ENDLESS), every(10, 500..700))
+        .with(2000..12_000, hold);
+    for at_ms in every(1000, 4000..10_000) {
+        scenario = scenario.with(at_ms..at_ms + 1, Harm::Reset(DECODE));
+    }
+    let pause = scenario.until(14_000).longest_pause(MODEST);
+    assert!(pause < GAP_MAX, "a stream stood still for {pause:?}");
+}
+
+/// The link to decode lasts for half a second on average.
+#[test]
+fn streams_go_on_while_flipped_bits_keep_breaking_their_links() {
+    let scenario = fleet(40_000)
+        .sending(MODEST, ask(20_000, ENDLESS), every(300, 500..3500))
+        .with(5000..25_000, Harm::FlipBits { node: GATEWAY, one_in: 50 });
+    let pause = scenario.until(26_000).longest_pause(MODEST);
+    assert!(pause < 4 * GAP_MAX, "a stream stood still for {pause:?}");
 }

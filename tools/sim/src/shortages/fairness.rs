@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use baton_lab::record::Record;
 use baton_lab::traffic::{CancelBy, Conduct, Tenant};
 use baton_model::PAGE_TOKENS;
 use baton_transport::FenceKind;
@@ -17,11 +18,30 @@ fn assert_served(control_percent: usize, percent: usize) {
     assert!(percent >= 90, "a modest tenant was kept out: {percent}% were served");
 }
 
+const PAGES: u32 = 6000;
+
 /// A hog keeps sending prompts of that share of a pool.
-fn beside_prompts_of(percent: u32, until_ms: u64) -> Scenario {
-    const PAGES: u32 = 6000;
-    let prompt = PAGES * PAGE_TOKENS as u32 * percent / 100 - 1;
-    fleet(PAGES).sending(HOG, ask(prompt, 1), every(50, 500..until_ms))
+fn beside_prompts_of(percent: u32, pages: u32, until_ms: u64) -> Scenario {
+    let prompt = pages * PAGE_TOKENS as u32 * percent / 100 - 1;
+    fleet(pages).sending(HOG, ask(prompt, 1), every(50, 500..until_ms))
+}
+
+/// Each newcomer asks once, after the last has been forgotten.
+fn newcomers_served(scenario: Scenario, prompt: u32) -> usize {
+    let records = scenario.sending(MODEST, ask(prompt, 2), every(4300, 2005..19_000)).until(21_000);
+    let failure = records.of(HOG).find_map(Record::failure);
+    assert_eq!(failure, None, "an admitted request failed with no fault");
+    records.served(MODEST, 0)
+}
+
+/// Twenty streams of 60,000 tokens, dealt among the hogs, lose their decode worker at 22 s.
+fn after_a_loss(hogs: u32, prefill_pages: u32) -> Scenario {
+    let mut scenario = fleet(100_000).with(22_000..22_100, Harm::Kill(DECODE));
+    scenario.setup.prefill_pages = prefill_pages;
+    for (hog, at_ms) in (1..=hogs).cycle().zip(every(1000, 500..20_000)) {
+        scenario = scenario.sending(Tenant(hog), ask(60_000, ENDLESS), [at_ms]);
+    }
+    scenario
 }
 
 /// Each transfer takes over a second, and each hang-up leaves a ticket that no sender will end.
@@ -98,7 +118,7 @@ fn a_paused_stream_keeps_nobody_out_of_an_idle_pool() {
 #[test]
 fn prompts_as_long_as_a_pool_keep_nobody_out() {
     let served = |percent| {
-        beside_prompts_of(percent, 7000)
+        beside_prompts_of(percent, PAGES, 7000)
             .sending(MODEST, ask(200, 2), every(250, 2005..7000))
             .until(9000)
             .served(MODEST, 0)
@@ -106,34 +126,57 @@ fn prompts_as_long_as_a_pool_keep_nobody_out() {
     assert_served(served(90), served(100));
 }
 
+#[test]
+fn pools_that_prompts_have_filled_make_room_for_a_newcomer() {
+    let served = |percent| newcomers_served(beside_prompts_of(percent, PAGES, 19_000), 200);
+    assert_served(served(90), served(100));
+}
+
+#[test]
+fn one_pool_that_prompts_have_filled_makes_room_for_a_long_newcomer() {
+    let served = |percent, prefill_pages, decode_pages| {
+        let mut scenario = beside_prompts_of(percent, PAGES, 19_000);
+        (scenario.setup.prefill_pages, scenario.setup.decode_pages) = (prefill_pages, decode_pages);
+        newcomers_served(scenario, 20_000)
+    };
+    let control = served(50, PAGES, PAGES);
+    assert_served(control, served(100, PAGES, 10 * PAGES));
+    assert_served(control, served(100, 10 * PAGES, PAGES));
+}
+
+/// In the control, prefill has pages for all of them at once.
+#[test]
+fn streams_that_wait_for_prefills_pages_keep_no_other_tenant_out() {
+    let served = |hogs, prefill_pages| {
+        after_a_loss(hogs, prefill_pages)
+            .sending(MODEST, ask(20, 2), every(300, 24_000..30_000))
+            .until(32_000)
+            .served(MODEST, 0)
+    };
+    let control = served(1, 100_000);
+    [1, 8].into_iter().for_each(|hogs| assert_served(control, served(hogs, 5000)));
+}
+
+/// Neither fits beside the other.
+#[test]
+fn long_streams_and_a_modest_tenants_prompts_take_turns_at_prefills_pages() {
+    let records = after_a_loss(1, 4400)
+        .sending(MODEST, ask(12_000, 2), every(900, 24_000..44_000))
+        .until(46_000);
+    let served = records.served(MODEST, 0);
+    assert!(served >= 90, "a modest tenant was kept out: {served}% were served");
+    let pause = records.longest_pause(HOG);
+    assert!(pause < Duration::from_secs(20), "a stream waited behind new prompts for {pause:?}");
+}
+
 mod known_issues {
     use super::*;
 
-    /// Each newcomer asks once, after the last has been forgotten.
+    /// Each of these prompts takes 5 s, and `busy` must come within 2.
     #[test]
     #[should_panic(expected = "a modest tenant was kept out")]
-    fn pools_that_prompts_have_filled_make_room_for_a_newcomer() {
-        let served = |percent| {
-            beside_prompts_of(percent, 19_000)
-                .sending(MODEST, ask(200, 2), every(4300, 2005..19_000))
-                .until(21_000)
-                .served(MODEST, 0)
-        };
+    fn a_pool_that_one_very_long_prompt_has_filled_makes_room_for_a_newcomer() {
+        let served = |percent| newcomers_served(beside_prompts_of(percent, 16_000, 19_000), 200);
         assert_served(served(90), served(100));
-    }
-
-    /// Their decode worker is killed. In the control, prefill has pages for all of them at once.
-    #[test]
-    #[should_panic(expected = "a modest tenant was kept out")]
-    fn streams_that_wait_for_prefills_pages_keep_no_other_tenant_out() {
-        let served = |prefill_pages| {
-            let mut scenario = fleet(100_000)
-                .sending(HOG, ask(60_000, ENDLESS), every(1000, 500..20_000))
-                .with(22_000..22_100, Harm::Kill(DECODE))
-                .sending(MODEST, ask(20, 2), every(300, 24_000..30_000));
-            scenario.setup.prefill_pages = prefill_pages;
-            scenario.until(32_000).served(MODEST, 0)
-        };
-        assert_served(served(100_000), served(5000));
     }
 }

@@ -14,6 +14,7 @@ use baton_lab::traffic::{Conduct, Part, Plan, PlanId, Tenant};
 use crate::Scenario;
 use crate::ids::ProcessId;
 
+const GATEWAY: ProcessId = ProcessId(0);
 const PREFILL: ProcessId = ProcessId(1);
 const DECODE: ProcessId = ProcessId(2);
 

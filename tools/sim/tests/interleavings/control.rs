@@ -96,7 +96,7 @@ fn a_thawed_decodes_tokens_add_nothing() {
         rig.run_ms(100);
         let frozen = rig.intercept(Lane::From(Role::Decode));
         rig.break_link(Role::Decode);
-        rig.run_until(|rig| rig.answers[&client].words.len() == 2);
+        rig.run_until(|rig| rig.answers[&client].words.len() >= 2);
         rig.send(frozen);
         rig.finish(&[client]);
     });

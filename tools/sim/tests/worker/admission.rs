@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use baton_model::Profile;
 use baton_protocol::{
-    AttemptId, Call, Failure, ItlObjective, Prefill, Priority, Refusal, Reply, Role, Tenant,
+    AttemptId, Call, Failure, ItlObjective, Prefill, Priority, Refusal, Reply, Reserve, Role,
+    Tenant,
 };
-use baton_sim::rig::{Solo, order, worker_settings};
+use baton_sim::rig::{Solo, order, sealed_pages, worker_settings};
 use baton_transport::send::ConnectionId;
 use baton_worker::{Settings, Worker};
 
@@ -77,6 +78,34 @@ fn tenants_that_have_overfilled_a_step_keep_no_other_out() {
     }
 }
 
+/// Each takes what is an equal share when it comes, and together those are several steps' worth.
+#[test]
+fn small_tenants_that_come_in_turn_do_not_slow_one_that_is_within_its_share() {
+    for (tenants, prompt_tokens) in [(250, 1), (100, 16_000)] {
+        let mut decode = worker(Role::Decode, 40_000);
+        let bystander = Request::new(0, 1, 9000);
+        assert_eq!(bystander.send_to(&mut decode), None);
+        let like = Request::new(1, prompt_tokens, 9000);
+        let (pages, like, mut admitted) = (sealed_pages(&like.prompt), like.reservation(), 0);
+        for tenant in (1..=tenants).map(|number| Tenant([number; 16])) {
+            let before = admitted;
+            let next = |last| Reserve { attempt: AttemptId(last + 1), tenant, ..like.clone() };
+            while decode.reserve(GATEWAY, next(admitted), &pages).is_none() {
+                admitted += 1;
+                decode.run_ms(0);
+            }
+            assert!(admitted > before, "a tenant was kept out");
+            decode.run_ms(20);
+        }
+        decode.run_ms(1000);
+        decode.replies.clear();
+        decode.run_ms(4000);
+        let gap_ms = |number| 4000 / decode.tokens(AttemptId(number)).len().max(1);
+        assert!(gap_ms(0) < 80, "the bystander's tokens were {} ms apart", gap_ms(0));
+        assert!((1..=admitted).step_by(7).all(|it| gap_ms(it) < 1000), "a stream was paused");
+    }
+}
+
 /// Tenant 0 sends two fifths of the requests, 1 and 2 a fifth each, and 3 and 4 half an equal share.
 fn skewed(number: u64) -> Request {
     let tenant = [0, 1, 0, 2, 3, 0, 4, 1, 0, 2][number as usize % 10];
@@ -126,10 +155,21 @@ fn a_hogs_stream_makes_a_token_before_it_is_preempted_for_another() {
     assert_eq!(hogs.send_to(&mut decode), None);
     decode.run_ms(1);
     let bystander = Request::new(2, 16 * 10, 10);
-    assert_eq!(bystander.send_to(&mut decode), Some(Refusal::NoRoom));
+    assert_eq!(bystander.send_to(&mut decode), Some(Refusal::NoRoomYet));
     decode.run_ms(25);
     assert_eq!(bystander.send_to(&mut decode), None);
     assert_eq!(decode.tokens(hogs.attempt()).len(), 1);
+}
+
+#[test]
+fn an_idle_pool_is_not_kept_for_a_tenant_that_has_gone() {
+    let mut decode = worker(Role::Decode, 16);
+    assert_eq!(Request::new(1, 16 * 6, 1).send_to(&mut decode), None);
+    let long = Request { tenant: HOG, ..Request::new(2, 16 * 11, 1) };
+    decode.run_ms(500);
+    assert_eq!(long.send_to(&mut decode), Some(Refusal::OverShare));
+    decode.run_ms(500);
+    assert_eq!(long.send_to(&mut decode), None);
 }
 
 /// A gateway would take no room to mean that there is none for anyone.

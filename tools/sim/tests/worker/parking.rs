@@ -1,8 +1,8 @@
 //! Streams that outlive their gateways.
 
 use baton_protocol::{
-    Adopt, AttemptId, BodyDigest, Call, Failure, Member, Reply, RequestKey, Reserve, Role,
-    SealedLog, TokenId,
+    Adopt, AttemptId, BodyDigest, Call, CallerId, Failure, Member, Reply, RequestKey, Reserve,
+    Role, SealedLog, TokenId,
 };
 use baton_sim::rig::{Solo, sealed_pages};
 
@@ -49,6 +49,20 @@ fn a_stream_is_taken_from_a_gateway_that_has_not_been_missed() {
         [decode.tokens(request.attempt()), decode.tokens(ADOPTER)].concat(),
         request.answer()
     );
+}
+
+#[test]
+fn a_gateway_takes_its_stream_back_unless_another_is_running_it() {
+    for is_adopted in [false, true] {
+        let (mut decode, request) = streaming();
+        decode.machine.worker.hang_up(decode.now, GATEWAY);
+        assert!(!is_adopted || adopt(&mut decode, request.reservation()).1);
+        let (Reserve { key, body, .. }, attempt) = (request.reservation(), AttemptId(2));
+        decode.call(CallerId(3), Call::TakeBack(Adopt { attempt, key, body }));
+        decode.run_ms(1000);
+        let owner = if is_adopted { ADOPTER } else { attempt };
+        assert_eq!(decode.tokens(owner), request.answer()[5..]);
+    }
 }
 
 #[test]

@@ -1,0 +1,82 @@
+//! Who gets pages for a prompt when there are too few: streams in mid-answer, or new requests.
+//!
+//! Streams come first, but only for the pages that they need. A tenant within an equal share has
+//! the rest, and a turn after each stream that is too long to leave it any.
+
+use std::time::Duration;
+
+use baton_pool::Pool;
+use baton_protocol::{Priority, Refusal, Tenant};
+
+use crate::fairness::ROOM_SAVED_FOR;
+use crate::room::Room;
+
+/// A prompt's part of the pool.
+#[derive(Clone, Copy)]
+pub(super) struct Holding {
+    pub(super) tenant: Tenant,
+    pub(super) priority: Priority,
+    pub(super) pages: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Pages {
+    /// For the longest stream that is waiting.
+    saved: usize,
+    saved_until: Duration,
+    prompts_turn_until: Duration,
+}
+
+impl Pages {
+    /// Whether there is room for `new`, of which the pool lacks `new_pages`.
+    pub(super) fn find(
+        &self,
+        now: Duration,
+        new: Holding,
+        new_pages: usize,
+        (pool, room): (&Pool, &Room),
+        held: impl Iterator<Item = Holding> + Clone,
+    ) -> Result<(), Refusal> {
+        let Holding { tenant, priority, pages } = new;
+        let holdings = held.clone().map(|it| (it.tenant, it.pages as f64));
+        let is_modest =
+            || room.shares(pool, holdings.clone()).is_within_equal(tenant, pages as f64);
+        let is_kept = || room.is_kept_from(now, tenant, pages, new_pages, pool, holdings.clone());
+        let streams = held.clone().filter(|it| it.priority == Priority::Running);
+        let of_streams = || streams.clone().map(|it| it.pages).sum::<usize>();
+        let is_prompts_turn = now < self.prompts_turn_until;
+        // Once the streams that are here have gone, the one that waits would not fit beside it.
+        let is_in_the_way = || pool.available() + of_streams() < new_pages + self.saved;
+        let (is_saving, is_full) = (now < self.saved_until, new_pages > pool.available());
+        match priority {
+            Priority::Running if is_full => Err(Refusal::NoRoom),
+            // One stream at a time keeps the machine busy, and that one is never kept out for long.
+            Priority::Running if (is_prompts_turn || of_streams() > 0) && is_kept() => {
+                Err(Refusal::OverShare)
+            }
+            Priority::Running => Ok(()),
+            Priority::New if is_saving && !is_modest() => Err(Refusal::OverShare),
+            Priority::New if is_saving && !is_prompts_turn && is_in_the_way() => {
+                Err(Refusal::NoRoomYet)
+            }
+            Priority::New if is_full && is_modest() => Err(Refusal::NoRoomYet),
+            Priority::New if is_full => Err(Refusal::NoRoom),
+            Priority::New if is_kept() => Err(Refusal::OverShare),
+            Priority::New => Ok(()),
+        }
+    }
+
+    /// A stream is waiting for that many.
+    pub(super) fn save(&mut self, now: Duration, pages: usize) {
+        if now >= self.saved_until || pages >= self.saved {
+            (self.saved, self.saved_until) = (pages, now + ROOM_SAVED_FOR);
+        }
+    }
+
+    /// A prompt has had its last pass.
+    pub(super) fn computed(&mut self, now: Duration, prompt: Holding, pool: &Pool) {
+        if prompt.priority == Priority::Running && 2 * prompt.pages > pool.size() {
+            self.prompts_turn_until = now + ROOM_SAVED_FOR;
+        }
+    }
+}
