@@ -581,7 +581,7 @@ fn whatever_fails_an_id_has_one_answer() {
         let names = fleets[seed as usize % fleets.len()];
         let (mut fleet, mut random) = (Fleet::new(names), SmallRng::seed_from_u64(seed));
         let gateways = names.iter().filter(|it| it.starts_with('g'));
-        let chat = Chat { max_tokens: random.random_range(20..400), ..chat() };
+        let chat = Chat { max_tokens: random.random_range(20..1500), ..chat() };
         let (mut places, mut may_ask) = (Vec::<Client>::new(), true);
         let pause_max = random.random_range(2..80);
         fleet.lag_seed = Some(seed);
@@ -592,7 +592,7 @@ fn whatever_fails_an_id_has_one_answer() {
             let client = fleet.clients.keys().copied().choose(&mut random).unwrap();
             let place = places.iter().filter(|it| !it.tokens.is_empty()).choose(&mut random);
             match (random.random_range(0..24), place) {
-                (0..2, _) => {
+                (0..2 | 11 | 20, _) => {
                     may_ask &= !node.starts_with('g');
                     fleet.start(node);
                 }
@@ -600,9 +600,9 @@ fn whatever_fails_an_id_has_one_answer() {
                 (3..7, _) => fleet.sever(gateway, node),
                 (7, _) => _ = fleet.stalled.insert((gateway, node)),
                 (8, _) => _ = fleet.stalled.insert((node, gateway)),
-                (9..12, _) => fleet.heal(),
+                (9..11, _) => fleet.heal(),
                 (12..14, _) => places.push(fleet.hang_up_after(client, 0)),
-                (14..21, Some(place)) if random.random() => _ = fleet.resume(gateway, place),
+                (14..20, Some(place)) if random.random() => _ = fleet.resume(gateway, place),
                 (21.., _) if may_ask => _ = fleet.ask(gateway, &chat),
                 _ => places.push(fleet.read(client, 0)),
             }
