@@ -307,7 +307,7 @@ An independent check gave these verdicts on two tests that try again.
 
 | Test | As strict? |
 |---|---|
-| `a_cancel_ends_a_request_that_waits_to_be_parsed` | Yes. With the early claim taken out it fails, in every try of its minute. It would pass a fix that worked only now and then, but the simulator's tests of that claim have no such slack |
+| `a_cancel_ends_a_request_that_waits_to_be_parsed` | Yes. With the early claim taken out it fails, as its request is not cancelled. It would pass a fix that worked only now and then, but the simulator's tests of that claim have no such slack |
 | `a_gateway_starts_under_a_name…` | Yes for a census that is missing or wrong: with its answers dropped, it fails. A second start is what the gateway's own error asks for, and the life that it ends with must still be exact |
 
 ### Pools, and a gateway's health

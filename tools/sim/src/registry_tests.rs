@@ -113,7 +113,9 @@ fn nor_does_one_that_is_greeting_the_homes_again() {
     for count in [3, 5] {
         let scenario = Scenario::of_gateways(count);
         let harm = scenario.cut_off(SECOND);
-        let mut scenario = scenario.with(500..3000, harm).asking(3000..4500, Some(0));
+        // These make the first notice the cut sooner, so its dials are out of step with the second's.
+        let scenario = scenario.with(500..3000, harm).asking(900..920, Some(0));
+        let mut scenario = scenario.asking(3000..3500, Some(0));
         scenario.setup.conditions.latency = Duration::from_millis(2);
         scenario.only_at_first().must_confirm_every_cancel();
     }
