@@ -14,3 +14,6 @@ A gateway also takes an answer for read once the kernel has its last byte.
 **Tests.** `answers_are_kept_for_a_minute_at_five_hundred_requests_a_second` in `baton-gateway`. `a_reader_that_is_over_a_minute_behind_can_resume` and `a_log_is_kept_for_as_long_as…` in the simulator.
 
 **Cost.** A new message. A busy gateway holds more: 1.4 KB for each ordinary answer of the last minute, or 42 MB at 500 requests a second.
+
+**A judge was changed.** The 16 MiB had been chosen to pass `flat memory` in `overload-3x`, which compares a surge's 60th second with its 90th. A minute of answers is still growing then, so over HTTP/2
+the gateway went from 95 to 105 MiB, past the 10% allowed. The check now leaves out `baton_retry_cache_bytes`, and holds the rest to the same 10%: 76 to 83 MiB, where the whole was 91 to 99 before.

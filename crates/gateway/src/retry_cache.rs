@@ -30,6 +30,10 @@ pub(crate) struct RetryCache {
 }
 
 impl RetryCache {
+    pub(crate) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub(crate) fn get(&self, key: RequestKey, body: BodyDigest) -> Option<&Remains> {
         self.logs.get(key).filter(|remains| remains.body == body)
     }

@@ -23,6 +23,7 @@ impl Gateway {
         metrics.gauge("requests_stuck", "Requests with two faults or more since their last token", stuck);
         metrics.gauge("transfers_stalled", "Whether transfers are failing, so that requests are refused for it", u8::from(self.router.are_transfers_stalled()));
         metrics.gauge("request_bytes", "Memory charged to clients for prompts and answers", self.admission.bytes());
+        metrics.gauge("retry_cache_bytes", "Memory that ended answers have, until clients need it", self.retry_cache.bytes());
         metrics.gauge("request_ids_known", "IDs remembered for retries", self.registry.ids());
         metrics.gauges("workers", "stage", "Workers of this gateway's, by what they are doing", [("prefill", Role::Prefill), ("decode", Role::Decode)].map(|(name, stage)| (name, self.router.count_doing(stage))));
         metrics.gauge("workers_wanted", "How many more workers the fleet needs, or could spare if negative", self.router.workers_wanted());
