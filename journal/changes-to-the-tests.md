@@ -288,7 +288,7 @@ These stay.
 | A 503 while the list may have lost a retirement | Stricter: only if that gateway's process has not read it. With a file, which knows no lives, only if it is missing from some gateway's latest reading |
 | `unavailable` after a minute with no workers | Stricter: the stream has had no token in that minute, and no moment of it was calm |
 | `unavailable` at a draining gateway | Stricter: only as its time runs out |
-| A 503 after a lost gateway's return, for an ID that it never had | Excused only if it was lost again before it could hand over. The wider excuse hid [a bug](a-home-that-was-asked-too-soon.md) |
+| A 503 after a lost gateway's return, for an ID that it never had | Excused only if it came back from one fault into another, and so could not hand over. The wider excuse hid [a bug](a-home-that-was-asked-too-soon.md) |
 | A lone gateway's drain was a death | Stricter: only where workers have faults too |
 | `…cut_off_ends_in_time_for_its_cancel` | Stricter: it also demands each refusal within 130 ms |
 | The expected failure of a fleet that drains as a stranger starts has a new name | The same order of events. The model check has no workers, which is now the case that is left |

@@ -113,12 +113,11 @@ impl Scenario {
         let peers = || self.setup.with_role(Role::Gateway).filter(|&it| it != gateway);
         let is_parted =
             self.hindrances_in(&time).any(|it| peers().any(|peer| it.parts(peer, gateway)));
-        // Two others can speak for a gateway that has never had the ID, unless it was lost again as it
-        // greeted them.
+        // Two others can speak for a gateway that has never had the ID, unless it came back from one
+        // fault into another, and so could not hand over to them.
         let cuts_a_greeting = |fault: &Fault| {
-            let at = fault.during.start;
-            matches!(fault.harm, Harm::Reset(_))
-                || self.hindrances_in(&(at..at)).any(|it| it.during.end <= at)
+            let has_ended = |it: &Fault| it.during.end < fault.during.end.min(time.end);
+            matches!(fault.harm, Harm::Reset(_)) || self.hindrances_in(&fault.during).any(has_ended)
         };
         let need_not_hear = |(lost, left)| {
             left > 1

@@ -121,6 +121,16 @@ fn nor_does_one_that_is_greeting_the_homes_again() {
     }
 }
 
+/// Its goodbye ended what the homes could say for it. Only the workers tell them of its next life.
+#[test]
+fn nobody_speaks_for_a_gateway_that_starts_where_it_is_cut_off() {
+    let scenario = Scenario::of_gateways(3);
+    let harm = scenario.cut_off(SECOND);
+    let scenario = scenario.with(1000..1200, Harm::Drain(SECOND)).with(1100..4000, harm);
+    let (_, records) = scenario.asking(1500..1510, Some(10)).only_at_first().play();
+    assert!(records.iter().all(|it| it.cancel.unwrap().status == Some(503)));
+}
+
 #[test]
 fn cancels_are_confirmed_while_a_machine_that_has_vanished_is_forgotten() {
     let mut scenario = Scenario::of_gateways(4)
