@@ -244,9 +244,9 @@ These went, since the contract does not give them. Five new lies in `proof.py` p
 
 | It excused | Now |
 |---|---|
-| A cancelled ID that was served, after any gateway's kill or drain | Only if the gateway that gave the 200 was killed, and so was another. A drain excuses nothing, unless its gateway is alone |
+| A cancelled ID that was served, after any gateway's kill or drain | Only if the gateway that gave the 200 was killed, and so was another if there is one. A drain excuses nothing |
 | All that followed a 200 from a gateway that had been frozen, in `unnamed` too | The 200 binds. A cancel, a deadline or a first token that met a frozen gateway is timed from the thaw |
-| A cancel's 503, for 3 s after any gateway's fault | For 1 s, and only if that gateway was the one asked, had the ID, or was one of a pair or of two that were away. Another's drain excuses nothing. In `bad-links` it found gateways that took each other for rivals |
+| A cancel's 503, for 3 s after any gateway's fault | For 1 s, and only if that gateway was the one asked, had the ID, or was one of a pair or of two that were away. Another's drain excuses nothing. In `bad-links` it found [gateways that never greeted each other](an-address-is-not-a-process.md) |
 | `unavailable` for a cancelled ID, always | It needs the same cause as a 503, and `busy` is judged alike. Like a 503, either is set apart if the checker itself stalled |
 | `busy` or `unavailable` in mid-stream, beside any fault | Only `unavailable`, in its own gateway's drain |
 | `unavailable` before a token, beside any fault, and `busy` always | Another gateway's fault counts only if that one was needed. `busy` needs a cause too, in the nine parts that have capacity to spare |
@@ -279,6 +279,7 @@ These stay.
 | One tenant's answers cannot take every connection | Only its bytes were tested. `one_tenants_streams_cannot_take_every_file` is new |
 | Workers are not given up while our end of their links is stalled | `workers_are_not_given_up_for_a_silence_that_was_the_gateways_own` is new |
 | h2 reads little before the streams run, a reader sleeps, and a lagging gateway refuses | `read_budget.rs`, `mailboxes.rs` and `crowds.rs` test what replaced them |
+| A cancel does not wait behind its tenant's new connections | `a_cancel_behind_a_crowd_of_new_connections…` and `a_cancel_of_eight_rounds…` are new |
 | The rest, of the scheduler's lanes, the cork and unparsed heads | Their code is gone. What they were for is tested by the attacks and by `saturated-own` |
 
 ### The simulator's last excuses

@@ -101,10 +101,9 @@ def may_refuse(record, start, end, url):
 
 
 def may_forget(record, start, end, url):
-    """A 200 means that another gateway knows too, if there is one. A drain is no death, unless nobody can inherit."""
-    is_alone = len(record.gateways) == 1
-    dead = {f["url"] for f in faults(record, start, end, "any", ("kill", "drain") if is_alone else ("kill",), 0)}
-    return url in dead and (is_alone or len(dead) >= 2)
+    """A 200 means that another gateway knows too, if there is one. A drain is no death."""
+    dead = {f["url"] for f in faults(record, start, end, "any", ("kill",), 0)}
+    return url in dead and len(dead) >= min(2, len(record.gateways))
 
 
 def name(call):
