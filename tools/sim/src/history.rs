@@ -36,6 +36,13 @@ struct Tenure {
     left_at: Duration,
 }
 
+impl Tenure {
+    /// After its goodbye nobody listens to it, though its process lingers.
+    fn over_at(&self) -> Duration {
+        self.left_at.min(self.during.end)
+    }
+}
+
 /// A gateway was told of a cancel by another, and so remembers it.
 pub(crate) struct HeardCancel {
     key: RequestKey,
@@ -108,7 +115,7 @@ impl History {
         let told = self.cancels_heard.iter().filter(is_told);
         let told = told.filter_map(|it| self.tenure(it.gateway, it.at));
         let knowers = Vec::from_iter(told.chain([taker]));
-        let last = knowers.iter().max_by_key(|it| it.during.end).expect("one took it");
+        let last = knowers.iter().max_by_key(|it| it.over_at()).expect("one took it");
         let is_shared = knowers.iter().any(|&it| it != taker);
         let have_died = last.during.end <= sent + CANCEL_LIMIT
             && self.has_died(last)
@@ -123,7 +130,7 @@ impl History {
         let holder = self.tenure(ProcessId(connection.gateway), from)?;
         let deaths = self.tenures.iter().filter(|it| self.has_died(it)).map(|it| it.during.end);
         let death = deaths.filter(|&at| at >= holder.during.end.min(holder.drained_at)).min();
-        let lost_at = death.map_or(Duration::MAX, |at| at.max(holder.during.end));
+        let lost_at = death.map_or(Duration::MAX, |at| at.max(holder.over_at()));
         // The gateway has ended an answer a moment before its client has.
         Some(from..lost_at.min(connection.last_token + MEMORY - CANCEL_LIMIT))
     }

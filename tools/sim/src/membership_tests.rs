@@ -257,6 +257,14 @@ fn nor_a_cancel_that_is_confirmed_while_the_workers_take_the_others() {
     }
 }
 
+/// The first has said goodbye, and has yet to exit.
+#[test]
+fn an_id_dies_with_the_only_heir_that_had_it() {
+    let mut scenario = Scenario::listed_in(ListKind::File, 2).streaming(FIRST, 500..501, 1, None);
+    scenario = scenario.with(3000..9000, Harm::ScaleIn(FIRST)).with(3070..3080, Harm::Kill(SECOND));
+    assert_eq!(scenario.clashing(SECOND, 3150..3151).fates(1..2), [Fate::Complete]);
+}
+
 #[test]
 fn fifty_gateways_confirm_every_cancel_while_some_restart_in_turn() {
     let restart = |it: Scenario, turn: u64| {
