@@ -189,3 +189,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A cancel behind TLS hellos](a-cancel-behind-hellos.md)
 - [Workers that starved their gateway](workers-that-starved-their-gateway.md)
 - [An overfilled queue with no slack](an-overfilled-queue-with-no-slack.md)
+- [New connections kept a thread from reading old ones](new-connections-before-old.md)

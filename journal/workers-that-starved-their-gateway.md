@@ -19,4 +19,4 @@ A worker's main thread and its NIC's keep their priority. They answer pings, and
 | 15 | 92 ms | 28% |
 | 19 | 75 ms | 3% |
 
-That was before new requests waited outside the run queue. With both changes, the slowest of 2,160 cancels took 159 ms, and with that one alone 1,027 ms.
+That was before new requests waited outside the run queue. That change alone left 1,027 ms, and the two together up to 226. With a gateway's [work in batches](../crates/runtime/src/driver.rs) too, the slowest of 2,640 cancels took 92 ms.
