@@ -9,4 +9,7 @@ The kernel's queue was mostly empty meanwhile.
 
 **Test.** `a_thread_that_is_behind_with_its_new_connections_is_dealt_no_more` in `baton-openai`, and `baton chaos hoard --seed 2973720729`.
 
-**Cost.** At a gateway that restarts under a flood, the slowest cancel went from 79 ms to 107. A burst of connections may be spread unevenly if a thread is busy as it comes. On four cores, of which the attacker takes one, `hoard` has little to spare: its slowest timings were 180 and 155 ms.
+**Cost.** At a gateway that restarts under a flood, the slowest cancel went from 79 ms to 107. A burst of connections may be spread unevenly if a thread is busy as it comes.
+
+**Still open.** On four cores, of which the attacker takes one, `hoard` then passed three times, with 180, 155 and 98 ms, and failed once, with 9 late and 421 ms. At 1073c16 it had 21 late there.
+The gateway's threads wait for a core about as long as they run. The late timings that we traced came as 1,400 bodies arrived together, or as 15,000 connections were reset together.

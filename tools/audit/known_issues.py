@@ -7,6 +7,7 @@ Anything else that goes wrong does.
 import asyncio
 import ctypes
 import os
+import re
 import socket
 import struct
 from urllib.parse import urlsplit
@@ -15,7 +16,7 @@ import wire
 from client import now
 from fleet import metrics
 from judge import PROMPT_S
-from timings import KEY, LOADS, main
+from timings import CORES, KEY, LOADS, main
 
 TRIALS = {}
 
@@ -67,6 +68,17 @@ async def cancels_are_prompt_when_the_workers_of_30000_streams_stall(lab):
         await asyncio.gather(*stalls, lab.probe(9))
     showed, seen = lab.verdict()
     return showed, f"with {streams:.0f} streams, {seen}"
+
+
+@known_issue
+async def cancels_are_prompt_beside_hoard_on_four_cores(lab):
+    """The scenario has a fleet and a control of its own."""
+    await lab.up("--decode 1")
+    chaos = await lab.spawn("chaos", "hoard", preexec_fn=lambda: os.sched_setaffinity(0, CORES[:4]))
+    report = (await chaos.communicate())[0].decode()
+    assert re.search(r"\bwrong=0\b", report), report
+    verdict, seen = re.search(r"^  cancels  +(\S+) +(.*)", report, re.MULTILINE).groups()
+    return verdict == "BROKEN", seen
 
 
 if __name__ == "__main__":
