@@ -190,3 +190,5 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Workers that starved their gateway](workers-that-starved-their-gateway.md)
 - [An overfilled queue with no slack](an-overfilled-queue-with-no-slack.md)
 - [New connections kept a thread from reading old ones](new-connections-before-old.md)
+- [Prompts in the run queue](prompts-in-the-run-queue.md)
+- [A crowd that came straight back](a-crowd-that-came-straight-back.md)

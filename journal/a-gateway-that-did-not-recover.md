@@ -48,3 +48,9 @@ We do not know which part lengthens the gap. The 6% that both refuse is the limi
 
 **Wrong guesses.** That it was a deadlock, flow control or the door's limits. Then, that turns and the new wait would be enough: with a queue of 64, the other threads
 seem to have handed in only that many events for each of the main thread's slow turns, and 40 MB of requests lay unread. The longer queue and the probe went in together, so neither was measured alone.
+
+## Tried again in round 4
+
+The 6.2 s did not come back. A gateway had three cores of its own, and 50 + 200 workers shared four with the load, over HTTP/2. With 31,000 to 42,000 streams open, every worker was stopped for 1.5 s, twice.
+The slowest of 900 cancels took 91 ms, and a control beside the gateway 36 ms. The run above had no control, and its gateway shared its cores, so its cause is still not known.
+`tools/audit/run --timings` has a smaller trial, with 12 workers.

@@ -14,9 +14,8 @@ from urllib.parse import urlsplit
 
 import wire
 from client import now
-from fleet import metrics
 from judge import PROMPT_S
-from timings import CORES, KEY, LOADS, main
+from timings import CORES, KEY, SHORT_REQUESTS, main
 
 TRIALS = {}
 
@@ -53,21 +52,7 @@ async def a_cancel_does_not_wait_behind_a_lasting_flood_of_hellos_from_its_own_a
 
 @known_issue
 async def cancels_are_prompt_at_eight_times_the_rated_load(lab):
-    return await lab.overloads(LOADS, 8)
-
-
-@known_issue
-async def cancels_are_prompt_when_the_workers_of_30000_streams_stall(lab):
-    """Slow steps let ten workers hold as many streams as two hundred would."""
-    os.environ["BATON_ITL_OBJECTIVE"] = "400ms"
-    await lab.up("--prefill 2 --decode 10 --roles fixed")
-    async with lab.load("--mix fixed --input-tokens 20 --output-tokens 1000 --http2 --rate 2500", 22):
-        await asyncio.sleep(11)
-        streams = (await metrics(lab.fleet.nodes("gateway")[0]["admin"])).get("baton_requests_open", 0)
-        stalls = (lab.fleet.hurt("freeze", "worker", n, 1.5) for n in range(len(lab.fleet.admins)))
-        await asyncio.gather(*stalls, lab.probe(9))
-    showed, seen = lab.verdict()
-    return showed, f"with {streams:.0f} streams, {seen}"
+    return await lab.overloads([SHORT_REQUESTS], 8)
 
 
 @known_issue

@@ -25,7 +25,7 @@ import trustme
 import corners
 import wire
 from client import Call, Record, now, prompt, serial
-from fleet import Fleet
+from fleet import Fleet, metrics
 from judge import PROMPT_S
 
 ROOT = pathlib.Path(__file__).resolve().parents[2]
@@ -35,11 +35,9 @@ GATEWAY_CORE, FLEET_CORES, OTHER_CORES, OWN_CORE = CORES[:1], CORES[:-1][:2] or 
 CONTROL_S, RATED_BUSY, PATIENCE_S = 0.05, 0.65, 60
 HELLOS_A_SECOND, HELLOS_HELD = 2500, 4000
 KEY = {"authorization": "Bearer modest"}
-LOADS = [
-    "--mix fixed --input-tokens 7000 --output-tokens 30",
-    "--mix fixed --input-tokens 100 --output-tokens 100 --http2",
-    "--mix fixed --input-tokens 20 --output-tokens 2000",
-]
+PROMPTS = "--mix fixed --input-tokens 7000 --output-tokens 30"
+SHORT_REQUESTS = "--mix fixed --input-tokens 100 --output-tokens 100 --http2"
+TOKENS = "--mix fixed --input-tokens 20 --output-tokens 2000"
 TRIALS = {}
 
 
@@ -210,12 +208,12 @@ class Lab(contextlib.AsyncExitStack):
 
 @timing
 async def cancels_are_prompt_at_twice_the_rated_load(lab):
-    return await lab.overloads(LOADS, 2)
+    return await lab.overloads([PROMPTS, SHORT_REQUESTS, TOKENS], 2)
 
 
 @timing
 async def cancels_are_prompt_at_four_times_the_rated_load(lab):
-    return await lab.overloads(LOADS, 4)
+    return await lab.overloads([PROMPTS, SHORT_REQUESTS, TOKENS], 4)
 
 
 @timing
@@ -263,6 +261,20 @@ async def a_cancel_does_not_wait_behind_a_lasting_flood_of_hellos_from_other_add
     sources = [f"127.9.{n // 250}.{n % 250 + 1}" for n in range(5000)]
     late, seen = zip(*[await lab.beside_hellos(sources[:count]) for count in (1, 200, 5000)])
     return any(late), "; ".join(seen)
+
+
+@timing
+async def cancels_are_prompt_when_the_workers_of_30000_streams_stall(lab):
+    """Slow steps let ten workers hold as many streams as two hundred would."""
+    os.environ["BATON_ITL_OBJECTIVE"] = "400ms"
+    await lab.up("--prefill 2 --decode 10 --roles fixed")
+    async with lab.load("--mix fixed --input-tokens 20 --output-tokens 1000 --http2 --rate 2500", 22):
+        await asyncio.sleep(11)
+        streams = (await metrics(lab.fleet.nodes("gateway")[0]["admin"])).get("baton_requests_open", 0)
+        stalls = (lab.fleet.hurt("freeze", "worker", n, 1.5) for n in range(len(lab.fleet.admins)))
+        await asyncio.gather(*stalls, lab.probe(9))
+    late, seen = lab.verdict()
+    return late, f"with {streams:.0f} streams, {seen}"
 
 
 async def play(trial, options):

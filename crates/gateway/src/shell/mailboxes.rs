@@ -6,7 +6,7 @@
 //! the run queue short, however overloaded the thread is.
 //!
 //! A first token needs no turn, and nor does a failure. How long the oldest has waited is the
-//! [one signal](crate::admission) that the gateway is behind.
+//! [signal](crate::admission) that the gateway is behind.
 
 use std::collections::VecDeque;
 use std::task::{Poll, Waker};
