@@ -25,7 +25,7 @@ const BYTES_PER_BATCH: usize = 128 << 10;
 /// What any request costs beside its body, counted in bytes of a body.
 const REQUEST_BYTES: usize = 4 << 10;
 
-/// A tenant is behind once a request of its own has waited this long.
+/// A party is behind once a request of its own has waited this long.
 const DELAY_MAX: Duration = Duration::from_millis(150);
 
 /// It may wait as long again for a parser, or to be refused, and `busy` is promised within 2 s.
@@ -47,9 +47,12 @@ struct Queues {
     bytes_given: usize,
 }
 
+/// Each has a queue, and an equal share of the turns.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Party {
-    Tenant(Tenant),
+pub(crate) enum Party {
+    New(Tenant),
+    /// A stream that has lost its gateway must not wait behind its tenant's new prompts.
+    Resumes(Tenant),
     Refusals,
 }
 
@@ -80,19 +83,18 @@ impl Turns {
         }
     }
 
-    /// Refuses a tenant that is behind. To do so before its body is read costs the least.
-    pub(crate) fn check(&self, tenant: Tenant) -> Result<(), Error> {
+    /// Refuses a party that is behind. To do so before its body is read costs the least.
+    pub(crate) fn check(&self, party: Party) -> Result<(), Error> {
         let queues = self.queues.lock();
-        let oldest =
-            queues.by_party.get(&Party::Tenant(tenant)).and_then(|queue| queue.waiters.front());
+        let oldest = queues.by_party.get(&party).and_then(|queue| queue.waiters.front());
         let is_behind = oldest.is_some_and(|waiter| waiter.since.elapsed() > DELAY_MAX);
         if is_behind { Err(Error::BUSY) } else { Ok(()) }
     }
 
     /// Returns in the turn of a request with a body of that size.
-    pub(crate) async fn wait(&self, tenant: Tenant, body_bytes: usize) -> Result<(), Error> {
+    pub(crate) async fn wait(&self, party: Party, body_bytes: usize) -> Result<(), Error> {
         let bytes = (REQUEST_BYTES + body_bytes).min(BYTES_PER_BATCH);
-        self.wait_as(Party::Tenant(tenant), bytes).await.ok_or(Error::BUSY)
+        self.wait_as(party, bytes).await.ok_or(Error::BUSY)
     }
 
     /// Returns when a client may be told `busy`.
@@ -152,8 +154,9 @@ mod tests {
 
     use super::*;
 
-    const HOG: Tenant = Tenant([1; 16]);
-    const MODEST: Tenant = Tenant([2; 16]);
+    const HOG: Party = Party::New(Tenant([1; 16]));
+    const MODEST: Party = Party::New(Tenant([2; 16]));
+    const HOGS_RESUMES: Party = Party::Resumes(Tenant([1; 16]));
 
     /// Four of these fill a batch.
     const LONG_BYTES: usize = BYTES_PER_BATCH / 4 - REQUEST_BYTES;
@@ -161,28 +164,23 @@ mod tests {
     /// They have all asked, and no batch has been given out but the first.
     async fn ask(
         turns: &Arc<Turns>,
-        tenant: Tenant,
+        party: Party,
         bytes: usize,
         count: usize,
     ) -> JoinSet<Result<(), Error>> {
         let mut requests = JoinSet::new();
         for turns in std::iter::repeat_n(turns.clone(), count) {
-            requests.spawn(async move { turns.wait(tenant, bytes).await });
+            requests.spawn(async move { turns.wait(party, bytes).await });
         }
-        while requests.len() > waiting(turns, tenant) {
+        while requests.len() > waiting(turns, party) {
             yield_now().await;
             while requests.try_join_next().is_some() {}
         }
         requests
     }
 
-    fn waiting(turns: &Turns, tenant: Tenant) -> usize {
-        turns
-            .queues
-            .lock()
-            .by_party
-            .get(&Party::Tenant(tenant))
-            .map_or(0, |queue| queue.waiters.len())
+    fn waiting(turns: &Turns, party: Party) -> usize {
+        turns.queues.lock().by_party.get(&party).map_or(0, |queue| queue.waiters.len())
     }
 
     #[tokio::test(start_paused = true)]
@@ -207,7 +205,7 @@ mod tests {
         let _long = ask(&turns, HOG, LONG_BYTES, 104).await;
         let _short = ask(&turns, MODEST, 0, 100).await;
         (0..4).for_each(|_| turns.queues.lock().give_turns());
-        assert_eq!([HOG, MODEST].map(|tenant| 100 - waiting(&turns, tenant)), [8, 64]);
+        assert_eq!([HOG, MODEST].map(|it| 100 - waiting(&turns, it)), [8, 64]);
     }
 
     #[tokio::test(start_paused = true)]
@@ -233,7 +231,10 @@ mod tests {
         let requests = ask(&turns, HOG, LONG_BYTES, 100).await;
         assert_eq!(turns.check(HOG), Ok(()));
         advance(2 * DELAY_MAX).await;
-        assert_eq!([turns.check(HOG), turns.check(MODEST)], [Err(Error::BUSY), Ok(())]);
+        assert_eq!(
+            [HOG, HOGS_RESUMES, MODEST].map(|it| turns.check(it)),
+            [Err(Error::BUSY), Ok(()), Ok(())]
+        );
         assert!(requests.join_all().await.iter().all(|it| *it == Err(Error::BUSY)));
         assert_eq!(began.elapsed(), WAIT_MAX);
 
