@@ -320,3 +320,4 @@ An independent check gave these verdicts on two tests that try again.
 | `a_hogs_stream_makes_a_token_before_it_is_preempted_for_another` expects `NoRoomYet` for `NoRoom` | That refusal has a name of its own now |
 | `a_gateways_health_fails_if_no_nic_can_be_reached` became a direct test | It waits for the gateway's reason, which must not pass meanwhile, with fixed and elastic roles. Its control is a sound worker that joins, and a real request |
 | `a_thawed_decodes_tokens_add_nothing` waits for two words or more, and not for exactly two | The stream is now taken back, with several tokens at once. The old link's frames still come after that, and the answer must be right |
+| The chaos runs' relays stand at each NIC's address from the fleet's start | Those fleets advertised addresses where nothing listened yet, and a gateway now rightly fails `/health` for that. Their faults and verdicts are the same |

@@ -57,6 +57,16 @@ impl Fleet {
         arguments: impl IntoIterator<Item: Into<OsString>>,
         environment: &[(&str, &str)],
     ) -> Result<Self> {
+        Self::start_beside(program, arguments, environment, |_| Ok(()))
+    }
+
+    /// `meanwhile` is given the state directory again and again, until the fleet serves.
+    pub fn start_beside(
+        program: &Path,
+        arguments: impl IntoIterator<Item: Into<OsString>>,
+        environment: &[(&str, &str)],
+        mut meanwhile: impl FnMut(&Path) -> Result<()>,
+    ) -> Result<Self> {
         let directory = tempfile::Builder::new().prefix("baton-").tempdir()?;
         let mut up = Command::new(program)
             .args(["up", "--supervised", "--port", "0", "--state-dir"])
@@ -87,6 +97,7 @@ impl Fleet {
                 bail!("the fleet did not start ({status})");
             }
             ensure!(began.elapsed() < START_PATIENCE, "the fleet did not start in time");
+            meanwhile(&fleet.state_dir)?;
             sleep(POLL);
         }
         Ok(fleet)

@@ -17,9 +17,9 @@ use anyhow::{Result, ensure};
 use baton_admin::START_PATIENCE;
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional},
     net::{
         TcpListener, TcpSocket, TcpStream,
         tcp::{ReadHalf, WriteHalf},
@@ -114,7 +114,7 @@ impl Relays {
         seed: u64,
     ) -> Result<(Fleet, Self)> {
         let ip = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 1);
-        let fleet = Fleet::start_with(program, arguments, &[("BATON_ADVERTISE", &ip.to_string())])?;
+        let fleet = start_advertising(ip, program, arguments)?;
         let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let flippers = LinkKind::ALL.map(|kind| {
             let random = SmallRng::seed_from_u64(seed ^ kind as u64);
@@ -165,6 +165,36 @@ impl Relays {
     pub fn flips(&self, kind: LinkKind) -> Flips {
         self.flippers[kind as usize].lock().flips
     }
+}
+
+/// A fleet serves only once a NIC has been reached at its advertised address, so until then each has
+/// a plain relay there.
+fn start_advertising(
+    ip: Ipv4Addr,
+    program: &Path,
+    arguments: impl IntoIterator<Item: Into<OsString>>,
+) -> Result<Fleet> {
+    let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let mut is_relaying = false;
+    Fleet::start_beside(program, arguments, &[("BATON_ADVERTISE", &ip.to_string())], |state_dir| {
+        let members = fs::read(state_dir.join("members.json")).ok().filter(|_| !is_relaying);
+        let Some(members) = members else { return Ok(()) };
+        is_relaying = true;
+        for member in serde_json::from_slice::<Vec<Value>>(&members)? {
+            let Some(nic) = member["nic_address"].as_str() else { continue };
+            let target: SocketAddr = nic.parse()?;
+            let listener = runtime.block_on(TcpListener::bind((ip, target.port())))?;
+            runtime.spawn(async move {
+                while let Ok((mut dialler, _)) = listener.accept().await {
+                    tokio::spawn(async move {
+                        let mut nic = TcpStream::connect(target).await?;
+                        copy_bidirectional(&mut dialler, &mut nic).await
+                    });
+                }
+            });
+        }
+        Ok(())
+    })
 }
 
 /// `baton up` listed the nodes' own addresses, so the gateways' first links go round the relays.
