@@ -321,3 +321,15 @@ An independent check gave these verdicts on two tests that try again.
 | `a_gateways_health_fails_if_no_nic_can_be_reached` became a direct test | It waits for the gateway's reason, which must not pass meanwhile, with fixed and elastic roles. Its control is a sound worker that joins, and a real request |
 | `a_thawed_decodes_tokens_add_nothing` waits for two words or more, and not for exactly two | The stream is now taken back, with several tokens at once. The old link's frames still come after that, and the answer must be right |
 | The chaos runs' relays stand at each NIC's address from the fleet's start | Those fleets advertised addresses where nothing listened yet, and a gateway now rightly fails `/health` for that. Their faults and verdicts are the same |
+
+### Terms
+
+An independent check gave these verdicts.
+
+| Change | As strict? |
+|---|---|
+| `nor_either_of_two_logs_that_no_mark_tells_apart` became `nor_if_only_the_workers_can_tell_the_two_logs_apart` | Stricter: the same faults, and it demands the very answer that the client had, where an error would do before. It fails if the earlier term's log is preferred |
+| `a_decode_forgets_…` became `an_old_resume_is_refused_when_its_stream_has_left_a_draining_decode` | Yes: the same faults, and still `unavailable`, in other words. The decode keeps the log now, and the test fails if that may be used without an election |
+| `streaming()`, of the vLLM worker's tests, records a term | Yes: a gateway does so at every first token, and no assertion changed. `a_stream_that_its_gateway_has_not_recorded_cannot_be_adopted` now covers the state that it used to leave |
+
+That check renamed `a_log_stays_lent_…`, since nothing is lent now, and moved the body of `whatever_fails_…` into a function, with the same seeds and faults.

@@ -19,8 +19,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Life, NodeId};
 
-/// Far more than are cast while one stream runs.
-const VOTES_MAX: usize = 1 << 16;
+/// A motion is put again only by whoever finishes an election, or finds the same ending.
+const SUCCESSORS_MAX: usize = 1 << 16;
+
+/// Together, 16 million terms in 2 MB: far more than begin while one stream runs, whatever tenants do.
+const CHUNK_TERMS: u64 = 4096;
+const CHUNKS_MAX: usize = 4096;
 
 /// One process. After a restart it would not know how it had voted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -33,6 +37,7 @@ pub struct Witness {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TermId {
     pub gateway: Witness,
+    /// It counts only terms, so that [`Votes`] can keep a bit for each.
     pub serial: u64,
 }
 
@@ -86,10 +91,20 @@ pub enum Stance {
 /// What a witness has voted.
 #[derive(Default)]
 pub struct Votes {
+    voted_on: TermSet,
+    /// Of the latest of those.
     successors: BTreeMap<TermId, TermId>,
     oldest_first: VecDeque<TermId>,
-    /// Each gateway's latest term on which a vote has been forgotten.
-    forgotten: BTreeMap<NodeId, TermId>,
+}
+
+/// A window against replays, as in IPsec: what is too old for it counts as a member.
+#[derive(Default)]
+struct TermSet {
+    /// Each by its first term, with its latest member.
+    chunks: BTreeMap<TermId, (TermId, Box<[u64; CHUNK_TERMS as usize / 64]>)>,
+    oldest_first: VecDeque<TermId>,
+    /// Each gateway's latest member that has been dropped.
+    dropped: BTreeMap<NodeId, TermId>,
 }
 
 impl Term {
@@ -154,20 +169,40 @@ impl Lineage {
 impl Votes {
     /// True if it is for the motion. It is against any on which it may have forgotten a vote.
     pub fn cast(&mut self, Motion { from, to }: Motion) -> bool {
-        if let Some(&successor) = self.successors.get(&from) {
-            return successor == to;
-        } else if self.forgotten.get(&from.gateway.node).is_some_and(|&it| from <= it) {
+        if self.voted_on.insert(from) {
+            self.successors.insert(from, to);
+            self.oldest_first.push_back(from);
+        }
+        let is_full = self.successors.len() > SUCCESSORS_MAX;
+        if let Some(oldest) = self.oldest_first.pop_front_if(|_| is_full) {
+            self.successors.remove(&oldest);
+        }
+        self.successors.get(&from) == Some(&to)
+    }
+}
+
+impl TermSet {
+    /// False if it may have been a member.
+    fn insert(&mut self, term: TermId) -> bool {
+        if self.dropped.get(&term.gateway.node).is_some_and(|&it| term <= it) {
             return false;
         }
-        self.successors.insert(from, to);
-        self.oldest_first.push_back(from);
-        if let Some(oldest) = self.oldest_first.pop_front_if(|_| self.successors.len() > VOTES_MAX)
-        {
-            self.successors.remove(&oldest);
-            let forgotten = self.forgotten.entry(oldest.gateway.node).or_insert(oldest);
-            *forgotten = oldest.max(*forgotten);
+        let index = term.serial % CHUNK_TERMS;
+        let first = TermId { serial: term.serial - index, ..term };
+        let (latest, words) = self.chunks.entry(first).or_insert_with(|| {
+            self.oldest_first.push_back(first);
+            (term, Box::new([0; _]))
+        });
+        let (word, bit) = (&mut words[index as usize / 64], 1 << (index % 64));
+        let is_new = *word & bit == 0;
+        (*latest, *word) = (term.max(*latest), *word | bit);
+
+        let oldest = self.oldest_first.pop_front_if(|_| self.chunks.len() > CHUNKS_MAX);
+        if let Some((latest, _)) = oldest.and_then(|it| self.chunks.remove(&it)) {
+            let dropped = self.dropped.entry(latest.gateway.node).or_insert(latest);
+            *dropped = latest.max(*dropped);
         }
-        true
+        is_new
     }
 }
 
@@ -210,8 +245,21 @@ mod tests {
         let mut votes = Votes::default();
         let mut cast = |from, to| votes.cast(Motion { from: term_id(from), to: term_id(to) });
         assert_eq!([cast(0, 1), cast(0, 2), cast(0, 1)], [true, false, true]);
-        assert!((1..=VOTES_MAX as u64).all(|serial| cast(serial, serial + 1)));
-        assert!(!cast(0, 2));
-        assert_eq!(votes.successors.len(), VOTES_MAX);
+        for gap in [1, CHUNK_TERMS] {
+            assert!((1..=SUCCESSORS_MAX as u64).all(|it| cast((gap + it) * gap, 0)));
+            assert!(!cast(0, 2));
+        }
+        assert_eq!(
+            (votes.successors.len(), votes.voted_on.chunks.len()),
+            (SUCCESSORS_MAX, CHUNKS_MAX)
+        );
+    }
+
+    #[test]
+    fn a_flood_of_votes_turns_no_witness_against_an_older_stream() {
+        let mut votes = Votes::default();
+        let mut cast = |from, to| votes.cast(Motion { from: term_id(from), to: term_id(to) });
+        assert!((1..1 << 20).all(|serial| cast(serial, serial + 1)));
+        assert!(cast(0, 1 << 21));
     }
 }

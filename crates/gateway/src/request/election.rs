@@ -1,7 +1,7 @@
 //! A sampled answer's tokens wait until their [term](baton_protocol::Term) has been elected.
 //!
 //! ```text
-//! a first token, an adoption, or a new witness ─▶ its decode records the term ─▶ the last term's witnesses vote
+//! a first token, an adoption, or new witnesses ─▶ its decode records the term ─▶ the last term's witnesses vote
 //!                                                                                 ├─ carried: the tokens go out
 //!                                                                                 └─ lost: an error
 //! ```
@@ -68,7 +68,8 @@ impl Request {
         if !self.is_sampled() {
             return;
         }
-        let id = TermId { gateway: context.registry.witness(), serial: context.next_serial() };
+        *context.terms += 1;
+        let id = TermId { gateway: context.registry.witness(), serial: *context.terms };
         let (gateways, workers) = witnesses(context, stream);
         let term = Term { id, gateways: gateways.collect(), workers: workers.collect() };
         self.answer.log.origin = self.answer.log.origin.or(self.origin_on(context, stream.decode));
@@ -104,8 +105,9 @@ impl Request {
         }
     }
 
-    /// A node has started that its term does not name, perhaps in place of one that it does.
-    pub(crate) fn lacks_a_witness(&self, context: &Context) -> bool {
+    /// A node has started that its term does not name, or one that it names has gone. One that is
+    /// only silent stays, since it may be on the other side of a split.
+    pub(crate) fn has_stale_witnesses(&self, context: &Context) -> bool {
         let (State::Streaming(stream), Some(lineage)) = (&self.state, &self.answer.log.lineage)
         else {
             return false;
@@ -114,12 +116,14 @@ impl Request {
         !self.answer.is_held
             && context.router.capabilities(stream.decode).pulls
             && (gateways.any(|it| !term.gateways.contains(&it))
-                || workers.any(|it| !term.workers.contains(&it)))
+                || workers.any(|it| !term.workers.contains(&it))
+                || term.gateways.iter().any(|it| !context.registry.is_a_member(it.node))
+                || term.workers.iter().any(|it| context.router.seems_gone(it.node)))
     }
 
-    /// Or a long stream would outlive its witnesses, one restart at a time.
+    /// Or a long stream would outlive its witnesses, one restart or loss at a time.
     pub(super) fn review_witnesses(&mut self, context: &mut Context) {
-        if let Some(stream) = self.stream().filter(|_| self.lacks_a_witness(context)) {
+        if let Some(stream) = self.stream().filter(|_| self.has_stale_witnesses(context)) {
             self.begin_term(context, stream);
         }
     }
@@ -211,19 +215,30 @@ impl Election {
         Tally::Carried
     }
 
-    /// Asks those that have not answered. A link may have broken since, or have healed.
+    /// Asks those that have not answered, ever more seldom. A link may have broken since, or have healed.
     fn canvass(&mut self, context: &mut Context, term: &Term, motion: Motion) {
         if context.awake < self.ask_at {
             return;
         }
-        self.ask_at = context.awake + ASK_AGAIN_AFTER;
+        let waited = context.awake - self.began_at;
+        self.ask_at = context.awake + (waited / 4).clamp(ASK_AGAIN_AFTER, SILENT_AFTER);
         let Witness { node, life } = context.registry.witness();
         self.ballots.insert(node, Ballot { life, is_for: context.votes.cast(motion) });
+        // Its gateway and its decode are a quorum. Every stream votes at once when a node starts.
+        let (gateways, workers) = (term.gateways.iter(), term.workers.iter());
+        let mut pair = gateways.clone().take(1).chain(workers.clone().take(1));
+        let may_be_for = |&it: &Witness| match self.stance(context, term, it) {
+            Stance::Silent => {
+                context.registry.is_linked_to(it.node) || context.router.is_linked_to(it.node)
+            }
+            stance => stance == Stance::For,
+        };
+        let count = if waited < SILENT_AFTER && pair.all(may_be_for) { 1 } else { usize::MAX };
         let is_awaited = |it: &&Witness| !self.ballots.contains_key(&it.node);
-        for gateway in term.gateways.iter().filter(is_awaited) {
+        for gateway in gateways.take(count).filter(is_awaited) {
             context.registry.ask(context.now, gateway.node, peer::Call::Vote(self.id, motion));
         }
-        for worker in term.workers.iter().filter(is_awaited) {
+        for worker in workers.take(count).filter(is_awaited) {
             if let Reach::Linked(link) =
                 context.router.reach(context.now, WorkerHint::of(worker.node))
             {

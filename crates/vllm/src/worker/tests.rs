@@ -148,6 +148,15 @@ fn a_vllm_that_has_slowed_down_is_given_fewer_streams() {
 }
 
 #[test]
+fn a_stream_that_its_gateway_has_not_recorded_cannot_be_adopted() {
+    let mut worker = worker(Role::Decode);
+    worker.call(NOW, GATEWAY, reserve(1, 0));
+    worker.call(NOW, GATEWAY, pull(1, &[]));
+    worker.handle(NOW, Job(1), Event::Tokens(vec![TokenId(7)], None));
+    assert_eq!(adopt(&mut worker), (0, false));
+}
+
+#[test]
 fn an_orphan_runs_on_until_it_is_adopted() {
     let mut worker = streaming();
     worker.hang_up(NOW, GATEWAY);

@@ -43,6 +43,10 @@ pub struct Fleet {
     pub lag_seed: Option<u64>,
     /// A client that never gets to the end of what it has been handed.
     pub slow_reader: Option<ClientId>,
+    /// A dial to a process that has ended is refused, and does not merely fail.
+    pub is_refusing: bool,
+    /// How many one node has asked of another.
+    pub votes: usize,
     pub clients: BTreeMap<ClientId, Client>,
     serial: u64,
 }
@@ -88,6 +92,8 @@ impl Fleet {
             slow: None,
             lag_seed: None,
             slow_reader: None,
+            is_refusing: false,
+            votes: 0,
             clients: BTreeMap::new(),
             serial: 0,
         };
@@ -127,6 +133,26 @@ impl Fleet {
         self.gateways.remove(name);
         self.workers.remove(name);
         self.break_links(|from, to| [from, to].contains(&name));
+    }
+
+    pub fn add(&mut self, name: Name) {
+        self.members.push(member(name));
+        self.start(name);
+        self.publish_members();
+    }
+
+    /// A worker leaves the list, and a gateway is retired.
+    pub fn remove(&mut self, name: Name) {
+        self.kill(name);
+        self.members.retain(|it| &*it.name != name);
+        let (life, address) = (Life(self.next_serial()), Member::RETIRED.into());
+        let retired = Member { life, address, ..member(name) };
+        self.members.extend((retired.role == Role::Gateway).then_some(retired));
+        self.publish_members();
+    }
+
+    fn publish_members(&mut self) {
+        self.gateways.values_mut().for_each(|it| it.handle_members(self.now, &self.members));
     }
 
     pub fn cut_off(&mut self, name: Name) {
@@ -237,6 +263,10 @@ impl Fleet {
 
     fn deliver(&mut self, caller: CallerId, message: Message) {
         let (Some(link), now) = (self.links.get(&caller), self.now) else { return };
+        if let Message::Call(call) = &message {
+            let is_vote = matches!(**call, Call::Vote(..) | Call::Peer(peer::Call::Vote(..)));
+            self.votes += usize::from(is_vote);
+        }
         match message {
             _ if self.unplugged.is_some_and(|it| [link.from, link.to].contains(&it)) => {}
             Message::Reply(reply) => {
@@ -301,6 +331,7 @@ impl Fleet {
     fn dial(&mut self, from: Name, id: LinkId, address: &str) {
         let caller = CallerId(self.next_serial());
         let to = self.gateways.keys().chain(self.workers.keys()).copied().find(|it| *it == address);
+        let is_refused = self.is_refusing && to.is_none();
         let is_cut = |to| {
             [from, to].iter().any(|&it| self.cut_off.contains(it) || self.unplugged == Some(it))
         };
@@ -312,7 +343,7 @@ impl Fleet {
                 self.links.insert(caller, Link { id, from, to });
                 gateway.handle_link_up(self.now, id);
             }
-            None => gateway.handle_link_down(self.now, id, false),
+            None => gateway.handle_link_down(self.now, id, is_refused),
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod fleet;
 mod vllm;
+mod witnesses;
 
 use std::env;
 use std::ops::Range;
@@ -480,7 +481,7 @@ fn a_retry_never_takes_a_stream_whose_tokens_reached_no_gateway() {
 }
 
 #[test]
-fn a_log_stays_lent_for_as_long_as_its_prefill_takes() {
+fn gateways_do_not_both_go_on_however_long_a_prefill_takes() {
     let mut fleet = Fleet::new(&["g0", "g1", "p0", "d0", "d1", "d2"]);
     let client = fleet.ask("g0", &chat());
     fleet.read(client, 10);
@@ -574,42 +575,45 @@ fn no_token_of_a_moved_stream_is_sent_before_its_witnesses_know() {
 
 /// Any node restarts, and any link breaks or stalls. Once a gateway has restarted, the ID may have
 /// been forgotten, so from then on clients only resume.
+fn expect_one_answer_whatever_fails(seed: u64, mut more_faults: impl FnMut(&mut Fleet)) {
+    let fleets = [&NODES[..], &PAIR, &LONE, &["g0", "g1", "p0", "p1", "d0", "d1", "d2"]];
+    let names = fleets[seed as usize % fleets.len()];
+    let (mut fleet, mut random) = (Fleet::new(names), SmallRng::seed_from_u64(seed));
+    let gateways = names.iter().filter(|it| it.starts_with('g'));
+    let chat = Chat { max_tokens: random.random_range(20..1500), ..chat() };
+    let (mut places, mut may_ask) = (Vec::<Client>::new(), true);
+    let pause_max = random.random_range(2..80);
+    fleet.lag_seed = Some(seed);
+    fleet.ask("g0", &chat);
+    for _ in 0..40 {
+        let gateway = *gateways.clone().choose(&mut random).unwrap();
+        let node = *names.iter().choose(&mut random).unwrap();
+        let client = fleet.clients.keys().copied().choose(&mut random).unwrap();
+        let place = places.iter().filter(|it| !it.tokens.is_empty()).choose(&mut random);
+        match (random.random_range(0..24), place) {
+            (0..2 | 11 | 20, _) => {
+                may_ask &= !node.starts_with('g');
+                fleet.start(node);
+            }
+            (2, _) => fleet.cut_off(node),
+            (3..7, _) => fleet.sever(gateway, node),
+            (7, _) => _ = fleet.stalled.insert((gateway, node)),
+            (8, _) => _ = fleet.stalled.insert((node, gateway)),
+            (9..11, _) => fleet.heal(),
+            (12..14, _) => places.push(fleet.hang_up_after(client, 0)),
+            (14..20, Some(place)) if random.random() => _ = fleet.resume(gateway, place),
+            (21.., _) if may_ask => _ = fleet.ask(gateway, &chat),
+            _ => places.push(fleet.read(client, 0)),
+        }
+        more_faults(&mut fleet);
+        fleet.run(STEP * random.random_range(0..pause_max));
+    }
+    fleet.expect_one_answer(seed);
+}
+
 #[test]
 fn whatever_fails_an_id_has_one_answer() {
-    let fleets = [&NODES[..], &PAIR, &LONE, &["g0", "g1", "p0", "p1", "d0", "d1", "d2"]];
-    for seed in seeds() {
-        let names = fleets[seed as usize % fleets.len()];
-        let (mut fleet, mut random) = (Fleet::new(names), SmallRng::seed_from_u64(seed));
-        let gateways = names.iter().filter(|it| it.starts_with('g'));
-        let chat = Chat { max_tokens: random.random_range(20..1500), ..chat() };
-        let (mut places, mut may_ask) = (Vec::<Client>::new(), true);
-        let pause_max = random.random_range(2..80);
-        fleet.lag_seed = Some(seed);
-        fleet.ask("g0", &chat);
-        for _ in 0..40 {
-            let gateway = *gateways.clone().choose(&mut random).unwrap();
-            let node = *names.iter().choose(&mut random).unwrap();
-            let client = fleet.clients.keys().copied().choose(&mut random).unwrap();
-            let place = places.iter().filter(|it| !it.tokens.is_empty()).choose(&mut random);
-            match (random.random_range(0..24), place) {
-                (0..2 | 11 | 20, _) => {
-                    may_ask &= !node.starts_with('g');
-                    fleet.start(node);
-                }
-                (2, _) => fleet.cut_off(node),
-                (3..7, _) => fleet.sever(gateway, node),
-                (7, _) => _ = fleet.stalled.insert((gateway, node)),
-                (8, _) => _ = fleet.stalled.insert((node, gateway)),
-                (9..11, _) => fleet.heal(),
-                (12..14, _) => places.push(fleet.hang_up_after(client, 0)),
-                (14..20, Some(place)) if random.random() => _ = fleet.resume(gateway, place),
-                (21.., _) if may_ask => _ = fleet.ask(gateway, &chat),
-                _ => places.push(fleet.read(client, 0)),
-            }
-            fleet.run(STEP * random.random_range(0..pause_max));
-        }
-        fleet.expect_one_answer(seed);
-    }
+    seeds().for_each(|seed| expect_one_answer_whatever_fails(seed, |_| {}));
 }
 
 /// The client hangs up and resumes, and a node is lost at any point of that.
