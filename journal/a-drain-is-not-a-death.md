@@ -10,6 +10,8 @@ A cancel that is under way stops waiting for a maker that has left, and asks aga
 
 That wait caused a bug of its own. The goodbye follows the last claim, and a client that was still reading a finished answer kept its claim, so it could hold a gateway past `--drain-timeout` for as long as it liked. The limit now ends those too.
 
+Seed 7660042962 killed the only heir just after a goodbye. The gateway that had left still handed over to the heir's next life, which had read its goodbye first, and threw the cancels away. They are now kept, whoever sends them: `cargo test -p baton-registry is_no_member`.
+
 **The tests.** `cargo test -p baton-sim -- a_scale_in_loses_no_cancel a_rolling_restart_forgets_no_id the_end_of_a_drain`. In the model check, `leaving_everything_to_a_gateway_that_is_leaving_is_found_out` and `an_answer_from_before_a_bequest…`.
 
 **The cost.** A drain takes a round trip longer, and a second more for every 33,000 cancels or IDs that the gateway remembers. With no heir in reach it takes up to 61 s more, as it does for one of a pair whose partner is lost.
