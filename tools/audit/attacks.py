@@ -338,12 +338,14 @@ async def intruder(record, fleet, v, seed):
             refused = heard is not None and len(heard) <= GREETING_BYTES + TAG_BYTES
             v.check("attacks", refused, f"{meddler.address} answered a replay with {heard}")
             meddler.spoils = True
-        for _ in range(6):
+        for life in range(6):
+            spoilt = sum(meddler.spoilt for meddler in meddlers)
             async with gateway(secret) as url:
                 with contextlib.suppress(TimeoutError):
                     await asyncio.wait_for(
                         load.traffic(aside, Remote([url], []), rng.random(), 5, 40, answer=(1, 10), tenants=["rogue"]), 5
                     )
+            v.check("checker", sum(meddler.spoilt for meddler in meddlers) > spoilt, f"no frame of life {life} was spoilt")
         v.figures["frames spoilt"] = sum(meddler.spoilt for meddler in meddlers)
 
     await asyncio.gather(load.traffic(record, fleet, seed, 70, 10), intrude())

@@ -198,9 +198,11 @@ def cancel(c, twins, record, v):
         if call.sent > c["ended"]:
             if call.sent < c["sent"] + 60 and call.status:
                 detail = f"{name(call)} came {call.sent - c['ended']:.1f} s after the {what}"
-                is_refused = call.ending in ("busy", "unavailable")
-                v.check("cancels", (is_refused or call.ending in ("cancelled", "timeout")) and not call.text, detail)
-                if is_refused and not is_out_of_touch(*met, call.url, {c["url"], *holders}):
+                # Among three or more, the loss of one gateway costs no ID, whoever has had it.
+                is_cut_off = is_out_of_touch(*met, call.url)
+                is_barred = call.ending in ("cancelled", "timeout", "unavailable") or call.ending == "busy" and is_cut_off
+                v.check("cancels", is_barred and not call.text, detail)
+                if call.ending == "unavailable" and not is_cut_off:
                     v.refused_needlessly(call.sent, call.ended, detail)
         elif call.ended > c["sent"] and not call.stall_s:
             start = running_since(record, max(heard, call.sent), call.ended, call.url)

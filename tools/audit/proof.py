@@ -48,6 +48,11 @@ def lies():
 
         return lie
 
+    def busy_after_cancel(record, call):
+        cancel_before(200)(record, call)
+        record.cancels[0]["url"] = "other"
+        vars(call).update(status=429, ending="busy", text="")
+
     def frozen_canceller(record, call):
         cancel(0.05, 0.3)(record, call)
         record.cancels[0]["url"] = "other"
@@ -65,6 +70,7 @@ def lies():
         ("cancels", "a cancel that is lost in another gateway's death", among_three("kill", cancel_before(200))),
         ("cancels", "a cancel that is lost in a drain", among_three("drain", cancel_before(200))),
         ("cancels", "a 503 for a gateway that was not needed", among_three("freeze", cancel_before(503))),
+        ("cancels", "busy for a cancelled ID, with one gateway of three away", among_three("freeze", busy_after_cancel)),
         ("errors", "a stream that fails with another gateway", among_three("kill", lambda _, call: setattr(call, "ending", "unavailable"))),
         ("P5", "a late first token", late_start),
         ("P5", "a retry that waits too long", lambda record, call: vars(call).update(resume="x", sent=call.first - 5.01)),

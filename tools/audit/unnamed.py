@@ -89,7 +89,7 @@ async def unnamed(record, fleet, v, seed):
         reasons = {
             "cancelled": True,
             "broken": faults(record, sent, now(), url, ("kill", "drain"), 0.1),
-            **dict.fromkeys(("busy", "unavailable"), is_out_of_touch(record, sent, now(), url, {asked, *answer.urls})),
+            **dict.fromkeys(("busy", "unavailable"), is_out_of_touch(record, sent, now(), url)),
         }
         is_barred = reasons.get(ending) and answer.text == text
         v.check("cancels", is_barred or may_forget(record, start, now(), asked), f"{id} was cancelled, and its retry got {ending}")
