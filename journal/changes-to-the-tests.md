@@ -247,11 +247,11 @@ These went, since the contract does not give them. Five new lies in `proof.py` p
 | A cancelled ID that was served, after any gateway's kill or drain | Only if the gateway that gave the 200 was killed, and so was another if there is one. A drain excuses nothing |
 | All that followed a 200 from a gateway that had been frozen, in `unnamed` too | The 200 binds. A cancel, a deadline or a first token that met a frozen gateway is timed from the thaw |
 | A cancel's 503, for 3 s after any gateway's fault | For 1 s, and only if that gateway was the one asked, had the ID, or was one of a pair or of two that were away. Another's drain excuses nothing. In `bad-links` it found [gateways that never greeted each other](an-address-is-not-a-process.md) |
-| `unavailable` for a cancelled ID, always | It needs the same cause as a 503, and `busy` is judged alike. Like a 503, either is set apart if the checker itself stalled |
+| `unavailable` for a cancelled ID, always | Only if the gateway that was asked was away, or the other of a pair, or two. Then `busy` passes too. Like a 503, `unavailable` is set apart if the checker itself stalled |
 | `busy` or `unavailable` in mid-stream, beside any fault | Only `unavailable`, in its own gateway's drain |
 | `unavailable` before a token, beside any fault, and `busy` always | Another gateway's fault counts only if that one was needed. `busy` needs a cause too, in the nine parts that have capacity to spare |
 | Any wait for a first token in `large-pages` | P5 is judged there too |
-| In `intruder`, any 503 and any failed seal | Nothing. That part had begun to fail: it killed seven true gateways and retired none, so the fleet rightly refused IDs. They now share a name, so one of three is lost, which must cost nothing |
+| In `intruder`, any 503 and any failed seal | Nothing |
 | In `bit-flips`, 15 s for a first token, `unavailable` in mid-stream, and any number of `integrity` | 5 s, none, and one for every two failed seals |
 | No run had the drain's default times | The part `default-drains` has |
 
@@ -269,6 +269,17 @@ These stay.
 | The first 20 s of a surge, for the best goodput | That is a goal of speed, and no empty batch can be sustained. Every promise is judged from the start |
 | Nine tries to find the rated load | A run is chosen before its fault, and giving up is an error |
 | `cargo xtask test` times neither P2 nor P5, and runs its fleets in turn | It has neither quiet cores nor a control, so a timing there proves nothing. The simulator times both, and so does the audit in CI. [Fleets that are starved](old-failures-tried-again.md) do refuse more |
+
+An independent check read those changes (605b367, 92e098c, 70dd423 and e53471b), and ran the parts that it doubted.
+
+| Change | As strict? |
+|---|---|
+| `busy` for a cancelled ID, which had always failed, passed if a gateway that had had the ID was away, or the checker stalled | **It was not.** The old rule was wrong only where too few gateways can answer, and one lost of three is not that. A stall could also have hidden a request that was shed. Both excuses are gone, the first for `unavailable` too, and a new lie shows it. `gateways`, `unnamed` and `full-revoke` pass |
+| `intruder` had failed, and its seven gateways were given one name | **It was not**: the fleet then lost one gateway, and not seven. The old workload passed seven runs of seven at 76d9caa, three of them with no excuses, so it is back. Why it had failed was not found again. Frames of each of the six later gateways must now have been spoilt |
+| The audit's other excuses that went | Stricter. Each new excuse is part of an old one, and what was not timed at a frozen gateway now is |
+| `bit-flips` | Stricter in each of its three limits, and otherwise the same |
+| A prefill fault waits a second for its named victim | Yes. The traffic and the verdicts are the same, and a fault that misses still fails the run |
+| The restored unit tests, and the new expected failures | They only add. Each expected failure names its own assertion |
 
 ### The unit tests that were deleted
 

@@ -318,8 +318,7 @@ async def intruder(record, fleet, v, seed):
     @contextlib.asynccontextmanager
     async def gateway(secret):
         url = spare_address()
-        # With one name, the fleet never lacks more than one gateway of three, which must cost it nothing.
-        flags = f"--name intruder --members {listing} --listen 127.0.0.1:0 --admin 127.0.0.1:0 --http {url}"
+        flags = f"--members {listing} --listen 127.0.0.1:0 --admin 127.0.0.1:0 --http {url}"
         environment = {"BATON_SECRET": secret} if secret else {}
         async with running(fleet.directory / "intruder.log", fleet.binary, "gateway", *flags.split(), env=environment):
             await asyncio.sleep(2)
