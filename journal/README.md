@@ -193,3 +193,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [New connections kept a thread from reading old ones](new-connections-before-old.md)
 - [Prompts in the run queue](prompts-in-the-run-queue.md)
 - [A crowd that came straight back](a-crowd-that-came-straight-back.md)
+- [A pause that was not harmless](a-pause-that-was-not-harmless.md)

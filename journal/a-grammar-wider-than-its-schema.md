@@ -10,13 +10,16 @@ We then drew random answers from the grammars of 20,000 random schemas, and foun
 | `propertyNames` with no additional properties, or `minProperties` with `unevaluatedProperties` | too many properties, or too few |
 | A range of numbers narrower than its six decimals | no text at all |
 | A `minLength`, a `pattern` or a regex | a special token, counted as its name, which the answer leaves out |
+| A `format` | 31 February, a leap second in any minute, `1.2.3.04`, and an email address with an escape that JSON lacks |
+| A client's own grammar or structural tag | a special token again: the choice `<\|im_start\|>` gave an empty text |
 
 Odd requests showed two more, which a plain vLLM has too. A forced tool call dropped `structured_outputs`. If `bad_words` or `min_tokens` forbade all of `allowed_token_ids`, the answer was token 0.
+An independent check found that a complete grammar overrode `min_tokens`, and that under `ignore_eos` the answer ran on past it: the regex `yes` gave `yes system`. Either now gets a 400 beside a grammar, as does `allowed_token_ids`, which can leave it no token.
 And a renderer with another tool parser passed for the same, so a call could come back as plain text. The parsers are now in a renderer's digest (`tests/test_renders.py`).
 
 **The cause.** We had listed the keywords that xgrammar passes over, and trusted it with the rest.
 
-**The fix.** Ordinary schemas are mended, and odd ones refused. The connector [narrows two of xgrammar's rules](../python/baton_kv/grammars.py) before a decode compiles them, and masks special tokens.
+**The fix.** Ordinary schemas are mended, and odd ones refused. The connector [narrows some of xgrammar's rules](../python/baton_kv/grammars.py) before a decode compiles them, and masks special tokens.
 The rest get a 400 that names the keyword.
 
 Checking each complete answer was the other way. But a tool's arguments lie within text that only its parser can read, a stream has been sent by then, and Python's patterns are not JSON Schema's.
@@ -25,4 +28,6 @@ It would also give an error where a narrower grammar gives an answer.
 **The tests.** `cargo xtask test-vllm tests/test_grammars.py tests/test_trials.py tests/test_gateway_fields.py`. The first has the random schemas, with a fixed seed.
 
 **The cost.** The connector wraps three more functions. A narrowed grammar is parsed twice. An additional property's name can have no escape until it differs from each listed one.
-A pattern like `^.{1,200}$` gets a 400, though most of its answers were right: use `maxLength`.
+A pattern like `^.{1,200}$` gets a 400, though most of its answers were right: use `maxLength`. A time is never a leap second.
+
+**Left.** A host name's limits are on each label and on the whole at once, which xgrammar's rules cannot say without counting every letter. That is a [known issue](../docs/known-issues.md#grammars).

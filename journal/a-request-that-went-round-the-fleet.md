@@ -10,6 +10,7 @@ So a request harms two engines, or three if it kills in mid-answer, and a stream
 
 At first a bystander was barred too, if it twice began beside a harmful request. Nothing in two such deaths tells the two apart. So the gateway marks a request that has two points, and a worker begins that alone:
 after those before it have a token, and before any other begins (`a_request_that_begins_beside_a_harmful_one_is_not_barred`).
+Copies of one suspect could then keep a decode's other requests waiting for a second each, so those go between any two (`copies_of_a_suspect_keep_another_tenant_waiting_for_only_one`).
 
 A gateway likewise refuses a body under which two of its renders have lost their server.
 

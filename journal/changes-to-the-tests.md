@@ -344,3 +344,15 @@ An independent check gave these verdicts.
 | `streaming()`, of the vLLM worker's tests, records a term | Yes: a gateway does so at every first token, and no assertion changed. `a_stream_that_its_gateway_has_not_recorded_cannot_be_adopted` now covers the state that it used to leave |
 
 That check renamed `a_log_stays_lent_…`, since nothing is lent now, and moved the body of `whatever_fails_…` into a function, with the same seeds and faults.
+
+### Grammars, suspects and pauses with vLLM
+
+An independent check gave these verdicts.
+
+| Change | As strict? |
+|---|---|
+| `a_tenant_that_fills_the_batch_leaves_room_for_another` expects 4 and 6, and not 3 and 0 | Yes: the counts are still exact, and the old ones were the bug, since they refused tenants within their share. It no longer bounds a step at 1.4 times its objective. Here 18 streams share a step for 8, which is [that fix's cost](work-that-vllm-cannot-give-back.md) |
+| `a_request_that_begins_beside_a_harmful_one_is_not_barred` has one decode, and four kinds of harm | Stricter. The old case is its first, and with a second decode the bystander could have begun elsewhere |
+| `test_a_string_of_limited_length_is_strict_json` and `test_a_property_keeps_its_type_however_its_name_is_written` moved | Stricter: a refusal no longer passes, a right answer must be allowed, and each is tried within a tag too. They call the narrowing themselves. That a decode does is shown by `test_a_string_keeps_to_its_schema_whatever_the_model_would_write` |
+| The expected failure `a_pool_that_one_sequence_has_filled…` is now `a_pool_that_is_reserved_for_one_prompt…` | The same body, whose stream never had a token, so the new name is the true one. The old name is on a new test, in which it has one. That case is mended, and this one is not |
+| `test_gateway_full_pool.py` gives its decode 32 tokens for each step | Stricter: a paused stream is computed again in parts, which [ended the engine](a-pause-that-was-not-harmless.md). The check made this change itself |

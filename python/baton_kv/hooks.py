@@ -1,6 +1,6 @@
 """The functions that the connector wraps, where vLLM tells a connector nothing.
 
-They all run in the scheduler's process. If one is missing, vLLM does not start.
+All but one run in the scheduler's process. If one is missing, vLLM does not start.
 """
 
 import inspect
@@ -16,7 +16,7 @@ from vllm.v1.request import Request, RequestStatus
 from vllm.v1.structured_output.backend_types import StructuredOutputOptions
 from vllm.v1.structured_output.backend_xgrammar import XgrammarBackend
 
-from .grammars import mask_without, narrowed, special_ids
+from .grammars import mask_without, named_ids, names_a_special_token, narrowed, special_ids
 from .support import Unsupported
 
 # Any other call to the workers may change the weights.
@@ -54,10 +54,13 @@ def mask_special_tokens() -> None:
 
     def compile_grammar(backend: Any, kind: Any, text: str, stop_token_ids: Any = None) -> Any:
         grammar = compile(backend, kind, text, stop_token_ids)
-        # Any other kind may ask for one, as the format of a tool call does.
-        if kind in (StructuredOutputOptions.JSON, StructuredOutputOptions.REGEX):
+        # The format of a tool call may name one, for its parser. A client's own tag may not.
+        is_tag = kind == StructuredOutputOptions.STRUCTURAL_TAG
+        if not (is_tag and names_a_special_token(text, backend.tokenizer)):
             matcher = grammar.matcher
             banned = special_ids(backend.tokenizer) - set(matcher.stop_token_ids)
+            if is_tag or kind == StructuredOutputOptions.GRAMMAR:
+                banned -= named_ids(grammar.ctx.grammar)
             allowed = mask_without(banned, backend.vocab_size)
 
             def fill_bitmask(masks: Any, index: int) -> None:
@@ -123,19 +126,38 @@ def fail_requests(is_refused: Callable[[Request], bool]) -> None:
 
 
 def preempt_requests(is_paused: Callable[[Request], bool]) -> None:
-    """Looks for them whenever another arrives, and does as vLLM does when it resets its cache."""
+    """Looks for them whenever another arrives, and does as vLLM does when it runs out of blocks."""
     add = _find(EngineCoreProc, "add_request", "request")
-    _find(Scheduler, "_preempt_request", "drop_stale_output")
+    _find(Scheduler, "_preempt_request", "request", "timestamp")
 
     def add_request(core: Any, *arguments: Any, **named: Any) -> None:
         add(core, *arguments, **named)
         scheduler = core.scheduler
         for request in [it for it in reversed(scheduler.running) if is_paused(it)]:
             scheduler.running.remove(request)
-            scheduler._preempt_request(request, time.monotonic(), drop_stale_output=True)
+            # A token that is on its way is kept, since its seed has been drawn on.
+            scheduler._preempt_request(request, time.monotonic())
             scheduler.prev_step_scheduled_req_ids.discard(request.request_id)
 
     EngineCoreProc.add_request = add_request
+
+
+def spare_seeds() -> None:
+    """In a worker. vLLM draws after each part of a sequence that it computes in several steps, and
+    then winds the seed back. On a CPU that cannot be done, and ends the engine."""
+    from vllm.v1.worker.cpu_model_runner import CPUModelRunner
+
+    sample = _find(CPUModelRunner, "sample_tokens")
+
+    def sample_tokens(runner: Any, *arguments: Any, **named: Any) -> Any:
+        generators, is_unfinished = runner.input_batch.generators, runner.discard_request_mask.np
+        spared = {row: generators.pop(row) for row in list(generators) if is_unfinished[row]}
+        try:
+            return sample(runner, *arguments, **named)
+        finally:
+            generators.update(spared)
+
+    CPUModelRunner.sample_tokens = sample_tokens  # type: ignore[assignment, method-assign]
 
 
 def _fail(core: Any, id: str | None) -> None:

@@ -9,12 +9,14 @@ from starlette.requests import Request
 from starlette.responses import JSONResponse, Response
 from starlette.types import ASGIApp, Message, Receive, Scope
 
-from .grammars import special_ids
+from .grammars import names_a_special_token, special_ids
 from .trials import Grammar, Trials, Unfit, Untried
 
 # Only a body with one of these is parsed here.
 FIELDS = [b'"structured_outputs":', b'"response_format":', b'"text":{', b'"bad_words":']
 FIELDS += [b'"tools":', b'"allowed_token_ids":']
+# A grammar may end before the first, run on under the second, or need a token that the third lacks.
+RIVALS = ["min_tokens", "ignore_eos", "allowed_token_ids"]
 BAD_WORDS_LETTERS_MAX = 16 << 10
 
 
@@ -43,6 +45,9 @@ async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -
                 raise Unfit("`tool_choice` makes a grammar too, and vLLM would obey only one")
             tried.append(grammar := _grammar(outputs))
             await trials.run(tenant, grammar)
+            is_tag = grammar[0] == "structural_tag"
+            if is_tag and names_a_special_token(grammar[1], renderer.renderer.get_tokenizer()):
+                raise Unfit("it names a special token, which an answer's text leaves out")
         if (tools := request.get(field := "tools")) and _converts_tools(renderer.parser):
             await trials.run(tenant, _as_converted(tools))
         answer = await _call(app, scope, body, receive)
@@ -50,6 +55,9 @@ async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -
             rendered = json.loads(text)
             for it in rendered if isinstance(rendered, list) else [rendered]:
                 outputs = it["sampling_params"].get("structured_outputs")
+                if outputs and (rival := next(filter(request.get, RIVALS), None)):
+                    field = rival
+                    raise Unfit("vLLM cannot obey both that and a grammar")
                 if outputs and (grammar := _grammar(outputs)) not in tried:
                     if grammar[0] == "json_schema" and request.get("tool_choice") == "required":
                         _check_nestable(grammar[1])

@@ -285,6 +285,26 @@ def test_a_request_that_leaves_no_token_to_choose_is_refused(fleet: Fleet) -> No
         assert "forbid all" in refusal(fleet, CHAT, fields)
 
 
+@pytest.mark.parametrize(
+    "rival",
+    [{"min_tokens": 6}, {"ignore_eos": True}, {"allowed_token_ids": [5000]}],
+    ids=min,
+)
+def test_what_a_grammar_could_contradict_is_refused_beside_one(fleet: Fleet, rival: Json) -> None:
+    forced = tool(CITY) | {"tool_choice": "required"}
+    for fields in [{"structured_outputs": {"regex": "a"}}, forced]:
+        assert refusal(fleet, CHAT, fields | rival).startswith(f"`{min(rival)}` cannot be used")
+
+
+def test_a_special_token_is_spelled_out_for_a_grammar_or_refused(fleet: Fleet) -> None:
+    name = "<|im_start|>"
+    [id] = AutoTokenizer.from_pretrained(MODEL).encode(name)
+    fields = {"structured_outputs": {"choice": [name]}, "logit_bias": {id: 100}, "max_tokens": 20}
+    assert text_of(post(fleet, CHAT, fields)) == name
+    tag = {"type": "structural_tag", "format": {"type": "const_string", "value": name}}
+    assert "special token" in refusal(fleet, CHAT, {"response_format": tag})
+
+
 def test_continuous_usage_is_in_every_event(fleet: Fleet) -> None:
     options = {"include_usage": True, "continuous_usage_stats": True}
     for route, fields in [(CHAT, {}), (CHAT, tool(CITY)), (COMPLETIONS, {})]:

@@ -22,6 +22,8 @@ def story(tenant: str, prompt_tokens: int, max_tokens: int) -> Stream:
 def fleet(logs: Path) -> Iterator[Fleet]:
     # It holds 1,280 tokens.
     decode = engine("vllm-decode", logs, "kv_consumer", blocks=41)
+    # So that it takes several steps to compute a paused stream again.
+    decode.command += ["--max-num-batched-tokens=32", "--max-num-seqs=32"]
     engines = [engine("vllm-prefill", logs, "kv_producer"), decode]
     with behind_gateways(engines, 1, "--ttft-objective=60s") as fleet:
         yield fleet
@@ -53,3 +55,12 @@ def test_a_tenant_that_has_filled_the_pool_is_paused_for_another(fleet: Fleet, l
     one_beside_another(fleet, large, modest)
     assert modest.ended_at < large.ended_at
     Judge(fleet.engines[0], logs / "record.jsonl").expect([large, modest])
+
+
+def test_a_paused_stream_with_a_seed_draws_what_it_would_have(fleet: Fleet) -> None:
+    alone, large = story("seeded", 800, 100), story("seeded", 800, 100)
+    alone.request = large.request = large.request | {"temperature": 1, "seed": 1}
+    for it in (alone, story("modest", 480, 1)):
+        it.read(fleet.gateways[0].api)
+    one_beside_another(fleet, large, story("modest", 480, 5))
+    assert large.text == alone.text

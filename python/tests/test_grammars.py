@@ -1,9 +1,11 @@
 """Whatever a decode's grammar allows satisfies its schema, if that has passed its trial."""
 
+import calendar
 import json
 import random
 from collections.abc import Iterator
 from contextlib import suppress
+from itertools import product
 from typing import Any
 
 import numpy
@@ -64,6 +66,30 @@ def test_a_property_keeps_its_type_however_its_name_is_written() -> None:
     for grammar in in_each_place(OPEN):
         assert allows(grammar, r'{"a": 1, "b\n": "x", "ab": "\u0061"}')
         assert not allows(grammar, r'{"\u0061": "x"}')
+
+
+@pytest.mark.parametrize(("format", "rest"), [("date", ""), ("date-time", "T23:59:59Z")])
+def test_a_date_is_in_the_calendar(format: str, rest: str) -> None:
+    for grammar in in_each_place(STRING | {"format": format}):
+        compiled = COMPILER.compile_grammar(narrowed(grammar))
+        for year, month, day in product([1900, 2000, 2012, 2023], range(1, 13), range(33)):
+            text = f'"{year}-{month:02}-{day:02}{rest}"'
+            exists = 1 <= day <= calendar.monthrange(year, month)[1]
+            assert GrammarMatcher(compiled).accept_string(text) == exists, text
+
+
+@pytest.mark.parametrize(
+    ("format", "right", "wrong"),
+    [
+        ("time", "12:00:59Z", "12:00:60Z"),
+        ("ipv4", "0.10.199.255", "1.2.3.04"),
+        ("ipv6", "::ffff:0.10.199.255", "::ffff:1.2.03.4"),
+        ("email", r"\"a q\"@b.cd", r"\"a\q\"@b.cd"),
+    ],
+)
+def test_a_string_keeps_to_its_format(format: str, right: str, wrong: str) -> None:
+    for grammar in in_each_place(STRING | {"format": format}):
+        assert allows(grammar, f'"{right}"') and not allows(grammar, f'"{wrong}"')
 
 
 def random_schema(rng: random.Random, depth: int) -> Any:

@@ -7,6 +7,7 @@ from contextlib import closing, suppress
 import pytest
 from trier import Trier, schema
 
+from baton_kv.grammars import narrowed
 from baton_kv.trials import Unfit
 
 
@@ -27,3 +28,14 @@ def test_a_grammar_that_passes_its_trial_is_cheap_for_a_decode(trier: Trier) -> 
         began = time.process_time()
         GrammarCompiler(trier.tokenizer, max_threads=1).compile_json_schema(grammar[1])
         assert time.process_time() - began < 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_a_host_name_is_no_longer_than_dns_allows(trier: Trier) -> None:
+    from xgrammar import Grammar, testing
+
+    rules = {"type": "string", "format": "hostname"}
+    with suppress(Unfit):
+        trier.run(schema(rules))
+        grammar = narrowed(Grammar.from_json_schema(rules))
+        assert not testing._is_grammar_accept_string(grammar, '"' + "a." * 127 + 'a"')

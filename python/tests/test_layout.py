@@ -3,6 +3,7 @@
 import copy
 import dataclasses
 import functools
+import json
 import os
 import time
 from pathlib import Path
@@ -11,6 +12,7 @@ from unittest import mock
 
 import pytest
 import torch
+from clients import Json
 from fleet import BLOCK_TOKENS, MODEL, SECRET
 from safetensors.torch import save_file
 from transformers import AutoTokenizer
@@ -26,6 +28,7 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm.engine.arg_utils import EngineArgs
 from vllm.lora.request import LoRARequest
 from vllm.multimodal.inputs import MultiModalFeatureSpec, PlaceholderRange
+from vllm.v1.core.sched.scheduler import Scheduler
 from vllm.v1.engine.core import EngineCoreProc
 from vllm.v1.kv_cache_interface import (
     FullAttentionSpec,
@@ -33,11 +36,12 @@ from vllm.v1.kv_cache_interface import (
     KVCacheGroupSpec,
     KVQuantMode,
 )
-from vllm.v1.request import Request
+from vllm.v1.request import Request, RequestStatus
 from vllm.v1.structured_output.backend_types import StructuredOutputOptions
 from vllm.v1.structured_output.backend_xgrammar import XgrammarBackend
 from xgrammar import GrammarCompiler
 
+from baton_kv import hooks
 from baton_kv.connector import BatonConnector
 from baton_kv.layout import layout
 from baton_kv.weights import UnknownWeights, Weights
@@ -205,11 +209,14 @@ def test_the_connector_refuses_rotary_factors_that_follow_the_batch(kind: str) -
         connector(config)
 
 
+@pytest.mark.parametrize(
+    ("owner", "name"), [(EngineCoreProc, "collective_rpc"), (Scheduler, "_preempt_request")]
+)
 def test_the_connector_refuses_a_vllm_that_lacks_a_function_that_it_wraps(
-    monkeypatch: pytest.MonkeyPatch,
+    owner: type, name: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(EngineCoreProc, "collective_rpc", None)
-    with pytest.raises(ValueError, match="has no `collective_rpc"):
+    monkeypatch.setattr(owner, name, None)
+    with pytest.raises(ValueError, match=f"has no `{name}"):
         connector(changed())
 
 
@@ -296,8 +303,48 @@ def test_a_stream_waits_for_as_long_as_one_that_pauses_it_lasts() -> None:
     large, unnamed = request("large", baton_stream="1"), request("unnamed")
     modest = request("modest", baton_stream="2", baton_pauses=["1", None, False])
     assert [is_waiting(it) for it in (large, unnamed, modest)] == [True, False, False]
+    # The same stream, begun again, may pause the one that had paused it.
+    again = request("again", baton_stream="1", baton_pauses=["2"])
+    assert [is_waiting(it) for it in (modest, again)] == [True, False]
     decode.request_finished(modest, [])
     assert not is_waiting(large)
+
+
+def test_a_pause_keeps_the_token_that_is_on_its_way(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(EngineCoreProc, "add_request", lambda core, request: None)
+    request = Request("id", [1] * 64, SamplingParams(seed=1), None)
+    request.status, request.num_in_flight_tokens = RequestStatus.RUNNING, 1
+    scheduler = mock.Mock(running=[request])
+    scheduler._preempt_request = functools.partial(Scheduler._preempt_request, scheduler)
+    hooks.preempt_requests(lambda it: True)
+    EngineCoreProc.add_request(mock.Mock(scheduler=scheduler), request)
+    assert request.num_stale_output_tokens == 1 and not request.drop_stale_output
+
+
+def tag(format: Json) -> tuple[StructuredOutputOptions, str]:
+    text = json.dumps({"type": "structural_tag", "format": format})
+    return StructuredOutputOptions.STRUCTURAL_TAG, text
+
+
+@pytest.mark.parametrize(
+    ("grammar", "is_allowed"),
+    [
+        ((StructuredOutputOptions.GRAMMAR, 'root ::= "<|im_start|>"'), False),
+        ((StructuredOutputOptions.GRAMMAR, "start: /.{12}/"), False),
+        (tag({"type": "regex", "pattern": ".{12}"}), False),
+        ((StructuredOutputOptions.GRAMMAR, "root ::= Token(1, 500)"), True),
+        (tag({"type": "const_string", "value": "<|im_start|>"}), True),
+    ],
+)
+def test_a_special_token_passes_for_its_name_only_in_the_format_of_a_call(
+    grammar: tuple[StructuredOutputOptions, str], is_allowed: bool
+) -> None:
+    connector(config := changed())
+    tokenizer: Any = AutoTokenizer.from_pretrained(MODEL)
+    backend = XgrammarBackend(config, tokenizer, config.model_config.get_vocab_size())
+    masks = backend.allocate_token_bitmask(1)
+    backend.compile_grammar(*grammar).fill_bitmask(masks, 0)
+    assert bool(masks[0, 0] >> tokenizer.convert_tokens_to_ids("<|im_start|>") & 1) == is_allowed
 
 
 def test_a_grammar_costs_as_much_when_somebody_has_just_used_it() -> None:

@@ -112,6 +112,40 @@ fn a_full_batch_pauses_the_newest_stream_of_a_tenant_over_its_share() {
     assert!(is_said_alive(&mut worker, ms(60_000), 3));
 }
 
+#[test]
+fn a_paused_stream_is_kept_though_the_crowd_has_left() {
+    let mut worker = with_a_batch_of(2, Role::Decode);
+    for attempt in [1, 2] {
+        assert!(is_admitted(&mut worker, stream(attempt, 0, 1, 1)));
+        begin(&mut worker, attempt);
+    }
+    assert!(is_admitted(&mut worker, stream(3, 1, 1, 1)));
+    assert_eq!(paused_for(&mut worker, 3), [2]);
+    worker.handle(NOW, Job(1), Event::Failed);
+    worker.handle(ms(60_000), Job(3), Event::Tokens(vec![TokenId(7)], None));
+    assert!(is_said_alive(&mut worker, ms(60_000), 2));
+}
+
+#[test]
+fn copies_of_a_suspect_keep_another_tenant_waiting_for_only_one() {
+    let mut worker = worker(Role::Decode);
+    for attempt in 1..=6 {
+        let is_suspect = attempt < 6;
+        assert!(is_admitted(&mut worker, stream(attempt, is_suspect.into(), 1, 1)));
+        let (attempt, prompt) = (AttemptId(attempt.into()), vec![TokenId(0)]);
+        let pull = Call::Pull { attempt, prompt, log: Vec::new(), handle: "{}".into(), is_suspect };
+        worker.call(NOW, GATEWAY, pull);
+    }
+    actions(&mut worker);
+    worker.handle(NOW, Job(1), Event::Tokens(vec![TokenId(7)], None));
+    worker.tick(ms(100));
+    let begun = actions(&mut worker).into_iter().filter_map(|it| match it {
+        Action::Start(_, Request::Decode { place, .. }) => Some(place?.key.0[0]),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(begun), [6]);
+}
+
 /// A prefill whose vLLM takes as long as it was measured to, for one job at a time.
 struct Bench {
     worker: Worker,
