@@ -174,6 +174,21 @@ fn an_orphan_gives_way_to_new_streams_and_leaves_its_log() {
 }
 
 #[test]
+fn a_tenants_logs_do_not_push_out_anothers() {
+    let mut worker = streaming();
+    worker.call(NOW, GATEWAY, Call::Abort(AttemptId(1)));
+    for attempt in 2..40 {
+        let Call::Reserve(mut long) = reserve(attempt, 1) else { unreachable!() };
+        long.earlier = SealedLog(vec![0; 1 << 20]);
+        worker.call(NOW, GATEWAY, Call::Reserve(long));
+        worker.call(NOW, GATEWAY, pull(attempt, &[]));
+        worker.handle(NOW, Job(attempt.into()), Event::Tokens(vec![TokenId(7)], None));
+        worker.call(NOW, GATEWAY, Call::Abort(AttemptId(attempt.into())));
+    }
+    assert_eq!(adopt(&mut worker), (1, false));
+}
+
+#[test]
 fn a_silent_stream_is_said_to_be_alive_only_for_a_while() {
     let mut worker = streaming();
     let mut is_said_alive = |at| {
