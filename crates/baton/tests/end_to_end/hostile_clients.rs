@@ -11,7 +11,7 @@ use hyper::HeaderMap;
 
 use crate::support::frames::{
     DATA, END_HEADERS, END_STREAM, GET, HEADERS, POST, connect_with_no_window, exchange,
-    first_answered, frame, head, last_headers, window_of,
+    first_answered, frame, head, is_closed_by, last_headers, window_of,
 };
 use crate::support::{
     CHAT_HEAD, Chat, ENDLESS, Etcd, Lone, PATIENCE, connect_and_send, gateway, pages,
@@ -206,7 +206,9 @@ fn bodies_on_their_way_close_no_connection_of_a_tenant_at_its_limit() {
     sockets.iter_mut().for_each(|socket| socket.write_all(&post).unwrap());
     signal(gateway.pid, Signal::CONT).unwrap();
     for socket in &mut sockets {
-        assert!(exchange(socket, &[]), "an honest connection was told to go away");
+        // A GOAWAY would come after the answer to a ping that was read with the body.
+        let is_open = exchange(socket, &[]) && exchange(socket, &[]);
+        assert!(is_open, "an honest connection was told to go away");
     }
 }
 
@@ -216,7 +218,7 @@ fn a_connection_that_keeps_changing_its_settings_is_closed() {
     let mut socket = connect_with_no_window(&gateway(&fleet, 0).address.to_string());
     let changes = [window_of(1), window_of(0)].concat();
     assert!(exchange(&mut socket, &changes.repeat(10)));
-    assert!(!exchange(&mut socket, &changes.repeat(500)));
+    assert!(is_closed_by(&mut socket, &changes.repeat(500)));
 }
 
 #[test]

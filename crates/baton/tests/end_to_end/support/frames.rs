@@ -1,6 +1,6 @@
 //! HTTP/2 by hand, for what no HTTP client would send.
 
-use std::io::{ErrorKind, Read, Write};
+use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use super::connect_and_send;
@@ -12,6 +12,7 @@ const PING: u8 = 6;
 const GOAWAY: u8 = 7;
 const CONTINUATION: u8 = 9;
 
+const ACK: u8 = 1;
 pub const END_STREAM: u8 = 1;
 pub const END_HEADERS: u8 = 4;
 
@@ -50,34 +51,47 @@ pub fn window_of(bytes: u32) -> Vec<u8> {
 pub fn connect_with_no_window(address: &str) -> TcpStream {
     let mut socket = connect_and_send(address, b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n");
     assert!(
-        exchange(&mut socket, &window_of(0)) && exchange(&mut socket, &frame(SETTINGS, 1, 0, &[]))
+        exchange(&mut socket, &window_of(0))
+            && exchange(&mut socket, &frame(SETTINGS, ACK, 0, &[]))
     );
     socket
 }
 
 /// Returns when the gateway has handled `frames`. False if it has hung up, or has said that it will.
 pub fn exchange(socket: &mut TcpStream, frames: &[u8]) -> bool {
-    let mut exchange = || {
-        socket.write_all(&[frames, &frame(PING, 0, 0, &[0; 8])].concat())?;
-        skip_to(socket, PING)
-    };
-    exchange().is_ok()
+    send_and_ping(socket, frames).is_ok_and(|was_told_to_go| !was_told_to_go)
+}
+
+/// Returns when the gateway has handled `frames`, or has hung up. A GOAWAY alone is neither.
+pub fn is_closed_by(socket: &mut TcpStream, frames: &[u8]) -> bool {
+    send_and_ping(socket, frames).is_err()
+}
+
+/// Whether a GOAWAY came before the ping's answer.
+fn send_and_ping(socket: &mut TcpStream, frames: &[u8]) -> std::io::Result<bool> {
+    socket.write_all(&[frames, &frame(PING, 0, 0, &[0; 8])].concat())?;
+    let mut was_told_to_go = false;
+    loop {
+        match next_frame(socket)? {
+            (PING, ACK, _) => return Ok(was_told_to_go),
+            (kind, ..) => was_told_to_go |= kind == GOAWAY,
+        }
+    }
 }
 
 /// The stream whose response begins next.
 pub fn first_answered(socket: &mut TcpStream) -> u32 {
-    skip_to(socket, HEADERS).unwrap()
+    loop {
+        if let (HEADERS, _, stream) = next_frame(socket).unwrap() {
+            return stream;
+        }
+    }
 }
 
-/// Reads as far as a frame of that kind, and returns its stream.
-fn skip_to(socket: &mut TcpStream, kind: u8) -> std::io::Result<u32> {
+/// Its kind, its flags and its stream.
+fn next_frame(socket: &mut TcpStream) -> std::io::Result<(u8, u8, u32)> {
     let mut head = [0; 9];
-    while head[3] != kind {
-        socket.read_exact(&mut head)?;
-        if head[3] == GOAWAY {
-            return Err(ErrorKind::ConnectionAborted.into());
-        }
-        socket.read_exact(&mut vec![0; u16::from_be_bytes([head[1], head[2]]).into()])?;
-    }
-    Ok(u32::from_be_bytes([head[5], head[6], head[7], head[8]]))
+    socket.read_exact(&mut head)?;
+    socket.read_exact(&mut vec![0; u16::from_be_bytes([head[1], head[2]]).into()])?;
+    Ok((head[3], head[4], u32::from_be_bytes([head[5], head[6], head[7], head[8]])))
 }
