@@ -6,13 +6,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use baton_protocol::{RESUME_WINDOW, RequestKey};
+use baton_protocol::RequestKey;
 use rustc_hash::FxHashMap;
 
 use crate::{ClientId, WorkerHint};
-
-/// Most clients have gone by then. A replay may begin when its log has little longer to live.
-const FIRST_REMINDER_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Clients {
@@ -50,18 +47,20 @@ impl Clients {
         self.connected.entry(id).and_modify(|client| client.worker = worker);
     }
 
-    pub(crate) fn remind_while_unread(&mut self, now: Duration, id: ClientId) {
-        self.reminders.insert((now + FIRST_REMINDER_AFTER, id));
+    pub(crate) fn remind_at(&mut self, at: Duration, id: ClientId) {
+        self.reminders.insert((at, id));
     }
 
-    /// A worker that is due to hear that an answer is still being read.
-    pub(crate) fn pop_reminder(&mut self, now: Duration) -> Option<(WorkerHint, RequestKey)> {
+    /// A client whose worker is due to hear that its answer is still being read.
+    pub(crate) fn pop_reminder(
+        &mut self,
+        now: Duration,
+    ) -> Option<(ClientId, WorkerHint, RequestKey)> {
         loop {
             self.reminders.first().filter(|&&(at, _)| at <= now)?;
             let (_, id) = self.reminders.pop_first()?;
             if let Some(client) = self.connected.get(&id) {
-                self.reminders.insert((now + RESUME_WINDOW, id));
-                return Some((client.worker, client.key));
+                return Some((id, client.worker, client.key));
             }
         }
     }

@@ -6,9 +6,12 @@ use baton_protocol::peer::Log;
 use baton_protocol::{BodyDigest, RequestKey};
 use baton_registry::{Expiring, MEMORY};
 
+use crate::admission::LONG_LOG_TOKENS;
 use crate::event_id::Checkpoints;
 
-const ENTRY_OVERHEAD_BYTES: usize = 192;
+/// Its places in two B-trees, whose nodes may be half empty, and the allocator's header.
+const ENTRY_OVERHEAD_BYTES: usize =
+    2 * (size_of::<Remains>() + 2 * size_of::<(RequestKey, u64)>()) + 32;
 
 /// What is left of a request that nobody is reading.
 pub(crate) struct Remains {
@@ -38,7 +41,7 @@ impl RetryCache {
         self.logs.get(key).filter(|remains| remains.body == body)
     }
 
-    /// A log is moved and never copied, so that retrying a long answer is as cheap as a short one.
+    /// A long log is moved and never copied, so that retrying a long answer is as cheap as a short one.
     pub(crate) fn take(&mut self, key: RequestKey, body: BodyDigest) -> Option<Remains> {
         self.get(key, body)?;
         self.logs.remove(key).inspect(|remains| self.bytes -= weight(remains))
@@ -52,7 +55,12 @@ impl RetryCache {
         mut remains: Remains,
         bytes_max: usize,
     ) {
-        remains.log.tokens.shrink_to_fit();
+        let tokens = &mut remains.log.tokens;
+        if tokens.len() <= LONG_LOG_TOKENS {
+            // Shrunk in place, it would sit for a minute in a hole that no growing log can use.
+            *tokens = tokens.to_vec();
+        }
+        tokens.shrink_to_fit();
         self.bytes += weight(&remains);
         self.bytes -= self.logs.insert(now + MEMORY, key, remains).as_ref().map_or(0, weight);
         self.tick(now, bytes_max);
@@ -74,10 +82,39 @@ fn weight(remains: &Remains) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use baton_protocol::TokenId;
+    use std::alloc::System;
+
+    use baton_protocol::{Recovery, Tenant, TokenId};
+    use baton_runtime::Meter;
+    use baton_transport::MeteredAllocator;
 
     use super::*;
     use crate::admission::Admission;
+
+    #[global_allocator]
+    static ALLOCATOR: MeteredAllocator<System> = MeteredAllocator(System);
+
+    #[test]
+    fn the_allocator_finds_no_more_in_the_cache_than_its_limit_and_nothing_after_a_minute() {
+        const BYTES_MAX: usize = 1 << 20;
+        let (mut cache, meter) = (RetryCache::default(), Meter::default());
+        let (tenant, body) = (Tenant([1; 16]), BodyDigest([1; 16]));
+        for tokens in [1, 300, 2 * LONG_LOG_TOKENS] {
+            for number in 0..2 * BYTES_MAX / (100 + 4 * tokens) {
+                let key = RequestKey::new(tenant, &number.to_string());
+                meter.run(|| {
+                    let mut remains = Remains::new(key, body);
+                    remains.log.tokens = Vec::with_capacity(2 * tokens);
+                    remains.log.tokens.resize(tokens, TokenId(0));
+                    cache.insert(Duration::from_millis(number as u64), key, remains, BYTES_MAX);
+                });
+                assert!(meter.bytes() <= BYTES_MAX, "{} bytes", meter.bytes());
+            }
+            assert!(meter.bytes() > BYTES_MAX / 2);
+            cache.tick(2 * MEMORY, BYTES_MAX);
+            assert!(meter.bytes() < 4096, "{} bytes are left", meter.bytes());
+        }
+    }
 
     #[test]
     fn a_log_is_kept_for_a_minute_and_never_given_to_another_body() {
@@ -102,7 +139,7 @@ mod tests {
                 Duration::from_millis(ms),
                 key(ms),
                 remains,
-                Admission::default().bytes_spare(),
+                Admission::default().bytes_for_logs(Recovery::Continue),
             );
         }
         assert!(cache.get(key(0), body).is_some(), "an answer was forgotten early");

@@ -12,9 +12,7 @@ use crate::{
     check::RECLAIM_LIMIT,
     fleet::{
         Fleet, Metrics, Node, Role,
-        metrics::{
-            PAGES_LIVE, PAGES_QUARANTINED, PAGES_RECEIVING, RETRY_CACHE_BYTES, SEAL_FAILURES,
-        },
+        metrics::{PAGES_LIVE, PAGES_QUARANTINED, PAGES_RECEIVING, SEAL_FAILURES},
     },
     usage::{memory_bytes, peak_memory_bytes},
 };
@@ -44,7 +42,6 @@ pub struct Sample {
     pub seal_failures: f64,
     /// With its NIC's.
     pub memory_bytes: u64,
-    pub retry_cache_bytes: u64,
     pub open_files: u64,
 }
 
@@ -105,7 +102,6 @@ fn sample(node: &Node, start: Instant) -> Result<(Sample, Metrics)> {
         quarantined_since: oldest.map(|age| at.saturating_sub(age)),
         seal_failures: metrics.get(SEAL_FAILURES),
         memory_bytes: node.nic_pid.into_iter().chain([node.pid]).filter_map(memory_bytes).sum(),
-        retry_cache_bytes: metrics.get(RETRY_CACHE_BYTES) as u64,
         open_files: std::fs::read_dir(format!("/proc/{}/fd", node.pid))?.count() as u64,
     };
     Ok((sample, metrics))

@@ -232,7 +232,7 @@ fn a_split_pair_does_not_go_on_twice_from_one_log() {
 #[test]
 fn a_retry_whose_log_was_dropped_early_gets_it_from_its_worker_or_an_error() {
     let mut fleet = Fleet::new(&NODES);
-    // It has room for 18 logs beside a request.
+    // It has room for fewer than 20 logs.
     fleet.start_gateway("g0", 12_000);
     fleet.run(LOG_LIFETIME + SECOND);
     let answers = ["a", "b"].map(|round| {
@@ -260,6 +260,28 @@ fn a_reader_that_is_over_a_minute_behind_can_resume() {
         fleet.kill("g0");
         fleet.run(29 * SECOND);
         let resumed = fleet.resume("g1", &start);
+        assert_eq!(fleet.read_all(resumed).answer(), answer);
+    }
+}
+
+/// So many decodes that each is a neighbour of only two of the gateways.
+fn grid() -> Fleet {
+    let decodes = (0..72).map(|it| &*format!("d{it}").leak());
+    Fleet::new(&Vec::from_iter(["g0", "g1", "g2", "p0"].into_iter().chain(decodes)))
+}
+
+#[test]
+fn a_slow_reader_can_resume_though_its_worker_is_no_neighbour_of_its_gateway() {
+    for gateway in ["g1", "g2"] {
+        let mut fleet = grid();
+        let first = fleet.ask("g0", &chat());
+        let (start, answer) = (fleet.read(first, 5), fleet.read_all(first).answer());
+        let reader = fleet.resume(gateway, &start);
+        fleet.slow_reader = Some(reader);
+        assert_eq!(fleet.read_all(reader).answer(), answer);
+        fleet.run(100 * SECOND);
+        fleet.kill(gateway);
+        let resumed = fleet.resume("g0", &start);
         assert_eq!(fleet.read_all(resumed).answer(), answer);
     }
 }
@@ -885,5 +907,26 @@ fn a_body_that_waits_to_be_parsed_at_a_gateway_that_is_cut_off_is_refused_in_tim
         }
         fleet.run(3 * STEP);
         fleet.clients[&client].assert_failed_with("cut off");
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "an answer that had moved was not found")]
+    fn an_event_from_before_a_move_resumes_at_any_gateway_of_a_large_fleet() {
+        for gateway in ["g1", "g2"] {
+            let mut fleet = grid();
+            let start = fleet.first_tokens("g0", &chat());
+            let unread = fleet.resume(gateway, &start);
+            let answer = fleet.read_all(unread).answer();
+            fleet.kill(gateway);
+            let resumed = fleet.resume("g0", &start);
+            assert!(
+                fleet.read_all(resumed).tokens == answer,
+                "an answer that had moved was not found"
+            );
+        }
     }
 }

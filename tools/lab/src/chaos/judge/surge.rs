@@ -43,13 +43,11 @@ impl Judge<'_> {
         self.require_speed("goodput", worst >= 0.8 * best, figures);
     }
 
-    /// But for the last minute's answers, which must be kept, and so still grow a minute into a surge.
     fn flat_memory(&mut self, start: Duration, third: Duration) {
         let peak_mib = |role: Role, thirds: u32| {
             let until = start + third * thirds;
             let peaks = self.history.logs_of(role).filter_map(|log| {
-                let samples = log.samples.iter().filter(|it| it.at < until);
-                samples.map(|it| it.memory_bytes.saturating_sub(it.retry_cache_bytes)).max()
+                log.samples.iter().filter(|it| it.at < until).map(|it| it.memory_bytes).max()
             });
             peaks.sum::<u64>() >> 20
         };
