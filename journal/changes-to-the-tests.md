@@ -356,3 +356,21 @@ An independent check gave these verdicts.
 | `test_a_string_of_limited_length_is_strict_json` and `test_a_property_keeps_its_type_however_its_name_is_written` moved | Stricter: a refusal no longer passes, a right answer must be allowed, and each is tried within a tag too. They call the narrowing themselves. That a decode does is shown by `test_a_string_keeps_to_its_schema_whatever_the_model_would_write` |
 | The expected failure `a_pool_that_one_sequence_has_filled…` is now `a_pool_that_is_reserved_for_one_prompt…` | The same body, whose stream never had a token, so the new name is the true one. The old name is on a new test, in which it has one. That case is mended, and this one is not |
 | `test_gateway_full_pool.py` gives its decode 32 tokens for each step | Stricter: a paused stream is computed again in parts, which [ended the engine](a-pause-that-was-not-harmless.md). The check made this change itself |
+
+### A gateway's memory
+
+An independent check gave these verdicts.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| Withdrawn: `flat memory` leaves out `baton_retry_cache_bytes` (6ab5be0) | No. It failed, with 95 to 105 MiB, because the gateway kept a minute of answers that it could generate again. The contract asks that an ID be known for a minute, and that a retry be right or an error | **No.** It took the gateway's own word, and would have passed a cache that never let go. The judge is as it was, and [the gateway was mended](logs-that-were-still-wanted.md) |
+| `answers_are_kept_for_a_minute…` is of sampled answers | It asked for more than is promised of the others, whose retry gets the same answer without a log | Yes for sampled answers, with the same rate and sizes |
+| `only_overdrafts_call_in_an_overdraft…` has a pool of 200, and not 800 | The limit on overdrafts was changed | Yes: it is 100 bytes in both, with the same overdrafts |
+| `a_connection_is_closed_with_its_answers_only_if…` closes at a quarter of the pool, and not a seventh | Likewise | Not at first: it passed any limit from a tenth to a quarter. The connection must now outlast a fifth |
+| `a_retry_whose_log_was_dropped_early…` pushes the log out with 20 others | Its log was no longer dropped | Yes. Its last retries must fail at that gateway, which they would not if the log had stayed |
+| `exchange` takes a GOAWAY for a close | Too lenient, where a connection must stay open | There it is stricter. But `a_connection_that_keeps_changing_its_settings_is_closed` would have passed a GOAWAY alone, and a flood could be measured before it had been read. It now waits for its own ping's answer, and that test needs a real close |
+| `bodies_on_their_way_close_no_connection…` has 8 connections, and not 36 | A GOAWAY comes sooner than a close did | Yes: with bodies charged at once it failed three runs of three. It now pings twice, since a GOAWAY can follow the first answer |
+| `two_tenants_that_take_all…` became `any_number_of_tenants…` | No | Stricter: at least as many bytes, beside up to 3,000 hogs. It proves only a floor, and a whole share is still an expected failure |
+
+A short log is again copied to its final size, [as it once was](overload.md#memory-that-crept). With that alone, the gateway's peaks under the old judge were 91 to 100 MiB, 89 to 100, which failed, and 93 to 101.
+With the limit of 16 MiB too, they were 90 to 96. These runs had three shared cores and seed 1, so they prove nothing of timings: every one, before these changes and after, had a pause of over 500 ms.
