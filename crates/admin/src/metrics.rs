@@ -11,7 +11,6 @@ pub const QUARANTINE_OLDEST_SECONDS: &str = "baton_quarantine_oldest_seconds";
 pub const TICKETS_QUARANTINED: &str = "baton_tickets_quarantined_total";
 pub const STALE_WRITES_REFUSED: &str = "baton_stale_writes_refused_total";
 pub const NIC_RESTARTS: &str = "baton_nic_restarts_total";
-pub const RETRY_CACHE_BYTES: &str = "baton_retry_cache_bytes";
 pub const SEAL_FAILURES: &str = "baton_seal_failures_total";
 pub const PASS_SECONDS: &str = "baton_pass_seconds_total";
 pub const STREAMS: &str = "baton_streams";
