@@ -11,7 +11,9 @@ The run at full size kept no trace that says whether a link broke, so there the 
 **The fix.** A gateway takes such a stream back from its worker, as another gateway would adopt it, with no pass and no write (`take_back` in `recall.rs`). It waits 100 ms at most for the new link, and not once a dial is refused.
 If the pages are gone, or another gateway is running the stream, it goes the old way. So does every fourth try in a row, in case no link to that worker ever lasts. Sampled answers have [their own rules](one-id-one-sample.md).
 
-**The tests.** `cargo test -p baton-sim -- link_breaks_while keep_breaking takes_its_stream_back`.
+An independent check found that the worker judged such a stream as a new request. A full worker refused up to one in twenty, and those stood still for as long as writes were held. They now count as running streams.
+
+**The tests.** `cargo test -p baton-sim -- link_breaks_while keep_breaking takes_its_stream_back gives_back_every_stream`.
 
 | Longest pause | Before | After |
 |---|---|---|

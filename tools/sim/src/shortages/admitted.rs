@@ -6,7 +6,7 @@ use baton_lab::record::{Fate, Record};
 use baton_lab::traffic::Tenant;
 use baton_transport::FaultKind;
 
-use super::{Ask, DECODE, ENDLESS, GATEWAY, HOG, MODEST, ask, every, fleet};
+use super::{Ask, DECODE, ENDLESS, GATEWAY, HOG, MODEST, ask, every, fleet, pause_of};
 use crate::Scenario;
 use crate::faults::Harm;
 
@@ -105,6 +105,20 @@ fn a_stream_whose_link_breaks_while_writes_are_held_goes_on_where_it_is() {
         scenario = scenario.with(at_ms..at_ms + 1, Harm::Reset(DECODE));
     }
     let pause = scenario.until(14_000).longest_pause(MODEST);
+    assert!(pause < GAP_MAX, "a stream stood still for {pause:?}");
+}
+
+/// Its streams have grown since they were admitted, so as new requests some would not fit.
+#[test]
+fn a_full_worker_gives_back_every_stream_whose_link_has_broken() {
+    let hold = Harm::Nic { decode: DECODE, kind: FaultKind::HoldWrites, up_to_ms: None };
+    let mut scenario = fleet(400_000).with(8000..14_000, hold);
+    for (tenant, at_ms) in (0..4).cycle().zip(every(10, 500..7900)) {
+        scenario = scenario.sending(Tenant(tenant), ask(2000, ENDLESS), [at_ms]);
+    }
+    let records = scenario.with(10_000..10_001, Harm::Reset(DECODE)).until(13_000);
+    records.assert_overloaded();
+    let pause = pause_of(records.0.iter().filter(|it| it.first_token().is_some()));
     assert!(pause < GAP_MAX, "a stream stood still for {pause:?}");
 }
 

@@ -95,11 +95,15 @@ impl Records {
         assert!(self.0.iter().any(|it| it.fate() == Fate::Busy), "the fleet was not overloaded");
     }
 
-    /// Between two tokens of one of its streams, or after the last.
     #[track_caller]
     fn longest_pause(&self, tenant: Tenant) -> Duration {
         assert_eq!(self.served(tenant, 0), 100, "a stream did not begin");
-        let streams = self.of(tenant).map(|record| &record.connections[0]);
-        streams.map(|it| it.longest_gap.length.max(it.ended - it.last_token)).max().unwrap()
+        pause_of(self.of(tenant))
     }
+}
+
+/// The longest between two tokens of one of them, or after the last.
+fn pause_of<'a>(records: impl Iterator<Item = &'a Record>) -> Duration {
+    let streams = records.map(|record| &record.connections[0]);
+    streams.map(|it| it.longest_gap.length.max(it.ended - it.last_token)).max().unwrap()
 }
