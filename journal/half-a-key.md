@@ -21,6 +21,7 @@ unless a link was turned to it (`where_no_writer_can_be_seen…`).
 
 A start or SIGHUP still took half a line there, since most secrets have no newline. Now a line with no end counts only if the file is known to have come whole: a link was turned to it, it is in one of
 Kubernetes' `..TIME` directories, or it is mounted read-only from memory (`half_a_line_whose_writer_cannot_be_seen…`, `a_secret_that_kubernetes_has_mounted…`). Any other such file stops a node's start after 5 s, with an error that asks for the newline.
+An independent check found that a gateway then started with a certificate that had no last newline, and never took its renewal, even on SIGHUP. PEM's `-----END` line now counts as ended (`a_renewed_certificate…`).
 
 **Still open.** A writer that cannot be seen and pauses between two lines leaves the same bytes as one that has finished, so those lines are taken until it goes on. No false key is valid then.
 To wait for SIGHUP would lose revocations, and inotify hears nothing on NFS, nor of what came before a start.

@@ -133,7 +133,8 @@ impl Follower {
         }
 
         let is_known = |last| self.taken.iter().flat_map(|it| it.lines()).any(|it| it == last);
-        let ends_a_line = text.ends_with('\n') || text.lines().next_back().is_none_or(is_known);
+        let is_whole = |last| is_known(last) || ends_a_pem_block(last);
+        let ends_a_line = text.ends_with('\n') || text.lines().next_back().is_none_or(is_whole);
         let has_writer = (self.has_writer)(file);
         // A writer may have finished since the first read.
         if (has_writer == Some(true) || read()?.text != *text) && !(is_asked && ends_a_line) {
@@ -159,6 +160,11 @@ impl Reading {
         let target = fs::canonicalize(path).unwrap_or_else(|_| path.into());
         Ok(Self { inode: file.metadata()?.ino(), target, file, text })
     }
+}
+
+/// Many tools write a certificate with no newline after it.
+fn ends_a_pem_block(line: &str) -> bool {
+    line.starts_with("-----END ") && line.ends_with("-----")
 }
 
 /// Linux refuses a read lease on a file that any process has open for writing. It tells only the file's
@@ -292,6 +298,16 @@ mod tests {
             assert_eq!(follower.poll(true).is_ok(), byte == b'\n');
             assert_eq!(starting_blindly(&path).is_ok(), byte == b'\n');
         }
+    }
+
+    #[test]
+    fn a_renewed_certificate_needs_no_newline() {
+        const PEM: &str = "-----BEGIN CERTIFICATE-----\nMIIB\n-----END CERTIFICATE-----";
+        let (_directory, path, mut follower) = following_blindly();
+        fs::write(&path, &PEM[..PEM.len() - 1]).unwrap();
+        assert!(follower.poll(true).is_err());
+        fs::write(&path, PEM).unwrap();
+        assert_eq!(follower.poll(true), Ok(Some(PEM.into())));
     }
 
     #[test]
