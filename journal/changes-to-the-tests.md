@@ -333,6 +333,21 @@ An independent check gave these verdicts on two tests that try again.
 | `a_thawed_decodes_tokens_add_nothing` waits for two words or more, and not for exactly two | The stream is now taken back, with several tokens at once. The old link's frames still come after that, and the answer must be right |
 | The chaos runs' relays stand at each NIC's address from the fleet's start | Those fleets advertised addresses where nothing listened yet, and a gateway now rightly fails `/health` for that. Their faults and verdicts are the same |
 
+An independent check gave these verdicts on those, and on the tests of keys, TLS and a gateway's load that changed beside them.
+
+| Test | As strict? |
+|---|---|
+| `streams_that_outgrow_a_pool…` | **No, but the old one was wrong.** It forbade a pause of 10 s, and the new one bounds a hog's pause only by the end of the run. The promise allows a pause for pages. What it does demand is now tested, and was not |
+| `a_hogs_stream_makes_a_token…` | Yes: still one exact refusal, at the same moment |
+| `a_gateways_health_fails_if_no_nic…` | Stricter: both kinds of role, and the reason. Any pass before that reason fails it |
+| `a_thawed_decodes_tokens_add_nothing` | Not quite: it would have passed had the answer ended before the old frames came. They come at six words of eight, and it now demands that the answer is open |
+| `pools_that_prompts_have_filled…` and `streams_that_wait_for_prefills_pages…` lost their marks | Stricter: the same traffic and limits, and no hog's request may fail in the first, while the second adds eight hogs |
+| The chaos runs' relays | Yes. The plain relays end before any fault |
+| `a_file_whose_writer_cannot_be_seen…` keeps only its whole line | Yes. Its half line is in an ordinary test, for every byte, at a start and on request |
+| `a_handshake_waits_neither_for_the_backlog…` became the tests of `fair_queue.rs` | Stricter for the queue: two turns, where it allowed four. No unit test now shows that a handshake holds no turn while it waits, but the queue has no way to hold one |
+| Two counts of turns in `crowds.rs` went from 12 to 49 | Yes. A turn is a quarter as long, the backlog is the same, and the count is still exact |
+| The † trial at four and eight times the rated load was split | Eight times has the same traffic. Four times has two more kinds, and fails if a cancel is late. **But CI ran the trial, and does not run `--timings`**, which needs quiet cores |
+
 ### Terms
 
 An independent check gave these verdicts.

@@ -3,8 +3,12 @@
 import time
 from collections.abc import Iterator
 from contextlib import closing, suppress
+from pathlib import Path
 
 import pytest
+from clients import chat
+from fleet import HTTP
+from gateway import Stream, behind_gateways, engine, plainly
 from trier import Trier, schema
 
 from baton_kv.grammars import narrowed
@@ -39,3 +43,15 @@ def test_a_host_name_is_no_longer_than_dns_allows(trier: Trier) -> None:
         trier.run(schema(rules))
         grammar = narrowed(Grammar.from_json_schema(rules))
         assert not testing._is_grammar_accept_string(grammar, '"' + "a." * 127 + 'a"')
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+def test_a_gateways_health_fails_if_no_page_can_cross_between_agents(logs: Path) -> None:
+    """Another secret parts the agents as a firewall would, and leaves the workers their links."""
+    decode = engine("vllm-decode", logs, "kv_consumer", secret="another secret, just as long")
+    with behind_gateways([engine("vllm-prefill", logs, "kv_producer"), decode], 1) as fleet:
+        gateway = fleet.gateways[0]
+        stream = Stream(plainly(chat("Say hello.", max_tokens=2))).read(gateway.api)
+        assert stream.error and not stream.text and decode.fetches("unreachable") > 0
+        if HTTP.get(f"{gateway.url}/health").is_success:
+            pytest.fail("the gateway's health check passed")

@@ -97,6 +97,7 @@ fn a_thawed_decodes_tokens_add_nothing() {
         let frozen = rig.intercept(Lane::From(Role::Decode));
         rig.break_link(Role::Decode);
         rig.run_until(|rig| rig.answers[&client].words.len() >= 2);
+        assert_eq!(rig.answers[&client].ending, None, "the old frames would come too late");
         rig.send(frozen);
         rig.finish(&[client]);
     });
