@@ -388,4 +388,4 @@ An independent check gave these verdicts.
 | `two_tenants_that_take_all…` became `any_number_of_tenants…` | No | Stricter: at least as many bytes, beside up to 3,000 hogs. It proves only a floor, and a whole share is still an expected failure |
 
 A short log is again copied to its final size, [as it once was](overload.md#memory-that-crept). With that alone, the gateway's peaks under the old judge were 91 to 100 MiB, 89 to 100, which failed, and 93 to 101.
-With the limit of 16 MiB too, they were 90 to 96. These runs had three shared cores and seed 1, so they prove nothing of timings: every one, before these changes and after, had a pause of over 500 ms.
+With the limit of 16 MiB too, they were 90 to 96, and 91 to 94. These runs had three shared cores, seed 1 and no control, so their timings are unproven: every one, before these changes and after, had a pause of over 500 ms, and four of six missed on goodput.
