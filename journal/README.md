@@ -153,6 +153,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A move that nobody witnessed](a-move-that-nobody-witnessed.md)
 - [A term has one successor](a-term-has-one-successor.md)
 - [Witnesses that had gone](witnesses-that-had-gone.md)
+- [Votes from before an end](votes-from-before-an-end.md)
 - [A request that went round the fleet](a-request-that-went-round-the-fleet.md)
 - [An answer with state is drawn again](an-answer-with-state-is-drawn-again.md)
 - [A duplicate that came first](a-duplicate-that-came-first.md)

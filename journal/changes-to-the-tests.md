@@ -358,7 +358,12 @@ An independent check gave these verdicts.
 | `a_decode_forgets_…` became `an_old_resume_is_refused_when_its_stream_has_left_a_draining_decode` | Yes: the same faults, and still `unavailable`, in other words. The decode keeps the log now, and the test fails if that may be used without an election |
 | `streaming()`, of the vLLM worker's tests, records a term | Yes: a gateway does so at every first token, and no assertion changed. `a_stream_that_its_gateway_has_not_recorded_cannot_be_adopted` now covers the state that it used to leave |
 
-That check renamed `a_log_stays_lent_…`, since nothing is lent now, and moved the body of `whatever_fails_…` into a function, with the same seeds and faults.
+That check renamed `a_log_stays_lent_…`, since nothing is lent now, and moved the body of `whatever_fails_…` into a function. Another gave these verdicts on that (38c35c9).
+
+| Change | As strict? |
+|---|---|
+| `a_log_stays_lent_…` became `gateways_do_not_both_go_on_however_long_a_prefill_takes` | Yes: only its name changed, and the new one says what it asserts |
+| The body of `whatever_fails_an_id_has_one_answer` became a function | Yes: the same seeds, fleets, faults and assertion. Its one new line calls a hook, which is empty for this test and cannot draw from its random numbers |
 
 ### Grammars, suspects and pauses with vLLM
 

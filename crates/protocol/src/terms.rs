@@ -12,6 +12,9 @@
 //!
 //! These are flexible quorums, as in Howard's Paxos. The gateway that has a stream needs no other
 //! gateway to move it, and the burden of proof is on whoever takes it from a silent one.
+//!
+//! The two quorums of the last row may share no witness. One has the gateway outlive a worker, and the other has
+//! every worker outlive the gateway. So an end counts only with votes that were asked for after it was known.
 
 use std::collections::{BTreeMap, VecDeque};
 

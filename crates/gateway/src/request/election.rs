@@ -36,6 +36,8 @@ pub(super) struct Election {
     stream: Option<Stream>,
     is_recorded: bool,
     ballots: BTreeMap<NodeId, Ballot>,
+    /// The witnesses that were known to have ended before those ballots were asked for.
+    ended: Vec<Witness>,
     began_at: Duration,
     ask_at: Duration,
 }
@@ -175,6 +177,7 @@ impl Request {
             stream,
             is_recorded: false,
             ballots: BTreeMap::new(),
+            ended: Vec::new(),
             began_at: context.awake,
             ask_at: context.awake,
         }));
@@ -204,15 +207,27 @@ impl Election {
             } else if !term.is_carried(stance) {
                 return Tally::Open;
             }
+            // An end counts only with votes that were asked for after it was known.
+            let is_news = |it| stance(it) == Stance::Ended && !self.ended.contains(&it);
+            if !term.is_carried(|it| if is_news(it) { Stance::Silent } else { stance(it) }) {
+                let all = term.gateways.iter().chain(&term.workers).copied();
+                let ended = all.filter(|&it| stance(it) == Stance::Ended).collect();
+                self.begin_round(context, slot, ended);
+                continue;
+            }
             lineage.elect();
-            (self.id, self.ask_at) = (slot.attempt(context.next_serial()), context.awake);
-            self.ballots.clear();
+            self.begin_round(context, slot, Vec::new());
             // The last term's witnesses may be gone by the time that anybody finds the log.
             if let Some(stream) = self.stream.filter(|_| lineage.candidates.is_empty()) {
                 context.router.tell(stream.decode, Call::Record(stream.id, lineage.clone().into()));
             }
         }
         Tally::Carried
+    }
+
+    fn begin_round(&mut self, context: &mut Context, slot: Slot, ended: Vec<Witness>) {
+        (self.id, self.ask_at) = (slot.attempt(context.next_serial()), context.awake);
+        (self.ballots, self.ended) = (BTreeMap::new(), ended);
     }
 
     /// Asks those that have not answered, ever more seldom. A link may have broken since, or have healed.
@@ -249,6 +264,7 @@ impl Election {
 
     fn stance(&self, context: &Context, term: &Term, witness: Witness) -> Stance {
         match self.ballots.get(&witness.node) {
+            _ if self.ended.contains(&witness) => Stance::Ended,
             Some(ballot) if ballot.life != witness.life => Stance::Ended,
             Some(ballot) if ballot.is_for => Stance::For,
             Some(_) => Stance::Against,

@@ -24,7 +24,7 @@ pub struct Fleet {
     /// Of the gateways that start from now on.
     pub objective: TtftObjective,
     members: Vec<Member>,
-    gateways: BTreeMap<Name, Gateway>,
+    pub gateways: BTreeMap<Name, Gateway>,
     pub workers: BTreeMap<Name, (Worker, Vllm)>,
     links: BTreeMap<CallerId, Link>,
     in_flight: VecDeque<(CallerId, Message)>,
@@ -203,6 +203,16 @@ impl Fleet {
         id
     }
 
+    /// The client that it returns ends with the cancel's answer.
+    pub fn cancel(&mut self, gateway: Name, chat: &Chat) -> ClientId {
+        let (id, &Chat { tenant, key, maker, .. }) = (ClientId(self.next_serial()), chat);
+        self.gateways
+            .entry(gateway)
+            .and_modify(|it| it.handle_cancel(self.now, id, tenant, key, maker));
+        self.clients.insert(id, Client::new(gateway, chat));
+        id
+    }
+
     fn open(&mut self, client: Client) -> ClientId {
         let id = ClientId(self.next_serial());
         let gateway = self.gateways.get_mut(client.gateway).expect("it is running");
@@ -324,7 +334,9 @@ impl Fleet {
             gateway::Action::Reply(to, reply) => {
                 self.in_flight.push_back((to, Message::Reply(reply)))
             }
-            gateway::Action::CancelDone(..) => {}
+            gateway::Action::CancelDone(id, answer) => {
+                self.clients.entry(id).and_modify(|it| it.ending = Some(answer));
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 //! What a stream's witnesses cost it, while nodes come and go.
 
 use baton_gateway::ClientId;
+use baton_protocol::{AttemptId, Call, CallerId, Life, Motion, NodeId, TermId, Witness, peer};
 
 use super::*;
 
@@ -85,6 +86,69 @@ fn whichever_workers_come_and_go_an_id_has_one_answer() {
     }
 }
 
+/// One rival has every worker's vote, and hears later that the gateway has ended. In between, that
+/// gateway has heard that a worker has ended.
+#[test]
+fn a_workers_vote_does_not_count_with_a_later_end_of_the_gateway() {
+    let (mut fleet, first) = Fleet::with_a_long_stream(&NODES);
+    let (start, decode) = (fleet.read(first, 0), fleet.busy_decode());
+    fleet.stalled.extend([("g0", "p0"), (decode, "g1")]);
+    ["g1", decode].into_iter().for_each(|name| fleet.sever("g0", name));
+    fleet.resume("g1", &start);
+    fleet.run(5 * STEP);
+    fleet.sever("g1", "g2");
+    fleet.stalled.remove(&(decode, "g1"));
+    fleet.run(5 * STEP);
+
+    ["p0", other_decode(decode)].into_iter().for_each(|name| fleet.start(name));
+    fleet.stalled.clear();
+    assert_eq!(fleet.read(first, start.tokens.len() + 1).ending, None);
+    fleet.start("g0");
+    fleet.severed.remove(&("g1", "g0"));
+    fleet.run(SECOND);
+    fleet.expect_one_answer(0);
+}
+
+/// One rival has most gateways' votes, and hears later that a worker has ended. In between, the
+/// other has heard that the term's gateway has ended.
+#[test]
+fn a_gateways_vote_does_not_count_with_a_later_end_of_a_worker() {
+    let mut fleet = Fleet::new(&NODES);
+    let start = fleet.first_tokens("g0", &chat());
+    fleet.slow = Some("g2");
+    fleet.resume("g2", &start);
+    while ["d0", "d1"].into_iter().all(|it| fleet.vllm(it).requests() == 0) {
+        fleet.run(STEP);
+    }
+    fleet.stalled.extend(["p0", "d0", "d1"].map(|it| ("g2", it)));
+    fleet.run(10 * STEP);
+    let second = fleet.resume("g1", &start);
+    fleet.votes = 0;
+    while fleet.votes == 0 {
+        fleet.run(STEP);
+    }
+
+    fleet.start("g0");
+    assert_eq!(fleet.read(second, start.tokens.len() + 5).ending, None);
+    fleet.start("p0");
+    fleet.stalled.remove(&("g2", "p0"));
+    fleet.run(SECOND);
+    fleet.expect_one_answer(0);
+}
+
+#[test]
+fn a_gateway_that_has_said_goodbye_votes_no_more() {
+    let mut fleet = Fleet::new(&NODES);
+    let term = TermId { gateway: Witness { node: NodeId(0), life: Life(1) }, serial: 0 };
+    let vote = Call::Peer(peer::Call::Vote(AttemptId(0), Motion { from: term, to: term }));
+    fleet.gateways.get_mut("g0").unwrap().drain();
+    fleet.run(5 * SECOND);
+    for (name, gateway) in &mut fleet.gateways {
+        gateway.handle_call(fleet.now, CallerId(0), vote.clone());
+        assert_eq!(gateway.poll_actions().count(), usize::from(*name != "g0"));
+    }
+}
+
 #[test]
 fn a_stream_outlives_the_replacement_of_every_worker_under_a_new_name() {
     for gateways in [&["g0"][..], &["g0", "g1"], &["g0", "g1", "g2"]] {
@@ -153,6 +217,30 @@ fn a_deadline_is_heard_while_tokens_are_held() {
     let end = fleet.read_all(client);
     assert_eq!((end.tokens, end.ending.unwrap().unwrap_err().code), (start.tokens, Code::Timeout));
     assert!(fleet.now - asked_at < timeout + SECOND / 10);
+}
+
+#[test]
+fn a_cancel_is_heard_while_tokens_are_held() {
+    for gateway in ["g0", "g1"] {
+        let (mut fleet, client) = Fleet::with_a_long_stream(&["g0", "g1", "p0", "d0"]);
+        let start = fleet.read(client, 0);
+        ["p0", "d0"].into_iter().for_each(|name| fleet.remove(name));
+        ["p1", "d1"].into_iter().for_each(|name| fleet.add(name));
+        fleet.run(2 * SECOND);
+        assert_eq!(fleet.vllm("d1").requests(), 1);
+
+        let cancel = fleet.cancel(gateway, &chat());
+        fleet.run(2 * STEP);
+        assert_eq!(fleet.clients[&cancel].ending, Some(Ok(())));
+        assert_eq!(fleet.vllm("d1").requests(), 0);
+        // Its witnesses come back, and would now elect it.
+        ["p0", "d0"].into_iter().for_each(|name| fleet.add(name));
+        fleet.run(SECOND);
+        for end in [fleet.read_all(client), fleet.rest("g0", &start), fleet.rest("g1", &start)] {
+            assert_eq!(end.tokens, start.tokens);
+            assert_eq!(end.ending.unwrap().unwrap_err().code, Code::Cancelled);
+        }
+    }
 }
 
 #[test]
