@@ -10,4 +10,12 @@ A claim waits 110 ms, as a cancel does. At a gateway that has just started it st
 
 **The tests.** `cargo test -p baton-sim -- waited_to_be_parsed waits_to_be_parsed ends_in_time_for_its_cancel`.
 
+**What an independent check found.** The model check had never made such a claim. It does now (`a_claim_that_begins_with_no_body…`), and shows the first of these.
+
+| Bug | Fix | Test |
+|---|---|---|
+| It needed no votes. If a home that had confirmed its cancel then left, it was granted, and its request waited on after the 200 | It needs the votes that a resume needs | `…does_not_outlive_its_cancel_as_a_home_leaves` |
+| Its release erased an ID that had ended while the link to that home was down. Until the handover came, that home would vote for another body | Only the handover closes what was open on an earlier link | `a_body_that_was_never_parsed_does_not_erase…` |
+| A draining gateway made such claims, so long prompts that kept coming put off its handover and goodbye until it was killed | It refuses them at once | `bodies_that_wait_to_be_parsed_do_not_hold_up_a_drain` |
+
 **The cost.** A request whose homes take over 110 ms gets `busy`. A body that waits is no longer hashed twice.

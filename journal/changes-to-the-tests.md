@@ -302,7 +302,7 @@ An independent check read those changes (605b367, 92e098c, 70dd423 and e53471b),
 | `unavailable` at a draining gateway | Stricter: only as its time runs out |
 | A 503 after a lost gateway's return, for an ID that it never had | Excused only if it came back from one fault into another, and so could not hand over. The wider excuse hid [a bug](a-home-that-was-asked-too-soon.md) |
 | A lone gateway's drain was a death | Stricter: only where workers have faults too |
-| A gateway that has drained knew its IDs and cancels until its exit, and now until its goodbye | **Looser by 250 ms.** One seed killed its only heir in between, and served another body before the exit. What it knew had died with that heir, as it would have a moment later. No independent check has read this |
+| A gateway that has drained knew its IDs and cancels until its exit, and now until its goodbye | **Looser by 250 ms.** One seed killed its only heir in between, and served another body before the exit. What it knew had died with that heir, as it would have a moment later. [An independent check](#a-goodbye-and-an-exit) has read this |
 | `…cut_off_ends_in_time_for_its_cancel` | Stricter: it also demands each refusal within 130 ms |
 | The expected failure of a fleet that drains as a stranger starts has a new name | The same order of events. The model check has no workers, which is now the case that is left |
 
@@ -394,3 +394,23 @@ An independent check gave these verdicts.
 
 A short log is again copied to its final size, [as it once was](overload.md#memory-that-crept). With that alone, the gateway's peaks under the old judge were 91 to 100 MiB, 89 to 100, which failed, and 93 to 101.
 With the limit of 16 MiB too, they were 90 to 96, and 91 to 94. These runs had three shared cores, seed 1 and no control, so their timings are unproven: every one, before these changes and after, had a pause of over 500 ms, and four of six missed on goodput.
+
+### A goodbye and an exit
+
+An independent check gave these verdicts on [the simulator's last excuses](#the-simulators-last-excuses).
+
+| Change | As strict? |
+|---|---|
+| A drained gateway knows its IDs and cancels until its goodbye | Looser, and right. The contract binds "while any gateway that knew of it lives". A goodbye must come before the exit, and a process can be paused between them for any time, so nobody else can tell the two apart. To demand it until the exit is to demand it of a gateway that has gone, which the contract does not. After its goodbye a gateway serves nothing and confirms nothing. The excuse still needs a death after the drain began, for a cancel that of the last gateway to know it. A drain alone excuses nothing more than it did |
+| A retirement that the list may have lost, a minute with no workers, a draining gateway's `unavailable`, and a lone gateway's drain | Stricter, as their rows say |
+| A 503 after a lost gateway's return | Stricter: it needs a second fault, or a reset |
+
+One excuse is older, and wider than it need be: once an ID's gateway has drained, any gateway's death excuses its loss, and not only its heirs'.
+
+That check made these changes itself.
+
+| Change | Why |
+|---|---|
+| `a_cancel_ends_a_request_that_waits_to_be_parsed` tries again if its request gets `busy`, and lets a body ahead be refused | On a stalled machine the limits on waiting rightly do both. Such a try does not pass: one must still end `cancelled`, ahead of the queue |
+| A tick in the model check comes 80 ms late | So that a cancel asks again the homes that name a gateway whose link is up. It asked only if that was down |
+| `a_worker_keeps_only_so_many_cancels…` gives each cancel a key of its own | They all had one, which is now kept once. Its counts and times are the same |

@@ -23,6 +23,7 @@ struct Claimant {
     claim: ClaimState,
     /// The claim was made before the cancel was sent.
     is_older: bool,
+    is_unparsed: bool,
     ended: Option<Keeper>,
 }
 
@@ -61,11 +62,17 @@ impl Ledger {
         Self { claimants, cancel, ..Self::default() }
     }
 
-    pub(super) fn note_claim(&mut self, node: NodeId) {
+    pub(super) fn note_claim(&mut self, node: NodeId, is_unparsed: bool) {
         let is_older = self.may_cancel();
         let claimant = self.claimant(node);
         (claimant.claim, claimant.is_older) = (ClaimState::Waiting, is_older);
+        claimant.is_unparsed = is_unparsed;
         claimant.claims_left -= 1;
+    }
+
+    pub(super) fn note_parse(&mut self, node: NodeId) {
+        let claimant = self.claimant(node);
+        (claimant.claim, claimant.is_unparsed) = (ClaimState::Waiting, false);
     }
 
     pub(super) fn note_grant(&mut self, node: NodeId) {
@@ -128,6 +135,10 @@ impl Ledger {
         self.claimants.get(&node).map_or(ClaimState::None, |it| it.claim)
     }
 
+    pub(super) fn is_unparsed(&self, node: NodeId) -> bool {
+        self.claim(node) != ClaimState::None && self.claimants[&node].is_unparsed
+    }
+
     pub(super) fn has_claims_left(&self, node: NodeId) -> bool {
         self.claimants.get(&node).is_some_and(|it| it.claims_left > 0)
     }
@@ -152,14 +163,16 @@ impl Ledger {
         self.served_after_a_200().any(|it| it.is_older)
     }
 
+    /// One that waits to be parsed is not served, and will claim again.
     pub(super) fn has_latecomer(&self) -> bool {
-        !self.may_be_forgotten && self.served_after_a_200().any(|it| !it.is_older)
+        !self.may_be_forgotten
+            && self.served_after_a_200().any(|it| !it.is_older && !it.is_unparsed)
     }
 
     pub(super) fn bodies(&self) -> usize {
         self.claimants
             .values()
-            .filter(|it| it.claim == ClaimState::Granted || it.ended.is_some())
+            .filter(|it| (it.claim == ClaimState::Granted && !it.is_unparsed) || it.ended.is_some())
             .count()
     }
 

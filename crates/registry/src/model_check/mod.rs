@@ -86,6 +86,8 @@ struct Fleet {
     is_unhurried: bool,
     /// Everything on a claimant's links may wait, and not only its claims.
     has_slow_handovers: bool,
+    /// A claim has no body until that has been parsed.
+    has_slow_parsers: bool,
     mistake: Option<Mistake>,
 }
 
@@ -115,6 +117,7 @@ impl Fleet {
             resumes: false,
             is_unhurried: false,
             has_slow_handovers: false,
+            has_slow_parsers: false,
             mistake: None,
         }
     }
@@ -239,8 +242,12 @@ fn holds_for(fleets: &str, faults: u8, alter: impl Fn(Fleet) -> Fleet) {
 }
 
 fn holds_on_walks(fleets: &str, makes_id_up: bool) {
+    holds_on_walks_for(fleets, |fleet| Fleet { makes_id_up, ..fleet });
+}
+
+fn holds_on_walks_for(fleets: &str, alter: impl Fn(Fleet) -> Fleet) {
     for letters in setting("BATON_FLEETS", fleets.to_owned()).split_whitespace() {
-        let fleet = Fleet { makes_id_up, ..Fleet::for_walks(letters) };
+        let fleet = alter(Fleet::for_walks(letters));
         if let Some((promise, seed, path)) =
             walk::first_breach(&fleet, 0..setting("BATON_WALKS", 500))
         {
@@ -310,6 +317,15 @@ fn many_faults_break_no_promise_among_more() {
 #[test]
 fn many_faults_break_no_promise_to_an_id_that_was_made_up() {
     holds_on_walks("hrc ggHrc Ggchr", true);
+}
+
+#[test]
+fn a_claim_that_begins_with_no_body_breaks_no_promise() {
+    let alter = |fleet| Fleet { has_slow_parsers: true, ..fleet };
+    holds_for("hc hr", 1, alter);
+    holds_for("gghc", 0, alter);
+    holds_on_walks_for("hrc Hrc gghrc", alter);
+    holds_on_walks_for("hrc ggHrc", |fleet| Fleet { makes_id_up: true, ..alter(fleet) });
 }
 
 #[test]

@@ -253,6 +253,21 @@ fn an_id_that_an_unknown_gateway_made_up_gets_no_other_body() {
     assert_eq!(plot.world.ledger.bodies(), 1, "a made-up ID was served with another body");
 }
 
+/// One of the two that confirmed the cancel has left, so the holder lacks the answer of only one.
+#[test]
+fn a_body_that_waits_to_be_parsed_does_not_outlive_its_cancel_as_a_home_leaves() {
+    let (mut plot, [holder, leaver, _]) = Plot::new("hgc", None);
+    plot.fleet.has_slow_parsers = true;
+    let is_apart = |from, to| from != holder && to != holder;
+    plot.play(&[Move::Claim(holder), Move::Cancel]);
+    plot.flow(is_apart);
+    plot.play(&[Move::Break(leaver, holder), Move::Drain(leaver)]);
+    plot.flow(is_apart);
+    plot.play(&[Move::TimeOut(holder)]);
+    assert!(plot.world.ledger.is_confirmed());
+    assert_eq!(plot.broken, None);
+}
+
 mod known_issues {
     use super::*;
 

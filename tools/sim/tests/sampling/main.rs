@@ -910,6 +910,17 @@ fn a_body_that_waits_to_be_parsed_at_a_gateway_that_is_cut_off_is_refused_in_tim
     }
 }
 
+/// Each comes before the last has gone, as they do at a gateway that is sent long prompts.
+#[test]
+fn bodies_that_wait_to_be_parsed_do_not_hold_up_a_drain() {
+    let mut fleet = Fleet::new(&NODES);
+    fleet.gateways.get_mut("g0").unwrap().drain();
+    let client = fleet.ask_early("g0", &chat());
+    fleet.run(10 * STEP);
+    assert!(fleet.gateways["g0"].has_left(), "it has not said goodbye");
+    assert!(matches!(fleet.clients[&client].ending, Some(Err(_))));
+}
+
 mod known_issues {
     use super::*;
 
