@@ -9,4 +9,6 @@ So the cancel waited for that gateway, while the homes could have spoken for it 
 
 **The test.** `cargo test -p baton-sim greeting_the_homes_again`. The judge no longer excuses it.
 
+**An answer from an earlier life.** One walk of the model check in 47,000 found a false 200. A gateway answered a cancel, restarted, and was granted the ID before the cancel had reached any home. The homes then named it, but it counted as having answered. Now one that a home names must answer again if its link has been down since: `an_answer_from_a_holders_earlier_life…`. If it stays away, that cancel gets 503.
+
 **The cost.** A cancel that is going to fail makes up to seven more calls to each home.

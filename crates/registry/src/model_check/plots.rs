@@ -253,6 +253,23 @@ fn an_id_that_an_unknown_gateway_made_up_gets_no_other_body() {
     assert_eq!(plot.world.ledger.bodies(), 1, "a made-up ID was served with another body");
 }
 
+/// The holder answers and restarts, and is granted the ID before any home has heard of the cancel.
+#[test]
+fn an_answer_from_a_holders_earlier_life_does_not_confirm_a_cancel() {
+    let (mut plot, [first, second, _, holder, canceller]) = Plot::new("ggghc", None);
+    let is_fast = |from, to| from != canceller || to == holder;
+    plot.play(&[Move::Break(canceller, first), Move::Break(canceller, second), Move::Cancel]);
+    plot.flow(is_fast);
+    plot.play(&[Move::Kill(holder), Move::Restart(holder)]);
+    plot.flow(is_fast);
+    plot.play(&[Move::Claim(holder)]);
+    plot.flow(is_fast);
+    assert!(plot.world.ledger.claim(holder) == ClaimState::Granted);
+    plot.flow(|_, _| true);
+    assert!(plot.world.ledger.is_confirmed());
+    assert_eq!(plot.broken, None);
+}
+
 /// One of the two that confirmed the cancel has left, so the holder lacks the answer of only one.
 #[test]
 fn a_body_that_waits_to_be_parsed_does_not_outlive_its_cancel_as_a_home_leaves() {
