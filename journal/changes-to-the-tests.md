@@ -275,7 +275,7 @@ An independent check read those changes (605b367, 92e098c, 70dd423 and e53471b),
 | Change | As strict? |
 |---|---|
 | `busy` for a cancelled ID, which had always failed, passed if a gateway that had had the ID was away, or the checker stalled | **It was not.** The old rule was wrong only where too few gateways can answer, and one lost of three is not that. A stall could also have hidden a request that was shed. Both excuses are gone, the first for `unavailable` too, and a new lie shows it. `gateways`, `unnamed` and `full-revoke` pass |
-| `intruder` had failed, and its seven gateways were given one name | **It was not**: the fleet then lost one gateway, and not seven. The old workload passed seven runs of seven at 76d9caa, three of them with no excuses, so it is back. Why it had failed was not found again. Frames of each of the six later gateways must now have been spoilt |
+| `intruder` had failed, and its seven gateways were given one name | **It was not**: the fleet then lost one gateway, and not seven. The old workload passed seven runs of seven, the last three at 76d9caa and with no excuses, so it is back. Why it had failed was not found again. Frames of each of the six later gateways must now have been spoilt |
 | The audit's other excuses that went | Stricter. Each new excuse is part of an old one, and what was not timed at a frozen gateway now is |
 | `bit-flips` | Stricter in each of its three limits, and otherwise the same |
 | A prefill fault waits a second for its named victim | Yes. The traffic and the verdicts are the same, and a fault that misses still fails the run |
