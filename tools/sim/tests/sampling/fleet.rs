@@ -151,6 +151,12 @@ impl Fleet {
         self.publish_members();
     }
 
+    /// A worker's lease runs out, and it runs on.
+    pub fn unlist(&mut self, name: Name) {
+        self.members.retain(|it| &*it.name != name);
+        self.publish_members();
+    }
+
     fn publish_members(&mut self) {
         self.gateways.values_mut().for_each(|it| it.handle_members(self.now, &self.members));
     }

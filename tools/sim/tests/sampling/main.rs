@@ -925,6 +925,29 @@ mod known_issues {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "a stream at an unlisted worker was not found")]
+    fn a_restarted_gateway_resumes_a_stream_whose_worker_has_left_the_list() {
+        let resumed_ending = |is_listed: bool| {
+            let mut fleet = Fleet::new(&["g0", "g1", "g2", "p0", "p1", "d0", "d1"]);
+            let first = fleet.ask("g0", &chat());
+            let start = fleet.read(first, 5);
+            if !is_listed {
+                fleet.unlist(fleet.busy_decode());
+            }
+            fleet.start("g0");
+            fleet.run(SECOND);
+            let resumed = fleet.resume("g0", &start);
+            fleet.read_all(resumed).ending
+        };
+        assert_eq!(resumed_ending(true), Some(Ok(())));
+        assert_eq!(
+            resumed_ending(false),
+            Some(Ok(())),
+            "a stream at an unlisted worker was not found"
+        );
+    }
+
+    #[test]
     #[should_panic(expected = "an answer that had moved was not found")]
     fn an_event_from_before_a_move_resumes_at_any_gateway_of_a_large_fleet() {
         for gateway in ["g1", "g2"] {
