@@ -14,7 +14,8 @@ We then drew random answers from the grammars of 20,000 random schemas, and foun
 | A client's own grammar or structural tag | a special token again: the choice `<\|im_start\|>` gave an empty text |
 
 Odd requests showed two more, which a plain vLLM has too. A forced tool call dropped `structured_outputs`. If `bad_words` or `min_tokens` forbade all of `allowed_token_ids`, the answer was token 0.
-An independent check found that a complete grammar overrode `min_tokens`, and that under `ignore_eos` the answer ran on past it: the regex `yes` gave `yes system`. Either now gets a 400 beside a grammar, as does `allowed_token_ids`, which can leave it no token.
+An independent check found that a complete grammar overrode `min_tokens`, and that under `ignore_eos` the answer ran on past it: the regex `yes` gave `yes system`. Either now gets a 400 beside a grammar, as do `allowed_token_ids` and `bad_words`, which can leave it no token.
+With `bad_words` that had been a 503. Only the answer would show whether they contradict a grammar, so harmless ones are refused too (`tests/test_renders.py`).
 And a renderer with another tool parser passed for the same, so a call could come back as plain text. The parsers are now in a renderer's digest (`tests/test_renders.py`).
 
 **The cause.** We had listed the keywords that xgrammar passes over, and trusted it with the rest.

@@ -414,3 +414,17 @@ That check made these changes itself.
 | `a_cancel_ends_a_request_that_waits_to_be_parsed` tries again if its request gets `busy`, and lets a body ahead be refused | On a stalled machine the limits on waiting rightly do both. Such a try does not pass: one must still end `cancelled`, ahead of the queue |
 | A tick in the model check comes 80 ms late | So that a cancel asks again the homes that name a gateway whose link is up. It asked only if that was down |
 | `a_worker_keeps_only_so_many_cancels…` gives each cancel a key of its own | They all had one, which is now kept once. Its counts and times are the same |
+
+### The checks' own changes
+
+Another independent check read the changes that those above had made themselves.
+
+| Change | As strict? |
+|---|---|
+| `a_thawed_decodes_tokens_add_nothing` demands an open answer | Stricter: one more assertion, which stops it passing with nothing tested |
+| The overdraft test's connection must outlast a fifth of the pool, and not a tenth | Stricter: the limit must lie between a fifth and a quarter |
+| `frames.rs` reads on to its own ping's answer, and has `is_closed_by` | Stricter: a GOAWAY still fails `exchange`, and no longer passes for a close. As before, a read that times out does. `first_answered` now passes over a GOAWAY, but its callers ask only which stream is answered, or that one is |
+| `bodies_on_their_way_close_no_connection…` pings twice | Stricter: the old demand, and the same again |
+| `answers_are_kept_for_a_minute…` is of sampled answers | Narrower, and right. With the fake model, a gateway drops ended answers early from about 180 a second, and no promise rests on them. The registry knows the ID and its body for the minute. A retry is generated again, the same, and checked against its `Last-Event-ID`. A lost gateway's streams resume from their workers. Such a retry costs a prefill, and may get `busy`, as any may |
+| `test_gateway_full_pool.py` gives its decode 32 tokens for each step | The same assertions, on the harder case. But no test there now computes a paused stream again in one step |
+| `test_layout.py` tries a second missing function, and a stream that begins again | Stricter: every old case and assertion is kept |

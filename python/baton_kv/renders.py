@@ -15,8 +15,8 @@ from .trials import Grammar, Trials, Unfit, Untried
 # Only a body with one of these is parsed here.
 FIELDS = [b'"structured_outputs":', b'"response_format":', b'"text":{', b'"bad_words":']
 FIELDS += [b'"tools":', b'"allowed_token_ids":']
-# A grammar may end before the first, run on under the second, or need a token that the third lacks.
-RIVALS = ["min_tokens", "ignore_eos", "allowed_token_ids"]
+# A grammar may end before the first, run on under the second, or need a token that the rest forbid.
+RIVALS = ["min_tokens", "ignore_eos", "allowed_token_ids", "bad_words"]
 BAD_WORDS_LETTERS_MAX = 16 << 10
 
 

@@ -287,7 +287,7 @@ def test_a_request_that_leaves_no_token_to_choose_is_refused(fleet: Fleet) -> No
 
 @pytest.mark.parametrize(
     "rival",
-    [{"min_tokens": 6}, {"ignore_eos": True}, {"allowed_token_ids": [5000]}],
+    [{"min_tokens": 6}, {"ignore_eos": True}, {"allowed_token_ids": [5000]}, {"bad_words": ["a"]}],
     ids=min,
 )
 def test_what_a_grammar_could_contradict_is_refused_beside_one(fleet: Fleet, rival: Json) -> None:

@@ -38,10 +38,12 @@ def trier() -> Iterator[Trier]:
         yield trier
 
 
-def refusal(trier: Trier, parser: type | None, parameters: Json, choice: Any = "auto") -> str:
+def refusal(
+    trier: Trier, parser: type | None, parameters: Json, choice: Any = "auto", **fields: Any
+) -> str:
     """Empty if vLLM rendered it. It makes a grammar as it does for a parser with no tags."""
     tools: list[Json] = [{"type": "function", "function": {"name": "f", "parameters": parameters}}]
-    body = json.dumps({"tools": tools, "tool_choice": choice}).encode()
+    body = json.dumps({"tools": tools, "tool_choice": choice} | fields).encode()
 
     async def app(scope: Scope, receive: Receive, send: Send) -> None:
         schema = get_json_schema_from_tools(choice, [ChatCompletionToolsParam(**tools[0])])
@@ -51,7 +53,8 @@ def refusal(trier: Trier, parser: type | None, parameters: Json, choice: Any = "
     async def receive() -> Message:
         return {"type": "http.request", "body": body}
 
-    state = SimpleNamespace(online_renderer=SimpleNamespace(parser=parser))
+    renderer = SimpleNamespace(get_tokenizer=lambda: AutoTokenizer.from_pretrained(MODEL))
+    state = SimpleNamespace(online_renderer=SimpleNamespace(parser=parser, renderer=renderer))
     scope = {"type": "http", "query_string": b"", "app": SimpleNamespace(state=state)}
     answer = trier.loop.run_until_complete(render(app, trier.trials, scope, receive))
     return "" if answer.status_code == 200 else json.loads(bytes(answer.body))["error"]["message"]
@@ -83,6 +86,13 @@ def test_no_other_parser_converts_a_schema() -> None:
 
 def test_a_tools_schema_is_not_taken_for_the_list_of_calls(trier: Trier) -> None:
     assert "a `$ref` to `#`" in refusal(trier, None, TREE, "required")
+
+
+def test_bad_words_are_refused_only_beside_a_grammar(trier: Trier) -> None:
+    why = refusal(trier, None, {}, "required", bad_words=["name"])
+    assert why.startswith("`bad_words` cannot be used")
+    assert not refusal(trier, None, {}, "required", bad_words=[])
+    assert not refusal(trier, None, {}, bad_words=["name"])
 
 
 @pytest.mark.parametrize("parser", [None, CohereCommandParser])

@@ -254,6 +254,8 @@ fn a_retry_of_a_made_up_id_gets_its_answer_after_its_gateway_has_died() {
 }
 
 mod known_issues {
+    use std::mem;
+
     use super::*;
 
     #[test]
@@ -264,6 +266,29 @@ mod known_issues {
         fleet.start("g0");
         fleet.restart_decodes();
         assert!(answer.starts_with(&fleet.whole("g0", &chat()).tokens), "an ID had two answers");
+    }
+
+    /// The workers are started again on one side of a split, and then the gateway on the other.
+    #[test]
+    #[should_panic(expected = "an ID had two answers")]
+    fn an_id_has_one_answer_though_workers_were_replaced_while_they_ran() {
+        let (mut fleet, client) = Fleet::with_a_long_stream(&["g0", "p0", "d0"]);
+        let start = fleet.read(client, 0);
+        ["p0", "d0"].into_iter().for_each(|name| fleet.cut_off(name));
+        let beyond_the_split = mem::take(&mut fleet.workers);
+        ["p0", "d0"].into_iter().for_each(|name| fleet.start(name));
+        fleet.heal();
+        let first = fleet.read(client, start.tokens.len() + 20).tokens;
+
+        ["g0", "p0", "d0"].into_iter().for_each(|name| fleet.kill(name));
+        fleet.workers = beyond_the_split;
+        fleet.start("g0");
+        fleet.run(SECOND);
+        let second = fleet.rest("g0", &start).tokens;
+        assert!(
+            first.iter().zip(&second).all(|(one, other)| one == other),
+            "an ID had two answers"
+        );
     }
 
     #[test]
