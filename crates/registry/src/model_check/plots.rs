@@ -270,6 +270,26 @@ fn an_answer_from_a_holders_earlier_life_does_not_confirm_a_cancel() {
     assert_eq!(plot.broken, None);
 }
 
+/// The same, but the canceller's link to the earlier life still seems to be up.
+#[test]
+fn an_answer_from_a_holders_earlier_life_does_not_count_behind_a_half_open_link() {
+    let (mut plot, [first, second, _, holder, canceller]) = Plot::new("ggghc", None);
+    plot.play(&[Move::Break(canceller, first), Move::Break(canceller, second), Move::Cancel]);
+    plot.flow(|from, to| from != canceller || to == holder);
+    plot.world.lose(&plot.fleet, holder, canceller);
+    plot.play(&[Move::Restart(holder)]);
+    plot.flow(|from, _| from != canceller);
+    plot.play(&[Move::Claim(holder)]);
+    plot.flow(|from, _| from != canceller);
+    assert!(plot.world.ledger.claim(holder) == ClaimState::Granted);
+    plot.flow(|from, to| (from, to) != (canceller, holder));
+    assert_eq!(plot.broken, None);
+    plot.play(&[Move::Break(canceller, holder)]);
+    plot.flow(|_, _| true);
+    assert!(plot.world.ledger.is_confirmed());
+    assert_eq!(plot.broken, None);
+}
+
 /// One of the two that confirmed the cancel has left, so the holder lacks the answer of only one.
 #[test]
 fn a_body_that_waits_to_be_parsed_does_not_outlive_its_cancel_as_a_home_leaves() {
