@@ -428,3 +428,21 @@ Another independent check read the changes that those above had made themselves.
 | `answers_are_kept_for_a_minute…` is of sampled answers | Narrower, and right. With the fake model, a gateway drops ended answers early from about 180 a second, and no promise rests on them. The registry knows the ID and its body for the minute. A retry is generated again, the same, and checked against its `Last-Event-ID`. A lost gateway's streams resume from their workers. Such a retry costs a prefill, and may get `busy`, as any may |
 | `test_gateway_full_pool.py` gives its decode 32 tokens for each step | The same assertions, on the harder case. But no test there now computes a paused stream again in one step |
 | `test_layout.py` tries a second missing function, and a stream that begins again | Stricter: every old case and assertion is kept |
+
+A later independent check gave these verdicts on those three.
+
+| Change | As strict? |
+|---|---|
+| Trying again on `busy` | A little looser, and right: a tenant that is behind may be refused before it waits. A request that is served still fails the test at once, and a body that was refused does not count as one still ahead. But a cancel that only sometimes missed its request would pass, if that request then got `busy` |
+| The late tick | Yes. It comes before any claim's or cancel's 110 ms are over, so nothing times out that did not, and it asks every home that it asked before. As before, the clock stands still, so a cancel asks again only once |
+| A key for each cancel | Yes. It still offers one and a half times the limit, and demands exactly the limit, with the same times |
+
+### Two cancels at the edge of an excuse
+
+Two seeds of 300,000 had a 503 for a cancel that the judge would have excused a few milliseconds later. **Both changes widen the judge**, and nobody but their author has checked them yet.
+The contract gives 503 "only when a gateway that must hear of it cannot be reached in time".
+
+| Change | Why | Test |
+|---|---|---|
+| A cancel that was answered is judged by the usual rules, even if it was sent in the very instant in which its gateway started | The judge took that gateway for one that was not running, and so allowed no answer but 200. It knew two of its three gateways, and the third had drained. A list that says so may be an old copy, and the contract has `--min-gateways` give "the fleet's size, since a list of members may be lost" | `a_cancel_that_is_sent_just_as_its_gateway_starts…` |
+| A file that has lost a retirement also excuses a cancel if it is read while that cancel waits, and not only before it is sent | An old file was put back, which listed a gateway that had been killed with no goodbye. "A gateway that was killed is such a one until it is back or retired", and this one was retired no more. A file knows no lives, so that is just how an operator would add it again, and it could be serving | `a_file_that_takes_a_retirement_back…` |

@@ -107,8 +107,8 @@ impl Scenario {
     ) -> bool {
         let (gateway, time) = (ProcessId(cancel.gateway), cancel.sent..cancel.answered);
         // The promise binds only a running gateway.
-        if history.start_of(gateway, time.clone()).is_none() {
-            return cancel.status.is_none();
+        if cancel.status.is_none() {
+            return history.start_of(gateway, time).is_none();
         }
         let peers = || self.setup.with_role(Role::Gateway).filter(|&it| it != gateway);
         let is_parted =
@@ -137,7 +137,8 @@ impl Scenario {
     }
 
     /// A gateway that is gone is waited for until it is retired, which only the list can say. What etcd
-    /// has said is remembered and passed on. A file knows no lives, so each reader has only its latest.
+    /// has said is remembered and passed on. A file knows no lives, so each reader has only its latest,
+    /// which may change while the cancel waits.
     fn may_await_the_retired(
         &self,
         gateway: ProcessId,
@@ -148,7 +149,11 @@ impl Scenario {
             let mut lists = history.lists_read_by(reader, time.start);
             match self.setup.list {
                 ListKind::Etcd => lists.any(|it| it.contains(&gone)),
-                ListKind::File => lists.next_back().is_some_and(|it| it.contains(&gone)),
+                ListKind::File => {
+                    let latest = history.lists_read_by(reader, time.end).next_back();
+                    lists.next_back().is_some_and(|it| it.contains(&gone))
+                        && latest.is_none_or(|it| it.contains(&gone))
+                }
             }
         };
         let has_missed = |gone| {

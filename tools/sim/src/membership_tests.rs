@@ -455,6 +455,30 @@ fn a_handover_of_many_cancels_takes_many_turns() {
     assert!(by_millisecond.values().all(|&count| count <= CANCELS / 4), "{by_millisecond:?}");
 }
 
+/// It knows two of its three, and the list that says that the third has left may be an old copy.
+#[test]
+fn a_cancel_that_is_sent_just_as_its_gateway_starts_is_judged_like_any_other() {
+    let scenario = Scenario::listed_in(ListKind::Etcd, 3)
+        .with(500..6000, Harm::Drain(THIRD))
+        .with(1500..2000, Harm::Kill(FIRST))
+        .streaming(SECOND, 1900..1901, 1, Some(100));
+    let cancel = scenario.play().1[0].cancel.unwrap();
+    assert_eq!((cancel.sent, cancel.status), (Duration::from_secs(2), Some(503)));
+}
+
+/// It was killed with no goodbye, so the old file cannot be told from one that adds it again.
+#[test]
+fn a_file_that_takes_a_retirement_back_may_fail_a_cancel_that_has_begun() {
+    let mut scenario = Scenario::listed_in(ListKind::File, 3)
+        .with(1000..1001, Harm::ScaleIn(THIRD))
+        .with(9000..9500, Harm::Restore { copied_at: Duration::from_millis(500) })
+        .streaming(THIRD, 900..901, 1, None)
+        .streaming(SECOND, 8880..8960, 1, Some(100));
+    scenario.setup.conditions.latency = Duration::from_millis(10);
+    let cancels = scenario.play().1.into_iter().filter_map(|it| it.cancel);
+    assert!(Vec::from_iter(cancels).iter().any(|it| it.status == Some(503)));
+}
+
 #[test]
 fn a_gateway_that_starts_while_no_prefill_node_lives_serves_and_confirms_cancels() {
     let mut scenario = Scenario::listed_in(ListKind::File, 2);
