@@ -429,7 +429,7 @@ Another independent check read the changes that those above had made themselves.
 | `test_gateway_full_pool.py` gives its decode 32 tokens for each step | The same assertions, on the harder case. But no test there now computes a paused stream again in one step |
 | `test_layout.py` tries a second missing function, and a stream that begins again | Stricter: every old case and assertion is kept |
 
-A later independent check gave these verdicts on those three.
+A later independent check gave these verdicts on the three changes under [A goodbye and an exit](#a-goodbye-and-an-exit).
 
 | Change | As strict? |
 |---|---|

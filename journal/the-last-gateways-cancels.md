@@ -16,3 +16,4 @@ An independent check found two bugs in that. A gateway leaves again what it was 
 A gateway that starts beside a silent prefill worker refuses clients' own IDs for up to 3 s, as one with a size of one always did.
 
 **What is left.** Workers keep 100,000 records of each kind, and have no disk either. A gateway that reaches no worker cannot wait for one, or every stop of a whole fleet would take a minute.
+One seed lost a cancel with an only heir, which took it and lost power half a millisecond later, before the goodbye. No further question to the heir would help, since it can die after any answer. Leaving everything with the workers too, when there is only one heir, should, and has not been tried. It is a [known issue](../docs/known-issues.md).
