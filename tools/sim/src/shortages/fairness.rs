@@ -99,6 +99,41 @@ fn two_tenants_with_long_answers_leave_room_for_a_third() {
     [2, 3, 8].into_iter().for_each(|hogs| assert_served(control, served(hogs)));
 }
 
+/// Their answers outlast the test, so no page comes free.
+#[test]
+fn several_tenants_that_have_filled_every_pool_make_room_for_another() {
+    let served = |hogs: u32, decode| {
+        let mut scenario = fleet(3000);
+        (scenario.setup.decode, scenario.setup.prefill_pages) = (decode, 100_000);
+        for (hog, at_ms) in (1..=hogs).cycle().zip(every(160 / decode, 500..5500)) {
+            scenario = scenario.sending(Tenant(hog), ask(2400, ENDLESS), [at_ms]);
+        }
+        let records =
+            scenario.sending(MODEST, ask(4000, 2), every(3300, 8000..20_000)).until(22_000);
+        records.assert_overloaded();
+        records.served(MODEST, 0)
+    };
+    let control = served(1, 1);
+    [(3, 1), (3, 16)]
+        .into_iter()
+        .for_each(|(hogs, decode)| assert_served(control, served(hogs, decode)));
+}
+
+/// It is over an equal share of its worker, and well within one of the fleet. Short chats overload every pool.
+#[test]
+fn a_tenants_only_stream_goes_on_among_many_tenants_new_requests() {
+    let mut scenario = fleet(1000).sending(MODEST, ask(3000, ENDLESS), [500]);
+    (scenario.setup.decode, scenario.setup.prefill_pages) = (8, 100_000);
+    for (tenant, at_ms) in (1..=20).cycle().zip(every(15, 1000..15_000)) {
+        let prompt = 200 + baton_model::mix(at_ms) as u32 % 1200;
+        scenario = scenario.sending(Tenant(tenant), ask(prompt, 150), [at_ms]);
+    }
+    let records = scenario.until(15_000);
+    records.assert_overloaded();
+    let pause = records.longest_pause(MODEST);
+    assert!(pause < Duration::from_secs(1), "a stream waited behind new requests for {pause:?}");
+}
+
 /// The first modest request has the long stream preempted, and it no longer fits beside the short one.
 #[test]
 fn a_paused_stream_keeps_nobody_out_of_an_idle_pool() {

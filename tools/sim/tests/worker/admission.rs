@@ -161,6 +161,36 @@ fn a_hogs_stream_makes_a_token_before_it_is_preempted_for_another() {
     assert_eq!(decode.tokens(hogs.attempt()).len(), 1);
 }
 
+/// Three tenants have filled the pool, and only the last is within an equal share.
+fn shared_by_three() -> Solo {
+    let mut decode = worker(Role::Decode, 100);
+    for (number, pages) in [(1, 40), (2, 30), (3, 20)] {
+        let request = Request { tenant: number as u8, ..Request::new(number, 16 * pages - 15, 40) };
+        assert_eq!(Request { priority: Priority::Running, ..request }.send_to(&mut decode), None);
+    }
+    decode
+}
+
+#[test]
+fn a_new_request_waits_for_pages_before_it_has_the_shortest_stream_over_a_share_preempted() {
+    let (mut decode, newcomer) = (shared_by_three(), Request::new(9, 16 * 15, 10));
+    for _ in 0..5 {
+        assert_eq!(newcomer.send_to(&mut decode), Some(Refusal::NoRoomYet));
+        decode.run_ms(100);
+    }
+    assert_eq!(failures(&decode), []);
+    assert_eq!(newcomer.send_to(&mut decode), None);
+    assert_eq!(failures(&decode), [(2, Failure::Preempted)]);
+}
+
+#[test]
+fn a_new_request_does_not_take_the_room_that_is_saved_for_a_stream_over_an_equal_share() {
+    let mut decode = shared_by_three();
+    let long = Request { tenant: 4, priority: Priority::Running, ..Request::new(4, 16 * 30, 9) };
+    assert_eq!(long.send_to(&mut decode), Some(Refusal::NoRoom));
+    assert_eq!(Request::new(9, 16, 10).send_to(&mut decode), Some(Refusal::NoRoomYet));
+}
+
 #[test]
 fn an_idle_pool_is_not_kept_for_a_tenant_that_has_gone() {
     let mut decode = worker(Role::Decode, 16);
