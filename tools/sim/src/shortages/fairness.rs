@@ -44,6 +44,21 @@ fn after_a_loss(hogs: u32, prefill_pages: u32) -> Scenario {
     scenario
 }
 
+/// The stream is over an equal share of its worker, and within one of the fleet. Twenty other tenants
+/// overload every pool.
+fn assert_goes_on_among_chats(stream: Ask, decode: usize) {
+    let mut scenario = fleet(1000).sending(MODEST, stream, [500]);
+    (scenario.setup.decode, scenario.setup.prefill_pages) = (decode, 100_000);
+    for (tenant, at_ms) in (1..=20).cycle().zip(every(120 / decode, 1000..15_000)) {
+        let prompt = 200 + baton_model::mix(at_ms) as u32 % 1200;
+        scenario = scenario.sending(Tenant(tenant), ask(prompt, 150), [at_ms]);
+    }
+    let records = scenario.until(15_000);
+    records.assert_overloaded();
+    let pause = records.longest_pause(MODEST);
+    assert!(pause < Duration::from_secs(1), "a stream waited behind new requests for {pause:?}");
+}
+
 /// Each transfer takes over a second, and each hang-up leaves a ticket that no sender will end.
 #[test]
 fn hang_ups_do_not_restart_another_tenants_transfers() {
@@ -119,19 +134,9 @@ fn several_tenants_that_have_filled_every_pool_make_room_for_another() {
         .for_each(|(hogs, decode)| assert_served(control, served(hogs, decode)));
 }
 
-/// It is over an equal share of its worker, and well within one of the fleet. Short chats overload every pool.
 #[test]
 fn a_tenants_only_stream_goes_on_among_many_tenants_new_requests() {
-    let mut scenario = fleet(1000).sending(MODEST, ask(3000, ENDLESS), [500]);
-    (scenario.setup.decode, scenario.setup.prefill_pages) = (8, 100_000);
-    for (tenant, at_ms) in (1..=20).cycle().zip(every(15, 1000..15_000)) {
-        let prompt = 200 + baton_model::mix(at_ms) as u32 % 1200;
-        scenario = scenario.sending(Tenant(tenant), ask(prompt, 150), [at_ms]);
-    }
-    let records = scenario.until(15_000);
-    records.assert_overloaded();
-    let pause = records.longest_pause(MODEST);
-    assert!(pause < Duration::from_secs(1), "a stream waited behind new requests for {pause:?}");
+    assert_goes_on_among_chats(ask(3000, ENDLESS), 8);
 }
 
 /// The first modest request has the long stream preempted, and it no longer fits beside the short one.
@@ -213,5 +218,11 @@ mod known_issues {
     fn a_pool_that_one_very_long_prompt_has_filled_makes_room_for_a_newcomer() {
         let served = |percent| newcomers_served(beside_prompts_of(percent, 16_000, 19_000), 200);
         assert_served(served(90), served(100));
+    }
+
+    #[test]
+    #[should_panic(expected = "a stream waited behind new requests")]
+    fn a_stream_of_half_a_pool_goes_on_among_many_tenants_new_requests() {
+        assert_goes_on_among_chats(ask(8000, 2000), 16);
     }
 }
