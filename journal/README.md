@@ -197,3 +197,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A pause that was not harmless](a-pause-that-was-not-harmless.md)
 - [A worker that left the list](a-worker-that-left-the-list.md)
 - [A minute that ignored tokens](a-minute-that-ignored-tokens.md)
+- [A stream that gave way for ever](a-stream-that-gave-way-for-ever.md)
