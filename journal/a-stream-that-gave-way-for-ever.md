@@ -15,6 +15,7 @@ The stream that is then preempted is the shortest of those over a share. A tenan
 | | 1073c16 | Before | After |
 |---|---|---|---|
 | That command: longest pause | 285, 489, 409 ms | 41 s, three times | 322, 266 ms |
+| … for 90 s | | 89 s | 410 ms |
 | The same in `baton sim` with `--warmup 5s`, seeds 901 and 903: longest pause | 601, 412 ms | 19, 35 s | 457, 497 ms |
 | … streams preempted | 296, 316 | 1,232, 1,339 | 148, 73 |
 | … good | 36.2, 37.5% | 32.3, 33.0% | 31.6, 32.4% |
