@@ -14,7 +14,8 @@ The stream that is then preempted is the shortest of those over a share. A tenan
 
 | | 1073c16 | Before | After |
 |---|---|---|---|
-| That command: longest pause | 285, 489, 409 ms | 41 s, three times | 322, 266 ms |
+| That command: longest pause | 285, 489, 409 ms | 41 s, three times | 322, 266, 474, 267 ms |
+| … good a second, in turns on five cores | | 86.5, 88.0 | 84.8, 82.1 |
 | … for 90 s | | 89 s | 410 ms |
 | The same in `baton sim` with `--warmup 5s`, seeds 901 and 903: longest pause | 601, 412 ms | 19, 35 s | 457, 497 ms |
 | … streams preempted | 296, 316 | 1,232, 1,339 | 148, 73 |
@@ -22,7 +23,7 @@ The stream that is then preempted is the shortest of those over a share. A tenan
 
 **The tests.** `cargo test -p baton-sim -- a_tenants_only_stream a_new_request_waits a_new_request_does_not_take`. `several_tenants_that_have_filled_every_pool` checks that hogs still give way.
 
-**The cost.** Where several tenants' endless answers fill the pools, another's first token comes 500 ms later. Goodput on these pools is 2% lower, and equal shares had already cost 11%.
+**The cost.** Where several tenants' endless answers fill the pools, another's first token comes 500 ms later. Goodput on these pools is 4% lower. In the simulator it is 2% lower, and equal shares had already cost 11% there.
 
 **What else was tried.** Shutting out all new requests for a second at a time left pauses of 20 to 40 s. Preempting the shortest stream with no wait made over 5,000 preemptions, and left some such pauses too.
 
