@@ -439,10 +439,17 @@ A later independent check gave these verdicts on the three changes under [A good
 
 ### Two cancels at the edge of an excuse
 
-Two seeds of 300,000 had a 503 for a cancel that the judge would have excused a few milliseconds later. **Both changes widen the judge**, and nobody but their author has checked them yet.
+Two seeds of 300,000 had a 503 for a cancel that the judge would have excused a few milliseconds later. **Both changes widen the judge.**
 The contract gives 503 "only when a gateway that must hear of it cannot be reached in time".
 
 | Change | Why | Test |
 |---|---|---|
 | A cancel that was answered is judged by the usual rules, even if it was sent in the very instant in which its gateway started | The judge took that gateway for one that was not running, and so allowed no answer but 200. It knew two of its three gateways, and the third had drained. A list that says so may be an old copy, and the contract has `--min-gateways` give "the fleet's size, since a list of members may be lost" | `a_cancel_that_is_sent_just_as_its_gateway_starts…` |
 | A file that has lost a retirement also excuses a cancel if it is read while that cancel waits, and not only before it is sent | An old file was put back, which listed a gateway that had been killed with no goodbye. "A gateway that was killed is such a one until it is back or retired", and this one was retired no more. A file knows no lives, so that is just how an operator would add it again, and it could be serving | `a_file_that_takes_a_retirement_back…` |
+
+An independent check read both against the contract, and kept them.
+
+| Change | Was the old check wrong, and is the new one as strict as the contract? |
+|---|---|
+| A cancel in the instant of its gateway's start | Yes, and yes. The old check refused such a cancel every 503, even across a partition, and the contract makes no such exception. The new one adds no excuse: that cancel gets those of one sent an instant later, or fewer, and one with no answer is judged as before. The seed's own excuse is an older one, that a gateway which `--min-gateways` still counts is away. The contract gives it only through that flag, and [the API's page](../docs/api.md) states it |
+| A file that is read while the cancel waits | Yes, and yes. A killed gateway must hear "until it is back or retired", and nothing fixes that at the moment of sending. The excuse still needs a gateway that was removed, a fault of the list at that time, and a reader whose latest file lacks the retirement. As before, it does not ask whether that gateway had said goodbye, or whether two homes could have spoken for it, so in those cases it is looser than the contract |

@@ -1,7 +1,8 @@
 //! A drain is not a death: a gateway leaves only once what it remembers is with gateways that stay.
 //!
 //! Each shard goes to the homes that it would have among those that answer. One that is leaving too
-//! says so, and the next takes its place. If none stays, it all goes to the workers.
+//! says so, and the next takes its place. If none stays, it all goes to the workers. So do the cancels
+//! if there is only one heir, which may be lost after it has answered and before the goodbye.
 
 use std::collections::BTreeMap;
 
@@ -67,6 +68,10 @@ impl Heirs {
 
     pub(crate) fn are_none(&self, view: &View) -> bool {
         self.staying(view).next().is_none()
+    }
+
+    pub(crate) fn are_one(&self, view: &View) -> bool {
+        self.staying(view).filter(|&node| view.is_up(node)).count() == 1
     }
 
     fn staying(&self, view: &View) -> impl Iterator<Item = NodeId> {

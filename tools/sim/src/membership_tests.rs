@@ -257,6 +257,21 @@ fn nor_a_cancel_that_is_confirmed_while_the_workers_take_the_others() {
     }
 }
 
+/// In one of these milliseconds the heir has just answered, and the goodbye has yet to be said.
+#[test]
+fn a_cancel_outlives_an_only_heir_that_is_lost_just_before_the_goodbye() {
+    for lost_at_ms in 2000..2030 {
+        let scenario = Scenario::listed_in(ListKind::Etcd, 2)
+            .with(2000..5000, Harm::ScaleIn(SECOND))
+            .with(lost_at_ms..3000, Harm::Lose(FIRST))
+            .streaming(SECOND, 1000..1001, 1, Some(100))
+            .duplicated_after(5000);
+        let problems = scenario.run(false).problems;
+        let is_served = problems.iter().any(|it| it.contains("outlasted its cancel"));
+        assert!(!is_served, "a cancel was lost with its only heir at {lost_at_ms} ms");
+    }
+}
+
 /// The first has said goodbye, and has yet to exit.
 #[test]
 fn an_id_dies_with_the_only_heir_that_had_it() {
@@ -496,22 +511,6 @@ fn a_gateway_that_starts_while_no_prefill_node_lives_serves_and_confirms_cancels
 
 mod known_issues {
     use super::*;
-
-    /// In one of these milliseconds the heir has just answered, and the goodbye has yet to be said.
-    #[test]
-    #[should_panic(expected = "a cancel was lost with its only heir")]
-    fn a_cancel_outlives_an_only_heir_that_is_lost_just_before_the_goodbye() {
-        for lost_at_ms in 2000..2030 {
-            let scenario = Scenario::listed_in(ListKind::Etcd, 2)
-                .with(2000..5000, Harm::ScaleIn(SECOND))
-                .with(lost_at_ms..3000, Harm::Lose(FIRST))
-                .streaming(SECOND, 1000..1001, 1, Some(100))
-                .duplicated_after(5000);
-            let problems = scenario.run(false).problems;
-            let is_served = problems.iter().any(|it| it.contains("outlasted its cancel"));
-            assert!(!is_served, "a cancel was lost with its only heir at {lost_at_ms} ms");
-        }
-    }
 
     /// No list can tell it that it is alone, so it waits to hear who else calls the workers.
     #[test]

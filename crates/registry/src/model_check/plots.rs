@@ -318,6 +318,25 @@ mod known_issues {
         assert_eq!(plot.broken, None, "a cancel missed a gateway that the list had lost");
     }
 
+    #[test]
+    #[should_panic(expected = "an earlier life's answer passed for a later one's")]
+    fn an_answer_from_a_holders_earlier_life_does_not_count_though_its_clock_has_gone_back() {
+        let (mut plot, [first, second, _, holder, canceller]) = Plot::new("ggghc", None);
+        plot.play(&[Move::Kill(holder), Move::Restart(holder)]);
+        plot.flow(|_, _| true);
+        plot.play(&[Move::Break(canceller, first), Move::Break(canceller, second), Move::Cancel]);
+        plot.flow(|from, to| from != canceller || to == holder);
+        plot.world.lose(&plot.fleet, holder, canceller);
+        plot.world.forget_life(holder);
+        plot.play(&[Move::Restart(holder)]);
+        plot.flow(|from, _| from != canceller);
+        plot.play(&[Move::Claim(holder)]);
+        plot.flow(|from, _| from != canceller);
+        assert!(plot.world.ledger.claim(holder) == ClaimState::Granted);
+        plot.flow(|from, to| (from, to) != (canceller, holder));
+        assert_eq!(plot.broken, None, "an earlier life's answer passed for a later one's");
+    }
+
     /// This world has no workers.
     #[test]
     #[should_panic(expected = "a cancel was lost with the last gateway to drain")]
