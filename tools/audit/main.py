@@ -251,6 +251,8 @@ def main():
     add("--keys", nargs="+", default=["t0", "t1", "t2"], help="API keys, of different tenants")
     add("--seconds", type=float, default=60)
     add("--rate", type=float, default=40, help="new requests a second")
+    # Adds the check of P5, and has no gain to measure. Off, since only you know whether your rate
+    # is an overload. Turn it on when it is. See journal/the-first-audit.md.
     add("--overloaded", action="store_true", help="the rate is meant to overload it: check P5")
     add(
         "--faults",

@@ -33,6 +33,9 @@ pub struct Args {
     secret_file: Option<PathBuf>,
 
     /// Even if nobody knows the name, or something that does not answer as this gateway has its port.
+    // Gets a fleet out of waiting where nothing can prove that a gateway is gone; that gain was not
+    // measured. Off, since to retire one that still runs makes a cancel's 200 false. Turn it on
+    // once you have seen that its process has ended. See journal/a-way-out-for-the-operator.md.
     #[arg(long)]
     force: bool,
 }

@@ -26,6 +26,8 @@ pub struct Args {
     etcd: Servers,
 
     /// Print everything, as JSON.
+    // For a program to read; there is no gain to measure. Off, since a person wants the table. Turn
+    // it on in scripts. No journal entry covers it.
     #[arg(long)]
     json: bool,
 }

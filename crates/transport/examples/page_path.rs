@@ -41,8 +41,12 @@ struct Args {
     #[arg(long, default_value_t = 3)]
     runs: usize,
     /// Give the plain copy huge pages. The pools get them only if `shmem_enabled` allows it.
+    // Makes the yardstick fair to pools that have huge pages; that gain was not measured. Off,
+    // since most machines give shared memory none. Turn it on where `shmem_enabled` does. See
+    // journal/hand-offs-that-wake-nobody.md.
     #[arg(long)]
     huge_copy: bool,
+    // Not a choice: the example sets it for the copy of itself that plays the NIC.
     #[arg(long, hide = true)]
     nic: bool,
 }

@@ -24,6 +24,8 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
     /// Print every event.
+    // Shows how a seed came to fail; there is no gain to measure. Off, since it prints every
+    // message. Turn it on to trace a failure. See journal/simulator.md.
     #[arg(long, requires = "seed", conflicts_with = "seeds")]
     log: bool,
     #[command(flatten)]

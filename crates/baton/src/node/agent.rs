@@ -32,9 +32,14 @@ pub struct AgentArgs {
     #[arg(long, value_name = "N", default_value_t = 0)]
     restarts: u64,
     /// Accept injected faults from anyone who can reach the admin port.
+    // Lets a test hold and delay writes, and gains a user nothing to measure. Off, since the admin
+    // port has no password. Turn it on only for tests and demonstrations. See
+    // journal/chaos-runs.md.
     #[arg(long)]
     faults: bool,
     /// Switch defences off: any of `no-fence`, `no-pin`, `no-seals` and `no-generations`.
+    // Shows that the tests can fail: with no fence and no seals, 1,630 streams had a wrong token.
+    // Off for that very reason. Turn it on only to check a test. See journal/chaos-runs.md.
     #[cfg(feature = "sabotage")]
     #[arg(long, env = "BATON_SABOTAGE")]
     sabotage: Option<baton_worker::Sabotage>,

@@ -40,10 +40,16 @@ pub struct Host {
     secret_file: Option<PathBuf>,
 
     /// With --host and no cluster secret, let anyone join and write pages.
+    // Saves handing out a secret, and no CPU that was measured. Off, since whoever reaches a port
+    // could then give users wrong answers. Turn it on only for a trial on a network of your own.
+    // See journal/encrypted-links.md.
     #[arg(long)]
     insecure_without_secret: bool,
 
     /// With --host and no --api-keys, let anyone use the fleet.
+    // Saves handing out keys; no gain in speed was measured. Off, since anyone could then be many
+    // tenants, and take every share. Turn it on behind a proxy that checks keys itself. See
+    // journal/a-gateway-short-of-cores.md.
     #[arg(long)]
     pub insecure_without_api_keys: bool,
 }

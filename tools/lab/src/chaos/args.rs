@@ -77,10 +77,14 @@ pub struct Args {
     pub(super) up_arg: Vec<String>,
 
     /// Use HTTP/2 without TLS.
+    // A token cost the fleet about 7 µs of CPU, against 17 over HTTP/1.1. Off, since most clients
+    // speak HTTP/1.1. Turn it on to stand for a proxy. See journal/the-first-benchmarks.md.
     #[arg(long)]
     pub(super) http2: bool,
 
     /// Judge only correctness, and not speed: for a machine that is small or busy.
+    // Keeps a busy machine from failing a run; that gain was not measured. Off, since it judges no
+    // promise of time. Turn it on where cores are shared. See journal/chaos-runs.md.
     #[arg(long)]
     pub(super) untimed: bool,
 
@@ -93,6 +97,8 @@ pub struct Args {
     pub(super) plot: Option<PathBuf>,
 
     /// Print each scenario's report as a line of JSON.
+    // For a program to read; there is no gain to measure. Off, since a person wants the table. Turn
+    // it on in scripts. No journal entry covers it.
     #[arg(long)]
     pub(super) json: bool,
 }

@@ -63,6 +63,8 @@ pub(crate) struct Args {
     #[arg(long)]
     failure: Option<Failure>,
     /// Print the report as JSON, with a timeline.
+    // For a program to read; there is no gain to measure. Off, since a person wants the table. Turn
+    // it on in scripts. No journal entry covers it.
     #[arg(long)]
     json: bool,
     /// Draw the timeline, as SVG.

@@ -27,6 +27,9 @@ pub struct Servers {
     )]
     pub(super) endpoints: Vec<Endpoint>,
     /// The PEM certificates of the authorities to trust, for an https --etcd.
+    // This and the three below reach an etcd that has TLS or a login; there is no gain to measure.
+    // Off, since each needs a file from the operator. Turn on those that your etcd asks for. See
+    // journal/membership.md.
     #[arg(long, value_name = "FILE", env = "BATON_ETCD_CA")]
     etcd_ca: Option<PathBuf>,
     /// A PEM chain of certificates, for an etcd that asks its clients for one.

@@ -18,6 +18,8 @@ pub struct ClientArgs {
     pub threads: NonZero<u32>,
 
     /// Use HTTP/2 without TLS, as an edge proxy would.
+    // A token cost the fleet about 7 µs of CPU, against 17 over HTTP/1.1. Off, since most clients
+    // speak HTTP/1.1. Turn it on to stand for a proxy. See journal/the-first-benchmarks.md.
     #[arg(long)]
     http2: bool,
 
@@ -26,10 +28,15 @@ pub struct ClientArgs {
     streams_per_connection: NonZero<usize>,
 
     /// Resume at another gateway when a connection breaks.
+    // Exercises resumes: 1,621 connections were retried or resumed in one run, with no gap. Off,
+    // since a broken connection should fail a calm run. Turn it on when you kill gateways. See
+    // journal/faults-on-separate-machines.md.
     #[arg(long)]
     reconnect: bool,
 
     /// Also resume at another gateway after `unavailable`, which a draining one answers.
+    // Carries streams through a drain; that gain was not measured alone. Off, since it hides
+    // failures. Turn it on when you drain gateways. See journal/faults-on-separate-machines.md.
     #[arg(long, requires = "reconnect")]
     retry_unavailable: bool,
 
@@ -55,6 +62,8 @@ pub struct ClientArgs {
     model: String,
 
     /// Count tokens without comparing them with the fake model's.
+    // Lets the load go to any server; the CPU that it saves was not measured. Off, since one wrong
+    // token must void a run. Turn it on only for another model. See journal/the-load-generator.md.
     #[arg(long)]
     no_check: bool,
 }

@@ -22,6 +22,8 @@ pub struct FleetArgs {
     state_dir: Option<PathBuf>,
 
     /// Add the fleet's pools to the timeline: pages in quarantine, late writes refused and more.
+    // Shows quarantine fill and empty; there is no gain to measure. Off, since it keeps asking
+    // every worker. Turn it on in a run with faults. No journal entry covers it.
     #[arg(long)]
     pub watch_pools: bool,
 

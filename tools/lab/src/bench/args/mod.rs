@@ -22,6 +22,8 @@ pub struct Args {
     pub(super) command: Option<Command>,
 
     /// Print the report as JSON, with a timeline, before the last line.
+    // For a program to read; there is no gain to measure. Off, since a person wants the table. Turn
+    // it on in scripts. See journal/faults-on-separate-machines.md for a run that uses it.
     #[arg(long, global = true)]
     pub(super) json: bool,
 
@@ -38,6 +40,9 @@ pub struct Args {
     pub(super) mark: Vec<Mark>,
 
     /// Stop when the thread that started this process exits.
+    // Leaves no process behind a parent that is killed; there is nothing to measure. Off, since one
+    // that is started by hand should outlive its shell. Only a program that starts this one turns
+    // it on. No journal entry covers it.
     #[arg(long, hide = true, global = true)]
     pub(super) supervised: bool,
 

@@ -37,6 +37,9 @@ pub struct WorkloadArgs {
     copies: NonZero<u64>,
 
     /// End 2% of a trace's requests early, as in `peak`.
+    // Adds cancels and deadlines to a trace, which then stayed at least 99.94% good. Off, so that a
+    // trace is replayed as recorded. Turn it on to time cancels. See
+    // journal/the-second-benchmarks.md.
     #[arg(long, requires = "recorded")]
     end_early: bool,
 
@@ -57,6 +60,8 @@ pub struct WorkloadArgs {
     rate: Option<f64>,
 
     /// Send nothing, and print the rate that an ideal server of as many machines could take.
+    // Gives a yardstick for goodput in seconds; there is no gain to measure. Off, since it runs no
+    // load. Turn it on to choose a rate for a new trace. See journal/the-second-benchmarks.md.
     #[arg(long, conflicts_with_all = ["load", "rate"])]
     pub ceiling: bool,
 
@@ -79,6 +84,9 @@ pub struct WorkloadArgs {
     pub drain: Duration,
 
     /// Also work out what one unlimited cache would have hit.
+    // Gives a yardstick for prefix hits, of which Baton had 97 to 98%. Off, since it goes over the
+    // traffic again, at a cost that was not measured. Turn it on to judge routing. See
+    // journal/the-first-benchmarks.md.
     #[arg(long)]
     pub ideal_cache: bool,
 }
