@@ -1,5 +1,7 @@
 # A cancel behind TLS hellos
 
+**Found by** an independent check.
+
 **How it showed.** After 2,000 replayed hellos from a client's own address, each of its cancels on a new connection took up to 3.3 s. Beside 2,500 a second from 1,000 other addresses, they took up to 2.9 s.
 
 **Cause.** [Handshakes took turns](handshakes-have-a-thread.md) in 256 queues, each first in, first out. A cancel waited for all of its own queue, and with many addresses every queue was long.

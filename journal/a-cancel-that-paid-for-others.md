@@ -1,5 +1,7 @@
 # A cancel that paid for others
 
+**Found by** an independent check.
+
 **How it showed.** On HTTP/2, a tenant at its limit of memory got `REFUSED_STREAM` for the very cancels that would have freed some. And in a flood of requests with no key, a cancel waited a second behind a health check on its connection.
 
 **Cause.** A cancel's stream was charged to the same account as its tenant's answers. A request with no key was slowed by not reading its whole connection.

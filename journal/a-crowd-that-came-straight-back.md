@@ -1,5 +1,7 @@
 # A crowd that came straight back
 
+**Found by** the audit.
+
 **How it showed.** A gateway restarted while 1,500 clients kept asking, each on a new connection, 100 ms after its last reply. Cancels on new connections took up to a second.
 
 **Cause.** We timed each round of the run queue, and found three waits.

@@ -1,5 +1,7 @@
 # A gateway that listened too soon
 
+**Found by** an independent check.
+
 **How it showed.** While its vLLM was starting, which can take minutes, a gateway left requests, cancels, health checks and its peers waiting in the kernel.
 
 **Cause.** It opened its ports, and then asked vLLM for the vocabulary.

@@ -1,5 +1,7 @@
 # A grammar wider than its schema
 
+**Found by** an independent check, and by random schemas.
+
 **How it showed.** With vLLM, an answer with status 200 could have a raw tab in a string with a `maxLength`, which is not JSON. An open object could have a listed property of any type, under an escaped name.
 We then drew random answers from the grammars of 20,000 random schemas, and found more:
 

@@ -1,5 +1,7 @@
 # A home that was asked too soon
 
+**Found by** an independent check.
+
 **How it showed.** Among five gateways, one cancel of 24,000 got a 503, 0.7 s after another gateway's cut had healed. That gateway had never had the ID. The run was not kept, but the simulator gives the same 503 at the same moment.
 
 **The cause.** Homes speak for a gateway that is cut off, until it says hello again. From then until its delegation, a round trip later, they name it as one to be asked. The canceller's own dial to it was still waiting for TCP to send its SYN again, which takes a second.

@@ -1,5 +1,7 @@
 # A minute that ignored tokens
 
+**Found by** the simulator.
+
 **How it showed.** In two seeds of 300,000, a stream ended with `unavailable` 43 s and 0.8 s after its last token. A stream is to wait a minute for workers.
 
 **The cause.** Two gateways had the stream, and both were cut off from the workers. One had been frozen, so it was some tokens behind, and its minute began later.

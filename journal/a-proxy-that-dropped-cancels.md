@@ -1,5 +1,7 @@
 # A proxy that dropped cancels
 
+**Found by** an independent check.
+
 **How it showed.** While the workers were paused for 10 s, both shipped proxies answered cancels themselves, with 502 or 503. The streams went on when the workers woke.
 
 **Cause.** One question served for two. `/health` says whether a gateway could take a new request, and the proxies took it for whether it could take a cancel.

@@ -1,5 +1,7 @@
 # A proxy that one address filled
 
+**Found by** an independent check.
+
 **How it showed.** 8,000 silent connections from one address with no key filled HAProxy, and no tenant's cancel got in. nginx held any number of unfinished cancels, at up to 8 MiB each.
 
 **Cause.** The limits counted whole heads, and only on some routes.

@@ -1,5 +1,7 @@
 # A proxy that restarted deadlines
 
+**Found by** an independent check.
+
 **How it showed.** Behind nginx, a gateway was killed 4 s into deadlines of 5 s. Its requests got `timeout` after 9 s.
 
 **Cause.** nginx sent them to the next gateway, where `X-Request-Timeout-Ms` counted from zero again.

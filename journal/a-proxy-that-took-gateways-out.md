@@ -1,5 +1,7 @@
 # A proxy that took gateways out
 
+**Found by** an independent check.
+
 **How it showed.** Behind the shipped nginx, five requests a second with no key shut every tenant out, cancels too. The documented rolling restart failed requests there.
 And while one gateway of two was frozen, every other request and cancel hung.
 

@@ -1,5 +1,7 @@
 # A request that was deaf while it waited
 
+**Found by** an independent check.
+
 **How it showed.** A large request waited for its turn at the parser, and its cancel got 200. It ended only seconds later, when it had been parsed.
 
 **Cause.** A request could be cancelled only once the state machine had it, or while vLLM rendered it.

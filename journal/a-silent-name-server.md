@@ -1,5 +1,7 @@
 # A silent name server
 
+**Found by** an independent check.
+
 **How it showed.** With 400 nodes out of reach and the name server silent, a gateway with healthy workers kept a large prompt waiting for 46 s, and a revoked key went on working.
 
 **Cause.** Each dial put a look-up on tokio's blocking pool. The dial gave up after 3 s, but its look-up stayed queued, ahead of parsing and of reading files.

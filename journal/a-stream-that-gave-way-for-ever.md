@@ -1,5 +1,7 @@
 # A stream that gave way for ever
 
+**Found by** a measurement of what the fixes cost.
+
 **How it showed.** After [the fix for equal shares](only-one-hog-gave-way.md), ordinary chat on full pools left some stream with no token for as long as the load lasted:
 
     baton bench --http2 --prefill 4 --decode 16 --pages 3000 --load 1 --duration 42 --warmup 22 --drain 2 --seed 901

@@ -1,5 +1,7 @@
 # A stream that was still there
 
+**Found by** `baton chaos`.
+
 **How it showed.** Streams paused for 10 s while bits were flipped on every link, and [once for 8 s](full-size-every-time.md) while writes were held. They went on correctly.
 
 **The cause.** When a link to a decode worker broke, its streams were prefilled again, though the link was back in 20 ms and the worker had parked them with their pages.

@@ -1,5 +1,7 @@
 # A supervisor that ended its fleet
 
+**Found by** an independent check.
+
 **How it showed.** `baton up` exited, and so killed every node with no drain: on SIGHUP, when it could not rewrite `fleet.json`, and when idle connections to the live page had used up its files.
 
 **Cause.** Every error in `up` was fatal, also in what no running node needs.

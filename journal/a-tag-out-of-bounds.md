@@ -1,5 +1,7 @@
 # A tag out of bounds
 
+**Found by** the tests with vLLM.
+
 **How it showed.** A release build died of SIGILL at its first line of log. Test builds passed everything, and so had a release build of a few commits before.
 
 **Cause.** The allocator that [measures h2](what-h2-holds.md) keeps a tag after each block, and read it through the pointer that the block's user gave back. To the compiler, that pointer ends where the user's block does.

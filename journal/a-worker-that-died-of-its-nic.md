@@ -1,5 +1,7 @@
 # A worker that died of its NIC
 
+**Found by** an independent check.
+
 **How it showed.** A worker exited, with all its streams, if its NIC died while it was short of files, or if it had been started with SIGCHLD ignored. One that was killed and restarted at once exited with "Address already in use".
 
 **Cause.** A failure that passes was taken for one that lasts. In the last case the old NIC holds the port until the kernel has unmapped its pool, and a supervisor waits only for the worker.

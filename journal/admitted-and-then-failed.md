@@ -1,5 +1,7 @@
 # Admitted, and then failed
 
+**Found by** an independent check.
+
 **How it showed.** With no fault, in plain overload, requests whose objective was 5 s or more waited for all of it and got 503. And with fixed roles, a stream that was preempted failed if it had outgrown prefill's pool.
 
 **Cause.** Admission promised what other limits did not allow. Prefill filled its queue up to the objective, and the gateway gave up 200 ms before it. The gateway also took 15 s in that queue for a fault.

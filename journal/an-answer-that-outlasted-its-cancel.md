@@ -1,5 +1,7 @@
 # An answer that outlasted its cancel
 
+**Found by** an independent check.
+
 **How it showed.** A whole answer of over 64 KiB went on for 3 s after its cancel's 200, and ended as a success. So did the closing events of `/v1/responses`, each of which repeats the whole text.
 
 **Cause.** Once a response had no way to say that it had failed, it stopped listening. A whole answer has had its 200, and an event cannot be ended early. The closing events also ran into each other, so there was no moment between two.

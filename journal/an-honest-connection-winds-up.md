@@ -1,5 +1,7 @@
 # An honest connection winds up
 
+**Found by** the developers, in reading.
+
 **How it showed.** By reading, and then in a test: a tenant at its limit of memory sent a body on each of its HTTP/2 connections at once, and some were closed with their streams.
 
 **Cause.** [What h2 holds](what-h2-holds.md) was charged the moment that it had been read, when it still had the bodies that its streams were about to take. And the only answer to too many overdrafts was to close a connection.

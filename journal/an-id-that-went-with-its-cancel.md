@@ -1,5 +1,7 @@
 # An ID that went with its cancel
 
+**Found by** the simulator.
+
 **How it showed.** Seeds 7200022943 and 7200028197, once the simulator looked for two bodies in runs with faults. A request had tokens, and a cancel ended it. Half a second later its gateway served the ID with another body.
 
 **Cause.** An ID is remembered only if its request was admitted, and the gateway says so as the request closes. But a cancel takes the claim away first, so the ID left no trace. The memory of the cancel usually hid that.

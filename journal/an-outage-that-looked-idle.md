@@ -1,5 +1,7 @@
 # An outage that looked idle
 
+**Found by** an independent check.
+
 **How it showed.** With no prefill worker, every request was refused, and `baton_workers_wanted` told the autoscaler to remove nearly the whole fleet.
 
 **Cause.** It counted only `busy`. In an outage no request reaches a worker, so the workers look idle and nobody says `busy`.

@@ -1,5 +1,7 @@
 # An overfilled queue with no slack
 
+**Found by** the tests with vLLM.
+
 **How it showed.** `test_three_times_the_load_that_it_can_serve` failed once, on a busy machine. Beside other fleets on the same four cores, it failed in one run of ten:
 too many admitted requests got `unavailable` after 4.8 s. Nearly every run had a few.
 

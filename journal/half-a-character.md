@@ -1,5 +1,7 @@
 # Half a character
 
+**Found by** a benchmark that compares texts.
+
 **How it showed.** [One text of 216](the-third-benchmarks.md) differed from plain vLLM's. The tokens were the same, and the last of them ended inside a character. Baton's text ended in U+FFFD, and vLLM's did not.
 
 **Cause.** Both hold back a token that ends inside a character. At the end of the answer, the gateway let go of what it held, as a tokenizer's `decode` would.

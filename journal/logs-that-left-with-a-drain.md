@@ -1,5 +1,7 @@
 # Logs that left with a drain
 
+**Found by** an independent check.
+
 **How it showed.** A gateway died during a rolling restart of the workers, and all 12 resumes of its streams got 503. A slow reader, or a flood by its own tenant, also had less than its 30 s.
 
 **Cause.** A worker guessed that nobody would come for a log: when it had no stream left, when the answer had ended 65 s ago, or when the log was its tenant's oldest.

@@ -1,5 +1,7 @@
 # Logs that were still wanted
 
+**Found by** the developers, in reading.
+
 **How it showed.** By reading, and then in tests. Above 190 requests a second a gateway forgot ended answers before their minute was up. And a reader that was over 65 s behind its answer's end could not resume when its gateway died.
 Neither gave another answer: the fake model generates the same one again, and a sampled one comes from its worker or is an error.
 

@@ -1,5 +1,7 @@
 # New connections kept a thread from reading old ones
 
+**Found by** `baton chaos`.
+
 **How it showed.** On four cores, `baton chaos hoard` failed four runs of four, with 3 to 16 late timings of about 1,250, and up to 495 ms. In one, nine of the bystander's connections were closed before they had been read.
 
 **Cause.** Connections were dealt to threads in turn, however far behind each was. A thread runs tasks from other threads before its own, so at 10,000 new connections a second it could go on starting them, and read none.

@@ -1,5 +1,7 @@
 # Prompts in the run queue
 
+**Found by** an independent check.
+
 **How it showed.** At twice its rated load of 7,000-token prompts, a gateway was late with 374 of 400 cancels, by seconds. So was `busy`.
 
 **Cause.** Only tokens waited outside the run queue. A request was parsed and hashed as it came, and could be refused only after that. So one round of the queue held every prompt that had come during the last, and a cancel takes eight rounds.

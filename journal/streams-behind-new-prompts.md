@@ -1,5 +1,7 @@
 # Streams that waited behind new prompts
 
+**Found by** an independent check.
+
 **How it showed.** A stream lost its worker while prefill was overloaded. It had no token for a minute, while new requests were served, and then failed with `unavailable`.
 
 **Cause.** Prefill ranked new prompts above running streams, in three places.

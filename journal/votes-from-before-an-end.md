@@ -1,5 +1,7 @@
 # Votes from before an end
 
+**Found by** an independent check.
+
 **How it showed.** A reading of [terms](a-term-has-one-successor.md) suggested that two rivals could both be elected, and a script of the simulator then gave one ID two samples. Of three gateways, one is split from the others,
 and has every worker's vote for a resume. A worker restarts, so the stream's own gateway goes on with the votes of most gateways. Then that gateway restarts too, and the first takes the stream for an orphan.
 All of it had to happen within a second, and no random seed had found it.
