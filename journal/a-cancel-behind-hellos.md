@@ -6,10 +6,11 @@
 
 **Cause.** [Handshakes took turns](handshakes-have-a-thread.md) in 256 queues, each first in, first out. A cancel waited for all of its own queue, and with many addresses every queue was long.
 
-**Fix.** `fair_queue.rs` has a queue for each address, and serves its newest first. Every other turn goes to a handshake that has been signed, or else to an address that has shown an API key, or else to one that had nothing waiting.
+**Fix.** `fair_queue.rs` has a queue for each address, and serves its newest first. Every other turn goes to an address that has shown an API key, or else to a handshake that has been signed, or else to one that had nothing waiting.
 Reading a hello takes no turn, and a client that has gone leaves the queue.
 
 Two guesses failed. Giving every other turn to the newest hello of all only halved each address's share. Preferring short queues failed beside 200 addresses, since those that were served stayed short. A key is proof.
+At first a signed handshake went before a key. An independent check saw that anybody can keep one asking for turns, a byte at a time.
 
 **Test.** `fair_queue::tests` in `baton-openai`, and the trials with `hellos` in their names, of `tools/audit/run --timings`.
 

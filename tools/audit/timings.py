@@ -34,6 +34,7 @@ CORES = sorted(os.sched_getaffinity(0))
 GATEWAY_CORE, FLEET_CORES, OTHER_CORES, OWN_CORE = CORES[:1], CORES[:-1][:2] or CORES, CORES[1:] or CORES, CORES[-1:]
 CONTROL_S, RATED_BUSY, PATIENCE_S = 0.05, 0.65, 60
 HELLOS_A_SECOND, HELLOS_HELD = 2500, 4000
+LONG_RECORD_HEAD = b"\x17\x03\x03\x40\x00"
 KEY = {"authorization": "Bearer modest"}
 PROMPTS = "--mix fixed --input-tokens 7000 --output-tokens 30"
 SHORT_REQUESTS = "--mix fixed --input-tokens 100 --output-tokens 100 --http2"
@@ -70,15 +71,28 @@ def client_hello():
     return output.read()
 
 
-def replay_hellos(url, sources, seconds):
-    """Faster than a gateway can sign them, from each of those addresses in turn."""
-    address, hello, held, start = urlsplit(url), client_hello(), collections.deque(), now()
+def replay_hellos(url, sources, seconds, dripping):
+    """Faster than a gateway can sign them, from each of those addresses in turn.
+
+    So many connections first have theirs signed, and then send the next record a byte at a time.
+    """
+    address, hello, held = urlsplit(url), client_hello(), collections.deque()
+    drips = [socket.create_connection((address.hostname, address.port), source_address=(sources[0], 0)) for _ in range(dripping)]
+    for sock in drips:
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        sock.send(hello)
+        sock.recv(1)
+        sock.send(LONG_RECORD_HEAD)
+    start = now()
     for n in range(seconds * HELLOS_A_SECOND):
         time.sleep(max(0, start + n / HELLOS_A_SECOND - now()))
+        if drips:
+            drips[n % dripping].send(b"?")
         held.append(socket.create_connection((address.hostname, address.port), source_address=(sources[n % len(sources)], 0)))
         with contextlib.suppress(OSError):
             held[-1].send(hello)
-        if len(held) > HELLOS_HELD:
+        # With more, the gateway would close the oldest to make room.
+        if len(held) > (HELLOS_HELD // 2 if drips else HELLOS_HELD):
             held.popleft().close()
 
 
@@ -190,11 +204,11 @@ class Lab(contextlib.AsyncExitStack):
         late, seen = zip(*[await self.overload(it, times * await self.rated_load(it)) for it in loads])
         return any(late), "; ".join(seen)
 
-    async def beside_hellos(self, sources):
+    async def beside_hellos(self, sources, dripping=0):
         """The cancels' address has shown its key before, as it would with the request."""
         await self.cancel()
         with concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("spawn"), make_way) as pool:
-            flood = asyncio.wrap_future(pool.submit(replay_hellos, self.url, sources, 3))
+            flood = asyncio.wrap_future(pool.submit(replay_hellos, self.url, sources, 3, dripping))
             await asyncio.sleep(1)
             await self.probe(2, every_s=0.1)
             await flood
@@ -261,6 +275,12 @@ async def a_cancel_does_not_wait_behind_a_lasting_flood_of_hellos_from_other_add
     sources = [f"127.9.{n // 250}.{n % 250 + 1}" for n in range(5000)]
     late, seen = zip(*[await lab.beside_hellos(sources[:count]) for count in (1, 200, 5000)])
     return any(late), "; ".join(seen)
+
+
+@timing
+async def nor_behind_handshakes_that_drip_beside_such_a_flood(lab):
+    await lab.up_with_tls()
+    return await lab.beside_hellos([f"127.9.{n // 250}.{n % 250 + 1}" for n in range(1000)], dripping=20)
 
 
 @timing

@@ -1,8 +1,8 @@
 //! Whose TLS handshake goes next.
 //!
 //! Addresses go in round robin, each with its newest handshake, so nobody waits for a burst that came
-//! before. Some need not wait for their round: a handshake that has been signed, one from an address
-//! that has shown an API key and, as in FQ-CoDel, one from an address that had nothing waiting. Those get
+//! before. Some need not wait for their round: a handshake from an address that has shown an API key,
+//! one that has been signed and, as in FQ-CoDel, one from an address that had nothing waiting. Those get
 //! at most every other turn, so they cannot shut the rest out.
 
 use std::collections::BTreeMap;
@@ -30,8 +30,9 @@ pub(super) enum Stage {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
-    stage: Stage,
+    /// This counts first, since anybody can keep a signed handshake asking for turns, a byte at a time.
     has_shown_key: bool,
+    stage: Stage,
     arrival: u64,
 }
 
@@ -67,7 +68,7 @@ impl Client {
 }
 
 impl Rank {
-    const LOWEST: Self = Self { stage: Stage::Unsigned, has_shown_key: false, arrival: 0 };
+    const LOWEST: Self = Self { has_shown_key: false, stage: Stage::Unsigned, arrival: 0 };
 }
 
 impl FairQueue {
@@ -102,7 +103,7 @@ impl State {
     fn push(&mut self, client: Client, stage: Stage, turn: oneshot::Sender<()>) -> Rank {
         self.arrivals += 1;
         let has_shown_key = self.keyed.get(&self.slot_of(client)) == Some(&client);
-        let rank = Rank { stage, has_shown_key, arrival: self.arrivals };
+        let rank = Rank { has_shown_key, stage, arrival: self.arrivals };
         let next = self.by_client.range((client, Rank::LOWEST)..).next();
         let is_alone = next.is_none_or(|(&(it, _), _)| it != client);
         if stage == Stage::Signed || has_shown_key || is_alone {
@@ -190,16 +191,25 @@ mod tests {
         assert!(turns_before(Unsigned, vec![], vec![OURS + 1; 200]).await <= 2);
     }
 
-    #[test]
-    fn an_address_that_has_shown_a_key_goes_before_any_number_of_new_ones() {
+    fn is_first_with_a_key(others_stage: Stage) -> bool {
         let queue = FairQueue::default();
         queue.note_key(client(OURS));
         let mut state = queue.state.lock();
         let (turn, mut ours) = oneshot::channel();
         state.push(client(OURS), Unsigned, turn);
-        others().for_each(|it| _ = state.push(client(it), Unsigned, oneshot::channel().0));
+        others().for_each(|it| _ = state.push(client(it), others_stage, oneshot::channel().0));
         _ = state.pop().unwrap().send(());
-        assert_eq!(ours.try_recv(), Ok(()));
+        ours.try_recv().is_ok()
+    }
+
+    #[test]
+    fn an_address_that_has_shown_a_key_goes_before_any_number_of_new_ones() {
+        assert!(is_first_with_a_key(Unsigned));
+    }
+
+    #[test]
+    fn and_before_their_handshakes_that_have_been_signed_and_never_end() {
+        assert!(is_first_with_a_key(Signed));
     }
 
     #[tokio::test]
