@@ -1,14 +1,17 @@
 """The API's rules, one at a time, with their edges. Every `Call` is also judged with the rest of the record."""
 
 import asyncio
+import contextlib
 import json
 import re
+import socket
 import time
 
 import model
 import wire
 from client import CHAT, Call, now, prompt
 from fleet import metrics
+from insider import spare_address
 from judge import STATUS
 
 MIB = 1 << 20
@@ -349,6 +352,15 @@ async def tenants(p, mine="t0", theirs="t1"):
             p.v.check("tenants", bool(cached) == shares, f"{cached} tokens were cached under the salt {salt}")
 
 
+async def spare_addresses(p):
+    """The audit's own: a node that it is about to start must not lose its port to another program."""
+    host, port = spare_address().split(":")
+    with contextlib.ExitStack() as taken:
+        with contextlib.suppress(OSError):  # Another program has it already.
+            taken.enter_context(socket.create_server(("127.0.0.1", int(port))))
+        socket.create_server((host, int(port))).close()
+
+
 async def each(p, *groups):
     for group in groups:
         try:
@@ -360,7 +372,7 @@ async def each(p, *groups):
 async def rules(record, fleet, v, seed):
     await fleet.up("--gateways 3 --decode 2")
     p = Probe(record, fleet, v)
-    await each(p, http, retries, cancels, tenants, bodies)
+    await each(p, http, retries, cancels, tenants, bodies, spare_addresses)
     v.check("up", await fleet.nic_fault("hold-writes", 1) != 0, "a fleet without --faults took a fault")
     record.faults.clear()
 

@@ -256,6 +256,10 @@ fn a_workers_health_fails_if_it_advertises_another_workers_nic() {
     gateway.ready_api();
     let twin = node(&format!("decode --nic-advertise {}", sound.address("nic")));
     twin.assert_unready("check --nic-advertise");
+    // Every worker begins so. By the time that a later one has been reached, it has been dialled too.
+    let later = node("decode");
+    wait_until("a later worker to be ready", || later.status().is_ok_and(|it| it["ready"] == true));
+    twin.assert_unready("check --nic-advertise");
 }
 
 #[test]
