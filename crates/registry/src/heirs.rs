@@ -1,7 +1,7 @@
 //! A drain is not a death: a gateway leaves only once what it remembers is with gateways that stay.
 //!
 //! Each shard goes to the homes that it would have among those that answer. One that is leaving too
-//! says so, and the next takes its place. If none stays, it all goes to the workers. So do the cancels
+//! says so, and the next takes its place. If none stays, it all goes to the workers. So it does
 //! if there is only one heir, which may be lost after it has answered and before the goodbye.
 
 use std::collections::BTreeMap;

@@ -89,9 +89,9 @@ impl Scenario {
             it.victim() == Some(gateway) && it.during.end.abs_diff(ended) < CANCEL_LIMIT
         };
         let is_draining = self.faults_in(ended..ended).any(|it| it.drains(gateway));
-        // One that has joined the stream meanwhile is sent its log at once.
+        // One that has joined the stream meanwhile is sent its log as soon as it is read.
         let has_starved = |since: Duration| {
-            connection.last_token <= since.max(connection.sent) + CANCEL_LIMIT
+            connection.last_token <= since.max(self.read_at(connection)) + CANCEL_LIMIT
                 && self.calm_parts(since..ended, gateway).is_empty()
         };
         (is_draining && self.faults.iter().any(stops_it))
@@ -129,31 +129,33 @@ impl Scenario {
         cancel.status == Some(503)
             && (history.has_left(gateway, time.end)
                 || (is_parted && !self.only_loss(&time).is_some_and(need_not_hear))
-                || self.may_await_the_retired(gateway, &time, history)
+                || self.may_await_the_retired(gateway, &time, holders, history)
                 || self
                     .setup
                     .with_role(Role::Gateway)
                     .any(|it| self.may_be_in_the_dark(it, &time, history)))
     }
 
-    /// A gateway that is gone is waited for until it is retired, which only the list can say. What etcd
-    /// has said is remembered and passed on. A file knows no lives, so each reader has only its latest,
-    /// which may change while the cancel waits.
+    /// A gateway that is gone with no goodbye is waited for until it is retired, which only the list can
+    /// say. What etcd has said is remembered and passed on. A file knows no lives, so one that lists the
+    /// gateway again takes that back, even while the cancel waits. One that only lacks it does not, but
+    /// for the IDs that it made up.
     fn may_await_the_retired(
         &self,
         gateway: ProcessId,
         time: &Range<Duration>,
+        holders: &BTreeSet<ProcessId>,
         history: &History,
     ) -> bool {
         let has_read = |reader, gone| {
-            let mut lists = history.lists_read_by(reader, time.start);
+            let records = |at| history.records_read_by(reader, gone, at);
+            let is_retired = |at| {
+                let latest = records(at).rfind(|it| it.is_some() || holders.contains(&gone));
+                latest == Some(Some(true))
+            };
             match self.setup.list {
-                ListKind::Etcd => lists.any(|it| it.contains(&gone)),
-                ListKind::File => {
-                    let latest = history.lists_read_by(reader, time.end).next_back();
-                    lists.next_back().is_some_and(|it| it.contains(&gone))
-                        && latest.is_none_or(|it| it.contains(&gone))
-                }
+                ListKind::Etcd => records(time.start).any(|it| it == Some(true)),
+                ListKind::File => is_retired(time.start) && is_retired(time.end),
             }
         };
         let has_missed = |gone| {
@@ -161,7 +163,7 @@ impl Scenario {
                 (it == gateway || self.setup.list == ListKind::File)
                     && history.start_of(it, time.start..time.start).is_some()
             });
-            readers.any(|it| !has_read(it, gone))
+            readers.any(|it| !has_read(it, gone)) && !history.is_goodbye_known(gone, time)
         };
         let is_missed = |it: &Fault| {
             it.during.end <= time.end

@@ -1,8 +1,8 @@
-//! Which gateways lived when, and which were told of each cancel. The contract lets a fleet forget
-//! only what has died with them.
+//! Which gateways lived when, and which were told of each cancel and ID. The contract lets a fleet
+//! forget only what has died with them.
 
-use std::collections::BTreeSet;
-use std::ops::Range;
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use baton_lab::check::CANCEL_LIMIT;
@@ -17,11 +17,9 @@ pub(crate) const MEMORY: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub(crate) struct History {
     tenures: Vec<Tenure>,
-    pub(crate) cancels_heard: Vec<HeardCancel>,
-    /// Each time that a gateway was greeted by another.
-    pub(crate) greetings: Vec<(ProcessId, Duration)>,
-    /// Each time that a gateway read the list, with those that it showed as retired.
-    pub(crate) lists_read: Vec<(ProcessId, Duration, BTreeSet<ProcessId>)>,
+    pub(crate) heard: Vec<Hearing>,
+    /// Each time that a gateway read the list, with whether each gateway on it was retired.
+    pub(crate) lists_read: Vec<(ProcessId, Duration, BTreeMap<ProcessId, bool>)>,
     /// So the last gateway to drain can leave what it knows with them.
     pub(crate) are_workers_spared: bool,
 }
@@ -37,15 +35,29 @@ struct Tenure {
 }
 
 impl Tenure {
+    /// Or may yet.
+    fn has_left(&self) -> bool {
+        self.left_at <= self.during.end
+    }
+
     /// After its goodbye nobody listens to it, though its process lingers.
     fn over_at(&self) -> Duration {
         self.left_at.min(self.during.end)
     }
 }
 
-/// A gateway was told of a cancel by another, and so remembers it.
-pub(crate) struct HeardCancel {
-    key: RequestKey,
+/// What one gateway tells another, which then knows it for the rest of its life.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum News {
+    Hello,
+    Goodbye(ProcessId),
+    Cancel(RequestKey),
+    /// A request with that ID has been served.
+    Id(RequestKey),
+}
+
+pub(crate) struct Hearing {
+    pub(crate) news: News,
     pub(crate) gateway: ProcessId,
     pub(crate) at: Duration,
 }
@@ -70,8 +82,8 @@ impl History {
         self.latest(gateway).during.end = at;
     }
 
-    pub(crate) fn cancel_heard(&mut self, key: RequestKey, gateway: ProcessId, at: Duration) {
-        self.cancels_heard.push(HeardCancel { key, gateway, at });
+    pub(crate) fn hear(&mut self, news: News, gateway: ProcessId, at: Duration) {
+        self.heard.push(Hearing { news, gateway, at });
     }
 
     fn latest(&mut self, gateway: ProcessId) -> &mut Tenure {
@@ -89,17 +101,26 @@ impl History {
         Some(tenure.during.start)
     }
 
-    /// Who was retired in each list that the process of that time had read by then.
-    pub(crate) fn lists_read_by(
+    /// Whether `other` was retired in each list that the process of that time had read by then. None
+    /// for a list that lacked it.
+    pub(crate) fn records_read_by(
         &self,
         gateway: ProcessId,
+        other: ProcessId,
         at: Duration,
-    ) -> impl DoubleEndedIterator<Item = &BTreeSet<ProcessId>> {
+    ) -> impl DoubleEndedIterator<Item = Option<bool>> {
         let time = self.tenure(gateway, at).map_or(at, |it| it.during.start)..at;
         self.lists_read
             .iter()
             .filter(move |it| it.0 == gateway && time.contains(&it.1))
-            .map(|it| &it.2)
+            .map(move |it| it.2.get(&other).copied())
+    }
+
+    /// Whether its last life said goodbye, and a gateway that heard it was running in all that time.
+    pub(crate) fn is_goodbye_known(&self, gone: ProcessId, time: &Range<Duration>) -> bool {
+        let Some(last) = self.tenures.iter().rfind(|it| it.gateway == gone) else { return false };
+        let mut witnesses = self.told(News::Goodbye(gone), last.left_at..=time.start);
+        witnesses.any(|(_, it)| time.end < it.over_at())
     }
 
     /// Whether it has said goodbye, and has yet to exit.
@@ -111,9 +132,7 @@ impl History {
     /// when every gateway that knew of it has died. Unless it was alone, that is never one gateway.
     pub(crate) fn may_forget(&self, key: RequestKey, cancel: Cancel, sent: Duration) -> bool {
         let Some(taker) = self.tenure(ProcessId(cancel.gateway), cancel.sent) else { return false };
-        let is_told = |it: &&HeardCancel| it.key == key && (cancel.sent..=sent).contains(&it.at);
-        let told = self.cancels_heard.iter().filter(is_told);
-        let told = told.filter_map(|it| self.tenure(it.gateway, it.at));
+        let told = self.told(News::Cancel(key), cancel.sent..=sent).map(|(_, it)| it);
         let knowers = Vec::from_iter(told.chain([taker]));
         let last = knowers.iter().max_by_key(|it| it.over_at()).expect("one took it");
         let is_shared = knowers.iter().any(|&it| it != taker);
@@ -124,20 +143,32 @@ impl History {
     }
 
     /// For how long a connection that has had a token makes its ID known: until a minute after it
-    /// ends, unless its gateway dies. One that has drained dies with those that it left the ID to.
-    pub(crate) fn known_by(&self, connection: &Connection) -> Option<Range<Duration>> {
+    /// ends, unless it is lost.
+    pub(crate) fn known_by(
+        &self,
+        key: RequestKey,
+        connection: &Connection,
+    ) -> Option<Range<Duration>> {
         let from = connection.first_token?;
         let holder = self.tenure(ProcessId(connection.gateway), from)?;
-        let deaths = self.tenures.iter().filter(|it| self.has_died(it)).map(|it| it.during.end);
-        let death = deaths.filter(|&at| at >= holder.during.end.min(holder.drained_at)).min();
-        let lost_at = death.map_or(Duration::MAX, |at| at.max(holder.over_at()));
+        let lost_at = self.loss_of(key, holder, from);
         // The gateway has ended an answer a moment before its client has.
         Some(from..lost_at.min(connection.last_token + MEMORY - CANCEL_LIMIT))
     }
 
+    /// An ID dies with the gateway that served it. If that one drains, it dies with the last of those
+    /// that have been told of it since.
+    fn loss_of(&self, key: RequestKey, holder: &Tenure, since: Duration) -> Duration {
+        let told = self.told(News::Id(key), since..=Duration::MAX).filter(|_| holder.has_left());
+        let last = told.fold(holder, |last, (at, heir)| {
+            if at <= last.over_at() && last.over_at() < heir.over_at() { heir } else { last }
+        });
+        if self.has_died(last) { last.over_at() } else { Duration::MAX }
+    }
+
     /// A drain is not a death, unless there is no gateway to hand over to, and no worker.
     fn has_died(&self, tenure: &Tenure) -> bool {
-        tenure.left_at > tenure.during.end
+        !tenure.has_left()
             || (!self.are_workers_spared
                 && self.is_alone(tenure, tenure.drained_at..tenure.during.end))
     }
@@ -156,7 +187,17 @@ impl History {
     fn is_member(&self, gateway: ProcessId, at: Duration) -> bool {
         let has_left = |it: &&Tenure| it.gateway == gateway && it.left_at <= at;
         let since = self.tenures.iter().rfind(has_left).map_or(Duration::ZERO, |it| it.during.end);
-        self.greetings.iter().any(|it| it.0 == gateway && (since..=at).contains(&it.1))
+        self.told(News::Hello, since..=at).any(|(_, it)| it.gateway == gateway)
+    }
+
+    /// Those that heard it in that time, in order, and when.
+    fn told(
+        &self,
+        news: News,
+        time: RangeInclusive<Duration>,
+    ) -> impl Iterator<Item = (Duration, &Tenure)> {
+        let heard = self.heard.iter().filter(move |it| it.news == news && time.contains(&it.at));
+        heard.filter_map(|it| Some((it.at, self.tenure(it.gateway, it.at)?)))
     }
 
     fn tenure(&self, gateway: ProcessId, at: Duration) -> Option<&Tenure> {
@@ -176,8 +217,8 @@ mod tests {
     fn excuses(told: &[(usize, u64)], ends: &[(usize, u64)], is_drain: bool, sent_ms: u64) -> bool {
         let mut history = History::default();
         (0..3).for_each(|gateway| history.started(ProcessId(gateway), Duration::ZERO));
-        history.greetings.extend((0..3).map(|gateway| (ProcessId(gateway), Duration::ZERO)));
-        told.iter().for_each(|&(it, at)| history.cancel_heard(KEY, ProcessId(it), AT(at)));
+        (0..3).for_each(|gateway| history.hear(News::Hello, ProcessId(gateway), Duration::ZERO));
+        told.iter().for_each(|&(it, at)| history.hear(News::Cancel(KEY), ProcessId(it), AT(at)));
         for &(gateway, at) in ends {
             history.drained(ProcessId(gateway), AT(at));
             if is_drain {
@@ -215,5 +256,28 @@ mod tests {
     #[test]
     fn nor_does_a_drain() {
         assert!(!excuses(&[(1, 1000)], &[(0, 2000), (1, 3000)], true, 5000));
+    }
+
+    /// The first of four has served it, and leaves at 2,000 ms.
+    #[test]
+    fn only_the_deaths_of_all_who_were_told_excuse_a_drained_gateways_id() {
+        let lost_at = |told: &[(usize, u64)], deaths: &[(usize, u64)]| {
+            let mut history = History::default();
+            (0..4).for_each(|gateway| history.started(ProcessId(gateway), Duration::ZERO));
+            told.iter().for_each(|&(it, at)| history.hear(News::Id(KEY), ProcessId(it), AT(at)));
+            history.drained(ProcessId(0), AT(1900));
+            history.left(ProcessId(0), AT(2000));
+            history.ended(ProcessId(0), AT(2250));
+            deaths.iter().for_each(|&(it, at)| history.ended(ProcessId(it), AT(at)));
+            let holder = history.tenure(ProcessId(0), AT(1000)).unwrap();
+            history.loss_of(KEY, holder, AT(1000))
+        };
+        let heirs = [(1, 1950), (2, 1950)];
+        assert_eq!(lost_at(&heirs, &[(3, 3000)]), Duration::MAX);
+        assert_eq!(lost_at(&heirs, &[(1, 3000), (3, 3000)]), Duration::MAX);
+        assert_eq!(lost_at(&heirs, &[(1, 3000), (2, 4000)]), AT(4000));
+        // It has yet to exit, but nobody listens to it.
+        assert_eq!(lost_at(&heirs, &[(1, 2100), (2, 2100)]), AT(2100));
+        assert_eq!(lost_at(&[(1, 1950), (3, 2500)], &[(1, 3000)]), Duration::MAX);
     }
 }

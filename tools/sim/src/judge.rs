@@ -17,7 +17,6 @@ use baton_transport::FenceKind;
 use crate::clients::{Clients, Script};
 use crate::excuses::RECOVERY;
 use crate::faults::Fault;
-use crate::history::History;
 use crate::ids::ProcessId;
 use crate::world::{WAIT_STEP, World};
 use crate::{Hits, Scenario};
@@ -108,7 +107,7 @@ impl Scenario {
         checker.reclaim = Some(reclaim);
         for record in records {
             let rivals: Vec<_> = records.iter().filter(|it| self.clash(record, it)).collect();
-            self.find_causes(record, &rivals, records, &clients.history, problems);
+            self.find_causes(record, &rivals, records, clients, problems);
             let mut bound = record.clone();
             if let Some(cancel) = record.cancel {
                 let key = clients.keys[&record.id];
@@ -144,9 +143,10 @@ impl Scenario {
         record: &Record,
         rivals: &[&Record],
         all: &[Record],
-        history: &History,
+        clients: &Clients,
         problems: &mut Vec<String>,
     ) {
+        let history = &clients.history;
         for connection in &record.connections {
             if !self.may_end_so(record, connection, rivals, all) {
                 problems.push(format!("{:?} without cause: {record:?}", connection.outcome));
@@ -158,7 +158,7 @@ impl Scenario {
                 problems.push(format!("a reader waited without cause in {pause:?}: {record:?}"));
             }
         }
-        if let Some(rival) = rivals.iter().find(|it| was_let_in_beside(record, it, history)) {
+        if let Some(rival) = rivals.iter().find(|it| was_let_in_beside(record, it, clients)) {
             problems.push(format!("one ID had two bodies: {record:?} after {rival:?}"));
         }
         let connections = rivals.iter().chain([&record]).flat_map(|it| &it.connections);
@@ -231,7 +231,7 @@ impl Scenario {
     }
 
     /// A request that is sent to a frozen gateway arrives at the thaw.
-    fn read_at(&self, connection: &Connection) -> Duration {
+    pub(crate) fn read_at(&self, connection: &Connection) -> Duration {
         let trip = self.setup.conditions.latency + self.setup.conditions.jitter;
         self.thawed(&[connection.gateway], connection.sent, trip)
     }
@@ -289,9 +289,12 @@ impl Scenario {
 }
 
 /// While an ID is known with one body, no other gets a token, whatever has gone wrong.
-fn was_let_in_beside(record: &Record, rival: &Record, history: &History) -> bool {
+fn was_let_in_beside(record: &Record, rival: &Record, clients: &Clients) -> bool {
     let first_tokens = || record.connections.iter().filter_map(|it| it.first_token);
-    let mut known = rival.connections.iter().filter_map(|it| history.known_by(it));
+    let mut known = rival
+        .connections
+        .iter()
+        .filter_map(|it| clients.history.known_by(clients.keys[&rival.id], it));
     known.any(|known| first_tokens().any(|at| known.contains(&at)))
 }
 

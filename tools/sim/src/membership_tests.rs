@@ -6,13 +6,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use baton_gateway::ClientId;
-use baton_lab::record::{ErrorCode, Fate, Outcome, Record};
+use baton_lab::record::{Cancel, ErrorCode, Fate, Outcome, Record};
 use baton_protocol::{RequestKey, Role, Tenant};
 
 use crate::Scenario;
 use crate::conditions::Speed;
 use crate::events::Input;
 use crate::faults::{Fault, Harm};
+use crate::history::News;
 use crate::ids::ProcessId;
 use crate::registry_tests::{FIRST, SECOND, THIRD};
 use crate::setup::{ListKind, Setup};
@@ -166,8 +167,8 @@ fn a_hello_with_no_handover_after_it_makes_no_home_forget_a_running_id() {
         scenario = scenario.with(healed_at_ms - 3000..healed_at_ms, Harm::Reject { one, other });
         let mut world = scenario.world(false);
         world.run_until(Duration::from_millis(healed_at_ms + 1000));
-        let greetings = &world.clients.history.greetings;
-        let &(_, greeted_at) = greetings.iter().rfind(|it| it.0 == home).unwrap();
+        let mut greetings = world.clients.history.heard.iter().filter(|it| it.news == News::Hello);
+        let greeted_at = greetings.rfind(|it| it.gateway == home).unwrap().at;
         assert!(greeted_at > Duration::from_millis(healed_at_ms));
         let harm = Harm::Partition { from: [SECOND].into(), to: [home].into(), both_ways: true };
         let during = greeted_at + Duration::from_nanos(1)..Duration::from_secs(85);
@@ -272,12 +273,17 @@ fn a_cancel_outlives_an_only_heir_that_is_lost_just_before_the_goodbye() {
     }
 }
 
-/// The first has said goodbye, and has yet to exit.
+/// The ID's own gateway does not die, whether its heir is lost before the goodbye or after.
 #[test]
-fn an_id_dies_with_the_only_heir_that_had_it() {
-    let mut scenario = Scenario::listed_in(ListKind::File, 2).streaming(FIRST, 500..501, 1, None);
-    scenario = scenario.with(3000..9000, Harm::ScaleIn(FIRST)).with(3070..3080, Harm::Kill(SECOND));
-    assert_eq!(scenario.clashing(SECOND, 3150..3151).fates(1..2), [Fate::Complete]);
+fn an_id_outlives_an_only_heir_too() {
+    for lost_at_ms in (2000..2030).step_by(2).chain([2070, 2500]) {
+        let scenario = Scenario::listed_in(ListKind::Etcd, 2)
+            .with(2000..9000, Harm::ScaleIn(SECOND))
+            .with(lost_at_ms..3000, Harm::Lose(FIRST))
+            .streaming(SECOND, 500..501, 1, None)
+            .clashing(FIRST, 12_000..12_001);
+        assert_eq!(scenario.fates(1..2), [CONFLICT], "at {lost_at_ms} ms");
+    }
 }
 
 #[test]
@@ -462,7 +468,8 @@ fn a_handover_of_many_cancels_takes_many_turns() {
     }
     world.run_until(Duration::from_secs(5));
     let mut by_millisecond = BTreeMap::<_, usize>::new();
-    let heard = world.clients.history.cancels_heard.iter().filter(|it| it.gateway == SECOND);
+    let heard = world.clients.history.heard.iter().filter(|it| it.gateway == SECOND);
+    let heard = heard.filter(|it| matches!(it.news, News::Cancel(_)));
     for cancel in heard.filter(|it| it.at > Duration::from_secs(3)) {
         *by_millisecond.entry(cancel.at.as_millis()).or_default() += 1;
     }
@@ -492,6 +499,26 @@ fn a_file_that_takes_a_retirement_back_may_fail_a_cancel_that_has_begun() {
     scenario.setup.conditions.latency = Duration::from_millis(10);
     let cancels = scenario.play().1.into_iter().filter_map(|it| it.cancel);
     assert!(Vec::from_iter(cancels).iter().any(|it| it.status == Some(503)));
+}
+
+/// The third has gone, and the first reads a file that lacks its retirement.
+#[test]
+fn a_file_excuses_a_cancel_only_if_it_brings_back_a_gateway_that_said_no_goodbye() {
+    let excuses = |departure, harm, holders: &[ProcessId]| {
+        let scenario = Scenario::listed_in(ListKind::File, 3)
+            .with(1000..2000, departure)
+            .with(9000..12_000, harm);
+        let (mut world, sent) = (scenario.world(false), Duration::from_secs(10));
+        world.run_until(sent);
+        let cancel = Cancel { gateway: FIRST.0, sent, answered: sent, status: Some(503) };
+        scenario.may_fail(cancel, &holders.iter().copied().collect(), &world.clients.history)
+    };
+    let old = || Harm::Restore { copied_at: Duration::from_millis(500) };
+    let wiped = || Harm::Restore { copied_at: Duration::ZERO };
+    assert!(excuses(Harm::Retire(THIRD), old(), &[]));
+    assert!(excuses(Harm::Retire(THIRD), wiped(), &[THIRD]));
+    assert!(!excuses(Harm::Retire(THIRD), wiped(), &[]));
+    assert!(!excuses(Harm::ScaleIn(THIRD), old(), &[THIRD]));
 }
 
 #[test]

@@ -6,7 +6,6 @@ use baton_gateway::ClientId;
 use baton_lab::record::{Cancel, Outcome};
 use baton_lab::traffic::CancelBy;
 use baton_model::{TokenId, mix};
-use baton_protocol::RequestKey;
 
 use super::Clients;
 use crate::events::{Act, Input};
@@ -61,12 +60,6 @@ impl Clients {
     pub(crate) fn transfer_begins(&mut self, tokens: &[TokenId], network: &mut Network) {
         if let Some(Aim { request, delay }) = self.aiming.remove(&PromptHash::of(tokens)) {
             network.agenda.after(delay, Act::Cancel(request));
-        }
-    }
-
-    pub(crate) fn cancel_heard(&mut self, key: RequestKey, gateway: ProcessId, at: Duration) {
-        if self.keeps_records {
-            self.history.cancel_heard(key, gateway, at);
         }
     }
 

@@ -112,11 +112,8 @@ impl World {
         if self.reaches_list(gateway) {
             let members = Input::Members(records.cloned().collect());
             self.network.post(gateway, Duration::ZERO, members);
-            let is_shown = |(node, it): &(&ProcessId, &Member)| {
-                it.is_retired() && !self.list.lost.contains(node)
-            };
-            let retired =
-                self.list.records.iter().filter(is_shown).map(|(&node, _)| node).collect();
+            let shown = self.list.records.iter().filter(|it| !self.list.lost.contains(it.0));
+            let retired = shown.map(|(&node, it)| (node, it.is_retired())).collect();
             self.clients.history.lists_read.push((gateway, self.now(), retired));
         }
     }
