@@ -453,3 +453,17 @@ An independent check read both against the contract, and kept them.
 |---|---|
 | A cancel in the instant of its gateway's start | Yes, and yes. The old check refused such a cancel every 503, even across a partition, and the contract makes no such exception. The new one adds no excuse: that cancel gets those of one sent an instant later, or fewer, and one with no answer is judged as before. The seed's own excuse is an older one, that a gateway which `--min-gateways` still counts is away. The contract gives it only through that flag, and [the API's page](../docs/api.md) states it |
 | A file that is read while the cancel waits | Yes, and yes. A killed gateway must hear "until it is back or retired", and nothing fixes that at the moment of sending. The excuse still needs a gateway that was removed, a fault of the list at that time, and a reader whose latest file lacks the retirement. As before, it does not ask whether that gateway had said goodbye, or whether two homes could have spoken for it, so in those cases it is looser than the contract |
+
+### Two excuses narrowed, and a reader at a frozen gateway
+
+| Change | Why | Test |
+|---|---|---|
+| **Wider.** A reader that joins a stream which has long had no token is given its log, and may end with that stream. The judge now times that from when the gateway could read the request, and not from its sending | Seed 7900038186 sent a resume to a frozen gateway, which gave it three old tokens at the thaw. The stream had been cut off from its decode for 125 s when it ended with `unavailable`, 57 s later. The same resume, sent just after the thaw, was excused. The contract asks for an error and not a hang, and the judge already takes a request to arrive at the thaw for cancels and deadlines | `a_reader_that_joins_a_starving_stream…` |
+| Stricter. A drained gateway's ID may be forgotten only once every gateway that was told of it has died, and not after any death | "An ID stays known for 60 s after its request ends, unless its gateway dies", and a drain makes its heirs its gateways. This showed that [an only heir could take IDs with it](the-last-gateways-cancels.md) | `only_the_deaths_of_all_who_were_told…` |
+| Stricter. A list that has lost a retirement excuses no 503 while a gateway runs that heard the retired one's goodbye. A file that only lacks a gateway, once its retirement has been read, excuses a 503 only for IDs that it had | Only "a gateway that was killed" must hear until it is retired. That is also why the excuse still does not ask whether two homes could have spoken for it | `a_file_excuses_a_cancel_only_if…` |
+| `an_id_dies_with_the_only_heir_that_had_it` is gone | It asserted the bug. `an_id_outlives_an_only_heir_too` demands the opposite of the same faults. That an ID can be lost between a goodbye and an exit is now a line of the judge's own test | |
+
+### The audit's measure of a busy gateway
+
+`saturated` must show that its flood kept the gateway 90% busy, or it proves nothing. It read the CPU time of the busiest thread, which leaves out what a hypervisor takes while that thread runs, and `saturated-own` failed at 81%.
+It now samples whether the main thread is runnable, and subtracts its waits for a core. The 90%, the flood and every limit of time are the same.

@@ -8,6 +8,7 @@ import gc
 import itertools
 import multiprocessing
 import os
+import pathlib
 import random
 
 import client
@@ -19,12 +20,21 @@ from rules import Probe, each, raw
 FLOOD_CLIENTS, FLOOD_PROCESSES = 1500, 3
 
 
-def busiest_thread_s(pid):
-    def used(thread):
-        with open(f"/proc/{pid}/task/{thread}/stat") as stat:
-            return sum(map(int, stat.read().rsplit(") ", 1)[1].split()[11:13])) / os.sysconf("SC_CLK_TCK")
+async def share_on_a_core(pid, seconds):
+    """Of a process's main thread: how often it was runnable, less its waits for a core.
 
-    return max(map(used, os.listdir(f"/proc/{pid}/task")))
+    Its CPU time would leave out whatever a hypervisor takes while it runs, which can be a quarter.
+    """
+    thread = pathlib.Path(f"/proc/{pid}/task/{pid}")
+
+    def waited_s():
+        return int((thread / "schedstat").read_text().split()[1]) / 1e9
+
+    start, before_s, states = now(), waited_s(), []
+    while now() < start + seconds:
+        states.append((thread / "stat").read_text().rsplit(") ", 1)[1][0])
+        await asyncio.sleep(0.02)
+    return states.count("R") / len(states) - (waited_s() - before_s) / (now() - start)
 
 
 def flood(url, seed, number, end):
@@ -69,17 +79,15 @@ async def saturated(record, fleet, v, seed, threads, tenants=("t0", "t1", "t2"))
 
     async def strike():
         await asyncio.sleep(3)
-        pid = fleet.nodes("gateway")[0]["pid"]
-        start, used_s = now(), busiest_thread_s(pid)
         await asyncio.gather(
             load.traffic(record, fleet, seed, seconds, 30, words=(1, 300), answer=(1, 1500), tenants=tenants),
             load.hurt_processes(fleet, seed, seconds - 10, ("decode",)),
-            measure_then_drain(pid, start, used_s),
+            measure_then_drain(),
         )
 
-    async def measure_then_drain(pid, start, used_s):
-        await asyncio.sleep(seconds - 3)
-        v.figures["gateway busy %"] = busy = round(100 * (busiest_thread_s(pid) - used_s) / (now() - start))
+    async def measure_then_drain():
+        start = now()
+        v.figures["gateway busy %"] = busy = round(100 * await share_on_a_core(fleet.nodes("gateway")[0]["pid"], seconds - 3))
         v.figures["checker stalled %"] = round(100 * v.stalled_s(start, now()) / (now() - start), 1)
         v.check("checker", busy >= 90 or threads > 1, f"the gateway was only {busy}% busy")
         calls = [Call(p.a, prompt(20, 2000)) for _ in range(8)]
