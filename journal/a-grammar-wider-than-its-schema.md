@@ -32,5 +32,3 @@ It would also give an error where a narrower grammar gives an answer.
 
 **The cost.** The connector wraps three more functions. A narrowed grammar is parsed twice. An additional property's name can have no escape until it differs from each listed one.
 A pattern like `^.{1,200}$` gets a 400, though most of its answers were right: use `maxLength`. A time is never a leap second.
-
-**Left.** A host name's limits are on each label and on the whole at once, which xgrammar's rules cannot say without counting every letter. That is a [known issue](../docs/known-issues.md#grammars).

@@ -2,6 +2,7 @@
 
 import json
 import re
+from functools import cache
 from typing import Any
 
 import xgrammar
@@ -36,15 +37,53 @@ LOOSE_PARTS = [
         '("2" [0-4] [0-9]) | ("1" [0-9] [0-9]) | ([1-9] [0-9]) | ([0-9])',
     ),
     ('("2" [0-4]) | (@{0, 1} [0-9])', ('(("1"))',), '("2" [0-4]) | ("1" [0-9]) | ([1-9])'),
-    # An escape that JSON lacks, in an email address.
-    (r'("\\" [ -~]) | ([ !#-[\]-~])', (), r"([ !#-[\]-~])"),
 ]
+
+Rules = dict[str, str]
+# A name, or a literal or a class that could be taken for one.
+WORD = re.compile(r'"(?:\\.|[^"\\])*"|\[(?:\\.|[^]\\])*\]|([A-Za-z_][\w.-]*)')
+
+# DNS limits each label and the whole name at once. To count both by the letter would take 16,000
+# rules, so a label and its dot count as a multiple of this many.
+LABEL_STEP, LABEL_MAX, HOST_MAX = 16, 63, 253
+MAILBOX_MAX, EMAIL_MAX = 64, 254
+MAILBOX_LETTER = r"[a-zA-Z0-9_!#$%&\'*+/=\?^`{|}~\-]"
+
+
+def _host(name: str, letters: str, length_max: int) -> Rules:
+    edge, inner = f"[{letters}0-9]", rf"[{letters}0-9\-]"
+    steps_max, sizes = (length_max + 1) // LABEL_STEP, range(1, (LABEL_MAX + 1) // LABEL_STEP + 1)
+    rules = {name: f"{name}_within_{steps_max}"}
+    for size in sizes:
+        fewest, most = max((size - 1) * LABEL_STEP - 2, 0), size * LABEL_STEP - 3
+        label = f"{edge} {inner}{{{fewest}, {most}}} {edge}"
+        rules[f"{name}_label_{size}"] = f"{edge} | {label}" if size == 1 else label
+    for steps in range(1, steps_max + 1):
+        rest = {it: f' ("." {name}_within_{steps - it})?' * (it < steps) for it in sizes[:steps]}
+        rules[f"{name}_within_{steps}"] = " | ".join(f"{name}_label_{it}{rest[it]}" for it in rest)
+    return rules
+
+
+def _email(name: str) -> Rules:
+    """A mailbox is never quoted. In a tool call that is written as XML, its escapes would stay."""
+    rules = {name: f'{name}_mailbox_{MAILBOX_MAX} "@" {name}_host'}
+    for left in range(1, MAILBOX_MAX + 1):
+        rests = ['""', f"{name}_mailbox_{left - 1}", f'"." {name}_mailbox_{left - 2}'][:left]
+        rules[f"{name}_mailbox_{left}"] = f"{MAILBOX_LETTER} ({' | '.join(rests)})"
+    return rules | _host(f"{name}_host", "A-Za-z", EMAIL_MAX - MAILBOX_MAX - 1)
+
+
+# The formats whose length xgrammar does not limit, and the rules that take their place.
+BOUNDED_FORMATS = {
+    "hostname": _host("bounded_hostname", "a-z", HOST_MAX),
+    "email": _email("bounded_email"),
+}
 
 
 def narrowed(grammar: xgrammar.Grammar) -> xgrammar.Grammar:
     rules = str(grammar)
     narrow = ESCAPE_IN_NAME.sub(r"\1", rules.replace(LOOSE_CHARACTER, CHARACTER))
-    bodies = dict(re.findall(r"^(\S+) ::= (.*)$", rules, re.MULTILINE))
+    bodies = _read(rules)
 
     def cured(text: str, part: str, wanted: tuple[str, ...], cure: str) -> str:
         def replace(found: re.Match[str]) -> str:
@@ -54,7 +93,42 @@ def narrowed(grammar: xgrammar.Grammar) -> xgrammar.Grammar:
 
     for loose in LOOSE_PARTS:
         narrow = cured(narrow, *loose)
+    for format, bounded in BOUNDED_FORMATS.items():
+        if names := {it for it in bodies if _is_format(bodies, it, format)}:
+            cures = {f"{it} ::= {bodies[it]}": f"{it} ::= bounded_{format}" for it in names}
+            lines = [cures.get(it, it) for it in narrow.split("\n")]
+            narrow = "\n".join(lines + [f"{name} ::= {it}" for name, it in bounded.items()])
     return grammar if narrow == rules else xgrammar.Grammar.from_ebnf(narrow)
+
+
+@cache
+def format_grammar(format: str) -> xgrammar.Grammar:
+    return xgrammar.Grammar.from_json_schema({"type": "string", "format": format})
+
+
+def _read(rules: str) -> Rules:
+    return dict(re.findall(r"^(\S+) ::= (.*)$", rules, re.MULTILINE))
+
+
+@cache
+def _format_rules(format: str) -> tuple[Rules, str]:
+    """With the name of the one for what is between the quotes."""
+    rules = _read(str(format_grammar(format)))
+    [name] = filter(None, WORD.findall(rules["root"]))
+    return rules, name
+
+
+def _is_format(rules: Rules, name: str, format: str) -> bool:
+    """Whether that rule and those that it uses are the format's, under other names."""
+    model, start = _format_rules(format)
+    pairs = [(name, start)]
+    for ours, theirs in pairs:
+        bodies = rules.get(ours, ""), model[theirs]
+        if len({WORD.sub(lambda it: "@" if it[1] else it[0], body) for body in bodies}) > 1:
+            return False
+        used = zip(*(filter(None, WORD.findall(it)) for it in bodies), strict=True)
+        pairs += set(used) - set(pairs)
+    return True
 
 
 def special_ids(tokenizer: Any) -> set[int]:

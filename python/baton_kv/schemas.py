@@ -10,7 +10,9 @@ import re
 from typing import Any
 
 from jsonschema import Draft202012Validator
-from xgrammar import Grammar
+from xgrammar import Grammar, GrammarCompiler, GrammarMatcher, TokenizerInfo
+
+from .grammars import format_grammar, narrowed
 
 Schema = dict[str, Any]
 
@@ -49,8 +51,11 @@ ESCAPED = ['"', "\\", *map(chr, range(32))]
 # What stands for one character in a pattern.
 ATOM = re.compile(r"\[(?:\\.|[^\\\]])*\]|\\x..|\\u....|\\.|[^()*+?{}|^$]", re.DOTALL)
 REPEATS_MAX = 128
-# These allow a raw quote too.
-LOOSE_FORMATS = ["json-pointer", "relative-json-pointer"]
+ENFORCED_FORMATS = ["date", "time", "date-time", "duration", "email", "hostname", "ipv4", "ipv6"]
+ENFORCED_FORMATS += ["uuid", "uri", "uri-reference", "uri-template"]
+# The rest of JSON Schema's. It passes over them, or allows a raw quote. Any other is an annotation.
+LOOSE_FORMATS = ["json-pointer", "relative-json-pointer", "regex"]
+LOOSE_FORMATS += ["iri", "iri-reference", "idn-email", "idn-hostname"]
 # A number with a limit has six decimals. If there is no such number, it writes nothing.
 WIDTH_MIN = 2e-6
 
@@ -78,6 +83,8 @@ def check(root: Any, style: str = "json") -> None:
 def _unenforced(schema: Schema, root: Any) -> set[str]:
     asserted = schema.keys() & ASSERTIONS
     head = next((it for it in EXCLUSIVE if it in schema), None)
+    if not _keeps_format(schema, head, root):
+        return {"format"}
     if head in ("const", "enum"):
         values = [schema["const"]] if head == "const" else schema["enum"]
         validators = {
@@ -99,12 +106,26 @@ def _unenforced(schema: Schema, root: Any) -> set[str]:
     if "string" in types and schema.keys() & {"pattern", "format"}:
         unenforced |= asserted & ENFORCED["string"] - (set() if "format" in schema else {"pattern"})
         unenforced |= {"pattern"} if _leaves_its_string(schema.get("pattern", "")) else set()
-        unenforced |= {"format"} if schema.get("format") in LOOSE_FORMATS else set()
     if "number" in types and _width(schema) < WIDTH_MIN:
         unenforced |= asserted & NUMBER
     if "object" in types:
         unenforced |= _unenforced_of_object(schema)
     return unenforced
+
+
+def _keeps_format(schema: Schema, head: str | None, root: Any) -> bool:
+    format = schema.get("format")
+    if format not in ENFORCED_FORMATS + LOOSE_FORMATS or "string" not in _types(schema, root):
+        return True
+    if format in LOOSE_FORMATS:
+        return False
+    if head not in ("const", "enum"):
+        return not head and "type" in schema
+    compiler = GrammarCompiler(TokenizerInfo([]), max_threads=1, cache_enabled=False)
+    grammar = compiler.compile_grammar(narrowed(format_grammar(format)))
+    values = [schema["const"]] if head == "const" else schema["enum"]
+    texts = [json.dumps(it) for it in values if isinstance(it, str)]
+    return all(GrammarMatcher(grammar).accept_string(it) for it in texts)
 
 
 def _unenforced_of_object(schema: Schema) -> set[str]:

@@ -84,12 +84,63 @@ def test_a_date_is_in_the_calendar(format: str, rest: str) -> None:
         ("time", "12:00:59Z", "12:00:60Z"),
         ("ipv4", "0.10.199.255", "1.2.3.04"),
         ("ipv6", "::ffff:0.10.199.255", "::ffff:1.2.03.4"),
-        ("email", r"\"a q\"@b.cd", r"\"a\q\"@b.cd"),
+        ("email", "a.q+1@B.cd", r"\"a\q\"@b.cd"),
+        ("email", "a@b.cd", r"\"a q\"@b.cd"),
+        ("email", "a" * 64 + "@b.cd", "a" * 65 + "@b.cd"),
+        ("email", "a." * 31 + "aa@b.cd", "a." * 32 + "a@b.cd"),
+        ("email", "a@" + "b" * 63 + ".cd", "a@" + "b" * 64 + ".cd"),
+        ("email", "a" * 64 + "@" + ("b" * 63 + ".") * 2 + "c" * 47, "a@" + "bb." * 84 + "c" * 2),
     ],
 )
 def test_a_string_keeps_to_its_format(format: str, right: str, wrong: str) -> None:
     for grammar in in_each_place(STRING | {"format": format}):
         assert allows(grammar, f'"{right}"') and not allows(grammar, f'"{wrong}"')
+
+
+def test_a_host_name_is_no_longer_than_dns_allows() -> None:
+    usual = ["a", "my-bucket.s3.dualstack.us-east-1.amazonaws.com", ".".join("a" * 15)]
+    usual += [".".join(["a" * 63] * 3), *("a" * length + ".org" for length in range(1, 64))]
+    wrong = ["a." * 127 + "a", ".".join(["a" * 63] * 3 + ["a" * 62]), "a" * 64, "a." + "b" * 64]
+    wrong += ["a.", "a..b", "-a", "a-", "a" * 20 + "-.b"]
+    for grammar in in_each_place(STRING | {"format": "hostname"}):
+        compiled = COMPILER.compile_grammar(narrowed(grammar))
+        for name in usual + wrong:
+            assert GrammarMatcher(compiled).accept_string(f'"{name}"') == (name in usual), name
+
+
+def test_every_address_in_a_call_is_limited_in_length() -> None:
+    formats = {"a": "email", "b": "hostname", "c": "email"}
+    fields = {name: STRING | {"format": it, "title": name} for name, it in formats.items()}
+    rules = {"type": "object", "properties": fields}
+    call = {"type": "json_schema", "style": "qwen_xml", "json_schema": rules}
+    grammar = xgrammar.Grammar.from_structural_tag({"type": "structural_tag", "format": call})
+    for (name, format), length in product(formats.items(), [63, 64]):
+        value = "a@" * (format == "email") + "b" * length
+        assert allows(grammar, f"<parameter={name}>{value}</parameter>") == (length == 63)
+
+
+@pytest.mark.parametrize(
+    "rules",
+    [
+        *(STRING | {"format": it} for it in "iri iri-reference idn-email idn-hostname".split()),
+        STRING | {"format": "regex"},
+        {"format": "date"},
+        {"anyOf": [STRING, {"type": "null"}], "format": "date"},
+        {"$defs": {"a": STRING}, "$ref": "#/$defs/a", "format": "uuid"},
+        {"enum": ["2024-02-29", "2023-02-29"], "format": "date"},
+        {"const": "a" * 64, "format": "hostname"},
+    ],
+    ids=json.dumps,
+)
+def test_a_format_that_would_be_passed_over_is_refused(rules: Json) -> None:
+    with pytest.raises(ValueError, match="`format` cannot be enforced"):
+        schemas.check(rules)
+
+
+def test_a_format_that_is_kept_or_says_nothing_is_not_refused() -> None:
+    schemas.check({"enum": ["2024-02-29", None], "format": "date"})
+    schemas.check(INTEGER | {"format": "date"})
+    schemas.check(STRING | {"format": "password"})
 
 
 def random_schema(rng: random.Random, depth: int) -> Any:

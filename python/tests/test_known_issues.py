@@ -11,7 +11,6 @@ from fleet import HTTP
 from gateway import Stream, behind_gateways, engine, plainly
 from trier import Trier, schema
 
-from baton_kv.grammars import narrowed
 from baton_kv.trials import Unfit
 
 
@@ -32,17 +31,6 @@ def test_a_grammar_that_passes_its_trial_is_cheap_for_a_decode(trier: Trier) -> 
         began = time.process_time()
         GrammarCompiler(trier.tokenizer, max_threads=1).compile_json_schema(grammar[1])
         assert time.process_time() - began < 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_a_host_name_is_no_longer_than_dns_allows(trier: Trier) -> None:
-    from xgrammar import Grammar, testing
-
-    rules = {"type": "string", "format": "hostname"}
-    with suppress(Unfit):
-        trier.run(schema(rules))
-        grammar = narrowed(Grammar.from_json_schema(rules))
-        assert not testing._is_grammar_accept_string(grammar, '"' + "a." * 127 + 'a"')
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)

@@ -13,6 +13,7 @@ from clients import Json
 from pydantic import BaseModel, Field
 from trier import Trier, schema
 
+from baton_kv.schemas import ENFORCED_FORMATS
 from baton_kv.trials import TRIALS_MAX, Grammar, Unfit, Untried
 
 INTEGER, STRING = {"type": "integer"}, {"type": "string"}
@@ -58,6 +59,7 @@ class Home(BaseModel):
         schema(Home.model_json_schema()),
         schema(Dog.model_json_schema()),
         schema(wide(200)),
+        schema(record(**{it: STRING | {"format": it} for it in ENFORCED_FORMATS})),
         schema({"type": "object", "anyOf": [{"properties": {"a": INTEGER}, "required": ["a"]}]}),
         schema({"type": ["string", "null"], "enum": ["a", None], "maxLength": 1, "x-mine": 1}),
         schema({"oneOf": [INTEGER, STRING | {"format": "date"}]}),
