@@ -196,6 +196,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A crowd that came straight back](a-crowd-that-came-straight-back.md)
 - [A pause that was not harmless](a-pause-that-was-not-harmless.md)
 - [A worker that left the list](a-worker-that-left-the-list.md)
+- [An event from before a move](an-event-from-before-a-move.md)
 - [A minute that ignored tokens](a-minute-that-ignored-tokens.md)
 - [A stream that gave way for ever](a-stream-that-gave-way-for-ever.md)
 - [Formats that were half obeyed](formats-that-were-half-obeyed.md)

@@ -24,4 +24,4 @@ A gateway also takes an answer for read once the kernel has its last byte.
 - A link to a worker that is no neighbour lasts 5 s, so each `Keep` for it found no link and was dropped. It is now sent once the link has been dialled: `a_slow_reader_can_resume_though…`.
 - vLLM's worker dropped the oldest log of all, so a tenant whose logs were kept for ever cut short the others'. It now drops the largest tenant's: `a_tenants_logs_do_not_push_out_anothers`.
 
-It also found [a known issue](../docs/known-issues.md#admitted-requests-that-hang-or-fail) that needs no slow reader: in a large fleet, an event from before a move does not lead to the decode that has the answer. No fix has been tried yet.
+It also found [a bug](an-event-from-before-a-move.md) that needs no slow reader: in a large fleet, an event from before a move did not lead to the decode that had the answer.

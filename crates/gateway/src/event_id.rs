@@ -19,8 +19,8 @@ pub struct EventId {
     check: u32,
 }
 
-/// Enough of a worker's id to find it in the list of members.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// Enough of a worker's id to find it among those that are known. It holds no address.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct WorkerHint(u32);
 
 impl WorkerHint {

@@ -14,6 +14,7 @@
 //!
 //! An answer's first stream faces no election. So it begins only once every holder has shown that it has no token.
 
+use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
@@ -62,8 +63,9 @@ pub(super) struct Inquiry {
 }
 
 struct Workers {
-    /// The one that a client's event id names, until it is linked.
-    dialling: Option<WorkerHint>,
+    /// Until they are linked: the one that a client's event id names, and those that a gateway which
+    /// has shown no log may have moved the answer to since.
+    dialling: BTreeSet<WorkerHint>,
     awaited: Vec<LinkId>,
 }
 
@@ -250,7 +252,11 @@ impl Request {
                 for &link in &awaited {
                     context.router.ask(context.now, link, Call::Inquire(ask.clone()));
                 }
-                let dialling = self.answer.events().next().map(|event| event.worker);
+                let me = inquiry.is_in_doubt.then(|| context.registry.me());
+                let gateways = inquiry.missing.iter().copied().chain(me);
+                let theirs = gateways.flat_map(|gateway| context.router.decodes_of(gateway));
+                let named = self.answer.events().next().map(|event| event.worker);
+                let dialling = theirs.chain(named).collect();
                 inquiry.workers = Some(Workers { dialling, awaited });
                 self.heard_at = context.awake;
                 return self.advance_inquiry(context);
@@ -273,6 +279,7 @@ impl Request {
             return self.take_turn(context, &log);
         }
         self.details.retries.not_before = context.awake + ASK_AGAIN_AFTER;
+        let is_dialling = workers.as_ref().is_some_and(|it| !it.dialling.is_empty());
         match log.worker.filter(|_| is_running) {
             _ if self.is_troubled_for_too_long(context) => self.fail(context, &Error::INTERRUPTED),
             _ if is_busy => {}
@@ -283,6 +290,7 @@ impl Request {
                 self.answer.log.cached_tokens = log.cached_tokens.min(self.answer.prompt_tokens);
                 self.begin_recall(context, Adoption::Dialling(WorkerHint::of(worker)));
             }
+            None if is_dialling => {}
             None if context.awake - self.details.opened_at > MISSING_LOG_WAIT_MAX => {
                 self.fail(context, &Error::LOG_MISSING);
             }
@@ -341,18 +349,19 @@ impl Inquiry {
 }
 
 impl Workers {
-    /// Asks the one that is being dialled, as soon as it is linked.
+    /// Asks each that is being dialled, as soon as it is linked.
     fn have_answered(&mut self, context: &mut Context, ask: Adopt) -> bool {
-        match self.dialling.map(|worker| context.router.reach(context.now, worker)) {
-            Some(Reach::Dialling) => return false,
-            Some(Reach::Linked(link)) if !self.awaited.contains(&link) => {
-                context.router.ask(context.now, link, Call::Inquire(ask));
+        self.dialling.retain(|&worker| match context.router.reach(context.now, worker) {
+            Reach::Dialling => true,
+            Reach::Linked(link) if !self.awaited.contains(&link) => {
+                context.router.ask(context.now, link, Call::Inquire(ask.clone()));
                 self.awaited.push(link);
+                false
             }
-            _ => {}
-        }
-        self.dialling = None;
-        !self.awaited.iter().any(|&link| context.router.capabilities(link).pulls)
+            _ => false,
+        });
+        self.dialling.is_empty()
+            && !self.awaited.iter().any(|&link| context.router.capabilities(link).pulls)
     }
 }
 

@@ -287,6 +287,65 @@ fn a_slow_reader_can_resume_though_its_worker_is_no_neighbour_of_its_gateway() {
 }
 
 #[test]
+fn an_event_from_before_a_move_resumes_at_any_gateway_of_a_large_fleet() {
+    for gateway in ["g1", "g2"] {
+        let mut fleet = grid();
+        let start = fleet.first_tokens("g0", &chat());
+        let unread = fleet.resume(gateway, &start);
+        let answer = fleet.read_all(unread).answer();
+        fleet.kill(gateway);
+        let resumed = fleet.resume("g0", &start);
+        assert!(fleet.read_all(resumed).tokens == answer, "an answer that had moved was not found");
+    }
+}
+
+#[test]
+fn a_stream_resumes_at_any_gateway_of_a_large_fleet_though_its_worker_has_left_the_list() {
+    for gateway in ["g1", "g2"] {
+        let mut fleet = grid();
+        let first = fleet.ask("g0", &chat());
+        let start = fleet.read(first, 5);
+        fleet.unlist(fleet.busy_decode());
+        fleet.kill("g0");
+        let resumed = fleet.resume(gateway, &start);
+        fleet.read_all(resumed).answer();
+    }
+}
+
+/// Both workers and gateways can name it to the new gateway, or only one kind can.
+#[test]
+fn a_restarted_gateway_resumes_a_stream_whose_worker_has_left_the_list() {
+    let three = &["g0", "g1", "g2"][..];
+    for (gateways, has_new_workers) in [(three, false), (&["g0"], false), (three, true)] {
+        let mut fleet = Fleet::new(&[gateways, &["p0", "p1", "d0", "d1"]].concat());
+        let first = fleet.ask("g0", &chat());
+        let start = fleet.read(first, 5);
+        fleet.unlist(fleet.busy_decode());
+        fleet.kill("g0");
+        if has_new_workers {
+            ["p0", "p1", "d0", "d1"].into_iter().for_each(|name| fleet.unlist(name));
+            ["p2", "d2"].into_iter().for_each(|name| fleet.add(name));
+        }
+        fleet.start("g0");
+        fleet.run(SECOND);
+        let resumed = fleet.resume("g0", &start);
+        fleet.read_all(resumed).answer();
+    }
+}
+
+#[test]
+fn a_retry_is_not_sampled_afresh_though_its_worker_has_left_the_list() {
+    let mut fleet = Fleet::new(&["g0", "p0", "d0", "d1"]);
+    let first = fleet.ask("g0", &chat());
+    fleet.read(first, 5);
+    fleet.unlist(fleet.busy_decode());
+    let answer = fleet.read_all(first).answer();
+    fleet.start("g0");
+    fleet.run(SECOND);
+    assert_eq!(fleet.whole("g0", &chat()).answer(), answer);
+}
+
+#[test]
 fn a_retry_whose_holder_is_slow_gets_an_error_and_later_the_answer() {
     let mut fleet = Fleet::new(&NODES);
     let answer = fleet.whole("g0", &chat()).answer();
@@ -919,48 +978,4 @@ fn bodies_that_wait_to_be_parsed_do_not_hold_up_a_drain() {
     fleet.run(10 * STEP);
     assert!(fleet.gateways["g0"].has_left(), "it has not said goodbye");
     assert!(matches!(fleet.clients[&client].ending, Some(Err(_))));
-}
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "a stream at an unlisted worker was not found")]
-    fn a_restarted_gateway_resumes_a_stream_whose_worker_has_left_the_list() {
-        let resumed_ending = |is_listed: bool| {
-            let mut fleet = Fleet::new(&["g0", "g1", "g2", "p0", "p1", "d0", "d1"]);
-            let first = fleet.ask("g0", &chat());
-            let start = fleet.read(first, 5);
-            if !is_listed {
-                fleet.unlist(fleet.busy_decode());
-            }
-            fleet.start("g0");
-            fleet.run(SECOND);
-            let resumed = fleet.resume("g0", &start);
-            fleet.read_all(resumed).ending
-        };
-        assert_eq!(resumed_ending(true), Some(Ok(())));
-        assert_eq!(
-            resumed_ending(false),
-            Some(Ok(())),
-            "a stream at an unlisted worker was not found"
-        );
-    }
-
-    #[test]
-    #[should_panic(expected = "an answer that had moved was not found")]
-    fn an_event_from_before_a_move_resumes_at_any_gateway_of_a_large_fleet() {
-        for gateway in ["g1", "g2"] {
-            let mut fleet = grid();
-            let start = fleet.first_tokens("g0", &chat());
-            let unread = fleet.resume(gateway, &start);
-            let answer = fleet.read_all(unread).answer();
-            fleet.kill(gateway);
-            let resumed = fleet.resume("g0", &start);
-            assert!(
-                fleet.read_all(resumed).tokens == answer,
-                "an answer that had moved was not found"
-            );
-        }
-    }
 }
