@@ -88,6 +88,8 @@ struct Fleet {
     has_slow_handovers: bool,
     /// A claim has no body until that has been parsed.
     has_slow_parsers: bool,
+    /// From its second life on, each is less than the one before.
+    do_clocks_go_back: bool,
     mistake: Option<Mistake>,
 }
 
@@ -118,6 +120,7 @@ impl Fleet {
             is_unhurried: false,
             has_slow_handovers: false,
             has_slow_parsers: false,
+            do_clocks_go_back: false,
             mistake: None,
         }
     }
@@ -136,7 +139,11 @@ impl Fleet {
 
     /// The life that a directory is told of.
     fn told(&self, life: Life) -> Life {
-        if self.mistake == Some(Mistake::AnyEpochWillDo) { Life(1) } else { life }
+        match self.mistake {
+            Some(Mistake::AnyEpochWillDo) => Life(1),
+            _ if self.do_clocks_go_back && life > Life(1) => Life(u64::MAX - life.0),
+            _ => life,
+        }
     }
 
     fn is_claimant(&self, node: NodeId) -> bool {
@@ -317,6 +324,11 @@ fn many_faults_break_no_promise_among_more() {
 #[test]
 fn many_faults_break_no_promise_to_an_id_that_was_made_up() {
     holds_on_walks("hrc ggHrc Ggchr", true);
+}
+
+#[test]
+fn nor_do_clocks_that_go_back() {
+    holds_on_walks_for("hrc ggghc", |fleet| Fleet { do_clocks_go_back: true, ..fleet });
 }
 
 #[test]

@@ -290,6 +290,37 @@ fn an_answer_from_a_holders_earlier_life_does_not_count_behind_a_half_open_link(
     assert_eq!(plot.broken, None);
 }
 
+#[test]
+fn an_answer_from_a_holders_earlier_life_does_not_count_though_its_clock_has_gone_back() {
+    let (mut plot, [first, second, _, holder, canceller]) = Plot::new("ggghc", None);
+    plot.fleet.do_clocks_go_back = true;
+    plot.play(&[Move::Kill(holder), Move::Restart(holder)]);
+    plot.flow(|_, _| true);
+    plot.play(&[Move::Break(canceller, first), Move::Break(canceller, second), Move::Cancel]);
+    plot.flow(|from, to| from != canceller || to == holder);
+    plot.world.lose(&plot.fleet, holder, canceller);
+    plot.play(&[Move::Restart(holder)]);
+    plot.flow(|from, _| from != canceller);
+    plot.play(&[Move::Claim(holder)]);
+    plot.flow(|from, _| from != canceller);
+    assert!(plot.world.ledger.claim(holder) == ClaimState::Granted);
+    plot.flow(|from, to| (from, to) != (canceller, holder));
+    assert_eq!(plot.broken, None, "an earlier life's answer passed for a later one's");
+}
+
+/// The first home still names the holder's earlier life.
+#[test]
+fn a_cancel_is_confirmed_though_a_home_has_yet_to_be_greeted_by_the_holders_new_life() {
+    let (mut plot, [first, _, holder, _]) = Plot::new("gghc", None);
+    plot.play(&[Move::Claim(holder)]);
+    plot.flow(|_, _| true);
+    plot.play(&[Move::Kill(holder), Move::Restart(holder)]);
+    plot.flow(|from, to| (from, to) != (holder, first));
+    plot.play(&[Move::Cancel]);
+    plot.flow(|from, to| (from, to) != (holder, first));
+    assert!(plot.world.ledger.is_confirmed());
+}
+
 /// One of the two that confirmed the cancel has left, so the holder lacks the answer of only one.
 #[test]
 fn a_body_that_waits_to_be_parsed_does_not_outlive_its_cancel_as_a_home_leaves() {
@@ -316,25 +347,6 @@ mod known_issues {
         plot.flow(|_, _| true);
         plot.play(&[Move::WipeList, Move::Kill(canceller), Move::Restart(canceller), Move::Cancel]);
         assert_eq!(plot.broken, None, "a cancel missed a gateway that the list had lost");
-    }
-
-    #[test]
-    #[should_panic(expected = "an earlier life's answer passed for a later one's")]
-    fn an_answer_from_a_holders_earlier_life_does_not_count_though_its_clock_has_gone_back() {
-        let (mut plot, [first, second, _, holder, canceller]) = Plot::new("ggghc", None);
-        plot.play(&[Move::Kill(holder), Move::Restart(holder)]);
-        plot.flow(|_, _| true);
-        plot.play(&[Move::Break(canceller, first), Move::Break(canceller, second), Move::Cancel]);
-        plot.flow(|from, to| from != canceller || to == holder);
-        plot.world.lose(&plot.fleet, holder, canceller);
-        plot.world.forget_life(holder);
-        plot.play(&[Move::Restart(holder)]);
-        plot.flow(|from, _| from != canceller);
-        plot.play(&[Move::Claim(holder)]);
-        plot.flow(|from, _| from != canceller);
-        assert!(plot.world.ledger.claim(holder) == ClaimState::Granted);
-        plot.flow(|from, to| (from, to) != (canceller, holder));
-        assert_eq!(plot.broken, None, "an earlier life's answer passed for a later one's");
     }
 
     /// This world has no workers.
