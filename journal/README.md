@@ -186,6 +186,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Old failures, tried again](old-failures-tried-again.md)
 - [The last gateway's cancels](the-last-gateways-cancels.md)
 - [A home that was asked too soon](a-home-that-was-asked-too-soon.md)
+- [A clock that went back](a-clock-that-went-back.md)
 - [A claim with no body](a-claim-with-no-body.md)
 - [An address is not a process](an-address-is-not-a-process.md)
 - [A cancel behind TLS hellos](a-cancel-behind-hellos.md)

@@ -293,12 +293,12 @@ fn an_answer_from_a_holders_earlier_life_does_not_count_behind_a_half_open_link(
 #[test]
 fn an_answer_from_a_holders_earlier_life_does_not_count_though_its_clock_has_gone_back() {
     let (mut plot, [first, second, _, holder, canceller]) = Plot::new("ggghc", None);
-    plot.fleet.do_clocks_go_back = true;
     plot.play(&[Move::Kill(holder), Move::Restart(holder)]);
     plot.flow(|_, _| true);
     plot.play(&[Move::Break(canceller, first), Move::Break(canceller, second), Move::Cancel]);
     plot.flow(|from, to| from != canceller || to == holder);
     plot.world.lose(&plot.fleet, holder, canceller);
+    plot.world.forget_life(holder);
     plot.play(&[Move::Restart(holder)]);
     plot.flow(|from, _| from != canceller);
     plot.play(&[Move::Claim(holder)]);
