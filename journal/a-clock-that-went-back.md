@@ -11,7 +11,7 @@ Its author found three more uses of that order, by reading.
 
 - Word that a life had ended removed a silent gateway of any lesser life, which could be its successor. Another gateway's word now ends only that very life, and the one that last said hello must have ended too.
 - It also ended the maker of an ID with any lesser life, so a cancel no longer waited for it. A gateway now keeps up to eight ended lives of each name, and passes them on.
-- Two starts that heard of the same last life both took the next number. Each now adds the low 16 bits of its own clock.
+- Two starts that heard of the same last life both took the next number. Each now goes to the next block of 4,096, and keeps the low bits of its own clock. Two such lives are still the same once in 4,096 times.
 
 **The tests.** `cargo test -p baton-registry -p baton-protocol -- clock yet_to_be_greeted only_the_makers`.
 

@@ -467,3 +467,10 @@ An independent check read both against the contract, and kept them.
 
 `saturated` must show that its flood kept the gateway 90% busy, or it proves nothing. It read the CPU time of the busiest thread, which leaves out what a hypervisor takes while that thread runs, and `saturated-own` failed at 81%.
 It now samples whether the main thread is runnable, and subtracts its waits for a core. The 90%, the flood and every limit of time are the same.
+
+
+### Lives that follow one another by blocks
+
+| Change | Why |
+|---|---|
+| `a_gateway_starts_under_a_name_whose_last_life_is_ahead_of_its_clock` demands a life two blocks after the file's, and not two numbers | [The next number is no identity](a-clock-that-went-back.md). It still demands exactly two steps, with the same faults |

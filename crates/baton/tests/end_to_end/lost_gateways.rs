@@ -6,6 +6,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use baton_lab::fleet::{Fleet, Signal, signal};
+use baton_protocol::{Life, Member};
 use serde_json::json;
 use tempfile::NamedTempFile;
 
@@ -334,7 +335,8 @@ fn a_gateway_starts_under_a_name_whose_last_life_is_ahead_of_its_clock() {
     assert_normal(&b);
     drop(b);
     wait_until("it to be retired", || stage.retire("b").output().unwrap().status.success());
-    assert!(fs::read_to_string(file).unwrap().contains(&(FUTURE_LIFE + 2).to_string()));
+    let members: Vec<Member> = serde_json::from_slice(&fs::read(file).unwrap()).unwrap();
+    assert!(members.iter().any(|it| it.life.0 / Life::BLOCK == FUTURE_LIFE / Life::BLOCK + 2));
 }
 
 /// The others would forget it whenever it fell silent, and confirm the cancels of its streams.
