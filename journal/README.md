@@ -201,3 +201,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A minute that ignored tokens](a-minute-that-ignored-tokens.md)
 - [A stream that gave way for ever](a-stream-that-gave-way-for-ever.md)
 - [Formats that were half obeyed](formats-that-were-half-obeyed.md)
+- [A name is no proof](a-name-is-no-proof.md)

@@ -19,11 +19,6 @@ A gateway that has said goodbye counts as ended, so it votes no more.
 The same check found no fault in [the later changes](witnesses-that-had-gone.md). Witnesses change only with a term that the old ones have elected, so two sides of a split cannot both shrink theirs.
 A vote's bit is found by the whole of its term's ID, and a chunk that has been dropped counts as voted on. Asking fewer witnesses changes no quorum.
 
-## What is left
+## What was left
 
-A process counts as ended once another answers under its name, or an operator has retired it. If the old one still runs beyond a split, the proof does not hold, and the simulator gives one ID two samples:
-the workers are replaced on one side, and the gateway restarts on the other. That is a [known issue](../docs/known-issues.md#sampled-answers-after-several-losses-at-once).
-
-We tried asking for a worker's vote where its end is now enough. Then any two quorums share a witness, and the second sample was gone. But every stream whose workers all restart together then fails,
-as `a_stream_outlives_all_of_its_workers_while_…` did, and that needs neither a split nor an operator's mistake. So it was undone.
-Not tried: to count an end only where the new process shows that it is on the old one's machine. That would keep restarts in place, and cost the streams of nodes that move or are retired.
+A process counted as ended once another answered under its name, or an operator had retired it. [That was no proof](a-name-is-no-proof.md).

@@ -14,12 +14,17 @@
 //! gateway to move it, and the burden of proof is on whoever takes it from a silent one.
 //!
 //! The two quorums of the last row may share no witness. One has the gateway outlive a worker, and the other has
-//! every worker outlive the gateway. So an end counts only with votes that were asked for after it was known.
+//! every worker outlive the gateway. So an end needs proof: a successor in its [`Seat`], or its own goodbye. It counts
+//! only with votes that were asked for after it was known.
+//!
+//! A gateway whose machine is lost leaves no proof, and that must cost no resume. So if a term names no other
+//! gateway, the last row needs no end: it is a worker's vote, or every worker's.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
+use crate::ids::digest;
 use crate::{Life, NodeId};
 
 /// A motion is put again only by whoever finishes an election, or finds the same ending.
@@ -36,6 +41,11 @@ pub struct Witness {
     pub life: Life,
 }
 
+/// A listening address on one machine. A process holds it for as long as it votes, and the kernel gives it
+/// to one at a time. So whoever has it now proves that the earlier ones have ended, which a name does not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat([u8; 16]);
+
 /// Of one gateway's, the greater is the later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TermId {
@@ -51,6 +61,8 @@ pub struct Term {
     pub gateways: Vec<Witness>,
     /// Its decode is the first.
     pub workers: Vec<Witness>,
+    /// Of its own gateway and its workers, if they have any.
+    pub seats: Vec<(NodeId, Seat)>,
 }
 
 /// The terms that have made a log.
@@ -79,6 +91,7 @@ pub struct Motion {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Ballot {
     pub life: Life,
+    pub seat: Option<Seat>,
     pub is_for: bool,
 }
 
@@ -87,6 +100,8 @@ pub enum Stance {
     For,
     Against,
     Silent,
+    /// Another process answers under its name. It may still run, and vote, beyond a split.
+    Replaced,
     /// It will vote no more, and nobody can learn how it had voted.
     Ended,
 }
@@ -110,7 +125,24 @@ struct TermSet {
     dropped: BTreeMap<NodeId, TermId>,
 }
 
+impl Seat {
+    /// No two network stacks that exist at once may have the same `machine`.
+    pub fn of(machine: &str, address: &str) -> Self {
+        Self(digest("seat", [machine.as_bytes(), address.as_bytes()]))
+    }
+}
+
 impl Term {
+    /// What a ballot that came under a witness's name says of that witness.
+    pub fn stance(&self, witness: Witness, ballot: Ballot) -> Stance {
+        match ballot.life == witness.life {
+            true if ballot.is_for => Stance::For,
+            true => Stance::Against,
+            false if self.seat(witness).is_some_and(|it| ballot.seat == Some(it)) => Stance::Ended,
+            false => Stance::Replaced,
+        }
+    }
+
     /// Whether a successor is elected.
     pub fn is_carried(&self, stance: impl Fn(Witness) -> Stance) -> bool {
         let count = |all: &[Witness], it| all.iter().filter(|&&one| stance(one) == it).count();
@@ -118,15 +150,22 @@ impl Term {
             [&self.gateways, &self.workers]
                 .map(|all| (all.first().map(|&it| stance(it)), count(all, Stance::For), all.len()));
         let has_decode = its_decode == Some(Stance::For);
+        let heeds_ends = all_gateways > 1;
         if its_gateway == Some(Stance::For) {
-            let has_a_worker = workers + count(&self.workers, Stance::Ended) > 0;
+            let has_a_worker =
+                workers > 0 || (heeds_ends && count(&self.workers, Stance::Ended) > 0);
             has_decode
                 || 2 * workers >= all_workers
                 || (2 * gateways > all_gateways && has_a_worker)
         } else {
-            let is_orphaned = its_gateway == Some(Stance::Ended) && workers == all_workers;
+            let is_orphaned =
+                workers == all_workers && (its_gateway == Some(Stance::Ended) || !heeds_ends);
             has_decode && 2 * workers > all_workers && (2 * gateways >= all_gateways || is_orphaned)
         }
+    }
+
+    fn seat(&self, witness: Witness) -> Option<Seat> {
+        self.seats.iter().find(|(node, _)| *node == witness.node).map(|&(_, seat)| seat)
     }
 }
 
@@ -163,7 +202,10 @@ impl Lineage {
 
     pub fn bytes(&self) -> usize {
         let bytes = |it: &Term| {
-            size_of::<Term>() + size_of_val(&it.gateways[..]) + size_of_val(&it.workers[..])
+            size_of::<Term>()
+                + size_of_val(&it.gateways[..])
+                + size_of_val(&it.workers[..])
+                + size_of_val(&it.seats[..])
         };
         size_of::<Self>() + self.candidates.iter().chain([&self.elected]).map(bytes).sum::<usize>()
     }
@@ -221,16 +263,21 @@ mod tests {
         TermId { gateway: witness(0), serial }
     }
 
+    /// Of up to seven witnesses.
+    fn terms() -> impl Iterator<Item = (Term, u32)> {
+        let sizes = (1..=4).flat_map(|it| (it + 1..=7).map(move |all| (it, all)));
+        sizes.map(|(gateways, all)| {
+            let [gateways, workers] =
+                [0..gateways, gateways..all].map(|it| it.map(witness).collect());
+            (Term { id: term_id(0), gateways, workers, seats: Vec::new() }, all as u32)
+        })
+    }
+
     /// Each witness is for one of two rivals, and ends before the first's election, before the second's, or never.
     #[test]
     fn no_two_successors_are_elected() {
-        for (gateways, all) in (1..=4).flat_map(|it| (it + 1..=7).map(move |all| (it, all))) {
-            let term = Term {
-                id: term_id(0),
-                gateways: (0..gateways).map(witness).collect(),
-                workers: (gateways..all).map(witness).collect(),
-            };
-            for fates in 0..6_u64.pow(all as u32) {
+        for (term, all) in terms() {
+            for fates in 0..6_u64.pow(all) {
                 let is_elected = |rival| {
                     term.is_carried(|it| match fates / 6_u64.pow(it.node.0 as u32) % 6 {
                         fate if fate / 2 <= rival => Stance::Ended,
@@ -239,6 +286,24 @@ mod tests {
                     })
                 };
                 assert!(!(is_elected(0) && is_elected(1)), "{fates} of {term:?}");
+            }
+        }
+    }
+
+    /// So no quorum can be added: once its witnesses had restarted, the rest could elect a rival.
+    #[test]
+    fn whenever_some_witnesses_are_no_quorum_the_rest_may_be_one() {
+        for (term, all) in terms() {
+            for side in 0..1_u64 << all {
+                let is_quorum = |side: u64, rest| {
+                    term.is_carried(
+                        |it| if side >> it.node.0 & 1 == 1 { Stance::For } else { rest },
+                    )
+                };
+                assert!(
+                    is_quorum(side, Stance::Silent) || is_quorum(!side, Stance::Ended),
+                    "{side:b} of {term:?}"
+                );
             }
         }
     }

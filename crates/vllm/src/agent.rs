@@ -191,6 +191,7 @@ impl<M: Memory> Agent<M> {
             itl_objective: Default::default(),
             capabilities: Default::default(),
             life: None,
+            seat: None,
         }
     }
 

@@ -30,6 +30,7 @@ fn list(gateway: &mut Gateway, nodes: &[(&str, Role)], capabilities: Capabilitie
                 itl_objective: Default::default(),
                 capabilities,
                 life: None,
+                seat: None,
             };
             gateway.handle_reply(Duration::ZERO, link, Reply::Welcome(info));
             gateway.handle_reply(Duration::ZERO, link, Reply::Gateways(Vec::new()));

@@ -16,7 +16,7 @@ use baton_protocol::{
 };
 
 use super::inquiry::{ASK_AGAIN_AFTER, MISSING_LOG_WAIT_MAX};
-use super::patience::TROUBLE_MAX;
+use super::patience::{REPLACED_WAIT_MAX, TROUBLE_MAX};
 use super::{Context, Request, Slot, State, Stream};
 use crate::links::SILENT_AFTER;
 use crate::router::Reach;
@@ -73,7 +73,11 @@ impl Request {
         *context.terms += 1;
         let id = TermId { gateway: context.registry.witness(), serial: *context.terms };
         let (gateways, workers) = witnesses(context, stream);
-        let term = Term { id, gateways: gateways.collect(), workers: workers.collect() };
+        let (gateways, workers) = (gateways.collect(), Vec::from_iter(workers));
+        let seats = workers.iter().map(|it| (it.node, context.router.seat(it.node)));
+        let seats = seats.chain([(id.gateway.node, context.seat)]);
+        let seats = seats.filter_map(|(node, seat)| Some((node, seat?))).collect();
+        let term = Term { id, gateways, workers, seats };
         self.answer.log.origin = self.answer.log.origin.or(self.origin_on(context, stream.decode));
         let lineage = match &mut self.answer.log.lineage {
             Some(it) if it.candidates.len() >= CANDIDATES_MAX => {
@@ -196,7 +200,14 @@ impl Election {
             let term = &lineage.elected;
             self.canvass(context, term, Motion { from: term.id, to: candidate.id });
             let stance = |it| self.stance(context, term, it);
-            let at_best = |it| if stance(it) == Stance::Silent { Stance::For } else { stance(it) };
+            let has_left = |it: Witness| {
+                let is_overdue = context.awake - self.began_at > REPLACED_WAIT_MAX;
+                is_overdue && term.workers.contains(&it) && context.router.has_left(it.node)
+            };
+            let at_best = |it| match stance(it) {
+                Stance::Silent if !has_left(it) => Stance::For,
+                stance => stance,
+            };
             if !term.is_carried(at_best) {
                 let has_a_rival = self.ballots.values().any(|it| !it.is_for);
                 return Tally::Lost(if has_a_rival {
@@ -238,7 +249,8 @@ impl Election {
         let waited = context.awake - self.began_at;
         self.ask_at = context.awake + (waited / 4).clamp(ASK_AGAIN_AFTER, SILENT_AFTER);
         let Witness { node, life } = context.registry.witness();
-        self.ballots.insert(node, Ballot { life, is_for: context.votes.cast(motion) });
+        let is_for = context.votes.cast(motion);
+        self.ballots.insert(node, Ballot { life, seat: context.seat, is_for });
         // Its gateway and its decode are a quorum. Every stream votes at once when a node starts.
         let (gateways, workers) = (term.gateways.iter(), term.workers.iter());
         let mut pair = gateways.clone().take(1).chain(workers.clone().take(1));
@@ -263,15 +275,15 @@ impl Election {
     }
 
     fn stance(&self, context: &Context, term: &Term, witness: Witness) -> Stance {
-        match self.ballots.get(&witness.node) {
+        let ballot = self.ballots.get(&witness.node);
+        match ballot.map_or(Stance::Silent, |&it| term.stance(witness, it)) {
             _ if self.ended.contains(&witness) => Stance::Ended,
-            Some(ballot) if ballot.life != witness.life => Stance::Ended,
-            Some(ballot) if ballot.is_for => Stance::For,
-            Some(_) => Stance::Against,
-            None if witness == term.id.gateway && context.registry.has_ended(witness) => {
+            Stance::Silent | Stance::Replaced
+                if witness == term.id.gateway && context.registry.has_said_goodbye(witness) =>
+            {
                 Stance::Ended
             }
-            None => Stance::Silent,
+            stance => stance,
         }
     }
 }

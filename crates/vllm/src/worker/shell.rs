@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_cluster::{Callee, Callers};
-use baton_protocol::{Call, CallerId, ItlObjective, Life, Role};
+use baton_protocol::{Call, CallerId, ItlObjective, Life, Role, Seat};
 use baton_runtime::client::Server;
 use baton_runtime::{Driver, Metrics, Shell, admin::Admin};
 use serde_json::{Value, json};
@@ -41,12 +41,13 @@ pub struct WorkerShell {
 pub fn start(
     role: Role,
     life: Life,
+    seat: Option<Seat>,
     vllm: Server,
     itl_objective: Option<ItlObjective>,
     allow_faults: bool,
 ) -> io::Result<Driver<WorkerShell>> {
     let (callers, jobs, engine_pid, agents, agent_status, agent_metrics) = Default::default();
-    let worker = Worker::new(role, life, itl_objective);
+    let worker = Worker::new(role, life, seat, itl_objective);
     Driver::start(WorkerShell {
         worker,
         callers,

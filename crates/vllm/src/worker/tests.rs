@@ -24,7 +24,7 @@ fn worker(role: Role) -> Worker {
 }
 
 fn with_a_batch_of(streams_max: usize, role: Role) -> Worker {
-    let mut worker = Worker::new(role, Life(1), Some(ItlObjective(ms(125))));
+    let mut worker = Worker::new(role, Life(1), None, Some(ItlObjective(ms(125))));
     let each = if role == Role::Decode { ms(10) } else { ms(1) };
     worker.engine_found(Engine {
         identity: "model".into(),
@@ -98,7 +98,7 @@ fn streaming() -> Worker {
     worker.call(NOW, GATEWAY, pull(1, &[]));
     worker.handle(NOW, Job(1), Event::Tokens(vec![TokenId(7)], None));
     let id = TermId { gateway: Witness { node: NodeId(0), life: Life(1) }, serial: 0 };
-    let lineage = Lineage::new(Term { id, gateways: vec![], workers: vec![] });
+    let lineage = Lineage::new(Term { id, gateways: vec![], workers: vec![], seats: vec![] });
     worker.call(NOW, GATEWAY, Call::Record(AttemptId(1), lineage.into()));
     actions(&mut worker);
     worker

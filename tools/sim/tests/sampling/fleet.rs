@@ -7,7 +7,8 @@ use baton_gateway::{
     self as gateway, Chat, ClientId, Cursor, Early, Error, Gateway, LinkId, Update,
 };
 use baton_protocol::{
-    Call, CallerId, LOG_LIFETIME, Life, Member, Reply, Role, TokenId, TtftObjective, mix, peer,
+    Call, CallerId, LOG_LIFETIME, Life, Member, Reply, Role, Seat, TokenId, TtftObjective, mix,
+    peer,
 };
 use baton_runtime::Secret;
 use baton_vllm::worker::{Action, Worker};
@@ -26,6 +27,10 @@ pub struct Fleet {
     members: Vec<Member>,
     pub gateways: BTreeMap<Name, Gateway>,
     pub workers: BTreeMap<Name, (Worker, Vllm)>,
+    /// Where each starts from now on. With none, it has a machine to itself, and keeps it.
+    machines: BTreeMap<Name, u64>,
+    /// The other process of each name that has two.
+    beyond_a_split: BTreeMap<Name, Process>,
     links: BTreeMap<CallerId, Link>,
     in_flight: VecDeque<(CallerId, Message)>,
     /// Nodes that no other can reach.
@@ -49,6 +54,12 @@ pub struct Fleet {
     pub votes: usize,
     pub clients: BTreeMap<ClientId, Client>,
     serial: u64,
+}
+
+struct Process {
+    gateway: Option<Gateway>,
+    worker: Option<(Worker, Vllm)>,
+    machine: Option<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -82,6 +93,8 @@ impl Fleet {
             members: names.iter().map(|name| member(name)).collect(),
             gateways: BTreeMap::new(),
             workers: BTreeMap::new(),
+            machines: BTreeMap::new(),
+            beyond_a_split: BTreeMap::new(),
             links: BTreeMap::new(),
             in_flight: VecDeque::new(),
             cut_off: BTreeSet::new(),
@@ -115,7 +128,8 @@ impl Fleet {
         self.kill(name);
         let me = Member { life: Life(self.next_serial()), ..member(name) };
         let count = self.members.iter().filter(|it| it.role == Role::Gateway).count();
-        let gateway = Gateway::new(me, vllm::MODEL, self.objective, &Secret::new(""));
+        let gateway = Gateway::new(me, vllm::MODEL, self.objective, &Secret::new(""))
+            .with_seat(self.seat(name));
         let mut gateway = gateway.with_memory(memory_bytes).with_roster(count, false);
         gateway.handle_members(self.now, &self.members);
         self.gateways.insert(name, gateway);
@@ -123,10 +137,34 @@ impl Fleet {
 
     pub fn start_worker(&mut self, name: Name, vllm: Vllm) {
         self.kill(name);
-        let mut worker = Worker::new(member(name).role, Life(self.next_serial()), None);
+        let mut worker =
+            Worker::new(member(name).role, Life(self.next_serial()), self.seat(name), None);
         worker.tick(self.now);
         worker.engine_found(vllm.engine());
         self.workers.insert(name, (worker, vllm));
+    }
+
+    fn seat(&self, name: Name) -> Option<Seat> {
+        Some(Seat::of(&self.machines.get(name).map_or(name.into(), u64::to_string), name))
+    }
+
+    pub fn start_elsewhere(&mut self, name: Name) {
+        let machine = self.next_serial();
+        self.machines.insert(name, machine);
+        self.start(name);
+    }
+
+    /// Its process runs on where none can reach it. The name leads to the one that was there, or to a new one.
+    pub fn swap(&mut self, name: Name) {
+        self.break_links(|from, to| [from, to].contains(&name));
+        let (gateway, worker) = (self.gateways.remove(name), self.workers.remove(name));
+        let process = Process { gateway, worker, machine: self.machines.remove(name) };
+        let Some(other) = self.beyond_a_split.insert(name, process) else {
+            return self.start_elsewhere(name);
+        };
+        self.gateways.extend(other.gateway.map(|it| (name, it)));
+        self.workers.extend(other.worker.map(|it| (name, it)));
+        self.machines.extend(other.machine.map(|it| (name, it)));
     }
 
     pub fn kill(&mut self, name: Name) {

@@ -686,7 +686,10 @@ fn expect_one_answer_whatever_fails(seed: u64, mut more_faults: impl FnMut(&mut 
             (21.., _) if may_ask => _ = fleet.ask(gateway, &chat),
             _ => places.push(fleet.read(client, 0)),
         }
+        let lives = |fleet: &Fleet| Vec::from_iter(fleet.gateways.values().map(|it| it.maker()));
+        let before = lives(&fleet);
         more_faults(&mut fleet);
+        may_ask &= lives(&fleet) == before;
         fleet.run(STEP * random.random_range(0..pause_max));
     }
     fleet.expect_one_answer(seed);

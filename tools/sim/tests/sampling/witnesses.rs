@@ -1,7 +1,9 @@
 //! What a stream's witnesses cost it, while nodes come and go.
 
 use baton_gateway::ClientId;
-use baton_protocol::{AttemptId, Call, CallerId, Life, Motion, NodeId, TermId, Witness, peer};
+use baton_protocol::{
+    AttemptId, Call, CallerId, Life, Motion, NodeId, RequestName, TermId, Witness, peer,
+};
 
 use super::*;
 
@@ -18,6 +20,13 @@ impl Fleet {
         let start = self.read(client, 0);
         self.kill(if is_its_gateway { "g0" } else { self.busy_decode() });
         if is_its_gateway { self.rest("g1", &start) } else { self.read_all(client) }
+    }
+
+    /// A request with no ID, and its retry with the one that it was given.
+    fn with_made_up_id(&self, gateway: Name) -> [Chat; 2] {
+        let maker = self.gateways[gateway].maker();
+        let key = RequestKey::new(chat().tenant, &RequestName::make_up(maker, 0));
+        [Chat { key, has_new_id: true, ..chat() }, Chat { key, maker: Some(maker), ..chat() }]
     }
 
     /// The longest time in which the client gets no token.
@@ -134,6 +143,144 @@ fn a_gateways_vote_does_not_count_with_a_later_end_of_a_worker() {
     fleet.stalled.remove(&("g2", "p0"));
     fleet.run(SECOND);
     fleet.expect_one_answer(0);
+}
+
+const SMALL_FLEETS: [&[Name]; 3] =
+    [&["g0", "p0", "d0"], &["g0", "g1", "p0", "d0"], &["g0", "g1", "g2", "p0", "d0"]];
+
+/// The stream goes on as far as it can on one side of a split, and is then resumed on the other.
+fn expect_one_answer_across_a_split(
+    one_side: impl Fn(&mut Fleet, &[Name]),
+    other_side: impl Fn(&mut Fleet, &[Name]),
+) {
+    for names in SMALL_FLEETS {
+        let (mut fleet, gateways) = (Fleet::new(names), &names[..names.len() - 2]);
+        let client = fleet.ask("g0", &Chat { max_tokens: 2000, ..chat() });
+        let start = fleet.read(client, 10);
+        for side in [&one_side as &dyn Fn(&mut Fleet, &[Name]), &other_side] {
+            side(&mut fleet, gateways);
+            fleet.run(SECOND);
+            fleet.resume("g0", &start);
+            fleet.run(3 * SECOND);
+        }
+        fleet.expect_one_answer(0);
+    }
+}
+
+/// The workers are started again on one side of a split, and then the gateways on the other.
+#[test]
+fn an_id_has_one_answer_though_workers_were_replaced_while_they_ran() {
+    let swap_workers = |fleet: &mut Fleet| ["p0", "d0"].into_iter().for_each(|it| fleet.swap(it));
+    expect_one_answer_across_a_split(
+        |fleet, _| swap_workers(fleet),
+        |fleet, gateways| {
+            gateways.iter().for_each(|name| fleet.start(name));
+            swap_workers(fleet);
+        },
+    );
+}
+
+#[test]
+fn an_id_has_one_answer_though_gateways_were_replaced_while_they_ran() {
+    expect_one_answer_across_a_split(
+        |fleet, gateways| gateways.iter().for_each(|name| fleet.swap(name)),
+        |fleet, gateways| {
+            ["p0", "d0"].into_iter().for_each(|name| fleet.start(name));
+            gateways.iter().for_each(|name| fleet.swap(name));
+        },
+    );
+}
+
+#[test]
+fn an_id_has_one_answer_though_gateways_were_retired_while_they_ran() {
+    let (mut fleet, client) = Fleet::with_a_long_stream(&["g0", "g1", "g2", "p0", "d0"]);
+    let start = fleet.read(client, 0);
+    for name in ["g0", "g1"] {
+        fleet.swap(name);
+        fleet.remove(name);
+    }
+    fleet.run(2 * SECOND);
+    fleet.resume("g2", &start);
+    fleet.run(3 * SECOND);
+
+    fleet.kill("g2");
+    ["p0", "d0"].into_iter().for_each(|name| fleet.start(name));
+    ["g0", "g1"].into_iter().for_each(|name| fleet.swap(name));
+    assert_eq!(fleet.read(client, start.tokens.len() + 20).ending, None);
+    fleet.expect_one_answer(0);
+}
+
+#[test]
+fn whichever_names_have_two_processes_an_id_has_one_answer() {
+    for seed in seeds() {
+        let mut random = SmallRng::seed_from_u64(!seed);
+        expect_one_answer_whatever_fails(seed, |fleet| {
+            let nodes = Vec::from_iter(fleet.gateways.keys().chain(fleet.workers.keys()).copied());
+            let kind = |name: &Name| name.starts_with('g');
+            let one = *nodes.iter().choose(&mut random).unwrap();
+            let like_it = nodes.iter().filter(|it| kind(it) == kind(&one));
+            match random.random_range(0..12) {
+                0 => fleet.swap(one),
+                1 => like_it.for_each(|name| fleet.swap(name)),
+                2 => like_it.for_each(|name| fleet.start(name)),
+                _ => {}
+            }
+        });
+    }
+}
+
+#[test]
+fn a_stream_outlives_the_restart_of_all_gateways_or_all_workers_in_place() {
+    let fleets = SMALL_FLEETS[1..].iter();
+    for (names, is_its_gateway) in fleets.flat_map(|it| [(it, true), (it, false)]) {
+        let mut fleet = Fleet::new(names);
+        let client = fleet.ask("g0", &Chat { max_tokens: 400, ..chat() });
+        let start = fleet.read(client, 10);
+        names
+            .iter()
+            .filter(|it| it.starts_with('g') == is_its_gateway)
+            .for_each(|it| fleet.start(it));
+        fleet.run(SECOND);
+        if is_its_gateway { fleet.rest("g0", &start) } else { fleet.read_all(client) }.answer();
+    }
+}
+
+#[test]
+fn a_lone_gateways_stream_resumes_on_another_machine() {
+    let (mut fleet, client) = Fleet::with_a_long_stream(&LONE);
+    let start = fleet.read(client, 0);
+    fleet.start_elsewhere("g0");
+    fleet.run(SECOND);
+    fleet.rest("g0", &start).answer();
+}
+
+#[test]
+fn a_stream_resumes_though_its_gateway_had_reached_no_other() {
+    let mut fleet = Fleet::new(&PAIR);
+    fleet.sever("g0", "g1");
+    fleet.run(SECOND);
+    let [first, retry] = fleet.with_made_up_id("g0");
+    let client = fleet.ask("g0", &first);
+    let mut start = fleet.read(client, 10);
+    start.chat = retry;
+    fleet.kill("g0");
+    fleet.rest("g1", &start).answer();
+}
+
+#[test]
+fn a_stream_whose_workers_have_all_been_replaced_gets_an_error_within_seconds() {
+    for (names, has_new_names) in SMALL_FLEETS.iter().flat_map(|it| [(it, true), (it, false)]) {
+        let (mut fleet, client) = Fleet::with_a_long_stream(names);
+        let lost_at = fleet.now;
+        if has_new_names {
+            ["p0", "d0"].into_iter().for_each(|name| fleet.remove(name));
+            ["p1", "d1"].into_iter().for_each(|name| fleet.add(name));
+        } else {
+            ["p0", "d0"].into_iter().for_each(|name| fleet.start_elsewhere(name));
+        }
+        fleet.read_all(client).assert_failed_with("cannot be continued");
+        assert!(fleet.now - lost_at < 5 * SECOND);
+    }
 }
 
 #[test]
@@ -254,8 +401,6 @@ fn a_retry_of_a_made_up_id_gets_its_answer_after_its_gateway_has_died() {
 }
 
 mod known_issues {
-    use std::mem;
-
     use super::*;
 
     #[test]
@@ -266,29 +411,6 @@ mod known_issues {
         fleet.start("g0");
         fleet.restart_decodes();
         assert!(answer.starts_with(&fleet.whole("g0", &chat()).tokens), "an ID had two answers");
-    }
-
-    /// The workers are started again on one side of a split, and then the gateway on the other.
-    #[test]
-    #[should_panic(expected = "an ID had two answers")]
-    fn an_id_has_one_answer_though_workers_were_replaced_while_they_ran() {
-        let (mut fleet, client) = Fleet::with_a_long_stream(&["g0", "p0", "d0"]);
-        let start = fleet.read(client, 0);
-        ["p0", "d0"].into_iter().for_each(|name| fleet.cut_off(name));
-        let beyond_the_split = mem::take(&mut fleet.workers);
-        ["p0", "d0"].into_iter().for_each(|name| fleet.start(name));
-        fleet.heal();
-        let first = fleet.read(client, start.tokens.len() + 20).tokens;
-
-        ["g0", "p0", "d0"].into_iter().for_each(|name| fleet.kill(name));
-        fleet.workers = beyond_the_split;
-        fleet.start("g0");
-        fleet.run(SECOND);
-        let second = fleet.rest("g0", &start).tokens;
-        assert!(
-            first.iter().zip(&second).all(|(one, other)| one == other),
-            "an ID had two answers"
-        );
     }
 
     #[test]
@@ -316,5 +438,31 @@ mod known_issues {
         ["p0", "d0"].into_iter().for_each(|name| fleet.remove(name));
         ["p1", "d1"].into_iter().for_each(|name| fleet.add(name));
         assert_eq!(fleet.read_all(client).ending, Some(Ok(())), "a running stream was lost");
+    }
+
+    #[test]
+    #[should_panic(expected = "a running stream was lost")]
+    fn a_stream_outlives_all_of_its_workers_though_none_comes_back_in_place() {
+        let (mut fleet, client) = Fleet::with_a_long_stream(&NODES);
+        ["p0", "d0", "d1"].into_iter().for_each(|name| fleet.start_elsewhere(name));
+        assert_eq!(fleet.read_all(client).ending, Some(Ok(())), "a running stream was lost");
+    }
+
+    #[test]
+    #[should_panic(expected = "a running stream was lost")]
+    fn a_lone_gateways_stream_outlives_the_restart_of_all_of_its_workers() {
+        let (mut fleet, client) = Fleet::with_a_long_stream(&["g0", "p0", "d0"]);
+        ["p0", "d0"].into_iter().for_each(|name| fleet.start(name));
+        assert_eq!(fleet.read_all(client).ending, Some(Ok(())), "a running stream was lost");
+    }
+
+    #[test]
+    #[should_panic(expected = "a resume was refused")]
+    fn a_stream_resumes_though_most_gateways_are_lost_and_its_own_is_not_back_in_place() {
+        let (mut fleet, client) = Fleet::with_a_long_stream(&PAIR);
+        let start = fleet.read(client, 0);
+        ["g0", "g1"].into_iter().for_each(|name| fleet.start_elsewhere(name));
+        fleet.run(SECOND);
+        assert_eq!(fleet.rest("g1", &start).ending, Some(Ok(())), "a resume was refused");
     }
 }
