@@ -202,3 +202,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A stream that gave way for ever](a-stream-that-gave-way-for-ever.md)
 - [Formats that were half obeyed](formats-that-were-half-obeyed.md)
 - [A name is no proof](a-name-is-no-proof.md)
+- [A refusal that hid a cancel](a-refusal-that-hid-a-cancel.md)

@@ -16,6 +16,8 @@ pub enum Action {
     Reply(CallerId, Reply),
     /// The answer to a client's cancel.
     CancelDone(ClientId, Result<(), Error>),
+    /// Whether the ID of a client that is being refused has been cancelled.
+    LookupDone(ClientId, bool),
 }
 
 impl From<links::Action> for Action {

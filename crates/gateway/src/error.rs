@@ -57,7 +57,7 @@ impl Error {
     pub const BUSY: Self = Code::Busy.because("The fleet is at capacity. Try again shortly.");
     pub(crate) const STALLED: Self =
         Code::Busy.because("Transfers between workers are stalled. Try again shortly.");
-    pub(crate) const CANCELLED: Self = Code::Cancelled.because("The request was cancelled.");
+    pub const CANCELLED: Self = Code::Cancelled.because("The request was cancelled.");
     pub(crate) const SUPERSEDED: Self =
         Code::Superseded.because("A later duplicate took this stream over.");
     pub const TIMEOUT: Self = Code::Timeout.because("X-Request-Timeout-Ms has run out.");

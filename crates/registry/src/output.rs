@@ -9,6 +9,10 @@ use baton_protocol::{CallerId, NodeId, Reply, RequestKey};
 #[derive(Clone, Copy, Debug, Hash)]
 pub struct CancelId(pub u64);
 
+/// The caller's own number for a lookup. It is never used twice.
+#[derive(Clone, Copy, Debug)]
+pub struct LookupId(pub u64);
+
 /// Why a claim is revoked, or a cancel is not confirmed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Error {
@@ -52,6 +56,10 @@ pub enum Event {
         id: CancelId,
         result: Result<(), Error>,
         took: Duration,
+    },
+    LookupDone {
+        id: LookupId,
+        is_cancelled: bool,
     },
     /// For workers to keep, since no gateway stays.
     Bequest(Bequest),

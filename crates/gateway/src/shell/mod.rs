@@ -41,6 +41,7 @@ pub struct GatewayShell {
     callers: Callers,
     outboxes: Outboxes,
     cancels: FxHashMap<ClientId, oneshot::Sender<Result<(), Error>>>,
+    lookups: FxHashMap<ClientId, oneshot::Sender<bool>>,
     request_log: RequestLog,
     other_metrics: Box<dyn Fn(&mut Metrics) + Send>,
 }
@@ -66,6 +67,7 @@ pub fn start(
         callers: Callers::default(),
         outboxes: Outboxes::default(),
         cancels: FxHashMap::default(),
+        lookups: FxHashMap::default(),
         request_log: RequestLog::new(tracer),
         other_metrics: Box::new(|_| ()),
     })
@@ -131,6 +133,9 @@ impl Shell for GatewayShell {
                 Action::Reply(caller, reply) => self.callers.reply(caller, &reply),
                 Action::CancelDone(client, result) => {
                     _ = self.cancels.remove(&client).map(|sender| sender.send(result));
+                }
+                Action::LookupDone(client, is_cancelled) => {
+                    _ = self.lookups.remove(&client).map(|sender| sender.send(is_cancelled));
                 }
             }
         }

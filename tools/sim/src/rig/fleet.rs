@@ -387,7 +387,9 @@ impl Rig {
             gateway::Action::Call(link, call) => {
                 ends_of(link).map(|(role, caller)| Message::Call(role, caller, call))
             }
-            gateway::Action::Reply(..) | gateway::Action::CancelDone(..) => None,
+            gateway::Action::Reply(..)
+            | gateway::Action::CancelDone(..)
+            | gateway::Action::LookupDone(..) => None,
         }
     }
 

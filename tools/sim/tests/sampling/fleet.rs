@@ -247,6 +247,16 @@ impl Fleet {
         id
     }
 
+    /// It is refused for its tenant's load, `waited` after it was read.
+    pub fn refuse(&mut self, gateway: Name, chat: &Chat, waited: Duration) -> ClientId {
+        let id = ClientId(self.next_serial());
+        self.gateways
+            .entry(gateway)
+            .and_modify(|it| it.handle_lookup(self.now, id, chat.key, waited));
+        self.clients.insert(id, Client::new(gateway, chat));
+        id
+    }
+
     /// The client that it returns ends with the cancel's answer.
     pub fn cancel(&mut self, gateway: Name, chat: &Chat) -> ClientId {
         let (id, &Chat { tenant, key, maker, .. }) = (ClientId(self.next_serial()), chat);
@@ -380,6 +390,10 @@ impl Fleet {
             }
             gateway::Action::CancelDone(id, answer) => {
                 self.clients.entry(id).and_modify(|it| it.ending = Some(answer));
+            }
+            gateway::Action::LookupDone(id, is_cancelled) => {
+                let error = if is_cancelled { Error::CANCELLED } else { Error::BUSY };
+                self.clients.entry(id).and_modify(|it| it.ending = Some(Err(error)));
             }
         }
     }

@@ -8,7 +8,7 @@ use std::env;
 use std::ops::Range;
 use std::time::Duration;
 
-use baton_gateway::{Chat, Code, Prompt};
+use baton_gateway::{Chat, Code, Error, Prompt};
 use baton_protocol::{BodyDigest, LOG_LIFETIME, Recovery, RequestKey, Sampling, Tenant, TokenId};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
@@ -981,4 +981,35 @@ fn bodies_that_wait_to_be_parsed_do_not_hold_up_a_drain() {
     fleet.run(10 * STEP);
     assert!(fleet.gateways["g0"].has_left(), "it has not said goodbye");
     assert!(matches!(fleet.clients[&client].ending, Some(Err(_))));
+}
+
+/// Of six gateways, two or three never hear of a cancel.
+#[test]
+fn a_refusal_of_a_cancelled_id_says_so_at_any_gateway_though_one_is_silent() {
+    let names = ["g0", "g1", "g2", "g3", "g4", "g5", "p0", "d0"];
+    let mut fleet = Fleet::new(&names);
+    let (cancelled, other) = (chat(), chat_of("other", TokenId(10)));
+    let cancel = fleet.cancel("g0", &cancelled);
+    assert_eq!(fleet.read_all(cancel).ending, Some(Ok(())));
+    for silent in &names[..6] {
+        fleet.unplugged = Some(silent);
+        for gateway in names[..6].iter().filter(|it| *it != silent) {
+            let clients = [&cancelled, &other].map(|it| fleet.refuse(gateway, it, Duration::ZERO));
+            fleet.run(STEP);
+            let endings = clients.map(|it| fleet.clients[&it].ending.clone());
+            assert_eq!(endings, [Some(Err(Error::CANCELLED)), Some(Err(Error::BUSY))]);
+        }
+    }
+}
+
+/// A cancel may have missed it, so it has no longer than a claim, however that time was spent.
+#[test]
+fn a_refusal_does_not_wait_long_for_silent_homes() {
+    let mut fleet = Fleet::new(&NODES);
+    fleet.unplugged = Some("g0");
+    for waited in [0, 10, 20].map(|steps| steps * STEP) {
+        let client = fleet.refuse("g0", &chat(), waited);
+        fleet.run((13 * STEP).saturating_sub(waited).max(STEP));
+        assert_eq!(fleet.clients[&client].ending, Some(Err(Error::BUSY)));
+    }
 }
