@@ -203,3 +203,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Formats that were half obeyed](formats-that-were-half-obeyed.md)
 - [A name is no proof](a-name-is-no-proof.md)
 - [A refusal that hid a cancel](a-refusal-that-hid-a-cancel.md)
+- [A claim that a duplicate shared](a-claim-that-a-duplicate-shared.md)

@@ -295,10 +295,11 @@ impl Request {
                 self.fail(context, &Error::LOG_MISSING);
             }
             None if missing.is_empty() || missing.contains(&context.registry.me()) => {}
-            // The homes know whether those are holders still.
+            // The homes know whether those are holders still. A duplicate that waits to be parsed shares
+            // the claim, so the new one is made before this request can end.
             None => {
                 context.registry.release(context.now, self.key());
-                self.claim = Claim::NotMade;
+                self.claim_id(context, self.details.chat.resume_after.is_some());
             }
         }
     }

@@ -972,6 +972,32 @@ fn a_body_that_waits_to_be_parsed_at_a_gateway_that_is_cut_off_is_refused_in_tim
     }
 }
 
+/// The request asks for its claim again, since a holder has shown no log. It may be barred just then.
+#[test]
+fn a_duplicate_that_waits_to_be_parsed_hears_its_cancel_however_its_twins_inquiry_ends() {
+    let (poison, mut barred) = (chat_of("id", KILLS_PREFILL), 0);
+    for steps in (0..60).step_by(4) {
+        let mut fleet = Fleet::new(&MANY);
+        ["p0", "p1", "p2", "p3"].into_iter().for_each(|it| fleet.sever("g0", it));
+        let (request, duplicate) = (fleet.ask("g0", &poison), fleet.ask_early("g0", &poison));
+        fleet.run(STEP);
+        // Another gateway takes the turn, and does nothing with it.
+        ["p0", "p1", "p2", "p3"].into_iter().for_each(|it| fleet.sever("g1", it));
+        fleet.ask("g1", &poison);
+        fleet.run(STEP);
+        fleet.slow = Some("g1");
+        fleet.severed.retain(|(one, other)| ![*one, *other].contains(&"g0"));
+        fleet.run(steps * STEP);
+        fleet.whole("g2", &chat_of("other", KILLS_PREFILL));
+        let error = fleet.read_all(request).ending.and_then(Result::err);
+        barred += usize::from(error.is_some_and(|it| it.message.contains(HARMFUL)));
+        fleet.cancel("g2", &poison);
+        fleet.run(20 * STEP);
+        fleet.clients[&duplicate].assert_failed_with("cancelled");
+    }
+    assert!(barred > 0);
+}
+
 /// Each comes before the last has gone, as they do at a gateway that is sent long prompts.
 #[test]
 fn bodies_that_wait_to_be_parsed_do_not_hold_up_a_drain() {
