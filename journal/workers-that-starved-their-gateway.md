@@ -21,4 +21,4 @@ A worker's main thread and its NIC's keep their priority. They answer pings, and
 
 That was before new requests waited outside the run queue. That change alone left 1,027 ms, and the two together up to 226. With a gateway's [work in batches](../crates/runtime/src/driver.rs) too, the slowest of 2,640 cancels took 92 ms.
 
-**Read, and not run.** A socket's thread takes a lock of the main thread's, briefly, for each batch of large pages. If it is preempted there, the main thread waits with it. So beside many busy programs a worker could still be taken for silent, which costs a hedge and no answer.
+**Mended later.** A socket's thread could be preempted with [a lock that the main thread needed](a-lock-held-at-low-priority.md).

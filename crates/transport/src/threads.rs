@@ -5,7 +5,7 @@
 
 use std::future::pending;
 use std::sync::{Arc, LazyLock};
-use std::{mem, thread};
+use std::{io, mem, thread};
 
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -81,10 +81,9 @@ pub(crate) struct Mailbox<T> {
 
 impl<T> Mailbox<T> {
     pub(crate) fn post(&self, new: impl IntoIterator<Item = T>) {
-        let mut items = self.items.lock();
-        items.extend(new);
-        if !items.is_empty() {
-            drop(items);
+        let mut new = new.into_iter().peekable();
+        if new.peek().is_some() {
+            self.items.lock().extend(new);
             self.filled.notify_one();
         }
     }
@@ -115,7 +114,7 @@ pub(crate) fn socket_thread(page_bytes: usize) -> Handle {
     }
     let mut started = STARTED.lock();
     if started.len() < *THREADS {
-        match start_socket_thread() {
+        match start_thread("baton-sockets", make_way) {
             Ok(handle) => started.push(handle),
             Err(error) => tracing::warn!(%error, "cannot start a thread for pages"),
         }
@@ -124,14 +123,20 @@ pub(crate) fn socket_thread(page_bytes: usize) -> Handle {
     quietest.cloned().unwrap_or_else(Handle::current)
 }
 
-fn start_socket_thread() -> std::io::Result<Handle> {
+/// Where a sender's queue is kept. Socket threads take its lock, and one that is preempted with it may
+/// be long in coming back. This thread waits for that, in place of the caller's.
+pub(crate) fn queue_thread(page_bytes: usize) -> io::Result<Handle> {
+    if is_large(page_bytes) { start_thread("baton-sends", || ()) } else { Ok(Handle::current()) }
+}
+
+fn start_thread(name: &str, prepare: fn()) -> io::Result<Handle> {
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let handle = runtime.handle().clone();
     let serve = move || {
-        make_way();
+        prepare();
         runtime.block_on(pending::<()>())
     };
-    thread::Builder::new().name("baton-sockets".into()).spawn(serve)?;
+    thread::Builder::new().name(name.into()).spawn(serve)?;
     Ok(handle)
 }
 

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use baton_runtime::{
@@ -18,7 +19,7 @@ use zerocopy::IntoBytes;
 use super::batch::Batch;
 use super::queue::BATCH_BYTES;
 use super::{Action, Command, ConnectionId, Event, SendQueue};
-use crate::threads::{Mailbox, socket_thread};
+use crate::threads::{Mailbox, queue_thread, socket_thread};
 use crate::wire::{Acknowledgement, Terms};
 use crate::{Encryption, Memory, SharedMemory, is_large};
 
@@ -33,7 +34,9 @@ const UNSENT_BYTES_MAX: u32 = 256 << 10;
 #[derive(Clone)]
 pub struct PageSender {
     driver: Driver<SenderShell>,
+    has_threads: bool,
     events: Arc<Mailbox<Event>>,
+    connections: Arc<AtomicUsize>,
 }
 
 struct SenderShell {
@@ -43,6 +46,7 @@ struct SenderShell {
     terms: Terms,
     tasks: FxHashMap<ConnectionId, Task>,
     events: Arc<Mailbox<Event>>,
+    connections: Arc<AtomicUsize>,
 }
 
 /// Dropping it ends the task, which then reports its connection closed.
@@ -54,6 +58,8 @@ struct Task {
 impl PageSender {
     pub fn start(memory: SharedMemory, secret: Secret, encryption: Encryption) -> io::Result<Self> {
         let (page_bytes, events) = (memory.page_bytes(), Arc::<Mailbox<_>>::default());
+        let (connections, thread) = (Arc::<AtomicUsize>::default(), queue_thread(page_bytes)?);
+        let _entered = thread.enter();
         let driver = Driver::start(SenderShell {
             queue: SendQueue::new(page_bytes),
             memory,
@@ -61,12 +67,14 @@ impl PageSender {
             terms: Terms { page_bytes, encryption },
             tasks: FxHashMap::default(),
             events: events.clone(),
+            connections: connections.clone(),
         })?;
-        Ok(Self { driver, events })
+        Ok(Self { driver, has_threads: is_large(page_bytes), events, connections })
     }
 
     pub fn command(&self, command: Command) {
-        self.driver.with(|shell, now| shell.queue.command(now, command));
+        let event = |shell: &mut SenderShell, now| shell.queue.command(now, command);
+        if self.has_threads { self.driver.post(event) } else { self.driver.with(event) }
     }
 
     /// For one task to call, again and again.
@@ -75,7 +83,7 @@ impl PageSender {
     }
 
     pub fn connections(&self) -> usize {
-        self.driver.inspect(|shell| shell.queue.connections())
+        self.connections.load(Relaxed)
     }
 }
 
@@ -92,6 +100,7 @@ impl Shell for SenderShell {
                 Action::Disconnect(id) => drop(self.tasks.remove(&id)),
             }
         }
+        self.connections.store(self.queue.connections(), Relaxed);
         self.events.post(self.queue.events());
         self.queue.wake_at()
     }
@@ -217,5 +226,36 @@ impl Writer<'_> {
 
     fn moved(&self) {
         self.driver.with(|shell, now| shell.queue.moved(now, self.id));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::sync_channel;
+    use std::thread;
+
+    use super::*;
+    use crate::send::TransferId;
+
+    #[tokio::test]
+    async fn a_socket_thread_that_is_preempted_with_the_queues_lock_does_not_stop_the_main_thread()
+    {
+        let memory = SharedMemory::create(1, 16 << 10).unwrap();
+        let sender = PageSender::start(memory, Secret::new(""), Encryption::On).unwrap();
+        let ((report_lock, has_lock), (report_end, has_ended)) = (sync_channel(1), sync_channel(1));
+        let driver = sender.driver.clone();
+        let preempted = thread::spawn(move || {
+            driver.inspect(|_| {
+                report_lock.send(()).unwrap();
+                has_ended.recv_timeout(Duration::from_secs(10))
+            })
+        });
+        has_lock.recv().unwrap();
+        sender.command(Command::Cancel(TransferId(1)));
+        assert_eq!(sender.connections(), 0);
+        // The queue's own tasks would run here.
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        _ = report_end.send(());
+        assert!(preempted.join().unwrap().is_ok(), "the main thread waited for it");
     }
 }
