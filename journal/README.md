@@ -205,3 +205,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A refusal that hid a cancel](a-refusal-that-hid-a-cancel.md)
 - [A claim that a duplicate shared](a-claim-that-a-duplicate-shared.md)
 - [A lock held at low priority](a-lock-held-at-low-priority.md)
+- [An ID that nobody knows](an-id-that-nobody-knows.md)

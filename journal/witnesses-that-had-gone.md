@@ -19,4 +19,4 @@ Each has an expected failure in [the known issues](../docs/known-issues.md#sampl
 - **Half of the workers, with a gateway or a decode.** Split two gateways, a prefill and a decode into a gateway and the prefill, and a gateway and the decode. Each side sees what it would if the other had died, and
   the first may be given a new decode. Only one may go on. The side that has the client's connection was chosen. A witness that has restarted cannot say how it had voted, so it is no help.
 - **All workers replaced under new names.** Most of the gateways could decide that alone, but only if the workers could no longer stand in for gateways that have all restarted. That is the commoner fault, since a new vLLM seldom starts within a stream's minute.
-- **An ID that nobody knows** cannot be told from a new one, unless nodes keep IDs on a disk.
+- **An ID that nobody knows** [cannot be told from a new one](an-id-that-nobody-knows.md#what-is-left).

@@ -41,6 +41,8 @@ pub(super) struct Turn {
     is_ours: bool,
     /// A client has had a token of the answer, whatever the homes say.
     pub(super) is_resumed: bool,
+    /// The process that made the ID up needed no home to serve it, and cannot say whether it did.
+    has_lost_its_maker: bool,
 }
 
 pub(super) struct Inquiry {
@@ -190,6 +192,8 @@ impl Request {
         let (me, has_own_log) = (context.registry.me(), self.details.is_retry);
         let holders =
             Vec::from_iter(holders.iter().copied().filter(|&it| it != me || !has_own_log));
+        let maker = self.details.chat.maker;
+        self.details.turn.has_lost_its_maker = maker.is_some_and(|it| !context.registry.hears(it));
         // One of a pair may have resumed it alone, and so be no holder here.
         let is_new = holders.is_empty() && !has_own_log && !self.may_be_only_on_workers(context);
         self.details.turn =
@@ -273,8 +277,9 @@ impl Request {
         };
         let has_ended = is_final(&inquiry.log);
         let Inquiry { log, is_running, missing, is_busy, workers, .. } = *inquiry;
+        let Turn { is_resumed, has_lost_its_maker, .. } = self.details.turn;
         let is_whole =
-            log.lineage.is_some() || (missing.is_empty() && !self.details.turn.is_resumed);
+            log.lineage.is_some() || (missing.is_empty() && !is_resumed && !has_lost_its_maker);
         if has_ended || (is_whole && !is_busy && !is_running) {
             return self.take_turn(context, &log);
         }
@@ -319,9 +324,14 @@ impl Request {
         self.is_sampled() && !(self.details.chat.has_new_id && self.answer.log.tokens.is_empty())
     }
 
-    /// An ID may be forgotten with its gateway, which may have been this one's last life.
+    /// An ID may be forgotten with its gateway and its homes. This one's last life may have been among them.
     fn may_be_only_on_workers(&self, context: &Context) -> bool {
-        self.answer.is_behind_a_reader() || (context.awake < LOG_LIFETIME && !self.details.is_retry)
+        let is_recent = |lost_at| context.now - lost_at < LOG_LIFETIME;
+        let may_be_forgotten = context.awake < LOG_LIFETIME
+            || context.registry.lost_a_gateway_at().is_some_and(is_recent);
+        self.answer.is_behind_a_reader()
+            || self.details.turn.has_lost_its_maker
+            || (may_be_forgotten && !self.details.is_retry)
     }
 }
 

@@ -400,6 +400,92 @@ fn a_retry_of_a_made_up_id_gets_its_answer_after_its_gateway_has_died() {
     }
 }
 
+#[test]
+fn a_made_up_id_is_never_sampled_afresh_once_its_maker_is_lost() {
+    for is_its_decode_lost in [false, true] {
+        for (names, gateway) in [(&LONE[..], "g0"), (&NODES, "g1")] {
+            let mut fleet = Fleet::new(names);
+            ["g1", "g2"].into_iter().for_each(|name| fleet.sever("g0", name));
+            let [first, retry] = fleet.with_made_up_id("g0");
+            let answer = fleet.whole("g0", &first).answer();
+            fleet.start("g0");
+            fleet.heal();
+            fleet.run(2 * SECOND);
+            if is_its_decode_lost {
+                fleet.restart_decodes();
+                fleet.whole(gateway, &retry).assert_failed_with(MISSING);
+            } else {
+                assert_eq!(fleet.whole(gateway, &retry).answer(), answer);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_made_up_id_that_its_maker_has_not_served_is_served_anywhere() {
+    for gateway in ["g0", "g1"] {
+        let mut fleet = Fleet::new(&NODES);
+        let [_, retry] = fleet.with_made_up_id("g0");
+        fleet.whole(gateway, &retry).answer();
+    }
+}
+
+#[test]
+fn a_retry_is_looked_for_at_the_decodes_when_the_gateways_that_knew_its_id_are_lost() {
+    for is_retired in [false, true] {
+        let lose = if is_retired { Fleet::remove } else { Fleet::start };
+        let mut fleet = Fleet::new(&NODES);
+        fleet.cut_off("g2");
+        let answer = fleet.whole("g0", &chat()).answer();
+        ["g0", "g1"].into_iter().for_each(|name| lose(&mut fleet, name));
+        fleet.heal();
+        fleet.run(2 * SECOND);
+        match fleet.whole("g2", &chat()) {
+            retry if is_retired => retry.assert_failed_with(MISSING),
+            retry => assert_eq!(retry.answer(), answer),
+        }
+    }
+}
+
+#[test]
+fn whichever_gateways_restart_an_id_has_one_answer_while_its_decode_is_in_reach() {
+    for seed in seeds() {
+        let names = [&NODES[..], &PAIR, &LONE][seed as usize % 3];
+        let (mut fleet, mut random) = (Fleet::new(names), SmallRng::seed_from_u64(seed));
+        let chat = Chat { max_tokens: random.random_range(5..500), ..chat() };
+        let pause_max = random.random_range(2..80);
+        fleet.lag_seed = Some(seed);
+        fleet.ask("g0", &chat);
+        for _ in 0..20 {
+            let [one, other] =
+                [(); 2].map(|()| *fleet.gateways.keys().choose(&mut random).unwrap());
+            let client = fleet.clients.keys().copied().choose(&mut random).unwrap();
+            match random.random_range(0..12) {
+                0..3 => fleet.start(one),
+                3..5 => fleet.sever(one, other),
+                5..7 => fleet.heal(),
+                7 => _ = fleet.hang_up_after(client, 0),
+                _ => _ = fleet.ask(one, &chat),
+            }
+            fleet.run(STEP * random.random_range(0..pause_max));
+        }
+        fleet.expect_one_answer(seed);
+    }
+}
+
+/// A real engine repeats itself only while its batches do.
+#[test]
+fn a_forgotten_id_is_drawn_again_from_the_same_seed() {
+    let mut fleet = Fleet::repeatable(&LONE);
+    let answer = fleet.whole("g0", &chat()).answer();
+    fleet.start("g0");
+    for name in ["d0", "d1"] {
+        fleet.start(name);
+        fleet.vllm(name).is_repeatable = true;
+    }
+    assert_eq!(fleet.whole("g0", &chat()).answer(), answer);
+}
+
 mod known_issues {
     use super::*;
 
