@@ -206,3 +206,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A claim that a duplicate shared](a-claim-that-a-duplicate-shared.md)
 - [A lock held at low priority](a-lock-held-at-low-priority.md)
 - [An ID that nobody knows](an-id-that-nobody-knows.md)
+- [A minute that began again](a-minute-that-began-again.md)

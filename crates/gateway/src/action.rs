@@ -14,6 +14,7 @@ pub enum Action {
     HangUp(LinkId),
     Call(LinkId, Call),
     Reply(CallerId, Reply),
+    HangUpOnCaller(CallerId),
     /// The answer to a client's cancel.
     CancelDone(ClientId, Result<(), Error>),
     /// Whether the ID of a client that is being refused has been cancelled.

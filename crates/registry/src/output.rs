@@ -65,6 +65,7 @@ pub enum Event {
     Bequest(Bequest),
     /// For a gateway that calls this one.
     Reply(CallerId, Reply),
+    HangUp(CallerId),
 }
 
 /// What another gateway is being waited for.

@@ -273,6 +273,26 @@ fn a_cancel_outlives_an_only_heir_that_is_lost_just_before_the_goodbye() {
     }
 }
 
+/// The third is frozen with a cancel, or an ID's claim and its end, unread.
+#[test]
+fn a_gateway_that_thaws_does_not_begin_a_records_minute_again() {
+    for (cancel_after_ms, thawed_at_ms) in
+        [(Some(20), 20_000), (Some(20), 67_000), (None, 20_000), (None, 67_000)]
+    {
+        let mut scenario = Scenario::listed_in(ListKind::Etcd, 3)
+            .with(1990..thawed_at_ms, Harm::Freeze(THIRD))
+            .streaming(FIRST, 2000..2001, 1, cancel_after_ms)
+            .clashing(FIRST, 66_000..66_001);
+        scenario.scripts[0].plan.max_tokens = 5;
+        scenario.scripts[1].plan.max_tokens = 300;
+        scenario.scripts[1].plan.conduct.duplicate_after = Some(Duration::from_secs(3));
+        let mut records = scenario.play().1;
+        records.sort_by_key(|record| record.id.0);
+        let last = records[1].connections.last().unwrap();
+        assert!(matches!(last.outcome, Outcome::Finished(_)), "{scenario}: {last:?}");
+    }
+}
+
 /// The ID's own gateway does not die, whether its heir is lost before the goodbye or after.
 #[test]
 fn an_id_outlives_an_only_heir_too() {

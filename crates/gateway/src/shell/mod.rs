@@ -131,6 +131,7 @@ impl Shell for GatewayShell {
                     self.links[&id].send_within(call.delay_max(), &call);
                 }
                 Action::Reply(caller, reply) => self.callers.reply(caller, &reply),
+                Action::HangUpOnCaller(caller) => self.callers.close(caller),
                 Action::CancelDone(client, result) => {
                     _ = self.cancels.remove(&client).map(|sender| sender.send(result));
                 }

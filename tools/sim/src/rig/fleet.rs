@@ -388,6 +388,7 @@ impl Rig {
                 ends_of(link).map(|(role, caller)| Message::Call(role, caller, call))
             }
             gateway::Action::Reply(..)
+            | gateway::Action::HangUpOnCaller(_)
             | gateway::Action::CancelDone(..)
             | gateway::Action::LookupDone(..) => None,
         }

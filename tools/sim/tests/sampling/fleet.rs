@@ -388,6 +388,7 @@ impl Fleet {
             gateway::Action::Reply(to, reply) => {
                 self.in_flight.push_back((to, Message::Reply(reply)))
             }
+            gateway::Action::HangUpOnCaller(caller) => self.break_link(caller),
             gateway::Action::CancelDone(id, answer) => {
                 self.clients.entry(id).and_modify(|it| it.ending = Some(answer));
             }
@@ -420,11 +421,15 @@ impl Fleet {
     fn break_links(&mut self, is_broken: impl Fn(Name, Name) -> bool) {
         for (caller, link) in self.links.clone() {
             if is_broken(link.from, link.to) {
-                self.close(caller);
-                let lose = |it: &mut Gateway| it.handle_link_down(self.now, link.id, false);
-                self.gateways.entry(link.from).and_modify(lose);
+                self.break_link(caller);
             }
         }
+    }
+
+    fn break_link(&mut self, caller: CallerId) {
+        let Some(&Link { id, from, .. }) = self.links.get(&caller) else { return };
+        self.close(caller);
+        self.gateways.entry(from).and_modify(|it| it.handle_link_down(self.now, id, false));
     }
 
     fn close(&mut self, caller: CallerId) {
