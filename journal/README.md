@@ -207,3 +207,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A lock held at low priority](a-lock-held-at-low-priority.md)
 - [An ID that nobody knows](an-id-that-nobody-knows.md)
 - [A minute that began again](a-minute-that-began-again.md)
+- [A size made up by the dead](a-size-made-up-by-the-dead.md)
