@@ -208,3 +208,5 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [An ID that nobody knows](an-id-that-nobody-knows.md)
 - [A minute that began again](a-minute-that-began-again.md)
 - [A size made up by the dead](a-size-made-up-by-the-dead.md)
+- [An old list that came back](an-old-list-that-came-back.md)
+- [A file that changed hands](a-file-that-changed-hands.md)

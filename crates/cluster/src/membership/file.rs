@@ -1,5 +1,6 @@
 //! Members listed in a file.
 
+use std::os::unix::fs::{MetadataExt, chown};
 use std::path::Path;
 use std::time::Duration;
 use std::{fs, io};
@@ -41,7 +42,9 @@ pub(super) fn replace(path: &Path, member: &Member) -> io::Result<()> {
     entries.push(json!(member));
     let draft = path.with_added_extension("new");
     fs::write(&draft, serde_json::to_string_pretty(&entries)? + "\n")?;
-    fs::set_permissions(&draft, fs::metadata(&path)?.permissions())?;
+    let old = fs::metadata(&path)?;
+    chown(&draft, Some(old.uid()), Some(old.gid())).inspect_err(|_| _ = fs::remove_file(&draft))?;
+    fs::set_permissions(&draft, old.permissions())?;
     fs::rename(draft, path)
 }
 
@@ -55,6 +58,18 @@ mod tests {
     use tokio::time::timeout;
 
     use super::*;
+
+    #[test]
+    fn a_rewritten_file_keeps_its_owner_and_group() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, "[]").unwrap();
+        _ = chown(&file, Some(4242), Some(4243));
+        let owner = || fs::metadata(file.path()).map(|it| (it.uid(), it.gid())).unwrap();
+        let before = owner();
+        let members = parse(br#"[{"name": "g", "role": "gateway", "address": "retired"}]"#);
+        replace(file.path(), &members.unwrap()[0]).unwrap();
+        assert_eq!(owner(), before);
+    }
 
     #[tokio::test]
     async fn a_file_is_read_again_though_its_inode_and_time_stay_the_same() {
