@@ -474,3 +474,8 @@ It now samples whether the main thread is runnable, and subtracts its waits for 
 | Change | Why |
 |---|---|
 | `a_gateway_starts_under_a_name_whose_last_life_is_ahead_of_its_clock` demands a life two blocks after the file's, and not two numbers | [The next number is no identity](a-clock-that-went-back.md). It still demands exactly two steps, with the same faults |
+
+### Enough broken seals
+
+`flipped_bits_on_any_link…` demands that its seeds break over 75 seals, or it would prove too little. It was written when 400 seeds broke 110. At 2a5fd2f four such blocks broke 88, 71, 88 and 97, so any change to the order of messages could fail it,
+and one did, with 64. The next three blocks then broke 71, 105 and 104. It now judges the same 400 seeds and the next 400, and demands the same 75.

@@ -39,11 +39,11 @@ fn seeds_that_once_failed_pass() {
 #[test]
 fn flipped_bits_on_any_link_give_no_wrong_answer_and_no_hang() {
     let threads = thread::available_parallelism().map_or(1, usize::from);
-    let sweep = sweep(BIT_FLIP_SEEDS_FROM..BIT_FLIP_SEEDS_FROM + 400, threads, || ());
+    let sweep = sweep(BIT_FLIP_SEEDS_FROM..BIT_FLIP_SEEDS_FROM + 800, threads, || ());
     assert!(sweep.failures.is_empty(), "{:?}", sweep.failures);
 
     let Hits { frames_damaged, page_bits_flipped, seal_failures, .. } = sweep.hits;
-    // 400 seeds break 110 seals on average, give or take 12.
+    // 800 seeds break 170 seals on average, give or take 20.
     let has_hit = frames_damaged > 100 && page_bits_flipped > 100 && seal_failures > 75;
     assert!(has_hit, "the flips hit too little: {}", sweep.hits);
 }
