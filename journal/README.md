@@ -210,3 +210,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A size made up by the dead](a-size-made-up-by-the-dead.md)
 - [An old list that came back](an-old-list-that-came-back.md)
 - [A file that changed hands](a-file-that-changed-hands.md)
+- [Agents that nobody had tried](agents-that-nobody-had-tried.md)

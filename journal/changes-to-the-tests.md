@@ -468,7 +468,6 @@ An independent check read both against the contract, and kept them.
 `saturated` must show that its flood kept the gateway 90% busy, or it proves nothing. It read the CPU time of the busiest thread, which leaves out what a hypervisor takes while that thread runs, and `saturated-own` failed at 81%.
 It now samples whether the main thread is runnable, and subtracts its waits for a core. The 90%, the flood and every limit of time are the same.
 
-
 ### Lives that follow one another by blocks
 
 | Change | Why |
@@ -479,3 +478,8 @@ It now samples whether the main thread is runnable, and subtracts its waits for 
 
 `flipped_bits_on_any_link…` demands that its seeds break over 75 seals, or it would prove too little. It was written when 400 seeds broke 110. At 2a5fd2f four such blocks broke 88, 71, 88 and 97, so any change to the order of messages could fail it,
 and one did, with 64. The next three blocks then broke 71, 105 and 104. It now judges the same 400 seeds and the next 400, and demands the same 75.
+
+### A fleet that is never ready
+
+`test_a_gateways_health_fails_if_no_page_can_cross_between_agents` began by waiting for every `/health` to pass, so no fix could have passed it. It now waits until a gateway has judged the decode.
+The fault, the request and the demands are the same, and it also demands that both workers fail `/health`, and that all three say why.

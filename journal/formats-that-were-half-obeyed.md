@@ -1,6 +1,6 @@
 # Formats that were half obeyed
 
-**How it showed.** With vLLM, a string whose `format` was `hostname` or `email` could be longer than DNS or SMTP allows, with status 200. Reading the rules of every other format showed three more:
+**How it showed.** An independent check found that, with vLLM, a string whose `format` was `hostname` or `email` could be longer than DNS or SMTP allows, with status 200. Reading the rules of every other format showed three more:
 
 - In a tool's schema, `iri`, `iri-reference`, `idn-email`, `idn-hostname` and `regex` allowed any string. vLLM refuses those only in a `response_format`.
 - Any `format` was passed over beside `$ref`, `anyOf`, `enum` or `const`, or with no `type`.

@@ -15,4 +15,4 @@ At first a worker dialled its own NIC. That passed behind a firewall, and with a
 
 **The cost.** A call and two replies more in the protocol, and a handshake at each worker's start. Gateways give an unproved worker work meanwhile.
 
-**What is left.** With vLLM, pages go between agents that no gateway knows of, and nothing tries that path before a request does. That is a [known issue](../docs/known-issues.md#reports-that-are-not-true).
+With vLLM, pages go between agents that no gateway knows of, which [took another fix](agents-that-nobody-had-tried.md).

@@ -254,12 +254,18 @@ class Router(Server):
 
 
 @contextmanager
-def running(*servers: Server) -> Iterator[None]:
+def started(*servers: Server) -> Iterator[None]:
     with ExitStack() as stack:
         for server in servers:
             server.environment["TMPDIR"] = stack.enter_context(TemporaryDirectory())
             server.start()
             stack.callback(server.kill)
+        yield
+
+
+@contextmanager
+def running(*servers: Server) -> Iterator[None]:
+    with started(*servers):
         for server in servers:
             server.wait_until_ready()
         yield

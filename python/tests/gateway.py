@@ -62,10 +62,8 @@ class Fleet:
     gateways: list[Node]
 
 
-@contextmanager
-def behind_gateways(
-    engines: list[Vllm], count: int, *flags: str, cores: Sequence[int] = ()
-) -> Iterator[Fleet]:
+def fleet_of(engines: list[Vllm], count: int, *flags: str, cores: Sequence[int] = ()) -> Fleet:
+    """With `count` gateways. Nothing is started."""
     logs = engines[0].log_file.parent
     prefills = sum(vllm.role == "kv_producer" for vllm in engines)
     names = [f"prefill-{index}" for index in range(prefills)]
@@ -82,8 +80,16 @@ def behind_gateways(
     nodes = workers + gateways
     listed = [{"name": it.name, "role": it.role, "address": it.address} for it in nodes]
     members.write_text(json.dumps(listed))
-    with running(*engines), running(*nodes):
-        yield Fleet(engines, workers, gateways)
+    return Fleet(engines, workers, gateways)
+
+
+@contextmanager
+def behind_gateways(
+    engines: list[Vllm], count: int, *flags: str, cores: Sequence[int] = ()
+) -> Iterator[Fleet]:
+    fleet = fleet_of(engines, count, *flags, cores=cores)
+    with running(*engines), running(*fleet.workers, *fleet.gateways):
+        yield fleet
 
 
 def plainly(body: Json) -> Json:

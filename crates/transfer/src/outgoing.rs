@@ -62,6 +62,11 @@ impl Outgoing {
         self.len() >= TRANSFERS_MAX
     }
 
+    /// Some NIC has been sent all the pages of a ticket.
+    pub fn has_sent(&self) -> bool {
+        !self.sent.is_empty()
+    }
+
     pub fn link(&self) -> &Link {
         &self.link
     }

@@ -39,6 +39,7 @@ pub struct Settings {
 /// Feed it events and the time, and then carry out each [`Agent::poll_action`].
 pub struct Agent<M> {
     layout: Arc<str>,
+    nic_address: Arc<str>,
     cache: Cache<M>,
     incoming: Incoming,
     outgoing: Outgoing,
@@ -56,12 +57,13 @@ impl<M: Memory> Agent<M> {
         let pool = Pool::new(Incarnation(keys.random()), memory.pages() as u32);
         Self {
             cache: Cache::new(pool, memory, sabotage),
-            incoming: Incoming::new(nic_address, keys, sabotage),
+            incoming: Incoming::new(nic_address.clone(), keys, sabotage),
             outgoing: Outgoing::new(sabotage),
             source: Source::new(sabotage),
             fetches: Fetches::new(layout.clone()),
             outbox: Outbox::default(),
             layout,
+            nic_address,
         }
     }
 
@@ -175,8 +177,11 @@ impl<M: Memory> Agent<M> {
     }
 
     pub(crate) fn status(&self, now: Duration) -> Value {
+        let has_fetched = self.fetches.outcomes[Outcome::Arrived as usize] > 0;
         json!({
             "layout": self.layout,
+            "nic": self.nic_address,
+            "has_moved_pages": has_fetched || self.outgoing.has_sent(),
             "pages": Value::from_iter(self.cache.pages_by_state()),
             "tickets": self.incoming.status(now, self.pool()),
         })

@@ -3,6 +3,9 @@
 //!
 //! Pages take another path than calls do, so a worker counts as able to decode only once another has
 //! reached its NIC. That is asked once in its life: proxies act on `/health`, so a fault must not fail it.
+//!
+//! Where pages are pulled, the path begins at prefill's agents, which no call reaches either. So both
+//! stages must have moved a page: a request's, or else a sample whose handle the gateway passes on.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,18 +21,21 @@ use crate::links::Link;
 #[derive(Default)]
 struct Group {
     workers: usize,
-    can_prefill: bool,
+    /// Of the best of those that can prefill: whether it has no path left to prove.
+    best_prefill: Option<bool>,
     /// Of the best of those that can decode: whether it does so now, and whether it has been reached.
     best_decode: Option<(bool, bool)>,
 }
 
 impl Group {
     fn has_both_stages(&self) -> bool {
-        self.workers >= 2 && self.can_prefill && self.best_decode.is_some()
+        self.workers >= 2 && self.best_prefill.is_some() && self.best_decode.is_some()
     }
 
     fn can_serve(&self) -> bool {
-        self.has_both_stages() && self.best_decode.is_some_and(|(_, is_reached)| is_reached)
+        self.has_both_stages()
+            && self.best_prefill == Some(true)
+            && self.best_decode.is_some_and(|(_, is_reached)| is_reached)
     }
 }
 
@@ -65,6 +71,10 @@ impl Router {
                     "no worker for the other stage has {own}{}",
                     String::from_iter(others)
                 )),
+                Some(nic) if info.capabilities.pulls => Err(format!(
+                    "no page has crossed to or from its agent at {nic}: check each connector's \
+                     `host` and secret, any firewall, and the log of decode's vLLM"
+                )),
                 Some(nic) => Err(format!(
                     "no other worker has reached its NIC at {nic}: check --nic-advertise, and \
                      any firewall"
@@ -88,11 +98,11 @@ impl Router {
 
     /// By each worker in turn that might send it pages, if none has reached it yet.
     pub(super) fn have_nic_dialled(&mut self, node: NodeId) {
-        let Some(Link { node: Worker { unreached_nic: Some(nic), info: Some(info), .. }, .. }) =
-            self.links.get(node).filter(|it| it.takes_work())
-        else {
-            return;
-        };
+        let Some(link) = self.links.get(node).filter(|it| it.takes_work()) else { return };
+        let Worker { unreached_nic: Some(nic), info: Some(info), .. } = &link.node else { return };
+        if is_unproved_source(link) {
+            return self.links.tell(link.id, Call::StageSample);
+        }
         let senders = Vec::from_iter(self.links.iter().filter(|it| {
             let is_like = it.node.info.as_ref().is_some_and(|its| its.can_send_to(info));
             let may_send = can_do(it, Role::Prefill) || info.capabilities.is_elastic;
@@ -100,7 +110,26 @@ impl Router {
         }));
         let turn = self.nic_rounds.wrapping_add((node.0 ^ self.me.0) as usize);
         if let Some(place) = turn.checked_rem(senders.len()) {
-            self.links.tell(senders[place].id, Call::DialNic(nic.clone()));
+            let call = if info.capabilities.pulls {
+                Call::StageSample
+            } else {
+                Call::DialNic(nic.clone())
+            };
+            self.links.tell(senders[place].id, call);
+        }
+    }
+
+    /// By each worker with which it would prove something.
+    pub(super) fn have_sample_pulled(&mut self, source: NodeId, handle: &Arc<str>) {
+        let Some(link) = self.links.get(source) else { return };
+        let Some(info) = &link.node.info else { return };
+        let takers = self.links.iter().filter(|it| {
+            let is_like = it.node.info.as_ref().is_some_and(|its| info.can_send_to(its));
+            let is_needed = is_unproved_source(link) || it.node.unreached_nic.is_some();
+            it.takes_work() && can_do(it, Role::Decode) && is_like && is_needed
+        });
+        for taker in Vec::from_iter(takers.map(|it| it.id)) {
+            self.links.tell(taker, Call::PullSample { source, handle: handle.clone() });
         }
     }
 
@@ -110,7 +139,9 @@ impl Router {
             let Some(info) = &link.node.info else { continue };
             let group = groups.entry(info.describe_pages()).or_default();
             group.workers += 1;
-            group.can_prefill |= can_do(link, Role::Prefill);
+            if can_do(link, Role::Prefill) {
+                group.best_prefill = group.best_prefill.max(Some(!is_unproved_source(link)));
+            }
             if can_do(link, Role::Decode) {
                 let decode = (link.stage() == Role::Decode, link.node.unreached_nic.is_none());
                 group.best_decode = group.best_decode.max(Some(decode));
@@ -122,4 +153,9 @@ impl Router {
 
 fn can_do(link: &Link<Worker>, stage: Role) -> bool {
     link.is_elastic() || link.member.role == stage
+}
+
+fn is_unproved_source(Link { node, member, .. }: &Link<Worker>) -> bool {
+    let pulls = node.info.as_ref().is_some_and(|it| it.capabilities.pulls);
+    pulls && member.role == Role::Prefill && node.unreached_nic.is_some()
 }

@@ -1,16 +1,16 @@
 //! A worker on real sockets, between its gateways and its vLLM.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{io, mem};
 
 use baton_cluster::{Callee, Callers};
-use baton_protocol::{Call, CallerId, ItlObjective, Life, Role, Seat};
+use baton_protocol::{Call, CallerId, ItlObjective, Life, NodeId, Reply, Role, Seat};
 use baton_runtime::client::Server;
 use baton_runtime::{Driver, Metrics, Shell, admin::Admin};
 use serde_json::{Value, json};
-use tokio::task::AbortHandle;
+use tokio::task::{AbortHandle, JoinHandle};
 use tokio::time::{sleep, timeout};
 
 use super::client::{self, Description, Request};
@@ -19,6 +19,9 @@ use super::{Action, Event, Job, Worker};
 /// How often vLLM and its agent are looked at, and how long a living one may take to answer.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const POLL_WAIT_MAX: Duration = Duration::from_secs(10);
+
+/// Gateways ask for samples more often than this, and for as long as a path is unproved.
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The agent's metrics that a worker with a pool of its own would have.
 const POOL_METRICS: [&str; 8] =
@@ -35,6 +38,12 @@ pub struct WorkerShell {
     /// The first rank's, as last seen.
     agent_status: Value,
     agent_metrics: String,
+    /// That of a rank which has yet to move a page. Once all have, this engine is not asked again.
+    unreached_nic: Option<Arc<str>>,
+    /// One at a time for each source, which is `None` for its own.
+    samples: BTreeMap<Option<NodeId>, JoinHandle<()>>,
+    /// Those that gateways have asked for since it last settled.
+    wanted_samples: Vec<(Option<NodeId>, Request)>,
 }
 
 /// With no `itl_objective`, it picks one that this vLLM can meet.
@@ -58,6 +67,9 @@ pub fn start(
         agents,
         agent_status,
         agent_metrics,
+        unreached_nic: None,
+        samples: BTreeMap::new(),
+        wanted_samples: Vec::new(),
     })
 }
 
@@ -83,16 +95,23 @@ pub async fn attend(driver: Driver<WorkerShell>, mut nic_started: impl FnMut(u32
             }
         };
         has_served = true;
-        let agent = description.agents().swap_remove(0);
+        let agents = description.agents();
+        let agent = &agents[0];
         driver.inspect(|shell| shell.agent_status["layout"] = (*engine.layout).into());
-        look_at(&agent, &driver, &mut nic_started).await;
+        look_at(agent, &driver, &mut nic_started).await;
+        let mut unreached = unreached_nic(&agents).await;
         tracing::info!(model = %engine.identity, "vLLM is ready");
         driver.with(|shell, _| {
-            (shell.engine_pid, shell.agents) = (Some(description.pid), description.agents());
+            (shell.engine_pid, shell.agents) = (Some(description.pid), agents.clone());
+            shell.set_unreached_nic(unreached.clone());
             shell.worker.engine_found(engine);
         });
         while driver.inspect(|shell| shell.has_its_engine()) && is_healthy(&vllm).await {
-            tokio::join!(sleep(POLL_INTERVAL), look_at(&agent, &driver, &mut nic_started));
+            tokio::join!(sleep(POLL_INTERVAL), look_at(agent, &driver, &mut nic_started));
+            if unreached.is_some() {
+                unreached = unreached_nic(&agents).await;
+                driver.with(|shell, _| shell.set_unreached_nic(unreached.clone()));
+            }
         }
         driver.with(WorkerShell::lose_engine);
     }
@@ -114,6 +133,18 @@ async fn look_at(agent: &Server, driver: &Driver<WorkerShell>, nic_started: &mut
     after.filter(|_| after != before).into_iter().for_each(nic_started);
 }
 
+/// An agent that does not answer has proved nothing, and goes by its admin port.
+async fn unreached_nic(agents: &[Server]) -> Option<Arc<str>> {
+    for agent in agents {
+        let status = timeout(POLL_INTERVAL, client::get::<Value>(agent, "/status")).await;
+        let status = status.ok().and_then(Result::ok).unwrap_or_default();
+        if status["has_moved_pages"] != true {
+            return Some(status["nic"].as_str().unwrap_or(&agent.to_string()).into());
+        }
+    }
+    None
+}
+
 impl WorkerShell {
     /// Takes no more work. Its prompts are finished, and its streams run on until gateways move them.
     pub fn drain(&mut self) {
@@ -133,6 +164,12 @@ impl WorkerShell {
     fn has_its_engine(&self) -> bool {
         let seen = client::layout_in(&self.agent_status);
         self.worker.info.as_ref().is_some_and(|it| *it.layout == *seen)
+    }
+
+    fn set_unreached_nic(&mut self, nic: Option<Arc<str>>) {
+        if mem::replace(&mut self.unreached_nic, nic.clone()) != nic {
+            self.callers.reply_to_all(&nic.map_or(Reply::NicReached, Reply::NicUnreached));
+        }
     }
 
     fn lose_engine(&mut self, now: Duration) {
@@ -165,6 +202,17 @@ async fn run(
     driver.inspect(|shell| shell.jobs.remove(&job));
 }
 
+/// The agents tell what came of it, so a decode that computes the prompt itself proves nothing.
+async fn run_sample(request: Request, vllm: Server, driver: Driver<WorkerShell>) {
+    let tell = |event| {
+        if let Event::Staged { handle, .. } = event {
+            driver.with(|shell, _| shell.callers.reply_to_all(&Reply::SampleStaged(handle)));
+        }
+    };
+    _ = client::generate(&vllm, &request, None, tell).await;
+    sleep(SAMPLE_INTERVAL).await;
+}
+
 impl Shell for WorkerShell {
     fn tick(&mut self, now: Duration) {
         self.worker.tick(now);
@@ -184,6 +232,11 @@ impl Shell for WorkerShell {
                 Action::Stop(job) => self.jobs.remove(&job).iter().for_each(AbortHandle::abort),
             }
         }
+        for (source, request) in mem::take(&mut self.wanted_samples) {
+            self.samples.retain(|_, sample| !sample.is_finished());
+            let run = || tokio::spawn(run_sample(request, self.vllm.clone(), driver.clone()));
+            self.samples.entry(source).or_insert_with(run);
+        }
         Some(self.worker.wake_at())
     }
 }
@@ -194,6 +247,16 @@ impl Callee for WorkerShell {
     }
 
     fn call(&mut self, now: Duration, caller: CallerId, call: Call) {
+        match (&call, &self.unreached_nic) {
+            (Call::Hello(_), Some(nic)) => {
+                self.callers.reply(caller, &Reply::NicUnreached(nic.clone()))
+            }
+            (Call::StageSample, _) => self.wanted_samples.push((None, Request::sample(None))),
+            (Call::PullSample { source, handle }, _) => {
+                self.wanted_samples.push((Some(*source), Request::sample(Some(handle.clone()))))
+            }
+            _ => {}
+        }
         self.worker.call(now, caller, call);
     }
 
