@@ -211,3 +211,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [An old list that came back](an-old-list-that-came-back.md)
 - [A file that changed hands](a-file-that-changed-hands.md)
 - [Agents that nobody had tried](agents-that-nobody-had-tried.md)
+- [A pool that was only reserved](a-pool-that-was-only-reserved.md)

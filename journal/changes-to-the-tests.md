@@ -483,3 +483,11 @@ and one did, with 64. The next three blocks then broke 71, 105 and 104. It now j
 
 `test_a_gateways_health_fails_if_no_page_can_cross_between_agents` began by waiting for every `/health` to pass, so no fix could have passed it. It now waits until a gateway has judged the decode.
 The fault, the request and the demands are the same, and it also demands that both workers fail `/health`, and that all three say why.
+
+### A refusal that was the bug
+
+| Test | Change | Why |
+|---|---|---|
+| `a_stream_that_would_wait_for_blocks_is_refused_at_once` | The second tenant asks for 51% of the pool, as a new request and as a lost stream, in place of 23% | It demanded that a tenant under its share be refused, which is [the bug](a-pool-that-was-only-reserved.md) |
+| `test_a_stream_waits_for_as_long_as_one_that_pauses_it_lasts` | Its requests have a token | The worker named only such streams then. A new test has those with none |
+| `test_a_pause_keeps_the_token_that_is_on_its_way` | It calls `schedule`, and not `add_request` | The pause has moved there |

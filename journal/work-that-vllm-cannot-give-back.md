@@ -25,7 +25,7 @@ Reserving alone would let one stream with no `max_tokens` hold a whole pool whil
 So a new stream names those that are in its way: the newest of tenants over their share of the blocks, or of the batch. The connector has vLLM preempt them, and keeps them waiting until the new one ends.
 A tenant within its share of a step is now admitted however full the steps are.
 
-**What is left.** A stream with no token yet is never in the way. We tried turning it out, but it has been admitted, and would then fail for want of a first token. That is a [known issue](../docs/known-issues.md).
+**A stream with no token yet** cannot be turned out: it has been admitted, and would fail for want of a first token. That [took another fix](a-pool-that-was-only-reserved.md).
 
 **The tests** are in `crates/vllm/src/worker/tests/shares.rs`, and `python/tests/test_gateway_full_pool.py` has a real vLLM.
 

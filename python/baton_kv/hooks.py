@@ -126,20 +126,19 @@ def fail_requests(is_refused: Callable[[Request], bool]) -> None:
 
 
 def preempt_requests(is_paused: Callable[[Request], bool]) -> None:
-    """Looks for them whenever another arrives, and does as vLLM does when it runs out of blocks."""
-    add = _find(EngineCoreProc, "add_request", "request")
+    """Looks for them before each step, and does as vLLM does when it runs out of blocks."""
+    plan = _find(Scheduler, "schedule")
     _find(Scheduler, "_preempt_request", "request", "timestamp")
 
-    def add_request(core: Any, *arguments: Any, **named: Any) -> None:
-        add(core, *arguments, **named)
-        scheduler = core.scheduler
+    def schedule(scheduler: Any, *arguments: Any, **named: Any) -> Any:
         for request in [it for it in reversed(scheduler.running) if is_paused(it)]:
             scheduler.running.remove(request)
             # A token that is on its way is kept, since its seed has been drawn on.
             scheduler._preempt_request(request, time.monotonic())
             scheduler.prev_step_scheduled_req_ids.discard(request.request_id)
+        return plan(scheduler, *arguments, **named)
 
-    EngineCoreProc.add_request = add_request
+    Scheduler.schedule = schedule  # type: ignore[assignment, method-assign]
 
 
 def spare_seeds() -> None:

@@ -64,3 +64,19 @@ def test_a_paused_stream_with_a_seed_draws_what_it_would_have(fleet: Fleet) -> N
         it.read(fleet.gateways[0].api)
     one_beside_another(fleet, large, story("modest", 480, 5))
     assert large.text == alone.text
+
+
+def test_a_tenant_is_served_while_the_pool_is_reserved_for_anothers_prompt(
+    fleet: Fleet, logs: Path
+) -> None:
+    api, decode = fleet.gateways[0].api, fleet.workers[1]
+    story("modest", 380, 1).read(api)
+    # The modest answer begins while the large prompt is computed, and outlasts that.
+    large, modest = story("uncached", 900, 20), story("modest", 380, 150)
+    with ThreadPoolExecutor() as pool:
+        pool.submit(large.read, api)
+        wait_until(lambda: decode.metric("baton_streams"), "the large one had its reservation")
+        modest.read(api)
+    assert [(it.error, it.finish_reason) for it in (large, modest)] == [("", "length")] * 2
+    assert modest.sent_at < large.first_token_at < modest.ended_at < large.ended_at
+    Judge(fleet.engines[0], logs / "record.jsonl").expect([large, modest])

@@ -5,6 +5,7 @@ import dataclasses
 import functools
 import json
 import os
+import random
 import time
 from pathlib import Path
 from typing import Any
@@ -44,6 +45,7 @@ from xgrammar import GrammarCompiler
 from baton_kv import hooks
 from baton_kv.connector import BatonConnector
 from baton_kv.layout import layout
+from baton_kv.pauses import Pauses
 from baton_kv.weights import UnknownWeights, Weights
 
 SPEC = FullAttentionSpec(block_size=BLOCK_TOKENS, num_kv_heads=3, head_size=64, dtype=torch.float32)
@@ -74,6 +76,7 @@ def unwrapped(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("BATON_SECRET", SECRET)
     for name in ("add_request", "collective_rpc"):
         monkeypatch.setattr(EngineCoreProc, name, getattr(EngineCoreProc, name))
+    monkeypatch.setattr(Scheduler, "schedule", Scheduler.schedule)
     for name in ("__init__", "compile_json_schema", "compile_structural_tag"):
         monkeypatch.setattr(GrammarCompiler, name, getattr(GrammarCompiler, name))
     monkeypatch.setattr(XgrammarBackend, "compile_grammar", XgrammarBackend.compile_grammar)
@@ -294,6 +297,7 @@ def test_a_stream_waits_for_as_long_as_one_that_pauses_it_lasts() -> None:
     def request(id: str, **params: object) -> Request:
         sampling = SamplingParams(extra_args={"kv_transfer_params": params})
         decode.on_new_request(it := Request(id, [1] * 64, sampling, None))
+        it.append_output_token_ids(1)
         return it
 
     def is_waiting(it: Request) -> bool:
@@ -310,14 +314,47 @@ def test_a_stream_waits_for_as_long_as_one_that_pauses_it_lasts() -> None:
     assert not is_waiting(large)
 
 
+@pytest.mark.parametrize("order", [("large", "modest"), ("modest", "large")])
+def test_a_stream_is_paused_only_once_it_has_a_token(order: tuple[str, str]) -> None:
+    def waiting() -> list[str]:
+        return [id for id in order if decode.get_num_new_matched_tokens(requests[id], 0)[0] is None]
+
+    decode, requests = connector(changed()), {}
+    names = {"large": {"baton_yields_to": ["modest"]}, "modest": {"baton_pauses": ["large"]}}
+    for id in order:
+        params = names[id] | {"baton_stream": id}
+        sampling = SamplingParams(extra_args={"kv_transfer_params": params})
+        requests[id] = Request(id, [1] * 64, sampling, None)
+        decode.on_new_request(requests[id])
+    assert waiting() == ["modest"]
+    requests["large"].append_output_token_ids(1)
+    assert waiting() == ["large"]
+
+
+def test_streams_never_pause_each_other_for_good() -> None:
+    rng = random.Random(0)
+    for _ in range(2000):
+        pauses, requests = Pauses(), [Request(it, [1], SamplingParams(), None) for it in "abcd"]
+        for it in requests:
+            named = {key: rng.sample("abcd", rng.randrange(3)) for key in ("pauses", "yields_to")}
+            params = {f"baton_{key}": streams for key, streams in named.items()}
+            pauses.add(it, params | {"baton_stream": it.request_id})
+        while requests:
+            it = rng.choice([it for it in requests if not pauses.is_paused(it)])
+            it.append_output_token_ids(1)
+            if rng.random() < 0.3:
+                pauses.remove(it)
+                requests.remove(it)
+
+
 def test_a_pause_keeps_the_token_that_is_on_its_way(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(EngineCoreProc, "add_request", lambda core, request: None)
+    monkeypatch.setattr(Scheduler, "schedule", lambda scheduler: None)
     request = Request("id", [1] * 64, SamplingParams(seed=1), None)
     request.status, request.num_in_flight_tokens = RequestStatus.RUNNING, 1
     scheduler = mock.Mock(running=[request])
     scheduler._preempt_request = functools.partial(Scheduler._preempt_request, scheduler)
     hooks.preempt_requests(lambda it: True)
-    EngineCoreProc.add_request(mock.Mock(scheduler=scheduler), request)
+    Scheduler.schedule(scheduler)
     assert request.num_stale_output_tokens == 1 and not request.drop_stale_output
 
 

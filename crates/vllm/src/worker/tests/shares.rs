@@ -71,18 +71,75 @@ fn a_stream_that_would_wait_for_blocks_is_refused_at_once() {
     let mut worker = worker(Role::Decode);
     assert!(is_admitted(&mut worker, stream(1, 0, 90, 9)));
     assert!(!is_admitted(&mut worker, stream(2, 0, 2, 3)));
-    assert!(!is_admitted(&mut worker, stream(2, 1, 20, 3)));
+    assert!(!is_admitted(&mut worker, stream(2, 1, 48, 3)));
+    let Call::Reserve(over_its_share) = stream(2, 1, 48, 3) else { unreachable!() };
+    let lost = Reserve { priority: Priority::Running, ..over_its_share };
+    assert!(!is_admitted(&mut worker, Call::Reserve(lost)));
 }
 
-/// The streams that vLLM is told to pause for it.
-fn paused_for(worker: &mut Worker, attempt: u8) -> Vec<u8> {
+/// The streams that vLLM is told to pause for it, and those for which it is to be paused.
+fn place_of(worker: &mut Worker, attempt: u8) -> [Vec<u8>; 2] {
     worker.call(NOW, GATEWAY, pull(attempt, &[]));
     match actions(worker).pop() {
         Some(Action::Start(_, Request::Decode { place: Some(place), .. })) => {
-            place.pauses.iter().map(|it| it.0[0]).collect()
+            [place.pauses, place.yields_to].map(|keys| keys.iter().map(|it| it.0[0]).collect())
         }
         other => panic!("{other:?}"),
     }
+}
+
+fn paused_for(worker: &mut Worker, attempt: u8) -> Vec<u8> {
+    let [pauses, _] = place_of(worker, attempt);
+    pauses
+}
+
+#[test]
+fn a_pool_that_is_reserved_for_one_prompt_makes_room_for_another_tenant() {
+    for order in [[1, 2], [2, 1]] {
+        let mut worker = worker(Role::Decode);
+        assert!(is_admitted(&mut worker, stream(1, 0, 97, 3)));
+        assert!(
+            is_admitted(&mut worker, stream(2, 1, 2, 3)),
+            "a tenant under its share was refused"
+        );
+        for attempt in order {
+            let wanted = if attempt == 1 { [vec![], vec![2]] } else { [vec![1], vec![]] };
+            assert_eq!(place_of(&mut worker, attempt), wanted);
+        }
+    }
+}
+
+#[test]
+fn a_stream_keeps_the_room_that_it_was_given_though_its_share_has_shrunk() {
+    let mut worker = worker(Role::Decode);
+    for (attempt, start) in [(1, 90), (2, 40), (3, 2)] {
+        assert!(is_admitted(&mut worker, stream(attempt, attempt, start, 3)));
+    }
+    assert_eq!(paused_for(&mut worker, 2), [1]);
+}
+
+#[test]
+fn a_stream_that_has_a_token_is_paused_before_one_that_has_none() {
+    let mut worker = worker(Role::Decode);
+    assert!((1..=2).all(|it| is_admitted(&mut worker, stream(it, it, 48, 1))));
+    begin(&mut worker, 1);
+    assert!(is_admitted(&mut worker, stream(3, 3, 10, 3)));
+    assert_eq!(paused_for(&mut worker, 3), [1]);
+}
+
+#[test]
+fn a_stream_that_is_paused_while_it_is_drawn_again_is_kept() {
+    let mut worker = worker(Role::Decode);
+    assert!(is_admitted(&mut worker, stream(1, 0, 97, 3)));
+    worker.call(NOW, GATEWAY, pull(1, &[TokenId(7); 5]));
+    worker.handle(NOW, Job(1), Event::Tokens(vec![TokenId(7)], None));
+    assert!(is_admitted(&mut worker, stream(2, 1, 2, 3)));
+    begin(&mut worker, 2);
+    worker.handle(ms(60_000), Job(2), Event::Tokens(vec![TokenId(7)], None));
+    worker.tick(ms(60_000));
+    let is_alive =
+        |it: &_| matches!(it, Action::Reply(_, Reply::Progress { attempt: AttemptId(1) }));
+    assert!(actions(&mut worker).iter().any(is_alive));
 }
 
 #[test]
@@ -280,19 +337,4 @@ fn a_hang_is_noticed_though_every_prompt_is_cancelled_first() {
         is_taken
     };
     assert_eq!((0..20).filter(is_taken).count(), 3);
-}
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "a tenant under its share was refused")]
-    fn a_pool_that_is_reserved_for_one_prompt_makes_room_for_another_tenant() {
-        let mut worker = worker(Role::Decode);
-        assert!(is_admitted(&mut worker, stream(1, 0, 97, 3)));
-        assert!(
-            is_admitted(&mut worker, stream(2, 1, 2, 3)),
-            "a tenant under its share was refused"
-        );
-    }
 }

@@ -1,0 +1,45 @@
+"""Which streams stand still, where Baton's worker has given the same room to two.
+
+One of them yields, for as long as the other lasts. But it would fail with no first token, so it
+goes first until it has one.
+"""
+
+from typing import Any
+
+from vllm.v1.request import Request
+
+
+class Pauses:
+    def __init__(self) -> None:
+        # What the worker calls each request.
+        self._streams: dict[Request, str] = {}
+        # The requests that yield to each.
+        self._yielding: dict[Request, set[Request]] = {}
+
+    def add(self, request: Request, params: dict[str, Any]) -> None:
+        """It names only those that are here already. If it yields to any, none yields to it, so
+        there can be no circle."""
+        keepers = self._named(params.get("baton_yields_to"))
+        for keeper in keepers:
+            self._yielding.setdefault(keeper, set()).add(request)
+        if not keepers and (others := self._named(params.get("baton_pauses"))):
+            self._yielding[request] = others
+        if isinstance(stream := params.get("baton_stream"), str):
+            self._streams[request] = stream
+
+    def remove(self, request: Request) -> None:
+        self._streams.pop(request, None)
+        self._yielding.pop(request, None)
+        for others in self._yielding.values():
+            others.discard(request)
+
+    def is_paused(self, request: Request) -> bool:
+        if any(it.num_output_tokens == 0 for it in self._yielding.get(request, ())):
+            return True
+        yields = any(request in others for others in self._yielding.values())
+        return yields and request.num_output_tokens > 0
+
+    def _named(self, streams: object) -> set[Request]:
+        if not isinstance(streams, list) or not streams:
+            return set()
+        return {request for request, stream in self._streams.items() if stream in streams}
