@@ -23,6 +23,7 @@ A lone gateway whose machine is lost leaves no proof, and the loss of one gatewa
 That also mends the resume of a stream whose gateway had reached no other.
 
 **The tests.** `cargo test -p baton-sim --test sampling while_they_ran`: three scripts, each of which fails without the fix. `whichever_names_have_two_processes_…` adds such pairs to every other fault.
+`test_an_answer_outlives_all_nodes_of_a_kind_…` restarts real processes in place.
 
 **The cost.** 24 bytes in a term for its gateway and each worker. These went on before, and now end with `unavailable`: a stream whose workers are all replaced at once, on other machines or after a reboot;
 a lone gateway's stream whose workers all restart; and a resume after most of the gateways are lost, if its own is retired or comes back elsewhere.

@@ -22,7 +22,7 @@ In the second, R8 and F3 say that it must be served. So it is served in the firs
 
 | Attempt | Result |
 |---|---|
-| Derive the seed from the tenant and the ID | Kept. An engine that repeats itself gives the same answer (`a_forgotten_id_is_drawn_again_from_the_same_seed`). vLLM does not promise to, since its logits depend on the batch. Nor can it take up a seed in the middle, so an answer that had moved comes out otherwise from there |
+| Derive the seed from the tenant and the ID | Kept. An engine that repeats itself gives the same answer (`a_forgotten_id_is_drawn_again_from_the_same_seed`). On CPU, vLLM gave 11 of 11 again after every gateway and worker had restarted. It does not promise to, since its logits depend on the batch. Nor can it take up a seed in the middle, so an answer that had moved comes out otherwise from there |
 | Refuse every unknown ID for a minute after a gateway starts or is lost | It mended the test, and was undone. One restart, or the first start, then refused all clients' own IDs for a minute, which breaks R8 and F3. No narrower rule is enough, since the two histories are alike |
 
 A record of IDs on a disk or in etcd would only add one more thing that must be lost, and F7 lets no request wait for etcd.

@@ -352,6 +352,25 @@ def test_answers_resume_after_their_gateway_is_killed(fleet: Fleet, judge: Judge
     expect_promises(fleet, judge, streams, "sampled", "broken")
 
 
+@pytest.mark.parametrize("kind", ["gateways", "workers"])
+def test_an_answer_outlives_all_nodes_of_a_kind_if_they_restart_in_place(
+    fleet: Fleet, kind: str
+) -> None:
+    api, nodes = fleet.gateways[0].api, getattr(fleet, kind)
+    stream = begin([], story(temperature=1.5) | {"max_tokens": 300})
+    with ThreadPoolExecutor() as pool:
+        pool.submit(stream.insist, [api])
+        wait_until(lambda: stream.event_ids, "it had begun")
+        for node in nodes:
+            node.kill()
+        assert not stream.finish_reason
+        for node in nodes:
+            node.start()
+    for node in nodes:
+        node.wait_until_ready()
+    assert (stream.error, stream.usage["completion_tokens"]) == ("", 300)
+
+
 def test_a_schema_is_never_spliced_whenever_its_worker_is_killed(
     fleet: Fleet, judge: Judge
 ) -> None:
