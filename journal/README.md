@@ -212,3 +212,5 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A file that changed hands](a-file-that-changed-hands.md)
 - [Agents that nobody had tried](agents-that-nobody-had-tried.md)
 - [A pool that was only reserved](a-pool-that-was-only-reserved.md)
+- [Requests behind a GOAWAY](requests-behind-a-goaway.md)
+- [A late cancel in the first second](a-late-cancel-in-the-first-second.md)

@@ -14,7 +14,7 @@ An honest client runs one up too, as h2 remembers each request that was refused.
 - One is closed only when overdrafts have half of what is not leased: 120 MiB beside one tenant at its limit, where it was 48.
 
 **Still open.** Requests that were sent before the GOAWAY arrived still make h2 grow, and for that round trip an honest client looks like one that ignores it. To stop reading would bound that without closing.
-But window updates and cancels come behind those requests, so the streams would stand still for a minute and then fail, which is worse than a close and a resume. It is [a known issue](../docs/known-issues.md).
+But window updates and cancels come behind those requests, so the streams would stand still for a minute and then fail, which is worse than a close and a resume. That was [partly mended later](requests-behind-a-goaway.md).
 
 **Tests.** `hostile_clients::bodies_on_their_way_close_no_connection…`, on real processes, and `a_tenant_at_its_limit_loses_no_honest_connection` in `baton-openai`.
 

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io::Write;
-use std::net::Shutdown;
+use std::net::{Shutdown, TcpStream};
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -180,15 +180,15 @@ fn a_connection_outlasts_the_refusal_of_thousands_of_requests_whose_bodies_are_o
     assert!(exchange(&mut socket, &each(DATA, END_STREAM, b"x")));
 }
 
-#[test]
-fn bodies_on_their_way_close_no_connection_of_a_tenant_at_its_limit() {
-    let [etcd] = Etcd::cluster();
-    let _workers = start(&format!("--gateways 0 --decode 1 {}", etcd.flags()));
-    let gateway = Lone::start(&format!("gateway --memory-mib 16 --threads 1 {}", etcd.flags()));
+fn begin(id: u32) -> Vec<u8> {
+    frame(HEADERS, END_HEADERS, id, &head(POST, "/v1/chat/completions"))
+}
+
+/// Eight connections with an answer each, and one that holds the rest of their tenant's memory.
+fn connections_at_their_limit(gateway: &Lone) -> (Vec<TcpStream>, TcpStream) {
     gateway.ready_api();
-    let begin = |id| frame(HEADERS, END_HEADERS, id, &head(POST, "/v1/chat/completions"));
     let body = Chat::new(1, ENDLESS).body.to_string();
-    let mut sockets = Vec::from_iter((0..8).map(|_| {
+    let sockets = Vec::from_iter((0..8).map(|_| {
         let mut socket = connect_with_no_window(gateway.address("http"));
         socket
             .write_all(&[begin(1), frame(DATA, END_STREAM, 1, body.as_bytes())].concat())
@@ -199,6 +199,15 @@ fn bodies_on_their_way_close_no_connection_of_a_tenant_at_its_limit() {
     let mut filler = connect_with_no_window(gateway.address("http"));
     let models = (1..2000).step_by(2).flat_map(|id| last_headers(id, &head(GET, "/v1/models")));
     assert!(exchange(&mut filler, &Vec::from_iter(models)));
+    (sockets, filler)
+}
+
+#[test]
+fn bodies_on_their_way_close_no_connection_of_a_tenant_at_its_limit() {
+    let [etcd] = Etcd::cluster();
+    let _workers = start(&format!("--gateways 0 --decode 1 {}", etcd.flags()));
+    let gateway = Lone::start(&format!("gateway --memory-mib 16 --threads 1 {}", etcd.flags()));
+    let (mut sockets, _filler) = connections_at_their_limit(&gateway);
 
     // So that it finds them all at once.
     signal(gateway.pid, Signal::STOP).unwrap();
@@ -209,6 +218,23 @@ fn bodies_on_their_way_close_no_connection_of_a_tenant_at_its_limit() {
         // A GOAWAY would come after the answer to a ping that was read with the body.
         let is_open = exchange(socket, &[]) && exchange(socket, &[]);
         assert!(is_open, "an honest connection was told to go away");
+    }
+}
+
+/// All are sent before a GOAWAY could be read, and each connection keeps within its 10,000 streams.
+#[test]
+fn requests_on_their_way_close_no_connection_of_a_tenant_at_its_limit() {
+    let [etcd] = Etcd::cluster();
+    let _workers = start(&format!("--gateways 0 --decode 1 {}", etcd.flags()));
+    let gateway = Lone::start(&format!("gateway --memory-mib 16 --threads 1 {}", etcd.flags()));
+    let (mut sockets, _filler) = connections_at_their_limit(&gateway);
+
+    let requests = Vec::from_iter((3..18_000).step_by(2).flat_map(begin));
+    sockets.iter_mut().for_each(|socket| _ = socket.write_all(&requests));
+    // The second round finds any that the last of the first has pushed out.
+    for _ in 0..2 {
+        let is_closed = sockets.iter_mut().any(|socket| is_closed_by(socket, &[]));
+        assert!(!is_closed, "an honest connection was closed");
     }
 }
 

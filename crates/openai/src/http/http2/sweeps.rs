@@ -8,6 +8,10 @@ use std::time::{Duration, Instant};
 
 const SWEEPING_KINDS: [u8; 2] = [4, 7];
 
+/// HEADERS and CONTINUATION. No other frame may follow one that lacks the flag.
+const HEADER_KINDS: [u8; 2] = [1, 9];
+const END_HEADERS: u8 = 4;
+
 /// A connection may send a burst of them, and then one in each interval. Clients send a handful in all.
 const BURST: u32 = 64;
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -19,12 +23,18 @@ pub(super) struct Sweeps {
     /// What comes before the next head, or before the rest of it.
     skipped_bytes: usize,
     head: Vec<u8>,
+    is_in_headers: bool,
     paid_until: Option<Instant>,
 }
 
 impl Sweeps {
     pub(super) fn new() -> Self {
-        Self { skipped_bytes: PREFACE_BYTES, head: Vec::new(), paid_until: None }
+        Self {
+            skipped_bytes: PREFACE_BYTES,
+            head: Vec::new(),
+            is_in_headers: false,
+            paid_until: None,
+        }
     }
 
     /// Takes the connection's next bytes. An error if they go over its ration.
@@ -32,8 +42,11 @@ impl Sweeps {
         while let Some([byte, rest @ ..]) = bytes.get(self.skipped_bytes..) {
             (bytes, self.skipped_bytes) = (rest, 0);
             self.head.push(*byte);
-            if let Some(&[high, middle, low, kind, ..]) = self.head.first_chunk::<HEAD_BYTES>() {
+            if let Some(&[high, middle, low, kind, flags, ..]) =
+                self.head.first_chunk::<HEAD_BYTES>()
+            {
                 self.skipped_bytes = u32::from_be_bytes([0, high, middle, low]) as usize;
+                self.is_in_headers = HEADER_KINDS.contains(&kind) && flags & END_HEADERS == 0;
                 self.head.clear();
                 if SWEEPING_KINDS.contains(&kind) {
                     self.pay(now())?;
@@ -42,6 +55,11 @@ impl Sweeps {
         }
         self.skipped_bytes -= bytes.len();
         Ok(())
+    }
+
+    /// At least so many must come before another frame can be put in. Zero if one can be now.
+    pub(super) fn bytes_before_gap(&self) -> usize {
+        self.skipped_bytes.max(usize::from(self.is_in_headers || !self.head.is_empty()))
     }
 
     fn pay(&mut self, now: Instant) -> io::Result<()> {
