@@ -1,7 +1,7 @@
 # A lock held at low priority
 
 **How it showed.** Found by reading, and then on real processes. A prefill worker with 16 KiB pages shared one core with four busy loops, and its main thread's system call was sampled every millisecond.
-In two of four runs of 16 s it slept on a lock, once for 173 ms. No token leaves a worker meanwhile, and after 500 ms it is taken for silent.
+In 4 of 13 runs of 16 s it slept on a lock, for up to 173 ms. The two stacks that were read were both in `PageSender::command`. No token leaves a worker meanwhile, and after 500 ms it is taken for silent.
 
 **Cause.** Priority inversion. Socket threads [run at `nice` 10](workers-that-starved-their-gateway.md), and take the send queue's lock several times for each batch. They also wake other threads while they hold it, which invites preemption.
 The main thread took the same lock for each command, for the queue's timer, and for its metrics. Linux's locks that inherit priority do not pass on `nice`.
@@ -12,4 +12,5 @@ The main thread took the same lock for each command, for the queue's timer, and 
 
 **Cost.** One more thread in a worker with large pages, and one more wake-up for a batch of commands.
 
-**What is left.** The threads still share the allocator, tokio's queue of jobs and the mailbox of completions, each for one push or pop. A NIC's table is shared with its socket threads too, but its pings take no lock.
+**What is left.** The threads still share the allocator, tokio's queue of jobs and the mailbox of completions, each briefly. Since the fix the main thread slept on a lock in 1 of 31 such runs, for 44 ms, and that lock was not identified.
+A NIC's table is shared with its socket threads too, but its pings take no lock.
