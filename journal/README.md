@@ -200,6 +200,8 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [An event from before a move](an-event-from-before-a-move.md)
 - [A minute that ignored tokens](a-minute-that-ignored-tokens.md)
 - [A stream that gave way for ever](a-stream-that-gave-way-for-ever.md)
+- [A share of all the pools](a-share-of-all-the-pools.md)
+- [A throttle that kept itself going](a-throttle-that-kept-itself-going.md)
 - [Formats that were half obeyed](formats-that-were-half-obeyed.md)
 - [A name is no proof](a-name-is-no-proof.md)
 - [A refusal that hid a cancel](a-refusal-that-hid-a-cancel.md)

@@ -20,3 +20,7 @@ An independent check killed a decode worker in about 50 overloads of prefill, wi
 
 **What is left.** One prompt of over 130,000 tokens takes longer than that wait. If it all but fills a pool too, a newcomer can still be refused, which is a [known issue](../docs/known-issues.md#unfair-refusals).
 Each way out costs another promise. To wait longer makes `busy` late, to preempt the prompt fails it after its own `busy` was due, and to keep pages back refuses a prompt that fits.
+
+**A later attempt, undone.** A request that was owed pages went on waiting past 1.8 s, if prefill's forecast said that they would come within its 5 s. The test's newcomers that were served rose from one in four to three.
+But the longest prompts take all of those 5 s, so one that came early in such a prompt was still refused. And a forecast is not a reservation: of 30 requests that came together, one waited 4.8 s and then got `unavailable`, with no fault.
+A cure must take pages from the prompt, or reserve them only as its passes reach them, and a ticket now binds them all at the start.

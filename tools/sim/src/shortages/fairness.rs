@@ -44,10 +44,10 @@ fn after_a_loss(hogs: u32, prefill_pages: u32) -> Scenario {
     scenario
 }
 
-/// The stream is over an equal share of its worker, and within one of the fleet. Twenty other tenants
+/// Each stream is over an equal share of its worker, and all are within one of the fleet. Twenty other tenants
 /// overload every pool.
-fn assert_goes_on_among_chats(stream: Ask, decode: usize) {
-    let mut scenario = fleet(1000).sending(MODEST, stream, [500]);
+fn assert_go_on_among_chats(stream: Ask, at_ms: &[u64], decode: usize) {
+    let mut scenario = fleet(1000).sending(MODEST, stream, at_ms.iter().copied());
     (scenario.setup.decode, scenario.setup.prefill_pages) = (decode, 100_000);
     for (tenant, at_ms) in (1..=20).cycle().zip(every(120 / decode, 1000..15_000)) {
         let prompt = 200 + baton_model::mix(at_ms) as u32 % 1200;
@@ -136,7 +136,35 @@ fn several_tenants_that_have_filled_every_pool_make_room_for_another() {
 
 #[test]
 fn a_tenants_only_stream_goes_on_among_many_tenants_new_requests() {
-    assert_goes_on_among_chats(ask(3000, ENDLESS), 8);
+    assert_go_on_among_chats(ask(3000, ENDLESS), &[500], 8);
+}
+
+#[test]
+fn a_stream_of_half_a_pool_goes_on_among_many_tenants_new_requests() {
+    assert_go_on_among_chats(ask(8000, 2000), &[500], 16);
+}
+
+#[test]
+fn two_such_streams_of_one_tenant_go_on_if_both_are_within_its_share() {
+    assert_go_on_among_chats(ask(8000, 2000), &[500, 600], 32);
+}
+
+/// Each hog has long streams up to its share of the fleet, and more that wait, and short ones besides.
+#[test]
+fn long_streams_in_every_pool_keep_nobody_out() {
+    for (hogs, long) in [(1, 7000), (2, 10_000), (3, 11_000), (7, 6500)] {
+        let mut scenario = fleet(1000);
+        (scenario.setup.decode, scenario.setup.prefill_pages) = (4, 100_000);
+        for (hog, at_ms) in (1..=hogs).cycle().zip(every(150, 500..20_000)) {
+            scenario = scenario.sending(Tenant(hog), ask(long, 2000), [at_ms]);
+            scenario = scenario.sending(Tenant(hog), ask(600, 2000), [at_ms + 2000]);
+        }
+        let records =
+            scenario.sending(MODEST, ask(1000, 50), every(1300, 6000..20_000)).until(23_000);
+        records.assert_overloaded();
+        assert_eq!(records.served(MODEST, 0), 100, "beside {hogs} hogs");
+        assert!(records.longest_pause(MODEST) < Duration::from_secs(1), "beside {hogs} hogs");
+    }
 }
 
 /// The first modest request has the long stream preempted, and it no longer fits beside the short one.
@@ -218,11 +246,5 @@ mod known_issues {
     fn a_pool_that_one_very_long_prompt_has_filled_makes_room_for_a_newcomer() {
         let served = |percent| newcomers_served(beside_prompts_of(percent, 16_000, 19_000), 200);
         assert_served(served(90), served(100));
-    }
-
-    #[test]
-    #[should_panic(expected = "a stream waited behind new requests")]
-    fn a_stream_of_half_a_pool_goes_on_among_many_tenants_new_requests() {
-        assert_goes_on_among_chats(ask(8000, 2000), 16);
     }
 }

@@ -42,6 +42,19 @@ fn an_overload_is_forgotten_within_ten_seconds() {
     assert_forgotten(|scenario| scenario.sending(HOG, ask(8000, 1), every(2, 2000..4000)));
 }
 
+/// A stream in each pool leaves no room for the long prompts. They are a fifth of all, so load is shed.
+#[test]
+fn requests_that_fit_nowhere_get_none_refused_that_would_fit() {
+    let mut scenario = fleet(900)
+        .sending(HOG, ask(8000, 2000), every(300, 500..1700))
+        .sending(HOG, ask(8000, 20), every(200, 2000..20_000))
+        .sending(HOG, ask(20, 2), every(53, 2000..20_000));
+    scenario.setup.decode = 4;
+    let records = scenario.until(22_000);
+    let refused = records.of(HOG).filter(|it| it.fate() == Fate::Busy).count();
+    assert_eq!(refused, 90, "those that were refused are not just the long ones");
+}
+
 #[test]
 fn a_fault_is_forgotten_within_ten_seconds() {
     assert_forgotten(|mut scenario| {
