@@ -216,3 +216,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A pool that was only reserved](a-pool-that-was-only-reserved.md)
 - [Requests behind a GOAWAY](requests-behind-a-goaway.md)
 - [A late cancel in the first second](a-late-cancel-in-the-first-second.md)
+- [An end that was written](an-end-that-was-written.md)
+- [A grammar that waited for reasoning](a-grammar-that-waited-for-reasoning.md)
+- [A text that was guessed](a-text-that-was-guessed.md)
+- [Values that xgrammar reads otherwise](values-that-xgrammar-reads-otherwise.md)

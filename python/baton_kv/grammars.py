@@ -15,6 +15,15 @@ ESCAPE_IN_NAME = re.compile(
     re.MULTILINE,
 )
 
+# To xgrammar, only a few characters are spaces or end a line. These are the rest of ECMA-262's.
+LINE_ENDS = r"\\u2028\\u2029"
+SPACES = rf"\\u00a0\\u1680\\u2000-\\u200a{LINE_ENDS}\\u202f\\u205f\\u3000\\ufeff"
+NO_SPACE = rf"[^{SPACES}\\s]"
+# A rule has its pattern as a literal, in which each backslash is doubled.
+PATTERN = re.compile(r'(?<=Regex\(")(?:\\.|[^"\\])*(?=", json_string=true\))')
+LETTER = re.compile(r"\\\\(?:\\.|.)|\\.|.")
+ATOM = re.compile(rf"\[(?:(?!\])(?>{LETTER.pattern}))*\]|{LETTER.pattern}")
+
 DIGIT, MONTH = "(([0-9]))", '(("0" [1-9]) | ("1" [0-2]))'
 DAY = '(("0" [1-9]) | ([1-2] [0-9]) | ("3" [01]))'
 FOURTH = '(("0" [48]) | ([2468] [048]) | ([13579] [26]))'
@@ -83,6 +92,7 @@ BOUNDED_FORMATS = {
 def narrowed(grammar: xgrammar.Grammar) -> xgrammar.Grammar:
     rules = str(grammar)
     narrow = ESCAPE_IN_NAME.sub(r"\1", rules.replace(LOOSE_CHARACTER, CHARACTER))
+    narrow = PATTERN.sub(lambda it: ATOM.sub(_narrowed_atom, it[0]), narrow)
     bodies = _read(rules)
 
     def cured(text: str, part: str, wanted: tuple[str, ...], cure: str) -> str:
@@ -99,6 +109,23 @@ def narrowed(grammar: xgrammar.Grammar) -> xgrammar.Grammar:
             lines = [cures.get(it, it) for it in narrow.split("\n")]
             narrow = "\n".join(lines + [f"{name} ::= {it}" for name, it in bounded.items()])
     return grammar if narrow == rules else xgrammar.Grammar.from_ebnf(narrow)
+
+
+def _narrowed_atom(atom: re.Match[str]) -> str:
+    def replaced(old: str, new: str) -> str:
+        return "".join(new if it == old else it for it in letters)
+
+    match letters := LETTER.findall(atom[0]):
+        case ["."]:
+            return f"[^{LINE_ENDS}]"
+        case [r"\\S"]:
+            return NO_SPACE
+        case ["[", "^", *_]:
+            return replaced(r"\\s", rf"{SPACES}\\s")
+        case ["[", *_] if r"\\S" in letters and r"\\s" not in letters:
+            others = replaced(r"\\S", r"\\d")
+            return f"({NO_SPACE}|{others})"
+    return atom[0]
 
 
 @cache

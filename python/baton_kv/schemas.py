@@ -58,6 +58,8 @@ LOOSE_FORMATS = ["json-pointer", "relative-json-pointer", "regex"]
 LOOSE_FORMATS += ["iri", "iri-reference", "idn-email", "idn-hostname"]
 # A number with a limit has six decimals. If there is no such number, it writes nothing.
 WIDTH_MIN = 2e-6
+# It reads a larger integer as a double, and a number's limit always.
+INTEGER_MAX, EXACT_MAX = 2**63 - 1, 2**53
 
 
 def check(root: Any, style: str = "json") -> None:
@@ -91,7 +93,7 @@ def _unenforced(schema: Schema, root: Any) -> set[str]:
             it: Draft202012Validator({it: schema[it]}) for it in asserted & SCALAR - {head}
         }
         kept = {it for it, validator in validators.items() if all(map(validator.is_valid, values))}
-        return asserted - kept - {head}
+        return asserted - kept - (set() if _is_rounded(values, INTEGER_MAX) else {head})
     if head == "allOf" and len(schema[head]) != 1:
         return {head}
     if head == "oneOf" and not _are_disjoint(schema[head], root):
@@ -106,7 +108,8 @@ def _unenforced(schema: Schema, root: Any) -> set[str]:
     if "string" in types and schema.keys() & {"pattern", "format"}:
         unenforced |= asserted & ENFORCED["string"] - (set() if "format" in schema else {"pattern"})
         unenforced |= {"pattern"} if _leaves_its_string(schema.get("pattern", "")) else set()
-    if "number" in types and _width(schema) < WIDTH_MIN:
+    limits = [schema[it] for it in asserted & NUMBER]
+    if "number" in types and (_width(schema) < WIDTH_MIN or _is_rounded(limits, EXACT_MAX)):
         unenforced |= asserted & NUMBER
     if "object" in types:
         unenforced |= _unenforced_of_object(schema)
@@ -159,6 +162,13 @@ def _width(schema: Schema) -> float:
     return float(min(schema.get(it, math.inf) for it in ("maximum", "exclusiveMaximum")) - low)
 
 
+def _is_rounded(tree: Any, limit: int) -> bool:
+    if isinstance(tree, dict | list):
+        parts = tree.values() if isinstance(tree, dict) else tree
+        return any(_is_rounded(it, limit) for it in parts)
+    return isinstance(tree, int) and not -limit - 1 <= tree <= limit
+
+
 def _leaves_its_string(pattern: str) -> bool:
     """It keeps a raw quote out of a match only where it makes an automaton, with no long repeat."""
 
@@ -190,7 +200,7 @@ def _are_disjoint(branches: list[Any], root: Any) -> bool:
 
     def differ(one: Any, other: Any) -> bool:
         one, other = _resolved(one, root), _resolved(other, root)
-        ours, theirs = _types(one, root), _types(other, root)
+        ours, theirs = (_types(it, root, are_implied=False) for it in (one, other))
         if ours.isdisjoint(theirs) or differ_in_value(one, other):
             return True
         if not ours == theirs == {"object"} or "type" not in one or "type" not in other:
@@ -210,18 +220,18 @@ def _declared(schema: Schema) -> set[str]:
     return types | {"integer"} if "number" in types else types
 
 
-def _types(schema: Any, root: Any) -> set[str]:
-    """Of all that it could allow."""
+def _types(schema: Any, root: Any, are_implied: bool = True) -> set[str]:
+    """Of all that it could allow. xgrammar infers a missing `type`, and a validator does not."""
     every = {"null", "boolean", *ENFORCED}
     if not isinstance(schema := _resolved(schema, root), dict):
         return every
     if branches := next((schema[it] for it in ("anyOf", "oneOf", "allOf") if it in schema), None):
-        return set().union(*(_types(it, root) for it in branches))
+        return set().union(*(_types(it, root, are_implied) for it in branches))
     if "const" in schema or "enum" in schema:
         values = [schema["const"]] if "const" in schema else schema["enum"]
         is_type = Draft202012Validator({}).is_type
         return {kind for kind in every if any(is_type(it, kind) for it in values)}
-    return _declared(schema) or every
+    return (_declared(schema) if are_implied or "type" in schema else set()) or every
 
 
 def _resolved(schema: Any, root: Any) -> Any:

@@ -68,6 +68,22 @@ def test_a_property_keeps_its_type_however_its_name_is_written() -> None:
         assert not allows(grammar, r'{"\u0061": "x"}')
 
 
+@pytest.mark.parametrize(
+    ("pattern", "right", "wrong"),
+    [
+        *((it, "aé中", "\xa0\u2003\u3000\ufeff ") for it in (r"\S", r"[^\s]", r"[^@\s]", r"[\S]")),
+        (r"[\S ]", "aé ", "\xa0"),
+        (".", "aé中\xa0", "\u2028\u2029"),
+        (r"[\s\S]", "a\xa0\u2028", ""),
+        (r"[.\]]|\.", ".]", "a"),
+    ],
+)
+def test_a_pattern_knows_the_spaces_outside_ascii(pattern: str, right: str, wrong: str) -> None:
+    for grammar in in_each_place(STRING | {"pattern": f"^({pattern}){{1,100}}$"}):
+        for letter in right + wrong + '"\\\n':
+            assert allows(grammar, f'"{letter}"') == (letter in right), letter
+
+
 @pytest.mark.parametrize(("format", "rest"), [("date", ""), ("date-time", "T23:59:59Z")])
 def test_a_date_is_in_the_calendar(format: str, rest: str) -> None:
     for grammar in in_each_place(STRING | {"format": format}):

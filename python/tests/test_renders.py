@@ -14,14 +14,17 @@ from clients import Json
 from fleet import MODEL
 from starlette.responses import JSONResponse
 from starlette.types import Message, Receive, Scope, Send
+from tokenizers import decoders
 from transformers import AutoTokenizer
 from trier import Trier
 from vllm.entrypoints.openai.chat_completion.protocol import ChatCompletionToolsParam
 from vllm.parser.parser_manager import ParserManager
 from vllm.tool_parsers.utils import get_json_schema_from_tools
+from xgrammar import TokenizerInfo
 
+from baton_kv.grammars import special_ids
 from baton_kv.renders import render
-from baton_kv.routes import _model
+from baton_kv.routes import _check_texts, _model
 
 TREE = {"type": "object", "properties": {"left": {"$ref": "#"}}}
 NODE = {"type": "object", "properties": {"left": {"$ref": "#/$defs/node"}}}
@@ -123,3 +126,11 @@ def test_a_renderer_that_reads_or_parses_otherwise_has_other_routes(setting: Jso
     usual: Json = {"default_chat_template_kwargs": {}, "chat_template_content_format": "auto"}
     usual |= {"exclude_tools_when_tool_choice_none": False, "parser": None}
     assert prefix(usual) == prefix(usual) != prefix(usual | setting)
+
+
+def test_a_tokenizer_whose_texts_xgrammar_does_not_know_is_refused() -> None:
+    tokenizer = AutoTokenizer.from_pretrained(MODEL)
+    tokenizer.backend_tokenizer.decoder = decoders.Metaspace(replacement="Ġ")
+    vocabulary = TokenizerInfo.from_huggingface(tokenizer).decoded_vocab
+    with pytest.raises(ValueError, match="cannot serve this tokenizer"):
+        _check_texts(tokenizer, vocabulary, special_ids(tokenizer))

@@ -47,6 +47,11 @@ impl Detokenizer {
         Self { held: Vec::new(), held_whole: 0, holdback }
     }
 
+    /// The first token's text goes on from these bytes.
+    pub(crate) fn begin_with(&mut self, lead: Vec<u8>) {
+        *self.holdback.as_mut().map_or(&mut self.held, |it| &mut it.text) = lead;
+    }
+
     /// Takes tokens until their text has about `bytes` bytes, and returns how many. Calls `emit` with
     /// the tokens that the client's place moves past, and with their text unless it is empty or must wait.
     /// `is_last`: no tokens come after these, and once they are all taken it is ready for another answer.
@@ -130,6 +135,16 @@ impl Holdback {
         }
         taken
     }
+}
+
+/// What those tokens have of a character that they end inside.
+pub(crate) fn unfinished_character(vocabulary: &dyn Vocabulary, tokens: &[TokenId]) -> Vec<u8> {
+    let mut text = Vec::new();
+    let last = &tokens[tokens.len().saturating_sub(char::MAX_LEN_UTF8)..];
+    last.iter().for_each(|&token| vocabulary.decode(token, &mut text));
+    let end = text.utf8_chunks().last().map_or(&[][..], |it| it.invalid());
+    let may_go_on = str::from_utf8(end).is_err_and(|error| error.error_len().is_none());
+    if may_go_on { end.to_vec() } else { Vec::new() }
 }
 
 /// Whether it does not end in U+FFFD, or in bytes that would become that.

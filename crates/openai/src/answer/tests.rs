@@ -7,6 +7,7 @@ use serde_json::Value;
 
 use super::*;
 use crate::DIALECTS;
+use crate::detokenizer::unfinished_character;
 use crate::dialect::Usage;
 
 const MODEL: &str = "a \"quoted\" model";
@@ -193,6 +194,24 @@ fn an_answer_that_is_cut_off_inside_a_character_ends_before_it() {
         let body = Case { pieces, stop, dialect: 1 }.respond(Framing::Whole, 0, 100, 100);
         let body: Value = serde_json::from_str(&body).unwrap();
         assert_eq!(body["choices"][0]["text"], "a\u{fffd}b");
+    }
+}
+
+#[test]
+fn an_answer_finishes_the_character_that_its_prompt_ends_inside() {
+    let prompt = Pieces([&b"\xff"[..], b"a\xf0", b"\x9f"].map(Vec::from).into());
+    let lead = |tokens| unfinished_character(&prompt, &Vec::from_iter((0..tokens).map(TokenId)));
+    assert_eq!(lead(1), b"");
+    for stop in [Vec::new(), vec!["x".to_owned()]] {
+        let pieces = [&b"\xa6"[..], b"\x80!"].map(Vec::from).into();
+        let case = Case { pieces, stop, dialect: 1 };
+        let (mut renderer, mut unread, log) = case.begin(Framing::IdLines, 0);
+        renderer.begin_with(lead(3));
+        let mut bytes = Vec::new();
+        unread.tokens = log.into();
+        renderer.take(&mut unread);
+        renderer.render(100, &mut bytes);
+        assert!(String::from_utf8(bytes).unwrap().contains(r#""🦀!""#));
     }
 }
 

@@ -60,6 +60,8 @@ pub trait Dialect: Sync {
 #[derive(Debug)]
 pub struct Ask {
     pub prompt: Vec<TokenId>,
+    /// The start of a character, if the prompt ends inside one.
+    pub lead: Vec<u8>,
     pub cache_salt: String,
     pub max_tokens: u32,
     pub sampling: Sampling,

@@ -1,0 +1,76 @@
+"""A model that reasons, whose end of a turn has text, and whose text loses its first space."""
+
+import json
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from clients import Json, chat
+from fleet import HTTP, MODEL, PATIENCE_S
+from gateway import Fleet, behind_gateways, engine, plainly
+
+QUESTION = plainly(chat("What is the capital of France?"))
+
+
+def respell(folder: Path) -> None:
+    names = "tokenizer.json", "tokenizer_config.json", "generation_config.json"
+    tokenizer, config, generation = (json.loads((MODEL / it).read_text()) for it in names)
+    vocabulary, added = tokenizer["model"]["vocab"], tokenizer["added_tokens"]
+    for token, text in zip(added[2:], ["<|im_end|>", "<think>", "</think>"], strict=False):
+        vocabulary[text] = vocabulary.pop(token["content"])
+        token |= {"content": text, "special": False}
+    strip = {"type": "Strip", "content": " ", "start": 1, "stop": 0}
+    tokenizer["decoder"] = {"type": "Sequence", "decoders": [tokenizer["decoder"], strip]}
+    config |= {"eos_token": "<|endoftext|>", "pad_token": "<|endoftext|>"}
+    generation |= {"eos_token_id": [0, 2], "pad_token_id": 0}
+    for name, it in zip(names, (tokenizer, config, generation), strict=True):
+        (folder / name).write_text(json.dumps(it))
+    for path in (it for it in MODEL.iterdir() if it.name not in names):
+        (folder / path.name).symlink_to(path)
+
+
+@pytest.fixture(scope="module")
+def fleet(logs: Path, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Fleet]:
+    respell(model := tmp_path_factory.mktemp("model"))
+    engines = [engine(it, logs, it, model=model) for it in ("kv_producer", "kv_consumer")]
+    for vllm in engines:
+        vllm.command += ["--reasoning-parser", "qwen3"]
+    with behind_gateways(engines, 1, "--ttft-objective=1m") as fleet:
+        yield fleet
+
+
+def choice(url: str, route: str, body: Json) -> Json:
+    """On a busy machine, vLLM may be too slow to render a request, and then it is told `busy`."""
+    for _ in range(50):
+        response = HTTP.post(f"{url}/v1/{route}", json=body, timeout=PATIENCE_S)
+        if response.status_code != 429:
+            break
+    assert response.status_code == 200, response.text
+    [first] = response.json()["choices"]
+    return dict(first)
+
+
+def complete(url: str, **fields: object) -> Json:
+    question = QUESTION["messages"][-1]["content"]
+    prompt = f"<|im_start|>user\n{question}<|im_end|>\n<|im_start|>assistant\n"
+    return choice(url, "completions", {"prompt": prompt, "temperature": 0} | fields)
+
+
+def test_the_token_that_ends_an_answer_is_not_in_its_text(fleet: Fleet) -> None:
+    ours, plain = (complete(it) for it in (fleet.gateways[0].api, fleet.engines[1].url))
+    assert (ours["text"], ours["finish_reason"]) == (plain["text"], "stop")
+
+
+def test_a_completion_keeps_to_its_grammar_from_its_first_token(fleet: Fleet) -> None:
+    answer = complete(fleet.gateways[0].api, structured_outputs={"choice": ["yes", "no"]})
+    assert answer["text"] in ("yes", "no")
+
+
+def test_a_parsed_answer_goes_on_from_its_prompt(fleet: Fleet) -> None:
+    begun = {"role": "assistant", "content": "The capital"}
+    body = QUESTION | {"messages": [*QUESTION["messages"], begun]}
+    body |= {"continue_final_message": True, "add_generation_prompt": False}
+    body |= {"chat_template_kwargs": {"enable_thinking": False}}
+    urls = fleet.gateways[0].api, fleet.engines[1].url
+    ours, plain = (choice(it, "chat/completions", body)["message"]["content"] for it in urls)
+    assert ours == plain and ours.startswith(" ")
