@@ -220,3 +220,5 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A grammar that waited for reasoning](a-grammar-that-waited-for-reasoning.md)
 - [A text that was guessed](a-text-that-was-guessed.md)
 - [Values that xgrammar reads otherwise](values-that-xgrammar-reads-otherwise.md)
+- [A resume that asked one worker](a-resume-that-asked-one-worker.md)
+- [A pool that spoke for all](a-pool-that-spoke-for-all.md)

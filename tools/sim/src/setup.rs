@@ -15,6 +15,8 @@ pub(crate) struct Setup {
     pub(crate) decode: usize,
     pub(crate) prefill_pages: u32,
     pub(crate) decode_pages: u32,
+    /// So many decode workers, from the first, have a pool of prefill's size.
+    pub(crate) odd_decodes: usize,
     pub(crate) layout: PageLayout,
     pub(crate) profile: Profile,
     pub(crate) is_elastic: bool,
@@ -60,8 +62,12 @@ impl Setup {
         ProcessId(worker.0 + self.prefill + self.decode)
     }
 
-    pub(crate) fn pages(&self, role: Role) -> u32 {
-        if role == Role::Prefill { self.prefill_pages } else { self.decode_pages }
+    pub(crate) fn pages(&self, worker: ProcessId) -> u32 {
+        if worker.0 < self.gateways + self.prefill + self.odd_decodes {
+            self.prefill_pages
+        } else {
+            self.decode_pages
+        }
     }
 
     pub(crate) fn is_node(&self, process: ProcessId) -> bool {

@@ -75,6 +75,11 @@ impl Router {
         Some(list)
     }
 
+    /// Those that may have that gateway's streams.
+    pub(crate) fn workers_of(&self, gateway: NodeId) -> impl Iterator<Item = WorkerHint> {
+        self.guests.lists.of(gateway).map(|(node, _)| WorkerHint::of(node))
+    }
+
     /// Those that may have that gateway's sampled answers.
     pub(crate) fn decodes_of(&self, gateway: NodeId) -> impl Iterator<Item = WorkerHint> {
         let decodes = self.guests.lists.of(gateway).filter(|(_, it)| it.role == Role::Decode);

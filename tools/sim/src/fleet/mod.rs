@@ -208,6 +208,7 @@ impl Trial<'_> {
             decode,
             prefill_pages: pages,
             decode_pages: if is_squeezed { (20_000.0 * self.load()) as u32 } else { pages },
+            odd_decodes: 0,
             layout: args.page_bytes,
             profile: Profile::Quillmark,
             is_elastic: args.roles.as_deref() != Some("fixed"),

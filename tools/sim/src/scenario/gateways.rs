@@ -64,6 +64,7 @@ impl Dice {
             decode: self.pick([1, 2]),
             prefill_pages: ROOMY_PAGES,
             decode_pages: ROOMY_PAGES,
+            odd_decodes: 0,
             profile: Profile::Quillmark,
             is_elastic: self.one_in(2),
             list: self.pick([ListKind::File, ListKind::Etcd]),

@@ -172,6 +172,7 @@ impl Dice {
             decode: self.pick([1, 2, 3, 4]),
             prefill_pages: decode_pages * self.pick([1, 1, 2, 10]),
             decode_pages,
+            odd_decodes: 0,
             layout: "128".parse().expect("the smallest page"),
             profile: if self.one_in(5) { Profile::Instant } else { Profile::Quillmark },
             is_elastic: false,

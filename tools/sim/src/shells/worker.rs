@@ -53,7 +53,7 @@ impl WorkerShell {
         setup: &Setup,
         network: &mut Network,
     ) -> Self {
-        let pages = setup.pages(settings.role);
+        let pages = setup.pages(me);
         Self {
             machine: Machine::with(settings, pages, true, network.random.random()),
             me,
