@@ -17,6 +17,7 @@ Such a stream has shorter ones preempted for it, first those of tenants over a s
 | Streams preempted | 82 to 528 | 82 to 1,083 | 388 to 1,885 |
 
 The middle column is of a first version, with one such stream for each tenant. Its two long pauses were traced to streams of 1,500 and 1,900 pages, among over 40 tenants with 48,000 pages. Those are over an equal share, and the promise lets them be paused while their pages are needed.
+The third in the last column is of a stream of over 1,300 pages, where a share was about 1,200. Each worker counts the tenants for itself, so one that close to its share comes and goes.
 
 **The tests.** `cargo test -p baton-sim -- half_a_pool two_such_streams`. `long_streams_in_every_pool_keep_nobody_out` checks that hogs gain nothing by it.
 
