@@ -187,6 +187,8 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [The last gateway's cancels](the-last-gateways-cancels.md)
 - [A home that was asked too soon](a-home-that-was-asked-too-soon.md)
 - [A clock that went back](a-clock-that-went-back.md)
+- [Heirs that were lost during a drain](heirs-that-were-lost.md)
+- [A cancel with no keeper](a-cancel-with-no-keeper.md)
 - [A claim with no body](a-claim-with-no-body.md)
 - [An address is not a process](an-address-is-not-a-process.md)
 - [A cancel behind TLS hellos](a-cancel-behind-hellos.md)

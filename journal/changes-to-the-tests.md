@@ -491,3 +491,10 @@ The fault, the request and the demands are the same, and it also demands that bo
 | `a_stream_that_would_wait_for_blocks_is_refused_at_once` | The second tenant asks for 51% of the pool, as a new request and as a lost stream, in place of 23% | It demanded that a tenant under its share be refused, which is [the bug](a-pool-that-was-only-reserved.md) |
 | `test_a_stream_waits_for_as_long_as_one_that_pauses_it_lasts` | Its requests have a token | The worker named only such streams then. A new test has those with none |
 | `test_a_pause_keeps_the_token_that_is_on_its_way` | It calls `schedule`, and not `add_request` | The pause has moved there |
+
+### The last gateway's keepers
+
+| Change | Why |
+|---|---|
+| `a_cancel_outlives_the_last_gateway_though_no_worker_keeps_it` is gone from the model check | That model runs only the protocol between gateways, and the wait for a keeper is above it, so it could never pass. `the_last_gateway_waits_for_a_worker_to_take_its_cancels` and `the_last_gateway_stays_until…` demand the same where the wait is. What is still open has an expected failure in the simulator |
+| `a_worker_keeps_only_so_many_cancels…` also demands that a full worker says so | Stricter |

@@ -17,4 +17,4 @@ An independent check found two bugs in that. A gateway leaves again what it was 
 **The cost.** Three more messages in wire version 9. The last drain, or one of a pair, takes a round trip longer, or up to 2 s beside a frozen worker. A worker holds up to 200,000 records, some 30 MB, and lets it go at the first hello after the minute.
 A gateway that starts beside a silent prefill worker refuses clients' own IDs for up to 3 s, as one with a size of one always did.
 
-**What is left.** Workers keep 100,000 records of each kind, and have no disk either. A gateway that reaches no worker cannot wait for one, or every stop of a whole fleet would take a minute.
+**What is left.** Workers keep 100,000 records of each kind, and have no disk either. The last gateway now [waits until one has its cancels](a-cancel-with-no-keeper.md), and [every drain leaves them there](heirs-that-were-lost.md).

@@ -1,13 +1,13 @@
 //! A drain is not a death: a gateway leaves only once what it remembers is with gateways that stay.
 //!
 //! Each shard goes to the homes that it would have among those that answer. One that is leaving too
-//! says so, and the next takes its place. If none stays, it all goes to the workers. So it does
-//! if there is only one heir, which may be lost after it has answered and before the goodbye.
+//! says so, and the next takes its place. Heirs may be lost after they have answered and before the
+//! goodbye, so the cancels go to the workers too. So do the ended IDs, unless there are two heirs.
 
 use std::collections::BTreeMap;
 
-use baton_protocol::NodeId;
 use baton_protocol::directory::Shards;
+use baton_protocol::{Life, NodeId};
 
 use crate::view::{View, homes_among};
 
@@ -17,6 +17,7 @@ pub(crate) struct Heirs(BTreeMap<NodeId, Heir>);
 /// What has passed on the current link.
 #[derive(Clone, Copy, Default, Hash)]
 struct Heir {
+    life: Life,
     offered: Shards,
     taken: Shards,
     is_leaving: bool,
@@ -47,6 +48,14 @@ impl Heirs {
     pub(crate) fn note_answer(&mut self, node: NodeId, taken: Option<Shards>) {
         if let Some(heir) = self.0.get_mut(&node) {
             (heir.taken, heir.is_leaving) = (taken.unwrap_or_default(), taken.is_none());
+        }
+    }
+
+    /// Another life has nothing of what the last one took, though its link may be half open.
+    pub(crate) fn note_life(&mut self, node: NodeId, life: Life) {
+        let heir = self.0.entry(node).or_default();
+        if heir.life != life {
+            *heir = Heir { life, ..Heir::default() };
         }
     }
 

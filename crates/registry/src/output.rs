@@ -61,11 +61,25 @@ pub enum Event {
         id: LookupId,
         is_cancelled: bool,
     },
-    /// For workers to keep, since no gateway stays.
+    /// All that workers are to keep, since this gateway is leaving.
+    Estate(Vec<Bequest>),
+    /// One more, for the workers that have the rest.
     Bequest(Bequest),
     /// For a gateway that calls this one.
     Reply(CallerId, Reply),
     HangUp(CallerId),
+}
+
+/// How the workers stand with a gateway's [estate](Event::Estate).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Keepers {
+    /// One has yet to answer.
+    Taking,
+    /// One has it all, and is not draining.
+    HaveAll,
+    /// None has, but one is in reach that has not been asked.
+    Unasked,
+    Lacking,
 }
 
 /// What another gateway is being waited for.

@@ -258,6 +258,90 @@ fn nor_a_cancel_that_is_confirmed_while_the_workers_take_the_others() {
     }
 }
 
+/// The first drains and is started again at 9 s. Its cancels' IDs come again after that.
+fn restarting_alone() -> Scenario {
+    Scenario::listed_in(ListKind::File, 1)
+        .streaming(FIRST, 500..510, 1, Some(50))
+        .with(3000..9000, Harm::Drain(FIRST))
+        .clashing(FIRST, 12_000..12_010)
+}
+
+#[test]
+fn the_last_gateway_waits_for_a_worker_to_take_its_cancels() {
+    for harm in [Harm::Kill, Harm::Drain] {
+        let scenario = restarting_alone();
+        let workers = scenario.setup.workers();
+        let scenario = workers.fold(scenario, |it, worker| it.with(2990..6000, harm(worker)));
+        assert_eq!(scenario.fates(10..20), [CANCELLED; 10]);
+    }
+}
+
+#[test]
+fn a_draining_worker_waits_for_a_gateway_to_take_the_cancels_that_it_keeps() {
+    let scenario = restarting_alone();
+    let workers = scenario.setup.workers();
+    let scenario = workers.fold(scenario, |it, worker| it.with(4000..10_000, Harm::Drain(worker)));
+    assert_eq!(scenario.fates(10..20), [CANCELLED; 10]);
+}
+
+/// A record says how long it has left, and not how long it has been on its way.
+#[test]
+fn a_cancel_that_waits_at_a_frozen_worker_ends_within_a_minute_of_the_thaw() {
+    let scenario = Scenario::listed_in(ListKind::File, 1);
+    let worker = scenario.setup.workers().next().unwrap();
+    let scenario = scenario
+        .streaming(FIRST, 500..501, 1, Some(50))
+        .with(2990..30_000, Harm::Freeze(worker))
+        .with(3000..35_000, Harm::Drain(FIRST))
+        .clashing(FIRST, 60_000..60_001)
+        .clashing(FIRST, 90_000..90_001);
+    assert_eq!(scenario.fates(1..3), [CANCELLED, Fate::Complete]);
+}
+
+/// The second leaves at 2 s. All the others lose power for so long, at each moment of its handover.
+fn loses_no_cancel_with_its_heirs(scenario: impl Fn() -> Scenario, lost_for_ms: u64) {
+    for lost_at_ms in 2000..2045 {
+        let scenario = scenario().with(2000..5000, Harm::ScaleIn(SECOND)).duplicated_after(8000);
+        let heirs = (0..scenario.setup.gateways).map(ProcessId).filter(|&it| it != SECOND);
+        let lose =
+            |it: Scenario, heir| it.with(lost_at_ms..lost_at_ms + lost_for_ms, Harm::Lose(heir));
+        let problems = heirs.fold(scenario, lose).run(false).problems;
+        assert!(problems.is_empty(), "lost at {lost_at_ms} ms: {problems:?}");
+    }
+}
+
+#[test]
+fn a_cancel_outlives_heirs_that_are_lost_together() {
+    for count in [3, 4] {
+        let scenario = || Scenario::listed_in(ListKind::Etcd, count);
+        loses_no_cancel_with_its_heirs(
+            || scenario().streaming(SECOND, 1000..1001, 1, Some(100)),
+            1000,
+        );
+    }
+}
+
+/// The workers have the first cancel already when the heir confirms some of the others.
+#[test]
+fn a_cancel_outlives_an_heir_that_confirms_it_during_the_handover() {
+    let scenario =
+        || {
+            Scenario::listed_in(ListKind::Etcd, 2)
+                .streaming(SECOND, 500..501, 1, Some(100))
+                .streaming(SECOND, 600..640, 1, Some(1400))
+        };
+    loses_no_cancel_with_its_heirs(scenario, 1000);
+}
+
+/// It has met the workers again before they have the cancel, and its old link is half open.
+#[test]
+fn a_cancel_outlives_an_heir_that_is_back_before_the_goodbye() {
+    for list in LISTS {
+        let scenario = || Scenario::listed_in(list, 2).streaming(SECOND, 1000..1001, 1, Some(100));
+        loses_no_cancel_with_its_heirs(scenario, 5);
+    }
+}
+
 /// In one of these milliseconds the heir has just answered, and the goodbye has yet to be said.
 #[test]
 fn a_cancel_outlives_an_only_heir_that_is_lost_just_before_the_goodbye() {
@@ -558,6 +642,17 @@ fn a_gateway_that_starts_while_no_prefill_node_lives_serves_and_confirms_cancels
 
 mod known_issues {
     use super::*;
+
+    /// What the next gateway sees is a new fleet.
+    #[test]
+    #[should_panic(expected = "a cancel died with the workers that kept it")]
+    fn a_cancel_outlives_the_last_gateway_and_every_worker_that_kept_it() {
+        let scenario = restarting_alone();
+        let workers = scenario.setup.workers();
+        let scenario = workers.fold(scenario, |it, worker| it.with(4000..6000, Harm::Kill(worker)));
+        let fates = scenario.fates(10..20);
+        assert_eq!(fates, [CANCELLED; 10], "a cancel died with the workers that kept it");
+    }
 
     /// No list can tell it that it is alone, so it waits to hear who else calls the workers.
     #[test]

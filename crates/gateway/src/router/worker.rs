@@ -6,6 +6,7 @@ use std::time::Duration;
 use baton_protocol::{ItlObjective, Load, Priority, Refusal, WorkerInfo};
 
 use super::health::{Health, Unhealthy};
+use super::keepers::Keeping;
 use super::window::Window;
 
 /// How long a refusal is taken to hold for others like it.
@@ -48,8 +49,7 @@ pub(super) struct Worker {
     pub(super) kept_until: Duration,
     /// A prefill node has said who else calls it.
     pub(super) has_introduced: bool,
-    /// Sent on the current link, and not yet kept.
-    pub(super) bequests: usize,
+    pub(super) keeping: Keeping,
 }
 
 /// Its last report, and what we have sent it or been refused since.

@@ -349,17 +349,6 @@ mod known_issues {
         assert_eq!(plot.broken, None, "a cancel missed a gateway that the list had lost");
     }
 
-    /// This world has no workers.
-    #[test]
-    #[should_panic(expected = "a cancel was lost with the last gateway to drain")]
-    fn a_cancel_outlives_the_last_gateway_though_no_worker_keeps_it() {
-        let (mut plot, [holder, canceller]) = Plot::new("Hc", None);
-        plot.play(&[Move::Cancel, Move::Join(holder), Move::Drain(canceller)]);
-        plot.play(&[Move::ReadList(holder), Move::Claim(holder)]);
-        let is_served = plot.world.ledger.claim(holder) == ClaimState::Granted;
-        assert!(!is_served, "a cancel was lost with the last gateway to drain");
-    }
-
     #[test]
     #[should_panic(expected = "a refused claim kept another body out")]
     fn a_claim_that_is_refused_as_its_gateway_is_cut_off_leaves_its_id_unknown() {
