@@ -15,14 +15,10 @@
 No node has a disk, so a cancel lasts only in a running process.
 
 **The keepers can die**, or be out of the next gateway's reach. That gateway then sees just what the first of a new fleet sees, and must serve. More keepers make it rarer, and cannot end it.
-Only the last gateway itself could, by always staying until its cancels expire. ATTEMPT
-A lone gateway would then serve nothing for a minute whenever it was restarted after a cancel, with no fault at all, though a node must exit when it is idle. So that was undone.
+Only the last gateway itself could, by always staying until its cancels expire. We tried that, and in the simulator the cancels then outlived the workers.
+But a lone gateway then serves nothing for a minute whenever it is restarted after a cancel, and outstays a shorter `--drain-timeout`, with no fault at all. The loss that it prevents needs three workers to fail within that minute. So it was undone.
 
 **A gateway with no heir in reach outstays `--drain-timeout`.** Take one that reaches no node, and is the last to know of a cancel. If it exits and is started again, the fleet is in the same state as if there had been no cancel, and serves the ID.
 Workers in reach change nothing, since the silent gateway may be serving with others. So either it stays or the cancel is lost, and a late exit is the lesser harm.
-
-**A cancel can outlast its minute**, which was found by reading. A record says how long it has left, and not how long it has been on its way, so one that waits at a frozen worker ends up to 61 s after the thaw.
-That breaks no promise: the contract says for how long an ID is never served, and sets no time after which it must be. The error names a cancel that was made, and says to use a new ID. A common clock would end it, and would lose cancels if it were wrong.
-`a_cancel_that_waits_at_a_frozen_worker…` holds it to that bound.
 
 **A lone gateway refuses cancels until a worker has answered it.** Until then it sees the same as one of a pair whose list was wiped, with a size of one, while the other has the stream. A 200 would be false there, so it gives the error.

@@ -17,3 +17,10 @@ Frames could instead bear their sender's clock, which would make every record ex
 **The cost.** When all gateways are paused together, they dial each other again.
 
 **What is left.** After a short fault, one home may keep an ID or a cancel for up to 68 s. [The API](../docs/api.md#retries) says to wait 70 s before an ID is used for another request.
+
+## At the workers
+
+**Found by** reading. The same held for what a draining gateway leaves with a frozen worker, and for a worker's answer to a gateway that froze just after its hello. The simulator showed an ID refused 70 s after its cancel.
+
+For 2 s after a pause, a worker keeps nothing that comes on its old links, and says so. A gateway hangs up on a worker whose records come over 7 s after the dial, and gets them afresh on the next link.
+The tests are `cargo test -p baton-sim waits_at_a_frozen`. An idle worker cannot tell its own pause from that of every gateway, so a last gateway that drains just as it thaws stays until its cancels expire.

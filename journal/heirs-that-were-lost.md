@@ -12,7 +12,7 @@ The gateway that drained knew of the cancel and outlived the others, so the cont
 **The fix.** Every drain leaves its cancels with three workers as well as with its heirs. Each cancel that it hears of after that follows them, whoever sends it. After 5 s of waiting only for workers it answers no more of them, or they could put off its goodbye for ever.
 An heir's answer is void once any node names another life of it. None of 20,000 such worlds now fails.
 
-That caused a bug of its own, which its author found by measuring. After 96,000 cancels, three workers each sent them all to the restarted gateway, whose own cancels then took up to 240 ms. It now takes in one full frame at each tick, and grants no client's ID until it has the last.
+That caused a bug of its own, which its author found by measuring. After 96,000 cancels, three workers each sent them all to the restarted gateway, whose own cancels then took up to 240 ms. It now takes in one full frame at each tick, and grants no client's ID until it has the last. The slowest then took 27 to 60 ms in three runs, beside a control of 8 to 16.
 
 **The tests.** `cargo test -p baton-sim -- heirs_that_are_lost an_heir_that`, and `cargo test -p baton-registry a_frame_at_each_tick`.
 

@@ -276,17 +276,21 @@ fn the_last_gateway_waits_for_a_worker_to_take_its_cancels() {
     }
 }
 
+/// The next gateway starts once they no longer need their logs.
 #[test]
 fn a_draining_worker_waits_for_a_gateway_to_take_the_cancels_that_it_keeps() {
-    let scenario = restarting_alone();
+    let scenario = Scenario::listed_in(ListKind::File, 1)
+        .streaming(FIRST, 500..510, 1, Some(50))
+        .with(3000..40_000, Harm::Drain(FIRST))
+        .clashing(FIRST, 47_000..47_010);
     let workers = scenario.setup.workers();
-    let scenario = workers.fold(scenario, |it, worker| it.with(4000..10_000, Harm::Drain(worker)));
+    let scenario = workers.fold(scenario, |it, worker| it.with(4000..45_000, Harm::Drain(worker)));
     assert_eq!(scenario.fates(10..20), [CANCELLED; 10]);
 }
 
-/// A record says how long it has left, and not how long it has been on its way.
+/// A record says how long it has left, and not how long it has waited in a socket.
 #[test]
-fn a_cancel_that_waits_at_a_frozen_worker_ends_within_a_minute_of_the_thaw() {
+fn a_cancel_that_waits_at_a_frozen_worker_ends_with_its_minute() {
     let scenario = Scenario::listed_in(ListKind::File, 1);
     let worker = scenario.setup.workers().next().unwrap();
     let scenario = scenario
@@ -294,8 +298,26 @@ fn a_cancel_that_waits_at_a_frozen_worker_ends_within_a_minute_of_the_thaw() {
         .with(2990..30_000, Harm::Freeze(worker))
         .with(3000..35_000, Harm::Drain(FIRST))
         .clashing(FIRST, 60_000..60_001)
-        .clashing(FIRST, 90_000..90_001);
+        .clashing(FIRST, 70_000..70_001);
     assert_eq!(scenario.fates(1..3), [CANCELLED, Fate::Complete]);
+}
+
+/// In one of these moments it has greeted the workers, and has yet to read their answers.
+#[test]
+fn so_does_one_that_waits_at_a_frozen_gateway() {
+    for frozen_at_ms in (9025..9400).step_by(25) {
+        let scenario = Scenario::listed_in(ListKind::File, 1);
+        let machines = scenario.setup.workers().collect();
+        let speed = Speed { bytes_per_s: 2_000_000, delay: Duration::from_millis(50) };
+        let scenario = scenario
+            .streaming(FIRST, 500..501, 1, Some(50))
+            .with(3000..9000, Harm::Drain(FIRST))
+            .with(8000..10_000, Harm::SlowLink { machines, speed })
+            .with(frozen_at_ms..40_000, Harm::Freeze(FIRST))
+            .clashing(FIRST, 60_000..60_001)
+            .clashing(FIRST, 70_000..70_001);
+        assert_eq!(scenario.fates(1..3), [CANCELLED, Fate::Complete], "at {frozen_at_ms} ms");
+    }
 }
 
 /// The second leaves at 2 s. All the others lose power for so long, at each moment of its handover.
@@ -336,9 +358,12 @@ fn a_cancel_outlives_an_heir_that_confirms_it_during_the_handover() {
 /// It has met the workers again before they have the cancel, and its old link is half open.
 #[test]
 fn a_cancel_outlives_an_heir_that_is_back_before_the_goodbye() {
-    for list in LISTS {
-        let scenario = || Scenario::listed_in(list, 2).streaming(SECOND, 1000..1001, 1, Some(100));
-        loses_no_cancel_with_its_heirs(scenario, 5);
+    for seed in 0..8 {
+        let scenario = || Scenario {
+            seed,
+            ..Scenario::listed_in(ListKind::File, 2).streaming(SECOND, 1000..1001, 1, Some(100))
+        };
+        loses_no_cancel_with_its_heirs(scenario, 1 + seed);
     }
 }
 

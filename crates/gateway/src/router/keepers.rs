@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_protocol::directory::Bequest;
 use baton_protocol::{Call, Role};
-use baton_registry::Keepers;
+use baton_registry::{Keepers, LATENESS_MAX};
 
 use super::Router;
 use crate::LinkId;
@@ -19,13 +19,13 @@ pub(super) enum Keeping {
     Unasked,
     /// It has been sent everything, and has so many bequests yet to answer.
     Owes(usize),
-    Full,
+    Refused,
 }
 
 impl Keeping {
-    pub(super) fn note_answer(&mut self, is_full: bool) {
+    pub(super) fn note_answer(&mut self, has_all: bool) {
         if let Self::Owes(answers) = *self {
-            *self = if is_full { Self::Full } else { Self::Owes(answers.saturating_sub(1)) };
+            *self = if has_all { Self::Owes(answers.saturating_sub(1)) } else { Self::Refused };
         }
     }
 }
@@ -59,6 +59,11 @@ impl Router {
             }
         }
         keepers.into_iter().for_each(|it| self.links.ask(now, it, Call::Bequest(bequest.clone())));
+    }
+
+    /// A worker passes on what it keeps as soon as it is greeted. Later, that has waited in a socket.
+    pub(crate) fn is_bequest_late(&self, now: Duration, link: LinkId) -> bool {
+        self.links.get(link.node).is_some_and(|it| now > it.dialled_at + LATENESS_MAX)
     }
 
     /// One that is draining may be about to exit, whatever it answers.
