@@ -224,3 +224,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Values that xgrammar reads otherwise](values-that-xgrammar-reads-otherwise.md)
 - [A resume that asked one worker](a-resume-that-asked-one-worker.md)
 - [A pool that spoke for all](a-pool-that-spoke-for-all.md)
+- [A renderer that was stopping](a-renderer-that-was-stopping.md)

@@ -50,7 +50,7 @@ async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -
                 raise Unfit("it names a special token, which an answer's text leaves out")
         if (tools := request.get(field := "tools")) and _converts_tools(renderer.parser):
             await trials.run(tenant, _as_converted(tools))
-        answer = await _call(app, scope, body, receive)
+        answer = await call(app, scope, body, receive)
         if answer.status_code == 200 and b'"structured_outputs":{' in (text := bytes(answer.body)):
             rendered = json.loads(text)
             for it in rendered if isinstance(rendered, list) else [rendered]:
@@ -70,7 +70,7 @@ async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -
     return answer
 
 
-async def _call(app: ASGIApp, scope: Scope, body: bytes, receive: Receive) -> Response:
+async def call(app: ASGIApp, scope: Scope, body: bytes, receive: Receive) -> Response:
     unread: list[Message] = [{"type": "http.request", "body": body}]
     sent: list[Message] = []
 

@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 from types import SimpleNamespace
@@ -24,7 +25,7 @@ from xgrammar import TokenizerInfo
 
 from baton_kv.grammars import special_ids
 from baton_kv.renders import render
-from baton_kv.routes import _check_texts, _model
+from baton_kv.routes import _check_texts, _model, serve_gateway
 
 TREE = {"type": "object", "properties": {"left": {"$ref": "#"}}}
 NODE = {"type": "object", "properties": {"left": {"$ref": "#/$defs/node"}}}
@@ -134,3 +135,21 @@ def test_a_tokenizer_whose_texts_xgrammar_does_not_know_is_refused() -> None:
     vocabulary = TokenizerInfo.from_huggingface(tokenizer).decoded_vocab
     with pytest.raises(ValueError, match="cannot serve this tokenizer"):
         _check_texts(tokenizer, vocabulary, special_ids(tokenizer))
+
+
+@pytest.mark.parametrize("path", ["", "/render", "/derender"])
+def test_a_vllm_that_is_stopping_says_so(trier: Trier, path: str) -> None:
+    state = mock.Mock()
+    state.online_renderer.renderer._executor = threads = ThreadPoolExecutor(1)
+
+    async def app(scope: Scope, receive: Receive, send: Send) -> None:
+        await JSONResponse(threads.submit(int).result())(scope, receive, send)
+
+    async def receive() -> Message:
+        return {"type": "http.request", "body": b"{}"}
+
+    scope = {"type": "http", "path": path, "query_string": b"", "app": SimpleNamespace(state=state)}
+    for status in (200, 503):
+        answer = serve_gateway(app, trier.trials, scope, receive)
+        assert trier.loop.run_until_complete(answer).status_code == status
+        threads.shutdown()

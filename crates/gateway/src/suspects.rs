@@ -36,7 +36,7 @@ impl Suspects {
     }
 
     /// An engine has answered it to its end. False if it was no suspect.
-    pub(crate) fn clear(&mut self, tenant: Tenant, body: BodyDigest) -> bool {
+    pub fn clear(&mut self, tenant: Tenant, body: BodyDigest) -> bool {
         self.0.remove(&(tenant, body)).is_some()
     }
 
