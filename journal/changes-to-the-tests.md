@@ -498,3 +498,31 @@ The fault, the request and the demands are the same, and it also demands that bo
 |---|---|
 | `a_cancel_outlives_the_last_gateway_though_no_worker_keeps_it` is gone from the model check | That model runs only the protocol between gateways, and the wait for a keeper is above it, so it could never pass. `the_last_gateway_waits_for_a_worker_to_take_its_cancels` and `the_last_gateway_stays_until…` demand the same where the wait is. What is still open has an expected failure in the simulator |
 | `a_worker_keeps_only_so_many_cancels…` also demands that a full worker says so | Stricter |
+
+### Verdicts on those
+
+An independent check read every change to an existing test from 2a5fd2f to 910af61, against the contract.
+
+| Change | Was the old test wrong, and is the new one as strict? |
+|---|---|
+| A reader at a frozen gateway | Yes. It is looser, and right: the promises bind a running gateway. The stream must still have had no token and no calm moment for a minute |
+| A drained gateway's ID, and a lost retirement | They were too lenient, and are stricter. A drain with no heir or worker now loses its IDs at its goodbye, and not its exit, as [it does its cancels](#a-goodbye-and-an-exit) |
+| `an_id_outlives_an_only_heir_too` | Yes: it asserted the bug. But the faults are only alike: the new one has etcd, and asks 9 s after the heir is back, and not 70 ms. The old script was run once, and gives `conflict` |
+| A busy gateway | Yes, and yes. A thread that a hypervisor holds up is not idle. Time asleep or waiting for a core still does not count, and it judges no promise |
+| Twice the seeds | Yes: it failed one block of four on unchanged code. The promise is judged on twice as many, with as many broken seals. But it would be slower to notice flips that hit less, and the fall from 110 to 86 in 400 seeds is not explained |
+| `expect_one_answer_whatever_fails` stops asking afresh once its hook has changed a gateway's life | It is the rule that its own restarts have. No earlier test's hook does that, so their seeds play as before |
+| The sampling fleet's nodes restart in place, and `…workers_were_replaced_while_they_ran` uses `swap` | Yes: two live processes cannot have one seat. It has the old order of events, in three fleets. No passing test became an expected failure or had its faults changed. The three new expected failures are [that fix's cost](a-name-is-no-proof.md) |
+| The model check's clock that goes back | Yes. 9092a9f changed the plot's fault, and ba3cf23 put it back, so it is the old plot with no mark. The walks only add |
+| The last gateway's keepers | Yes: that model has no wait for a keeper. The new tests demand the wait, and what is left is an expected failure |
+| Lives by blocks, a fleet that is never ready, and a refusal that was the bug | Yes, and yes. Each is as exact as it was, and the cases that moved have tests of their own |
+| `test_a_string_keeps_to_its_format` forbids a quoted mailbox, which it had demanded | No: that address is valid. Every wrong string is still forbidden, with more. That a right one can no longer be written is [a stated cost](formats-that-were-half-obeyed.md) |
+| The other expected failures that lost their marks, and the setups that became functions | Yes: the same faults and demands, or more |
+| Earlier: `busy` for a cancelled ID, and each intruder's spoilt frames (fd9c4cf) | Stricter, both. The old excuse was wider than the contract |
+| Earlier: `leave_40_mib_of_logs` (98eb170) | Yes: the same lines, in the same order. The expected failure beside it is now a passing test of a whole fleet, under its name |
+
+It also read two claims that a check of the promises was itself wrong.
+
+| Claim | Verdict |
+|---|---|
+| [The cancel of 443 ms](a-late-cancel-in-the-first-second.md) | Upheld, as most likely. The client does copy the body for each frame, on the thread that times cancels, and its control starts late. The runs tell the two apart. That one record is lost, so it is not proved |
+| [F3 in pools of 500 pages](a-throttle-that-kept-itself-going.md) | **Upheld only in part.** The check takes every refusal for needless, whatever room there is, and its later clients send no prompt near 145 pages, so those are left from the overload. But 2 of the 19 that were traced are not explained, and an average does not show that the one of 192 pages had no room. Nor is 76 to 86% an overload by itself. F3 is unproven there |
