@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
@@ -35,21 +35,21 @@ struct Proxy {
 
 impl Proxy {
     /// nginx or HAProxy, by what `config` is written for, once it passes requests on.
-    fn start(config: &str, gateways: [Gateway; 2]) -> Self {
+    fn start<const GATEWAYS: usize>(config: &str, gateways: [Gateway; GATEWAYS]) -> Self {
         let (files, address) =
             (tempfile::tempdir().unwrap(), SocketAddr::from((own_loopback(), 8080)));
         let (path, directory) = (files.path().join("config"), files.path().display());
         let temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
             .map(|kind| format!("{kind}_temp_path {directory};"));
-        let config = config
-            .replace("127.0.0.1:8000", &gateways[0].address.to_string())
-            .replace("127.0.0.1:8001", &gateways[1].address.to_string())
+        let config = listing(config, &gateways)
             .replace("listen 8080", &format!("listen {address}"))
             .replace("bind :8080", &format!("bind {address}"))
             .replace("127.0.0.1:8079", &format!("{}:8079", address.ip()))
             // So that it needs neither root, nor more files than a laptop allows.
             .replace("maxconn 8000", "maxconn 220")
             .replace("maxconn 7900", "maxconn 200")
+            .replace("gt 7000", "gt 150")
+            .replace("gt 5000", "gt 120")
             .replace("gt 2000", "gt 100")
             .replace("http {", &format!("http {{ {}", temporary.concat()));
         fs::write(&path, &config).unwrap();
@@ -73,6 +73,20 @@ impl Proxy {
     fn before(fleet: &Fleet, config: &str) -> Self {
         Self::start(config, [gateway(fleet, 0), gateway(fleet, 1)])
     }
+}
+
+/// The line for the first gateway becomes one for each.
+fn listing(config: &str, gateways: &[Gateway]) -> String {
+    let mut listing = String::new();
+    for line in config.split_inclusive('\n').filter(|line| !line.contains("127.0.0.1:8001")) {
+        let is_entry = line.trim_start().starts_with("server ") && line.contains("127.0.0.1:8000");
+        let copies = if is_entry && !line.contains('{') { gateways.len() } else { 1 };
+        for (index, gateway) in gateways[..copies].iter().enumerate() {
+            let line = line.replace("127.0.0.1:8000", &gateway.address.to_string());
+            listing += &line.replace("gateway-0", &format!("gateway-{index}"));
+        }
+    }
+    listing
 }
 
 /// Both files, or none if a proxy is missing.
@@ -300,6 +314,104 @@ fn many_addresses_that_fill_haproxy_end_no_stream() {
 }
 
 #[test]
+fn clients_that_keep_their_connections_leave_haproxy_room_for_others() {
+    if let [_, haproxy] = &shipped()[..] {
+        let fleet = two_gateways();
+        let proxy = Proxy::before(&fleet, &haproxy.replace("gt 2000", "gt 9999"));
+        let _idle = Vec::from_iter((0..300).map(|_| {
+            let mut client = stranger(&proxy, b"GET /health HTTP/1.1\r\nHost: x\r\n\r\n");
+            assert_eq!(status_of(&mut client), Some(200));
+            client
+        }));
+        proxy.api.assert_answers(&Chat::new(1, 1));
+    }
+}
+
+#[test]
+fn open_requests_leave_haproxy_room_for_cancels() {
+    if let [_, haproxy] = &shipped()[..] {
+        let fleet = two_gateways();
+        let proxy = Proxy::before(&fleet, &haproxy.replace("gt 2000", "gt 9999"));
+        let (chat, other) = (Chat::new(1, ENDLESS), Chat::new(1, ENDLESS));
+        let stream = proxy.api.open(&chat);
+        let body = r#"{"prompt": "a", "max_tokens": 10000, "ignore_eos": true, "stream": true}"#;
+        let request = head("/v1/completions", "", body.len()) + body;
+        let _streams = Vec::from_iter((0..300).map(|_| {
+            let mut client = stranger(&proxy, request.as_bytes());
+            assert!(matches!(status_of(&mut client), Some(200 | 429)), "no answer, and no `busy`");
+            client
+        }));
+        assert_eq!(proxy.api.ask(&other).ending, "busy");
+        wait_until("the cancel to be confirmed", || proxy.api.cancel(&chat) == 200);
+        chat.assert_cut_short(&stream.answer(), "cancelled");
+    }
+}
+
+/// `None` if a reply has not begun within 5 s.
+fn status_of(client: &mut TcpStream) -> Option<u16> {
+    let mut start = [0; "HTTP/1.1 200".len()];
+    client.set_read_timeout(Some(Duration::from_secs(5))).unwrap();
+    client.read_exact(&mut start).ok()?;
+    String::from_utf8_lossy(&start).split_once(' ')?.1.parse().ok()
+}
+
+#[test]
+fn no_cancel_goes_to_a_gateway_that_has_never_read_its_list() {
+    for config in shipped() {
+        let fleet = start("--decode 1");
+        let stray = Lone::start(&format!("gateway --etcd http://{}:2479", own_loopback()));
+        let proxy = Proxy::start(&config, [stray.api(), gateway(&fleet, 0)]);
+        // Long enough for a few checks.
+        thread::sleep(Duration::from_secs(2));
+        for chat in [(); 8].map(|()| Chat::new(1, ENDLESS)) {
+            let stream = gateway(&fleet, 0).open(&chat);
+            assert_eq!(proxy.api.cancel(&chat), 200, "behind\n{config}");
+            chat.assert_cut_short(&stream.answer(), "cancelled");
+        }
+    }
+}
+
+/// With so many, a proxy that tries them in turn runs out of tries.
+#[test]
+fn a_cancel_goes_round_many_gateways_that_freeze_together() {
+    for config in shipped() {
+        let (fleet, others) = (start("--decode 1"), start("--decode 1"));
+        let mut gateways = [gateway(&others, 0); 9];
+        gateways[8] = gateway(&fleet, 0);
+        let proxy = Proxy::start(&config, gateways);
+        let chats = [(); 8].map(|()| Chat::new(1, ENDLESS));
+        let streams = chats.each_ref().map(|chat| gateway(&fleet, 0).open(chat));
+        signal(others.node("gateway-0").unwrap().pid, Signal::STOP).unwrap();
+        for (chat, stream) in chats.iter().zip(streams) {
+            assert_eq!(proxy.api.cancel(chat), 200, "behind\n{config}");
+            chat.assert_cut_short(&stream.answer(), "cancelled");
+        }
+    }
+}
+
+/// Linux drops a handshake for a port whose queue is full, so it is like a machine with no power.
+#[test]
+fn a_silent_machine_does_not_start_a_deadline_again() {
+    for config in shipped() {
+        let fleet = start("--decode 1");
+        let silent = TcpListener::bind((own_loopback(), 0)).unwrap();
+        rustix::net::listen(&silent, 0).unwrap();
+        let address = silent.local_addr().unwrap();
+        let _queued = TcpStream::connect(address).unwrap();
+        // HAProxy has yet to notice.
+        let trusting = config.replace("timeout check 2s", "timeout check 1h");
+        let live = gateway(&fleet, 0);
+        let proxy = Proxy::start(&trusting, [Gateway { address, ..live }, live]);
+        for _ in 0..6 {
+            let (chat, began) = (Chat::new(1, ENDLESS).without(ID), Instant::now());
+            let ending = proxy.api.ask(&chat.header("x-request-timeout-ms", "300")).ending;
+            let took = began.elapsed();
+            assert!(ending == "timeout" && took < Duration::from_secs(1), "{ending} in {took:?}");
+        }
+    }
+}
+
+#[test]
 fn a_cancel_reaches_its_stream_while_every_gateway_fails_its_health_check() {
     for config in shipped() {
         let fleet = two_gateways();
@@ -394,6 +506,20 @@ fn haproxy_ends_what_a_frozen_gateway_has() {
 
 mod known_issues {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "a cancel waits for room")]
+    fn many_addresses_that_send_nothing_leave_haproxy_room_for_cancels() {
+        let [_, haproxy] = &shipped()[..] else {
+            panic!("skipped, so whether a cancel waits for room is not known")
+        };
+        let fleet = two_gateways();
+        let patient = haproxy.replace(" 10s", " 1h").replace("gt 2000", "gt 9999");
+        let proxy = Proxy::before(&fleet, &patient);
+        let _silent = Vec::from_iter((0..250).map(|_| stranger(&proxy, b"")));
+        let mut cancel = stranger(&proxy, head("/v1/requests/x/cancel", "", 0).as_bytes());
+        assert!(status_of(&mut cancel).is_some(), "a cancel waits for room");
+    }
 
     #[test]
     #[should_panic(expected = "a client still waits at a frozen gateway")]

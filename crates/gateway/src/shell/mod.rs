@@ -90,6 +90,12 @@ impl GatewayShell {
     pub fn report_also(&mut self, metrics: impl Fn(&mut Metrics) + Send + 'static) {
         self.other_metrics = Box::new(metrics);
     }
+
+    /// Whether a cancel could end anything from here. That needs no workers, and outlasts `/health`.
+    fn takes_cancels(&self) -> bool {
+        let is_in_fleet = self.has_been_ready || self.gateway.joining().is_none();
+        is_in_fleet && !self.is_name_in_doubt && !self.gateway.has_left()
+    }
 }
 
 impl Shell for GatewayShell {
