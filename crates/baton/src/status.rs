@@ -36,13 +36,13 @@ pub struct Args {
 pub fn run(args: Args) -> Result<ExitCode> {
     let mut has_no_gateway = false;
     let contacts: Vec<Contact> = if !args.admin.is_empty() {
-        let contact = |admin: String| Contact { name: admin.clone(), role: None, admin };
+        let contact = |admin: String| Contact { name: None, role: None, admin };
         args.admin.into_iter().map(contact).collect()
     } else if let (None, Some(etcd)) = (&args.state_dir, args.etcd.checked()?) {
         let records = listed_in(etcd)?;
         has_no_gateway = records.iter().all(|it| it.member.role != Role::Gateway);
         let contact = |Record { member, admin, .. }| Contact {
-            name: member.name.to_string(),
+            name: Some(member.name.to_string()),
             role: None,
             admin,
         };

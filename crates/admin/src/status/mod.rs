@@ -5,7 +5,7 @@ mod print;
 
 use std::{cmp::Reverse, collections::BTreeMap, fmt, thread};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -151,14 +151,15 @@ struct Answer {
 
 /// Whom to ask. A node that answers shows its role anyway.
 pub struct Contact {
-    pub name: String,
+    /// If it is known, an answer under another name does not count.
+    pub name: Option<String>,
     pub role: Option<Role>,
     pub admin: String,
 }
 
 impl From<Node> for Contact {
     fn from(node: Node) -> Self {
-        Self { name: node.name, role: Some(node.role), admin: node.admin }
+        Self { name: Some(node.name), role: Some(node.role), admin: node.admin }
     }
 }
 
@@ -267,6 +268,8 @@ impl Contact {
     fn ask(&self) -> Result<Answer> {
         let status: StatusBody =
             serde_json::from_str(&call_admin(&self.admin, "GET /status", "")?)?;
+        let is_it = self.name.as_ref().is_none_or(|name| *name == status.name);
+        ensure!(is_it, "{} answers at its admin port", status.name);
         let metrics = Metrics::parse(&call_admin(&self.admin, "GET /metrics", "")?);
         let node = NodeStatus {
             name: status.name,
@@ -303,7 +306,8 @@ impl Contact {
     }
 
     fn down(&self, error: &anyhow::Error) -> Answer {
-        let (name, reason) = (self.name.clone(), Some(error.to_string()));
+        let name = self.name.as_ref().unwrap_or(&self.admin).clone();
+        let reason = Some(error.to_string());
         let node = NodeStatus { name, stage: self.role, reason, ..NodeStatus::default() };
         Answer { node, ..Answer::default() }
     }

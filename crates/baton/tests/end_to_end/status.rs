@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use baton_lab::fleet::{NicFaultKind, Signal, signal};
 
 use crate::support::{
-    BATON, Chat, ENDLESS, Etcd, Lone, PATIENCE, gateway, heal, inject, output, start, wait_for,
-    wait_for_delayed_writes, wait_until,
+    BATON, Chat, ENDLESS, Etcd, Lone, PATIENCE, gateway, heal, inject, output, own_loopback, start,
+    wait_for, wait_for_delayed_writes, wait_until,
 };
 
 /// Runs it until it says `phrase`, and returns whether it then succeeded.
@@ -130,5 +130,20 @@ fn status_fails_for_a_fleet_with_no_gateway() {
     assert!(!wait_to_be_told(
         &Vec::from_iter(access.split_whitespace()),
         "TROUBLE: the fleet has no gateway"
+    ));
+}
+
+#[test]
+fn a_node_is_down_though_another_answers_at_its_admin_port() {
+    let [etcd] = Etcd::cluster();
+    let admin = format!("--admin {}:7001", own_loopback());
+    let lost = Lone::start(&format!("gateway --name lost {admin} {}", etcd.flags()));
+    etcd.wait_for_members(1);
+    drop(lost);
+    let _other = Lone::start(&format!("decode --name other {admin}"));
+    let access = etcd.access();
+    assert!(!wait_to_be_told(
+        &Vec::from_iter(access.split_whitespace()),
+        "lost is down: other answers at its admin port"
     ));
 }
