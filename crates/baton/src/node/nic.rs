@@ -12,8 +12,6 @@ use super::log;
 use super::process::run;
 
 pub fn nic() -> Result<()> {
-    // The kernel would name it after the link that it was started through.
-    rustix::thread::set_name(c"baton")?;
     let format = env::var("BATON_LOG_FORMAT").ok();
     let format = format.and_then(|format| log::Format::from_str(&format, false).ok());
     log::start(&env::var("BATON_NAME").unwrap_or_default(), format.unwrap_or_default());

@@ -137,7 +137,9 @@ impl Supervisor {
     }
 
     fn spawn(&self) -> io::Result<Child> {
-        Command::new(self.command.get_program())
+        // Its file may have been replaced by another release.
+        Command::new("/proc/self/exe")
+            .arg0(self.command.get_program())
             // Before the rest, which may end with flags for another program.
             .args(self.command.get_args().take(1))
             .args(self.addresses.flags())

@@ -66,6 +66,19 @@ fn a_node_that_dies_comes_back_at_the_same_addresses() {
 }
 
 #[test]
+fn a_node_comes_back_as_the_same_program_though_its_file_was_replaced() {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let program = directory.path().join("baton");
+    fs::hard_link(BATON, &program).unwrap();
+    let fleet = Fleet::start(&program, ["--decode", "1"]).unwrap();
+    fs::remove_file(&program).unwrap();
+    symlink("/bin/false", &program).unwrap();
+    crash(&fleet, "gateway-0");
+    let pid = fleet.node("gateway-0").unwrap().pid;
+    assert_eq!(fs::read_to_string(format!("/proc/{pid}/comm")).unwrap(), "baton\n");
+}
+
+#[test]
 fn a_nic_that_dies_or_freezes_is_replaced_and_listed() {
     let fleet = start("--decode 1 --profile instant");
     for blow in [Signal::KILL, Signal::STOP] {
