@@ -225,3 +225,10 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A resume that asked one worker](a-resume-that-asked-one-worker.md)
 - [A pool that spoke for all](a-pool-that-spoke-for-all.md)
 - [A renderer that was stopping](a-renderer-that-was-stopping.md)
+- [A proxy full of idle clients](a-proxy-full-of-idle-clients.md)
+- [Cancels sent to the wrong gateway](cancels-sent-to-the-wrong-gateway.md)
+- [A deadline behind a slow connect](a-deadline-behind-a-slow-connect.md)
+- [One address for two machines](one-address-for-two-machines.md)
+- [Gateways left on the list](gateways-left-on-the-list.md)
+- [A program that was replaced](a-program-that-was-replaced.md)
+- [A status from another node](a-status-from-another-node.md)

@@ -1,9 +1,11 @@
 //! Gateways that are killed, replaced or retired, and what an operator is told meanwhile.
 
-use std::fs;
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::process::Command;
-use std::thread::sleep;
+use std::sync::{Arc, Mutex};
+use std::thread::{self, sleep};
 use std::time::Duration;
+use std::{fs, io};
 
 use baton_lab::fleet::{Fleet, Signal, signal};
 use baton_protocol::{Life, Member};
@@ -12,7 +14,7 @@ use tempfile::NamedTempFile;
 
 use crate::support::{
     BATON, Chat, DEPLOY, ENDLESS, Etcd, Lone, baton, complaint, output, own_loopback, start,
-    wait_until,
+    wait_for, wait_until,
 };
 
 const FUTURE_LIFE: u64 = 1 << 46;
@@ -197,6 +199,41 @@ fn a_gateway_that_drains_is_retired_though_etcd_stalls() {
 }
 
 #[test]
+fn a_gateway_that_drains_is_retired_though_etcd_restarts() {
+    let mut stage = Stage::on_etcd();
+    let mut a = stage.start("a");
+    wait_until_whole(&[&a]);
+    let Stage::Etcd { etcd, .. } = &mut stage else { unreachable!() };
+    etcd.kill();
+    a.drain();
+    sleep(Duration::from_secs(2));
+    etcd.start();
+    a.wait_for_exit();
+    wait_until("etcd", || etcd.members().is_some());
+    assert!(record(etcd, "a").1.contains("retired"));
+}
+
+#[test]
+fn a_host_whose_start_fails_leaves_no_gateway_to_be_waited_for() {
+    let (stage, directory) = (Stage::on_etcd(), tempfile::tempdir().unwrap());
+    let a = stage.start("a");
+    wait_until_whole(&[&a]);
+    // A worker waits 30 s for its NIC's port, so the gateway has joined by the time that it fails.
+    let (ports, taken) = wait_for("free ports", || {
+        let ports = rand::random_range(20_000..30_000);
+        let mut all = Vec::from_iter(
+            (ports..ports + 6).map_while(|port| TcpListener::bind(("127.0.0.1", port)).ok()),
+        );
+        (all.len() == 6).then(|| (ports, all.pop()))
+    });
+    let up = format!("up --prefill 0 --decode 1 --port 0 --base-port {ports} {}", stage.flags());
+    complaint(baton(&up).arg("--state-dir").arg(directory.path()));
+    drop(taken);
+    assert!(record(stage.etcd(), "gateway-0").1.contains("retired"));
+    assert_normal(&a);
+}
+
+#[test]
 fn retire_refuses_a_gateway_that_answers_or_is_paused_and_a_name_that_is_no_gateways() {
     let stage = Stage::on_a_file();
     let [a, b] = stage.pair();
@@ -251,6 +288,57 @@ fn a_successor_answers_for_its_name_only_once_its_predecessor_has_gone() {
         assert_normal(&new);
         assert_eq!(new.api().ask(&chat).ending, "cancelled");
     }
+}
+
+/// An address that can be turned to another process, as a host's name can. Open connections stay.
+struct Alias {
+    address: SocketAddr,
+    target: Arc<Mutex<String>>,
+}
+
+impl Alias {
+    fn new() -> Self {
+        let listener = TcpListener::bind((own_loopback(), 0)).unwrap();
+        let (address, target) = (listener.local_addr().unwrap(), Arc::<Mutex<String>>::default());
+        let followed = target.clone();
+        thread::spawn(move || {
+            for near in listener.incoming().flatten() {
+                let Ok(far) = TcpStream::connect(&*followed.lock().unwrap()) else { continue };
+                let copies = (far.try_clone().unwrap(), near.try_clone().unwrap());
+                for (mut from, mut to) in [copies, (near, far)] {
+                    _ = to.set_nodelay(true);
+                    thread::spawn(move || {
+                        (io::copy(&mut from, &mut to), to.shutdown(Shutdown::Both))
+                    });
+                }
+            }
+        });
+        Self { address, target }
+    }
+
+    fn start(&self, stage: &Stage, name: &str) -> Lone {
+        let listen = format!("{}:7000", own_loopback());
+        *self.target.lock().unwrap() = listen.clone();
+        stage.start(&format!("{name} --listen {listen} --advertise {}", self.address))
+    }
+}
+
+#[test]
+fn a_successor_waits_for_a_predecessor_that_advertises_the_same_address() {
+    let (stage, alias, chat) = (Stage::on_etcd(), Alias::new(), Chat::new(1, ENDLESS));
+    let (a, mut old) = (stage.start("a"), alias.start(&stage, "b"));
+    wait_until("the pair to meet", || knows(&a, "b") && knows(&old, "a"));
+    wait_until_whole(&[&a, &old]);
+    let stream = old.api().open(&chat);
+    old.drain();
+    let new = alias.start(&stage, "b");
+    new.assert_unready("another process has this --name, and answers");
+
+    wait_until("the cancel to be heard by all", || a.api().cancel(&chat) == 200);
+    chat.assert_cut_short(&stream.answer(), "cancelled");
+    old.wait_for_exit();
+    assert_normal(&new);
+    assert_eq!(new.api().ask(&chat).ending, "cancelled");
 }
 
 #[test]

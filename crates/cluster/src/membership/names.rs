@@ -82,15 +82,15 @@ impl Namesakes {
         self.all().filter(|&it| Some(it) != me).max_by_key(|it| precedence(it))
     }
 
-    /// Whether the name was last used at another address than `me`'s, and was not given up.
+    /// Whether another process of the name is heard, or was elsewhere and did not give the name up.
     pub fn may_rival(&self, me: &Member) -> bool {
-        self.unretired().any(|it| is_rival(it, me))
+        self.unretired().any(|it| is_elsewhere(it, me)) || self.hearers(Some(me)).next().is_some()
     }
 
     /// Another process than `me` that has the name. If there is no sign of one, the operator's use of
     /// the name is their word that it is dead.
     pub async fn holder(&self, me: Option<&Member>, secret: &Secret) -> Option<Holder> {
-        let is_other = |it: &Member| me.is_none_or(|me| is_rival(it, me));
+        let is_other = |it: &Member| me.is_none_or(|me| is_elsewhere(it, me));
         let mut probed = BTreeSet::new();
         let others = self.unretired().filter(|it| is_other(it) && probed.insert(&it.address));
         let probes = JoinSet::from_iter(others.cloned().map(|other| {
@@ -103,8 +103,7 @@ impl Namesakes {
                 holder.filter(|_| !is_me)
             }
         }));
-        let heard = self.sightings.iter().filter(|(_, it)| it.is_answering && is_other(&it.member));
-        let heard = heard.map(|(witness, _)| Holder::HeardBy(witness.clone()));
+        let heard = self.hearers(me).map(|witness| Holder::HeardBy(witness.clone()));
         let signs = probes.join_all().await.into_iter().flatten().chain(heard);
         // Addresses are reused, so a stranger must not keep a node from starting.
         let heeds_strangers = me.is_none() && !self.has_witness;
@@ -115,6 +114,17 @@ impl Namesakes {
     /// Whether some gateway takes the life of `me` to be over.
     pub fn have_ended(&self, me: &Member) -> bool {
         self.sightings.iter().any(|(_, it)| precedence(&it.member) > precedence(me))
+    }
+
+    /// The gateways that hear another life than `me`. Its address may be `me`'s too, since a link
+    /// outlasts the turning of a host's name to another machine.
+    fn hearers(&self, me: Option<&Member>) -> impl Iterator<Item = &Arc<str>> {
+        let is_other = move |it: &Member| {
+            me.is_none_or(|me| is_elsewhere(it, me) || ![Life::UNKNOWN, me.life].contains(&it.life))
+        };
+        let heard =
+            self.sightings.iter().filter(move |(_, it)| it.is_answering && is_other(&it.member));
+        heard.map(|(witness, _)| witness)
     }
 
     fn all(&self) -> impl Iterator<Item = &Member> {
@@ -129,7 +139,7 @@ impl Namesakes {
     }
 }
 
-fn is_rival(other: &Member, me: &Member) -> bool {
+fn is_elsewhere(other: &Member, me: &Member) -> bool {
     other.address != me.address && other.life != me.life
 }
 
