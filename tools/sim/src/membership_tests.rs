@@ -385,13 +385,14 @@ fn a_cancel_outlives_an_only_heir_that_is_lost_just_before_the_goodbye() {
 /// The third is frozen with a cancel, or an ID's claim and its end, unread.
 #[test]
 fn a_gateway_that_thaws_does_not_begin_a_records_minute_again() {
-    for (cancel_after_ms, thawed_at_ms) in
-        [(Some(20), 20_000), (Some(20), 67_000), (None, 20_000), (None, 67_000)]
-    {
+    let cases = [(Some(20), 20_000), (Some(20), 67_000), (None, 20_000), (None, 67_000)];
+    // What is unread on a link that has been given up may also be lost.
+    for (seed, (cancel_after_ms, thawed_at_ms)) in (0..16).zip(cases.into_iter().cycle()) {
         let mut scenario = Scenario::listed_in(ListKind::Etcd, 3)
             .with(1990..thawed_at_ms, Harm::Freeze(THIRD))
             .streaming(FIRST, 2000..2001, 1, cancel_after_ms)
             .clashing(FIRST, 66_000..66_001);
+        scenario.seed = seed;
         scenario.scripts[0].plan.max_tokens = 5;
         scenario.scripts[1].plan.max_tokens = 300;
         scenario.scripts[1].plan.conduct.duplicate_after = Some(Duration::from_secs(3));

@@ -1,6 +1,8 @@
 //! Members listed in a file.
 
-use std::os::unix::fs::{MetadataExt, chown};
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
 use std::path::Path;
 use std::time::Duration;
 use std::{fs, io};
@@ -40,11 +42,13 @@ pub(super) fn replace(path: &Path, member: &Member) -> io::Result<()> {
     let mut entries: Vec<Value> = serde_json::from_slice(&fs::read(&path)?)?;
     entries.retain(|entry| entry["name"] != *member.name);
     entries.push(json!(member));
-    let draft = path.with_added_extension("new");
-    fs::write(&draft, serde_json::to_string_pretty(&entries)? + "\n")?;
-    let old = fs::metadata(&path)?;
-    chown(&draft, Some(old.uid()), Some(old.gid())).inspect_err(|_| _ = fs::remove_file(&draft))?;
-    fs::set_permissions(&draft, old.permissions())?;
+    let (old, draft) = (fs::metadata(&path)?, path.with_added_extension("new"));
+    // Root may be doing this in a folder of another user's, who could have left a link there.
+    _ = fs::remove_file(&draft);
+    let mut file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
+    writeln!(file, "{}", serde_json::to_string_pretty(&entries)?)?;
+    fchown(&file, Some(old.uid()), Some(old.gid())).inspect_err(|_| _ = fs::remove_file(&draft))?;
+    file.set_permissions(old.permissions())?;
     fs::rename(draft, path)
 }
 
@@ -54,21 +58,24 @@ fn parse(text: &[u8]) -> io::Result<Vec<Member>> {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::{chown, symlink};
+
     use tokio::sync::mpsc;
     use tokio::time::timeout;
 
     use super::*;
 
     #[test]
-    fn a_rewritten_file_keeps_its_owner_and_group() {
-        let file = tempfile::NamedTempFile::new().unwrap();
+    fn a_rewritten_file_keeps_its_owner_and_follows_no_link() {
+        let [file, other] = [(); 2].map(|()| tempfile::NamedTempFile::new().unwrap());
+        symlink(&other, file.path().with_added_extension("new")).unwrap();
         fs::write(&file, "[]").unwrap();
         _ = chown(&file, Some(4242), Some(4243));
         let owner = || fs::metadata(file.path()).map(|it| (it.uid(), it.gid())).unwrap();
         let before = owner();
         let members = parse(br#"[{"name": "g", "role": "gateway", "address": "retired"}]"#);
         replace(file.path(), &members.unwrap()[0]).unwrap();
-        assert_eq!(owner(), before);
+        assert_eq!((owner(), fs::read(other).unwrap()), (before, Vec::new()));
     }
 
     #[tokio::test]

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use baton_cluster::WorkerLists;
-use baton_protocol::{Call, Member, NodeId, Role, WorkerList};
+use baton_protocol::{Call, LOG_LIFETIME, Member, NodeId, Role, WorkerList};
 
 use super::Router;
 use super::worker::Worker;
@@ -73,6 +73,11 @@ impl Router {
             self.links.tell(link, Call::Workers(list.clone()));
         }
         Some(list)
+    }
+
+    /// Whether workers may still have streams of this gateway's last life.
+    pub(crate) fn has_just_started(&self, now: Duration) -> bool {
+        self.guests.started_at.is_none_or(|at| now < at + LOG_LIFETIME)
     }
 
     /// Those that may have that gateway's streams.

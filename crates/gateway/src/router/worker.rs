@@ -24,7 +24,7 @@ pub(super) struct Worker {
     /// What it said of itself on the current link.
     pub(super) info: Option<WorkerInfo>,
     /// The size of its pool, on the last link on which it said.
-    pub(super) pool_tokens: u64,
+    pub(super) pool_tokens: Option<u64>,
     /// The last verdict sent on that link: whether this gateway can use it, or why not.
     pub(super) verdict: Option<Result<(), String>>,
     /// Its NIC's address, until another worker has reached it there.
