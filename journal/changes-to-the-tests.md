@@ -461,7 +461,7 @@ An independent check read both against the contract, and kept them.
 | **Wider.** A reader that joins a stream which has long had no token is given its log, and may end with that stream. The judge now times that from when the gateway could read the request, and not from its sending | Seed 7900038186 sent a resume to a frozen gateway, which gave it three old tokens at the thaw. The stream had been cut off from its decode for 125 s when it ended with `unavailable`, 57 s later. The same resume, sent just after the thaw, was excused. The contract asks for an error and not a hang, and the judge already takes a request to arrive at the thaw for cancels and deadlines | `a_reader_that_joins_a_starving_stream…` |
 | Stricter. A drained gateway's ID may be forgotten only once every gateway that was told of it has died, and not after any death | "An ID stays known for 60 s after its request ends, unless its gateway dies", and a drain makes its heirs its gateways. This showed that [an only heir could take IDs with it](the-last-gateways-cancels.md) | `only_the_deaths_of_all_who_were_told…` |
 | Stricter. A list that has lost a retirement excuses no 503 while a gateway runs that heard the retired one's goodbye. A file that only lacks a gateway, once its retirement has been read, excuses a 503 only for IDs that it had | Only "a gateway that was killed" must hear until it is retired. That is also why the excuse still does not ask whether two homes could have spoken for it | `a_file_excuses_a_cancel_only_if…` |
-| `an_id_dies_with_the_only_heir_that_had_it` is gone | It asserted the bug. `an_id_outlives_an_only_heir_too` demands the opposite of the same faults. That an ID can be lost between a goodbye and an exit is now a line of the judge's own test | |
+| `an_id_dies_with_the_only_heir_that_had_it` is gone | It asserted the bug. `an_id_outlives_an_only_heir_too` demands the opposite of like faults. That an ID can be lost between a goodbye and an exit is now a line of the judge's own test | |
 
 ### The audit's measure of a busy gateway
 
@@ -507,7 +507,7 @@ An independent check read every change to an existing test from 2a5fd2f to 910af
 |---|---|
 | A reader at a frozen gateway | Yes. It is looser, and right: the promises bind a running gateway. The stream must still have had no token and no calm moment for a minute |
 | A drained gateway's ID, and a lost retirement | They were too lenient, and are stricter. A drain with no heir or worker now loses its IDs at its goodbye, and not its exit, as [it does its cancels](#a-goodbye-and-an-exit) |
-| `an_id_outlives_an_only_heir_too` | Yes: it asserted the bug. But the faults are only alike: the new one has etcd, and asks 9 s after the heir is back, and not 70 ms. The old script was run once, and gives `conflict` |
+| `an_id_outlives_an_only_heir_too` | Yes: it asserted the bug. But the faults are only alike: the new one has etcd, and asks 9 s after the heir is back, and not 70 ms. The old script gives `conflict`, and is back as `an_id_outlives_an_only_heir_that_is_back_at_once` |
 | A busy gateway | Yes, and yes. A thread that a hypervisor holds up is not idle. Time asleep or waiting for a core still does not count, and it judges no promise |
 | Twice the seeds | Yes: it failed one block of four on unchanged code. The promise is judged on twice as many, with as many broken seals. But it would be slower to notice flips that hit less, and the fall from 110 to 86 in 400 seeds is not explained |
 | `expect_one_answer_whatever_fails` stops asking afresh once its hook has changed a gateway's life | It is the rule that its own restarts have. No earlier test's hook does that, so their seeds play as before |

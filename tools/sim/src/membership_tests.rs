@@ -403,6 +403,14 @@ fn a_gateway_that_thaws_does_not_begin_a_records_minute_again() {
     }
 }
 
+/// The first has said goodbye, and has yet to exit.
+#[test]
+fn an_id_outlives_an_only_heir_that_is_back_at_once() {
+    let mut scenario = Scenario::listed_in(ListKind::File, 2).streaming(FIRST, 500..501, 1, None);
+    scenario = scenario.with(3000..9000, Harm::ScaleIn(FIRST)).with(3070..3080, Harm::Kill(SECOND));
+    assert_eq!(scenario.clashing(SECOND, 3150..3151).fates(1..2), [CONFLICT]);
+}
+
 /// The ID's own gateway does not die, whether its heir is lost before the goodbye or after.
 #[test]
 fn an_id_outlives_an_only_heir_too() {
