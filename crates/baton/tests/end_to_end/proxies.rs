@@ -521,6 +521,25 @@ mod known_issues {
         assert!(status_of(&mut cancel).is_some(), "a cancel waits for room");
     }
 
+    /// Of two cancels, one is first tried at the frozen gateway.
+    #[test]
+    #[should_panic(expected = "a 503 is late")]
+    fn a_cancel_that_cannot_be_confirmed_is_told_in_time_behind_haproxy() {
+        let [_, haproxy] = &shipped()[..] else {
+            panic!("skipped, so whether a 503 is late is not known")
+        };
+        let (fleet, chat) = (two_gateways(), Chat::new(1, ENDLESS));
+        // It has yet to notice.
+        let proxy = Proxy::before(&fleet, &haproxy.replace("inter 50ms", "inter 1h"));
+        let _stream = gateway(&fleet, 0).open(&chat);
+        signal(fleet.node("gateway-0").unwrap().pid, Signal::STOP).unwrap();
+        for _ in 0..2 {
+            let began = Instant::now();
+            assert_eq!(proxy.api.cancel(&chat), 503);
+            assert!(began.elapsed() < Duration::from_millis(200), "a 503 is late");
+        }
+    }
+
     #[test]
     #[should_panic(expected = "a client still waits at a frozen gateway")]
     fn nginx_ends_what_a_frozen_gateway_has() {
