@@ -232,3 +232,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Gateways left on the list](gateways-left-on-the-list.md)
 - [A program that was replaced](a-program-that-was-replaced.md)
 - [A status from another node](a-status-from-another-node.md)
+- [A goodbye that came too soon](a-goodbye-that-came-too-soon.md)

@@ -61,6 +61,42 @@ fn a_gateway_stays_until_slow_readers_have_their_finished_answers() {
 }
 
 #[test]
+fn a_draining_gateway_takes_cancels_for_as_long_as_an_answer_is_unread() {
+    let (_etcd, _workers, mut gateway) = fleet_with_gateway("instant", "1h");
+    let chat = Chat::new(1, 200_000);
+    let unread = gateway.api().over_http2().open(&chat);
+    wait_until("the answer", || gateway.metrics().unwrap().get("baton_requests_open") == 0.0);
+    gateway.drain();
+    sleep(Duration::from_secs(1));
+    // By the second, only the first one's error is left to be read.
+    for chat in [&chat, &Chat::new(1, 1)] {
+        assert_eq!(gateway.api().cancel(chat), 200);
+        sleep(Duration::from_secs(1));
+    }
+    chat.assert_cut_short(&unread.answer(), "cancelled");
+    gateway.wait_for_exit();
+}
+
+#[test]
+fn a_cancel_outlives_workers_that_restart_while_the_last_gateway_waits_for_a_reader() {
+    let (etcd, workers, mut gateway) = fleet_with_gateway("instant", "1h");
+    let chat = Chat::new(1, 200_000);
+    let unread = gateway.api().over_http2().open(&chat);
+    wait_until("the answer", || gateway.metrics().unwrap().get("baton_requests_open") == 0.0);
+    assert_eq!(gateway.api().cancel(&chat), 200);
+    gateway.drain();
+    sleep(Duration::from_secs(1));
+    drop(workers);
+    let _workers = start(&format!("--gateways 0 --decode 1 --profile instant {}", etcd.flags()));
+    assert!(gateway.is_running());
+    drop(unread);
+    gateway.wait_for_exit();
+
+    let next = Lone::start(&format!("gateway {}", etcd.flags()));
+    assert_eq!(next.ready_api().send(&chat).reply().status, 499);
+}
+
+#[test]
 fn a_stream_that_outlasts_the_drain_is_told_so_and_resumes_elsewhere() {
     let (etcd, _workers, mut gateway) = fleet_with_gateway("quillmark", "100ms");
     let other = Lone::start(&format!("gateway {}", etcd.flags()));
