@@ -54,6 +54,8 @@ impl Code {
 }
 
 impl Error {
+    pub const STALE_CANCEL: Self =
+        Code::Unavailable.because("This gateway was held up before it answered. Cancel it again.");
     pub const BUSY: Self = Code::Busy.because("The fleet is at capacity. Try again shortly.");
     pub(crate) const STALLED: Self =
         Code::Busy.because("Transfers between workers are stalled. Try again shortly.");

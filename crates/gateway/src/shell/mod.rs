@@ -40,10 +40,16 @@ pub struct GatewayShell {
     links: FxHashMap<LinkId, Link>,
     callers: Callers,
     outboxes: Outboxes,
-    cancels: FxHashMap<ClientId, oneshot::Sender<Result<(), Error>>>,
+    cancels: FxHashMap<ClientId, PendingCancel>,
     lookups: FxHashMap<ClientId, oneshot::Sender<bool>>,
     request_log: RequestLog,
     other_metrics: Box<dyn Fn(&mut Metrics) + Send>,
+}
+
+/// A success says when the cancel began, since its minute is counted from then.
+struct PendingCancel {
+    since: Duration,
+    done: oneshot::Sender<Result<Duration, Error>>,
 }
 
 /// Runs `gateway` on this thread.
@@ -139,7 +145,9 @@ impl Shell for GatewayShell {
                 Action::Reply(caller, reply) => self.callers.reply(caller, &reply),
                 Action::HangUpOnCaller(caller) => self.callers.close(caller),
                 Action::CancelDone(client, result) => {
-                    _ = self.cancels.remove(&client).map(|sender| sender.send(result));
+                    if let Some(PendingCancel { since, done }) = self.cancels.remove(&client) {
+                        _ = done.send(result.map(|()| since));
+                    }
                 }
                 Action::LookupDone(client, is_cancelled) => {
                     _ = self.lookups.remove(&client).map(|sender| sender.send(is_cancelled));
