@@ -526,3 +526,8 @@ It also read two claims that a check of the promises was itself wrong.
 |---|---|
 | [The cancel of 443 ms](a-late-cancel-in-the-first-second.md) | Upheld, as most likely. The client does copy the body for each frame, on the thread that times cancels, and its control starts late. The runs tell the two apart. That one record is lost, so it is not proved |
 | [F3 in pools of 500 pages](a-throttle-that-kept-itself-going.md) | **Upheld only in part.** The check takes every refusal for needless, whatever room there is, and its later clients send no prompt near 145 pages, so those are left from the overload. But 2 of the 19 that were traced are not explained, and an average does not show that the one of 192 pages had no room. Nor is 76 to 86% an overload by itself. F3 is unproven there |
+### An answer that had never begun
+
+| Test | Change | Why |
+|---|---|---|
+| `the_loss_of_one_node_costs_no_answer` | If its first request is refused because the ID's homes are slow, it asks once more. It then demands ten tokens before the fault, and always runs seed 7102081 too | In that seed the lag held a link for all of a claim's 110 ms, so the first request got `busy` before any fault. The "resume" had no event, and so was a new ID in a pair with one gateway killed, which [is refused](../docs/api.md#when-gateways-lose-touch). There was no answer to lose. Other seeds run as before |

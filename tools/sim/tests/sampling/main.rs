@@ -703,15 +703,21 @@ fn whatever_fails_an_id_has_one_answer() {
 /// The client hangs up and resumes, and a node is lost at any point of that.
 #[test]
 fn the_loss_of_one_node_costs_no_answer() {
-    for seed in seeds() {
+    // In the last, a link stands still for so long that the first request is refused.
+    for seed in seeds().chain([7_102_081]) {
         let names = [&NODES[..], &PAIR][seed as usize % 2];
         let (mut fleet, mut random) = (Fleet::new(names), SmallRng::seed_from_u64(seed));
         fleet.lag_seed = Some(seed);
-        let first = fleet.ask("g0", &chat());
+        let mut first = fleet.ask("g0", &chat());
+        if fleet.read(first, 10).ending.is_some() {
+            fleet.clients[&first].assert_failed_with("keep this request's ID are slow");
+            first = fleet.ask("g0", &chat());
+        }
         let start = match random.random() {
             true => fleet.hang_up_after(first, 10),
             false => fleet.read(first, 10),
         };
+        assert!(start.tokens.len() >= 10, "seed {seed}: there is no answer to lose");
         let (gateway, other) = if random.random() { ("g0", "g1") } else { ("g1", "g0") };
         let client = fleet.resume(gateway, &start);
         fleet.run(STEP * random.random_range(0..40));
