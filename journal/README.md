@@ -235,3 +235,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A goodbye that came too soon](a-goodbye-that-came-too-soon.md)
 - [A 200 that had waited](a-200-that-had-waited.md)
 - [A worker that was asked once](a-worker-that-was-asked-once.md)
+- [Cancels that only decodes kept](cancels-that-only-decodes-kept.md)

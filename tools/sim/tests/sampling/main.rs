@@ -1015,6 +1015,32 @@ fn bodies_that_wait_to_be_parsed_do_not_hold_up_a_drain() {
     assert!(matches!(fleet.clients[&client].ending, Some(Err(_))));
 }
 
+/// The prefill has restarted, and of the three decodes only two were left the cancel.
+#[test]
+fn a_gateway_that_starts_waits_for_the_cancels_that_decodes_keep() {
+    let decodes = ["d0", "d1", "d2"];
+    let mut chat = chat();
+    chat.sampling.recovery = Recovery::Regenerate;
+    for first in decodes {
+        let mut fleet = Fleet::repeatable(&["g0", "p0", "d0", "d1", "d2"]);
+        let cancel = fleet.cancel("g0", &chat);
+        assert_eq!(fleet.read_all(cancel).ending, Some(Ok(())));
+        fleet.gateways.get_mut("g0").unwrap().drain();
+        fleet.run(SECOND);
+        assert!(fleet.gateways["g0"].has_left());
+        fleet.start("p0");
+        fleet.stalled.extend(decodes.into_iter().filter(|&it| it != first).map(|it| (it, "g0")));
+        fleet.start("g0");
+        fleet.run(5 * STEP);
+        let early = fleet.ask("g0", &chat);
+        fleet.run(30 * STEP);
+        fleet.heal();
+        assert_eq!(fleet.read_all(early).tokens, [], "{first} answered first");
+        fleet.run(SECOND);
+        fleet.whole("g0", &chat).assert_failed_with("cancelled");
+    }
+}
+
 /// Of six gateways, two or three never hear of a cancel.
 #[test]
 fn a_refusal_of_a_cancelled_id_says_so_at_any_gateway_though_one_is_silent() {
