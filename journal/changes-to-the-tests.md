@@ -531,3 +531,9 @@ It also read two claims that a check of the promises was itself wrong.
 | Test | Change | Why |
 |---|---|---|
 | `the_loss_of_one_node_costs_no_answer` | If its first request is refused because the ID's homes are slow, it asks once more. It then demands ten tokens before the fault, and always runs seed 7102081 too | In that seed the lag held a link for all of a claim's 110 ms, so the first request got `busy` before any fault. The "resume" had no event, and so was a new ID in a pair with one gateway killed, which [is refused](../docs/api.md#when-gateways-lose-touch). There was no answer to lose. Other seeds run as before |
+
+### A port that stays open
+
+| Test | Change | Why |
+|---|---|---|
+| `a_slow_reader_gets_all_of_the_answer_of_a_gateway_that_has_drained` | Its reader pauses twice: once while the gateway drains, and again once the gateway has written its last byte and has closed its port. In between it reads only what the gateway still has to write. HAProxy gets a large buffer towards the gateway, so that it has bytes left to read by then | It waited for the port to close while the gateway still had the answer, which is [the bug](a-goodbye-that-came-too-soon.md). It still demands the whole answer, and still fails if HAProxy takes a closed port for a freeze |

@@ -196,7 +196,8 @@ fn a_drain_fails_no_request() {
     }
 }
 
-/// Its port closes once its answers are made, and the proxy must not take that for a freeze.
+/// It fails `/health`, and then exits with its last bytes still on their way. The proxy must take
+/// neither for a freeze.
 #[test]
 fn a_slow_reader_gets_all_of_the_answer_of_a_gateway_that_has_drained() {
     for config in shipped() {
@@ -204,17 +205,27 @@ fn a_slow_reader_gets_all_of_the_answer_of_a_gateway_that_has_drained() {
         let _workers =
             start(&format!("--gateways 0 --decode 1 --profile instant {}", etcd.flags()));
         let leaving = Lone::start(&format!("gateway {}", etcd.flags()));
-        // On loopback the kernel would take the whole answer from HAProxy.
-        let small_buffers = config.replace("global\n", "global\n tune.sndbuf.client 16384\n");
-        let proxy = Proxy::start(&small_buffers, [leaving.ready_api(); 2]);
+        // So that HAProxy has yet to read the end of the answer when the gateway exits.
+        let buffers = "global\n tune.sndbuf.client 16384\n tune.rcvbuf.server 4000000\n";
+        let proxy = Proxy::start(&config.replace("global\n", buffers), [leaving.ready_api(); 2]);
         let chat = Chat::new(1, 200_000);
-        let unread = proxy.api.open(&chat);
+        let mut unread = proxy.api.open(&chat);
         let address = leaving.api().address;
         leaving.drain();
-        wait_until("its port to close", || TcpStream::connect(address).is_err());
         // Long enough for a few checks.
-        thread::sleep(Duration::from_secs(2));
-        chat.assert_answered(&unread.answer());
+        let pause = || thread::sleep(Duration::from_secs(2));
+        pause();
+        let is_writing =
+            || leaving.metrics().is_ok_and(|it| it.get("baton_http_connections") > 0.0);
+        let (mut start, length) = (String::new(), chat.expected().len());
+        while is_writing() && start.len() + (16 << 10) < length {
+            start += &unread.read_events(1).text;
+        }
+        wait_until("its port to close", || TcpStream::connect(address).is_err());
+        pause();
+        let mut answer = unread.answer();
+        answer.text.insert_str(0, &start);
+        chat.assert_answered(&answer);
     }
 }
 
