@@ -526,6 +526,7 @@ It also read two claims that a check of the promises was itself wrong.
 |---|---|
 | [The cancel of 443 ms](a-late-cancel-in-the-first-second.md) | Upheld, as most likely. The client does copy the body for each frame, on the thread that times cancels, and its control starts late. The runs tell the two apart. That one record is lost, so it is not proved |
 | [F3 in pools of 500 pages](a-throttle-that-kept-itself-going.md) | **Upheld only in part.** The check takes every refusal for needless, whatever room there is, and its later clients send no prompt near 145 pages, so those are left from the overload. But 2 of the 19 that were traced are not explained, and an average does not show that the one of 192 pages had no room. Nor is 76 to 86% an overload by itself. F3 is unproven there |
+
 ### An answer that had never begun
 
 | Test | Change | Why |
