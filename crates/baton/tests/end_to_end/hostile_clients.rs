@@ -10,8 +10,9 @@ use baton_lab::fleet::{Fleet, Signal, signal};
 use hyper::HeaderMap;
 
 use crate::support::frames::{
-    DATA, END_HEADERS, END_STREAM, GET, HEADERS, POST, connect_with_no_window, exchange,
-    first_answered, frame, head, is_closed_by, last_headers, window_of,
+    CONTINUATION, DATA, END_HEADERS, END_STREAM, GET, HEADERS, POST, PRIORITY, RST_STREAM,
+    WINDOW_UPDATE, connect_with_no_window, exchange, first_answered, frame, head, is_closed_by,
+    last_headers, window_of,
 };
 use crate::support::{
     CHAT_HEAD, Chat, ENDLESS, Etcd, Lone, PATIENCE, connect_and_send, gateway, pages,
@@ -222,20 +223,45 @@ fn bodies_on_their_way_close_no_connection_of_a_tenant_at_its_limit() {
 }
 
 /// All are sent before a GOAWAY could be read, and each connection keeps within its 10,000 streams.
-#[test]
-fn requests_on_their_way_close_no_connection_of_a_tenant_at_its_limit() {
+fn assert_no_connection_is_closed_by(request: fn(u32) -> Vec<u8>) {
     let [etcd] = Etcd::cluster();
     let _workers = start(&format!("--gateways 0 --decode 1 {}", etcd.flags()));
     let gateway = Lone::start(&format!("gateway --memory-mib 16 --threads 1 {}", etcd.flags()));
     let (mut sockets, _filler) = connections_at_their_limit(&gateway);
 
-    let requests = Vec::from_iter((3..18_000).step_by(2).flat_map(begin));
+    let requests = Vec::from_iter((3..18_000).step_by(2).flat_map(request));
     sockets.iter_mut().for_each(|socket| _ = socket.write_all(&requests));
     // The second round finds any that the last of the first has pushed out.
     for _ in 0..2 {
         let is_closed = sockets.iter_mut().any(|socket| is_closed_by(socket, &[]));
         assert!(!is_closed, "an honest connection was closed");
     }
+}
+
+#[test]
+fn requests_on_their_way_close_no_connection_of_a_tenant_at_its_limit() {
+    assert_no_connection_is_closed_by(begin);
+}
+
+/// httpx widens the window of each request that it begins.
+#[test]
+fn no_frame_of_a_request_on_its_way_closes_a_connection() {
+    assert_no_connection_is_closed_by(|id| {
+        let widen = frame(WINDOW_UPDATE, 0, id, &(1_u32 << 24).to_be_bytes());
+        if id % 50 != 1 {
+            return [begin(id), widen].concat();
+        }
+        let frames = [
+            frame(HEADERS, 0, id, &[]),
+            frame(CONTINUATION, END_HEADERS, id, &head(POST, "/v1/chat/completions")),
+            frame(PRIORITY, 0, id, &[0; 5]),
+            widen,
+            frame(DATA, 0, id, b"{"),
+            frame(HEADERS, END_HEADERS | END_STREAM, id, &[]),
+            frame(RST_STREAM, 0, id, &8_u32.to_be_bytes()),
+        ];
+        frames.concat()
+    });
 }
 
 #[test]

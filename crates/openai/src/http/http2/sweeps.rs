@@ -17,13 +17,15 @@ const BURST: u32 = 64;
 const INTERVAL: Duration = Duration::from_secs(1);
 
 const PREFACE_BYTES: usize = 24;
-const HEAD_BYTES: usize = 9;
+pub(super) const HEAD_BYTES: usize = 9;
 
 pub(super) struct Sweeps {
     /// What comes before the next head, or before the rest of it.
     skipped_bytes: usize,
     head: Vec<u8>,
     is_in_headers: bool,
+    /// The highest that has been begun.
+    pub(super) last_stream: u32,
     paid_until: Option<Instant>,
 }
 
@@ -33,6 +35,7 @@ impl Sweeps {
             skipped_bytes: PREFACE_BYTES,
             head: Vec::new(),
             is_in_headers: false,
+            last_stream: 0,
             paid_until: None,
         }
     }
@@ -42,12 +45,15 @@ impl Sweeps {
         while let Some([byte, rest @ ..]) = bytes.get(self.skipped_bytes..) {
             (bytes, self.skipped_bytes) = (rest, 0);
             self.head.push(*byte);
-            if let Some(&[high, middle, low, kind, flags, ..]) =
+            if let Some(&head @ [high, middle, low, kind, flags, ..]) =
                 self.head.first_chunk::<HEAD_BYTES>()
             {
                 self.skipped_bytes = u32::from_be_bytes([0, high, middle, low]) as usize;
                 self.is_in_headers = HEADER_KINDS.contains(&kind) && flags & END_HEADERS == 0;
                 self.head.clear();
+                if HEADER_KINDS.contains(&kind) {
+                    self.last_stream = self.last_stream.max(stream_of(head));
+                }
                 if SWEEPING_KINDS.contains(&kind) {
                     self.pay(now())?;
                 }
@@ -62,6 +68,11 @@ impl Sweeps {
         self.skipped_bytes.max(usize::from(self.is_in_headers || !self.head.is_empty()))
     }
 
+    /// What is left of the frame whose head came last.
+    pub(super) fn payload_bytes(&self) -> usize {
+        self.skipped_bytes
+    }
+
     fn pay(&mut self, now: Instant) -> io::Result<()> {
         let paid_until = self.paid_until.map_or(now, |it| it.max(now)) + INTERVAL;
         self.paid_until = Some(paid_until);
@@ -70,6 +81,10 @@ impl Sweeps {
         }
         Ok(())
     }
+}
+
+pub(super) fn stream_of([.., a, b, c, d]: [u8; HEAD_BYTES]) -> u32 {
+    u32::from_be_bytes([a & 0x7f, b, c, d])
 }
 
 #[cfg(test)]
