@@ -10,7 +10,7 @@
 Reading a hello takes no turn, and a client that has gone leaves the queue.
 
 Two guesses failed. Giving every other turn to the newest hello of all only halved each address's share. Preferring short queues failed beside 200 addresses, since those that were served stayed short. A key is proof.
-At first a signed handshake went before a key. An independent check saw that anybody can keep one asking for turns, a byte at a time.
+At first a signed handshake went before a key. An independent check saw that anybody can keep one asking for turns, a byte at a time. Later, [tenants came to share those turns](one-key-at-many-addresses.md).
 
 **Test.** `fair_queue::tests` in `baton-openai`, and the trials with `hellos` in their names, of `tools/audit/run --timings`.
 

@@ -3,13 +3,15 @@
 //! Addresses go in round robin, each with its newest handshake, so nobody waits for a burst that came
 //! before. Some need not wait for their round: a handshake from an address that has shown an API key,
 //! one that has been signed and, as in FQ-CoDel, one from an address that had nothing waiting. Those get
-//! at most every other turn, so they cannot shut the rest out.
+//! at most every other turn, so they cannot shut the rest out. Tenants share those turns in a round robin
+//! of their own, in which all the addresses with no key count as one.
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
 
+use baton_protocol::Tenant;
 use baton_runtime::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::task::yield_now;
@@ -30,8 +32,9 @@ pub(super) enum Stage {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
-    /// This counts first, since anybody can keep a signed handshake asking for turns, a byte at a time.
-    has_shown_key: bool,
+    /// Whose key its address last showed. This counts first, since anybody can keep a signed handshake
+    /// asking for turns, a byte at a time.
+    tenant: Option<Tenant>,
     stage: Stage,
     arrival: u64,
 }
@@ -50,8 +53,10 @@ struct State {
     arrivals: u64,
     /// Where the round robin has got to.
     latest: Option<Client>,
+    /// The same for the express turns: the lowest rank of the tenant that had the last.
+    latest_express: Option<Rank>,
     was_express: bool,
-    keyed: BTreeMap<u64, Client>,
+    keyed: BTreeMap<u64, (Client, Tenant)>,
     hasher: RandomState,
 }
 
@@ -68,7 +73,7 @@ impl Client {
 }
 
 impl Rank {
-    const LOWEST: Self = Self { has_shown_key: false, stage: Stage::Unsigned, arrival: 0 };
+    const LOWEST: Self = Self { tenant: None, stage: Stage::Unsigned, arrival: 0 };
 }
 
 impl FairQueue {
@@ -84,10 +89,10 @@ impl FairQueue {
         }
     }
 
-    pub(super) fn note_key(&self, client: Client) {
+    pub(super) fn note_key(&self, client: Client, tenant: Tenant) {
         let mut state = self.state.lock();
         let slot = state.slot_of(client);
-        state.keyed.insert(slot, client);
+        state.keyed.insert(slot, (client, tenant));
     }
 
     /// The turn lasts until the caller next waits.
@@ -102,11 +107,11 @@ impl FairQueue {
 impl State {
     fn push(&mut self, client: Client, stage: Stage, turn: oneshot::Sender<()>) -> Rank {
         self.arrivals += 1;
-        let has_shown_key = self.keyed.get(&self.slot_of(client)) == Some(&client);
-        let rank = Rank { has_shown_key, stage, arrival: self.arrivals };
+        let keyed = self.keyed.get(&self.slot_of(client)).filter(|(it, _)| *it == client);
+        let rank = Rank { tenant: keyed.map(|&(_, tenant)| tenant), stage, arrival: self.arrivals };
         let next = self.by_client.range((client, Rank::LOWEST)..).next();
         let is_alone = next.is_none_or(|(&(it, _), _)| it != client);
-        if stage == Stage::Signed || has_shown_key || is_alone {
+        if stage == Stage::Signed || rank.tenant.is_some() || is_alone {
             self.express.insert(rank, client);
         }
         self.by_client.insert((client, rank), turn);
@@ -114,9 +119,12 @@ impl State {
     }
 
     fn pop(&mut self) -> Option<oneshot::Sender<()>> {
-        let express = self.express.last_key_value().filter(|_| !self.was_express);
+        let express = self.latest_express.and_then(|it| self.express.range(..it).next_back());
+        let express =
+            express.or_else(|| self.express.last_key_value()).filter(|_| !self.was_express);
         self.was_express = express.is_some();
         if let Some((&rank, &client)) = express {
+            self.latest_express = Some(Rank { tenant: rank.tenant, ..Rank::LOWEST });
             return self.remove(client, rank);
         }
         // It goes downwards, so that it meets each client's highest rank first.
@@ -193,7 +201,7 @@ mod tests {
 
     fn is_first_with_a_key(others_stage: Stage) -> bool {
         let queue = FairQueue::default();
-        queue.note_key(client(OURS));
+        queue.note_key(client(OURS), Tenant([1; 16]));
         let mut state = queue.state.lock();
         let (turn, mut ours) = oneshot::channel();
         state.push(client(OURS), Unsigned, turn);
@@ -210,6 +218,21 @@ mod tests {
     #[test]
     fn and_before_their_handshakes_that_have_been_signed_and_never_end() {
         assert!(is_first_with_a_key(Signed));
+    }
+
+    #[test]
+    fn one_tenants_many_addresses_hold_up_no_other_tenant_and_no_new_address() {
+        for key in [None, Some(Tenant([1; 16])), Some(Tenant([3; 16]))] {
+            let queue = FairQueue::default();
+            key.into_iter().for_each(|it| queue.note_key(client(OURS), it));
+            others().for_each(|it| queue.note_key(client(it), Tenant([2; 16])));
+            let mut state = queue.state.lock();
+            let (turn, mut ours) = oneshot::channel();
+            state.push(client(OURS), Unsigned, turn);
+            others().for_each(|it| _ = state.push(client(it), Signed, oneshot::channel().0));
+            (0..3).for_each(|_| _ = state.pop().unwrap().send(()));
+            assert_eq!(ours.try_recv(), Ok(()), "with the key {key:?}");
+        }
     }
 
     #[tokio::test]
