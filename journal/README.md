@@ -211,6 +211,8 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A lock held at low priority](a-lock-held-at-low-priority.md)
 - [An ID that nobody knows](an-id-that-nobody-knows.md)
 - [A minute that began again](a-minute-that-began-again.md)
+- [A minute that was only guessed](a-minute-that-was-only-guessed.md)
+- [A maker that everyone forgot](a-maker-that-everyone-forgot.md)
 - [A size made up by the dead](a-size-made-up-by-the-dead.md)
 - [An old list that came back](an-old-list-that-came-back.md)
 - [A file that changed hands](a-file-that-changed-hands.md)

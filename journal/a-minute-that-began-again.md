@@ -8,7 +8,7 @@ When the gateway woke, the running stream ended as `cancelled`, or its resumes g
 **The cause.** A record's minute is counted from when a gateway reads it. The frames had waited in the paused gateway's socket, on a link that their sender had long given up. It took them for new, and handed them over as new.
 
 **The fix.** A gateway that has been paused for 2 s hangs up on its callers, and reads nothing more from those links. By then every caller that is running has given them up, and it hands over again on its next link.
-The kernel stops trying to deliver a frame after 5 s, so a record is now at most 7 s late. One that has no more than that left does not make a home forget a body that it has voted for.
+The kernel stops trying to deliver a frame after 5 s, so a record is now at most 7 s late.
 
 Frames could instead bear their sender's clock, which would make every record exact. We did not take that: a clock that stood still or was slewed would then *shorten* a cancel's minute.
 
@@ -16,7 +16,8 @@ Frames could instead bear their sender's clock, which would make every record ex
 
 **The cost.** When all gateways are paused together, they dial each other again.
 
-**What is left.** After a short fault, one home may keep an ID or a cancel for up to 68 s. [The API](../docs/api.md#retries) says to wait 70 s before an ID is used for another request.
+**What is left.** After a short fault, a home may keep an ID or a cancel for up to 68 s, and 7 s more for each handover that is as late.
+This fix was not enough: a home also [began minutes by itself](a-minute-that-was-only-guessed.md).
 
 ## At the workers
 

@@ -18,9 +18,9 @@ pub struct Expiring<V> {
 }
 
 /// Half the size of a `Duration`.
-type Milliseconds = u64;
+pub(crate) type Milliseconds = u64;
 
-fn milliseconds(time: Duration) -> Milliseconds {
+pub(crate) fn milliseconds(time: Duration) -> Milliseconds {
     time.as_millis().try_into().unwrap_or(Milliseconds::MAX)
 }
 
@@ -35,8 +35,15 @@ impl<V> Expiring<V> {
         self.entries.len()
     }
 
+    /// Even if it has expired.
     pub fn get(&self, key: RequestKey) -> Option<&V> {
         self.entries.get(&key).map(|(_, value)| value)
+    }
+
+    /// Unless it has expired.
+    pub fn current(&self, now: Duration, key: RequestKey) -> Option<&V> {
+        let (until, value) = self.entries.get(&key)?;
+        (milliseconds(now) < *until).then_some(value)
     }
 
     pub fn get_mut(&mut self, key: RequestKey) -> Option<&mut V> {
@@ -79,13 +86,21 @@ impl<V> Expiring<V> {
 
     /// Never shortens an entry's life.
     pub fn extend(&mut self, until: Duration, key: RequestKey) -> Option<&mut V> {
-        let (expiry, value) = self.entries.get_mut(&key)?;
-        if milliseconds(until) > *expiry {
+        if milliseconds(until) > self.entries.get(&key)?.0 {
+            self.reschedule(until, key);
+        }
+        self.get_mut(key)
+    }
+
+    /// Sooner or later.
+    pub(crate) fn reschedule(&mut self, until: Duration, key: RequestKey) {
+        if let Some((expiry, _)) = self.entries.get_mut(&key)
+            && *expiry != milliseconds(until)
+        {
             self.expiries.remove(&(*expiry, key));
             *expiry = milliseconds(until);
             self.expiries.insert((*expiry, key));
         }
-        Some(value)
     }
 
     pub fn remove(&mut self, key: RequestKey) -> Option<V> {

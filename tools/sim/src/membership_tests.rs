@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use baton_gateway::ClientId;
 use baton_lab::record::{Cancel, ErrorCode, Fate, Outcome, Record};
+use baton_lab::traffic::CancelBy;
 use baton_protocol::{RequestKey, Role, Tenant};
 
 use crate::Scenario;
@@ -411,6 +412,31 @@ fn an_id_outlives_an_only_heir_that_is_back_at_once() {
     assert_eq!(scenario.clashing(SECOND, 3150..3151).fates(1..2), [CONFLICT]);
 }
 
+/// The third misses the end of a retry, and is back during the ID's next answer. The second then
+/// restarts, and catches up from it.
+#[test]
+fn nor_does_one_that_missed_a_close_bring_the_first_body_back() {
+    for (is_frozen, retried_at) in [(true, SECOND), (true, THIRD), (false, SECOND), (false, THIRD)]
+    {
+        let scenario = Scenario::listed_in(ListKind::Etcd, 3);
+        let harm = if is_frozen { Harm::Freeze(THIRD) } else { scenario.cut_off(THIRD) };
+        let mut scenario = scenario
+            .with(4000..82_000, harm)
+            .with(88_000..88_100, Harm::Kill(SECOND))
+            .streaming(FIRST, 2500..2501, 3, None)
+            .duplicated_after(800)
+            .streaming(FIRST, 80_000..80_001, 15, None)
+            .at(retried_at, 1..);
+        let [old, next] = &mut scenario.scripts[..] else { unreachable!() };
+        old.plan.conduct.cancel = Some((Duration::from_millis(300), CancelBy::Close));
+        next.request_id = old.request_id;
+        next.plan.conduct.duplicate_after = Some(Duration::from_secs(12));
+        let records = scenario.play().1;
+        let next = records.iter().find(|it| it.id.0 == 1).unwrap();
+        assert_eq!(next.connections.iter().filter(|it| it.tokens > 0).count(), 2, "{next:?}");
+    }
+}
+
 /// The ID's own gateway does not die, whether its heir is lost before the goodbye or after.
 #[test]
 fn an_id_outlives_an_only_heir_too() {
@@ -686,6 +712,18 @@ mod known_issues {
         let scenario = workers.fold(scenario, |it, worker| it.with(4000..6000, Harm::Kill(worker)));
         let fates = scenario.fates(10..20);
         assert_eq!(fates, [CANCELLED; 10], "a cancel died with the workers that kept it");
+    }
+
+    /// The third cannot tell when the first answer ended, since its gateway has restarted.
+    #[test]
+    #[should_panic(expected = "an ID was refused after its minute")]
+    fn an_id_is_free_after_its_minute_at_a_home_that_missed_its_end_and_its_gateways() {
+        let scenario = Scenario::listed_in(ListKind::Etcd, 3)
+            .with(2500..80_000, Harm::Freeze(THIRD))
+            .with(5000..5100, Harm::Kill(FIRST))
+            .streaming(FIRST, 2000..2001, 1, None)
+            .clashing(THIRD, 83_000..83_001);
+        assert_eq!(scenario.fates(1..2), [Fate::Complete], "an ID was refused after its minute");
     }
 
     /// No list can tell it that it is alone, so it waits to hear who else calls the workers.

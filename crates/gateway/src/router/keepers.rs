@@ -4,13 +4,16 @@ use std::time::Duration;
 
 use baton_protocol::directory::Bequest;
 use baton_protocol::{Call, Role};
-use baton_registry::{Keepers, LATENESS_MAX};
+use baton_registry::Keepers;
 
 use super::Router;
 use crate::LinkId;
 
 /// The next gateway must reach one of them.
 const KEEPERS: usize = 3;
+
+/// The kernel tries to deliver a frame for 5 s, and it may then wait out a pause of 2 s.
+const LATENESS_MAX: Duration = Duration::from_secs(7);
 
 /// What has passed on the current link.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
