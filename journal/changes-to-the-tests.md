@@ -538,3 +538,7 @@ It also read two claims that a check of the promises was itself wrong.
 | Test | Change | Why |
 |---|---|---|
 | `a_slow_reader_gets_all_of_the_answer_of_a_gateway_that_has_drained` | Its reader pauses twice: once while the gateway drains, and again once the gateway has written its last byte and has closed its port. In between it reads only what the gateway still has to write. HAProxy gets a large buffer towards the gateway, so that it has bytes left to read by then | It waited for the port to close while the gateway still had the answer, which is [the bug](a-goodbye-that-came-too-soon.md). It still demands the whole answer, and still fails if HAProxy takes a closed port for a freeze |
+
+### A worker that stays listed
+
+`a_draining_worker_waits_for_a_dead_gateways_streams…` no longer asks `has_orphans`, which [is gone](a-keeper-that-left-the-list.md). A worker now stays listed for as long as it has not drained, which the line before still demands.

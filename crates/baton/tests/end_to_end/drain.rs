@@ -78,6 +78,23 @@ fn a_draining_gateway_takes_cancels_for_as_long_as_an_answer_is_unread() {
 }
 
 #[test]
+fn a_new_gateway_finds_the_draining_workers_that_keep_a_cancel() {
+    let [etcd] = Etcd::cluster();
+    let node = |role| Lone::start(&format!("{role} {}", etcd.flags()));
+    let (mut keepers, mut gateway) = (["prefill", "decode"].map(node), node("gateway"));
+    let chat = Chat::new(1, 1);
+    assert_eq!(gateway.ready_api().cancel(&chat), 200);
+    gateway.drain();
+    gateway.wait_for_exit();
+    keepers.iter().for_each(Lone::drain);
+    sleep(Duration::from_secs(1));
+
+    let [_prefill, _decode, next] = ["prefill", "decode", "gateway"].map(node);
+    assert_eq!(next.ready_api().send(&chat).reply().status, 499);
+    keepers.iter_mut().for_each(Lone::wait_for_exit);
+}
+
+#[test]
 fn a_cancel_outlives_workers_that_restart_while_the_last_gateway_waits_for_a_reader() {
     let (etcd, workers, mut gateway) = fleet_with_gateway("instant", "1h");
     let chat = Chat::new(1, 200_000);

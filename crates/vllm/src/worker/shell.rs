@@ -155,11 +155,6 @@ impl WorkerShell {
         self.worker.is_drained
     }
 
-    /// It has logs that the clients of a gateway which has gone may come for.
-    pub fn has_orphans(&self, now: Duration) -> bool {
-        self.worker.decode.has_logs() && now < self.worker.gateways.resumable_until()
-    }
-
     /// A vLLM that has loaded other weights is another engine, and is met anew.
     fn has_its_engine(&self) -> bool {
         let seen = client::layout_in(&self.agent_status);

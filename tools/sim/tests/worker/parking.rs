@@ -128,7 +128,6 @@ fn a_draining_worker_waits_for_a_dead_gateways_streams_to_be_resumed() {
     decode.machine.worker.drain();
     decode.run_ms(29_000);
     assert!(!decode.machine.worker.is_drained(), "it would exit with the only copy");
-    assert!(decode.machine.worker.has_orphans(decode.now), "it would leave the list");
     decode.run_ms(1000);
     assert!(decode.machine.worker.is_drained());
 }
