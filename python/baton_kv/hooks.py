@@ -13,8 +13,9 @@ from vllm.v1.core.kv_cache_manager import KVCacheManager
 from vllm.v1.core.sched.scheduler import Scheduler
 from vllm.v1.engine.core import EngineCoreProc
 from vllm.v1.request import Request, RequestStatus
+from vllm.v1.structured_output import StructuredOutputManager
 from vllm.v1.structured_output.backend_types import StructuredOutputOptions
-from vllm.v1.structured_output.backend_xgrammar import XgrammarBackend
+from vllm.v1.structured_output.backend_xgrammar import XgrammarBackend, XgrammarGrammar
 
 from .grammars import mask_without, named_ids, names_a_special_token, narrowed, special_ids
 from .support import Unsupported
@@ -71,6 +72,21 @@ def mask_special_tokens() -> None:
         return grammar
 
     XgrammarBackend.compile_grammar = compile_grammar  # type: ignore[assignment, method-assign]
+
+
+def end_only_where_grammars_do() -> None:
+    """A grammar waits for the end of the reasoning, and vLLM would let the turn end before that."""
+    fill = _find(StructuredOutputManager, "_fill_bitmasks", "batch")
+
+    def fill_bitmasks(manager: Any, batch: Any) -> None:
+        for grammar, index, has_begun in batch:
+            is_waiting = not has_begun and isinstance(grammar, XgrammarGrammar)
+            fill(manager, [(grammar, index, has_begun or is_waiting)])
+            if is_waiting:
+                ends = set(grammar.matcher.stop_token_ids)
+                manager._grammar_bitmask[index] |= mask_without(ends, grammar.vocab_size)
+
+    StructuredOutputManager._fill_bitmasks = fill_bitmasks  # type: ignore[assignment, method-assign]
 
 
 def on_reset(manager: KVCacheManager, notify: Callable[[], object]) -> None:

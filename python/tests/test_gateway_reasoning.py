@@ -66,6 +66,22 @@ def test_a_completion_keeps_to_its_grammar_from_its_first_token(fleet: Fleet) ->
     assert answer["text"] in ("yes", "no")
 
 
+def test_a_turn_does_not_end_before_its_grammar_has_begun(fleet: Fleet) -> None:
+    url, body = fleet.gateways[0].api, QUESTION | {"max_tokens": 40}
+    assert choice(url, "chat/completions", body)["finish_reason"] == "stop"
+    body |= {"structured_outputs": {"choice": ["yes", "no"]}}
+    answer = choice(url, "chat/completions", body)
+    assert answer["finish_reason"] == "length" and "Paris" in answer["message"]["reasoning"]
+    # The token that ends the reasoning.
+    answer = choice(url, "chat/completions", body | {"logit_bias": {"4": 100}})
+    assert answer["finish_reason"] == "stop" and answer["message"]["content"] in ("yes", "no")
+
+
+def test_a_turn_may_end_in_its_reasoning_if_its_grammar_asks_for_nothing(fleet: Fleet) -> None:
+    body = QUESTION | {"max_tokens": 40, "structured_outputs": {"regex": "(yes)?"}}
+    assert choice(fleet.gateways[0].api, "chat/completions", body)["finish_reason"] == "stop"
+
+
 def test_a_parsed_answer_goes_on_from_its_prompt(fleet: Fleet) -> None:
     begun = {"role": "assistant", "content": "The capital"}
     body = QUESTION | {"messages": [*QUESTION["messages"], begun]}
