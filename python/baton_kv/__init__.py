@@ -15,6 +15,7 @@ renders     a client's body as tokens, with each of its grammars tried first
 trials      the processes that try them, and may die
 schemas     which JSON schemas xgrammar enforces in full
 grammars    what it would allow that they do not
+arguments   the same, for a call that is written as XML
 """
 
 import time

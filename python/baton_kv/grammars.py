@@ -7,6 +7,8 @@ from typing import Any
 
 import xgrammar
 
+from .arguments import narrowed_arguments
+
 # A string of limited length is made of these. JSON allows no control character at all.
 LOOSE_CHARACTER, CHARACTER = r"[^\"\\\r\n]", r"[^\0-\x1f\"\\]"
 # While an additional property's name begins as a listed one does, an escape could make it the same.
@@ -108,6 +110,7 @@ def narrowed(grammar: xgrammar.Grammar) -> xgrammar.Grammar:
             cures = {f"{it} ::= {bodies[it]}": f"{it} ::= bounded_{format}" for it in names}
             lines = [cures.get(it, it) for it in narrow.split("\n")]
             narrow = "\n".join(lines + [f"{name} ::= {it}" for name, it in bounded.items()])
+    narrow = narrowed_arguments(narrow)
     return grammar if narrow == rules else xgrammar.Grammar.from_ebnf(narrow)
 
 

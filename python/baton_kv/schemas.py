@@ -76,10 +76,51 @@ def check(root: Any, style: str = "json") -> None:
         # As XML, a listed property could be written again as an additional one.
         if style != "json" and schema.get("properties") and _allows_others(schema):
             raise ValueError("`additionalProperties` cannot be enforced in this model's calls")
+        # Nor does anything keep a name from ending its tag.
+        if style != "json" and (namers := schema.keys() & {"patternProperties", "propertyNames"}):
+            raise ValueError(f"`{min(namers)}` cannot be enforced in this model's calls")
         meaning = json.dumps(_meaning(schema), sort_keys=True)
         if meanings.setdefault(json.dumps(_blurred(schema), sort_keys=True), meaning) != meaning:
             raise ValueError("two parts differ only in a property like `title` or `description`")
         waiting += _parts(schema, root)
+    if style != "json" and isinstance(root, dict):
+        _check_arguments(root)
+
+
+def _check_arguments(root: Schema) -> None:
+    """A parser of XML gives each value the first type that fits, of those that its schema names."""
+
+    def named(schema: Any) -> set[str]:
+        if not isinstance(schema, dict):
+            return set()
+        own = {it: schema[it] for it in ("type", "enum") if it in schema}
+        return (_types(own, root) if own else set()).union(*map(named, _branches(schema)))
+
+    def is_only_typed(schema: Any) -> bool:
+        if not isinstance(schema, dict) or _types(schema, root) <= {"string", "null"}:
+            return True
+        rules = schema.keys() & ASSERTIONS - {"type", "anyOf", "oneOf", *ENFORCED["string"]}
+        return not rules and all(map(is_only_typed, _branches(schema)))
+
+    others = root.get("additionalProperties", root.get("unevaluatedProperties"))
+    is_typed = isinstance(others, dict) and others.keys() & ASSERTIONS
+    if root.keys() & EXCLUSIVE or (is_typed and _types(others, root) != {"string"}):
+        raise ValueError("this model's calls need each argument under `properties`")
+    # Within an argument, an object or an array has been read as JSON already.
+    waiting = [(it, {"string"}) for it in root.get("properties", {}).values()]
+    for schema, evident in waiting:
+        if not isinstance(schema, dict) or not schema.keys() & ASSERTIONS:
+            continue
+        if not (types := _types(schema, root)) <= named(schema) | evident:
+            raise ValueError("this model's calls need a `type` in place, and not behind a `$ref`")
+        if "string" in types and not is_only_typed(schema):
+            raise ValueError("this model's calls cannot tell a string from another type with rules")
+        parts = [schema.get("items"), *schema.get("properties", {}).values()]
+        waiting += [(it, {"string", "object", "array"}) for it in parts]
+
+
+def _branches(schema: Schema) -> list[Any]:
+    return [it for keyword in ("anyOf", "oneOf", "allOf") for it in schema.get(keyword, [])]
 
 
 def _unenforced(schema: Schema, root: Any) -> set[str]:

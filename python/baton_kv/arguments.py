@@ -1,0 +1,88 @@
+"""Narrows the arguments of a call that is written as XML.
+
+A string has no quotes or escapes there: its parser takes all that is between two tags.
+"""
+
+import re
+import sys
+
+PADDING = r" \[ \\n\\r\\t\]\* "
+END_TAG = r'"(?:</parameter>|</arg_value>|</cofl:value>|<\|close\|>argument<\|sep\|>'
+END_TAG += r'|</\\uff5cDSML\\uff5c ?parameter>)"'
+VALUE = re.compile(rf'(?<=")(?:{PADDING}| )([\w.-]+)(?:{PADDING}| )(?={END_TAG})')
+# Qwen's calls end so, and only its parser takes a newline off each end of a value.
+QWEN_END = r'"\n</function>\n</tool_call>"'
+# These rules allow any value of their type.
+FREE = ("xml_", "basic_", "cohere_any")
+
+# A literal, a class, or a name.
+WORD = re.compile(r'"(?:\\.|[^"\\])*"|\[(\^?)((?:\\.|[^]\\])*)\]|([A-Za-z_][\w.-]*)')
+LETTER = r"\\x..|\\u.{4}|\\U.{8}|\\.|."
+RANGE = re.compile(rf"({LETTER})(?:-({LETTER}))?")
+ESCAPES = dict(zip("0abefnrtv", "\0\a\b\x1b\f\n\r\t\v", strict=True))
+LINE_ENDS = "\n\r\u2028\u2029"
+SPACES = "\u1680\u2028\u2029\u202f\u205f\u3000\ufeff" + "".join(map(chr, range(0x2000, 0x200B)))
+
+Ranges = list[tuple[int, int]]
+
+
+def narrowed_arguments(rules: str) -> str:
+    names: list[str] = []
+    padding = r' "\n" ' if QWEN_END in rules else " "
+
+    def unpadded(value: re.Match[str]) -> str:
+        if value[1].startswith(FREE):
+            return value[0]
+        names.append(value[1])
+        return f"{padding}{value[1]}{padding}"
+
+    rules = VALUE.sub(unpadded, rules)
+    rule = re.compile(r"^(\S+) ::= (.*)$", re.MULTILINE)
+    bodies, cures = dict(rule.findall(rules)), {}
+    for name in names:
+        if name in bodies and name not in cures and not name.startswith(FREE):
+            names += [it[3] for it in WORD.finditer(bodies[name]) if it[3]]
+            cures[name] = _narrowed_rule(name, bodies[name])
+    return rule.sub(lambda it: f"{it[1]} ::= {cures.get(it[1], it[2])}", rules)
+
+
+def _narrowed_rule(name: str, body: str) -> str:
+    is_counted = re.search(r"_characters[_\d]*$", name)
+
+    def narrowed_class(word: re.Match[str]) -> str:
+        if not word[2]:
+            return word[0]
+        ranges = [(_code(low), _code(high or low)) for low, high in RANGE.findall(word[2])]
+        ranges = _complement(ranges) if word[1] else ranges
+
+        def spans(letter: str) -> bool:
+            return any(low < ord(letter) < high for low, high in ranges)
+
+        # It could begin a tag, and so end the string before its grammar does.
+        banned = "<" if spans("<") else ""
+        if ranges == [(0, sys.maxunicode)] and not is_counted:
+            banned += LINE_ENDS
+        # Some form of `\S`.
+        if spans("\u2003") and not any(low <= 0xA0 <= high for low, high in ranges):
+            banned += SPACES
+        if not banned:
+            return word[0]
+        holes = _complement(ranges) + [(ord(it), ord(it)) for it in banned]
+        kept = "".join(rf"\U{low:08x}-\U{high:08x}" for low, high in _complement(holes))
+        return f"[{kept}]"
+
+    return WORD.sub(narrowed_class, body)
+
+
+def _code(letter: str) -> int:
+    if len(letter) > 2:
+        return int(letter[1:].lstrip("xuU"), 16)
+    return ord(ESCAPES.get(letter[1:], letter[-1]))
+
+
+def _complement(ranges: Ranges) -> Ranges:
+    gaps, start = [], 0
+    for low, high in [*sorted(ranges), (sys.maxunicode + 1, 0)]:
+        gaps += [(start, low - 1)] if start < low else []
+        start = max(start, high + 1)
+    return gaps

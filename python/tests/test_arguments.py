@@ -1,0 +1,139 @@
+"""What vLLM's parsers read from a call that is written as XML satisfies the tool's schema."""
+
+import json
+import random
+from typing import Any
+
+import pytest
+import xgrammar
+from clients import Json
+from fleet import MODEL
+from jsonschema import Draft202012Validator, FormatChecker
+from test_grammars import COMPILER, INTEGER, STRING, allows
+from transformers import AutoTokenizer
+from vllm.entrypoints.openai.chat_completion.protocol import ChatCompletionRequest
+from vllm.tool_parsers import ToolParserManager
+from vllm.tool_parsers.structural_tag_registry import get_model_structural_tag
+
+from baton_kv import schemas
+from baton_kv.grammars import narrowed
+
+PARSERS = "qwen3_coder mimo minimax_m2 glm47 deepseek_v32 deepseek_v4 deepseek_v41".split()
+NULL = {"type": "null"}
+DEFINITIONS = {"colour": {"enum": ["red"]}, "count": INTEGER, "box": {"type": "object"}}
+KEPT = [
+    STRING | {"enum": ["red", " blue", "\n1\n"]},
+    STRING | {"format": "ipv4"},
+    STRING | {"minLength": 2, "maxLength": 3},
+    STRING | {"pattern": r"^\s[a-z]\S.$"},
+    {"const": "a"},
+    {"$ref": "#/$defs/colour"},
+    {"anyOf": [STRING | {"maxLength": 1}, NULL]},
+    {"anyOf": [STRING | {"maxLength": 1}, INTEGER]},
+    {"type": ["boolean", "null"]},
+    INTEGER | {"minimum": 3, "maximum": 9},
+    {"type": "array", "items": {"$ref": "#/$defs/box"}, "maxItems": 1},
+]
+# How each style writes a string.
+TAGS = {
+    "qwen_xml": ("<parameter=x>", "</parameter>"),
+    "minimax_xml": ('<parameter name="x">', "</parameter>"),
+    "minimax_m3_xml": ("]<]minimax[>[<x>", "]<]minimax[>[</x>"),
+    "glm_xml": ("<arg_key>x</arg_key><arg_value>", "</arg_value>"),
+    "cohere_xml": ('<cofl:value name="x" type="raw">', "</cofl:value>"),
+    "kimi_k3_xml": ('<|open|>argument key="x" type="string"<|sep|>', "<|close|>argument<|sep|>"),
+    "deepseek_xml": ('<｜DSML｜parameter name="x" string="true">', "</｜DSML｜parameter>"),
+    "deepseek_v4_1_xml": ('<｜DSML｜ parameter name="x" string="true">', "</｜DSML｜ parameter>"),
+}
+
+
+def taking(argument: Json) -> Json:
+    rules = {"type": "object", "properties": {"x": argument}, "required": ["x"]}
+    return rules | {"$defs": DEFINITIONS}
+
+
+def written_as(style: str, rules: Json) -> xgrammar.Grammar:
+    schemas.check(rules, style)
+    call = {"type": "json_schema", "style": style, "json_schema": rules}
+    return xgrammar.Grammar.from_structural_tag({"type": "structural_tag", "format": call})
+
+
+def forced_call(name: str, rules: Json) -> tuple[xgrammar.Grammar, Any]:
+    """Its grammar, and a function from its text to its arguments."""
+    tool = {"type": "function", "function": {"name": "w", "parameters": rules, "strict": True}}
+    chosen = {"type": "function", "function": {"name": "w"}}
+    request = ChatCompletionRequest(messages=[], tools=[tool], tool_choice=chosen)
+    kind = ToolParserManager.get_tool_parser(name)
+    parser = kind(AutoTokenizer.from_pretrained(MODEL), request.tools)
+    model = kind.structural_tag_model
+    tag = get_model_structural_tag(model, request.tools, request.tool_choice, reasoning=False)
+
+    def read(text: str) -> Any:
+        return json.loads(parser.extract_tool_calls(text, request).tool_calls[0].function.arguments)
+
+    return xgrammar.Grammar.from_structural_tag(tag), read
+
+
+def random_call(rng: random.Random, grammar: xgrammar.CompiledGrammar) -> str | None:
+    matcher, text = xgrammar.GrammarMatcher(grammar), ""
+    for _ in range(400):
+        if matcher.accept_token(0):
+            return text
+        letters = [*map(chr, range(32, 127)), "｜", *" \n\t<" * 20]
+        rng.shuffle(letters)
+        text += next(filter(matcher.accept_string, letters))
+    return None
+
+
+@pytest.mark.parametrize("name", PARSERS)
+def test_random_calls_satisfy_their_schemas_once_parsed(name: str) -> None:
+    rng = random.Random(0)
+    for rules in map(taking, KEPT):
+        schemas.check(rules, "qwen_xml")
+        grammar, read = forced_call(name, rules)
+        compiled = COMPILER.compile_grammar(narrowed(grammar))
+        texts = list(filter(None, (random_call(rng, compiled) for _ in range(20))))
+        assert texts, rules
+        validator = Draft202012Validator(rules, format_checker=FormatChecker())
+        for text in texts:
+            assert validator.is_valid(read(text)), (rules, text)
+
+
+@pytest.mark.parametrize("style", TAGS)
+def test_a_string_is_all_that_stands_between_its_tags(style: str) -> None:
+    begin, end = TAGS[style]
+    cases = [({"enum": ["a"]}, ["a"], [" a", "a\n"])]
+    # xgrammar refuses the rest in that style.
+    if style != "minimax_m3_xml":
+        cases += [
+            ({"pattern": r"^\S$"}, "aé中", " \xa0\u2003\u2028\u3000\ufeff"),
+            ({"pattern": r"^[^@\s]$"}, "aé中", "@ \u2003"),
+            ({"pattern": "^.$"}, "a中 \u2003", "\n\r\u2028"),
+            ({"pattern": r"^[<>][\s\S]$"}, ["<\n", ">\u2003"], ["a\n"]),
+            ({"minLength": 2}, ["a\n"], ["a", f"a{end}"]),
+        ]
+    for limits, right, wrong in cases:
+        grammar = written_as(style, taking(STRING | limits))
+        for value in [*right, *wrong]:
+            assert allows(grammar, begin + value + end) == (value in right), (limits, value)
+
+
+@pytest.mark.parametrize(
+    "rules",
+    [
+        taking({"$ref": "#/$defs/box"}),
+        taking({"anyOf": [{"$ref": "#/$defs/box"}, NULL]}),
+        taking({"type": "array", "items": {"$ref": "#/$defs/count"}}),
+        taking({"const": 1}),
+        taking({"enum": [1, "2"]}),
+        taking({"anyOf": [STRING, INTEGER | {"minimum": 3}]}),
+        {"anyOf": [taking(INTEGER)]},
+        {"type": "object", "additionalProperties": INTEGER},
+        {"type": "object", "patternProperties": {"^.+$": STRING}},
+    ],
+    ids=json.dumps,
+)
+def test_an_argument_that_its_parser_would_misread_is_refused(rules: Json) -> None:
+    schemas.check(rules)
+    with pytest.raises(ValueError, match="this model's calls"):
+        schemas.check(rules, "qwen_xml")
