@@ -227,6 +227,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A text that was guessed](a-text-that-was-guessed.md)
 - [A turn that ended in its reasoning](a-turn-that-ended-in-its-reasoning.md)
 - [Arguments that were written as XML](arguments-that-were-written-as-xml.md)
+- [A wait for another's grammar](a-wait-for-anothers-grammar.md)
 - [Values that xgrammar reads otherwise](values-that-xgrammar-reads-otherwise.md)
 - [A resume that asked one worker](a-resume-that-asked-one-worker.md)
 - [A pool that spoke for all](a-pool-that-spoke-for-all.md)

@@ -11,5 +11,5 @@ A newcomer also keeps the room that it was admitted to. Before, if its share shr
 
 **The tests.** `cargo test -p baton-vllm shares`, and `cargo xtask test-vllm tests/test_gateway_full_pool.py tests/test_layout.py -k "reserved or pause"`.
 
-**The cost.** A tenant within its share can stand still once for each such prompt, for its transfer and the compiling of its grammar. Both streams then compute again what they have pushed out of vLLM's cache.
+**The cost.** A tenant within its share can stand still once for each such prompt, for its transfer ([and at first for its grammar too](a-wait-for-anothers-grammar.md)). Both streams then compute again what they have pushed out of vLLM's cache.
 The connector now wraps the scheduler's `schedule` to pause a stream, in place of `add_request`.

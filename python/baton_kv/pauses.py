@@ -1,7 +1,7 @@
 """Which streams stand still, where Baton's worker has given the same room to two.
 
 One of them yields, for as long as the other lasts. But it would fail with no first token, so it
-goes first until it has one.
+goes first until it has one, from when its grammar is ready.
 """
 
 from typing import Any
@@ -34,7 +34,7 @@ class Pauses:
             others.discard(request)
 
     def is_paused(self, request: Request) -> bool:
-        if any(it.num_output_tokens == 0 for it in self._yielding.get(request, ())):
+        if any(_is_beginning(it) for it in self._yielding.get(request, ())):
             return True
         yields = any(request in others for others in self._yielding.values())
         return yields and request.num_output_tokens > 0
@@ -43,3 +43,9 @@ class Pauses:
         if not isinstance(streams, list) or not streams:
             return set()
         return {request for request, stream in self._streams.items() if stream in streams}
+
+
+def _is_beginning(request: Request) -> bool:
+    """Its status would not do: a full batch keeps vLLM from looking at its grammar again."""
+    outputs = request.structured_output_request
+    return request.num_output_tokens == 0 and (outputs is None or outputs.grammar is not None)

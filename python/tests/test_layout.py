@@ -7,6 +7,7 @@ import json
 import os
 import random
 import time
+from concurrent.futures import Future
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -29,6 +30,7 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm.engine.arg_utils import EngineArgs
 from vllm.lora.request import LoRARequest
 from vllm.multimodal.inputs import MultiModalFeatureSpec, PlaceholderRange
+from vllm.sampling_params import StructuredOutputsParams
 from vllm.v1.core.sched.scheduler import Scheduler
 from vllm.v1.engine.core import EngineCoreProc
 from vllm.v1.kv_cache_interface import (
@@ -329,6 +331,19 @@ def test_a_stream_is_paused_only_once_it_has_a_token(order: tuple[str, str]) -> 
     assert waiting() == ["modest"]
     requests["large"].append_output_token_ids(1)
     assert waiting() == ["large"]
+
+
+def test_nobody_waits_while_anothers_grammar_is_compiled() -> None:
+    sampling = SamplingParams(structured_outputs=StructuredOutputsParams(regex="a"))
+    large, modest = Request("a", [1], sampling, None), Request("b", [1], SamplingParams(), None)
+    assert large.structured_output_request
+    large.structured_output_request.grammar = compiling = Future[Any]()
+    pauses = Pauses()
+    pauses.add(large, {"baton_stream": "large"})
+    pauses.add(modest, {"baton_pauses": ["large"]})
+    assert not pauses.is_paused(modest)
+    compiling.set_result(mock.Mock())
+    assert pauses.is_paused(modest) and not pauses.is_paused(large)
 
 
 def test_streams_never_pause_each_other_for_good() -> None:
