@@ -221,6 +221,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Requests behind a GOAWAY](requests-behind-a-goaway.md)
 - [A window of a stream that never began](a-window-of-a-stream-that-never-began.md)
 - [One key at many addresses](one-key-at-many-addresses.md)
+- [A long prompt among short ones](a-long-prompt-among-short-ones.md)
 - [A late cancel in the first second](a-late-cancel-in-the-first-second.md)
 - [An end that was written](an-end-that-was-written.md)
 - [A grammar that waited for reasoning](a-grammar-that-waited-for-reasoning.md)
