@@ -245,3 +245,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A worker that was asked once](a-worker-that-was-asked-once.md)
 - [Cancels that only decodes kept](cancels-that-only-decodes-kept.md)
 - [A keeper that left the list](a-keeper-that-left-the-list.md)
+- [Two retirements at once](two-retirements-at-once.md)

@@ -7,7 +7,7 @@
 **The cause.** With the fake model, a resume asked only the worker that its event named. Only [a sampled answer](an-event-from-before-a-move.md) looked further.
 
 **The fix.** If the log still lacks what the client has read, the gateway asks each worker that a holder with no log to show has used, one after another.
-Another tester showed that no holder is known once all gateways have restarted. So in its first minute a gateway then asks the workers of its own last life.
+Another tester showed that no holder is known once all gateways have restarted. So in its first minute a gateway then asks the workers of its own last life, and its neighbours, in case it has a new name.
 
 **The test.** `cargo test -p baton-sim has_moved_since`.
 

@@ -39,6 +39,9 @@ pub(super) fn read(path: &Path) -> io::Result<Vec<Member>> {
 /// Puts `member` in place of its name's entry. Readers see the old file or the new one.
 pub(super) fn replace(path: &Path, member: &Member) -> io::Result<()> {
     let path = fs::canonicalize(path)?;
+    // The folder's, since the file is replaced. Or two writers could each drop the other's entry.
+    let folder = File::open(path.parent().expect("a file is in a folder"))?;
+    folder.lock()?;
     let mut entries: Vec<Value> = serde_json::from_slice(&fs::read(&path)?)?;
     entries.retain(|entry| entry["name"] != *member.name);
     entries.push(json!(member));
@@ -59,11 +62,17 @@ fn parse(text: &[u8]) -> io::Result<Vec<Member>> {
 #[cfg(test)]
 mod tests {
     use std::os::unix::fs::{chown, symlink};
+    use std::thread;
 
     use tokio::sync::mpsc;
     use tokio::time::timeout;
 
     use super::*;
+
+    fn retired(name: &str) -> Member {
+        let entry = json!({"name": name, "role": "gateway", "address": "retired"});
+        serde_json::from_value(entry).unwrap()
+    }
 
     #[test]
     fn a_rewritten_file_keeps_its_owner_and_follows_no_link() {
@@ -73,9 +82,22 @@ mod tests {
         _ = chown(&file, Some(4242), Some(4243));
         let owner = || fs::metadata(file.path()).map(|it| (it.uid(), it.gid())).unwrap();
         let before = owner();
-        let members = parse(br#"[{"name": "g", "role": "gateway", "address": "retired"}]"#);
-        replace(file.path(), &members.unwrap()[0]).unwrap();
+        replace(file.path(), &retired("g")).unwrap();
         assert_eq!((owner(), fs::read(other).unwrap()), (before, Vec::new()));
+    }
+
+    #[test]
+    fn writers_at_once_lose_none_of_each_others_entries() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = &folder.path().join("members");
+        fs::write(path, "[]").unwrap();
+        thread::scope(|scope| {
+            for writer in 0..4 {
+                let retire = move |it| replace(path, &retired(&format!("{writer}-{it}"))).unwrap();
+                scope.spawn(move || (0..25).for_each(retire));
+            }
+        });
+        assert_eq!(read(path).unwrap().len(), 100);
     }
 
     #[tokio::test]

@@ -82,7 +82,10 @@ impl Router {
 
     /// Those that may have that gateway's streams.
     pub(crate) fn workers_of(&self, gateway: NodeId) -> impl Iterator<Item = WorkerHint> {
-        self.guests.lists.of(gateway).map(|(node, _)| WorkerHint::of(node))
+        // This one may have taken another's place, and has not told its own list yet.
+        let own = (gateway == self.me).then(|| self.worker_list().workers).into_iter().flatten();
+        let told = self.guests.lists.of(gateway).map(|(node, _)| node);
+        told.chain(own.map(|it| it.id())).map(WorkerHint::of)
     }
 
     /// Those that may have that gateway's sampled answers.
