@@ -6,7 +6,7 @@
 
 **Cause.** At `maxconn` HAProxy stops accepting, so a cancel waits in the kernel behind everything else. Only each address had a limit below that.
 
-**Fix.** The last connections are kept for what needs them most. Above 5,000, each is closed after its reply, so no more than that can be idle. Above 7,000, all but cancels get `busy`.
+**Fix.** The last connections are kept for what needs them most. Above 5,000, each is closed after its reply, so no more than that can be idle. ([That was true only of HTTP/1.1](idle-clients-that-could-not-be-told-to-go.md).) Above 7,000, all but cancels get `busy`.
 
 **Test.** `cargo test --test end_to_end leave_haproxy_room`.
 

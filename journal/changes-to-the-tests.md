@@ -542,3 +542,9 @@ It also read two claims that a check of the promises was itself wrong.
 ### A worker that stays listed
 
 `a_draining_worker_waits_for_a_dead_gateways_streams…` no longer asks `has_orphans`, which [is gone](a-keeper-that-left-the-list.md). A worker now stays listed for as long as it has not drained, which the line before still demands.
+
+### Sockets that HAProxy inherited
+
+| Test | Change | Why |
+|---|---|---|
+| `stranger`, in `end_to_end/proxies.rs` | Its socket is closed on `exec`, as the standard library's are. No limit, timing or workload changes | An HAProxy that started while another test held 300 of them inherited them all. The tests' HAProxy has room for about 500 descriptors, so it ran out ("not enough free sockets"), failed its own health checks, and cut streams. `many_addresses_that_fill_haproxy_end_no_stream` and `open_requests_leave_haproxy_room_for_cancels` failed so in CI, and both fail in the same words if HAProxy is handed 300 descriptors |

@@ -10,11 +10,11 @@ use std::time::{Duration, Instant};
 
 use baton_lab::fleet::{Fleet, Role, Signal, signal};
 use hyper::Version;
-use rustix::net::{AddressFamily, SocketType};
+use rustix::net::{AddressFamily, SocketFlags, SocketType, socket_with};
 use tempfile::TempDir;
 
 use crate::support::{
-    Background, Chat, DEPLOY, ENDLESS, Etcd, Gateway, Lone, PATIENCE, Pending, gateway,
+    Background, Chat, DEPLOY, ENDLESS, Etcd, Gateway, Lone, PATIENCE, Pending, frames, gateway,
     own_loopback, skip_for_want_of, start, wait_until, wait_until_idle,
 };
 
@@ -267,7 +267,9 @@ fn the_largest_body_passes_and_an_address_has_limits_that_spare_its_cancels() {
 
 /// Connects from another address than the tests' clients have, and sends as much as is taken.
 fn stranger(proxy: &Proxy, bytes: &[u8]) -> TcpStream {
-    let socket = rustix::net::socket(AddressFamily::INET, SocketType::STREAM, None).unwrap();
+    // Or another test's HAProxy inherits it, and has that many fewer sockets for itself.
+    let flags = SocketFlags::CLOEXEC;
+    let socket = socket_with(AddressFamily::INET, SocketType::STREAM, flags, None).unwrap();
     rustix::net::bind(&socket, &SocketAddr::from(([127, 0, 0, 9], 0))).unwrap();
     // A proxy may reset it at once.
     _ = rustix::net::connect(&socket, &proxy.api.address);
@@ -338,6 +340,23 @@ fn clients_that_keep_their_connections_leave_haproxy_room_for_others() {
     }
 }
 
+/// HAProxy cannot tell a client to close an HTTP/2 connection, so it must keep none.
+#[test]
+fn clients_that_try_http2_leave_haproxy_room_for_cancels() {
+    if let [_, haproxy] = &shipped()[..] {
+        let fleet = two_gateways();
+        let proxy = Proxy::before(&fleet, &haproxy.replace("gt 2000", "gt 9999"));
+        let request = [
+            b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec(),
+            frames::window_of(1 << 16),
+            frames::last_headers(1, &frames::head(frames::GET, "/health")),
+        ];
+        let _idle = Vec::from_iter((0..250).map(|_| stranger(&proxy, &request.concat())));
+        let mut cancel = stranger(&proxy, head("/v1/requests/x/cancel", "", 0).as_bytes());
+        assert!(status_of(&mut cancel).is_some(), "a cancel waits for room");
+    }
+}
+
 #[test]
 fn open_requests_leave_haproxy_room_for_cancels() {
     if let [_, haproxy] = &shipped()[..] {
@@ -401,14 +420,34 @@ fn a_cancel_goes_round_many_gateways_that_freeze_together() {
 }
 
 /// Linux drops a handshake for a port whose queue is full, so it is like a machine with no power.
+fn silent_machine() -> (SocketAddr, impl Sized) {
+    let silent = TcpListener::bind((own_loopback(), 0)).unwrap();
+    rustix::net::listen(&silent, 0).unwrap();
+    let address = silent.local_addr().unwrap();
+    (address, (silent, TcpStream::connect(address).unwrap()))
+}
+
+/// So that it outlasts a short outage of the network.
+#[test]
+fn haproxy_tries_a_cancel_for_half_a_second() {
+    if let [_, haproxy] = &shipped()[..] {
+        let (fleet, (address, _silent)) = (two_gateways(), silent_machine());
+        // Only the lists for cancels have nothing after an address.
+        let cut_off = haproxy
+            .replace("127.0.0.1:8000\n", &format!("{address}\n"))
+            .replace("127.0.0.1:8001\n", &format!("{address}\n"))
+            .replace("inter 2s", "inter 1h");
+        let (proxy, began) = (Proxy::before(&fleet, &cut_off), Instant::now());
+        assert_eq!(proxy.api.cancel(&Chat::new(1, 1)), 503);
+        assert!(began.elapsed() > Duration::from_millis(500), "given up in {:?}", began.elapsed());
+    }
+}
+
 #[test]
 fn a_silent_machine_does_not_start_a_deadline_again() {
     for config in shipped() {
         let fleet = start("--decode 1");
-        let silent = TcpListener::bind((own_loopback(), 0)).unwrap();
-        rustix::net::listen(&silent, 0).unwrap();
-        let address = silent.local_addr().unwrap();
-        let _queued = TcpStream::connect(address).unwrap();
+        let (address, _silent) = silent_machine();
         // HAProxy has yet to notice.
         let trusting = config.replace("timeout check 2s", "timeout check 1h");
         let live = gateway(&fleet, 0);
