@@ -248,3 +248,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Cancels that only decodes kept](cancels-that-only-decodes-kept.md)
 - [A keeper that left the list](a-keeper-that-left-the-list.md)
 - [Two retirements at once](two-retirements-at-once.md)
+- [An answer that outlived its witnesses](an-answer-that-outlived-its-witnesses.md)

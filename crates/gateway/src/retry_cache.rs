@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use baton_protocol::peer::Log;
-use baton_protocol::{BodyDigest, RequestKey};
+use baton_protocol::{BodyDigest, Lineage, RequestKey};
 use baton_registry::{Expiring, MEMORY};
 
 use crate::admission::LONG_LOG_TOKENS;
 use crate::event_id::Checkpoints;
+use crate::request::Renewer;
 
 /// Its places in two B-trees, whose nodes may be half empty, and the allocator's header.
 const ENTRY_OVERHEAD_BYTES: usize =
@@ -18,11 +19,17 @@ pub(crate) struct Remains {
     pub(crate) body: BodyDigest,
     pub(crate) log: Log,
     pub(crate) checkpoints: Checkpoints,
+    pub(crate) renewer: Renewer,
 }
 
 impl Remains {
     pub(crate) fn new(key: RequestKey, body: BodyDigest) -> Self {
-        Self { body, log: Log::default(), checkpoints: Checkpoints::new(key, body) }
+        Self {
+            body,
+            log: Log::default(),
+            checkpoints: Checkpoints::new(key, body),
+            renewer: Renewer::This,
+        }
     }
 }
 
@@ -39,6 +46,30 @@ impl RetryCache {
 
     pub(crate) fn get(&self, key: RequestKey, body: BodyDigest) -> Option<&Remains> {
         self.logs.get(key).filter(|remains| remains.body == body)
+    }
+
+    /// Those that have a lineage.
+    pub(crate) fn sampled(&self) -> impl Iterator<Item = RequestKey> {
+        self.logs.iter().filter(|(.., it)| it.log.lineage.is_some()).map(|(key, ..)| key)
+    }
+
+    pub(crate) fn give(&mut self, key: RequestKey, to: Renewer) {
+        self.logs.get_mut(key).into_iter().for_each(|it| it.renewer = to);
+    }
+
+    /// Lets `change` alter the lineage, which it is given with the rest of what remains.
+    pub(crate) fn amend<T>(
+        &mut self,
+        key: RequestKey,
+        change: impl FnOnce(&mut Lineage, &mut Remains) -> T,
+    ) -> Option<T> {
+        let remains = self.logs.get_mut(key)?;
+        let mut lineage = remains.log.lineage.take()?;
+        self.bytes -= lineage.bytes();
+        let result = change(&mut lineage, remains);
+        self.bytes += lineage.bytes();
+        remains.log.lineage = Some(lineage);
+        Some(result)
     }
 
     /// A long log is moved and never copied, so that retrying a long answer is as cheap as a short one.

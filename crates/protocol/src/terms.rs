@@ -19,6 +19,9 @@
 //!
 //! A gateway whose machine is lost leaves no proof, and that must cost no resume. So if a term names no other
 //! gateway, the last row needs no end: it is a worker's vote, or every worker's.
+//!
+//! Once its gateway has done with a term, only its decode has anything to lose. So its successor is a
+//! [remnant](Term::remnant), whose one witness is that decode, and which no other node's restart can harm.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -30,7 +33,7 @@ use crate::{Life, NodeId};
 /// A motion is put again only by whoever finishes an election, or finds the same ending.
 const SUCCESSORS_MAX: usize = 1 << 16;
 
-/// Together, 16 million terms in 2 MB: far more than begin while one stream runs, whatever tenants do.
+/// Together, 8 million terms and their remnants in 2 MB: far more than begin while one stream runs, whatever tenants do.
 const CHUNK_TERMS: u64 = 4096;
 const CHUNKS_MAX: usize = 4096;
 
@@ -50,7 +53,7 @@ pub struct Seat([u8; 16]);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TermId {
     pub gateway: Witness,
-    /// It counts only terms, so that [`Votes`] can keep a bit for each.
+    /// It counts only terms, so that [`Votes`] can keep a bit for each. A remnant's is odd.
     pub serial: u64,
 }
 
@@ -132,7 +135,23 @@ impl Seat {
     }
 }
 
+impl TermId {
+    pub fn remnant(self) -> Self {
+        Self { serial: self.serial | 1, ..self }
+    }
+}
+
 impl Term {
+    /// It leaves the next vote to the decode alone. All who propose it are for the same motion, so it vouches for no token.
+    pub fn remnant(&self) -> Self {
+        let workers = self.workers.iter().take(1).copied().collect();
+        Self { id: self.id.remnant(), gateways: Vec::new(), workers, seats: Vec::new() }
+    }
+
+    pub fn is_a_remnant(&self) -> bool {
+        self.id == self.id.remnant()
+    }
+
     /// What a ballot that came under a witness's name says of that witness.
     pub fn stance(&self, witness: Witness, ballot: Ballot) -> Stance {
         match ballot.life == witness.life {

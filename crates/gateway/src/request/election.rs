@@ -12,11 +12,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_protocol::{
-    AttemptId, Ballot, Call, Lineage, Motion, NodeId, Stance, Term, TermId, Witness, peer,
+    AttemptId, Ballot, Call, Lineage, Motion, NodeId, RequestKey, Stance, Term, TermId, Witness,
+    peer,
 };
 
 use super::inquiry::{ASK_AGAIN_AFTER, MISSING_LOG_WAIT_MAX};
 use super::patience::{REPLACED_WAIT_MAX, TROUBLE_MAX};
+use super::renewal::{self, Review};
 use super::{Context, Request, Slot, State, Stream};
 use crate::links::SILENT_AFTER;
 use crate::router::Reach;
@@ -35,6 +37,8 @@ pub(super) struct Election {
     /// That of the last candidate, if it is this gateway's.
     stream: Option<Stream>,
     is_recorded: bool,
+    /// It only renews the witnesses of a request that is waiting for a stream, and does not hold that up.
+    pub(super) is_renewal: bool,
     ballots: BTreeMap<NodeId, Ballot>,
     /// The witnesses that were known to have ended before those ballots were asked for.
     ended: Vec<Witness>,
@@ -42,7 +46,7 @@ pub(super) struct Election {
     ask_at: Duration,
 }
 
-enum Tally {
+pub(super) enum Tally {
     Carried,
     Open,
     Lost(Error),
@@ -57,8 +61,8 @@ impl Request {
     }
 
     pub(crate) fn handle_ballot(&mut self, from: NodeId, id: AttemptId, ballot: Ballot) {
-        if let Some(election) = self.details.election.as_mut().filter(|it| it.id == id) {
-            election.ballots.entry(from).or_insert(ballot);
+        if let Some(election) = &mut self.details.election {
+            election.handle_ballot(from, id, ballot);
         }
     }
 }
@@ -70,24 +74,16 @@ impl Request {
         if !self.is_sampled() {
             return;
         }
-        *context.terms += 1;
-        let id = TermId { gateway: context.registry.witness(), serial: *context.terms };
-        let (gateways, workers) = witnesses(context, stream);
-        let (gateways, workers) = (gateways.collect(), Vec::from_iter(workers));
-        let seats = workers.iter().map(|it| (it.node, context.router.seat(it.node)));
-        let seats = seats.chain([(id.gateway.node, context.seat)]);
-        let seats = seats.filter_map(|(node, seat)| Some((node, seat?))).collect();
-        let term = Term { id, gateways, workers, seats };
         self.answer.log.origin = self.answer.log.origin.or(self.origin_on(context, stream.decode));
         let lineage = match &mut self.answer.log.lineage {
             Some(it) if it.candidates.len() >= CANDIDATES_MAX => {
                 return self.concede(context, &Error::INTERRUPTED);
             }
             Some(it) => {
-                it.succeed_with(term);
+                stand(context, it, stream.decode.node);
                 it
             }
-            none => none.insert(Box::new(Lineage::new(term))),
+            none => none.insert(Box::new(Lineage::new(new_term(context, stream.decode.node)))),
         };
         context.router.tell(stream.decode, Call::Record(stream.id, lineage.clone()));
         self.details.turn.take();
@@ -111,36 +107,49 @@ impl Request {
         }
     }
 
-    /// A node has started that its term does not name, or one that it names has gone. One that is
-    /// only silent stays, since it may be on the other side of a split.
     pub(crate) fn has_stale_witnesses(&self, context: &Context) -> bool {
         let (State::Streaming(stream), Some(lineage)) = (&self.state, &self.answer.log.lineage)
         else {
             return false;
         };
-        let (term, (mut gateways, mut workers)) = (&lineage.elected, witnesses(context, *stream));
         !self.answer.is_held
             && context.router.capabilities(stream.decode).pulls
-            && (gateways.any(|it| !term.gateways.contains(&it))
-                || workers.any(|it| !term.workers.contains(&it))
-                || term.gateways.iter().any(|it| !context.registry.is_a_member(it.node))
-                || term.workers.iter().any(|it| context.router.seems_gone(it.node)))
+            && is_stale(context, &lineage.elected, stream.decode.node)
     }
 
     /// Or a long stream would outlive its witnesses, one restart or loss at a time.
     pub(super) fn review_witnesses(&mut self, context: &mut Context) {
         if let Some(stream) = self.stream().filter(|_| self.has_stale_witnesses(context)) {
-            self.begin_term(context, stream);
+            return self.begin_term(context, stream);
+        }
+        let (key, is_waiting) = (
+            self.key(),
+            matches!(self.state, State::Queued | State::Reserving(_) | State::Filling(..)),
+        );
+        let Some(lineage) = &mut self.answer.log.lineage else { return };
+        if is_waiting
+            && self.details.turn.is_ours
+            && self.details.standby.is_none()
+            && self.details.election.is_none()
+            && lineage.candidates.is_empty()
+            && renewal::renew(context, key, lineage) == Review::Vote
+        {
+            self.open_election(context, None).is_renewal = true;
         }
     }
 
     /// Lets the tokens go once every candidate has been elected.
     pub(super) fn advance_election(&mut self, context: &mut Context) {
-        let has_finished = self.answer.log.finish.is_some();
+        let (key, has_finished) = (self.key(), self.answer.log.finish.is_some());
         let Some(lineage) = &mut self.answer.log.lineage else { return };
         if lineage.may_be_astray && has_finished {
-            // It is its own successor, so all who find that ending are for the same motion.
-            lineage.succeed_with(lineage.latest().clone());
+            // The remnant is its own successor, so all who find that ending are for the same motion.
+            // To elect the remnant is not enough: a gateway with a shorter log would be for that too.
+            let remnant = lineage.latest().remnant();
+            if !lineage.latest().is_a_remnant() {
+                lineage.succeed_with(remnant.clone());
+            }
+            lineage.succeed_with(remnant);
         }
         // Until then, an inquiry may find that another has won.
         let is_due = has_finished || self.details.turn.is_caught_up;
@@ -152,11 +161,13 @@ impl Request {
         else {
             return;
         };
-        let waited = context.awake - election.began_at;
-        match election.count(context, self.slot, lineage) {
+        let waited = election.waited(context);
+        match election.count(context, self.slot, key, lineage) {
             Tally::Carried => {
                 (self.answer.is_held, self.details.election) = (lineage.may_be_astray, None);
             }
+            // Its witnesses may be back by the time that it has a stream.
+            _ if election.is_renewal && !has_finished => {}
             Tally::Lost(error) => self.concede(context, &error),
             Tally::Open if waited > TROUBLE_MAX => self.fail(context, &Error::INTERRUPTED),
             Tally::Open if waited > MISSING_LOG_WAIT_MAX => {
@@ -174,23 +185,46 @@ impl Request {
         });
     }
 
-    fn open_election(&mut self, context: &mut Context, stream: Option<Stream>) {
+    fn open_election(&mut self, context: &mut Context, stream: Option<Stream>) -> &mut Election {
         self.answer.is_held = true;
-        self.details.election = Some(Box::new(Election {
-            id: self.slot.attempt(context.next_serial()),
-            stream,
-            is_recorded: false,
-            ballots: BTreeMap::new(),
-            ended: Vec::new(),
-            began_at: context.awake,
-            ask_at: context.awake,
-        }));
+        self.details.election.insert(Box::new(Election::new(context, self.slot, stream)))
     }
 }
 
 impl Election {
+    pub(super) fn new(context: &mut Context, slot: Slot, stream: Option<Stream>) -> Self {
+        Self {
+            id: slot.attempt(context.next_serial()),
+            stream,
+            is_recorded: false,
+            is_renewal: false,
+            ballots: BTreeMap::new(),
+            ended: Vec::new(),
+            began_at: context.awake,
+            ask_at: context.awake,
+        }
+    }
+
+    /// False if it is not of this election.
+    pub(super) fn handle_ballot(&mut self, from: NodeId, id: AttemptId, ballot: Ballot) -> bool {
+        if self.id == id {
+            self.ballots.entry(from).or_insert(ballot);
+        }
+        self.id == id
+    }
+
+    pub(super) fn waited(&self, context: &Context) -> Duration {
+        context.awake - self.began_at
+    }
+
     /// Takes each candidate in turn.
-    fn count(&mut self, context: &mut Context, slot: Slot, lineage: &mut Lineage) -> Tally {
+    pub(super) fn count(
+        &mut self,
+        context: &mut Context,
+        slot: Slot,
+        key: RequestKey,
+        lineage: &mut Lineage,
+    ) -> Tally {
         let is_answering = |it: Stream| context.router.capabilities(it.decode).pulls;
         let is_overdue = context.awake - self.began_at > SILENT_AFTER;
         if !self.is_recorded && !is_overdue && self.stream.is_some_and(is_answering) {
@@ -229,8 +263,12 @@ impl Election {
             lineage.elect();
             self.begin_round(context, slot, Vec::new());
             // The last term's witnesses may be gone by the time that anybody finds the log.
-            if let Some(stream) = self.stream.filter(|_| lineage.candidates.is_empty()) {
-                context.router.tell(stream.decode, Call::Record(stream.id, lineage.clone().into()));
+            match self.stream {
+                _ if !lineage.candidates.is_empty() => {}
+                Some(it) => {
+                    context.router.tell(it.decode, Call::Record(it.id, lineage.clone().into()))
+                }
+                None => renewal::amend(context, key, lineage.elected.id, lineage),
             }
         }
         Tally::Carried
@@ -288,11 +326,42 @@ impl Election {
     }
 }
 
-/// The gateways and the workers that a new term on that stream would name.
+/// A new term of this gateway's stands to succeed the latest.
+pub(super) fn stand(context: &mut Context, lineage: &mut Lineage, decode: NodeId) {
+    // Others may be proposing its remnant, and a rival motion could split the vote.
+    let latest = lineage.latest();
+    if !latest.is_a_remnant() && context.registry.witnesses().all(|it| it != latest.id.gateway) {
+        lineage.succeed_with(latest.remnant());
+    }
+    lineage.succeed_with(new_term(context, decode));
+}
+
+fn new_term(context: &mut Context, decode: NodeId) -> Term {
+    *context.terms += 1;
+    let id = TermId { gateway: context.registry.witness(), serial: 2 * *context.terms };
+    let (gateways, workers) = witnesses(context, decode);
+    let (gateways, workers) = (gateways.collect(), Vec::from_iter(workers));
+    let seats = workers.iter().map(|it| (it.node, context.router.seat(it.node)));
+    let seats = seats.chain([(id.gateway.node, context.seat)]);
+    let seats = seats.filter_map(|(node, seat)| Some((node, seat?))).collect();
+    Term { id, gateways, workers, seats }
+}
+
+/// A node has started that it does not name, or one that it names has gone. One that is only silent
+/// stays, since it may be on the other side of a split.
+pub(super) fn is_stale(context: &Context, term: &Term, decode: NodeId) -> bool {
+    let (mut gateways, mut workers) = witnesses(context, decode);
+    gateways.any(|it| !term.gateways.contains(&it))
+        || workers.any(|it| !term.workers.contains(&it))
+        || term.gateways.iter().any(|it| !context.registry.is_a_member(it.node))
+        || term.workers.iter().any(|it| context.router.seems_gone(it.node))
+}
+
+/// The gateways and the workers that a new term on that decode would name.
 fn witnesses(
     context: &Context,
-    stream: Stream,
+    decode: NodeId,
 ) -> (impl Iterator<Item = Witness>, impl Iterator<Item = Witness>) {
-    let workers = context.router.witnesses(stream.decode.node);
+    let workers = context.router.witnesses(decode);
     (context.registry.witnesses().take(GATEWAYS_MAX), workers.take(WORKERS_MAX))
 }

@@ -22,7 +22,7 @@ use baton_protocol::peer::{self, Log};
 use baton_protocol::{Adopt, AttemptId, Call, Holding, LOG_LIFETIME, Lineage, NodeId, ParkedLog};
 
 use super::answer::is_unsettled;
-use super::{Adoption, Claim, Context, Request, State};
+use super::{Adoption, Claim, Context, Renewer, Request, State};
 use crate::links::SILENT_AFTER;
 use crate::router::Reach;
 use crate::{Cursor, Error, LinkId, WorkerHint};
@@ -38,11 +38,12 @@ pub(super) struct Turn {
     pub(super) is_caught_up: bool,
     /// The gateways that may have begun the answer. This one too, if it has lost its log.
     holders: Vec<NodeId>,
-    is_ours: bool,
+    pub(super) is_ours: bool,
     /// A client has had a token of the answer, whatever the homes say.
     pub(super) is_resumed: bool,
     /// The process that made the ID up needed no home to serve it, and cannot say whether it did.
     has_lost_its_maker: bool,
+    pub(super) renewer: Renewer,
 }
 
 pub(super) struct Inquiry {
@@ -72,8 +73,13 @@ struct Workers {
 }
 
 impl Turn {
+    pub(super) fn new(renewer: Renewer) -> Self {
+        Self { renewer, ..Self::default() }
+    }
+
     pub(super) fn take(&mut self) {
         (self.is_caught_up, self.is_ours, self.holders) = (true, true, Vec::new());
+        self.renewer = Renewer::This;
     }
 
     fn give_to(&mut self, gateway: NodeId) {
@@ -102,6 +108,7 @@ impl Request {
             _ => return Holding::Busy,
         }
         turn.give_to(asker);
+        turn.renewer = Renewer::asker(context.registry, asker);
         if turn.holders.contains(&me) { Holding::Nothing } else { Holding::Stopped }
     }
 

@@ -127,7 +127,8 @@ impl Fleet {
     pub fn start_gateway(&mut self, name: Name, memory_bytes: usize) {
         self.kill(name);
         let me = Member { life: Life(self.next_serial()), ..member(name) };
-        let count = self.members.iter().filter(|it| it.role == Role::Gateway).count();
+        let count =
+            self.members.iter().filter(|it| it.role == Role::Gateway && !it.is_retired()).count();
         let gateway = Gateway::new(me, vllm::MODEL, self.objective, &Secret::new(""))
             .with_seat(self.seat(name));
         let mut gateway = gateway.with_memory(memory_bytes).with_roster(count, false);

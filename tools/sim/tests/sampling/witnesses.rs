@@ -317,6 +317,119 @@ fn a_stream_outlives_the_replacement_of_every_worker_under_a_new_name() {
     }
 }
 
+impl Fleet {
+    /// One node goes, in any ordinary way, and the fleet is made whole again.
+    fn replace(&mut self, old: Name, new: Name, random: &mut SmallRng) {
+        if let Some(gateway) = self.gateways.get_mut(old).filter(|_| random.random()) {
+            gateway.stop(self.now);
+            gateway.drain();
+            self.run(SECOND);
+        }
+        self.kill(old);
+        self.run(STEP * random.random_range(0..100));
+        match random.random_range(0..3) {
+            _ if old != new => {
+                self.remove(old);
+                self.add(new);
+            }
+            0 => self.start_elsewhere(old),
+            _ => self.start(old),
+        }
+        self.run(2 * SECOND);
+    }
+}
+
+#[test]
+fn an_answer_that_waits_for_its_client_outlives_a_rolling_restart() {
+    let orders = [["d0", "p0"], ["p0", "d0"], ["g0", "p0"], ["p0", "g0"]];
+    for (names, order) in SMALL_FLEETS.iter().flat_map(|it| orders.map(|order| (it, order))) {
+        for has_finished in [false, true] {
+            let mut fleet = Fleet::new(names);
+            let client = fleet.ask("g0", &chat());
+            let start = fleet.read(client, 10);
+            let read = fleet.hang_up_after(client, if has_finished { usize::MAX } else { 0 });
+            for name in order {
+                fleet.start(name);
+                fleet.run(2 * SECOND);
+            }
+            assert!(fleet.rest("g0", &start).answer().starts_with(&read.tokens));
+        }
+    }
+}
+
+#[test]
+fn a_stream_that_waits_for_a_prefill_outlives_a_rolling_restart() {
+    let (mut fleet, client) = Fleet::with_a_long_stream(SMALL_FLEETS[0]);
+    fleet.vllm("p0").is_hung = true;
+    for name in ["d0", "p0"] {
+        fleet.start(name);
+        fleet.run(2 * SECOND);
+    }
+    fleet.read_all(client).answer();
+}
+
+#[test]
+fn a_resume_that_waits_for_a_prefill_outlives_the_decode_that_had_its_log() {
+    let (mut fleet, client) = Fleet::with_a_long_stream(SMALL_FLEETS[0]);
+    let start = fleet.hang_up_after(client, 0);
+    fleet.start("g0");
+    fleet.run(2 * SECOND);
+    fleet.vllm("p0").is_hung = true;
+    let client = fleet.resume("g0", &start);
+    for name in ["d0", "p0"] {
+        fleet.run(SECOND);
+        fleet.start(name);
+    }
+    fleet.read_all(client).answer();
+}
+
+/// One gateway goes on from a lost one's log, and another finds that the decode had run on to an ending.
+#[test]
+fn those_that_agree_on_a_remnant_do_not_both_go_on() {
+    let mut fleet = Fleet::new(&NODES);
+    let client = fleet.ask("g0", &chat());
+    fleet.read(client, 10);
+    let decode = fleet.busy_decode();
+    fleet.stalled.extend([("g0", decode), (decode, "g0")]);
+    let start = fleet.hang_up_after(client, 0);
+    fleet.sever("g1", decode);
+    fleet.run(3 * SECOND / 2);
+    fleet.stalled.insert(("g1", "p0"));
+    fleet.resume("g1", &start);
+    fleet.run(10 * STEP);
+
+    fleet.kill("g0");
+    fleet.slow = Some("g1");
+    fleet.rest("g2", &start).answer();
+    fleet.expect_one_answer(0);
+}
+
+/// Any node may go but the last that has the log, which is its gateway or its decode.
+#[test]
+fn no_nodes_that_go_one_at_a_time_cost_an_answer_that_is_kept() {
+    for seed in seeds() {
+        let mut names = SMALL_FLEETS[seed as usize % 3].to_vec();
+        let (mut fleet, mut random) = (Fleet::new(&names), SmallRng::seed_from_u64(seed));
+        (fleet.lag_seed, fleet.is_refusing) = (Some(seed), random.random());
+        let client = fleet.ask("g0", &Chat { max_tokens: 400, ..chat() });
+        let start = fleet.read(client, 10);
+        match random.random_range(0..3) {
+            0 => _ = fleet.hang_up_after(client, 0),
+            1 => _ = fleet.read_all(client),
+            _ => {}
+        }
+        let keeper = if random.random() { "g0" } else { "d0" };
+        for number in 10..random.random_range(11..17) {
+            let old = names.iter_mut().filter(|it| **it != keeper).choose(&mut random).unwrap();
+            let new = if random.random() { *old } else { format!("{}{number}", &old[..1]).leak() };
+            fleet.replace(std::mem::replace(old, new), new, &mut random);
+        }
+        let gateway = *fleet.gateways.keys().choose(&mut random).unwrap();
+        assert_eq!(fleet.rest(gateway, &start).ending, Some(Ok(())), "seed {seed}");
+        fleet.expect_one_answer(seed);
+    }
+}
+
 #[test]
 fn a_nodes_start_costs_a_running_stream_one_vote_and_no_pause() {
     let (mut fleet, client) = Fleet::with_a_long_stream(&MANY);
