@@ -109,7 +109,9 @@ impl Request {
         }
         turn.give_to(asker);
         turn.renewer = Renewer::asker(context.registry, asker);
-        if turn.holders.contains(&me) { Holding::Nothing } else { Holding::Stopped }
+        // A resume shows that there were tokens, which this gateway's last life may have had.
+        let lacks_tokens = turn.is_resumed && self.answer.log.lineage.is_none();
+        if lacks_tokens || turn.holders.contains(&me) { Holding::Nothing } else { Holding::Stopped }
     }
 
     pub(crate) fn handle_gateway_told(

@@ -212,7 +212,8 @@ fn an_id_has_one_answer_though_gateways_were_retired_while_they_ran() {
 
 #[test]
 fn whichever_names_have_two_processes_an_id_has_one_answer() {
-    for seed in seeds() {
+    // In the last, a holder restarts, and has only a resume when a request from before asks it for its log.
+    for seed in seeds().chain([105_003]) {
         let mut random = SmallRng::seed_from_u64(!seed);
         expect_one_answer_whatever_fails(seed, |fleet| {
             let nodes = Vec::from_iter(fleet.gateways.keys().chain(fleet.workers.keys()).copied());
