@@ -229,6 +229,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A turn that ended in its reasoning](a-turn-that-ended-in-its-reasoning.md)
 - [Arguments that were written as XML](arguments-that-were-written-as-xml.md)
 - [A wait for another's grammar](a-wait-for-anothers-grammar.md)
+- [A stop that began in the prompt](a-stop-that-began-in-the-prompt.md)
 - [Values that xgrammar reads otherwise](values-that-xgrammar-reads-otherwise.md)
 - [A resume that asked one worker](a-resume-that-asked-one-worker.md)
 - [A pool that spoke for all](a-pool-that-spoke-for-all.md)

@@ -232,6 +232,14 @@ def test_an_answer_that_ends_inside_a_character_is_plain_vllms(
     assert len(set(texts)) < len(texts)
 
 
+def test_a_stop_string_that_could_begin_in_the_prompt_is_refused(fleet: Fleet) -> None:
+    def status(stop: str) -> int:
+        # These two tokens are all but the last byte of the crab.
+        return post(fleet, COMPLETIONS, {"prompt": [10813, 116], "stop": stop}).status_code
+
+    assert [status(it) for it in ("🦀", "a🦀")] == [400, 200]
+
+
 @pytest.mark.parametrize(
     "fields",
     [

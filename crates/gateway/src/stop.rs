@@ -48,6 +48,10 @@ impl StopMatcher {
         self.patterns.len()
     }
 
+    pub fn has_string_beginning(&self, start: &[u8]) -> bool {
+        self.patterns.iter().any(|pattern| pattern.bytes.starts_with(start))
+    }
+
     /// Goes on from the end of `tokens`, which hold no match.
     pub fn restart_after(&mut self, tokens: &[TokenId]) {
         let longest = self.longest();
