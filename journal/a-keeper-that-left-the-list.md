@@ -6,7 +6,7 @@
 
 **The cause.** [A draining worker stays for its cancels](a-cancel-with-no-keeper.md) until a gateway calls, but it left the list at its SIGTERM, so none did. It stayed listed only for a dead gateway's logs.
 
-**The fix.** A worker leaves the list when it has drained, and the case for logs is gone.
+**The fix.** A worker leaves the list when it has drained, and the case for logs is gone. The manifests give a worker 65 s to drain, and not 30, so that it can outlast a cancel.
 
 **The test.** `cargo test --test end_to_end finds_the_draining_workers`.
 

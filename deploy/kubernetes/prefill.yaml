@@ -13,7 +13,7 @@ spec:
       labels: {app: baton, role: prefill}
       annotations: {prometheus.io/scrape: "true", prometheus.io/port: "7001"}
     spec:
-      terminationGracePeriodSeconds: 40
+      terminationGracePeriodSeconds: 75
       automountServiceAccountToken: false
       # They would be variables that begin with BATON_, as settings do.
       enableServiceLinks: false
@@ -32,7 +32,8 @@ spec:
             - --secret-file=/etc/baton/secret
             - --log-format=json
             - --pages=250000
-            - --drain-timeout=30s
+            # It may keep a gateway's cancels for a minute.
+            - --drain-timeout=65s
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}

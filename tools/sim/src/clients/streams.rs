@@ -52,7 +52,7 @@ impl Clients {
             cursor: None,
             last_event: None,
             hang_up_at,
-            falls_behind: script.falls_behind,
+            stalls_at: script.stalls_at,
             reconnects: 0,
         };
         self.connect(stream, prompt, network);
