@@ -153,6 +153,7 @@ impl Drop for Place<'_> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
     use std::future::pending;
 
     use tokio::task::JoinSet;
@@ -225,11 +226,17 @@ mod tests {
         for key in [None, Some(Tenant([1; 16])), Some(Tenant([3; 16]))] {
             let queue = FairQueue::default();
             key.into_iter().for_each(|it| queue.note_key(client(OURS), it));
-            others().for_each(|it| queue.note_key(client(it), Tenant([2; 16])));
+            // The hash is random, and of two addresses in one slot only the later has a key.
+            let slot = |it| queue.state.lock().slot_of(client(it));
+            let mut slots = BTreeSet::from([slot(OURS)]);
+            let others = Vec::from_iter(others().filter(|&it| slots.insert(slot(it))));
+            others.iter().for_each(|&it| queue.note_key(client(it), Tenant([2; 16])));
             let mut state = queue.state.lock();
             let (turn, mut ours) = oneshot::channel();
             state.push(client(OURS), Unsigned, turn);
-            others().for_each(|it| _ = state.push(client(it), Signed, oneshot::channel().0));
+            others
+                .into_iter()
+                .for_each(|it| _ = state.push(client(it), Signed, oneshot::channel().0));
             (0..3).for_each(|_| _ = state.pop().unwrap().send(()));
             assert_eq!(ours.try_recv(), Ok(()), "with the key {key:?}");
         }
