@@ -239,6 +239,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A deadline behind a slow connect](a-deadline-behind-a-slow-connect.md)
 - [Idle clients that could not be told to go](idle-clients-that-could-not-be-told-to-go.md)
 - [A cancel given up too soon](a-cancel-given-up-too-soon.md)
+- [Connections that counted before they were let in](connections-that-counted-too-soon.md)
 - [One address for two machines](one-address-for-two-machines.md)
 - [Gateways left on the list](gateways-left-on-the-list.md)
 - [A program that was replaced](a-program-that-was-replaced.md)
