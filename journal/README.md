@@ -228,6 +228,9 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A text that was guessed](a-text-that-was-guessed.md)
 - [A turn that ended in its reasoning](a-turn-that-ended-in-its-reasoning.md)
 - [Arguments that were written as XML](arguments-that-were-written-as-xml.md)
+- [A call that nobody checked](a-call-that-nobody-checked.md)
+- [A text that was spelled otherwise](a-text-that-was-spelled-otherwise.md)
+- [Advice for another fault](advice-for-another-fault.md)
 - [A wait for another's grammar](a-wait-for-anothers-grammar.md)
 - [A stop that began in the prompt](a-stop-that-began-in-the-prompt.md)
 - [Values that xgrammar reads otherwise](values-that-xgrammar-reads-otherwise.md)

@@ -18,4 +18,4 @@
 
 **The cost.** Those schemas are refused in every such style, also where its parser would have read them well. Pydantic writes a `$ref` for a nested model.
 
-**What is left.** A string with no rules can still [hold a tag](../docs/known-issues.md#grammars). To forbid `<` there too would spoil any argument that is code. The cure would be to check each parsed call against its schema, in a process that may die.
+**What is left.** A string with no rules can still hold a tag. To forbid `<` there too would spoil any argument that is code. So [each parsed call is checked](a-call-that-nobody-checked.md).

@@ -1,4 +1,7 @@
-"""A render for a gateway. No grammar gets to vLLM's own code, or to a decode, without a trial."""
+"""A render for a gateway. No grammar gets to vLLM's own code, or to a decode, without a trial.
+
+Nor does a strict tool's call get from a derender to a client.
+"""
 
 import json
 from collections.abc import Iterator
@@ -18,10 +21,12 @@ FIELDS += [b'"tools":', b'"allowed_token_ids":']
 # A grammar may end before the first, run on under the second, or need a token that the rest forbid.
 RIVALS = ["min_tokens", "ignore_eos", "allowed_token_ids", "bad_words"]
 BAD_WORDS_LETTERS_MAX = 16 << 10
+# A gateway waits longer for a derender than for a render.
+CALLS_WAIT_SECONDS = 25
 
 
 async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -> Response:
-    tenant = "".join(parse_qs(scope["query_string"].decode()).get("tenant", []))
+    tenant = _query(scope, "tenant")
     body, field = await Request(scope, receive).body(), None
     tried: list[Grammar] = []
     renderer = scope["app"].state.online_renderer
@@ -68,6 +73,44 @@ async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -
     except Untried:
         return JSONResponse({"error": {"message": "The grammar could not be tried."}}, 429)
     return answer
+
+
+async def derender(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -> Response:
+    body = await Request(scope, receive).body()
+    answer = await call(app, scope, body, receive)
+    # An answer that was cut off may end anywhere.
+    if answer.status_code != 200 or _query(scope, "finish") != "stop":
+        return answer
+    [choice] = json.loads(bytes(answer.body))["choices"]
+    made = [it["function"] for it in choice["message"].get("tool_calls") or []]
+    parser = scope["app"].state.online_renderer.parser
+    schemas = _strict_schemas(json.loads(body)["chat_request"], parser) if made else {}
+    try:
+        if calls := [it for it in made if it["name"] in schemas]:
+            trial = "calls", json.dumps([{it["name"]: schemas[it["name"]] for it in calls}, calls])
+            await trials.run(_query(scope, "tenant"), trial, CALLS_WAIT_SECONDS)
+    except Unfit as error:
+        why = f"The answer did not pass the check against `tools`: {error}."
+        return JSONResponse({"error": {"message": why, "param": "tools"}}, 400)
+    except Untried:
+        return JSONResponse({"error": {"message": "The calls could not be checked."}}, 429)
+    return answer
+
+
+def _strict_schemas(request: dict[str, Any], parser: type | None) -> dict[str, Any]:
+    """By name. Of two tools with one name, a call may be either's."""
+    from vllm.tool_parsers.tool_strict_level import ToolStrictLevel
+
+    are_all_strict = getattr(parser, "tool_strict_level", None) == ToolStrictLevel.PARAMETER
+    schemas: dict[str, list[Any]] = {}
+    for tool in (it["function"] for it in request.get("tools", [])):
+        is_strict = are_all_strict or tool.get("strict")
+        schemas.setdefault(tool["name"], []).append(is_strict and tool.get("parameters"))
+    return {name: it for name, it in schemas.items() if all(it)}
+
+
+def _query(scope: Scope, name: str) -> str:
+    return "".join(parse_qs(scope["query_string"].decode()).get(name, []))
 
 
 async def call(app: ASGIApp, scope: Scope, body: bytes, receive: Receive) -> Response:

@@ -61,6 +61,13 @@ def test_the_token_that_ends_an_answer_is_not_in_its_text(fleet: Fleet) -> None:
     assert (ours["text"], ours["finish_reason"]) == (plain["text"], "stop")
 
 
+def test_an_answer_to_a_prompt_with_no_text_loses_its_first_space(fleet: Fleet) -> None:
+    the = json.loads((MODEL / "tokenizer.json").read_text())["model"]["vocab"]["Ġthe"]
+    for prompt, text in [([1], "the the"), ([1, the], " the the")]:
+        for url in (fleet.gateways[0].api, fleet.engines[1].url):
+            assert complete(url, prompt=prompt, max_tokens=2, logit_bias={the: 100})["text"] == text
+
+
 def test_a_completion_keeps_to_its_grammar_from_its_first_token(fleet: Fleet) -> None:
     answer = complete(fleet.gateways[0].api, structured_outputs={"choice": ["yes", "no"]})
     assert answer["text"] in ("yes", "no")

@@ -5,8 +5,6 @@ from collections.abc import Iterator
 from contextlib import closing, suppress
 
 import pytest
-from test_arguments import forced_call, taking
-from test_grammars import STRING, allows
 from trier import Trier, schema
 
 from baton_kv.trials import Unfit
@@ -29,11 +27,3 @@ def test_a_grammar_that_passes_its_trial_is_cheap_for_a_decode(trier: Trier) -> 
         began = time.process_time()
         GrammarCompiler(trier.tokenizer, max_threads=1).compile_json_schema(grammar[1])
         assert time.process_time() - began < 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_a_tag_within_a_string_does_not_end_its_argument() -> None:
-    grammar, read = forced_call("qwen3_coder", taking({"type": "array", "items": STRING}))
-    argument = '<parameter=x>\n["</parameter>"]\n</parameter>'
-    text = f"<tool_call>\n<function=w>\n{argument}\n</function>\n</tool_call>"
-    assert not allows(grammar, text) or read(text) == {"x": ["</parameter>"]}

@@ -15,17 +15,20 @@ from clients import Json
 from fleet import MODEL
 from starlette.responses import JSONResponse
 from starlette.types import Message, Receive, Scope, Send
-from tokenizers import decoders
+from test_arguments import forced_call, taking
+from test_grammars import INTEGER, STRING, allows
+from tokenizers import Tokenizer, decoders, models
 from transformers import AutoTokenizer
 from trier import Trier
 from vllm.entrypoints.openai.chat_completion.protocol import ChatCompletionToolsParam
 from vllm.parser.parser_manager import ParserManager
+from vllm.tool_parsers.tool_strict_level import ToolStrictLevel
 from vllm.tool_parsers.utils import get_json_schema_from_tools
 from xgrammar import TokenizerInfo
 
 from baton_kv.grammars import special_ids
 from baton_kv.renders import render
-from baton_kv.routes import _check_texts, _model, serve_gateway
+from baton_kv.routes import _check_texts, _model, _spelling, serve_gateway
 
 TREE = {"type": "object", "properties": {"left": {"$ref": "#"}}}
 NODE = {"type": "object", "properties": {"left": {"$ref": "#/$defs/node"}}}
@@ -135,6 +138,80 @@ def test_a_tokenizer_whose_texts_xgrammar_does_not_know_is_refused() -> None:
     vocabulary = TokenizerInfo.from_huggingface(tokenizer).decoded_vocab
     with pytest.raises(ValueError, match="cannot serve this tokenizer"):
         _check_texts(tokenizer, vocabulary, special_ids(tokenizer))
+
+
+def test_a_gateway_is_told_how_its_tokenizer_spells() -> None:
+    tokenizer = AutoTokenizer.from_pretrained(MODEL)
+    vocabulary = TokenizerInfo.from_huggingface(tokenizer).decoded_vocab
+    assert not any(_spelling(tokenizer, vocabulary).values())
+    llama = Tokenizer(models.BPE({"▁": 0, "a": 1, "<0xF0>": 2, "<0x9F>": 3}, []))
+    steps = [decoders.Replace("▁", " "), decoders.ByteFallback(), decoders.Fuse()]
+    llama.decoder = decoders.Sequence([*steps, decoders.Strip(" ", 1)])
+    assert all(_spelling(llama, [b" ", b"a", b"\xf0", b"\x9f"]).values())
+
+
+def objection(
+    trier: Trier,
+    rules: Json,
+    arguments: Any,
+    finish: str = "stop",
+    strict: bool = True,
+    **parser: Any,
+) -> str:
+    """Empty if the call that a parser has read gets to the gateway."""
+    tool = {"function": {"name": "w", "parameters": rules, "strict": strict}}
+    call = {"function": {"name": "w", "arguments": json.dumps(arguments)}}
+
+    async def app(scope: Scope, receive: Receive, send: Send) -> None:
+        await JSONResponse({"choices": [{"message": {"tool_calls": [call]}}]})(scope, receive, send)
+
+    async def receive() -> Message:
+        body = json.dumps({"chat_request": {"tools": [tool]}}).encode()
+        return {"type": "http.request", "body": body}
+
+    state = mock.Mock()
+    state.online_renderer.parser = SimpleNamespace(**parser)
+    scope = {"type": "http", "path": "/derender", "query_string": f"finish={finish}".encode()}
+    serve = serve_gateway(app, trier.trials, scope | {"app": SimpleNamespace(state=state)}, receive)
+    answer = trier.loop.run_until_complete(serve)
+    return "" if answer.status_code == 200 else json.loads(bytes(answer.body))["error"]["message"]
+
+
+def test_a_call_that_a_tag_within_a_string_has_broken_is_an_error(trier: Trier) -> None:
+    grammar, read = forced_call("qwen3_coder", rules := taking({"type": "array", "items": STRING}))
+    argument = '<parameter=x>\n["</parameter>"]\n</parameter>'
+    assert allows(
+        grammar, text := f"<tool_call>\n<function=w>\n{argument}\n</function>\n</tool_call>"
+    )
+    assert "breaks `type` at `$.x`" in objection(trier, rules, read(text))
+    assert not objection(trier, rules, {"x": ["</parameter>"]})
+
+
+def test_only_a_strict_call_of_a_whole_answer_is_checked(trier: Trier) -> None:
+    rules, level = taking(INTEGER), ToolStrictLevel.PARAMETER
+    assert not objection(trier, rules, {}, finish="length")
+    assert not objection(trier, rules, {}, strict=False)
+    assert "breaks `required`" in objection(trier, rules, {}, strict=False, tool_strict_level=level)
+
+
+@pytest.mark.parametrize(
+    ("rules", "value", "why"),
+    [
+        ({"pattern": "^(a+)+$"}, "a" * 100 + "!", "too complex"),
+        ({"$ref": f"file://{MODEL}/config.json"}, "a", "Unresolvable"),
+        ({"pattern": "^a$"}, "b", "breaks `pattern`"),
+        ({"pattern": r"^\W$"}, "é", ""),
+        ({"pattern": r"^\s$"}, "\xa0", ""),
+        ({"pattern": r"^(?<name>a)$"}, "a", ""),
+        ({"pattern": "^[a||]$"}, "a", ""),
+    ],
+    ids=["endless", "elsewhere", "broken", "ascii", "wide", "unread", "warned"],
+)
+def test_a_check_is_bounded_and_takes_a_pattern_as_a_grammar_may(
+    trier: Trier, rules: Json, value: str, why: str
+) -> None:
+    said = objection(trier, taking(rules), {"x": value})
+    assert why in said if why else not said
 
 
 @pytest.mark.parametrize("path", ["", "/render", "/derender"])

@@ -8,12 +8,14 @@
 //! A token that may hold the start of a `stop` string waits likewise. So no match straddles a place
 //! where a client can resume, and the matcher needs none of the text before it.
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 use std::mem;
 use std::str::Utf8Chunk;
 
 use baton_gateway::{StopMatcher, Tail};
 use baton_protocol::{TokenId, Vocabulary};
+use serde::Deserialize;
 
 thread_local! {
     /// Shared, because a buffer for each stream would be one more cache miss for each token.
@@ -26,6 +28,32 @@ pub(crate) struct Detokenizer {
     /// How much of that is left if the answer ends here.
     held_whole: usize,
     holdback: Option<Box<Holdback>>,
+    pub(crate) spelling: Spelling,
+}
+
+/// Where a tokenizer like Llama 2's writes other than its tokens' bytes.
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+pub struct Spelling {
+    /// Of a whole text. So an answer loses it only if its prompt has no text.
+    pub(crate) drops_first_space: bool,
+    /// A character that is cut short has a U+FFFD for each of its bytes.
+    pub(crate) replaces_each_byte: bool,
+}
+
+impl Spelling {
+    /// The next piece of text, unless it is empty.
+    fn text<'a>(&mut self, mut bytes: &'a [u8]) -> Option<Cow<'a, str>> {
+        if !bytes.is_empty() && mem::take(&mut self.drops_first_space) {
+            bytes = bytes.strip_prefix(b" ").unwrap_or(bytes);
+        }
+        let replaced =
+            |it: Utf8Chunk| it.valid().to_owned() + &"\u{fffd}".repeat(it.invalid().len());
+        let text = match String::from_utf8_lossy(bytes) {
+            Cow::Owned(_) if self.replaces_each_byte => bytes.utf8_chunks().map(replaced).collect(),
+            text => text,
+        };
+        (!text.is_empty()).then_some(text)
+    }
 }
 
 /// The tokens that wait, in an answer that has `stop` strings.
@@ -44,7 +72,7 @@ impl Detokenizer {
             let (tokens, ends, text) = Default::default();
             Box::new(Holdback { matcher, tokens, ends, text, tail: Tail::Partial(0) })
         });
-        Self { held: Vec::new(), held_whole: 0, holdback }
+        Self { held: Vec::new(), held_whole: 0, holdback, spelling: Spelling::default() }
     }
 
     /// The first token's text goes on from these bytes.
@@ -64,7 +92,7 @@ impl Detokenizer {
         emit: impl FnOnce(&[TokenId], Option<&str>),
     ) -> usize {
         if let Some(holdback) = &mut self.holdback {
-            return holdback.decode(tokens, is_last, bytes, emit);
+            return holdback.decode(&mut self.spelling, tokens, is_last, bytes, emit);
         }
         SCRATCH.with_borrow_mut(|text| {
             text.clear();
@@ -87,8 +115,7 @@ impl Detokenizer {
                 self.held.append(text);
                 self.held_whole = whole;
             }
-            let text = String::from_utf8_lossy(text);
-            emit(&tokens[..taken], Some(&*text).filter(|text| !text.is_empty()));
+            emit(&tokens[..taken], self.spelling.text(text).as_deref());
             taken
         })
     }
@@ -98,6 +125,7 @@ impl Holdback {
     #[inline(never)]
     fn decode(
         &mut self,
+        spelling: &mut Spelling,
         tokens: &[TokenId],
         is_last: bool,
         bytes: usize,
@@ -122,8 +150,7 @@ impl Holdback {
         let may_leave = |&end: &usize| has_ended || (end <= clear && ends_whole(&self.text[..end]));
         if let Some(last) = self.ends.iter().rposition(may_leave) {
             let end = self.ends[last];
-            let text = String::from_utf8_lossy(&self.text[..end.min(clear)]);
-            emit(&self.tokens[..=last], Some(&*text).filter(|text| !text.is_empty()));
+            emit(&self.tokens[..=last], spelling.text(&self.text[..end.min(clear)]).as_deref());
             self.text.drain(..end);
             self.tokens.drain(..=last);
             self.ends.drain(..=last);
@@ -140,8 +167,13 @@ impl Holdback {
 /// What those tokens have of a character that they end inside.
 pub(crate) fn unfinished_character(vocabulary: &dyn Vocabulary, tokens: &[TokenId]) -> Vec<u8> {
     let mut text = Vec::new();
-    let last = &tokens[tokens.len().saturating_sub(char::MAX_LEN_UTF8)..];
-    last.iter().for_each(|&token| vocabulary.decode(token, &mut text));
+    // Special tokens have no bytes.
+    let start = tokens.iter().rposition(|&token| {
+        vocabulary.decode(token, &mut text);
+        text.len() >= char::MAX_LEN_UTF8
+    });
+    text.clear();
+    tokens[start.unwrap_or(0)..].iter().for_each(|&token| vocabulary.decode(token, &mut text));
     let end = text.utf8_chunks().last().map_or(&[][..], |it| it.invalid());
     let may_go_on = str::from_utf8(end).is_err_and(|error| error.error_len().is_none());
     if may_go_on { end.to_vec() } else { Vec::new() }

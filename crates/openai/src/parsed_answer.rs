@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use baton_gateway::Error;
 use baton_gateway::shell::{Subscription, Unread};
-use baton_protocol::RequestName;
+use baton_protocol::{RequestName, Tenant};
 
 use crate::Model;
 use crate::content::Content;
@@ -19,6 +19,7 @@ pub(crate) struct ParsedAnswer {
     pub(crate) parser: Parser,
     pub(crate) model: Arc<Model>,
     pub(crate) dialect: &'static dyn Dialect,
+    pub(crate) tenant: Tenant,
     pub(crate) name: RequestName,
     pub(crate) envelope: Envelope,
     pub(crate) _serving: Serving,
@@ -56,7 +57,7 @@ impl ParsedAnswer {
         };
         let (ending, id) = self.wait(end).await?;
         let message = tokio::select! {
-            message = self.parser.parse(self.name, &ending) => message?,
+            message = self.parser.parse(self.tenant, self.name, &ending) => message?,
             Err(error) = self.wait(|_| None::<()>) => return Err(error),
         };
         let mut bytes = Vec::new();

@@ -73,10 +73,7 @@ pub(super) async fn measure(roster: &Roster, workers: usize) -> Result<TtftObjec
     loop {
         let nodes = latest();
         if let Some((node, _)) = nodes.iter().zip(&first).find(|(now, then)| now.pid != then.pid) {
-            bail!(
-                "{}: vLLM did not start: see its error above. If it does not know BatonConnector, install the baton-kv wheel beside it",
-                node.name
-            );
+            bail!("{}: vLLM did not start, or cannot be used: see the errors above", node.name);
         }
         let ready: Vec<_> =
             spawn_blocking(|| nodes.into_iter().filter_map(token_time).collect()).await?;

@@ -199,9 +199,10 @@ fn an_answer_that_is_cut_off_inside_a_character_ends_before_it() {
 
 #[test]
 fn an_answer_finishes_the_character_that_its_prompt_ends_inside() {
-    let prompt = Pieces([&b"\xff"[..], b"a\xf0", b"\x9f"].map(Vec::from).into());
+    let prompt = Pieces([&b"\xff"[..], b"a\xf0", b"\x9f", b"", b"", b""].map(Vec::from).into());
     let lead = |tokens| unfinished_character(&prompt, &Vec::from_iter((0..tokens).map(TokenId)));
     assert_eq!(lead(1), b"");
+    assert_eq!(lead(6), lead(3));
     for stop in [Vec::new(), vec!["x".to_owned()]] {
         let pieces = [&b"\xa6"[..], b"\x80!"].map(Vec::from).into();
         let case = Case { pieces, stop, dialect: 1 };
@@ -212,6 +213,45 @@ fn an_answer_finishes_the_character_that_its_prompt_ends_inside() {
         renderer.take(&mut unread);
         renderer.render(100, &mut bytes);
         assert!(String::from_utf8(bytes).unwrap().contains(r#""🦀!""#));
+    }
+}
+
+/// The text of a completion, with no `stop` and with one that it does not reach.
+fn spelled(spelling: Spelling, pieces: &[&[u8]]) -> [String; 2] {
+    [Vec::new(), vec!["x".to_owned()]].map(|stop| {
+        let case = Case { pieces: pieces.iter().map(|it| it.to_vec()).collect(), stop, dialect: 1 };
+        let (mut renderer, mut unread, log) = case.begin(Framing::IdLines, 0);
+        renderer.spell(spelling);
+        let mut bytes = Vec::new();
+        for token in log {
+            unread.tokens = vec![token].into();
+            renderer.take(&mut unread);
+            renderer.render(100, &mut bytes);
+        }
+        let body = String::from_utf8(bytes).unwrap();
+        let events = body.lines().filter_map(|line| line.strip_prefix("data: "));
+        let events = events.map(|it| serde_json::from_str::<Value>(it).unwrap());
+        events.map(|it| it["choices"][0]["text"].as_str().unwrap().to_owned()).collect()
+    })
+}
+
+const LLAMA_2: Spelling = Spelling { drops_first_space: true, replaces_each_byte: true };
+
+#[test]
+fn an_answer_is_spelled_as_its_tokenizer_would() {
+    let pieces = [&b""[..], b" ", b" a", b"\xf0", b"\x9f", b" b"];
+    assert_eq!(spelled(Spelling::default(), &pieces), ["  a\u{fffd} b"; 2]);
+    assert_eq!(spelled(LLAMA_2, &pieces), [" a\u{fffd}\u{fffd} b"; 2]);
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "vLLM replaces the whole run")]
+    fn a_stray_byte_token_spoils_the_character_beside_it_as_in_vllm() {
+        let [text, _] = spelled(LLAMA_2, &[b"\xf0", b"\xc3", b"\xa9", b"a"]);
+        assert_eq!(text, "\u{fffd}\u{fffd}\u{fffd}a", "vLLM replaces the whole run");
     }
 }
 

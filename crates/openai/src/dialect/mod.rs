@@ -17,6 +17,7 @@ use self::chat::ChatCompletions;
 pub(crate) use self::chat::{Message, begin_parsed, end_parsed};
 use self::completions::Completions;
 use self::responses::Responses;
+use crate::detokenizer::Spelling;
 use crate::{Model, error};
 
 pub const DIALECTS: [&dyn Dialect; 3] = [&ChatCompletions, &Completions, &Responses];
@@ -62,6 +63,7 @@ pub struct Ask {
     pub prompt: Vec<TokenId>,
     /// The start of a character, if the prompt ends inside one.
     pub lead: Vec<u8>,
+    pub spelling: Spelling,
     pub cache_salt: String,
     pub max_tokens: u32,
     pub sampling: Sampling,

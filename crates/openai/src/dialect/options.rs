@@ -112,6 +112,7 @@ impl Options<'_> {
             max_tokens: check_length(context, prompt.len(), max_tokens, default_max_tokens)?,
             prompt,
             lead: Vec::new(),
+            spelling: Default::default(),
             cache_salt: self.cache_salt.unwrap_or_default(),
             sampling: Sampling { ignore_eos: self.ignore_eos == Some(true), ..Sampling::default() },
             stop: stop.map(|strings| StopMatcher::new(model.vocabulary.clone(), &strings)),
