@@ -244,17 +244,6 @@ fn an_answer_is_spelled_as_its_tokenizer_would() {
     assert_eq!(spelled(LLAMA_2, &pieces), [" a\u{fffd}\u{fffd} b"; 2]);
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "vLLM replaces the whole run")]
-    fn a_stray_byte_token_spoils_the_character_beside_it_as_in_vllm() {
-        let [text, _] = spelled(LLAMA_2, &[b"\xf0", b"\xc3", b"\xa9", b"a"]);
-        assert_eq!(text, "\u{fffd}\u{fffd}\u{fffd}a", "vLLM replaces the whole run");
-    }
-}
-
 /// The closing events of an answer of so many words, whose deadline passes after their first piece.
 fn events_around_an_error(words: usize) -> Vec<Value> {
     let case = Case { pieces: vec![b"word ".into(); words], stop: Vec::new(), dialect: 2 };
@@ -306,5 +295,16 @@ fn with_continuous_usage_each_event_counts_the_tokens_up_to_its_end() {
         let usages = Vec::from_iter(data.filter(|&it| it != "[DONE]").map(usage));
         assert_eq!(Vec::from_iter(usages.iter().map(|it| &it["completion_tokens"])), [2, 3, 3, 3]);
         assert_eq!([&usages[0]["prompt_tokens"], &usages[0]["total_tokens"]], [7, 9]);
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "vLLM replaces the whole run")]
+    fn a_stray_byte_token_spoils_the_character_beside_it_as_in_vllm() {
+        let [text, _] = spelled(LLAMA_2, &[b"\xf0", b"\xc3", b"\xa9", b"a"]);
+        assert_eq!(text, "\u{fffd}\u{fffd}\u{fffd}a", "vLLM replaces the whole run");
     }
 }
