@@ -14,7 +14,7 @@ use tokio::task::{AbortHandle, JoinHandle};
 use tokio::time::{sleep, timeout};
 
 use super::client::{self, Description, Request};
-use super::{Action, Event, Job, Worker};
+use super::{Action, Engine, Event, Job, Worker};
 
 /// How often vLLM and its agent are looked at, and how long a living one may take to answer.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -81,11 +81,8 @@ pub async fn attend(driver: Driver<WorkerShell>, mut nic_started: impl FnMut(u32
         while !is_healthy(&vllm).await {
             sleep(POLL_INTERVAL).await;
         }
-        let meet = async {
-            let description: Description = client::get(&vllm, "/baton/engine").await?;
-            io::Result::Ok((description.measure(&vllm, role).await?, description))
-        };
-        let (engine, description) = match meet.await {
+        let Some(met) = meet(&vllm, role).await else { continue };
+        let (engine, description) = match met {
             Ok(found) => found,
             Err(error) if !has_served && is_healthy(&vllm).await => return error,
             Err(error) => {
@@ -114,6 +111,24 @@ pub async fn attend(driver: Driver<WorkerShell>, mut nic_started: impl FnMut(u32
             }
         }
         driver.with(WorkerShell::lose_engine);
+    }
+}
+
+/// It takes as long as vLLM is healthy. One that is stopping may never answer, and waits for its callers to go.
+async fn meet(vllm: &Server, role: Role) -> Option<io::Result<(Engine, Description)>> {
+    let ask = async {
+        let description: Description = client::get(vllm, "/baton/engine").await?;
+        Ok((description.measure(vllm, role).await?, description))
+    };
+    let watch = async {
+        sleep(POLL_INTERVAL).await;
+        while is_healthy(vllm).await {
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        met = ask => Some(met),
+        () = watch => None,
     }
 }
 
@@ -305,5 +320,27 @@ impl Admin for WorkerShell {
             tokio::spawn(async move { agent.call("/fault", Some(json.into())).await });
         }
         self.allow_faults.then_some(Ok(()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{copy, sink};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_worker_hangs_up_on_a_vllm_that_stops_as_they_meet() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let vllm = Server::at(listener.local_addr().unwrap().to_string());
+        let stop = async move {
+            let (mut call, _) = listener.accept().await.unwrap();
+            drop(listener);
+            _ = copy(&mut call, &mut sink()).await;
+        };
+        let both = async { tokio::join!(meet(&vllm, Role::Prefill), stop) };
+        let (met, ()) = timeout(3 * POLL_WAIT_MAX, both).await.expect("each waited for the other");
+        assert!(met.is_none());
     }
 }
