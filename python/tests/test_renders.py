@@ -28,7 +28,7 @@ from xgrammar import TokenizerInfo
 
 from baton_kv.grammars import special_ids
 from baton_kv.renders import render
-from baton_kv.routes import _check_texts, _model, _spelling, serve_gateway
+from baton_kv.routes import Model, Routes, _check_texts, _model, _spelling, serve_gateway
 
 TREE = {"type": "object", "properties": {"left": {"$ref": "#"}}}
 NODE = {"type": "object", "properties": {"left": {"$ref": "#/$defs/node"}}}
@@ -230,3 +230,15 @@ def test_a_vllm_that_is_stopping_says_so(trier: Trier, path: str) -> None:
         answer = serve_gateway(app, trier.trials, scope, receive)
         assert trier.loop.run_until_complete(answer).status_code == status
         threads.shutdown()
+
+
+def test_a_prefills_worker_is_answered_only_once_a_grammar_can_be_tried(trier: Trier) -> None:
+    routes, app, send = Routes(mock.AsyncMock()), mock.Mock(), mock.AsyncMock()
+    routes.model = Model("model", "/baton/as/0", "{}", trier.tokenizer.decoded_vocab)
+    scope = {"type": "http", "path": "/baton/engine", "app": app}
+    with mock.patch("baton_kv.routes._engine", return_value={}):
+        trier.loop.run_until_complete(routes(scope, mock.AsyncMock(), send))
+    assert routes.trials and routes.trials._process, "the trials' process was not started"
+    is_ready = routes.trials._is_ready.done()
+    routes.trials._process.kill()
+    assert is_ready and send.call_args.args[0]["body"] == b"{}"

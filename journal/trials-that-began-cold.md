@@ -1,0 +1,11 @@
+# Trials that began cold
+
+**How it showed.** **Found by** a tester. After a prefill's drain or restart, valid requests with a schema got `busy` for 2 to 4 s, on an idle fleet.
+
+**The cause.** The process that tries grammars takes seconds to load, and began only at a gateway's first call. A gateway waited for it only at its own start, and only at one renderer.
+
+**The fix.** `/baton/engine` starts it too, and waits for it. A worker asks that of each vLLM that it meets, so a prefill is ready only once its renderer is.
+
+**The test.** `cargo xtask test-vllm tests/test_renders.py -k only_once`.
+
+**The cost.** A prefill is ready a few seconds later, and each keeps that process, whether or not it renders. A gateway that has no other renderer, or that prefers this one, can still use it in those seconds, and then answers `busy`.
