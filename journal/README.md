@@ -254,3 +254,6 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A keeper that left the list](a-keeper-that-left-the-list.md)
 - [Two retirements at once](two-retirements-at-once.md)
 - [An answer that outlived its witnesses](an-answer-that-outlived-its-witnesses.md)
+- [Each waited for the other](each-waited-for-the-other.md)
+- [Trials that began cold](trials-that-began-cold.md)
+- [Closed before its first word](closed-before-its-first-word.md)
