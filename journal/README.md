@@ -257,3 +257,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Each waited for the other](each-waited-for-the-other.md)
 - [Trials that began cold](trials-that-began-cold.md)
 - [Closed before its first word](closed-before-its-first-word.md)
+- [A keeper with no receipt](a-keeper-with-no-receipt.md)

@@ -1,11 +1,11 @@
 //! Members listed in a file.
 
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::io::Write;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
 use std::path::Path;
-use std::time::Duration;
-use std::{fs, io};
+use std::time::{Duration, Instant};
+use std::{fs, io, thread};
 
 use baton_protocol::Member;
 use serde_json::{Value, json};
@@ -14,6 +14,9 @@ use tokio::time::sleep;
 use super::FIRST_LIST_INTERVAL;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+const LOCK_WAIT_MAX: Duration = Duration::from_secs(10);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// It compares the text, since a file can change, or become readable, with the same inode and time.
 pub(super) async fn watch(path: &Path, mut changed: impl FnMut(Vec<Member>)) {
@@ -41,7 +44,7 @@ pub(super) fn replace(path: &Path, member: &Member) -> io::Result<()> {
     let path = fs::canonicalize(path)?;
     // The folder's, since the file is replaced. Or two writers could each drop the other's entry.
     let folder = File::open(path.parent().expect("a file is in a folder"))?;
-    folder.lock()?;
+    lock(&folder)?;
     let mut entries: Vec<Value> = serde_json::from_slice(&fs::read(&path)?)?;
     entries.retain(|entry| entry["name"] != *member.name);
     entries.push(json!(member));
@@ -55,6 +58,24 @@ pub(super) fn replace(path: &Path, member: &Member) -> io::Result<()> {
     fs::rename(draft, path)
 }
 
+/// Anyone who can read the folder can hold its lock.
+fn lock(folder: &File) -> io::Result<()> {
+    let began = Instant::now();
+    loop {
+        match folder.try_lock() {
+            Err(TryLockError::WouldBlock) if began.elapsed() < LOCK_WAIT_MAX => {
+                thread::sleep(LOCK_POLL_INTERVAL)
+            }
+            Err(TryLockError::WouldBlock) => {
+                return Err(io::Error::other(
+                    "another process has locked its folder: see `lslocks`",
+                ));
+            }
+            result => return Ok(result?),
+        }
+    }
+}
+
 fn parse(text: &[u8]) -> io::Result<Vec<Member>> {
     Ok(serde_json::from_slice(text)?)
 }
@@ -62,7 +83,6 @@ fn parse(text: &[u8]) -> io::Result<Vec<Member>> {
 #[cfg(test)]
 mod tests {
     use std::os::unix::fs::{chown, symlink};
-    use std::thread;
 
     use tokio::sync::mpsc;
     use tokio::time::timeout;
@@ -98,6 +118,14 @@ mod tests {
             }
         });
         assert_eq!(read(path).unwrap().len(), 100);
+    }
+
+    #[test]
+    fn a_lock_that_is_never_let_go_gives_an_error() {
+        let folder = tempfile::tempdir().unwrap();
+        let [theirs, ours] = [(); 2].map(|()| File::open(&folder).unwrap());
+        theirs.lock_shared().unwrap();
+        assert!(lock(&ours).unwrap_err().to_string().contains("another process"));
     }
 
     #[tokio::test]

@@ -69,6 +69,11 @@ impl Router {
         self.links.get(link.node).is_some_and(|it| now > it.dialled_at + LATENESS_MAX)
     }
 
+    /// A worker that is draining stays until then.
+    pub(crate) fn acknowledge_bequest(&mut self, link: LinkId) {
+        self.links.tell(link, Call::Inherited);
+    }
+
     /// One that is draining may be about to exit, whatever it answers.
     pub(crate) fn state_of_keepers(&self) -> Keepers {
         let up = || self.links.iter().filter(|it| it.is_up());
