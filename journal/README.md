@@ -258,3 +258,5 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Trials that began cold](trials-that-began-cold.md)
 - [Closed before its first word](closed-before-its-first-word.md)
 - [A keeper with no receipt](a-keeper-with-no-receipt.md)
+- [A holder that the quorum missed](a-holder-that-the-quorum-missed.md)
+- [A turn that was never given back](a-turn-never-given-back.md)

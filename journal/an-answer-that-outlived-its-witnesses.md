@@ -27,4 +27,4 @@ and `no_nodes_that_go_one_at_a_time_…`, which drains, kills, moves and renames
 A gateway holds 128 such elections at once, so many thousands of logs take some seconds. A resume from a lost gateway takes one more round trip. A witness remembers 8 million terms, and not 16.
 
 **What is left.** The [known issues](../docs/known-issues.md#sampled-answers-after-several-losses-at-once) are of losses at once, which leave no moment for a renewal. One has shrunk: a worker that was lost since the answer last ran no longer counts against it.
-Nobody renews a log if another gateway has asked for it, and its client has gone before the reply came.
+Two more bugs were found later: [a holder that the quorum missed](a-holder-that-the-quorum-missed.md), and [a turn that was never given back](a-turn-never-given-back.md).

@@ -548,3 +548,16 @@ It also read two claims that a check of the promises was itself wrong.
 | Test | Change | Why |
 |---|---|---|
 | `stranger`, in `end_to_end/proxies.rs` | Its socket is closed on `exec`, as the standard library's are. No limit, timing or workload changes | An HAProxy that started while another test held 300 of them inherited them all. The tests' HAProxy has room for about 500 descriptors, so it ran out ("not enough free sockets"), failed its own health checks, and cut streams. `many_addresses_that_fill_haproxy_end_no_stream` and `open_requests_leave_haproxy_room_for_cancels` failed so in CI, and both fail in the same words if HAProxy is handed 300 descriptors |
+
+### Verdicts on the last of them
+
+An independent check read these, and had written none of them.
+
+| Change | Was the old test wrong, and is the new one as strict? |
+|---|---|
+| The sampling fleet no longer counts retired gateways in a new gateway's `--min-gateways` (35a6022) | Yes. The minimum is the size of the fleet, which [an operator lowers after a retirement](../docs/deploying.md). With the retired ones, a new gateway waited for more than there were. A lower minimum only lets it act sooner, and a fleet with no retirement starts as before |
+| `whichever_names_have_two_processes_…` also runs seed 105003 (cd99312) | It missed a bug, and is stricter: the same seeds, and one more. A seed stops showing its bug when messages change, so `a_retry_does_not_speak_for_its_gateways_last_life` has a script of the like |
+| A worker that stays listed (a39e6a6) | The line asked a function that is gone. It is as strict: `retire` now leaves the list only once `is_drained` holds or its time is up, and the test still demands that this is false at 29 s and true at 30 s. A new test of real processes demands that a draining worker can be found |
+| Sockets that HAProxy inherited (49bf943) | Yes: one test's sockets leaked into another's proxy. Only the flag changes. `silent_machine` is the old setup as a function, and keeps both sockets open for as long. The two new tests only add |
+
+A tester upheld [an answer that had never begun](#an-answer-that-had-never-begun) (e815b16) by reading, and [a port that stays open](#a-port-that-stays-open) (9cafb43) by replaying it by hand.

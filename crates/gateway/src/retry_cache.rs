@@ -53,8 +53,8 @@ impl RetryCache {
         self.logs.iter().filter(|(.., it)| it.log.lineage.is_some()).map(|(key, ..)| key)
     }
 
-    pub(crate) fn give(&mut self, key: RequestKey, to: Renewer) {
-        self.logs.get_mut(key).into_iter().for_each(|it| it.renewer = to);
+    pub(crate) fn renewer(&mut self, key: RequestKey) -> Option<&mut Renewer> {
+        self.logs.get_mut(key).map(|it| &mut it.renewer)
     }
 
     /// Lets `change` alter the lineage, which it is given with the rest of what remains.

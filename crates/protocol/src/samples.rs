@@ -44,4 +44,6 @@ pub enum Holding {
     Busy,
     /// A log, whose stream can be adopted.
     Streaming,
+    /// Only a request that has had no token. It cannot speak for an earlier life.
+    Waiting,
 }

@@ -13,13 +13,16 @@
 //! A turn lasts until another gateway asks for it.
 //!
 //! An answer's first stream faces no election. So it begins only once every holder has shown that it has no token.
+//! A claim's quorum can miss a holder that has restarted, so each gateway also names the *runners* that it knows of.
 
 use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
 use baton_protocol::peer::{self, Log};
-use baton_protocol::{Adopt, AttemptId, Call, Holding, LOG_LIFETIME, Lineage, NodeId, ParkedLog};
+use baton_protocol::{
+    Adopt, AttemptId, Call, Holding, LOG_LIFETIME, Lineage, NodeId, ParkedLog, Witness,
+};
 
 use super::answer::is_unsettled;
 use super::{Adoption, Claim, Context, Renewer, Request, State};
@@ -38,7 +41,10 @@ pub(super) struct Turn {
     pub(super) is_caught_up: bool,
     /// The gateways that may have begun the answer. This one too, if it has lost its log.
     holders: Vec<NodeId>,
+    /// The lives that have been given the turn since this one had it.
+    takers: Vec<Witness>,
     pub(super) is_ours: bool,
+    has_asked: bool,
     /// A client has had a token of the answer, whatever the homes say.
     pub(super) is_resumed: bool,
     /// The process that made the ID up needed no home to serve it, and cannot say whether it did.
@@ -58,6 +64,10 @@ pub(super) struct Inquiry {
     gateways: Vec<NodeId>,
     /// The holders that have shown no log.
     missing: Vec<NodeId>,
+    /// The gateways that may have made tokens, perhaps in an earlier life. Each is missing until it is in `keepers`.
+    runners: BTreeSet<NodeId>,
+    /// Those that have shown what they made.
+    keepers: Vec<NodeId>,
     /// Some log may exist that no gateway has shown.
     is_in_doubt: bool,
     /// There can be no turn yet: somebody is starting a stream, or cannot be asked for a moment.
@@ -79,13 +89,17 @@ impl Turn {
 
     pub(super) fn take(&mut self) {
         (self.is_caught_up, self.is_ours, self.holders) = (true, true, Vec::new());
-        self.renewer = Renewer::This;
+        (self.takers, self.renewer) = (Vec::new(), Renewer::This);
     }
 
-    fn give_to(&mut self, gateway: NodeId) {
+    fn give_to(&mut self, gateway: Witness) {
         self.is_ours = false;
-        if !self.holders.contains(&gateway) {
-            self.holders.push(gateway);
+        self.renewer.give_to(gateway);
+        if !self.holders.contains(&gateway.node) {
+            self.holders.push(gateway.node);
+        }
+        if !self.takers.contains(&gateway) {
+            self.takers.push(gateway);
         }
     }
 }
@@ -93,7 +107,7 @@ impl Turn {
 /// What others say.
 impl Request {
     /// What to tell `asker`, which wants the turn.
-    pub(crate) fn handle_inquiry(&mut self, context: &mut Context, asker: NodeId) -> Holding {
+    pub(crate) fn handle_inquiry(&mut self, context: &mut Context, asker: Witness) -> Holding {
         let (me, turn) = (context.registry.me(), &mut self.details.turn);
         match self.state {
             State::Finished => return Holding::Stopped,
@@ -104,14 +118,34 @@ impl Request {
             }
             State::Queued => {}
             // What the asker has said may no longer be so.
-            State::Inquiring(ref mut inquiry) if asker < me => inquiry.is_busy = true,
+            State::Inquiring(ref mut inquiry) if asker.node < me => inquiry.is_busy = true,
             _ => return Holding::Busy,
         }
         turn.give_to(asker);
-        turn.renewer = Renewer::asker(context.registry, asker);
         // A resume shows that there were tokens, which this gateway's last life may have had.
         let lacks_tokens = turn.is_resumed && self.answer.log.lineage.is_none();
-        if lacks_tokens || turn.holders.contains(&me) { Holding::Nothing } else { Holding::Stopped }
+        if lacks_tokens || turn.holders.contains(&me) {
+            Holding::Nothing
+        } else if self.has_a_log() {
+            Holding::Stopped
+        } else {
+            Holding::Waiting
+        }
+    }
+
+    /// Those that its own home knows of, and those that have restarted since they took the turn.
+    pub(crate) fn runners(&self, context: &Context, asker: Witness) -> Vec<NodeId> {
+        let has_restarted = |taker: &&Witness| {
+            let mut lives = context.registry.witnesses().chain([asker]);
+            lives.any(|it| it.node == taker.node && it != **taker)
+        };
+        let mut runners = context.registry.runners(context.now, self.key(), self.body());
+        runners.extend(self.details.turn.takers.iter().filter(has_restarted).map(|it| it.node));
+        runners
+    }
+
+    fn has_a_log(&self) -> bool {
+        self.details.is_retry || self.answer.log.lineage.is_some()
     }
 
     pub(crate) fn handle_gateway_told(
@@ -121,13 +155,19 @@ impl Request {
         id: AttemptId,
         holding: Holding,
         log: Log,
+        runners: Vec<NodeId>,
     ) {
         let is_foreign = self.is_of_another_prompt(context, &log);
+        let own_runners = self.runners(context, context.registry.witness());
         let Some(inquiry) = self.inquiry(id) else { return };
         inquiry.gateways.retain(|it| *it != from);
         if holding != Holding::Nothing {
             inquiry.missing.retain(|it| *it != from);
         }
+        if !matches!(holding, Holding::Nothing | Holding::Waiting) {
+            inquiry.keepers.push(from);
+        }
+        inquiry.note_runners(runners.into_iter().chain(own_runners));
         inquiry.is_busy |= holding == Holding::Busy;
         inquiry.is_a_gateways |= log.lineage.is_some();
         if is_foreign {
@@ -205,8 +245,8 @@ impl Request {
         self.details.turn.has_lost_its_maker = maker.is_some_and(|it| !context.registry.hears(it));
         // One of a pair may have resumed it alone, and so be no holder here.
         let is_new = holders.is_empty() && !has_own_log && !self.may_be_only_on_workers(context);
-        self.details.turn =
-            Turn { is_caught_up: is_new, holders, is_ours: is_new, ..self.details.turn };
+        let turn = &mut self.details.turn;
+        (turn.is_caught_up, turn.holders, turn.is_ours) = (is_new, holders, is_new);
     }
 
     /// Whether the log is whole. If not, it is looked for.
@@ -225,7 +265,7 @@ impl Request {
 
     /// Asks every gateway, since any may have taken the ID up while this one was cut off.
     pub(super) fn inquire(&mut self, context: &mut Context) {
-        let (id, asker) = (self.slot.attempt(context.next_serial()), context.registry.me());
+        let (id, asker) = (self.slot.attempt(context.next_serial()), context.registry.witness());
         let (key, body, gateways) = (self.key(), self.body(), context.registry.others());
         for &gateway in &gateways {
             context.registry.ask(
@@ -234,6 +274,7 @@ impl Request {
                 peer::Call::Inquire { id, asker, key, body },
             );
         }
+        self.details.turn.has_asked = true;
         let turn = &self.details.turn;
         let is_in_doubt = !turn.is_caught_up && self.may_be_only_on_workers(context);
         let inquiry = Inquiry {
@@ -243,11 +284,28 @@ impl Request {
             is_a_gateways: self.answer.log.lineage.is_some(),
             gateways,
             missing: turn.holders.clone(),
+            runners: BTreeSet::new(),
+            keepers: Vec::from_iter(self.has_a_log().then_some(asker.node)),
             is_in_doubt,
             is_busy: is_in_doubt && context.router.is_meeting_a_decode(),
             workers: None,
         };
         self.enter(context, State::Inquiring(Box::new(inquiry)));
+    }
+
+    /// A log that this gateway has added no term to is for its term's gateway to renew. A term
+    /// from here would be lost with this gateway, and leave that one's log with no future.
+    pub(super) fn give_turn_back(&mut self, context: &mut Context) {
+        let (me, key) = (context.registry.witness(), self.key());
+        let lender = self.answer.log.lineage.as_ref().map(|it| it.latest().id.gateway);
+        let turn = &mut self.details.turn;
+        if turn.has_asked && lender != Some(me) {
+            context.registry.tell_all(&peer::Call::GiveBack(key, me));
+            let lender = context.registry.witnesses().find(|&it| Some(it) == lender);
+            if let (Some(lender), Renewer::This) = (lender, turn.renewer) {
+                turn.renewer = Renewer::Other(lender);
+            }
+        }
     }
 
     /// Goes on to the workers if need be, and ends the inquiry once nobody is left to answer.
@@ -340,7 +398,7 @@ impl Request {
             || context.registry.lost_a_gateway_at().is_some_and(is_recent);
         self.answer.is_behind_a_reader()
             || self.details.turn.has_lost_its_maker
-            || (may_be_forgotten && !self.details.is_retry)
+            || (may_be_forgotten && !(self.details.is_retry && self.answer.log.lineage.is_some()))
     }
 }
 
@@ -360,6 +418,15 @@ impl Inquiry {
             (self.log, self.is_running) = (log, is_running);
         }
         true
+    }
+
+    fn note_runners(&mut self, runners: impl Iterator<Item = NodeId>) {
+        self.runners.extend(runners);
+        for runner in &self.runners {
+            if !self.keepers.contains(runner) && !self.missing.contains(runner) {
+                self.missing.push(*runner);
+            }
+        }
     }
 
     fn needs_workers(&self) -> bool {

@@ -13,7 +13,6 @@ use std::mem;
 use std::time::Duration;
 
 use baton_protocol::{AttemptId, Ballot, Call, Life, Lineage, NodeId, RequestKey, TermId, Witness};
-use baton_registry::Registry;
 
 use super::election::{Election, Tally, is_stale, stand};
 use super::patience::REPLACED_WAIT_MAX;
@@ -51,6 +50,8 @@ pub(crate) struct Renewals {
 pub(crate) enum Renewer {
     #[default]
     This,
+    /// It had it from this one, which has it again if it is given back.
+    Borrower(Witness),
     Other(Witness),
     /// The other has gone.
     ThisAfter(Duration),
@@ -73,8 +74,18 @@ pub(super) enum Review {
 }
 
 impl Renewer {
-    pub(crate) fn asker(registry: &Registry, asker: NodeId) -> Self {
-        registry.witnesses().find(|it| it.node == asker).map_or(Self::Unknown, Self::Other)
+    pub(crate) fn give_to(&mut self, gateway: Witness) {
+        *self = match *self {
+            Self::This => Self::Borrower(gateway),
+            Self::Borrower(it) if it == gateway => return,
+            _ => Self::Other(gateway),
+        };
+    }
+
+    pub(crate) fn take_back(&mut self, gateway: Witness) {
+        if matches!(*self, Self::Borrower(it) if it == gateway) {
+            *self = Self::This;
+        }
     }
 }
 
@@ -83,6 +94,10 @@ impl Renewals {
     pub(crate) fn watch(&mut self, key: RequestKey) {
         // A retry may have had it, and left it with another motion than the one that those ballots are on.
         self.elections.retain(|(subject, _)| !subject.is_cached(key));
+        self.review(key);
+    }
+
+    pub(crate) fn review(&mut self, key: RequestKey) {
         self.due.push_back(Subject::Cached(key));
     }
 
@@ -221,12 +236,12 @@ fn review_cached(
     let is_ours = match remains.renewer {
         Renewer::This => true,
         Renewer::ThisAfter(time) if context.awake >= time => true,
-        Renewer::Other(gateway) if has_gone(context, gateway) => {
+        Renewer::Borrower(gateway) | Renewer::Other(gateway) if has_gone(context, gateway) => {
             remains.renewer = Renewer::ThisAfter(context.awake + ORPHANS_WAIT);
             return Review::Later;
         }
         Renewer::ThisAfter(_) => return Review::Later,
-        Renewer::Other(_) | Renewer::Unknown => false,
+        Renewer::Borrower(_) | Renewer::Other(_) | Renewer::Unknown => false,
     };
     let has_finished = remains.log.finish.is_some();
     if (has_finished && lineage.may_be_astray) || (!has_finished && !is_ours) {

@@ -384,6 +384,40 @@ fn a_resume_that_waits_for_a_prefill_outlives_the_decode_that_had_its_log() {
     fleet.read_all(client).answer();
 }
 
+#[test]
+fn an_answer_outlives_its_workers_after_a_resume_that_left_before_it_had_the_log() {
+    let mut fleet = Fleet::new(SMALL_FLEETS[2]);
+    let start = fleet.first_tokens("g0", &chat());
+    fleet.stalled.insert(("g0", "g1"));
+    let client = fleet.resume("g1", &start);
+    fleet.run(2 * STEP);
+    fleet.hang_up_after(client, 0);
+    fleet.heal();
+    for name in ["d0", "p0"] {
+        fleet.start_elsewhere(name);
+        fleet.run(2 * SECOND);
+    }
+    fleet.rest("g0", &start).answer();
+}
+
+#[test]
+fn a_log_outlives_a_gateway_at_which_a_resume_got_no_token() {
+    for names in &SMALL_FLEETS[1..] {
+        let mut fleet = Fleet::new(names);
+        let start = fleet.first_tokens("g0", &chat());
+        fleet.kill("d0");
+        fleet.run(2 * SECOND);
+        let client = fleet.resume("g1", &start);
+        fleet.run(3 * SECOND / 2);
+        fleet.hang_up_after(client, 0);
+        for name in ["d0", "g1"] {
+            fleet.start(name);
+            fleet.run(2 * SECOND);
+        }
+        fleet.rest("g0", &start).answer();
+    }
+}
+
 /// One gateway goes on from a lost one's log, and another finds that the decode had run on to an ending.
 #[test]
 fn those_that_agree_on_a_remnant_do_not_both_go_on() {
@@ -587,6 +621,52 @@ fn whichever_gateways_restart_an_id_has_one_answer_while_its_decode_is_in_reach(
     }
 }
 
+/// Only g0 has heard of the answer, and the retry's claim is granted without it.
+#[test]
+fn a_retry_is_not_sampled_afresh_while_any_gateway_knows_of_its_answer() {
+    for gateway in ["g1", "g2"] {
+        let mut fleet = Fleet::new(&NODES);
+        fleet.sever("g1", "g2");
+        let client = fleet.ask("g1", &chat());
+        assert_eq!(fleet.read(client, 10).ending, None);
+        fleet.start("g1");
+        fleet.heal();
+        fleet.restart_decodes();
+        fleet.stalled.insert(("g0", gateway));
+        let retry = fleet.ask(gateway, &chat());
+        fleet.run(2 * STEP);
+        fleet.heal();
+        fleet.read_all(retry).assert_failed_with(MISSING);
+    }
+}
+
+/// One gateway gives the turn away. The other begins the answer, restarts, and has a retry when the first asks.
+#[test]
+fn a_retry_does_not_speak_for_its_gateways_last_life() {
+    let names = ["g0", "g1", "g2", "g3", "g4", "p0", "d0"];
+    for (number, (one, other)) in (0..4).flat_map(|it| [(it, ("g0", "g1")), (it, ("g1", "g0"))]) {
+        let (mut fleet, chat) = (Fleet::new(&names), chat_of(&number.to_string(), HARMLESS));
+        fleet.stalled.insert(("p0", one));
+        fleet.start("p0");
+        fleet.run(SECOND);
+        let first = fleet.ask(one, &chat);
+        fleet.run(3 * STEP);
+        let second = fleet.ask(other, &chat);
+        let start = fleet.read(second, 10);
+        assert_eq!(start.ending, None);
+        names[..5].iter().filter(|it| **it != one).for_each(|name| fleet.start(name));
+        fleet.run(SECOND / 2);
+
+        fleet.stalled.extend([(one, other), ("d0", other)]);
+        fleet.ask(other, &chat);
+        fleet.run(2 * STEP);
+        fleet.stalled.retain(|it| *it == ("d0", other));
+        fleet.run(20 * STEP);
+        fleet.heal();
+        assert!(fleet.read_all(first).tokens.starts_with(&start.tokens), "an ID had two answers");
+    }
+}
+
 /// A real engine repeats itself only while its batches do.
 #[test]
 fn a_forgotten_id_is_drawn_again_from_the_same_seed() {
@@ -611,6 +691,24 @@ mod known_issues {
         fleet.start("g0");
         fleet.restart_decodes();
         assert!(answer.starts_with(&fleet.whole("g0", &chat()).tokens), "an ID had two answers");
+    }
+
+    #[test]
+    #[should_panic(expected = "a resume was refused")]
+    fn a_log_outlives_a_gateway_at_which_a_resume_waited_while_a_node_restarted() {
+        let mut fleet = Fleet::new(SMALL_FLEETS[2]);
+        let start = fleet.first_tokens("g0", &chat());
+        fleet.vllm("p0").is_hung = true;
+        let client = fleet.resume("g1", &start);
+        fleet.run(SECOND / 2);
+        fleet.start("d0");
+        fleet.run(SECOND / 2);
+        fleet.hang_up_after(client, 0);
+        for name in ["p0", "g1", "d0"] {
+            fleet.start(name);
+            fleet.run(2 * SECOND);
+        }
+        assert_eq!(fleet.rest("g0", &start).ending, Some(Ok(())), "a resume was refused");
     }
 
     #[test]
