@@ -260,3 +260,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A keeper with no receipt](a-keeper-with-no-receipt.md)
 - [A holder that the quorum missed](a-holder-that-the-quorum-missed.md)
 - [A turn that was never given back](a-turn-never-given-back.md)
+- [A decode that came back](a-decode-that-came-back.md)

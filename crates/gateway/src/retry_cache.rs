@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use baton_protocol::peer::Log;
-use baton_protocol::{BodyDigest, Lineage, RequestKey};
+use baton_protocol::{BodyDigest, Lineage, RequestKey, TermId, Witness};
 use baton_registry::{Expiring, MEMORY};
 
 use crate::admission::LONG_LOG_TOKENS;
@@ -20,6 +20,8 @@ pub(crate) struct Remains {
     pub(crate) log: Log,
     pub(crate) checkpoints: Checkpoints,
     pub(crate) renewer: Renewer,
+    /// One that has the log under that term, and was left out of those that have renewed it.
+    pub(crate) absent_decode: Option<Box<(Witness, TermId)>>,
 }
 
 impl Remains {
@@ -29,6 +31,7 @@ impl Remains {
             log: Log::default(),
             checkpoints: Checkpoints::new(key, body),
             renewer: Renewer::This,
+            absent_decode: None,
         }
     }
 }

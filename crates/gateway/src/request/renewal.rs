@@ -249,10 +249,35 @@ fn review_cached(
     } else if !lineage.candidates.is_empty() {
         Review::Vote
     } else if !has_finished {
-        renew(context, key, lineage)
+        renew_cached(context, key, lineage, &mut remains.absent_decode)
     } else {
         seal(context, key, lineage)
     }
+}
+
+/// A decode that only seemed to have gone is told of the terms that it missed, none of which has a token.
+fn renew_cached(
+    context: &mut Context,
+    key: RequestKey,
+    lineage: &mut Lineage,
+    absent_decode: &mut Option<Box<(Witness, TermId)>>,
+) -> Review {
+    let is_back = |decode: Witness| {
+        context.router.is_linked_to(decode.node)
+            && context.router.witnesses(decode.node).next() == Some(decode)
+    };
+    if let Some((decode, term)) = absent_decode.take_if(|it| is_back(it.0)).map(|it| *it) {
+        stand(context, lineage, decode.node);
+        amend(context, key, term, lineage);
+        return Review::Vote;
+    }
+    let (term, decode) = (lineage.elected.id, lineage.elected.workers.first().copied());
+    let review = renew(context, key, lineage);
+    let stand_in = lineage.latest().workers.first().map(|it| it.node);
+    if let Some(decode) = decode.filter(|it| Some(it.node) != stand_in) {
+        absent_decode.get_or_insert_with(|| Box::new((decode, term)));
+    }
+    review
 }
 
 /// Proposes a new term for a log that has no candidate, if its witnesses are stale.

@@ -196,6 +196,11 @@ impl Fleet {
         self.publish_members();
     }
 
+    pub fn list(&mut self, name: Name) {
+        self.members.push(member(name));
+        self.publish_members();
+    }
+
     fn publish_members(&mut self) {
         self.gateways.values_mut().for_each(|it| it.handle_members(self.now, &self.members));
     }

@@ -418,6 +418,23 @@ fn a_log_outlives_a_gateway_at_which_a_resume_got_no_token() {
     }
 }
 
+#[test]
+fn a_decode_that_seemed_to_have_gone_can_be_resumed_from_once_it_is_back() {
+    for names in SMALL_FLEETS {
+        let mut fleet = Fleet::new(names);
+        let start = fleet.first_tokens("g0", &chat());
+        fleet.cut_off("d0");
+        fleet.unlist("d0");
+        fleet.run(15 * SECOND);
+        fleet.heal();
+        fleet.list("d0");
+        fleet.run(5 * SECOND);
+        fleet.start("g0");
+        fleet.run(2 * SECOND);
+        fleet.rest("g0", &start).answer();
+    }
+}
+
 /// One gateway goes on from a lost one's log, and another finds that the decode had run on to an ending.
 #[test]
 fn those_that_agree_on_a_remnant_do_not_both_go_on() {
