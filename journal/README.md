@@ -261,3 +261,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A holder that the quorum missed](a-holder-that-the-quorum-missed.md)
 - [A turn that was never given back](a-turn-never-given-back.md)
 - [A decode that came back](a-decode-that-came-back.md)
+- [An answer that was taken for reasoning](an-answer-taken-for-reasoning.md)

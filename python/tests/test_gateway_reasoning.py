@@ -89,6 +89,16 @@ def test_a_turn_may_end_in_its_reasoning_if_its_grammar_asks_for_nothing(fleet: 
     assert choice(fleet.gateways[0].api, "chat/completions", body)["finish_reason"] == "stop"
 
 
+def test_a_grammars_text_is_not_taken_for_reasoning(fleet: Fleet) -> None:
+    begun = {"role": "assistant", "content": "<think>Hm.</think>"}
+    continued: Json = {"messages": [*QUESTION["messages"], begun]}
+    continued |= {"continue_final_message": True, "add_generation_prompt": False}
+    for fields in ({"include_reasoning": False}, continued):
+        body = QUESTION | {"structured_outputs": {"choice": ["yes", "no"]}} | fields
+        answer = choice(fleet.gateways[0].api, "chat/completions", body)
+        assert answer["message"]["content"] in ("yes", "no")
+
+
 def test_a_parsed_answer_goes_on_from_its_prompt(fleet: Fleet) -> None:
     begun = {"role": "assistant", "content": "The capital"}
     body = QUESTION | {"messages": [*QUESTION["messages"], begun]}
