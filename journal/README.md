@@ -253,6 +253,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Cancels that only decodes kept](cancels-that-only-decodes-kept.md)
 - [A keeper that left the list](a-keeper-that-left-the-list.md)
 - [Two retirements at once](two-retirements-at-once.md)
+- [A close that waited](a-close-that-waited.md)
 - [An answer that outlived its witnesses](an-answer-that-outlived-its-witnesses.md)
 - [Each waited for the other](each-waited-for-the-other.md)
 - [Trials that began cold](trials-that-began-cold.md)

@@ -726,6 +726,19 @@ mod known_issues {
         assert_eq!(scenario.fates(1..2), [Fate::Complete], "an ID was refused after its minute");
     }
 
+    /// The answer ends during the cut, so to the homes it is still running.
+    #[test]
+    #[should_panic(expected = "an ID was refused after its minute")]
+    fn an_id_is_free_after_its_minute_though_its_gateway_could_not_report_its_end() {
+        let scenario = Scenario::listed_in(ListKind::Etcd, 3);
+        let harm = scenario.cut_off(FIRST);
+        let scenario = scenario
+            .with(2500..90_000, harm)
+            .streaming(FIRST, 2000..2001, 1, None)
+            .clashing(THIRD, 83_000..83_001);
+        assert_eq!(scenario.fates(1..2), [Fate::Complete], "an ID was refused after its minute");
+    }
+
     /// No list can tell it that it is alone, so it waits to hear who else calls the workers.
     #[test]
     #[should_panic(expected = "a lone gateway refused a cancel")]

@@ -360,4 +360,32 @@ mod known_issues {
         let is_served = plot.world.ledger.claim(rival) == ClaimState::Granted;
         assert!(is_served, "a refused claim kept another body out");
     }
+
+    /// The home cannot tell a claim that was refused from one that was served.
+    #[test]
+    #[should_panic(expected = "a refused claim outlived its gateway")]
+    fn nor_is_its_id_known_once_that_gateway_has_restarted() {
+        let (mut plot, [holder, rival, home]) = Plot::new("hrg", None);
+        plot.play(&[Move::Claim(holder), Move::DeliverCall(holder, home)]);
+        plot.play(&[Move::Break(holder, home), Move::Break(holder, rival), Move::TimeOut(holder)]);
+        plot.play(&[Move::Kill(holder), Move::Restart(holder)]);
+        plot.flow(|_, _| true);
+        plot.play(&[Move::Claim(rival)]);
+        plot.flow(|_, _| true);
+        let is_served = plot.world.ledger.claim(rival) == ClaimState::Granted;
+        assert!(is_served, "a refused claim outlived its gateway");
+    }
+
+    /// Each gateway is a home, and has recorded its own body before it hears of the other.
+    #[test]
+    #[should_panic(expected = "both bodies were refused")]
+    fn one_of_two_bodies_that_race_for_an_id_is_served() {
+        let (mut plot, [holder, rival, _]) = Plot::new("hrg", None);
+        plot.play(&[Move::Claim(holder), Move::Claim(rival)]);
+        plot.play(&[Move::DeliverCall(holder, rival), Move::DeliverCall(rival, holder)]);
+        plot.play(&[Move::DeliverReply(holder, rival), Move::DeliverReply(rival, holder)]);
+        plot.flow(|_, _| true);
+        let claims = [holder, rival].map(|it| plot.world.ledger.claim(it));
+        assert!(claims.contains(&ClaimState::Granted), "both bodies were refused");
+    }
 }
