@@ -262,4 +262,5 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A holder that the quorum missed](a-holder-that-the-quorum-missed.md)
 - [A turn that was never given back](a-turn-never-given-back.md)
 - [A decode that came back](a-decode-that-came-back.md)
-- [An answer that was taken for reasoning](an-answer-taken-for-reasoning.md)
+- [An answer that was taken for reasoning](an-answer-that-was-taken-for-reasoning.md)
+- [A name that ended its tag](a-name-that-ended-its-tag.md)

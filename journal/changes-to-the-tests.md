@@ -561,3 +561,9 @@ An independent check read these, and had written none of them.
 | Sockets that HAProxy inherited (49bf943) | Yes: one test's sockets leaked into another's proxy. Only the flag changes. `silent_machine` is the old setup as a function, and keeps both sockets open for as long. The two new tests only add |
 
 A tester upheld [an answer that had never begun](#an-answer-that-had-never-begun) (e815b16) by reading, and [a port that stays open](#a-port-that-stays-open) (9cafb43) by replaying it by hand.
+
+### A tag within a string
+
+| Test | Change | An independent check's verdict |
+|---|---|---|
+| `test_a_tag_within_a_string_does_not_end_its_argument`, an expected failure | [Replaced](a-call-that-nobody-checked.md) by `test_a_call_that_a_tag_within_a_string_has_broken_is_an_error` | **Upheld only in part.** The parser, schema and text are the same. The old test could not see a fix that comes after the parser, and the new one demands an error for the wrong value and none for the right one. But the old one demanded that no argument is cut, and one still is: the same text, for an argument with no type, gives `["` and passes the check, and so does the string `a</parameter >b`, which gives `a`. So the known issue should not have gone. It is back, with `test_an_argument_that_was_cut_at_a_tag_does_not_pass_its_check` |

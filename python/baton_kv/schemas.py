@@ -7,6 +7,7 @@ for a few such cases, and for none in a tool's schema.
 import json
 import math
 import re
+from contextlib import suppress
 from typing import Any
 
 from jsonschema import Draft202012Validator
@@ -45,6 +46,10 @@ SCALAR = {"type", "const", "enum", "multipleOf", *NUMBER, *ENFORCED["string"]}
 # It takes two subschemas for the same if they differ only in these keys, even as names of properties.
 OVERLOOKED = {"title", "description", "default", "examples", "deprecated", "readOnly", "writeOnly"}
 OVERLOOKED |= {"$comment", "$schema"}
+
+# In a call that is written as XML, a parser would not read such a name or value whole.
+CUT_NAME = re.compile(r'[<>"]|^\s|\s$|^$')
+CUT_VALUE = re.compile(r"</(?:parameter|arg_value)>")
 
 # What a JSON string cannot hold without an escape.
 ESCAPED = ['"', "\\", *map(chr, range(32))]
@@ -102,6 +107,13 @@ def _check_arguments(root: Schema) -> None:
         rules = schema.keys() & ASSERTIONS - {"type", "anyOf", "oneOf", *ENFORCED["string"]}
         return not rules and all(map(is_only_typed, _branches(schema)))
 
+    def is_misread(text: str, other_types: set[str]) -> bool:
+        with suppress(ValueError):
+            return bool(_types({"const": json.loads(text.lower())}, root) & other_types)
+        return bool(CUT_VALUE.search(text))
+
+    if any(map(CUT_NAME.search, root.get("properties", {}))):
+        raise ValueError("this model's calls cannot have a name with `<`, `>`, a quote or padding")
     others = root.get("additionalProperties", root.get("unevaluatedProperties"))
     is_typed = isinstance(others, dict) and others.keys() & ASSERTIONS
     if root.keys() & EXCLUSIVE or (is_typed and _types(others, root) != {"string"}):
@@ -115,6 +127,9 @@ def _check_arguments(root: Schema) -> None:
             raise ValueError("this model's calls need a `type` in place, and not behind a `$ref`")
         if "string" in types and not is_only_typed(schema):
             raise ValueError("this model's calls cannot tell a string from another type with rules")
+        texts = [it for it in schema.get("enum", [schema.get("const")]) if isinstance(it, str)]
+        if any(is_misread(it, _declared(schema) - types) for it in texts):
+            raise ValueError("this model's calls would take a listed string for a tag or a value")
         parts = [schema.get("items"), *schema.get("properties", {}).values()]
         waiting += [(it, {"string", "object", "array"}) for it in parts]
 

@@ -127,6 +127,10 @@ def test_a_string_is_all_that_stands_between_its_tags(style: str) -> None:
         taking({"const": 1}),
         taking({"enum": [1, "2"]}),
         taking({"anyOf": [STRING, INTEGER | {"minimum": 3}]}),
+        taking({"type": ["string", "null"], "enum": ["null"]}),
+        taking({"type": ["string", "integer"], "enum": ["1"]}),
+        taking({"enum": ["a", "a</parameter>b"]}),
+        *({"type": "object", "properties": {it: STRING}} for it in ("a>b", " a", 'a"')),
         {"anyOf": [taking(INTEGER)]},
         {"type": "object", "additionalProperties": INTEGER},
         {"type": "object", "patternProperties": {"^.+$": STRING}},
@@ -137,3 +141,7 @@ def test_an_argument_that_its_parser_would_misread_is_refused(rules: Json) -> No
     schemas.check(rules)
     with pytest.raises(ValueError, match="this model's calls"):
         schemas.check(rules, "qwen_xml")
+
+
+def test_a_listed_string_that_no_other_type_fits_is_kept() -> None:
+    schemas.check(taking({"type": ["string", "null"], "enum": ["a", "1", "<b>"]}), "qwen_xml")

@@ -10,6 +10,13 @@ from fleet import HTTP, MODEL, PATIENCE_S
 from gateway import Fleet, behind_gateways, engine, plainly
 
 QUESTION = plainly(chat("What is the capital of France?"))
+HIDDEN = {"include_reasoning": False}
+REASONED = {
+    "messages": [*QUESTION["messages"], {"role": "assistant", "content": "<think>hm</think>"}],
+    "continue_final_message": True,
+    "add_generation_prompt": False,
+}
+UNTHINKING = {"chat_template_kwargs": {"enable_thinking": False}}
 
 
 def respell(folder: Path) -> None:
@@ -107,3 +114,21 @@ def test_a_parsed_answer_goes_on_from_its_prompt(fleet: Fleet) -> None:
     urls = fleet.gateways[0].api, fleet.engines[1].url
     ours, plain = (choice(it, "chat/completions", body)["message"]["content"] for it in urls)
     assert ours == plain and ours.startswith(" ")
+
+
+@pytest.mark.parametrize("fields", [HIDDEN, REASONED, UNTHINKING], ids=min)
+def test_a_grammar_that_holds_from_the_first_token_is_all_content(
+    fleet: Fleet, fields: Json
+) -> None:
+    body = QUESTION | fields | {"structured_outputs": {"json": {"const": "a</think>b"}}}
+    answer = choice(fleet.gateways[0].api, "chat/completions", body | {"max_tokens": 40})
+    assert answer["message"]["content"] == '"a</think>b"'
+
+
+@pytest.mark.parametrize("fields", [HIDDEN, REASONED], ids=min)
+def test_an_answer_that_is_taken_for_reasoning_is_an_error(fleet: Fleet, fields: Json) -> None:
+    url, body = fleet.gateways[0].api, QUESTION | fields
+    body |= {"structured_outputs": {"grammar": 'root ::= "yes"'}}
+    with pytest.raises(AssertionError, match="Leave out `include_reasoning`"):
+        choice(url, "chat/completions", body)
+    assert choice(url, "chat/completions", body | UNTHINKING)["message"]["content"] == "yes"

@@ -1,5 +1,9 @@
 """Open bugs. Each has a line in docs/known-issues.md."""
 
+# `fleet` is a fixture.
+# ruff: noqa: F811
+
+import json
 import time
 from collections.abc import Iterator
 from contextlib import closing, suppress
@@ -9,9 +13,13 @@ from threading import Thread
 import pytest
 from clients import chat
 from fleet import HTTP, running, started, wait_until
-from gateway import Stream, engine, fleet_of, plainly
+from gateway import Fleet, Stream, engine, fleet_of, plainly
+from test_arguments import forced_call, taking
+from test_gateway_reasoning import QUESTION, choice, fleet  # noqa: F401
+from test_grammars import STRING, allows
 from trier import Trier, schema
 
+from baton_kv import calls
 from baton_kv.trials import Unfit
 
 
@@ -54,3 +62,20 @@ def test_a_new_prefill_is_proved_while_the_only_decodes_batch_is_full(logs: Path
             reader.join(2)
             if not reader.is_alive():
                 raise TimeoutError("the gateway's health failed until the stream had ended")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_an_argument_that_was_cut_at_a_tag_does_not_pass_its_check() -> None:
+    grammar, read = forced_call("qwen3_coder", rules := taking(STRING))
+    argument = "<parameter=x>\na</parameter >b\n</parameter>"
+    text = f"<tool_call>\n<function=w>\n{argument}\n</function>\n</tool_call>"
+    with suppress(ValueError):
+        calls.check({"w": [rules]}, [{"name": "w", "arguments": json.dumps(read(text))}])
+        assert not allows(grammar, text) or read(text) == {"x": "a</parameter >b"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_a_parsed_answer_keeps_a_tag_that_its_grammar_spells(fleet: Fleet) -> None:
+    body = QUESTION | {"structured_outputs": {"choice": ["a</think>b"]}, "logit_bias": {"4": 100}}
+    answer = choice(fleet.gateways[0].api, "chat/completions", body | {"max_tokens": 40})
+    assert answer["message"]["content"] == "a</think>b"
