@@ -730,6 +730,25 @@ mod known_issues {
 
     #[test]
     #[should_panic(expected = "a resume was refused")]
+    fn a_decode_that_is_back_can_be_resumed_from_though_a_resume_came_while_it_was_away() {
+        let mut fleet = Fleet::new(SMALL_FLEETS[1]);
+        let start = fleet.first_tokens("g0", &chat());
+        fleet.cut_off("d0");
+        fleet.unlist("d0");
+        fleet.run(15 * SECOND);
+        let client = fleet.resume("g0", &start);
+        fleet.run(SECOND / 2);
+        fleet.hang_up_after(client, 0);
+        fleet.heal();
+        fleet.list("d0");
+        fleet.run(5 * SECOND);
+        fleet.start("g0");
+        fleet.run(2 * SECOND);
+        assert_eq!(fleet.rest("g0", &start).ending, Some(Ok(())), "a resume was refused");
+    }
+
+    #[test]
+    #[should_panic(expected = "a resume was refused")]
     fn a_stream_resumes_though_half_of_the_workers_are_lost_with_its_gateway() {
         let (mut fleet, client) = Fleet::with_a_long_stream(&["g0", "g1", "p0", "d0"]);
         fleet.start("p0");
