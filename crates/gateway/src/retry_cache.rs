@@ -8,7 +8,6 @@ use baton_registry::{Expiring, MEMORY};
 
 use crate::admission::LONG_LOG_TOKENS;
 use crate::event_id::Checkpoints;
-use crate::request::Renewer;
 
 /// Its places in two B-trees, whose nodes may be half empty, and the allocator's header.
 const ENTRY_OVERHEAD_BYTES: usize =
@@ -22,6 +21,35 @@ pub(crate) struct Remains {
     pub(crate) renewer: Renewer,
     /// One that has the log under that term, and was left out of those that have renewed it.
     pub(crate) absent_decode: Option<Box<(Witness, TermId)>>,
+}
+
+/// The gateway that had the turn last. A new term from any other could split the vote with its own.
+#[derive(Clone, Copy, Default)]
+pub(crate) enum Renewer {
+    #[default]
+    This,
+    /// It had it from this one, which has it again if it is given back.
+    Borrower(Witness),
+    Other(Witness),
+    /// The other has gone.
+    ThisAfter(Duration),
+    Unknown,
+}
+
+impl Renewer {
+    pub(crate) fn give_to(&mut self, gateway: Witness) {
+        *self = match *self {
+            Self::This => Self::Borrower(gateway),
+            Self::Borrower(it) if it == gateway => return,
+            _ => Self::Other(gateway),
+        };
+    }
+
+    pub(crate) fn take_back(&mut self, gateway: Witness) {
+        if matches!(*self, Self::Borrower(it) if it == gateway) {
+            *self = Self::This;
+        }
+    }
 }
 
 impl Remains {

@@ -17,7 +17,7 @@ use baton_protocol::{AttemptId, Ballot, Call, Life, Lineage, NodeId, RequestKey,
 use super::election::{Election, Tally, is_stale, stand};
 use super::patience::REPLACED_WAIT_MAX;
 use super::{Context, Slot};
-use crate::retry_cache::{Remains, RetryCache};
+use crate::retry_cache::{Remains, Renewer, RetryCache};
 use crate::router::Reach;
 use crate::{LinkId, WorkerHint};
 
@@ -45,19 +45,6 @@ pub(crate) struct Renewals {
     elections: Vec<(Subject, Election)>,
 }
 
-/// The gateway that had the turn last. A new term from any other could split the vote with its own.
-#[derive(Clone, Copy, Default)]
-pub(crate) enum Renewer {
-    #[default]
-    This,
-    /// It had it from this one, which has it again if it is given back.
-    Borrower(Witness),
-    Other(Witness),
-    /// The other has gone.
-    ThisAfter(Duration),
-    Unknown,
-}
-
 enum Subject {
     Cached(RequestKey),
     Orphan(RequestKey, Box<Lineage>),
@@ -71,22 +58,6 @@ pub(super) enum Review {
     /// Its decode is being dialled.
     Later,
     Vote,
-}
-
-impl Renewer {
-    pub(crate) fn give_to(&mut self, gateway: Witness) {
-        *self = match *self {
-            Self::This => Self::Borrower(gateway),
-            Self::Borrower(it) if it == gateway => return,
-            _ => Self::Other(gateway),
-        };
-    }
-
-    pub(crate) fn take_back(&mut self, gateway: Witness) {
-        if matches!(*self, Self::Borrower(it) if it == gateway) {
-            *self = Self::This;
-        }
-    }
 }
 
 impl Renewals {
