@@ -18,7 +18,6 @@ use baton_protocol::{
 
 use super::inquiry::{ASK_AGAIN_AFTER, MISSING_LOG_WAIT_MAX};
 use super::patience::{REPLACED_WAIT_MAX, TROUBLE_MAX};
-use super::renewal::{self, Review};
 use super::{Context, Request, Slot, State, Stream};
 use crate::links::SILENT_AFTER;
 use crate::router::Reach;
@@ -44,6 +43,14 @@ pub(super) struct Election {
     ended: Vec<Witness>,
     began_at: Duration,
     ask_at: Duration,
+}
+
+#[derive(PartialEq, Eq)]
+pub(super) enum Review {
+    Done,
+    /// Its decode is being dialled.
+    Later,
+    Vote,
 }
 
 pub(super) enum Tally {
@@ -132,7 +139,7 @@ impl Request {
             && self.details.standby.is_none()
             && self.details.election.is_none()
             && lineage.candidates.is_empty()
-            && renewal::renew(context, key, lineage) == Review::Vote
+            && renew(context, key, lineage) == Review::Vote
         {
             self.open_election(context, None).is_renewal = true;
         }
@@ -268,7 +275,7 @@ impl Election {
                 Some(it) => {
                     context.router.tell(it.decode, Call::Record(it.id, lineage.clone().into()))
                 }
-                None => renewal::amend(context, key, lineage.elected.id, lineage),
+                None => amend(context, key, lineage.elected.id, lineage),
             }
         }
         Tally::Carried
@@ -323,6 +330,38 @@ impl Election {
             }
             stance => stance,
         }
+    }
+}
+
+/// Proposes a new term for a log that has no candidate, if its witnesses are stale.
+pub(super) fn renew(context: &mut Context, key: RequestKey, lineage: &mut Lineage) -> Review {
+    let (term, Some(&Witness { node, .. })) = (lineage.elected.id, lineage.elected.workers.first())
+    else {
+        return Review::Done;
+    };
+    if !is_stale(context, &lineage.elected, node) {
+        return Review::Done;
+    }
+    // A decode that has the log, and is not told of the new term, could never be gone on from.
+    let decode = match context.router.reach(context.now, WorkerHint::of(node)) {
+        Reach::Linked(_) => Some(node),
+        Reach::Dialling => return Review::Later,
+        Reach::Unreachable if !context.router.seems_gone(node) => None,
+        Reach::Unreachable => {
+            context.router.witnesses(node).map(|it| it.node).find(|&it| it != node)
+        }
+    };
+    let Some(decode) = decode else { return Review::Done };
+    stand(context, lineage, decode);
+    amend(context, key, term, lineage);
+    Review::Vote
+}
+
+/// Tells the decode that has the log of `term`.
+pub(super) fn amend(context: &mut Context, key: RequestKey, term: TermId, lineage: &Lineage) {
+    let decode = lineage.latest().workers.first().map(|it| WorkerHint::of(it.node));
+    if let Some(Reach::Linked(link)) = decode.map(|it| context.router.reach(context.now, it)) {
+        context.router.tell(link, Call::Amend(key, term, lineage.clone().into()));
     }
 }
 

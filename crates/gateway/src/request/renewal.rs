@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use baton_protocol::{AttemptId, Ballot, Call, Life, Lineage, NodeId, RequestKey, TermId, Witness};
 
-use super::election::{Election, Tally, is_stale, stand};
+use super::election::{Election, Review, Tally, amend, is_stale, renew, stand};
 use super::patience::REPLACED_WAIT_MAX;
 use super::{Context, Slot};
 use crate::retry_cache::{Remains, Renewer, RetryCache};
@@ -50,14 +50,6 @@ enum Subject {
     Orphan(RequestKey, Box<Lineage>),
     /// A decode may have more orphans, after that key.
     Decode(LinkId, Option<RequestKey>),
-}
-
-#[derive(PartialEq, Eq)]
-pub(super) enum Review {
-    Done,
-    /// Its decode is being dialled.
-    Later,
-    Vote,
 }
 
 impl Renewals {
@@ -251,30 +243,6 @@ fn renew_cached(
     review
 }
 
-/// Proposes a new term for a log that has no candidate, if its witnesses are stale.
-pub(super) fn renew(context: &mut Context, key: RequestKey, lineage: &mut Lineage) -> Review {
-    let (term, Some(&Witness { node, .. })) = (lineage.elected.id, lineage.elected.workers.first())
-    else {
-        return Review::Done;
-    };
-    if !is_stale(context, &lineage.elected, node) {
-        return Review::Done;
-    }
-    // A decode that has the log, and is not told of the new term, could never be gone on from.
-    let decode = match context.router.reach(context.now, WorkerHint::of(node)) {
-        Reach::Linked(_) => Some(node),
-        Reach::Dialling => return Review::Later,
-        Reach::Unreachable if !context.router.seems_gone(node) => None,
-        Reach::Unreachable => {
-            context.router.witnesses(node).map(|it| it.node).find(|&it| it != node)
-        }
-    };
-    let Some(decode) = decode else { return Review::Done };
-    stand(context, lineage, decode);
-    amend(context, key, term, lineage);
-    Review::Vote
-}
-
 fn seal(context: &mut Context, key: RequestKey, lineage: &mut Lineage) -> Review {
     let term = &lineage.elected;
     let Some(decode) = term.workers.first().filter(|_| !term.is_a_remnant()) else {
@@ -292,14 +260,6 @@ fn seal(context: &mut Context, key: RequestKey, lineage: &mut Lineage) -> Review
         }
         Reach::Dialling => Review::Later,
         Reach::Unreachable => Review::Done,
-    }
-}
-
-/// Tells the decode that has the log of `term`.
-pub(super) fn amend(context: &mut Context, key: RequestKey, term: TermId, lineage: &Lineage) {
-    let decode = lineage.latest().workers.first().map(|it| WorkerHint::of(it.node));
-    if let Some(Reach::Linked(link)) = decode.map(|it| context.router.reach(context.now, it)) {
-        context.router.tell(link, Call::Amend(key, term, lineage.clone().into()));
     }
 }
 
