@@ -1,5 +1,7 @@
 # A refusal that hid a cancel
 
+**Found by** the audit.
+
 **How it showed.** The audit found it. In `saturated-own`, 17 of 884 requests with a cancelled ID got `busy`, and not `cancelled`. None was served, but `busy` tells a client to try again.
 
 **Cause.** A gateway sheds a request as early as it can: for its turn, its memory, a parser, admission or a route. All of those come before the claim, which is what asks

@@ -17,3 +17,6 @@ And if the client left before the second gateway had the log, nobody renewed it,
 
 A resume that is still waiting does renew the log, or it could not go on. If it then leaves with no token, only its gateway and the decode know of that term, and the first gateway's log is useless once both have restarted.
 The first gateway could be told of the term, as the decode is. But its log may be shorter than the term's, and to go on from that would be a second sample. That has not been tried.
+
+Another tester found that a turn which is lent on, from a second gateway to a third, comes back only to the second. That is a known issue too, and the two lines of `Renewer` that would mend it have not been tried.
+That tester also found a cost: the second gateway's copy is of no use once the first has renewed the log, so it no longer helps if both the first and the decode restart.

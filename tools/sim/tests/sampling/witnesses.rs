@@ -730,6 +730,28 @@ mod known_issues {
 
     #[test]
     #[should_panic(expected = "a resume was refused")]
+    fn a_log_outlives_one_of_two_gateways_at_which_resumes_waited_at_once() {
+        let mut fleet = Fleet::new(SMALL_FLEETS[2]);
+        let start = fleet.first_tokens("g0", &chat());
+        fleet.kill("d0");
+        let clients = ["g1", "g2"].map(|gateway| {
+            let client = fleet.resume(gateway, &start);
+            fleet.run(SECOND / 2);
+            client
+        });
+        for client in clients {
+            fleet.hang_up_after(client, 0);
+            fleet.run(SECOND / 2);
+        }
+        for name in ["d0", "g1"] {
+            fleet.start(name);
+            fleet.run(3 * SECOND);
+        }
+        assert_eq!(fleet.rest("g0", &start).ending, Some(Ok(())), "a resume was refused");
+    }
+
+    #[test]
+    #[should_panic(expected = "a resume was refused")]
     fn a_decode_that_is_back_can_be_resumed_from_though_a_resume_came_while_it_was_away() {
         let mut fleet = Fleet::new(SMALL_FLEETS[1]);
         let start = fleet.first_tokens("g0", &chat());
