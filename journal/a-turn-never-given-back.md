@@ -8,15 +8,13 @@ And if the client left before the second gateway had the log, nobody renewed it,
 **The cause.** Whoever had asked for a log last was to renew it. Its new term ended the first gateway's, and was lost with it.
 
 **The fix.** A request that ends with no term of its own gives the turn back ([`inquiry.rs`](../crates/gateway/src/request/inquiry.rs)). That only says who renews a log. Every term still needs its quorum.
+Another tester found that a turn which was lent on, from a second gateway to a third, came back to the second. It now comes back to the first.
 
-**The tests.** `cargo test -p baton-sim --test sampling -- got_no_token had_the_log`.
+**The tests.** `cargo test -p baton-sim --test sampling -- got_no_token had_the_log waited_at_once`.
 
-**The cost.** One new message, to each gateway, when a request that has asked for the turn ends with no term.
+**The cost.** One new message, to each gateway, when a request that has asked for the turn ends with no term. The second gateway's copy is of no use once the first has renewed the log, so it no longer helps if both the first and the decode restart.
 
 ## What is left
 
 A resume that is still waiting does renew the log, or it could not go on. If it then leaves with no token, only its gateway and the decode know of that term, and the first gateway's log is useless once both have restarted.
 The first gateway could be told of the term, as the decode is. But its log may be shorter than the term's, and to go on from that would be a second sample. That has not been tried.
-
-Another tester found that a turn which is lent on, from a second gateway to a third, comes back only to the second. That is a known issue too, and the two lines of `Renewer` that would mend it have not been tried.
-That tester also found a cost: the second gateway's copy is of no use once the first has renewed the log, so it no longer helps if both the first and the decode restart.

@@ -39,8 +39,7 @@ pub(crate) enum Renewer {
 impl Renewer {
     pub(crate) fn give_to(&mut self, gateway: Witness) {
         *self = match *self {
-            Self::This => Self::Borrower(gateway),
-            Self::Borrower(it) if it == gateway => return,
+            Self::This | Self::Borrower(_) => Self::Borrower(gateway),
             _ => Self::Other(gateway),
         };
     }

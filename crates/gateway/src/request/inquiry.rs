@@ -302,7 +302,7 @@ impl Request {
         if turn.has_asked && lender != Some(me) {
             context.registry.tell_all(&peer::Call::GiveBack(key, me));
             let lender = context.registry.witnesses().find(|&it| Some(it) == lender);
-            if let (Some(lender), Renewer::This) = (lender, turn.renewer) {
+            if let (Some(lender), Renewer::This | Renewer::Borrower(_)) = (lender, turn.renewer) {
                 turn.renewer = Renewer::Other(lender);
             }
         }

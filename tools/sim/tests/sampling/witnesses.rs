@@ -419,6 +419,27 @@ fn a_log_outlives_a_gateway_at_which_a_resume_got_no_token() {
 }
 
 #[test]
+fn a_log_outlives_one_of_two_gateways_at_which_resumes_waited_at_once() {
+    let mut fleet = Fleet::new(SMALL_FLEETS[2]);
+    let start = fleet.first_tokens("g0", &chat());
+    fleet.kill("d0");
+    let clients = ["g1", "g2"].map(|gateway| {
+        let client = fleet.resume(gateway, &start);
+        fleet.run(SECOND / 2);
+        client
+    });
+    for client in clients {
+        fleet.hang_up_after(client, 0);
+        fleet.run(SECOND / 2);
+    }
+    for name in ["d0", "g1"] {
+        fleet.start(name);
+        fleet.run(3 * SECOND);
+    }
+    assert_eq!(fleet.rest("g0", &start).ending, Some(Ok(())), "a resume was refused");
+}
+
+#[test]
 fn a_decode_that_seemed_to_have_gone_can_be_resumed_from_once_it_is_back() {
     for names in SMALL_FLEETS {
         let mut fleet = Fleet::new(names);
@@ -724,28 +745,6 @@ mod known_issues {
         for name in ["p0", "g1", "d0"] {
             fleet.start(name);
             fleet.run(2 * SECOND);
-        }
-        assert_eq!(fleet.rest("g0", &start).ending, Some(Ok(())), "a resume was refused");
-    }
-
-    #[test]
-    #[should_panic(expected = "a resume was refused")]
-    fn a_log_outlives_one_of_two_gateways_at_which_resumes_waited_at_once() {
-        let mut fleet = Fleet::new(SMALL_FLEETS[2]);
-        let start = fleet.first_tokens("g0", &chat());
-        fleet.kill("d0");
-        let clients = ["g1", "g2"].map(|gateway| {
-            let client = fleet.resume(gateway, &start);
-            fleet.run(SECOND / 2);
-            client
-        });
-        for client in clients {
-            fleet.hang_up_after(client, 0);
-            fleet.run(SECOND / 2);
-        }
-        for name in ["d0", "g1"] {
-            fleet.start(name);
-            fleet.run(3 * SECOND);
         }
         assert_eq!(fleet.rest("g0", &start).ending, Some(Ok(())), "a resume was refused");
     }
