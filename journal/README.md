@@ -147,12 +147,15 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Streams that waited behind new prompts](streams-behind-new-prompts.md)
 - [Admitted, and then failed](admitted-and-then-failed.md)
 - [Logs that left with a drain](logs-that-left-with-a-drain.md)
-- [Two silent failures](two-silent-failures.md)
+- [A fleet with no gateway](a-fleet-with-no-gateway.md)
+- [A file that was read once](a-file-that-was-read-once.md)
 - [A name is not a model](a-name-is-not-a-model.md)
 - [One ID, one sample](one-id-one-sample.md)
 - [A move that nobody witnessed](a-move-that-nobody-witnessed.md)
 - [A term has one successor](a-term-has-one-successor.md)
 - [Witnesses that had gone](witnesses-that-had-gone.md)
+- [A flood of votes](a-flood-of-votes.md)
+- [Every witness was asked](every-witness-was-asked.md)
 - [Votes from before an end](votes-from-before-an-end.md)
 - [A request that went round the fleet](a-request-that-went-round-the-fleet.md)
 - [An answer with state is drawn again](an-answer-with-state-is-drawn-again.md)
@@ -169,6 +172,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [An answer that outlasted its cancel](an-answer-that-outlasted-its-cancel.md)
 - [A request that was deaf while it waited](a-request-that-was-deaf-while-it-waited.md)
 - [A cancel that paid for others](a-cancel-that-paid-for-others.md)
+- [A cancel behind a health check](a-cancel-behind-a-health-check.md)
 - [An ID that went with its cancel](an-id-that-went-with-its-cancel.md)
 - [Healthy where no page could cross](healthy-where-no-page-could-cross.md)
 - [Trouble that was never forgotten](trouble-that-was-never-forgotten.md)
@@ -186,6 +190,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Old failures, tried again](old-failures-tried-again.md)
 - [The last gateway's cancels](the-last-gateways-cancels.md)
 - [A home that was asked too soon](a-home-that-was-asked-too-soon.md)
+- [An answer from an earlier life](an-answer-from-an-earlier-life.md)
 - [A clock that went back](a-clock-that-went-back.md)
 - [Heirs that were lost during a drain](heirs-that-were-lost.md)
 - [A cancel with no keeper](a-cancel-with-no-keeper.md)
@@ -198,6 +203,9 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Prompts in the run queue](prompts-in-the-run-queue.md)
 - [A crowd that came straight back](a-crowd-that-came-straight-back.md)
 - [A pause that was not harmless](a-pause-that-was-not-harmless.md)
+- [A token that a pause dropped](a-token-that-a-pause-dropped.md)
+- [A paused stream that seemed lost](a-paused-stream-that-seemed-lost.md)
+- [A pause that outlived its attempt](a-pause-that-outlived-its-attempt.md)
 - [A worker that left the list](a-worker-that-left-the-list.md)
 - [An event from before a move](an-event-from-before-a-move.md)
 - [A minute that ignored tokens](a-minute-that-ignored-tokens.md)
@@ -216,6 +224,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A size made up by the dead](a-size-made-up-by-the-dead.md)
 - [An old list that came back](an-old-list-that-came-back.md)
 - [A file that changed hands](a-file-that-changed-hands.md)
+- [A draft that was a link](a-draft-that-was-a-link.md)
 - [Agents that nobody had tried](agents-that-nobody-had-tried.md)
 - [A pool that was only reserved](a-pool-that-was-only-reserved.md)
 - [Requests behind a GOAWAY](requests-behind-a-goaway.md)
@@ -226,6 +235,8 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [An end that was written](an-end-that-was-written.md)
 - [A grammar that waited for reasoning](a-grammar-that-waited-for-reasoning.md)
 - [A text that was guessed](a-text-that-was-guessed.md)
+- [An answer that was parsed without its prompt](parsed-without-its-prompt.md)
+- [A character that the prompt began](a-character-that-the-prompt-began.md)
 - [A turn that ended in its reasoning](a-turn-that-ended-in-its-reasoning.md)
 - [Arguments that were written as XML](arguments-that-were-written-as-xml.md)
 - [A call that nobody checked](a-call-that-nobody-checked.md)
@@ -234,17 +245,22 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A wait for another's grammar](a-wait-for-anothers-grammar.md)
 - [A stop that began in the prompt](a-stop-that-began-in-the-prompt.md)
 - [Values that xgrammar reads otherwise](values-that-xgrammar-reads-otherwise.md)
+- [Spaces outside ASCII](spaces-outside-ascii.md)
+- [A branch with no type](a-branch-with-no-type.md)
 - [A resume that asked one worker](a-resume-that-asked-one-worker.md)
 - [A pool that spoke for all](a-pool-that-spoke-for-all.md)
 - [A renderer that was stopping](a-renderer-that-was-stopping.md)
+- [A suspect that was never cleared](a-suspect-that-was-never-cleared.md)
 - [A proxy full of idle clients](a-proxy-full-of-idle-clients.md)
 - [Cancels sent to the wrong gateway](cancels-sent-to-the-wrong-gateway.md)
+- [Gateways that froze together](gateways-that-froze-together.md)
 - [A deadline behind a slow connect](a-deadline-behind-a-slow-connect.md)
 - [Idle clients that could not be told to go](idle-clients-that-could-not-be-told-to-go.md)
 - [A cancel given up too soon](a-cancel-given-up-too-soon.md)
 - [Connections that counted before they were let in](connections-that-counted-too-soon.md)
 - [One address for two machines](one-address-for-two-machines.md)
 - [Gateways left on the list](gateways-left-on-the-list.md)
+- [A retirement given up too soon](a-retirement-given-up-too-soon.md)
 - [A program that was replaced](a-program-that-was-replaced.md)
 - [A status from another node](a-status-from-another-node.md)
 - [A goodbye that came too soon](a-goodbye-that-came-too-soon.md)
@@ -252,9 +268,12 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A worker that was asked once](a-worker-that-was-asked-once.md)
 - [Cancels that only decodes kept](cancels-that-only-decodes-kept.md)
 - [A keeper that left the list](a-keeper-that-left-the-list.md)
+- [A probe that held up a drain](a-probe-that-held-up-a-drain.md)
 - [Two retirements at once](two-retirements-at-once.md)
+- [A lock that anyone could hold](a-lock-that-anyone-could-hold.md)
 - [A close that waited](a-close-that-waited.md)
 - [An answer that outlived its witnesses](an-answer-that-outlived-its-witnesses.md)
+- [Two first streams](two-first-streams.md)
 - [Each waited for the other](each-waited-for-the-other.md)
 - [Trials that began cold](trials-that-began-cold.md)
 - [Closed before its first word](closed-before-its-first-word.md)

@@ -1,6 +1,8 @@
 # A 200 that had waited
 
-**How it showed.** **Found by** a tester, as a lead, and then shown in a unit test. A gateway that was paused with a cancel in hand gave its 200 when it woke. The ID was then barred for less than 60 s after that 200, or not at all.
+**Found by** a tester, as a lead, and then shown in a unit test.
+
+**How it showed.** A gateway that was paused with a cancel in hand gave its 200 when it woke. The ID was then barred for less than 60 s after that 200, or not at all.
 
 **The cause.** A cancel is remembered for 61 s from when it is recorded. Nothing checked that the answer left within the spare second.
 

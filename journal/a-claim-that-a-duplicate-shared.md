@@ -1,6 +1,8 @@
 # A claim that a duplicate shared
 
-**How it showed.** Found by reading, and then shown on a simulated clock: a duplicate that waited to be parsed did not end after its cancel's 200.
+**Found by** the developers, in reading.
+
+**How it showed.** On a simulated clock, a duplicate that waited to be parsed did not end after its cancel's 200.
 
 **Cause.** With vLLM, a request whose ID has a holder that shows no log gives up its claim and makes a new one, to hear from the homes again. A duplicate that waits to be parsed
 [relies on that claim](a-claim-with-no-body.md). The new claim was made at the end of the same event, which as a rule is harmless: a cancel that comes between the two refuses the second.

@@ -1,5 +1,7 @@
 # A duplicate that came first
 
+**Found by** the simulator.
+
 **How it showed.** The simulator's judge had excused any refusal within 6 s of a fault. Once it demanded that the loss of one gateway cost no resume, seed 6000044301 failed.
 A gateway was killed 418 tokens into an answer. A duplicate reached another gateway 100 ms before the resume did, and the resume got `unavailable` after 5 s.
 

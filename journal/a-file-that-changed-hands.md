@@ -7,7 +7,7 @@
 **The cause.** The new file took the old one's mode, but not its owner or group.
 
 **The fix.** It takes all three. If it cannot, `retire` fails and leaves the old file.
-Another tester showed that root would then follow a link that the folder's owner had left in the draft's place, and give its target away. The draft is now always a new file, and is changed only through its handle.
+That caused [another bug](a-draft-that-was-a-link.md).
 
 **The test.** `a_rewritten_file_keeps_its_owner…` in `baton-cluster`, which can change an owner only as root.
 

@@ -1,6 +1,8 @@
 # A goodbye that came too soon
 
-**How it showed.** **Found by** a tester, in two ways. Each needs a client that has stopped reading as its gateway drains.
+**Found by** a tester, in two ways.
+
+**How it showed.** Each needs a client that has stopped reading as its gateway drains.
 
 - Once the last token had been made, the gateway closed its port, and ran on for that reader. A cancel of the unread answer was refused.
 - A lone gateway left its cancels with the workers, and ran on likewise. The workers restarted meanwhile, and the next gateway served a cancelled ID. Ended IDs went the same way.

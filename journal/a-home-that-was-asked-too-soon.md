@@ -11,8 +11,4 @@ So the cancel waited for that gateway, while the homes could have spoken for it 
 
 **The test.** `cargo test -p baton-sim greeting_the_homes_again`. The judge no longer excuses it.
 
-**An answer from an earlier life.** One walk of the model check in 47,000 found a false 200. A gateway answered a cancel, restarted, and was granted the ID before the cancel had reached any home. The homes then named it, but it counted as having answered. The first fix asked it again if its link had been down since. An independent check saw that a link is no proof: after a loss of power it stays half open, and a plot of the model check then gave the same false 200.
-Now a home names each gateway with the life that last said hello to it, and an answer from an earlier life does not count. The tests are the two `an_answer_from_a_holders_earlier_life…`. If the new life is not reached in time, that cancel gets 503. A home's answer grows by up to seven bytes for each gateway that it names.
-That rested on lives that grow, and [a clock can go back](a-clock-that-went-back.md).
-
 **The cost.** A cancel that is going to fail makes up to seven more calls to each home.

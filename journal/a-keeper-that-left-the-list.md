@@ -8,8 +8,8 @@
 
 **The fix.** A worker leaves the list when it has drained, and the case for logs is gone. The manifests give a worker 65 s to drain, and not 30, so that it can outlast a cancel.
 
-Another tester found that this caused an outage. A successor of the same name keeps probing a listed worker, which took each probe's end for a gateway's, and stayed 30 s more for its logs. Only a link that has made a call now counts.
+That caused [an outage of its own](a-probe-that-held-up-a-drain.md).
 
-**The tests.** `cargo test --test end_to_end finds_the_draining_workers`, and `a_link_that_made_no_call…` in `baton-cluster`.
+**The test.** `cargo test --test end_to_end finds_the_draining_workers`.
 
 **The cost.** A successor under the same name at another address waits for the whole drain. While etcd is down, a worker's wait for it comes after its drain, and not beside it.

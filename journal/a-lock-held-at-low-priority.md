@@ -1,6 +1,8 @@
 # A lock held at low priority
 
-**How it showed.** Found by reading, and then on real processes. A prefill worker with 16 KiB pages shared one core with four busy loops, and its main thread's system call was sampled every millisecond.
+**Found by** the developers, in reading.
+
+**How it showed.** On real processes, a prefill worker with 16 KiB pages shared one core with four busy loops, and its main thread's system call was sampled every millisecond.
 In 4 of 13 runs of 16 s it slept on a lock, for up to 173 ms. The two stacks that were read were both in `PageSender::command`. No token leaves a worker meanwhile, and after 500 ms it is taken for silent.
 
 **Cause.** Priority inversion. Socket threads [run at `nice` 10](workers-that-starved-their-gateway.md), and take the send queue's lock several times for each batch. They also wake other threads while they hold it, which invites preemption.

@@ -21,7 +21,7 @@ This fix was not enough: a home also [began minutes by itself](a-minute-that-was
 
 ## At the workers
 
-**Found by** reading. The same held for what a draining gateway leaves with a frozen worker, and for a worker's answer to a gateway that froze just after its hello. The simulator showed an ID refused 70 s after its cancel.
+**Found by** the developers, in reading. The same held for what a draining gateway leaves with a frozen worker, and for a worker's answer to a gateway that froze just after its hello. The simulator showed an ID refused 70 s after its cancel.
 
 For 2 s after a pause, a worker keeps nothing that comes on its old links, and says so. A gateway hangs up on a worker whose records come over 7 s after the dial, and gets them afresh on the next link.
 The tests are `cargo test -p baton-sim waits_at_a_frozen`. An idle worker cannot tell its own pause from that of every gateway, so a last gateway that drains just as it thaws stays until its cancels expire.

@@ -2,7 +2,7 @@
 
 **Found by** the audit.
 
-**How it showed.** The audit found it. In `saturated-own`, 17 of 884 requests with a cancelled ID got `busy`, and not `cancelled`. None was served, but `busy` tells a client to try again.
+**How it showed.** In `saturated-own`, 17 of 884 requests with a cancelled ID got `busy`, and not `cancelled`. None was served, but `busy` tells a client to try again.
 
 **Cause.** A gateway sheds a request as early as it can: for its turn, its memory, a parser, admission or a route. All of those come before the claim, which is what asks
 about the ID. With more than three gateways, it was not enough to look at the gateway's own cancels either, since only an ID's homes hear of one.

@@ -4,7 +4,7 @@
 
 **How it showed.** A prompt of token ids ended inside a character, the answer finished it, and that character was the `stop` string. The answer had it, and went on.
 
-**The cause.** The text [begins with the prompt's last bytes](a-text-that-was-guessed.md), and the matchers see only the answer's tokens.
+**The cause.** The text [begins with the prompt's last bytes](a-character-that-the-prompt-began.md), and the matchers see only the answer's tokens.
 
 **The fix.** A request gets a 400 if one of its `stop` strings begins with those bytes. No other match can include them.
 

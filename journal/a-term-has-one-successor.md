@@ -16,7 +16,7 @@ any link, and `the_loss_of_one_node_costs_no_answer` is its counterpart for erro
 Two tests had required an error where no mark was left. `nor_if_only_the_workers_…` now requires the right answer, and `an_old_resume_is_refused_when_its_stream_has_left_…` an error with other words.
 
 **The cost.** A sampled answer's first token waits for a round trip to its decode. After a move or a resume it waits for one more, to the witnesses, and so does each running stream's next token when a node starts.
-A resume no longer gets the tokens that only a decode has until its new stream has begun. A term takes up to 0.5 KB with each log, and a node keeps [its votes](witnesses-that-had-gone.md) in about 10 MB.
+A resume no longer gets the tokens that only a decode has until its new stream has begun. A term takes up to 0.5 KB with each log, and a node keeps [its votes](a-flood-of-votes.md) in about 10 MB.
 
 Some errors are the price of proof. A resume from a lost gateway fails if half of the workers are lost with it. A stream that loses its decode fails if most of its workers and half of its gateways are lost at once, or if none of
 its workers ever answers again under its name. In each case the survivors could be one side of a split, whose other side has gone on. They are [known issues](../docs/known-issues.md#sampled-answers-after-several-losses-at-once).

@@ -1,5 +1,7 @@
 # A way out for the operator
 
+**Found by** an independent check, which got the false 200s below. The rest follows from [another fix](silence-is-not-death.md).
+
 **How it showed.** Gateways used to forget one that had been silent for a minute, and then confirmed cancels of its streams. Now they wait for it, which leaves three new ways to be stuck:
 
 - A gateway that will never come back is waited for without end.

@@ -17,9 +17,6 @@ Before [a name was no proof](a-name-is-no-proof.md), restarts had counted as end
 **Two mistakes on the way.** At first, whoever found an ending on a decode elected only the remnant. A gateway with a shorter log is for that motion too, and a script gave one ID two samples. Now the ending needs the decode's vote after it.
 And a gateway that had given the turn away renewed its log as soon as the other died, against a term that the other had just recorded. The simulator lost one answer in a thousand to that, so it now waits a second.
 
-**Another bug.** One seed of the simulator gave an ID two first streams. A gateway gave the turn away and was cut off. The other began the answer and restarted, and then said that it had no token, though a client was resuming there.
-Now it says that it has lost its log. `whichever_names_have_two_processes_…` always runs that seed.
-
 **The tests.** In `cargo test -p baton-sim --test sampling`: `…outlives_a_rolling_restart`, `a_resume_that_waits_for_a_prefill_…`, `those_that_agree_on_a_remnant_…`,
 and `no_nodes_that_go_one_at_a_time_…`, which drains, kills, moves and renames nodes at random.
 

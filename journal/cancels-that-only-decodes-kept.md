@@ -1,6 +1,8 @@
 # Cancels that only decodes kept
 
-**How it showed.** **Found by** a tester, as a lead, and then shown in the simulator. The last gateway drained, and the only prefill restarted. The next gateway served a cancelled ID for some 300 ms, on the one decode that was not a keeper, until the two that were had answered.
+**Found by** a tester, as a lead, and then shown in the simulator.
+
+**How it showed.** The last gateway drained, and the only prefill restarted. The next gateway served a cancelled ID for some 300 ms, on the one decode that was not a keeper, until the two that were had answered.
 
 **The cause.** With fewer than three prefills in reach, decodes keep cancels too. But a gateway that started waited only for the prefills, since those know who the other gateways are.
 

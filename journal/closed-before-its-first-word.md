@@ -1,6 +1,8 @@
 # Closed before its first word
 
-**How it showed.** **Found by** a tester. In 2 drains of 12, a cancel's new connection was closed with no answer, just as the gateway's last request ended.
+**Found by** a tester.
+
+**How it showed.** In 2 drains of 12, a cancel's new connection was closed with no answer, just as the gateway's last request ended.
 
 **The cause.** [A gateway then closes the connections that are open](a-goodbye-that-came-too-soon.md), and takes new ones. One that had been accepted, and whose request had yet to be read, counted as idle.
 

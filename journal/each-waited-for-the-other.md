@@ -1,6 +1,8 @@
 # Each waited for the other
 
-**How it showed.** **Found by** a tester, once, after SIGTERM to all of a worker's processes. The next worker was not ready 150 s later, and the old vLLM had not exited.
+**Found by** a tester, once, after SIGTERM to all of a worker's processes.
+
+**How it showed.** The next worker was not ready 150 s later, and the old vLLM had not exited.
 
 **The cause.** A worker that finds a healthy vLLM asks it for its description, and times some steps. It waited for those without limit. A vLLM that is stopping may never answer, and stays until its callers have hung up.
 

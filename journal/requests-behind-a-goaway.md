@@ -1,6 +1,8 @@
 # Requests behind a GOAWAY
 
-**How it showed.** Found [by reading](an-honest-connection-winds-up.md), and then on real processes. A tenant at its limit of memory sent thousands of requests on each of its HTTP/2 connections, and many were closed with their streams.
+**Found by** the developers, [in reading](an-honest-connection-winds-up.md).
+
+**How it showed.** On real processes, a tenant at its limit of memory sent thousands of requests on each of its HTTP/2 connections, and many were closed with their streams.
 
 **Cause.** h2 remembers each request that is refused. An overdrawn connection is sent a GOAWAY, but h2 goes on taking streams until the client answers a ping, and that answer is behind the whole flood.
 

@@ -1,6 +1,8 @@
 # Trials that began cold
 
-**How it showed.** **Found by** a tester. After a prefill's drain or restart, valid requests with a schema got `busy` for 2 to 4 s, on an idle fleet.
+**Found by** a tester.
+
+**How it showed.** After a prefill's drain or restart, valid requests with a schema got `busy` for 2 to 4 s, on an idle fleet.
 
 **The cause.** The process that tries grammars takes seconds to load, and began only at a gateway's first call. A gateway waited for it only at its own start, and only at one renderer.
 

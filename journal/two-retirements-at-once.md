@@ -6,7 +6,7 @@
 
 **The cause.** Each read the file, and replaced it, with no lock.
 
-**The fix.** Each holds a lock on the file's folder meanwhile. Another tester held that lock as a stranger, so `retire` now gives an error after 10 s.
+**The fix.** Each holds a lock on the file's folder meanwhile. [The wait for it has a limit](a-lock-that-anyone-could-hold.md).
 
 **The test.** `cargo test -p baton-cluster writers_at_once`.
 

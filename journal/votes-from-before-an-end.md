@@ -16,7 +16,7 @@ A gateway that has said goodbye counts as ended, so it votes no more.
 
 **The cost.** One more round trip to the witnesses, only in an election whose quorum needs a witness's end.
 
-The same check found no fault in [the later changes](witnesses-that-had-gone.md). Witnesses change only with a term that the old ones have elected, so two sides of a split cannot both shrink theirs.
+The same check found no fault in the later changes, to [witnesses](witnesses-that-had-gone.md), [votes](a-flood-of-votes.md) and [questions](every-witness-was-asked.md). Witnesses change only with a term that the old ones have elected, so two sides of a split cannot both shrink theirs.
 A vote's bit is found by the whole of its term's ID, and a chunk that has been dropped counts as voted on. Asking fewer witnesses changes no quorum.
 
 ## What was left
