@@ -68,21 +68,32 @@ fn only_the_mistake_breaks<const GATEWAYS: usize>(
     }
 }
 
-/// The old homes never hear that a newcomer has taken their place, and still speak when it has gone.
+/// The old homes never hear that newcomers have taken their place, and still speak when those have gone.
+fn cancel_once_the_new_homes_have_gone(
+    plot: &mut Plot,
+    holder: NodeId,
+    newcomers: &[NodeId],
+    before_the_claim: impl Fn(&mut Plot),
+) {
+    let is_open = |from, to| from != holder || newcomers.contains(&to);
+    newcomers.iter().for_each(|&new| plot.play(&[Move::Join(new)]));
+    plot.flow(|from, _| from == holder);
+    plot.flow(is_open);
+    before_the_claim(plot);
+    plot.flow(is_open);
+    plot.play(&[Move::Claim(holder)]);
+    plot.flow(is_open);
+    newcomers.iter().for_each(|&new| plot.play(&[Move::Kill(new), Move::Retire(new)]));
+    plot.flow(is_open);
+    plot.play(&[Move::Cancel]);
+    plot.flow(|from, to| from != holder && to != holder);
+}
+
 #[test]
 fn trusting_a_change_of_homes_before_it_is_confirmed_is_found_out() {
     let mistake = Mistake::TrustUnconfirmedDelegation;
     only_the_mistake_breaks(NO_SURVIVOR, mistake, "Ghgc", |plot, [new, holder, _, _]| {
-        let is_open = |from, to| from != holder || to == new;
-        plot.play(&[Move::Join(new)]);
-        plot.flow(|from, _| from == holder);
-        plot.flow(is_open);
-        plot.play(&[Move::Claim(holder)]);
-        plot.flow(is_open);
-        plot.play(&[Move::Kill(new), Move::Retire(new)]);
-        plot.flow(is_open);
-        plot.play(&[Move::Cancel]);
-        plot.flow(|from, to| from != holder && to != holder);
+        cancel_once_the_new_homes_have_gone(plot, holder, &[new], |_| {});
     });
 }
 
@@ -95,25 +106,11 @@ fn forgetting_what_an_earlier_life_delegated_is_found_out() {
         mistake,
         "GGgch",
         |plot, [first, second, old, other, holder]| {
-            let is_open = |from, to| from != holder || to == first || to == second;
-            plot.play(&[Move::Join(first), Move::Join(second)]);
-            plot.flow(|from, _| from == holder);
-            plot.flow(is_open);
-            plot.play(&[Move::Kill(holder), Move::Restart(holder)]);
-            plot.try_to(Move::Break(holder, old));
-            plot.try_to(Move::Break(holder, other));
-            plot.flow(is_open);
-            plot.play(&[Move::Claim(holder)]);
-            plot.flow(is_open);
-            plot.play(&[
-                Move::Kill(first),
-                Move::Retire(first),
-                Move::Kill(second),
-                Move::Retire(second),
-            ]);
-            plot.flow(is_open);
-            plot.play(&[Move::Cancel]);
-            plot.flow(|from, to| from != holder && to != holder);
+            cancel_once_the_new_homes_have_gone(plot, holder, &[first, second], |plot| {
+                plot.play(&[Move::Kill(holder), Move::Restart(holder)]);
+                plot.try_to(Move::Break(holder, old));
+                plot.try_to(Move::Break(holder, other));
+            });
         },
     );
 }
