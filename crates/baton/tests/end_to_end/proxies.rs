@@ -75,15 +75,17 @@ impl Proxy {
     }
 }
 
-/// The line for the first gateway becomes one for each.
+/// The line for the second gateway becomes one for each but the first.
 fn listing(config: &str, gateways: &[Gateway]) -> String {
     let mut listing = String::new();
-    for line in config.split_inclusive('\n').filter(|line| !line.contains("127.0.0.1:8001")) {
-        let is_entry = line.trim_start().starts_with("server ") && line.contains("127.0.0.1:8000");
-        let copies = if is_entry && !line.contains('{') { gateways.len() } else { 1 };
-        for (index, gateway) in gateways[..copies].iter().enumerate() {
-            let line = line.replace("127.0.0.1:8000", &gateway.address.to_string());
-            listing += &line.replace("gateway-0", &format!("gateway-{index}"));
+    for line in config.split_inclusive('\n') {
+        if !line.contains("127.0.0.1:8001") {
+            listing += &line.replace("127.0.0.1:8000", &gateways[0].address.to_string());
+            continue;
+        }
+        for (index, gateway) in gateways.iter().enumerate().skip(1) {
+            let line = line.replace("127.0.0.1:8001", &gateway.address.to_string());
+            listing += &line.replace("gateway-1", &format!("gateway-{index}"));
         }
     }
     listing
