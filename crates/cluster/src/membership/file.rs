@@ -123,9 +123,13 @@ mod tests {
     #[test]
     fn a_lock_that_is_never_let_go_gives_an_error() {
         let folder = tempfile::tempdir().unwrap();
-        let [theirs, ours] = [(); 2].map(|()| File::open(&folder).unwrap());
+        let (path, theirs) = (folder.path().join("members"), File::open(&folder).unwrap());
+        fs::write(&path, "[]").unwrap();
         theirs.lock_shared().unwrap();
-        assert!(lock(&ours).unwrap_err().to_string().contains("another process"));
+        let (report, result) = std::sync::mpsc::channel();
+        thread::spawn(move || report.send(replace(&path, &retired("g"))));
+        let result = result.recv_timeout(LOCK_WAIT_MAX * 6).expect("it still waits");
+        assert!(result.unwrap_err().to_string().contains("another process"));
     }
 
     #[tokio::test]

@@ -1,8 +1,9 @@
 //! The worker's decisions, with the test in vLLM's place.
 
+use baton_protocol::directory::{Bequest, Tombstone};
 use baton_protocol::{
-    Adopt, AttemptId, BlockHash, BodyDigest, Destination, Lineage, NodeId, Prefill, Priority,
-    RequestKey, Reserve, Sampling, SealedLog, Tenant, Term, TermId, Witness,
+    Adopt, AttemptId, BlockHash, BodyDigest, Destination, Lineage, Member, NodeId, Prefill,
+    Priority, RequestKey, Reserve, Sampling, SealedLog, Tenant, Term, TermId, Witness,
 };
 
 use super::*;
@@ -207,5 +208,20 @@ fn a_draining_worker_keeps_a_dead_gateways_logs_for_thirty_seconds() {
     for second in 1..=30 {
         decode.tick(Duration::from_secs(second));
         assert_eq!(decode.is_drained, second == 30, "after {second} s");
+    }
+}
+
+#[test]
+fn a_draining_worker_stays_until_a_gateway_has_acknowledged_its_cancels() {
+    let mut decode = worker(Role::Decode);
+    let cancel = Tombstone { tenant: Tenant([0; 16]), key: RequestKey([0; 16]), lasts: ms(60_000) };
+    decode.call(NOW, GATEWAY, Call::Bequest(Bequest::Cancels(vec![cancel])));
+    decode.drain();
+    let (name, address, life) = Default::default();
+    let hello = Call::Hello(Member { name, role: Role::Gateway, address, life });
+    for (now, call, is_drained) in [(ms(500), hello, false), (ms(1000), Call::Inherited, true)] {
+        decode.call(now, OTHER_GATEWAY, call);
+        decode.tick(now);
+        assert_eq!(decode.is_drained, is_drained);
     }
 }
