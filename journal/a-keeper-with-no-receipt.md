@@ -8,6 +8,6 @@
 
 **The fix.** A gateway acknowledges each frame of them, and the worker stays until one has acknowledged them all.
 
-**The test.** `cargo test -p baton-cluster has_acknowledged`.
+**The tests.** `cargo test -p baton-cluster -p baton-vllm -p baton-sim has_acknowledged`.
 
 **The cost.** One more message in wire version 9.

@@ -567,3 +567,26 @@ A tester upheld [an answer that had never begun](#an-answer-that-had-never-begun
 | Test | Change | An independent check's verdict |
 |---|---|---|
 | `test_a_tag_within_a_string_does_not_end_its_argument`, an expected failure | [Replaced](a-call-that-nobody-checked.md) by `test_a_call_that_a_tag_within_a_string_has_broken_is_an_error` | **Upheld only in part.** The parser, schema and text are the same. The old test could not see a fix that comes after the parser, and the new one demands an error for the wrong value and none for the right one. But the old one demanded that no argument is cut, and one still is: the same text, for an argument with no type, gives `["` and passes the check, and so does the string `a</parameter >b`, which gives `a`. So the known issue should not have gone. It is back, with `test_an_argument_that_was_cut_at_a_tag_does_not_pass_its_check` |
+
+### Verdicts on four more
+
+An independent check read these, and had written none of them.
+
+| Change | Was the old test wrong, and is the new one as strict? |
+|---|---|
+| The proxies' harness takes any number of gateways, and scales two new limits down with `maxconn` (f1b5843) | It was not wrong, but held only two. **Not at first:** it dropped the shipped lines for the second gateway, and copied the first's, so a mistake in them passed. It now uses both. The new limits keep their order, and every old limit, timing and workload is the same |
+| `status.rs` (8c251dc) and `lost_gateways.rs` (a2c2f48) | No old test changed. Each only gains tests, and their imports |
+| The body of `requests_on_their_way_close_no_connection…` is a function, which a new test shares (4ec0182) | It missed [a bug](a-window-of-a-stream-that-never-began.md). It is as strict: the same frames, connections, memory and demands |
+
+### Tests that had not been seen to fail
+
+The same check undid each of these fixes for a moment.
+
+| The fix | What its tests did |
+|---|---|
+| The three siblings of [a clock that went back](a-clock-that-went-back.md) | Each failed. The first's test fails with either of its halves undone |
+| [The check of a strict call](a-call-that-nobody-checked.md), [a tokenizer's spelling](a-text-that-was-spelled-otherwise.md), and [the reason for its refusal](advice-for-another-fault.md) | Each failed, the two with a real vLLM too |
+| [A worker that stays listed](a-keeper-that-left-the-list.md) | It failed three times of three, with a 200 for the cancelled ID |
+| [A link that made no call](a-probe-that-held-up-a-drain.md) | It failed |
+| [Receipts for cancels](a-keeper-with-no-receipt.md) | It failed. But it has no gateway and no worker, and the test of real processes passed though the gateway sent no receipt. Two tests named `a_draining_worker_stays_until…` now fail if none is sent, counted or awaited |
+| [The limit on the wait for a lock](a-lock-that-anyone-could-hold.md) | Its test called the new function, and so could not see whether `retire` did. It now rewrites the file as `retire` does, and failed |
