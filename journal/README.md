@@ -283,3 +283,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A decode that came back](a-decode-that-came-back.md)
 - [An answer that was taken for reasoning](an-answer-that-was-taken-for-reasoning.md)
 - [A name that ended its tag](a-name-that-ended-its-tag.md)
+- [A keeper that died first](a-keeper-that-died-first.md)

@@ -299,3 +299,28 @@ fn a_gateway_opens_no_port_while_it_waits_for_vllm() {
         assert!(TcpStream::connect((ip, port)).is_err(), "nobody would answer on port {port}");
     }
 }
+
+#[test]
+fn a_vllm_that_will_not_stop_is_killed_though_every_process_was_signalled() {
+    let folder = TempDir::new().unwrap();
+    // The worker runs `vllm serve MODEL …`, which makes `serve` the script.
+    symlink("/bin/sh", folder.path().join("vllm")).unwrap();
+    let script = "trap '' HUP INT TERM; echo pids $PPID $$ end; exec /bin/sleep 300";
+    fs::write(folder.path().join("serve"), script).unwrap();
+    let flags = format!("--listen 127.0.0.1:0 --vllm http://{}:8100", own_loopback());
+    let mut command = baton(&format!("decode --vllm-model model {flags}"));
+    let mut worker = Lone::run(command.current_dir(&folder).env("PATH", folder.path()));
+    let [keeper, vllm] = wait_for("vLLM to start", || {
+        let log = worker.log();
+        let (keeper, vllm) = log.split_once("pids ")?.1.split_once(" end")?.0.split_once(' ')?;
+        Some([keeper, vllm].map(|pid| pid.parse::<u32>().unwrap()))
+    });
+    wait_until("the admin port", || worker.status().is_ok());
+
+    for number in [Signal::TERM, Signal::INT, Signal::HUP] {
+        [keeper, vllm].into_iter().for_each(|pid| _ = signal(pid, number));
+    }
+    _ = signal(worker.pid, Signal::TERM);
+    wait_until("vLLM and its keeper to end", || !is_running(vllm) && !is_running(keeper));
+    worker.wait_for_exit();
+}
