@@ -284,3 +284,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [An answer that was taken for reasoning](an-answer-that-was-taken-for-reasoning.md)
 - [A name that ended its tag](a-name-that-ended-its-tag.md)
 - [A keeper that died first](a-keeper-that-died-first.md)
+- [A sample that outlived its vLLM](a-sample-that-outlived-its-vllm.md)

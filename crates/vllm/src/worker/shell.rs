@@ -183,6 +183,8 @@ impl WorkerShell {
     }
 
     fn lose_engine(&mut self, now: Duration) {
+        // A vLLM that is stopping may never answer them, and waits for its callers to go.
+        mem::take(&mut self.samples).values().for_each(JoinHandle::abort);
         if self.has_its_engine() {
             tracing::warn!(vllm = %self.vllm, "vLLM has gone: waiting for it");
             self.worker.engine_died(now);
@@ -242,7 +244,8 @@ impl Shell for WorkerShell {
                 Action::Stop(job) => self.jobs.remove(&job).iter().for_each(AbortHandle::abort),
             }
         }
-        for (source, request) in mem::take(&mut self.wanted_samples) {
+        let wanted = mem::take(&mut self.wanted_samples);
+        for (source, request) in wanted.into_iter().filter(|_| self.worker.info.is_some()) {
             self.samples.retain(|_, sample| !sample.is_finished());
             let run = || tokio::spawn(run_sample(request, self.vllm.clone(), driver.clone()));
             self.samples.entry(source).or_insert_with(run);
@@ -329,6 +332,26 @@ mod tests {
     use tokio::net::TcpListener;
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_worker_hangs_up_on_a_lost_vllm_that_has_its_sample() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let vllm = Server::at(listener.local_addr().unwrap().to_string());
+        let driver = start(Role::Prefill, Life(1), None, vllm, None, false).unwrap();
+        let (identity, layout, cost) = Default::default();
+        let engine =
+            Engine { identity, layout, pool_tokens: 1, block_tokens: 1, streams_max: 1, cost };
+        driver.with(|shell, now| {
+            shell.worker.engine_found(engine);
+            shell.call(now, CallerId(1), Call::StageSample);
+        });
+        let (mut call, _) = listener.accept().await.unwrap();
+        driver.with(WorkerShell::lose_engine);
+        let hung_up = timeout(3 * POLL_WAIT_MAX, copy(&mut call, &mut sink())).await.is_ok();
+        assert!(hung_up, "each waited for the other");
+        driver.with(|shell, now| shell.call(now, CallerId(1), Call::StageSample));
+        assert!(driver.inspect(|shell| shell.samples.is_empty()));
+    }
 
     #[tokio::test]
     async fn a_worker_hangs_up_on_a_vllm_that_stops_as_they_meet() {
