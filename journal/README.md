@@ -285,3 +285,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A name that ended its tag](a-name-that-ended-its-tag.md)
 - [A keeper that died first](a-keeper-that-died-first.md)
 - [A sample that outlived its vLLM](a-sample-that-outlived-its-vllm.md)
+- [A renderer that was starting](a-renderer-that-was-starting.md)

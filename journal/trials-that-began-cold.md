@@ -10,4 +10,4 @@
 
 **The test.** `cargo xtask test-vllm tests/test_renders.py -k only_once`.
 
-**The cost.** A prefill is ready a few seconds later, and each keeps that process, whether or not it renders. A gateway that has no other renderer, or that prefers this one, can still use it in those seconds, and then answers `busy`.
+**The cost.** A prefill is ready a few seconds later, and each keeps that process, whether or not it renders. A gateway could still use it in those seconds, which was [mended later](a-renderer-that-was-starting.md).

@@ -1,10 +1,12 @@
 """What a renderer lets through to vLLM's parsers, with no vLLM running."""
 
+import asyncio
 import json
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
+from threading import Event
 from types import SimpleNamespace
 from typing import Any
 from unittest import mock
@@ -242,3 +244,32 @@ def test_a_prefills_worker_is_answered_only_once_a_grammar_can_be_tried(trier: T
     is_ready = routes.trials._is_ready.done()
     routes.trials._process.kill()
     assert is_ready and send.call_args.args[0]["body"] == b"{}"
+
+
+def test_a_renderer_reads_its_model_once_and_says_that_it_is_starting(trier: Trier) -> None:
+    routes, loaded = Routes(mock.AsyncMock()), Event()
+    model = Model("model", "/baton/as/0", "{}", trier.tokenizer.decoded_vocab)
+
+    async def probe() -> int:
+        scope = {"type": "http", "path": model.prefix, "app": mock.Mock()}
+        await routes(scope, mock.AsyncMock(), send := mock.AsyncMock())
+        return int(send.call_args_list[0].args[0]["status"])
+
+    async def probe_before_and_after() -> tuple[list[int], int]:
+        try:
+            before = await asyncio.gather(probe(), probe(), probe())
+        finally:
+            loaded.set()
+        assert routes.trials
+        await routes.trials.start()
+        return list(before), await probe()
+
+    with (
+        mock.patch("baton_kv.routes._model", return_value=model) as read,
+        mock.patch("baton_kv.trials.subprocess") as programs,
+        mock.patch("baton_kv.trials.socket") as sockets,
+    ):
+        programs.Popen().poll.return_value = None
+        sockets.socketpair.return_value = mock.Mock(recv=lambda _: loaded.wait()), mock.MagicMock()
+        assert trier.loop.run_until_complete(probe_before_and_after()) == ([202] * 3, 200)
+    assert read.call_count == 1
