@@ -286,3 +286,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A keeper that died first](a-keeper-that-died-first.md)
 - [A sample that outlived its vLLM](a-sample-that-outlived-its-vllm.md)
 - [A renderer that was starting](a-renderer-that-was-starting.md)
+- [A sample behind a full batch](a-sample-behind-a-full-batch.md)

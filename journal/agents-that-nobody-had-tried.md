@@ -12,5 +12,5 @@ A gateway is ready with one proved worker for each stage. No failure counts agai
 **The tests.** `cargo xtask test-vllm tests/test_gateway_health.py`.
 
 **The cost.** Two calls and a reply more in the protocol. A worker is ready about a second later. While one is unproved, each of its partners runs a sample a second, and failed ones show in decode's log and `baton_fetches_total`.
-A sample waits for a place in decode's batch, which a tester saw fail a gateway's `/health` for 14 s. That is [a known issue](../docs/known-issues.md#reports-that-are-not-true).
+A sample waited for a place in decode's batch, which was [a bug](a-sample-behind-a-full-batch.md).
 Gateways still give an unproved worker work. As with the fake model, a path that breaks after its proof does not fail `/health`.

@@ -141,6 +141,20 @@ def fail_requests(is_refused: Callable[[Request], bool]) -> None:
     EngineCoreProc.add_request = add_request
 
 
+def abort_requests(is_done: Callable[[Request], bool]) -> None:
+    """As `fail_requests`, but with no error. A step follows, in which the workers hear of them."""
+    add = _find(EngineCoreProc, "add_request", "request")
+    _find(EngineCoreProc, "_send_abort_outputs")
+
+    def add_request(core: Any, request: Request, *arguments: Any, **named: Any) -> None:
+        add(core, request, *arguments, **named)
+        if is_done(request):
+            status = RequestStatus.FINISHED_ABORTED
+            core._send_abort_outputs(core.scheduler.finish_requests(request.request_id, status))
+
+    EngineCoreProc.add_request = add_request
+
+
 def preempt_requests(is_paused: Callable[[Request], bool]) -> None:
     """Looks for them before each step, and does as vLLM does when it runs out of blocks."""
     plan = _find(Scheduler, "schedule")

@@ -2,10 +2,14 @@
 
 from concurrent.futures import Future
 from dataclasses import dataclass
+from threading import Thread
 from typing import cast
 
 from .agent import Agent, Pages, Supervisor, TransferError, log
 from .copy import Blocks
+
+# Under way at once. Without Baton's gateway, a client could ask for them.
+SAMPLES_MAX = 64
 
 
 @dataclass
@@ -30,6 +34,8 @@ class Rank:
     def __init__(self, number: int, blocks: Blocks, supervisor: Supervisor) -> None:
         self.number, self.blocks, self.supervisor = number, blocks, supervisor
         self._fetches: dict[str, _Fetch] = {}
+        # By their sources.
+        self._samples: dict[str, Thread] = {}
 
     def save(self, blocks_by_name: dict[str, int]) -> None:
         """Copies out the blocks that the pool lacks. vLLM may reuse them as soon as this returns."""
@@ -48,6 +54,22 @@ class Rank:
         agent = self.supervisor.agent
         source = load.sources[self.number] if load.sources else ""
         self._fetches[load.request] = _Fetch(load, agent, *agent.fetch(load.names, source))
+
+    def prove(self, sample: Load) -> None:
+        """Fetches its page and drops it. That ends on a thread of its own, as no step may follow."""
+        agent = self.supervisor.agent
+        source = sample.sources[self.number] if sample.sources else ""
+
+        def fetch() -> None:
+            id, pages = agent.fetch(sample.names, source)
+            if error := pages.exception():
+                log.warning("Baton did not load a sample: %s", error)
+            agent.release(id)
+
+        self._samples = {key: it for key, it in self._samples.items() if it.is_alive()}
+        if source not in self._samples and len(self._samples) < SAMPLES_MAX:
+            self._samples[source] = Thread(target=fetch, name="baton-sample", daemon=True)
+            self._samples[source].start()
 
     def finish(self, aborted: set[str]) -> tuple[set[str], set[str]]:
         """Copies in what has arrived. Returns the loads that have ended, and those that failed.
