@@ -287,3 +287,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A sample that outlived its vLLM](a-sample-that-outlived-its-vllm.md)
 - [A renderer that was starting](a-renderer-that-was-starting.md)
 - [A sample behind a full batch](a-sample-behind-a-full-batch.md)
+- [A port that opened too soon](a-port-that-opened-too-soon.md)

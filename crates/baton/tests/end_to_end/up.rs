@@ -6,6 +6,7 @@ use std::io::{BufRead, BufReader};
 use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::symlink;
 use std::process::{Command, Stdio};
+use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use baton_lab::fleet::{Fleet, Role, Signal, signal};
@@ -13,9 +14,9 @@ use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use tempfile::TempDir;
 
 use crate::support::{
-    BATON, Background, Chat, Lone, baton, both_protocols, complaint, crash, fleet_json, gateway,
-    metric, output, own_loopback, skip_for_want_of, start, wait_for, wait_for_delayed_writes,
-    wait_until, wait_until_idle,
+    BATON, Background, Chat, Lone, PATIENCE, baton, both_protocols, complaint, crash, fleet_json,
+    gateway, metric, output, own_loopback, skip_for_want_of, start, wait_for,
+    wait_for_delayed_writes, wait_until, wait_until_idle,
 };
 
 /// A zombie holds no memory and no socket, and only its parent can do anything about it.
@@ -323,4 +324,24 @@ fn a_vllm_that_will_not_stop_is_killed_though_every_process_was_signalled() {
     _ = signal(worker.pid, Signal::TERM);
     wait_until("vLLM and its keeper to end", || !is_running(vllm) && !is_running(keeper));
     worker.wait_for_exit();
+}
+
+/// Its table of files is the slow part: the kernel takes tens of milliseconds to grow it.
+#[test]
+fn a_gateway_has_its_threads_and_files_before_a_cancel_can_connect() {
+    let ip = own_loopback();
+    let flags = format!("--listen {ip}:7100 --http {ip}:8000 --threads 9");
+    let gateway = Background::start(&mut baton(&format!("gateway --members none {flags}")));
+    let count = |field: &str| {
+        let status = fs::read_to_string(format!("/proc/{}/status", gateway.id())).unwrap();
+        status.lines().find_map(|it| it.strip_prefix(field)?.trim().parse::<u32>().ok()).unwrap()
+    };
+    let began = Instant::now();
+    while TcpStream::connect((ip, 8000)).is_err() {
+        assert!(began.elapsed() < PATIENCE, "its port never opened");
+        sleep(Duration::from_micros(100));
+    }
+    let (threads, files) = (count("Threads:"), count("FDSize:"));
+    wait_until("its start", || gateway.stderr().contains("started at"));
+    assert!(threads >= 9 && files == count("FDSize:"), "{threads} threads and {files} files");
 }
