@@ -10,4 +10,4 @@
 
 **The test.** `cargo test -p baton-openai closed_with_the_rest`.
 
-**The cost.** A drain takes up to 250 ms longer. A connection that has been idle for longer is still closed, and so is any that is open as the process exits. A cancel with no answer must be sent again.
+**The cost.** A drain takes up to 250 ms longer. A connection that has been idle for longer is still closed. One that opens later has [as long before the exit](reset-as-the-port-closed.md). A cancel with no answer must be sent again.

@@ -20,6 +20,8 @@ mod parsers;
 mod routes;
 mod server;
 mod socket;
+#[cfg(test)]
+mod testing;
 mod turns;
 mod vllm;
 
