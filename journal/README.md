@@ -289,3 +289,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A sample behind a full batch](a-sample-behind-a-full-batch.md)
 - [A port that opened too soon](a-port-that-opened-too-soon.md)
 - [Reset as the port closed](reset-as-the-port-closed.md)
+- [A dial that outlasted its cut](a-dial-that-outlasted-its-cut.md)

@@ -21,15 +21,19 @@ static UNDER_WAY: LazyLock<Mutex<HashMap<String, watch::Receiver<Option<Found>>>
 
 /// `address` is `HOST:PORT`.
 pub async fn connect(address: &str) -> io::Result<TcpStream> {
+    TcpStream::connect(&*resolve(address).await?).await
+}
+
+pub(crate) async fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
     if let Ok(address) = address.parse::<SocketAddr>() {
-        return TcpStream::connect(address).await;
+        return Ok(vec![address]);
     }
     let parts = address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
     let (host, port) = parts.ok_or_else(|| io::Error::other("it must be HOST:PORT"))?;
     let mut addresses =
         look_up(host, |host| (host, 0).to_socket_addrs().map(Vec::from_iter)).await?;
     addresses.iter_mut().for_each(|address| address.set_port(port));
-    TcpStream::connect(&*addresses).await
+    Ok(addresses)
 }
 
 async fn look_up(

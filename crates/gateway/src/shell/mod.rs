@@ -165,7 +165,13 @@ async fn run_link(
     secret: Secret,
     driver: Driver<GatewayShell>,
 ) {
-    let error = match net::dial(&address, &secret, Purpose::Calls(id.node.0)).await {
+    let purpose = Purpose::Calls(id.node.0);
+    let dialled = if id.is_to_gateway {
+        net::dial_urgently(&address, &secret, purpose).await
+    } else {
+        net::dial(&address, &secret, purpose).await
+    };
+    let error = match dialled {
         Ok(connection) => {
             driver.with(|shell, now| shell.gateway.handle_link_up(now, id));
             let deliver = |replies: Vec<Reply>| {
@@ -237,5 +243,49 @@ impl Admin for GatewayShell {
     /// It must still get cancels while its workers are silent.
     fn is_in_service(&self) -> bool {
         self.has_been_ready && !self.is_leaving
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread;
+
+    use baton_protocol::{Life, Member, Role, TtftObjective};
+    use tokio::net::TcpSocket;
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+
+    /// A listener whose queue is full drops SYNs, as a cut does.
+    #[tokio::test(start_paused = true)]
+    async fn another_gateway_is_reached_within_a_cancels_wait_once_a_cut_has_healed() {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let (address, other) = (socket.local_addr().unwrap(), socket.listen(1).unwrap());
+        let queued = [(); 2].map(|()| std::net::TcpStream::connect(address).unwrap());
+        let member = |name: &str| Member {
+            name: name.into(),
+            role: Role::Gateway,
+            address: address.to_string().into(),
+            life: Life(1),
+        };
+        let secret = Secret::new("");
+        let gateway = Gateway::new(member("g0"), "model", TtftObjective::default(), &secret);
+        let driver = start(gateway, "model", secret, None).unwrap();
+        // Or the paused clock would leap while a socket was awaited.
+        tokio::spawn(async {
+            loop {
+                sleep(Duration::from_millis(1)).await;
+                thread::sleep(Duration::from_millis(1));
+            }
+        });
+        driver.with(|shell, now| shell.gateway.handle_members(now, &[member("g1")]));
+        driver.until(|shell| !shell.links.is_empty()).await;
+        sleep(Duration::from_millis(200)).await;
+        for _ in &queued {
+            other.accept().await.unwrap();
+        }
+        let dial = timeout(Duration::from_millis(110), other.accept()).await;
+        assert!(dial.is_ok(), "its dial waits for the kernel to send a SYN again");
     }
 }
