@@ -12,4 +12,22 @@
 
 **The cost.** A cancel that is already four times too late gets 503 in place of 200.
 
-**What no check can cover.** A response can still be delayed after it has been made, in a socket or on the network. So the minute runs from when the gateway answers, and not from when the client reads.
+## A pause after that check
+
+**How it showed.** **Found by** a tester, in 3 of 478 tries under SIGSTOP, and then in 36 of 750 that were aimed at it. The pause came after the check, while hyper or h2 still had the response.
+
+**What was tried.** A second check, with only the system call after it, left 4 of 761. No look at the clock can be made together with a write.
+
+**The fix.** The socket looks just *after* the write. If that is late, it asks the kernel when the bytes left (`TCP_INFO`). If they left late too, the cancel is made again, so its minute runs from the 200.
+A pause that follows the write prolongs nothing. The aimed run now has none. To close the connection instead would end its other streams.
+
+**The test.** `cargo test -p baton-openai before_the_write`.
+
+**The cost.** A lock at each write, which nobody contends for, and a second round of messages for a cancel that is late.
+
+## What is left
+
+The second cancel follows the write. After a pause of a minute the first has expired, so the ID is free in between. A gateway that is then cut off, is paused again or has left cannot pass it on in time.
+To hold the write back for it would not help, since the pause can come after any wait. This is a known issue.
+
+A response can also be delayed behind a slow reader's other bytes, or on the network. So the minute runs from when the gateway answers, and not from when the client reads.

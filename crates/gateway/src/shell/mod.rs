@@ -19,7 +19,7 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use self::dispatcher::Outboxes;
-pub use self::dispatcher::{Dispatcher, Subscription};
+pub use self::dispatcher::{CONFIRMATION_DELAY_MAX, Dispatcher, Subscription};
 pub use self::mailboxes::Unread;
 use self::request_log::RequestLog;
 use self::traces::Tracer;
