@@ -133,6 +133,10 @@ impl Request {
         }
     }
 
+    pub(crate) fn handle_turn_given_back(&mut self, asker: Witness) {
+        self.details.turn.renewer.take_back(asker);
+    }
+
     /// Those that its own home knows of, and those that have restarted since they took the turn.
     pub(crate) fn runners(&self, context: &Context, asker: Witness) -> Vec<NodeId> {
         let has_restarted = |taker: &&Witness| {

@@ -440,6 +440,28 @@ fn a_log_outlives_one_of_two_gateways_at_which_resumes_waited_at_once() {
 }
 
 #[test]
+fn a_turn_that_is_given_back_while_a_resume_waits_at_its_lender_is_taken() {
+    let mut fleet = Fleet::new(SMALL_FLEETS[1]);
+    let start = fleet.first_tokens("g0", &chat());
+    fleet.kill("d0");
+    fleet.run(3 * SECOND);
+    let clients = ["g0", "g1"].map(|gateway| {
+        let client = fleet.resume(gateway, &start);
+        fleet.run(SECOND / 3);
+        client
+    });
+    for client in clients.into_iter().rev() {
+        fleet.hang_up_after(client, 0);
+        fleet.run(SECOND / 2);
+    }
+    for name in ["d0", "p0", "g1"] {
+        fleet.start(name);
+        fleet.run(3 * SECOND);
+    }
+    assert_eq!(fleet.rest("g0", &start).ending, Some(Ok(())), "a resume was refused");
+}
+
+#[test]
 fn a_decode_that_seemed_to_have_gone_can_be_resumed_from_once_it_is_back() {
     for names in SMALL_FLEETS {
         let mut fleet = Fleet::new(names);
