@@ -7,6 +7,7 @@
 # STATUS is a command: `baton status`, with the admin URL of every gateway in the fleet.
 # RESTART is a command that is given each NAME, and returns once the old process has gone.
 # PATIENCE is how many seconds the gateways have to be whole again.
+# PAUSE is how many it then waits. It must outlast your balancer's health check.
 set -euo pipefail
 
 status=$1 restart=$2
@@ -27,4 +28,7 @@ while until_whole "$@" && (($#)); do
     echo "restarting $1"
     bash -c "$restart \"\$1\"" restart "$1"
     shift
+    # A proxy must have put this one back before the next fails its health check.
+    until_whole "$@"
+    sleep "${PAUSE:-2}"
 done

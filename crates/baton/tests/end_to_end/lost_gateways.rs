@@ -4,7 +4,7 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::process::Command;
 use std::sync::{Arc, Mutex};
 use std::thread::{self, sleep};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use baton_lab::fleet::{Fleet, Signal, signal};
@@ -492,6 +492,15 @@ fn a_rolling_restart_goes_through_a_whole_fleet_and_stops_while_a_gateway_is_sil
     signal(silent.pid, Signal::STOP).unwrap();
     let said = complaint(&mut roll("0"));
     assert!(said.contains(&format!("Not restarted: {}", untouched.pid)), "{said}");
+}
+
+/// The shipped HAProxy checks each gateway twice a second.
+#[test]
+fn a_rolling_restart_gives_a_proxy_time_to_put_each_gateway_back() {
+    let mut script = Command::new(format!("{DEPLOY}/restart-gateways.sh"));
+    let began = Instant::now();
+    output(script.args(["true", "true", "a", "b"]));
+    assert!(began.elapsed() > Duration::from_secs(1));
 }
 
 mod known_issues {
