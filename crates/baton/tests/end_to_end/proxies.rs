@@ -29,7 +29,7 @@ http {
 
 struct Proxy {
     api: Gateway,
-    _process: Background,
+    process: Background,
     _files: TempDir,
 }
 
@@ -67,7 +67,7 @@ impl Proxy {
         wait_until("the proxy", || {
             TcpStream::connect(address).is_ok() && api.get("/health").status == 200
         });
-        Self { api, _process: process, _files: files }
+        Self { api, process, _files: files }
     }
 
     fn before(fleet: &Fleet, config: &str) -> Self {
@@ -590,6 +590,42 @@ mod known_issues {
             assert_eq!(proxy.api.cancel(&chat), 503);
             assert!(began.elapsed() < Duration::from_millis(200), "a 503 is late");
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "a cancel waits for silent gateways")]
+    fn nginx_remembers_which_gateways_are_silent() {
+        let [nginx, _] = &shipped()[..] else {
+            panic!("skipped, so whether a cancel waits for silent gateways is not known")
+        };
+        let (fleet, others) = (start("--decode 1"), start("--decode 1"));
+        let mut gateways = [gateway(&others, 0); 9];
+        gateways[8] = gateway(&fleet, 0);
+        let proxy = Proxy::start(nginx, gateways);
+        signal(others.node("gateway-0").unwrap().pid, Signal::STOP).unwrap();
+        let times = [(); 18].map(|()| {
+            let began = Instant::now();
+            proxy.api.cancel(&Chat::new(1, 1));
+            began.elapsed()
+        });
+        let is_prompt = times[9..].iter().all(|&it| it < Duration::from_millis(200));
+        assert!(is_prompt, "a cancel waits for silent gateways");
+    }
+
+    /// SIGUSR1 is what a reload sends the old process.
+    #[test]
+    #[should_panic(expected = "a client still waits at a frozen gateway")]
+    fn haproxy_ends_what_a_frozen_gateway_had_before_a_reload() {
+        let [_, haproxy] = &shipped()[..] else {
+            panic!("skipped, so whether a client still waits at a frozen gateway is not known")
+        };
+        let fleet = two_gateways();
+        let proxy = Proxy::before(&fleet, haproxy);
+        let pending = waiting_at_first_gateway(&fleet, &proxy);
+        signal(proxy.process.id(), Signal::USR1).unwrap();
+        signal(fleet.node("gateway-0").unwrap().pid, Signal::STOP).unwrap();
+        thread::sleep(Duration::from_secs(8));
+        assert!(pending.has_ended(), "a client still waits at a frozen gateway");
     }
 
     #[test]
