@@ -79,11 +79,12 @@ pub enum Health {
     #[serde(alias = "healthy")]
     Ready,
     Unready,
-    /// These four say that it is ready, and that half or more of the gateways that use it are avoiding it.
+    /// These five say that it is ready, and that half or more of the gateways that use it are avoiding it.
     Unreachable,
     Slow,
     Flapping,
     Corrupting,
+    Stalled,
     #[default]
     Down,
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use baton_lab::fleet::{NicFaultKind, Signal, signal};
+use baton_lab::fleet::{NicFault, NicFaultKind, Role, Signal, signal};
 
 use crate::support::{
     BATON, Chat, ENDLESS, Etcd, Lone, PATIENCE, gateway, heal, inject, output, own_loopback, start,
@@ -61,6 +61,40 @@ fn status_fails_while_every_transfer_is_stalled() {
     wait_until("all to be well", || {
         gateway(&fleet, 0).ask(&Chat::new(2, 1));
         wait_to_be_told(&directory, "4 of 4 nodes ready")
+    });
+}
+
+#[test]
+fn a_gateway_that_gets_no_more_requests_stops_reporting_a_stall() {
+    let fleet = start("--decode 1 --faults");
+    inject(&fleet, NicFaultKind::HoldWrites, None);
+    let is_stalled = || fleet.metrics(Role::Gateway).unwrap().get("baton_transfers_stalled") > 0.0;
+    wait_until("a stall", || {
+        gateway(&fleet, 0).ask(&Chat::new(2, 1));
+        is_stalled()
+    });
+    heal(&fleet, NicFaultKind::HoldWrites);
+    wait_until("the report to end", || !is_stalled());
+}
+
+#[test]
+fn status_names_one_stalled_worker_among_three() {
+    let fleet = start("--decode 3 --faults");
+    let directory = ["--state-dir", fleet.state_dir().to_str().unwrap()];
+    let fault = NicFault { kind: NicFaultKind::HoldWrites, lasts: 2 * PATIENCE, up_to: None };
+    fleet.node("decode-1").unwrap().inject(fault).unwrap();
+    let is_over = AtomicBool::new(false);
+    thread::scope(|scope| {
+        for _ in 0..4 {
+            scope.spawn(|| {
+                let began = Instant::now();
+                while !is_over.load(Relaxed) && began.elapsed() < PATIENCE {
+                    gateway(&fleet, 0).ask(&Chat::new(2, 5));
+                }
+            });
+        }
+        assert!(!wait_to_be_told(&directory, "TROUBLE: decode-1 is stalled"));
+        is_over.store(true, Relaxed);
     });
 }
 

@@ -21,7 +21,7 @@ impl Gateway {
         metrics.vllm().gauge("num_requests_running", "The other open requests", self.requests.len().saturating_sub(self.admission.waiting()));
         metrics.vllm().gauge("kv_cache_usage_perc", "The share of its decoding workers' pools that is in use or set aside, from 0 to 1", self.router.pool_usage());
         metrics.gauge("requests_stuck", "Requests with two faults or more since their last token", stuck);
-        metrics.gauge("transfers_stalled", "Whether transfers are failing, so that requests are refused for it", u8::from(self.router.are_transfers_stalled()));
+        metrics.gauge("transfers_stalled", "Whether transfers are failing, so that requests are refused for it", u8::from(self.router.are_transfers_stalled(now)));
         metrics.gauge("request_bytes", "Memory charged to clients for prompts and answers", self.admission.bytes());
         metrics.gauge("retry_cache_bytes", "Memory that ended answers have, until clients need it", self.retry_cache.bytes());
         metrics.gauge("request_ids_known", "IDs remembered for retries", self.registry.ids());
