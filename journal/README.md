@@ -290,3 +290,9 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A port that opened too soon](a-port-that-opened-too-soon.md)
 - [Reset as the port closed](reset-as-the-port-closed.md)
 - [A dial that outlasted its cut](a-dial-that-outlasted-its-cut.md)
+- [A turn that found nobody in](a-turn-that-found-nobody-in.md)
+- [Restarted before the proxy knew](restarted-before-the-proxy-knew.md)
+- [A stall that was over](a-stall-that-was-over.md)
+- [A stall at a few workers](a-stall-at-a-few-workers.md)
+- [A proxy that stops looking](a-proxy-that-stops-looking.md)
+- [nginx forgets who is silent](nginx-forgets-who-is-silent.md)
