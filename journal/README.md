@@ -296,3 +296,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A stall at a few workers](a-stall-at-a-few-workers.md)
 - [A proxy that stops looking](a-proxy-that-stops-looking.md)
 - [nginx forgets who is silent](nginx-forgets-who-is-silent.md)
+- [A file system that hung](a-file-system-that-hung.md)

@@ -11,7 +11,7 @@ use baton_runtime::{Driver, Secret};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-/// A start waits no longer for the list. If that then has a later life, the gateway exits.
+/// A start waits no longer for etcd. If that then has a later life, the gateway exits.
 const LIST_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Every start takes this long while another gateway is silent.
@@ -36,7 +36,9 @@ pub(super) struct Name {
 impl Name {
     /// Gives `me` a later life than any that is known, since a clock can go back.
     pub async fn look_up(mut me: Member, membership: Membership, secret: Secret) -> Self {
-        let namesakes = match timeout(LIST_PATIENCE, membership.wait_for_list()).await {
+        let is_a_file = matches!(membership, Membership::File(_));
+        let patience = if is_a_file { Duration::MAX } else { LIST_PATIENCE };
+        let namesakes = match timeout(patience, membership.wait_for_list()).await {
             Ok(list) => Some(Namesakes::find(&me.name, &list, &secret, WITNESS_PATIENCE).await),
             Err(_) => None,
         };

@@ -1,13 +1,19 @@
 //! Nodes that find each other through etcd, and hosts that each run some of them.
 
-use std::fs;
+use std::fs::{self, File};
+use std::net::TcpListener;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+use std::process::Command;
 
 use baton_lab::fleet::{Fleet, Role, Signal, signal};
+use rustix::fs::OFlags;
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
 
 use crate::support::{
-    Chat, ENDLESS, Etcd, Lone, baton, complaint, gateway, own_loopback, peers_up, start, wait_until,
+    Chat, ENDLESS, Etcd, Lone, baton, complaint, gateway, installed, output, own_loopback,
+    peers_up, start, wait_for, wait_until,
 };
 
 /// Lists each node's address under that name.
@@ -286,4 +292,45 @@ fn a_node_with_other_pages_or_another_secret_is_never_ready_and_says_why() {
     (0..20).for_each(|_| gateway.ready_api().assert_answers(&Chat::new(2, 2)));
     odd.assert_unready(reason);
     strangers.iter().for_each(|(node, reason)| node.assert_unready(reason));
+}
+
+/// Returns once a read of `path` hangs, as it does until the result is dropped.
+fn hang(path: &Path) -> File {
+    let pipe = path.with_added_extension("pipe");
+    output(Command::new("mkfifo").arg(&pipe));
+    fs::rename(pipe, path).unwrap();
+    let mut options = File::options();
+    options.write(true).custom_flags(OFlags::NONBLOCK.bits().cast_signed());
+    wait_for("a reader", || options.open(path).ok())
+}
+
+#[test]
+fn a_gateway_serves_while_its_file_of_members_hangs_and_then_follows_it_again() {
+    let [members, next] = [(); 2].map(|()| NamedTempFile::new().unwrap());
+    let [p, d, e] = ["prefill --name p", "decode --name d", "decode --name e"].map(Lone::start);
+    list(&members, &[("p", &p), ("d", &d)]);
+    let gateway = gateway_with(&members, "g");
+    gateway.ready_api();
+    let hung = hang(members.path());
+    wait_until("its admin port", || gateway.status().is_ok());
+    gateway.api().assert_answers(&Chat::new(1, 2).without("x-request-id"));
+
+    list(&next, &[("p", &p), ("d", &d), ("e", &e)]);
+    fs::rename(&next, &members).unwrap();
+    drop(hung);
+    wait_until("the new worker", || peers_up(&gateway).contains(&"e".into()));
+}
+
+#[test]
+fn a_node_answers_while_a_file_that_it_needs_for_etcd_hangs() {
+    let (folder, etcd) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    output(Command::new(installed("python")).args(["-m", "trustme", "--dir"]).arg(folder.path()));
+    fs::write(folder.path().join("login"), "baton:sesame\n").unwrap();
+    for (scheme, flag, file) in [("http", "login", "login"), ("https", "ca", "client.pem")] {
+        let (etcd, path) = (etcd.local_addr().unwrap(), folder.path().join(file));
+        let flags = format!("--etcd {scheme}://{etcd} --etcd-{flag} {}", path.display());
+        let worker = Lone::start(&format!("decode {flags}"));
+        let _hung = hang(&path);
+        wait_until("its admin port", || worker.status().is_ok());
+    }
 }

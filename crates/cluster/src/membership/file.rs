@@ -11,7 +11,7 @@ use baton_protocol::Member;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-use super::FIRST_LIST_INTERVAL;
+use super::{FIRST_LIST_INTERVAL, disk};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -22,7 +22,8 @@ const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub(super) async fn watch(path: &Path, mut changed: impl FnMut(Vec<Member>)) {
     let mut seen = None;
     loop {
-        let text = fs::read(path).map_err(|error| error.kind());
+        let file = path.to_owned();
+        let text = disk::run(|| fs::read(file)).await.map_err(|error| error.kind());
         if text != Err(io::ErrorKind::NotFound) && seen.as_ref() != Some(&text) {
             match seen.insert(text).as_deref().map_err(|&kind| kind.into()).and_then(parse) {
                 Ok(members) => changed(members),

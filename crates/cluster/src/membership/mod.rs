@@ -3,6 +3,7 @@
 //! The list says whom to dial, and which gateways have been retired. Gateways judge health from their
 //! own links, and no request ever waits for it.
 
+mod disk;
 mod etcd;
 mod file;
 mod names;
@@ -30,7 +31,10 @@ pub enum Membership {
 impl Membership {
     pub async fn list(&self) -> io::Result<Vec<Member>> {
         match self {
-            Self::File(path) => file::read(path),
+            Self::File(path) => {
+                let path = path.clone();
+                disk::run(move || file::read(&path)).await
+            }
             Self::Etcd(etcd) => etcd.list().await,
         }
     }
@@ -38,7 +42,7 @@ impl Membership {
     /// Waits for etcd. A file may be written only once its nodes have started, and until then is empty.
     pub async fn wait_for_list(&self) -> Vec<Member> {
         match self {
-            Self::File(path) => file::read(path).unwrap_or_default(),
+            Self::File(_) => self.list().await.unwrap_or_default(),
             Self::Etcd(etcd) => etcd.wait_for_list().await,
         }
     }

@@ -14,6 +14,8 @@ use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
+use crate::membership::disk;
+
 #[derive(Clone, Default, clap::Args)]
 #[group(skip)]
 pub struct Servers {
@@ -69,7 +71,7 @@ impl Servers {
                 "--etcd-ca would not be used: begin --etcd with https://",
             ));
         }
-        self.is_given().then(|| self.login().map(|_| self.clone())).transpose()
+        self.is_given().then(|| self.read_login().map(|_| self.clone())).transpose()
     }
 
     /// The flags that give another process these settings.
@@ -93,10 +95,20 @@ impl Servers {
             return Ok(Box::new(stream));
         }
         let name = ServerName::try_from(endpoint.host.trim_matches(['[', ']']).to_owned());
-        Ok(Box::new(self.tls()?.connect(name.map_err(io::Error::other)?, stream).await?))
+        let servers = self.clone();
+        let tls = disk::run(move || servers.tls()).await?;
+        Ok(Box::new(tls.connect(name.map_err(io::Error::other)?, stream).await?))
     }
 
-    pub(super) fn login(&self) -> io::Result<Option<(String, String)>> {
+    pub(super) async fn login(&self) -> io::Result<Option<(String, String)>> {
+        if self.etcd_login.is_none() {
+            return Ok(None);
+        }
+        let servers = self.clone();
+        disk::run(move || servers.read_login()).await
+    }
+
+    fn read_login(&self) -> io::Result<Option<(String, String)>> {
         let Some(path) = &self.etcd_login else { return Ok(None) };
         let text = fs::read_to_string(path).map_err(|error| blame("login", path, error))?;
         let login = text.trim().split_once(':').map(|(user, word)| (user.into(), word.into()));
