@@ -297,3 +297,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A proxy that stops looking](a-proxy-that-stops-looking.md)
 - [nginx forgets who is silent](nginx-forgets-who-is-silent.md)
 - [A file system that hung](a-file-system-that-hung.md)
+- [A certificate whose key was away](a-certificate-whose-key-was-away.md)

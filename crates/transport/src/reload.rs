@@ -78,25 +78,45 @@ pub fn follow(
     path: PathBuf,
     mut apply: impl FnMut(&str) -> Result<(), String> + Send + 'static,
 ) -> io::Result<()> {
+    follow_together([path], move |[text]| apply(text))
+}
+
+/// Likewise, for files that are of use only together. Each one's text is the last that was whole.
+pub fn follow_together<const FILES: usize>(
+    paths: [PathBuf; FILES],
+    mut apply: impl FnMut([&str; FILES]) -> Result<(), String> + Send + 'static,
+) -> io::Result<()> {
     let runtime = single_threaded_runtime()?;
     let mut hang_up = {
         let _entered = runtime.enter();
         signal(SignalKind::hangup())?
     };
     let follow = async move {
-        let (mut follower, mut is_asked, mut complaint) = (Follower::new(path), true, None);
+        let (mut followers, mut is_asked) = (paths.map(Follower::new), true);
+        let mut complaints = [const { None }; FILES];
         loop {
-            let polled = follower.poll(is_asked).transpose();
-            let (path, said) = (follower.path.display(), complaint.take());
-            match polled.map(|text| apply(&text?)) {
-                Some(Ok(())) => tracing::info!(%path, "read"),
-                Some(Err(error)) => {
-                    if is_asked || said.as_ref() != Some(&error) {
-                        tracing::warn!(%path, error, "keeping the old settings");
+            let polled = followers.each_mut().map(|it| it.poll(is_asked).transpose());
+            let texts = followers.each_ref().map(|it| it.taken.as_deref());
+            let mut applied = None;
+            let mut apply = || match texts.contains(&None) {
+                true => Err("the file that goes with it has not been read".into()),
+                false => apply(texts.map(Option::unwrap_or_default)),
+            };
+            for ((follower, polled), complaint) in followers.iter().zip(polled).zip(&mut complaints)
+            {
+                let (path, said) = (follower.path.display(), complaint.take());
+                match polled
+                    .map(|text| text.and_then(|_| applied.get_or_insert_with(&mut apply).clone()))
+                {
+                    Some(Ok(())) => tracing::info!(%path, "read"),
+                    Some(Err(error)) => {
+                        if is_asked || said.as_ref() != Some(&error) {
+                            tracing::warn!(%path, error, "keeping the old settings");
+                        }
+                        *complaint = Some(error);
                     }
-                    complaint = Some(error);
+                    None => {}
                 }
-                None => {}
             }
             is_asked = timeout(POLL_INTERVAL, hang_up.recv()).await.is_ok();
         }

@@ -8,7 +8,7 @@ use std::{fs, thread};
 use baton_lab::fleet::Fleet;
 use tempfile::TempDir;
 
-use crate::support::{Chat, baton, complaint, installed, output, script, start, wait_until};
+use crate::support::{Chat, Lone, baton, complaint, installed, output, script, start, wait_until};
 
 /// `server.pem`, `server.key`, and the authority that signed them in `client.pem`.
 fn certificates() -> TempDir {
@@ -77,6 +77,27 @@ fn a_certificate_is_replaced_and_no_request_fails() {
             output(&mut client(&fleet, &[&old, &new]));
         }
     });
+}
+
+#[test]
+fn a_renewed_certificate_is_taken_though_its_key_was_away_when_it_came() {
+    let (ours, renewed) = (certificates(), certificates());
+    let file = |name| ours.path().join(name);
+    // A chain that is longer, and has the same key.
+    let chain = [file("server.pem"), renewed.path().join("client.pem")];
+    fs::write(file("next"), chain.map(|it| fs::read_to_string(it).unwrap()).concat()).unwrap();
+    let [chain, key] = ["server.pem", "server.key"].map(|it| file(it).display().to_string());
+    let gateway =
+        Lone::start(&format!("gateway --members /dev/null --tls-cert {chain} --tls-key {key}"));
+    let lines =
+        |is_wanted: &dyn Fn(&str) -> bool| gateway.log().lines().filter(|it| is_wanted(it)).count();
+    let taken = || lines(&|it| it.contains("/server.") && !it.contains("keeping the old"));
+    wait_until("both to be read", || taken() == 2);
+
+    fs::rename(&key, file("away")).and_then(|()| fs::rename(file("next"), &chain)).unwrap();
+    wait_until("the chain to be noticed", || lines(&|it| it.contains(&chain)) > 1);
+    fs::rename(file("away"), &key).unwrap();
+    wait_until("it to be taken", || taken() > 2);
 }
 
 #[test]
