@@ -4,13 +4,15 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_cluster::membership::{Namesakes, Servers};
+use baton_cluster::membership::{Membership, Namesakes, Servers};
 use baton_protocol::{Member, Role};
 use baton_runtime::Secret;
 
 use crate::node::{life_by_the_clock, membership, read_secret};
 
 const WITNESS_PATIENCE: Duration = Duration::from_secs(2);
+
+const ATTEMPTS_MAX: usize = 3;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -44,12 +46,29 @@ pub struct Args {
 pub async fn run(Args { name, etcd, members, secret_file, force, .. }: Args) -> Result<()> {
     let secret = read_secret(secret_file.as_deref())?.unwrap_or_else(|| Secret::new(""));
     let membership = membership(&etcd, members, &secret)?;
+    for _ in 0..ATTEMPTS_MAX {
+        let gateway = silent_gateway(&name, &membership, &secret, force).await?;
+        if membership.retire(&gateway).await.context("cannot write to the list of members")? {
+            println!("{name} is retired");
+            return Ok(());
+        }
+    }
+    bail!("other processes keep locking the folder of --members: see `lslocks`, and try again")
+}
+
+/// The last life of that name, if there is no sign that it still runs.
+async fn silent_gateway(
+    name: &str,
+    membership: &Membership,
+    secret: &Secret,
+    force: bool,
+) -> Result<Member> {
     let list = membership.list().await.context("cannot read the list of members")?;
-    let namesakes = Namesakes::find(&name, &list, &secret, WITNESS_PATIENCE).await;
+    let namesakes = Namesakes::find(name, &list, secret, WITNESS_PATIENCE).await;
     let gateway = match namesakes.last(None) {
         Some(last) => last.clone(),
         None if force => Member {
-            name: name.as_str().into(),
+            name: name.into(),
             role: Role::Gateway,
             address: Member::RETIRED.into(),
             life: life_by_the_clock()?,
@@ -60,7 +79,7 @@ pub async fn run(Args { name, etcd, members, secret_file, force, .. }: Args) -> 
         ),
     };
     ensure!(gateway.role == Role::Gateway, "{name} is a worker, and needs no retiring");
-    if let Some(holder) = namesakes.holder(None, &secret).await {
+    if let Some(holder) = namesakes.holder(None, secret).await {
         ensure!(
             !holder.is_certain(),
             "{name} {holder}: stop it with SIGTERM, and it retires by itself"
@@ -70,7 +89,5 @@ pub async fn run(Args { name, etcd, members, secret_file, force, .. }: Args) -> 
             "{name} {holder}: end that process, or say --force if it is another program"
         );
     }
-    membership.retire(&gateway).await.context("cannot write to the list of members")?;
-    println!("{name} is retired");
-    Ok(())
+    Ok(gateway)
 }

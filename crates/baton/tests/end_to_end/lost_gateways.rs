@@ -256,6 +256,28 @@ fn retire_refuses_a_gateway_that_answers_or_is_paused_and_a_name_that_is_no_gate
 }
 
 #[test]
+fn retire_refuses_a_gateway_that_came_back_while_it_waited_for_the_lock() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, listen) = (folder.path().join("members"), format!("{}:7000", own_loopback()));
+    let list = json!([{"name": "b", "role": "gateway", "address": listen}]).to_string();
+    fs::write(&path, &list).unwrap();
+    let (lock, members) =
+        (fs::File::open(&folder).unwrap(), format!("--members {}", path.display()));
+    lock.lock().unwrap();
+    let mut retire = baton(&format!("retire b {members}")).spawn().unwrap();
+    let (files, folder) = (format!("/proc/{}/fd", retire.id()), folder.path().canonicalize());
+    wait_until("it to wait for the lock", || {
+        let mut open = fs::read_dir(&files).unwrap().flatten().flat_map(|it| it.path().read_link());
+        open.any(|it| it == *folder.as_ref().unwrap())
+    });
+    let _b = Lone::start(&format!("gateway --name b --listen {listen} {members}"));
+    sleep(Duration::from_secs(2));
+    lock.unlock().unwrap();
+    assert!(!wait_for("its end", || retire.try_wait().unwrap()).success());
+    assert_eq!(fs::read_to_string(path).unwrap(), list);
+}
+
+#[test]
 fn a_gateway_that_wakes_to_find_itself_retired_ends_its_streams_and_exits() {
     let stage = Stage::on_etcd();
     let ([a, mut b], chat) = (stage.pair(), Chat::new(1, ENDLESS));

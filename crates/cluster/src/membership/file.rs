@@ -16,6 +16,8 @@ use super::{FIRST_LIST_INTERVAL, disk};
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 const LOCK_WAIT_MAX: Duration = Duration::from_secs(10);
+/// After a longer wait for the lock, what the writer had found out before it is too old.
+const STALE_AFTER: Duration = Duration::from_secs(1);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// It compares the text, since a file can change, or become readable, with the same inode and time.
@@ -41,11 +43,16 @@ pub(super) fn read(path: &Path) -> io::Result<Vec<Member>> {
 }
 
 /// Puts `member` in place of its name's entry. Readers see the old file or the new one.
-pub(super) fn replace(path: &Path, member: &Member) -> io::Result<()> {
+/// False, and nothing is written, if the lock came only after [`STALE_AFTER`].
+pub(super) fn replace(path: &Path, member: &Member) -> io::Result<bool> {
     let path = fs::canonicalize(path)?;
     // The folder's, since the file is replaced. Or two writers could each drop the other's entry.
     let folder = File::open(path.parent().expect("a file is in a folder"))?;
+    let began = Instant::now();
     lock(&folder)?;
+    if began.elapsed() > STALE_AFTER {
+        return Ok(false);
+    }
     let mut entries: Vec<Value> = serde_json::from_slice(&fs::read(&path)?)?;
     entries.retain(|entry| entry["name"] != *member.name);
     entries.push(json!(member));
@@ -56,7 +63,7 @@ pub(super) fn replace(path: &Path, member: &Member) -> io::Result<()> {
     writeln!(file, "{}", serde_json::to_string_pretty(&entries)?)?;
     fchown(&file, Some(old.uid()), Some(old.gid())).inspect_err(|_| _ = fs::remove_file(&draft))?;
     file.set_permissions(old.permissions())?;
-    fs::rename(draft, path)
+    fs::rename(draft, path).map(|()| true)
 }
 
 /// Anyone who can read the folder can hold its lock.
@@ -114,7 +121,8 @@ mod tests {
         fs::write(path, "[]").unwrap();
         thread::scope(|scope| {
             for writer in 0..4 {
-                let retire = move |it| replace(path, &retired(&format!("{writer}-{it}"))).unwrap();
+                let retire =
+                    move |it| while !replace(path, &retired(&format!("{writer}-{it}"))).unwrap() {};
                 scope.spawn(move || (0..25).for_each(retire));
             }
         });

@@ -47,13 +47,14 @@ impl Membership {
         }
     }
 
-    /// Records that this life of a gateway is over.
-    pub async fn retire(&self, gateway: &Member) -> io::Result<()> {
+    /// Records that this life of a gateway is over. False if it waited so long that the caller must
+    /// make sure of that again.
+    pub async fn retire(&self, gateway: &Member) -> io::Result<bool> {
         match self {
             Self::File(path) => {
                 file::replace(path, &Member { address: Member::RETIRED.into(), ..gateway.clone() })
             }
-            Self::Etcd(etcd) => etcd.retire(gateway).await,
+            Self::Etcd(etcd) => etcd.retire(gateway).await.map(|()| true),
         }
     }
 
