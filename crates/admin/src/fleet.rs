@@ -2,7 +2,7 @@
 
 use std::{
     ffi::OsString,
-    fs,
+    fs::{self, TryLockError},
     io::{BufRead, BufReader},
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
@@ -106,7 +106,13 @@ impl Fleet {
     /// The fleet that `baton up` is already running in `state_dir`.
     pub fn attach(state_dir: &Path) -> Result<Self> {
         let fleet = Self { state_dir: state_dir.into(), own: None };
-        fleet.nodes().map(|_| fleet)
+        fleet.nodes()?;
+        // `baton up` keeps it locked. One that is killed leaves its file, and others may have its ports.
+        let lock = fs::File::open(state_dir)
+            .map_err(TryLockError::Error)
+            .and_then(|it| it.try_lock_shared());
+        ensure!(lock.is_err(), "the `baton up` that used {} has ended", state_dir.display());
+        Ok(fleet)
     }
 
     pub fn state_dir(&self) -> &Path {

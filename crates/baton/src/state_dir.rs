@@ -1,10 +1,11 @@
 //! Where a running fleet describes itself: `members.json` for its gateways, and `fleet.json` for
 //! everyone else.
 
-use std::env;
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{env, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use baton_protocol::Role;
@@ -14,6 +15,9 @@ use serde_json::json;
 
 const FLEET: &str = "fleet.json";
 const MEMBERS: &str = "members.json";
+
+/// `baton status` takes the lock for an instant, to see whether the fleet has ended.
+const LOCK_RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// One node in `fleet.json`.
 #[derive(Clone, Serialize)]
@@ -58,7 +62,11 @@ impl StateDir {
         // Anyone can make the default first, and its owner could point gateways at other nodes.
         let trusted = path != default_path() || lock.metadata()?.uid() == geteuid().as_raw();
         ensure!(trusted, "belongs to another user; choose another directory");
-        match lock.try_lock() {
+        let retry = |_| {
+            thread::sleep(LOCK_RETRY_AFTER);
+            lock.try_lock()
+        };
+        match lock.try_lock().or_else(retry) {
             Ok(()) => Ok(lock),
             Err(TryLockError::WouldBlock) => {
                 bail!("another `baton up` is using it; stop that, or choose another directory")

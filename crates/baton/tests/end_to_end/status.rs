@@ -181,3 +181,15 @@ fn a_node_is_down_though_another_answers_at_its_admin_port() {
         "lost is down: other answers at its admin port"
     ));
 }
+
+#[test]
+fn a_dead_fleets_file_is_not_believed_though_another_fleet_has_its_ports() {
+    let (fleet, dead) = (start("--decode 1 --faults"), tempfile::tempdir().unwrap());
+    std::fs::copy(fleet.state_dir().join("fleet.json"), dead.path().join("fleet.json")).unwrap();
+    for command in ["status", "fault hold-writes"] {
+        let mut run = Command::new(BATON);
+        run.args(command.split(' ')).arg("--state-dir").arg(dead.path());
+        let said = String::from_utf8(run.output().unwrap().stderr).unwrap();
+        assert!(said.contains("no fleet is running there"), "{command}: {said}");
+    }
+}
