@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
 use std::net::{TcpListener, TcpStream};
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::symlink;
+use std::os::unix::net::UnixStream;
 use std::process::{Command, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -187,6 +189,32 @@ fn a_log_that_nobody_reads_stops_nothing() {
     }
     up.kill().unwrap();
     up.wait().unwrap();
+}
+
+/// An output that takes nothing more, and its other end.
+fn full_output() -> (OwnedFd, UnixStream) {
+    let (mut output, unread) = UnixStream::pair().unwrap();
+    output.set_nonblocking(true).unwrap();
+    while output.write(&[0; 4096]).is_ok() {}
+    output.set_nonblocking(false).unwrap();
+    (output.into(), unread)
+}
+
+#[test]
+fn a_greeting_that_nobody_reads_stops_nothing() {
+    let (directory, (output, _unread)) = (tempfile::tempdir().unwrap(), full_output());
+    let mut up = baton("up --supervised --port 0 --decode 1 --profile instant --state-dir");
+    let mut up = up.arg(directory.path()).stdout(output).spawn().unwrap();
+    crash(&wait_for("the fleet", || Fleet::attach(directory.path()).ok()), "gateway-0");
+    signal(up.id(), Signal::TERM).unwrap();
+    assert!(wait_for("`up` to exit", || up.try_wait().unwrap()).success());
+}
+
+#[test]
+fn a_node_that_fails_exits_though_nobody_reads_why() {
+    let (output, _unread) = full_output();
+    let mut node = baton("gateway --listen 127.0.0.1:0").stderr(output).spawn().unwrap();
+    assert_eq!(wait_for("it to exit", || node.try_wait().unwrap()).code(), Some(1));
 }
 
 #[test]
