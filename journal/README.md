@@ -301,3 +301,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A probe that had gone stale](a-probe-that-had-gone-stale.md)
 - [A file that outlived its fleet](a-file-that-outlived-its-fleet.md)
 - [A greeting that nobody read](a-greeting-that-nobody-read.md)
+- [A life that came out lower](a-life-that-came-out-lower.md)

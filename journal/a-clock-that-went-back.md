@@ -18,4 +18,4 @@ Its author found three more uses of that order, by reading.
 **The cost.** A number more in a cancel's call and reply, in wire version 9. An ID whose maker was killed, and whose life no running gateway recalls, gets 503 for its cancel until a later life of that name answers, even if one has since come and gone.
 
 **What is left.** A gateway's own goodbye, or its retirement in the list, still ends every lesser life of its name, since a member whose successor was missed would otherwise be awaited for ever. A gateway that hears of such an end above its own life does not serve.
-A cancel still waits for a life no less than its ID's maker. If the clock has gone back, that gives a 503, and never a false 200.
+A cancel still waits for a life no less than its ID's maker. If the clock has gone back, that gives a 503, and never a false 200. That is [a known issue](a-life-that-came-out-lower.md).

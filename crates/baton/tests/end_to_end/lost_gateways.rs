@@ -7,8 +7,10 @@ use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
+use baton_cluster::membership::{Membership, Servers};
 use baton_lab::fleet::{Fleet, Signal, signal};
 use baton_protocol::{Life, Member};
+use baton_runtime::{Secret, single_threaded_runtime};
 use serde_json::json;
 use tempfile::NamedTempFile;
 
@@ -542,5 +544,47 @@ mod known_issues {
         a.drain();
         sleep(Duration::from_secs(2));
         assert!(!a.is_running(), "a gateway outstayed its --drain-timeout");
+    }
+
+    #[test]
+    #[should_panic(expected = "a healthy fleet cannot confirm a cancel")]
+    fn an_id_that_a_lost_life_made_up_can_be_cancelled_though_the_clock_has_gone_back() {
+        let stage = Stage::after_a_life_in_the_future();
+        let b = stage.start("b");
+        stage.list(&[("b", &b)]);
+        let chat = Chat::new(1, 2).without("x-request-id");
+        let reply = b.ready_api().open(&chat);
+        let chat = chat.header("x-request-id", reply.header("x-request-id").unwrap());
+        drop(b);
+        stage.list(&[]);
+        let b = stage.start("b");
+        stage.list(&[("b", &b)]);
+        assert_normal(&b);
+        let is_confirmed = (0..10).any(|_| b.api().cancel(&chat) == 200);
+        assert!(is_confirmed, "a healthy fleet cannot confirm a cancel");
+    }
+
+    #[test]
+    #[should_panic(expected = "a gateway ended by itself")]
+    fn a_gateway_whose_clock_has_gone_back_can_start_while_etcd_is_paused() {
+        #[derive(clap::Parser)]
+        struct Flags {
+            #[command(flatten)]
+            servers: Servers,
+        }
+        let stage = Stage::on_etcd();
+        let etcd = stage.etcd();
+        let Flags { servers } = clap::Parser::parse_from(["", "--etcd", &etcd.url()]);
+        let secret = Secret::new(fs::read_to_string(etcd.file("secret")).unwrap().trim());
+        let list = Membership::Etcd(baton_cluster::membership::Etcd::new(servers, secret));
+        let last = json!({"name": "b", "role": "gateway", "address": "", "life": FUTURE_LIFE});
+        let last: Member = serde_json::from_value(last).unwrap();
+        single_threaded_runtime().unwrap().block_on(list.retire(&last)).unwrap();
+
+        signal(etcd.pid(), Signal::STOP).unwrap();
+        let mut b = stage.start("b");
+        signal(etcd.pid(), Signal::CONT).unwrap();
+        wait_until("it to join or end", || !b.is_running() || trouble(&[&b]).is_none());
+        assert!(!b.log().contains("the clock has gone back"), "a gateway ended by itself");
     }
 }
