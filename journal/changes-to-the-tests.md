@@ -590,3 +590,5 @@ The same check undid each of these fixes for a moment.
 | [A link that made no call](a-probe-that-held-up-a-drain.md) | It failed |
 | [Receipts for cancels](a-keeper-with-no-receipt.md) | It failed. But it has no gateway and no worker, and the test of real processes passed though the gateway sent no receipt. Two tests named `a_draining_worker_stays_until…` now fail if none is sent, counted or awaited |
 | [The limit on the wait for a lock](a-lock-that-anyone-could-hold.md) | Its test called the new function, and so could not see whether `retire` did. It now rewrites the file as `retire` does, and failed |
+
+Another independent check read the two changes to old tests that came of that, and upheld both as stricter: `listing` (a21534b) now gives each shipped line to a gateway, with the same number of servers in each backend and no other change; and `a_lock_that_is_never_let_go…` (531643f) demands the same error of the same lock, but through `replace`, and within a limit where it had none.
