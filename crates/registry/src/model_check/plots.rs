@@ -333,6 +333,29 @@ fn a_body_that_waits_to_be_parsed_does_not_outlive_its_cancel_as_a_home_leaves()
     assert_eq!(plot.broken, None);
 }
 
+/// The holder is granted the ID, and then turns its request away. Its next link tells a home of that
+/// grant only when the rival has been granted the ID with that home's vote.
+#[test]
+fn late_word_of_a_grant_does_not_make_a_home_forget_a_claim_that_it_has_voted_for() {
+    for has_ended in [false, true] {
+        let (mut plot, [holder, rival, home]) = Plot::new("hrg", None);
+        plot.play(&[Move::Break(holder, home), Move::Claim(holder)]);
+        plot.flow(|_, to| to != home);
+        plot.play(&[Move::Dial(holder, home), Move::Release(holder)]);
+        plot.flow(|_, to| to != home);
+        plot.play(&[Move::Claim(rival)]);
+        plot.flow(|from, to| (from, to) == (rival, home));
+        assert!(plot.world.ledger.claim(rival) == ClaimState::Granted);
+        plot.play(&[Move::DeliverCall(holder, home)]);
+        if has_ended {
+            plot.play(&[Move::End(rival), Move::DeliverCall(rival, home)]);
+        }
+        plot.play(&[Move::Claim(holder)]);
+        plot.flow(|from, to| (from, to) == (holder, home));
+        assert_eq!(plot.broken, None);
+    }
+}
+
 mod known_issues {
     use super::*;
 
