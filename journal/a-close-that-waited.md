@@ -17,5 +17,4 @@ And a gateway that was paused within 0.1 s after an answer kept its ID for the w
 
 A close still takes a trip to arrive, and a gateway that is cut off or paused before it is sent cannot send it. Both are [known issues](../docs/known-issues.md#reports-that-are-not-true).
 
-So is this: a home records the first body that it hears of, and one home's `conflict` ends a claim that is waiting. Two bodies that race can each be first at one home, and then both are refused, as in 20 to 65% of the tester's races.
-No ID gets two answers, and the ID stays free. To serve one, a claim would have to outwait a home's refusal, with a rule for ties. That changes the vote, and was not tried.
+The same tester saw both bodies of a race refused, which had [another cause](a-race-that-both-lost.md).

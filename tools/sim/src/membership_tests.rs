@@ -700,6 +700,28 @@ fn a_gateway_that_starts_while_no_prefill_node_lives_serves_and_confirms_cancels
     }
 }
 
+/// Whether each gateway is a home or not, and also if no third home can break the tie.
+#[test]
+fn a_race_for_an_id_has_one_winner_in_a_fleet_of_any_size() {
+    let fleets = [(2, 2, false), (3, 2, false), (3, 3, false), (5, 2, false), (5, 4, false)];
+    for (seed, (count, bodies, is_one_frozen)) in
+        (0..24).zip(fleets.into_iter().chain([(3, 2, true)]).cycle())
+    {
+        let mut scenario = Scenario { seed, ..Scenario::listed_in(ListKind::Etcd, count) };
+        if is_one_frozen {
+            scenario = scenario.with(1990..5000, Harm::Freeze(THIRD));
+        }
+        let first = scenario.asking(2000..2020, None).only_at_first();
+        let scenario = (1..bodies).fold(first, |it, at| it.clashing(ProcessId(at), 2000..2020));
+        let fates = scenario.fates(0..20 * bodies);
+        for id in 0..20 {
+            let mut race = Vec::from_iter(fates[id..].iter().step_by(20));
+            race.retain(|&it| *it != CONFLICT);
+            assert_eq!(race, [&Fate::Complete], "ID {id} in {scenario}");
+        }
+    }
+}
+
 mod known_issues {
     use super::*;
 

@@ -356,6 +356,19 @@ fn late_word_of_a_grant_does_not_make_a_home_forget_a_claim_that_it_has_voted_fo
     }
 }
 
+/// Each gateway is a home, and has recorded its own body before it hears of the other.
+#[test]
+fn one_of_two_bodies_that_race_for_an_id_is_served() {
+    let (mut plot, [holder, rival, _]) = Plot::new("hrg", None);
+    plot.play(&[Move::Claim(holder), Move::Claim(rival)]);
+    plot.play(&[Move::DeliverCall(holder, rival), Move::DeliverCall(rival, holder)]);
+    plot.play(&[Move::DeliverReply(holder, rival), Move::DeliverReply(rival, holder)]);
+    plot.flow(|_, _| true);
+    let claims = [holder, rival].map(|it| plot.world.ledger.claim(it));
+    assert!(claims.contains(&ClaimState::Granted), "both bodies were refused");
+    assert_eq!(plot.broken, None);
+}
+
 mod known_issues {
     use super::*;
 
@@ -394,18 +407,5 @@ mod known_issues {
         plot.flow(|_, _| true);
         let is_served = plot.world.ledger.claim(rival) == ClaimState::Granted;
         assert!(is_served, "a refused claim outlived its gateway");
-    }
-
-    /// Each gateway is a home, and has recorded its own body before it hears of the other.
-    #[test]
-    #[should_panic(expected = "both bodies were refused")]
-    fn one_of_two_bodies_that_race_for_an_id_is_served() {
-        let (mut plot, [holder, rival, _]) = Plot::new("hrg", None);
-        plot.play(&[Move::Claim(holder), Move::Claim(rival)]);
-        plot.play(&[Move::DeliverCall(holder, rival), Move::DeliverCall(rival, holder)]);
-        plot.play(&[Move::DeliverReply(holder, rival), Move::DeliverReply(rival, holder)]);
-        plot.flow(|_, _| true);
-        let claims = [holder, rival].map(|it| plot.world.ledger.claim(it));
-        assert!(claims.contains(&ClaimState::Granted), "both bodies were refused");
     }
 }

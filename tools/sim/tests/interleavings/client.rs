@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use baton_gateway::{Chat, ClientId, Code, Update};
-use baton_protocol::{RequestKey, Role, Tenant};
+use baton_protocol::directory::{self, ClaimRecord};
+use baton_protocol::{Call, CallerId, RequestKey, Role, Tenant, peer};
 use baton_sim::rig::{Answer, Lane, Rig, chat};
 use baton_transport::{FaultKind, FenceKind};
 
@@ -33,6 +34,25 @@ fn a_gateway_that_never_saw_a_request_can_resume_it() {
         let resumed = rig.open(Chat { resume_after, ..chat("only", 2) });
         rig.finish(&[resumed]);
     });
+}
+
+/// The other body came first at this home, and its close has yet to arrive.
+#[test]
+fn a_resume_is_told_to_try_again_while_a_body_that_raced_it_may_be_losing() {
+    let mut first = Rig::new(FenceKind::default(), 2);
+    let original = open_and_stream(&mut first, "id");
+    let resume_after = first.answers[&original].cursor.map(|cursor| cursor.id());
+    let mut rig = Rig::new(FenceKind::default(), 2).with_peer();
+    let Chat { tenant, key, body, .. } = chat("id", 3);
+    let claim = ClaimRecord { serial: 1, tenant, key, body: Some(body), is_granted: false };
+    let open = Call::Peer(peer::Call::Directory(directory::Call::Open(vec![claim])));
+    rig.gateway.handle_call(rig.now, CallerId(0), open);
+    // A claim that is still open a second later has been granted.
+    for (after_ms, code) in [(200, Code::Busy), (800, Code::Conflict)] {
+        rig.run_ms(after_ms);
+        let resumed = rig.open(Chat { resume_after, ..chat("id", 2) });
+        assert_eq!(rig.answers[&resumed].error(), Some(code));
+    }
 }
 
 #[test]
