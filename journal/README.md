@@ -304,3 +304,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A life that came out lower](a-life-that-came-out-lower.md)
 - [A grant that came late](a-grant-that-came-late.md)
 - [A race that both lost](a-race-that-both-lost.md)
+- [A minute that ends late](a-minute-that-ends-late.md)

@@ -16,7 +16,7 @@ Frames could instead bear their sender's clock, which would make every record ex
 
 **The cost.** When all gateways are paused together, they dial each other again.
 
-**What is left.** After a short fault, a home may keep an ID or a cancel for up to 68 s, and 7 s more for each handover that is as late.
+**What is left.** After a short fault, a home may keep an ID or a cancel for up to 68 s, and 7 s more for each handover that is as late. That is [still open](a-minute-that-ends-late.md).
 This fix was not enough: a home also [began minutes by itself](a-minute-that-was-only-guessed.md).
 
 ## At the workers

@@ -722,8 +722,46 @@ fn a_race_for_an_id_has_one_winner_in_a_fleet_of_any_size() {
     }
 }
 
+/// The ID ends or is cancelled just after 3 s, and comes again with another body at 64.5 s.
+fn reused_after_its_minute(is_cancelled: bool) -> Scenario {
+    let mut scenario = Scenario::listed_in(ListKind::Etcd, 3)
+        .streaming(FIRST, 3000..3001, 1, is_cancelled.then_some(20))
+        .clashing(THIRD, 64_500..64_501);
+    scenario.scripts[0].plan.max_tokens = 5;
+    scenario
+}
+
+#[test]
+fn an_id_and_its_cancel_are_let_go_when_their_minute_is_over() {
+    for is_cancelled in [false, true] {
+        assert_eq!(reused_after_its_minute(is_cancelled).fates(1..2), [Fate::Complete]);
+    }
+}
+
 mod known_issues {
     use super::*;
+
+    /// The third is paused too briefly to hang up, and counts the minute from when it wakes.
+    #[test]
+    #[should_panic(expected = "a late record kept an ID past its minute")]
+    fn an_id_and_its_cancel_are_let_go_in_time_at_a_home_that_heard_of_them_late() {
+        let fates = [(false, 3030), (true, 2990)].map(|(is_cancelled, paused_at_ms)| {
+            let scenario = reused_after_its_minute(is_cancelled);
+            scenario.with(paused_at_ms..4500, Harm::Freeze(THIRD)).fates(1..2)[0]
+        });
+        assert_eq!(fates, [Fate::Complete; 2], "a late record kept an ID past its minute");
+    }
+
+    /// Until it is back, its stream may be running behind a firewall.
+    #[test]
+    #[should_panic(expected = "an ID was refused after its minute")]
+    fn an_id_is_free_a_minute_after_its_gateway_was_killed() {
+        let scenario = Scenario::listed_in(ListKind::Etcd, 3)
+            .with(2500..20_000, Harm::Kill(FIRST))
+            .streaming(FIRST, 2000..2001, 1, None)
+            .clashing(THIRD, 75_000..75_001);
+        assert_eq!(scenario.fates(1..2), [Fate::Complete], "an ID was refused after its minute");
+    }
 
     /// What the next gateway sees is a new fleet.
     #[test]
