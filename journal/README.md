@@ -305,3 +305,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A grant that came late](a-grant-that-came-late.md)
 - [A race that both lost](a-race-that-both-lost.md)
 - [A minute that ends late](a-minute-that-ends-late.md)
+- [Deaf until its last byte](deaf-until-its-last-byte.md)
