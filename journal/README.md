@@ -306,3 +306,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A race that both lost](a-race-that-both-lost.md)
 - [A minute that ends late](a-minute-that-ends-late.md)
 - [Deaf until its last byte](deaf-until-its-last-byte.md)
+- [Retired by one who could not see](retired-by-one-who-could-not-see.md)

@@ -34,7 +34,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     secret_file: Option<PathBuf>,
 
-    /// Even if nobody knows the name, or something that does not answer as this gateway has its port.
+    /// Even if nobody knows the name, no other gateway answers, or something that does not answer as this gateway has its port.
     // Gets a fleet out of waiting where nothing can prove that a gateway is gone; that gain was not
     // measured. Off, since to retire one that still runs makes a cancel's 200 false. Turn it on
     // once you have seen that its process has ended. See journal/a-way-out-for-the-operator.md.
@@ -89,5 +89,10 @@ async fn silent_gateway(
             "{name} {holder}: end that process, or say --force if it is another program"
         );
     }
+    ensure!(
+        force || gateway.is_retired() || !namesakes.asked_in_vain(),
+        "no other gateway answers either, so {name} may only be out of reach from here: run this \
+         where the gateways can be reached, or say --force if it is switched off"
+    );
     Ok(gateway)
 }

@@ -257,6 +257,16 @@ fn retire_refuses_a_gateway_that_answers_or_is_paused_and_a_name_that_is_no_gate
     refuses("b", "seems to be paused");
 }
 
+/// From a machine that can reach none of them, running gateways look just like these.
+#[test]
+fn retire_needs_force_if_none_of_the_other_gateways_answers_it() {
+    let stage = Stage::on_a_file();
+    drop(stage.pair());
+    let said = complaint(&mut stage.retire("b"));
+    assert!(said.contains("no other gateway answers"), "{said}");
+    output(&mut stage.retire("b --force"));
+}
+
 #[test]
 fn retire_refuses_a_gateway_that_came_back_while_it_waited_for_the_lock() {
     let folder = tempfile::tempdir().unwrap();

@@ -24,6 +24,7 @@ pub struct Namesakes {
     sightings: Vec<(Arc<str>, Sighting)>,
     /// Some gateway has answered, so the secret is the fleet's.
     has_witness: bool,
+    has_asked: bool,
 }
 
 /// A sign that a process of that name still runs.
@@ -66,7 +67,7 @@ impl Namesakes {
             let secret = secret.clone();
             async move { (timeout(patience, census(&witness, &secret)).await, witness.name) }
         }));
-        let (mut sightings, mut has_witness) = (Vec::new(), false);
+        let (mut sightings, mut has_witness, has_asked) = (Vec::new(), false, !asks.is_empty());
         for (answer, witness) in asks.join_all().await {
             let Ok(Ok(all)) = answer else { continue };
             has_witness = true;
@@ -74,7 +75,13 @@ impl Namesakes {
             sightings
                 .extend(all.filter(|it| &*it.member.name == name).map(|it| (witness.clone(), it)));
         }
-        Self { listed: list.iter().find(|it| &*it.name == name).cloned(), sightings, has_witness }
+        let listed = list.iter().find(|it| &*it.name == name).cloned();
+        Self { listed, sightings, has_witness, has_asked }
+    }
+
+    /// Other gateways are listed, and none has answered. So silence may be the asker's own trouble.
+    pub fn asked_in_vain(&self) -> bool {
+        self.has_asked && !self.has_witness
     }
 
     /// The latest life that anybody knows of, other than `me`.
