@@ -307,3 +307,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A minute that ends late](a-minute-that-ends-late.md)
 - [Deaf until its last byte](deaf-until-its-last-byte.md)
 - [Retired by one who could not see](retired-by-one-who-could-not-see.md)
+- [A run of bytes that was spoiled](a-run-of-bytes.md)

@@ -13,5 +13,4 @@ The tester's script also showed that special tokens at the end of a prompt hid a
 
 **The cost.** Where the space would be dropped, a `stop` string that begins with one is refused, since the matcher would still see it.
 
-**What is left.** vLLM also [spoils the valid characters](../docs/known-issues.md#text) in a run of byte tokens that has an invalid one. What it writes then depends on the tokens before the last text that it sent.
-A gateway that resumes a stream does not have those.
+**What was left.** vLLM also spoils the valid characters in [a run of byte tokens](a-run-of-bytes.md) that has an invalid one.

@@ -20,21 +20,32 @@ from starlette.types import Message, Receive, Scope, Send
 from test_arguments import forced_call, taking
 from test_grammars import INTEGER, STRING, allows
 from tokenizers import Tokenizer, decoders, models
-from transformers import AutoTokenizer
+from transformers import AutoTokenizer, TokenizersBackend
 from trier import Trier
 from vllm.entrypoints.openai.chat_completion.protocol import ChatCompletionToolsParam
 from vllm.parser.parser_manager import ParserManager
+from vllm.renderers.online_derenderer import OnlineDerenderer, _seed_stream_state
 from vllm.tool_parsers.tool_strict_level import ToolStrictLevel
 from vllm.tool_parsers.utils import get_json_schema_from_tools
+from vllm.v1.engine.detokenizer import IncrementalDetokenizer
 from xgrammar import TokenizerInfo
 
 from baton_kv.grammars import special_ids
 from baton_kv.renders import render
-from baton_kv.routes import Model, Routes, _check_texts, _model, _spelling, serve_gateway
+from baton_kv.routes import (
+    Model,
+    Routes,
+    _byte_tokens,
+    _check_texts,
+    _model,
+    _spelling,
+    serve_gateway,
+)
 
 TREE = {"type": "object", "properties": {"left": {"$ref": "#"}}}
 NODE = {"type": "object", "properties": {"left": {"$ref": "#/$defs/node"}}}
 NAMED_TREE = NODE | {"$defs": {"node": NODE}}
+A, B, SPECIAL = 256, 257, 258
 
 
 class CohereCommandParser:
@@ -150,6 +161,28 @@ def test_a_gateway_is_told_how_its_tokenizer_spells() -> None:
     steps = [decoders.Replace("▁", " "), decoders.ByteFallback(), decoders.Fuse()]
     llama.decoder = decoders.Sequence([*steps, decoders.Strip(" ", 1)])
     assert all(_spelling(llama, [b" ", b"a", b"\xf0", b"\x9f"]).values())
+
+
+def texts_from_vllm(*answer: int) -> set[str]:
+    """From its server, from its derender, and from its tokenizer. Tokens below 256 are bytes."""
+    names = {f"<0x{it:02X}>": it for it in range(256)} | {"a": A, "▁b": B, "<s>": SPECIAL}
+    llama = Tokenizer(models.BPE(names, []))
+    steps = [decoders.Replace("▁", " "), decoders.ByteFallback(), decoders.Fuse()]
+    llama.decoder = decoders.Sequence([*steps, decoders.Strip(" ", 1)])
+    tokenizer: Any = TokenizersBackend(tokenizer_object=llama, bos_token="<s>")
+    assert _byte_tokens(tokenizer) == list(range(256))
+    request = mock.Mock(prompt_token_ids=[A], sampling_params=vllm.SamplingParams())
+    server: Any = IncrementalDetokenizer.from_new_request(tokenizer, request)
+    server.update(list(answer), False)
+    state = _seed_stream_state(tokenizer, [A], skip_special_tokens=True)
+    derendered, _ = OnlineDerenderer._detokenize_delta(mock.Mock(), tokenizer, list(answer), state)
+    return {server.output_text, derendered, tokenizer.decode(answer, skip_special_tokens=True)}
+
+
+def test_vllm_has_one_text_for_a_run_of_bytes_only_if_it_begins_with_the_stray_one() -> None:
+    assert texts_from_vllm(0xF0, 0xC3, 0xA9, A) == {"\ufffd\ufffd\ufffda"}
+    assert texts_from_vllm(0x80, SPECIAL, 0x0A, A, 0xC3, 0xA9) == {"\ufffd\ufffdaé"}
+    assert texts_from_vllm(0xC3, 0xA9, 0xF0, B) == {"éb", "é\ufffd\ufffd b", "\ufffd\ufffd\ufffd b"}
 
 
 def objection(

@@ -36,11 +36,27 @@ pub(crate) struct Detokenizer {
 pub struct Spelling {
     /// Of a whole text. So an answer loses it only if its prompt has no text.
     pub(crate) drops_first_space: bool,
-    /// A character that is cut short has a U+FFFD for each of its bytes.
+    /// A character that is cut short has a U+FFFD for each of its bytes, and so have the byte tokens
+    /// that come straight after it.
     pub(crate) replaces_each_byte: bool,
 }
 
 impl Spelling {
+    /// `text` ends with that token's bytes. Text that ends in an invalid byte waits, so no client
+    /// resumes inside the run that it spoils.
+    fn spoil(&self, vocabulary: &dyn Vocabulary, token: TokenId, text: &mut [u8]) {
+        let Some((_, before)) = text.split_last().filter(|_| self.replaces_each_byte) else {
+            return;
+        };
+        let end = &before[before.len().saturating_sub(char::MAX_LEN_UTF8)..];
+        let stray = end.utf8_chunks().last().map_or(0, |it| it.invalid().len());
+        let is_invalid = |it| str::from_utf8(it).is_err_and(|error| error.error_len().is_some());
+        if stray > 0 && is_invalid(&text[before.len() - stray..]) && vocabulary.is_byte_token(token)
+        {
+            text[text.len() - 1] = 0xff;
+        }
+    }
+
     /// The next piece of text, unless it is empty.
     fn text<'a>(&mut self, mut bytes: &'a [u8]) -> Option<Cow<'a, str>> {
         if !bytes.is_empty() && mem::take(&mut self.drops_first_space) {
@@ -92,7 +108,7 @@ impl Detokenizer {
         emit: impl FnOnce(&[TokenId], Option<&str>),
     ) -> usize {
         if let Some(holdback) = &mut self.holdback {
-            return holdback.decode(&mut self.spelling, tokens, is_last, bytes, emit);
+            return holdback.decode(vocabulary, &mut self.spelling, tokens, is_last, bytes, emit);
         }
         SCRATCH.with_borrow_mut(|text| {
             text.clear();
@@ -101,6 +117,7 @@ impl Detokenizer {
             // The count is bounded too, because tokens may have no text.
             for &token in tokens.iter().take(bytes) {
                 vocabulary.decode(token, text);
+                self.spelling.spoil(vocabulary, token, text);
                 taken += 1;
                 if ends_whole(text) {
                     whole = text.len();
@@ -125,6 +142,7 @@ impl Holdback {
     #[inline(never)]
     fn decode(
         &mut self,
+        vocabulary: &dyn Vocabulary,
         spelling: &mut Spelling,
         tokens: &[TokenId],
         is_last: bool,
@@ -135,6 +153,7 @@ impl Holdback {
         while taken < tokens.len().min(bytes) && self.text.len() < enough {
             let (text, tail) = self.matcher.push(tokens[taken]);
             self.text.extend_from_slice(text);
+            spelling.spoil(vocabulary, tokens[taken], &mut self.text);
             self.tokens.push(tokens[taken]);
             self.ends.push(self.text.len());
             (self.tail, taken) = (tail, taken + 1);

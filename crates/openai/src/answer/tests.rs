@@ -37,6 +37,11 @@ impl Vocabulary for Pieces {
     fn decode(&self, token: TokenId, bytes: &mut Vec<u8>) {
         bytes.extend_from_slice(&self.0[token.0 as usize]);
     }
+
+    /// As in Llama 2's, which has tokens of their own for letters and a space.
+    fn is_byte_token(&self, token: TokenId) -> bool {
+        matches!(self.0[token.0 as usize][..], [b'\n' | 0x80..])
+    }
 }
 
 fn pieces() -> impl Strategy<Value = Vec<Vec<u8>>> {
@@ -244,6 +249,35 @@ fn an_answer_is_spelled_as_its_tokenizer_would() {
     assert_eq!(spelled(LLAMA_2, &pieces), [" a\u{fffd}\u{fffd} b"; 2]);
 }
 
+/// `test_renders.py` has these texts from vLLM.
+#[test]
+fn a_stray_byte_token_spoils_the_character_beside_it_as_in_vllm() {
+    for (pieces, text) in [
+        (&[&b"\xf0"[..], b"\xc3", b"\xa9", b"a"][..], "\u{fffd}\u{fffd}\u{fffd}a"),
+        (&[b"\x80", b"", b"\n", b"a", b"\xc3", b"\xa9"], "\u{fffd}\u{fffd}aé"),
+        (&[b"a", b"\xf0", b"\xc3", b"\xa9"], "a"),
+    ] {
+        assert_eq!(spelled(LLAMA_2, pieces), [text; 2], "vLLM replaces the whole run");
+    }
+}
+
+#[test]
+fn a_resume_among_byte_tokens_gives_exactly_the_rest() {
+    let spelled = |it: &[&[u8]]| spelled(Spelling { drops_first_space: false, ..LLAMA_2 }, it);
+    let tokens = [&b"a"[..], b"", b"\n", b"\xc3", b"\xa9", b"\xf0"];
+    for number in 0..6_usize.pow(4) {
+        let pieces = [1, 6, 36, 216].map(|place| tokens[number / place % 6]);
+        let [text, with_stop] = spelled(&pieces);
+        assert_eq!(text, with_stop);
+        for sent in 1..pieces.len() {
+            let [so_far, _] = spelled(&pieces[..sent]);
+            if so_far != spelled(&pieces[..sent - 1])[0] {
+                assert_eq!(so_far + &spelled(&pieces[sent..])[0], text, "{pieces:?}");
+            }
+        }
+    }
+}
+
 /// The closing events of an answer of so many words, whose deadline passes after their first piece.
 fn events_around_an_error(words: usize) -> Vec<Value> {
     let case = Case { pieces: vec![b"word ".into(); words], stop: Vec::new(), dialect: 2 };
@@ -295,16 +329,5 @@ fn with_continuous_usage_each_event_counts_the_tokens_up_to_its_end() {
         let usages = Vec::from_iter(data.filter(|&it| it != "[DONE]").map(usage));
         assert_eq!(Vec::from_iter(usages.iter().map(|it| &it["completion_tokens"])), [2, 3, 3, 3]);
         assert_eq!([&usages[0]["prompt_tokens"], &usages[0]["total_tokens"]], [7, 9]);
-    }
-}
-
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "vLLM replaces the whole run")]
-    fn a_stray_byte_token_spoils_the_character_beside_it_as_in_vllm() {
-        let [text, _] = spelled(LLAMA_2, &[b"\xf0", b"\xc3", b"\xa9", b"a"]);
-        assert_eq!(text, "\u{fffd}\u{fffd}\u{fffd}a", "vLLM replaces the whole run");
     }
 }
