@@ -308,3 +308,5 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Deaf until its last byte](deaf-until-its-last-byte.md)
 - [Retired by one who could not see](retired-by-one-who-could-not-see.md)
 - [A run of bytes that was spoiled](a-run-of-bytes.md)
+- [An argument that was cut](an-argument-that-was-cut.md)
+- [A tag that a grammar spelled](a-tag-that-a-grammar-spelled.md)

@@ -13,4 +13,4 @@ A client's `pattern` can backtrack for ever, so the check runs in a trial's proc
 
 **The cost.** An answer with a strict call takes one more trial, and one of its tenant's turns. A right call is refused if its pattern is too slow for Python's `re`.
 
-**What it does not do.** It cannot give back what the parser lost, so a string that was cut at a tag passes if it still satisfies its schema. A `format`, and a pattern that `re` cannot read, are left to the grammar.
+**What it does not do.** It cannot give back what the parser lost, so a string that was cut at a tag needs [another check](an-argument-that-was-cut.md). A `format`, and a pattern that `re` cannot read, are left to the grammar.

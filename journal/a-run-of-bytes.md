@@ -14,6 +14,7 @@
 | `C3 A9 F0`, ` b` | `éb` | `é�� b` | `��� b` | `é� b` |
 
 **The fix.** A vLLM tells the gateway its byte tokens. From an invalid byte to the end of its run, each is written as U+FFFD. Text that ends so was already held back, so no client resumes within it.
+A run through a gateway also showed that the earlier test of a tokenizer's habits missed Llama 2's own, since it took the byte token `<0x61>` for `a`. It now uses no letter.
 
 **Where vLLM has no one text.** In the second row a valid character has been sent before its run is spoiled. The server then logs an error and restarts its decoder, which loses the stray byte and the next word's space.
 Baton does not copy that: it keeps what was sent, and marks each byte from the stray one on. Likewise a `stop` string that the model wrote ends the answer, even within such a run.

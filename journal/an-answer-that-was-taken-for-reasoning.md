@@ -14,6 +14,4 @@ A first fix left those unparsed too, which would have made content of the reason
 
 **The cost.** That error comes only once the answer has been made. It also meets an answer whose grammar allows it to be nothing but reasoning or spaces.
 
-## What is left
-
-An answer that is still parsed loses a `</think>` that its grammar spells. The parser works on text, and only the engine knows at which token the grammar began. No fix was tried. It is [a known issue](../docs/known-issues.md#grammars).
+**What was left.** An answer that is still parsed lost [a `</think>` that its grammar spelled](a-tag-that-a-grammar-spelled.md).

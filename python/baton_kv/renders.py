@@ -1,8 +1,9 @@
 """A render for a gateway. No grammar gets to vLLM's own code, or to a decode, without a trial.
 
-Nor does a strict tool's call get from a derender to a client.
+Nor does a call, or a grammar's text, get from a derender to a client without a check.
 """
 
+import asyncio
 import json
 from collections.abc import Iterator
 from typing import Any
@@ -12,6 +13,7 @@ from starlette.requests import Request
 from starlette.responses import JSONResponse, Response
 from starlette.types import ASGIApp, Message, Receive, Scope
 
+from .answers import Answer
 from .grammars import names_a_special_token, special_ids
 from .trials import Grammar, Trials, Unfit, Untried
 
@@ -78,23 +80,43 @@ async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -
 async def derender(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -> Response:
     body = await Request(scope, receive).body()
     answer = await call(app, scope, body, receive)
-    # An answer that was cut off may end anywhere.
-    if answer.status_code != 200 or _query(scope, "finish") != "stop":
+    if answer.status_code != 200 or not any(it in body for it in FIELDS):
         return answer
-    [choice] = json.loads(bytes(answer.body))["choices"]
-    made = [it["function"] for it in choice["message"].get("tool_calls") or []]
-    parser = scope["app"].state.online_renderer.parser
-    schemas = _strict_schemas(json.loads(body)["chat_request"], parser) if made else {}
+    asked, parsed = json.loads(body), json.loads(bytes(answer.body))
+    [choice], field = parsed["choices"], None
     try:
+        await _check_parse(trials, scope, body, choice["message"])
+        made = [it["function"] for it in choice["message"].get("tool_calls") or []]
+        parser, field = scope["app"].state.online_renderer.parser, "tools"
+        # An answer that was cut off may end anywhere.
+        is_checked = made and _query(scope, "finish") == "stop"
+        schemas = _strict_schemas(asked["chat_request"], parser) if is_checked else {}
         if calls := [it for it in made if it["name"] in schemas]:
             trial = "calls", json.dumps([{it["name"]: schemas[it["name"]] for it in calls}, calls])
             await trials.run(_query(scope, "tenant"), trial, CALLS_WAIT_SECONDS)
     except Unfit as error:
-        why = f"The answer did not pass the check against `tools`: {error}."
-        return JSONResponse({"error": {"message": why, "param": "tools"}}, 400)
+        what = "did not pass the check against `tools`" if field else "could not be parsed whole"
+        why = f"The answer {what}: {error}."
+        return JSONResponse({"error": {"message": why, "param": field}}, 400)
     except Untried:
-        return JSONResponse({"error": {"message": "The calls could not be checked."}}, 429)
-    return answer
+        return JSONResponse({"error": {"message": "The answer could not be checked."}}, 429)
+    return Response(json.dumps(parsed), media_type="application/json")
+
+
+async def _check_parse(trials: Trials, scope: Scope, body: bytes, message: dict[str, Any]) -> None:
+    """It may correct `message`."""
+    renderer, is_whole = scope["app"].state.online_renderer, _query(scope, "finish") == "stop"
+
+    def check() -> dict[str, Any] | None:
+        return Answer(renderer, scope["vocabulary"], json.loads(body), message, is_whole).check()
+
+    try:
+        outputs = await asyncio.to_thread(check) if renderer.parser else None
+    except ValueError as error:
+        raise Unfit(error) from None
+    if outputs:
+        trial = "content", json.dumps([_grammar(outputs), message["content"]])
+        await trials.run(_query(scope, "tenant"), trial, CALLS_WAIT_SECONDS)
 
 
 def _strict_schemas(request: dict[str, Any], parser: type | None) -> dict[str, Any]:

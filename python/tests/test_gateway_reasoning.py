@@ -132,3 +132,9 @@ def test_an_answer_that_is_taken_for_reasoning_is_an_error(fleet: Fleet, fields:
     with pytest.raises(AssertionError, match="Leave out `include_reasoning`"):
         choice(url, "chat/completions", body)
     assert choice(url, "chat/completions", body | UNTHINKING)["message"]["content"] == "yes"
+
+
+def test_a_parsed_answer_keeps_a_tag_that_its_grammar_spells(fleet: Fleet) -> None:
+    body = QUESTION | {"structured_outputs": {"choice": ["a</think>b"]}, "logit_bias": {"4": 100}}
+    answer = choice(fleet.gateways[0].api, "chat/completions", body | {"max_tokens": 40})
+    assert answer["message"]["content"] == "a</think>b"

@@ -171,6 +171,8 @@ def texts_from_vllm(*answer: int) -> set[str]:
     llama.decoder = decoders.Sequence([*steps, decoders.Strip(" ", 1)])
     tokenizer: Any = TokenizersBackend(tokenizer_object=llama, bos_token="<s>")
     assert _byte_tokens(tokenizer) == list(range(256))
+    vocabulary = [bytes([it]) for it in range(256)] + [b"a", b" b"]
+    assert all(_spelling(tokenizer, vocabulary).values()), "a byte token comes before `a`"
     request = mock.Mock(prompt_token_ids=[A], sampling_params=vllm.SamplingParams())
     server: Any = IncrementalDetokenizer.from_new_request(tokenizer, request)
     server.update(list(answer), False)
@@ -208,7 +210,9 @@ def objection(
     state.online_renderer.parser = SimpleNamespace(**parser)
     scope = {"type": "http", "path": "/derender", "query_string": f"finish={finish}".encode()}
     serve = serve_gateway(app, trier.trials, scope | {"app": SimpleNamespace(state=state)}, receive)
-    answer = trier.loop.run_until_complete(serve)
+    # There are no tokens to set the call beside.
+    with mock.patch("baton_kv.renders._check_parse"):
+        answer = trier.loop.run_until_complete(serve)
     return "" if answer.status_code == 200 else json.loads(bytes(answer.body))["error"]["message"]
 
 

@@ -1,0 +1,127 @@
+"""Accounts for the text of calls that are written with tags, as in XML.
+
+A value has no escapes there, so its parser ends it at any tag that it quotes, and drops the rest.
+"""
+
+import re
+from typing import NamedTuple
+
+CUT = "an argument of the model's call quotes one of its format's tags, or lacks one"
+
+
+class Format(NamedTuple):
+    """A pattern for each tag."""
+
+    call: str
+    argument: str
+    argument_end: str
+    call_end: str
+
+
+def _elements(prefix: str) -> Format:
+    call, argument = f"{prefix}invoke", f"{prefix}parameter"
+    call_end = f"</{call}>|</[^<>]*calls?>"
+    return Format(f"<{call}", rf"<\s*{argument}\s[^<>]*>", f"</{argument}>", call_end)
+
+
+def _keyed(prefix: str = "", suffix: str = "") -> Format:
+    names = "tool_call", "arg_key", "arg_type", "arg_value"
+    call, key, kind, value = (f"{prefix}{it}{suffix}>" for it in names)
+    argument = rf"<{key}[^<]*</{key}\s*(?:<{kind}[^<]*</{kind}\s*)?<{value}"
+    return Format(f"<{call}", argument, f"</{value}", f"</{call}")
+
+
+def _quoted(quote: str) -> Format:
+    """Gemma's objects are nested, and a string in a list has no name."""
+    return Format("call:|[{}]", f"(?:(?<=[{{,>])[^{{}},:<>]*:)?{quote}", quote, r"[,:\]}]")
+
+
+# By the modules of vLLM's tool parsers.
+FORMATS = {
+    "qwen3_engine mimo seed_oss_engine step3p5": Format(
+        "<function=", r"<\s*parameter\s*=[^<>]*>", "</parameter>", r"</function>|</\S*?tool_call>"
+    ),
+    "minimax_m2 dots": _elements(""),
+    "deepseekv32_engine deepseekv4_engine deepseekv41_engine": _elements("｜DSML｜ ?"),
+    "step3": _elements("steptml:"),
+    "muse_glimmer": _elements("atem:"),
+    "glm47_moe ling3 poolside_v1": _keyed(),
+    "hy_v3 hy_v4": _keyed(suffix=r"(?::[^\s<>]+)?"),
+    "k2_horizon": _keyed(prefix=r"ifm\|"),
+    "minicpm5xml": Format(
+        "<function", r"<param\s*name[^<>]*>(?:<!\[CDATA\[)?", "</param>", "</function>|</arguments>"
+    ),
+    "kimi_k3": Format(
+        r"<\|open\|>call",
+        r"<\|open\|>argument\s[^<]*<\|sep\|>",
+        r"<\|close\|>argument<\|sep\|>",
+        r"<\|close\|>call",
+    ),
+    "gemma4_engine": _quoted(r'<\|"\|>'),
+    "functiongemma": _quoted("<escape>"),
+}
+# MiniMax M3's elements are nested, and each of its tags begins so.
+NAMESPACE = "]<]minimax[>["
+
+
+def check(
+    parser: type | None, template: str, text: str, arguments: list[str], is_whole: bool
+) -> None:
+    """Raises ValueError unless `arguments` hold all that the calls in `text` have between tags.
+
+    `template` is the tokenizer's `response_template`, which gives the `hf` parser its format.
+    """
+    kinds = getattr(parser, "__mro__", ())
+    modules = {it.__module__.split(".")[-1].removesuffix("_tool_parser") for it in kinds}
+    if "minimax_m3" in modules:
+        _check_nested(text, is_whole)
+    for names, format in FORMATS.items():
+        is_in_template = "response_template" in modules and re.search(format.argument_end, template)
+        if is_in_template or modules.intersection(names.split()):
+            values = _values(format, text, is_whole)
+            # A value may be trimmed or given a type. But every tag has one of these.
+            if is_whole and "".join(values).count("<") > "".join(arguments).count("<"):
+                raise ValueError(CUT)
+
+
+def _values(format: Format, text: str, is_whole: bool) -> list[str]:
+    """Each must be closed, and followed by the next or by its call's end."""
+    call, argument, end, call_end = format
+    tags = re.compile(f"({argument})|({end})|{call}")
+    value_end, sequel = re.compile(end), re.compile(rf"\s*(?:{argument}|{call_end}|\Z)")
+    if not is_whole:
+        text = text[: max((it.end() for it in value_end.finditer(text)), default=0)]
+    at = first.start() if (first := re.search(call, text)) else len(text)
+    values: list[str] = []
+    named: dict[str, str] = {}
+    while tag := tags.search(text, at):
+        at = tag.end()
+        if not (tag[1] or tag[2]):
+            named.clear()
+            continue
+        closed = value_end.search(text, at)
+        if tag[1] and not (closed or is_whole):
+            break
+        if tag[2] or not closed or not sequel.match(text, closed.end()):
+            raise ValueError(CUT)
+        values.append(value := text[at : closed.start()])
+        # Of two with one name, a parser keeps one.
+        if not value_end.match(tag[1]) and named.setdefault(tag[1], value) != value:
+            raise ValueError(CUT)
+        at = closed.end()
+    return values
+
+
+def _check_nested(text: str, is_whole: bool) -> None:
+    parts, unclosed = text.split(NAMESPACE)[1:], [""]
+    for part in parts if is_whole else parts[:-1]:
+        tag = re.match(r"<(/?)(invoke(?= )|[^<>]+(?=>))[^<>]*>", part)
+        if not tag or (tag[1] and unclosed.pop() != tag[2]):
+            raise ValueError(CUT)
+        if not tag[1] and tag[2] in ("tool_call", "invoke") and "invoke" in unclosed:
+            raise ValueError(CUT)
+        unclosed += [] if tag[1] else [tag[2]]
+        if unclosed[-1] == "invoke" and part[tag.end() :].strip():
+            raise ValueError(CUT)
+    if is_whole and unclosed[-1] not in ("", "tool_call", "invoke"):
+        raise ValueError(CUT)
