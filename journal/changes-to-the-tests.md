@@ -597,3 +597,10 @@ Another independent check read the two changes to old tests that came of that, a
 | Test | Change | Why |
 |---|---|---|
 | The simulator's judge | A resume may get `busy` within a second of another body's request for its ID. It may no longer get `conflict` before any fault, if every other body was refused so too | The judge took any other body as cause for a resume's `conflict`, and so passed [that bug](a-race-that-both-lost.md). A retry may be refused as `busy`, which is now the answer there. Seeds 8812004792 and 8812005844 reach it |
+
+### An argument that was cut
+
+| Test | Change | An independent check's verdict |
+|---|---|---|
+| `test_an_argument_that_was_cut_at_a_tag_does_not_pass_its_check`, an expected failure | [Replaced](an-argument-that-was-cut.md) under the same name. It gave `calls.check` only the parsed call, in which no fix could see the loss. It now gives the same text, schema and parser to a derender, strict and not, and still demands the whole value or an error | Not yet checked |
+| `objection` in `test_renders.py` | Its calls have no tokens, so it skips the new check of those. Its assertions are the same | Not yet checked |
