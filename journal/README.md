@@ -291,6 +291,8 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Reset as the port closed](reset-as-the-port-closed.md)
 - [A dial that outlasted its cut](a-dial-that-outlasted-its-cut.md)
 - [A turn that found nobody in](a-turn-that-found-nobody-in.md)
+- [An ID that refusals kept alive](an-id-that-refusals-kept-alive.md)
+- [A holder that outlived its log](a-holder-that-outlived-its-log.md)
 - [Restarted before the proxy knew](restarted-before-the-proxy-knew.md)
 - [A stall that was over](a-stall-that-was-over.md)
 - [A stall at a few workers](a-stall-at-a-few-workers.md)

@@ -87,6 +87,15 @@ impl RetryCache {
         self.logs.get_mut(key).map(|it| &mut it.renewer)
     }
 
+    /// Another gateway's request may give the ID a new minute. An empty log must last as long, since
+    /// nothing else proves that this gateway made no token.
+    pub(crate) fn prolong_if_empty(&mut self, now: Duration, key: RequestKey) {
+        let is_empty = |log: &Log| log.tokens.is_empty() && log.finish.is_none();
+        if self.logs.get(key).is_some_and(|it| is_empty(&it.log)) {
+            self.logs.extend(now + MEMORY, key);
+        }
+    }
+
     /// Lets `change` alter the lineage, which it is given with the rest of what remains.
     pub(crate) fn amend<T>(
         &mut self,

@@ -89,6 +89,16 @@ impl Fleet {
         self.hang_up_after(client, 10)
     }
 
+    /// It is admitted, and its client leaves before the first token.
+    fn no_tokens(&mut self, gateway: Name, chat: &Chat) {
+        self.vllm("p0").is_hung = true;
+        let client = self.ask(gateway, chat);
+        self.run(SECOND / 5);
+        assert_eq!(self.vllm("p0").requests(), 1, "it was not admitted");
+        assert!(self.hang_up_after(client, 0).tokens.is_empty());
+        self.vllm("p0").is_hung = false;
+    }
+
     /// The answer begins on one decode, and ends on the other, whose name is returned. Both keep their logs.
     fn across_decodes(&mut self) -> (Client, Vec<TokenId>, Name) {
         let client = self.ask("g0", &chat());
@@ -376,6 +386,82 @@ fn a_gateway_that_has_restarted_does_not_sample_its_ids_again() {
     fleet.restart_decodes();
     for gateway in ["g0", "g1", "g0"] {
         fleet.whole(gateway, &chat()).assert_failed_with(MISSING);
+    }
+}
+
+#[test]
+fn tries_that_had_no_token_do_not_stand_in_the_way_of_a_later_one() {
+    for names in [&NODES[..], &["g0", "g1", "g2", "g3", "g4", "p0", "d0"]] {
+        for (last, pause_s) in [("g0", 20), ("g1", 20), ("g2", 20), ("g2", 60)] {
+            let mut fleet = Fleet::new(names);
+            for gateway in ["g0", "g1", "g1"] {
+                fleet.run(45 * SECOND);
+                fleet.no_tokens(gateway, &chat());
+            }
+            fleet.run(pause_s * SECOND + SECOND * 9 / 10);
+            fleet.whole(last, &chat()).answer();
+        }
+    }
+}
+
+#[test]
+fn nor_do_they_speak_for_a_gateway_that_had_tokens() {
+    let mut fleet = Fleet::new(&NODES);
+    fleet.no_tokens("g0", &chat());
+    fleet.run(45 * SECOND);
+    fleet.whole("g1", &chat()).answer();
+    fleet.start("g1");
+    fleet.restart_decodes();
+    fleet.run(30 * SECOND);
+    for gateway in ["g0", "g1", "g2", "g0"] {
+        fleet.whole(gateway, &chat()).assert_failed_with(MISSING);
+    }
+}
+
+#[test]
+fn retries_that_are_refused_do_not_keep_an_id_known() {
+    for last in [chat(), chat_of("id", TokenId(10))] {
+        let mut fleet = Fleet::new(&NODES);
+        ["g0", "g1"].into_iter().for_each(|gateway| fleet.no_tokens(gateway, &chat()));
+        let ended_at = fleet.now;
+        fleet.start("g0");
+        while fleet.now < ended_at + 58 * SECOND {
+            fleet.run(SECOND);
+            fleet.whole("g1", &chat()).assert_failed_with(MISSING);
+        }
+        fleet.run(4 * SECOND);
+        fleet.whole("g1", &last).answer();
+    }
+}
+
+/// Most tries end before their first token, and they span minutes. A client goes on only while the
+/// ID must still be known.
+#[test]
+fn however_slowly_clients_retry_an_id_has_one_answer() {
+    for seed in seeds().step_by(4) {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let fleets = [&NODES[..], &PAIR, &["g0", "g1", "g2", "g3", "p0", "d0"]];
+        let names = fleets[random.random_range(0..fleets.len())];
+        let (mut fleet, gateways) =
+            (Fleet::new(names), names.iter().filter(|it| it.starts_with('g')));
+        fleet.lag_seed = Some(seed);
+        let mut known_until = Duration::MAX;
+        while fleet.now < known_until && fleet.clients.len() < 8 {
+            let gateway = *gateways.clone().choose(&mut random).unwrap();
+            let (asked_at, client) = (fleet.now, fleet.ask(gateway, &chat()));
+            fleet.vllm("p0").is_hung = random.random_ratio(2, 3);
+            fleet.run(STEP * random.random_range(10..60));
+            if !fleet.hang_up_after(client, 0).tokens.is_empty() {
+                known_until = asked_at + 59 * SECOND;
+            }
+            fleet.vllm("p0").is_hung = false;
+            fleet.run(SECOND);
+            if random.random_ratio(1, 3) {
+                fleet.start(names.iter().choose(&mut random).unwrap());
+            }
+            fleet.run(SECOND * random.random_range(5..50));
+        }
+        fleet.expect_one_answer(seed);
     }
 }
 

@@ -842,4 +842,17 @@ mod known_issues {
         fleet.run(SECOND);
         assert_eq!(fleet.rest("g1", &start).ending, Some(Ok(())), "a resume was refused");
     }
+
+    #[test]
+    #[should_panic(expected = "a retry was refused")]
+    fn an_id_that_had_no_token_is_served_after_its_gateway_has_drained() {
+        let mut fleet = Fleet::new(&NODES);
+        fleet.no_tokens("g0", &chat());
+        fleet.gateways.get_mut("g0").unwrap().drain();
+        fleet.run(5 * SECOND);
+        assert!(fleet.gateways["g0"].has_left());
+        fleet.start("g0");
+        fleet.run(5 * SECOND);
+        assert_eq!(fleet.whole("g1", &chat()).ending, Some(Ok(())), "a retry was refused");
+    }
 }
