@@ -312,3 +312,5 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A run of bytes that was spoiled](a-run-of-bytes.md)
 - [An argument that was cut](an-argument-that-was-cut.md)
 - [A tag that a grammar spelled](a-tag-that-a-grammar-spelled.md)
+- [An error that came too soon](an-error-that-came-too-soon.md)
+- [Blamed for its partner](blamed-for-its-partner.md)

@@ -10,4 +10,4 @@
 
 **The test.** `status_names_one_stalled_worker_among_three`.
 
-**The cost.** A gateway cannot tell which end broke a transfer, so where none gets through, both stages are named. It takes traffic to show a stall.
+**The cost.** A gateway cannot always tell [which end broke a transfer](blamed-for-its-partner.md). It takes traffic to show a stall.

@@ -31,7 +31,7 @@ pub(super) async fn serve(
             connection.socket.reset_on_close(true);
         }
         let call = api.route(&head);
-        let delay = connection.count_request(call.tenant);
+        let (delay, has_key) = (connection.count_request(call.tenant), call.tenant.is_some());
         Box::pin(async move {
             let respond = async {
                 pause(delay).await;
@@ -44,7 +44,12 @@ pub(super) async fn serve(
                 error = connection.socket.hung_up() => Err(error),
             };
             if !body.is_end_stream() {
-                tokio::spawn(body::discard(body));
+                let status = response.as_ref().map(|it| it.status().as_u16());
+                if has_key && matches!(status, Ok(499 | 503)) {
+                    tokio::spawn(body::discard_patiently(body));
+                } else {
+                    tokio::spawn(body::discard(body));
+                }
             }
             if let Ok(response) = &mut response
                 && connection.is_gateway_leaving()
