@@ -314,3 +314,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A tag that a grammar spelled](a-tag-that-a-grammar-spelled.md)
 - [An error that came too soon](an-error-that-came-too-soon.md)
 - [Blamed for its partner](blamed-for-its-partner.md)
+- [A write without its 200](a-write-without-its-200.md)
