@@ -315,3 +315,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [An error that came too soon](an-error-that-came-too-soon.md)
 - [Blamed for its partner](blamed-for-its-partner.md)
 - [A write without its 200](a-write-without-its-200.md)
+- [A probe that waited for the disk](a-probe-that-waited-for-the-disk.md)

@@ -6,7 +6,7 @@
 
 **The cause.** `retire` looked for the gateway first, and then waited up to 10 s.
 
-**The fix.** If the lock takes over a second, nothing is written, and `retire` looks again, up to three times in all. To look while holding the lock would take seconds, so a few retirements at once would time each other out.
+**The fix.** If the lock [or the file system](a-probe-that-waited-for-the-disk.md) takes over a second, nothing is written, and `retire` looks again, up to three times in all. To look while holding the lock would take seconds, so a few retirements at once would time each other out.
 
 **The test.** `cargo test --test end_to_end came_back_while`. `writers_at_once_lose_none…` now tries again when told to, as `retire` does.
 

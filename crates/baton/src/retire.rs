@@ -53,7 +53,9 @@ pub async fn run(Args { name, etcd, members, secret_file, force, .. }: Args) -> 
             return Ok(());
         }
     }
-    bail!("other processes keep locking the folder of --members: see `lslocks`, and try again")
+    bail!(
+        "--members keeps taking too long to rewrite: see `lslocks` and its file system, and try again"
+    )
 }
 
 /// The last life of that name, if there is no sign that it still runs.

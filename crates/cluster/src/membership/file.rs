@@ -16,7 +16,7 @@ use super::{FIRST_LIST_INTERVAL, disk};
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 const LOCK_WAIT_MAX: Duration = Duration::from_secs(10);
-/// After a longer wait for the lock, what the writer had found out before it is too old.
+/// After a longer wait for the lock or the file system, what the writer had found out before it is too old.
 const STALE_AFTER: Duration = Duration::from_secs(1);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -43,16 +43,13 @@ pub(super) fn read(path: &Path) -> io::Result<Vec<Member>> {
 }
 
 /// Puts `member` in place of its name's entry. Readers see the old file or the new one.
-/// False, and nothing is written, if the lock came only after [`STALE_AFTER`].
+/// False, and nothing is written, if it was ready to write only after [`STALE_AFTER`].
 pub(super) fn replace(path: &Path, member: &Member) -> io::Result<bool> {
+    let began = Instant::now();
     let path = fs::canonicalize(path)?;
     // The folder's, since the file is replaced. Or two writers could each drop the other's entry.
     let folder = File::open(path.parent().expect("a file is in a folder"))?;
-    let began = Instant::now();
     lock(&folder)?;
-    if began.elapsed() > STALE_AFTER {
-        return Ok(false);
-    }
     let mut entries: Vec<Value> = serde_json::from_slice(&fs::read(&path)?)?;
     entries.retain(|entry| entry["name"] != *member.name);
     entries.push(json!(member));
@@ -63,6 +60,10 @@ pub(super) fn replace(path: &Path, member: &Member) -> io::Result<bool> {
     writeln!(file, "{}", serde_json::to_string_pretty(&entries)?)?;
     fchown(&file, Some(old.uid()), Some(old.gid())).inspect_err(|_| _ = fs::remove_file(&draft))?;
     file.set_permissions(old.permissions())?;
+    drop(file);
+    if began.elapsed() > STALE_AFTER {
+        return fs::remove_file(draft).map(|()| false);
+    }
     fs::rename(draft, path).map(|()| true)
 }
 
@@ -127,6 +128,22 @@ mod tests {
             }
         });
         assert_eq!(read(path).unwrap().len(), 100);
+    }
+
+    #[test]
+    fn nothing_is_written_after_a_wait_for_the_file_system() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = &folder.path().join("members");
+        assert!(std::process::Command::new("mkfifo").arg(path).status().unwrap().success());
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                let mut pipe = File::options().write(true).open(path).unwrap();
+                thread::sleep(STALE_AFTER * 3 / 2);
+                pipe.write_all(b"[]").unwrap();
+            });
+            assert!(!replace(path, &retired("g")).unwrap());
+        });
+        assert!(!path.is_file() && fs::read_dir(&folder).unwrap().count() == 1);
     }
 
     #[test]
