@@ -316,3 +316,5 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Blamed for its partner](blamed-for-its-partner.md)
 - [A write without its 200](a-write-without-its-200.md)
 - [A probe that waited for the disk](a-probe-that-waited-for-the-disk.md)
+- [Last lines that were lost](last-lines-that-were-lost.md)
+- [Progress that nobody read](progress-that-nobody-read.md)

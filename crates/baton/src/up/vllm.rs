@@ -88,10 +88,10 @@ pub(super) async fn measure(roster: &Roster, workers: usize) -> Result<TtftObjec
         }
         if said_at.is_none_or(|at| at.elapsed() >= PROGRESS_INTERVAL) {
             let (ready, seconds) = (ready.len(), began.elapsed().as_secs());
-            _ = writeln!(
-                io::stderr(),
-                "vLLM is loading the model: {ready} of {workers} ready after {seconds} s"
+            let line = format!(
+                "vLLM is loading the model: {ready} of {workers} ready after {seconds} s\n"
             );
+            _ = crate::stderr::writer().write_all(line.as_bytes());
             said_at = Some(Instant::now());
         }
         sleep(POLL).await;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::symlink;
@@ -215,6 +215,48 @@ fn a_node_that_fails_exits_though_nobody_reads_why() {
     let (output, _unread) = full_output();
     let mut node = baton("gateway --listen 127.0.0.1:0").stderr(output).spawn().unwrap();
     assert_eq!(wait_for("it to exit", || node.try_wait().unwrap()).code(), Some(1));
+}
+
+#[test]
+fn a_wrong_flag_ends_a_node_though_nobody_reads_why() {
+    let (output, _unread) = full_output();
+    let mut node = baton("gateway --no-such-flag").stderr(output).spawn().unwrap();
+    assert_eq!(wait_for("it to exit", || node.try_wait().unwrap()).code(), Some(2));
+}
+
+#[test]
+fn up_can_be_stopped_while_vllm_loads_though_nobody_reads_its_progress() {
+    let (folder, (output, _unread)) = (tempfile::tempdir().unwrap(), full_output());
+    // A worker runs `vllm serve MODEL …`, which makes `serve` the script.
+    symlink("/bin/sh", folder.path().join("vllm")).unwrap();
+    fs::write(folder.path().join("serve"), "/bin/sleep 1; : > loading; exec /bin/sleep 600")
+        .unwrap();
+    let mut up =
+        baton("up --supervised --port 0 --engine vllm --model m --decode 1 --state-dir state");
+    let up = up.current_dir(&folder).env("PATH", folder.path());
+    let mut up = up.stderr(output).spawn().unwrap();
+    wait_until("vLLM to start", || folder.path().join("loading").exists());
+    signal(up.id(), Signal::TERM).unwrap();
+    wait_for("`up` to exit", || up.try_wait().unwrap());
+}
+
+#[test]
+fn an_exit_waits_for_the_last_lines_of_the_log() {
+    let (directory, (output, mut slow)) = (tempfile::tempdir().unwrap(), full_output());
+    let mut up = baton("up --supervised --port 0 --decode 1 --profile instant --state-dir")
+        .arg(directory.path())
+        .stdout(Stdio::null())
+        .stderr(output)
+        .spawn()
+        .unwrap();
+    crash(&wait_for("the fleet", || Fleet::attach(directory.path()).ok()), "gateway-0");
+    let (began, mut log) = (Instant::now(), String::new());
+    signal(up.id(), Signal::TERM).unwrap();
+    sleep(Duration::from_millis(500));
+    slow.read_to_string(&mut log).unwrap();
+    up.wait().unwrap();
+    // On a busy machine, this reader may have been too slow.
+    assert!(log.contains("gateway-0") || began.elapsed() > Duration::from_secs(2));
 }
 
 #[test]
