@@ -318,3 +318,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A probe that waited for the disk](a-probe-that-waited-for-the-disk.md)
 - [Last lines that were lost](last-lines-that-were-lost.md)
 - [Progress that nobody read](progress-that-nobody-read.md)
+- [No notice for cancels](no-notice-for-cancels.md)

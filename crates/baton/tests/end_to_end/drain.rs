@@ -1,5 +1,7 @@
 //! SIGTERM to a gateway. Workers drain under load, in `fleet_under_load`.
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -75,6 +77,25 @@ fn a_draining_gateway_takes_cancels_for_as_long_as_an_answer_is_unread() {
     }
     chat.assert_cut_short(&unread.answer(), "cancelled");
     gateway.wait_for_exit();
+}
+
+#[test]
+fn a_gateway_tells_its_proxy_to_send_no_more_cancels_before_it_refuses_any() {
+    let gives_notice = |_| {
+        let (_etcd, _workers, gateway) = fleet_with_gateway("instant", "1h");
+        let address = gateway.api().address;
+        let succeeds = |line: &str| {
+            let (mut stream, mut status) = (TcpStream::connect(address).ok()?, [0; 12]);
+            stream.write_all(format!("{line} HTTP/1.1\r\nHost: baton\r\n\r\n").as_bytes()).ok()?;
+            stream.read_exact(&mut status).ok()?;
+            Some(status.ends_with(b"200"))
+        };
+        gateway.drain();
+        wait_until("ill health", || succeeds("GET /health/cancels") != Some(true));
+        succeeds("POST /v1/requests/id/cancel") == Some(true)
+    };
+    // On a busy machine, a look can miss so short a time.
+    assert!((0..20).any(gives_notice));
 }
 
 #[test]

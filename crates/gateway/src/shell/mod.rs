@@ -35,6 +35,7 @@ pub struct GatewayShell {
     has_been_ready: bool,
     joining_checked_at: Duration,
     is_leaving: bool,
+    is_about_to_stop: bool,
     secret: Secret,
     runtime: Handle,
     links: FxHashMap<LinkId, Link>,
@@ -67,6 +68,7 @@ pub fn start(
         has_been_ready: false,
         joining_checked_at: Duration::ZERO,
         is_leaving: false,
+        is_about_to_stop: false,
         secret,
         runtime: Handle::current(),
         links: FxHashMap::default(),
@@ -92,6 +94,11 @@ impl GatewayShell {
         self.is_leaving = true;
     }
 
+    /// It still takes those that come, until it has left.
+    pub fn fail_health_for_cancels(&mut self) {
+        self.is_about_to_stop = true;
+    }
+
     /// Adds the metrics of whatever serves the clients.
     pub fn report_also(&mut self, metrics: impl Fn(&mut Metrics) + Send + 'static) {
         self.other_metrics = Box::new(metrics);
@@ -100,7 +107,7 @@ impl GatewayShell {
     /// Whether a cancel could end anything from here. That needs no workers, and outlasts `/health`.
     fn takes_cancels(&self) -> bool {
         let is_in_fleet = self.has_been_ready || self.gateway.joining().is_none();
-        is_in_fleet && !self.is_name_in_doubt && !self.gateway.has_left()
+        is_in_fleet && !self.is_name_in_doubt && !self.is_about_to_stop && !self.gateway.has_left()
     }
 }
 
