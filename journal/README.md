@@ -319,3 +319,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Last lines that were lost](last-lines-that-were-lost.md)
 - [Progress that nobody read](progress-that-nobody-read.md)
 - [No notice for cancels](no-notice-for-cancels.md)
+- [A rival that was only young](a-rival-that-was-only-young.md)

@@ -14,10 +14,10 @@
 
 What a grant needs has not changed. A home's refusal is no vote, just as if it had been slow to answer.
 
-The winner's resume can reach the home that recorded the loser before the loser's close does. So while a home has only another body's claim, under a second old, a resume gets `busy` there and not `conflict`.
-
-**The tests.** `cargo test -p baton-registry -p baton-sim -- race_for_an_id may_be_losing`. With real processes, both bodies were refused in 33 of 450 races among 2, 3 and 5 gateways, and now in none.
+**The tests.** `cargo test -p baton-registry -p baton-sim race_for_an_id`. With real processes, both bodies were refused in 33 of 450 races among 2, 3 and 5 gateways, and now in none.
 
 **The cost.** One more kind of reply. A tie delays its winner by up to two ticks, or 40 ms. A `conflict` waits for a second home's answer, and takes up to 110 ms if only one home in reach knows of the running request.
 
 **What is left.** A claim that no home has let through in its 110 ms still gets `conflict`, since its rival may be running. So a gateway that is held up in a tie can cost both bodies the race. That is [the known issue](../docs/known-issues.md#reports-that-are-not-true) of a refused claim whose close is late.
+
+The winner's resume can also reach a gateway that still has the loser's claim, and get `conflict` there. [A fix for that was undone](a-rival-that-was-only-young.md).

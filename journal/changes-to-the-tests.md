@@ -592,11 +592,16 @@ The same check undid each of these fixes for a moment.
 | [The limit on the wait for a lock](a-lock-that-anyone-could-hold.md) | Its test called the new function, and so could not see whether `retire` did. It now rewrites the file as `retire` does, and failed |
 
 Another independent check read the two changes to old tests that came of that, and upheld both as stricter: `listing` (a21534b) now gives each shipped line to a gateway, with the same number of servers in each backend and no other change; and `a_lock_that_is_never_let_go…` (531643f) demands the same error of the same lock, but through `replace`, and within a limit where it had none.
+
 ### A resume beside a body that lost
 
 | Test | Change | Why |
 |---|---|---|
 | The simulator's judge | A resume may get `busy` within a second of another body's request for its ID. It may no longer get `conflict` before any fault, if every other body was refused so too | The judge took any other body as cause for a resume's `conflict`, and so passed [that bug](a-race-that-both-lost.md). A retry may be refused as `busy`, which is now the answer there. Seeds 8812004792 and 8812005844 reach it |
+
+An independent check **did not uphold** that change. It was stricter for `conflict`, but looser for `busy`: it excused a whole second beside any other body, even one that was being served, and so hid [a breach of R3](a-rival-that-was-only-young.md).
+The judge is again exactly as it was before. Its stricter rule for `conflict` went with the fix that it needed, and the two seeds, which stay, now guard nothing of this.
+`a_resume_is_told_to_try_again…`, which came with that fix, demanded the wrong `busy`. Two tests with its setup replace it: one demands `conflict` beside a claim that stays open, and an expected failure demands an answer beside one that is closed.
 
 ### An argument that was cut
 

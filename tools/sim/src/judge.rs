@@ -30,9 +30,6 @@ const FINISH_LIMIT: Duration = Duration::from_secs(600);
 /// Time enough for a stream to wait for room as a new request would, and to be prefilled again.
 const PAUSE_MAX: Duration = Duration::from_secs(2);
 
-/// For so long after another body has claimed its ID, a resume may be told to try again.
-const RACE: Duration = Duration::from_secs(1);
-
 /// How many readers a request may have before one is superseded.
 const READERS_MAX: usize = 8;
 
@@ -186,15 +183,10 @@ impl Scenario {
             return !matches!(connection.outcome, Outcome::Open | Outcome::Malformed);
         };
         let mut faults = self.faults_in(connection.sent..connection.ended);
-        let is_resume = connection.resumed_at > 0;
-        let mut others =
-            rivals.iter().flat_map(|it| &it.connections).filter(|it| it.sent <= connection.ended);
         match code {
             ErrorCode::Busy => {
                 connection.tokens == 0
-                    && (self.may_refuse(record, connection)
-                        || self.was_loaded(connection, all)
-                        || (is_resume && others.any(|it| connection.sent <= it.ended + RACE)))
+                    && (self.may_refuse(record, connection) || self.was_loaded(connection, all))
             }
             ErrorCode::Integrity => faults.any(|fault| fault.damages_pages(&self.setup)),
             ErrorCode::Unavailable if connection.tokens == 0 => {
@@ -210,13 +202,7 @@ impl Scenario {
                 cancels.any(|it| it.sent <= connection.ended)
             }
             ErrorCode::Conflict => {
-                // With no fault, a body that is itself refused keeps no resume out.
-                let may_be_kept_out = !is_resume
-                    || others.any(|it| it.outcome != connection.outcome)
-                    || self.faults_in(Duration::ZERO..connection.ended).next().is_some();
-                connection.tokens == 0
-                    && may_be_kept_out
-                    && rivals.iter().any(|it| it.due <= connection.ended)
+                connection.tokens == 0 && rivals.iter().any(|it| it.due <= connection.ended)
             }
             ErrorCode::Superseded => record.connections.len() > READERS_MAX,
             ErrorCode::TooLarge => {

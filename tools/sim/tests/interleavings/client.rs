@@ -36,22 +36,30 @@ fn a_gateway_that_never_saw_a_request_can_resume_it() {
     });
 }
 
-/// The other body came first at this home, and its close has yet to arrive.
-#[test]
-fn a_resume_is_told_to_try_again_while_a_body_that_raced_it_may_be_losing() {
+fn hear_from_peer(rig: &mut Rig, call: directory::Call) {
+    rig.gateway.handle_call(rig.now, CallerId(0), Call::Peer(peer::Call::Directory(call)));
+}
+
+/// A resume, and a home at which another body has just claimed its ID.
+fn resume_beside_a_rival() -> (Chat, Rig) {
     let mut first = Rig::new(FenceKind::default(), 2);
     let original = open_and_stream(&mut first, "id");
     let resume_after = first.answers[&original].cursor.map(|cursor| cursor.id());
     let mut rig = Rig::new(FenceKind::default(), 2).with_peer();
     let Chat { tenant, key, body, .. } = chat("id", 3);
     let claim = ClaimRecord { serial: 1, tenant, key, body: Some(body), is_granted: false };
-    let open = Call::Peer(peer::Call::Directory(directory::Call::Open(vec![claim])));
-    rig.gateway.handle_call(rig.now, CallerId(0), open);
-    // A claim that is still open a second later has been granted.
-    for (after_ms, code) in [(200, Code::Busy), (800, Code::Conflict)] {
+    hear_from_peer(&mut rig, directory::Call::Open(vec![claim]));
+    (Chat { resume_after, ..chat("id", 2) }, rig)
+}
+
+/// The ID has been used again after its minute. A home is not told of the grant.
+#[test]
+fn a_resume_gets_conflict_however_young_the_body_that_has_its_id() {
+    let (resume, mut rig) = resume_beside_a_rival();
+    for after_ms in [0, 200, 800] {
         rig.run_ms(after_ms);
-        let resumed = rig.open(Chat { resume_after, ..chat("id", 2) });
-        assert_eq!(rig.answers[&resumed].error(), Some(code));
+        let resumed = rig.open(resume.clone());
+        assert_eq!(rig.answers[&resumed].error(), Some(Code::Conflict));
     }
 }
 
@@ -158,4 +166,21 @@ fn so_does_the_end_of_a_drain_which_it_would_hold_up() {
         assert!(rig.gateway.has_left());
         assert_eq!(rig.answers[&client].error(), Some(Code::Unavailable));
     });
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "a body that was refused kept a resume out")]
+    fn a_resume_is_served_though_the_refusal_of_another_body_is_still_on_its_way() {
+        let (resume, mut rig) = resume_beside_a_rival();
+        let (key, resumed) = (resume.key, rig.open(resume));
+        rig.run_ms(5);
+        hear_from_peer(&mut rig, directory::Call::Close { key, is_kept: false });
+        rig.run_until(|rig| rig.answers[&resumed].ending.is_some());
+        let error = rig.answers[&resumed].error();
+        assert_ne!(error, Some(Code::Conflict), "a body that was refused kept a resume out");
+        rig.finish(&[resumed]);
+    }
 }
