@@ -320,3 +320,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Progress that nobody read](progress-that-nobody-read.md)
 - [No notice for cancels](no-notice-for-cancels.md)
 - [A rival that was only young](a-rival-that-was-only-young.md)
+- [An upload that held a twin's claim](an-upload-that-held-a-twins-claim.md)

@@ -9,7 +9,7 @@ use std::time::Duration;
 use baton_protocol::RequestKey;
 use rustc_hash::FxHashMap;
 
-use crate::{ClientId, WorkerHint};
+use crate::{ClientId, Early, WorkerHint};
 
 #[derive(Default)]
 pub(crate) struct Clients {
@@ -17,7 +17,8 @@ pub(crate) struct Clients {
     deadlines: BTreeSet<(Duration, ClientId)>,
     /// Some are of clients that have gone.
     reminders: BTreeSet<(Duration, ClientId)>,
-    by_key: BTreeSet<(RequestKey, ClientId)>,
+    /// With whether it is early, so that those with a body come first.
+    by_key: BTreeSet<(RequestKey, bool, ClientId)>,
 }
 
 struct Client {
@@ -27,16 +28,30 @@ struct Client {
     has_finished: bool,
     /// Where its event ids lead.
     worker: WorkerHint,
+    /// Its body is still being read or parsed.
+    early: Option<Early>,
 }
 
 impl Clients {
     pub(crate) fn add(&mut self, id: ClientId, key: RequestKey, deadline: Option<Duration>) {
-        self.connected.insert(
-            id,
-            Client { key, deadline, has_finished: false, worker: WorkerHint::default() },
-        );
-        self.by_key.insert((key, id));
-        self.deadlines.extend(deadline.map(|deadline| (deadline, id)));
+        let worker = WorkerHint::default();
+        self.insert(id, Client { key, deadline, has_finished: false, worker, early: None });
+    }
+
+    /// It reads from no request, so it counts as finished.
+    pub(crate) fn add_early(&mut self, id: ClientId, early: Early) {
+        let (key, worker, early) = (early.key, WorkerHint::default(), Some(early));
+        self.insert(id, Client { key, deadline: None, has_finished: true, worker, early });
+    }
+
+    fn insert(&mut self, id: ClientId, client: Client) {
+        self.by_key.insert((client.key, client.early.is_some(), id));
+        self.deadlines.extend(client.deadline.map(|deadline| (deadline, id)));
+        self.connected.insert(id, client);
+    }
+
+    pub(crate) fn early(&self, id: ClientId) -> Option<Early> {
+        self.connected.get(&id)?.early
     }
 
     pub(crate) fn finish(&mut self, id: ClientId) {
@@ -67,11 +82,11 @@ impl Clients {
 
     /// Returns its request, and whether it had been handed the whole answer.
     pub(crate) fn remove(&mut self, id: ClientId) -> Option<(RequestKey, bool)> {
-        let Client { key, deadline, has_finished, .. } = self.connected.remove(&id)?;
+        let Client { key, deadline, has_finished, early, .. } = self.connected.remove(&id)?;
         if let Some(deadline) = deadline {
             self.deadlines.remove(&(deadline, id));
         }
-        self.by_key.remove(&(key, id));
+        self.by_key.remove(&(key, early.is_some(), id));
         Some((key, has_finished))
     }
 
@@ -86,14 +101,16 @@ impl Clients {
     }
 
     pub(crate) fn finished(&self) -> impl Iterator<Item = ClientId> {
-        self.by_key.iter().map(|&(_, id)| id).filter(|id| self.connected[id].has_finished)
+        self.by_key.iter().map(|&(.., id)| id).filter(|id| self.connected[id].has_finished)
     }
 
     pub(crate) fn finished_with(&self, key: RequestKey) -> impl Iterator<Item = ClientId> {
         self.with(key).filter(|id| self.connected[id].has_finished)
     }
 
+    /// The early ones come last.
     pub(crate) fn with(&self, key: RequestKey) -> impl Iterator<Item = ClientId> {
-        self.by_key.range((key, ClientId(0))..=(key, ClientId(u64::MAX))).map(|&(_, id)| id)
+        let all = (key, false, ClientId(0))..=(key, true, ClientId(u64::MAX));
+        self.by_key.range(all).map(|&(.., id)| id)
     }
 }

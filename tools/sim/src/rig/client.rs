@@ -41,7 +41,7 @@ pub struct Answer {
 }
 
 impl Answer {
-    pub(crate) fn to(chat: Chat) -> Self {
+    pub fn to(chat: Chat) -> Self {
         Self { chat, words: Vec::new(), cursor: None, ending: None, is_unread: false }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_gateway::{Chat, ClientId, Code, Update};
+use baton_gateway::{Chat, ClientId, Code, Early, Update};
 use baton_protocol::directory::{self, ClaimRecord};
 use baton_protocol::{Call, CallerId, RequestKey, Role, Tenant, peer};
 use baton_sim::rig::{Answer, Lane, Rig, chat};
@@ -61,6 +61,44 @@ fn a_resume_gets_conflict_however_young_the_body_that_has_its_id() {
         let resumed = rig.open(resume.clone());
         assert_eq!(rig.answers[&resumed].error(), Some(Code::Conflict));
     }
+}
+
+/// Another client is still sending its body, with the same ID.
+fn begin_upload(rig: &mut Rig, name: &str) -> ClientId {
+    let (client, chat) = (ClientId(u64::MAX), chat(name, 2));
+    let Chat { tenant, key, has_new_id, maker, .. } = chat;
+    rig.answers.insert(client, Answer::to(chat));
+    rig.gateway.handle_early(rig.now, client, Early { tenant, key, has_new_id, maker });
+    client
+}
+
+#[test]
+fn an_upload_does_not_make_a_refused_twins_id_known() {
+    let mut rig = Rig::new(FenceKind::default(), 8);
+    begin_upload(&mut rig, "id");
+    rig.hold(Lane::To(Role::Decode));
+    let refused = rig.open(chat("id", 3));
+    rig.run_until(|rig| rig.answers[&refused].error().is_some());
+    rig.heal();
+    let uploaded = rig.open(chat("id", 2));
+    rig.finish(&[uploaded]);
+}
+
+#[test]
+fn an_upload_does_not_put_off_its_twins_minute_and_can_still_be_cancelled() {
+    let mut rig = Rig::new(FenceKind::default(), 8);
+    let (upload, twin) = (begin_upload(&mut rig, "id"), rig.open(chat("id", 2)));
+    rig.run_until(|rig| rig.answers[&twin].succeeded());
+    rig.run_ms(59_000);
+    let too_soon = rig.open(chat("id", 3));
+    assert_eq!(rig.answers[&too_soon].error(), Some(Code::Conflict));
+    rig.run_ms(3000);
+    let next = rig.open(chat("id", 3));
+    rig.finish(&[next]);
+
+    assert_eq!(rig.answers[&upload].error(), None);
+    rig.cancel(&chat("id", 2));
+    assert_eq!(rig.answers[&upload].error(), Some(Code::Cancelled));
 }
 
 #[test]
