@@ -8,7 +8,7 @@ use std::env;
 use std::ops::Range;
 use std::time::Duration;
 
-use baton_gateway::{Chat, Code, Error, Prompt};
+use baton_gateway::{Chat, ClientId, Code, Error, Prompt};
 use baton_protocol::{BodyDigest, LOG_LIFETIME, Recovery, RequestKey, Sampling, Tenant, TokenId};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
@@ -901,6 +901,62 @@ fn a_resume_waits_for_a_long_log_to_be_drawn_again() {
     let client = fleet.ask("g0", &chat);
     let start = fleet.hang_up_after(client, 800);
     fleet.rest("g0", &start).answer();
+}
+
+/// A client that has waited past its limit, with an excuse. Its token has just left the decode,
+/// which hears no more from the gateway, so the election stays open.
+fn with_a_late_token_held(is_resume: bool) -> (Fleet, ClientId) {
+    let mut fleet = Fleet::repeatable(&["g0", "p0", "d0"]);
+    let (client, drawn) = if is_resume {
+        let client = fleet.ask("g0", &with_state(Chat { max_tokens: 900, ..chat() }));
+        let start = fleet.hang_up_after(client, 800);
+        (fleet.resume("g0", &start), 790)
+    } else {
+        // Its two slices take far longer than their worker has measured, but within its patience.
+        fleet.objective.base = 4 * SECOND;
+        fleet.start("g0");
+        fleet.run(LOG_LIFETIME + SECOND);
+        fleet.vllm("p0").pass_time = 3 * SECOND;
+        let prompt = Prompt::new(chat().tenant, "", vec![HARMLESS; 7500]);
+        (fleet.ask("g0", &Chat { prompt, ..chat() }), 0)
+    };
+    let asked_at = fleet.now;
+    while fleet.vllm("d0").requests() == 0 {
+        assert_eq!(fleet.clients[&client].ending, None);
+        fleet.run(STEP);
+    }
+    fleet.run(drawn * STEP);
+    assert!(fleet.now - asked_at > 5 * SECOND);
+    fleet.stalled.insert(("g0", "d0"));
+    (fleet, client)
+}
+
+fn expect_a_late_token_to_outlast_its_election(is_resume: bool) {
+    let (mut fleet, client) = with_a_late_token_held(is_resume);
+    let tokens = fleet.clients[&client].tokens.len();
+    fleet.run(SECOND / 3);
+    assert_eq!(fleet.clients[&client].tokens.len(), tokens, "it was not held");
+    fleet.heal();
+    fleet.read_all(client).answer();
+}
+
+#[test]
+fn a_late_token_of_a_log_that_was_drawn_again_outlasts_its_election() {
+    expect_a_late_token_to_outlast_its_election(true);
+}
+
+#[test]
+fn a_late_token_of_a_long_prompt_outlasts_its_election() {
+    expect_a_late_token_to_outlast_its_election(false);
+}
+
+#[test]
+fn a_late_token_is_held_for_a_second_at_most() {
+    let (mut fleet, client) = with_a_late_token_held(true);
+    fleet.stalled.insert(("g0", "p0"));
+    fleet.run(SECOND + SECOND / 4);
+    let ending = fleet.clients[&client].ending.clone();
+    assert_eq!(ending.unwrap().unwrap_err().code, Code::Unavailable);
 }
 
 #[test]

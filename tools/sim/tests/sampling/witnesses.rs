@@ -1,6 +1,5 @@
 //! What a stream's witnesses cost it, while nodes come and go.
 
-use baton_gateway::ClientId;
 use baton_protocol::{
     AttemptId, Call, CallerId, Life, Motion, NodeId, RequestName, TermId, Witness, peer,
 };
