@@ -26,7 +26,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const WRITER_WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// As in Linux's `fcntl.h`. The `libc` crate lacks it.
-const F_SETSIG: libc::c_int = 10;
+pub(crate) const F_SETSIG: libc::c_int = 10;
 
 const BEING_WRITTEN: &str = "it is still open for writing: close it";
 const UNFINISHED: &str = "its last line has no end: finish it, or send SIGHUP";

@@ -396,6 +396,37 @@ fn a_vllm_that_will_not_stop_is_killed_though_every_process_was_signalled() {
     worker.wait_for_exit();
 }
 
+#[test]
+fn all_of_a_vllm_ends_when_its_keeper_is_killed() {
+    for is_worker_killed in [false, true] {
+        let folder = TempDir::new().unwrap();
+        symlink("/bin/sh", folder.path().join("vllm")).unwrap();
+        let script = "trap '' HUP INT TERM IO; /bin/sleep 300 & echo pids $PPID $$ $! end; wait";
+        fs::write(folder.path().join("serve"), script).unwrap();
+        let flags = format!("--listen 127.0.0.1:0 --vllm http://{}:8100", own_loopback());
+        let mut command = baton(&format!("decode --vllm-model model {flags}"));
+        let worker = Lone::run(command.current_dir(&folder).env("PATH", folder.path()));
+        let [keeper, vllm, engine] = wait_for("vLLM to start", || {
+            let log = worker.log();
+            let pids = log.split_once("pids ")?.1.split_once(" end")?.0.split(' ');
+            <[u32; 3]>::try_from(Vec::from_iter(pids.map(|pid| pid.parse().unwrap()))).ok()
+        });
+        // Its second thread starts once it has taken charge of vLLM.
+        let threads = || fs::read_dir(format!("/proc/{keeper}/task")).unwrap().count();
+        wait_until("the keeper to watch its worker", || threads() > 1);
+
+        if is_worker_killed {
+            // So that neither can act on the other's end.
+            signal(worker.pid, Signal::STOP).unwrap();
+        }
+        signal(keeper, Signal::KILL).unwrap();
+        if is_worker_killed {
+            signal(worker.pid, Signal::KILL).unwrap();
+        }
+        wait_until("all to end", || ![vllm, engine, worker.pid].into_iter().any(is_running));
+    }
+}
+
 /// Its table of files is the slow part: the kernel takes tens of milliseconds to grow it.
 #[test]
 fn a_gateway_has_its_threads_and_files_before_a_cancel_can_connect() {
