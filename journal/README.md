@@ -321,3 +321,5 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [No notice for cancels](no-notice-for-cancels.md)
 - [A rival that was only young](a-rival-that-was-only-young.md)
 - [An upload that held a twin's claim](an-upload-that-held-a-twins-claim.md)
+- [Refused as its token came](refused-as-its-token-came.md)
+- [A vLLM that outlived its keeper](a-vllm-that-outlived-its-keeper.md)

@@ -11,4 +11,4 @@ With a real vLLM, that happened while it was streaming, while a caller had sent 
 
 **The test.** `cargo test --test end_to_end a_vllm_that_will_not_stop`, with a script in vLLM's place.
 
-**The cost.** A signal to the keeper alone does nothing, so signal the worker. No process can outlast SIGKILL: send that to the worker alone, or to all of them.
+**The cost.** A signal to the keeper alone does nothing, so signal the worker. No process can outlast SIGKILL: what follows then is [a bug of its own](a-vllm-that-outlived-its-keeper.md).
