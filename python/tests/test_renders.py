@@ -35,6 +35,7 @@ from baton_kv.renders import render
 from baton_kv.routes import (
     Model,
     Routes,
+    Unservable,
     _byte_tokens,
     _check_texts,
     _model,
@@ -310,3 +311,24 @@ def test_a_renderer_reads_its_model_once_and_says_that_it_is_starting(trier: Tri
         sockets.socketpair.return_value = mock.Mock(recv=lambda _: loaded.wait()), mock.MagicMock()
         assert trier.loop.run_until_complete(probe_before_and_after()) == ([202] * 3, 200)
     assert read.call_count == 1
+
+
+@pytest.mark.parametrize("is_servable", [True, False])
+def test_a_renderer_with_no_worker_loads_before_it_serves(trier: Trier, is_servable: bool) -> None:
+    routes, app = Routes(inner := mock.AsyncMock()), mock.Mock()
+    app.state.vllm_config.kv_transfer_config = None
+    model = Model("model", "/baton/as/0", "{}", trier.tokenizer.decoded_vocab)
+    was_ready = []
+    inner.side_effect = lambda *_: was_ready.append(
+        bool(routes.trials and routes.trials.is_ready())
+    )
+    with (
+        mock.patch("baton_kv.routes._model", side_effect=[model if is_servable else Unservable]),
+        mock.patch("baton_kv.trials.subprocess") as programs,
+        mock.patch("baton_kv.trials.socket") as sockets,
+    ):
+        programs.Popen().poll.return_value = None
+        sockets.socketpair.return_value = mock.Mock(), mock.MagicMock()
+        start = routes({"type": "lifespan", "app": app}, mock.AsyncMock(), mock.AsyncMock())
+        trier.loop.run_until_complete(start)
+    assert was_ready == [is_servable]
