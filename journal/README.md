@@ -323,3 +323,5 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [An upload that held a twin's claim](an-upload-that-held-a-twins-claim.md)
 - [Refused as its token came](refused-as-its-token-came.md)
 - [A vLLM that outlived its keeper](a-vllm-that-outlived-its-keeper.md)
+- [A spare that stayed cold](a-spare-that-stayed-cold.md)
+- [A wait for each silent renderer](a-wait-for-each-silent-renderer.md)

@@ -13,4 +13,4 @@ A vLLM also reads its vocabulary only once. Each early probe began that again, i
 
 The first trial, run again, gave no `busy`. With that process killed, only a request that came in the same instant got one.
 
-**The cost.** One more probe for each request in those seconds. If the other renderers are silent, a request waits 400 ms for each, and 400 ms more. A gateway with no other renderer still answers a grammar with `busy` until this one can try it.
+**The cost.** One more probe for each request in those seconds. If the other renderers are silent, a request [waits 400 ms](a-wait-for-each-silent-renderer.md). A gateway from before this fix takes 202 for a refusal, so upgrade gateways before their renderers. A gateway with no other renderer still answers a grammar with `busy` until this one can try it.
