@@ -66,6 +66,11 @@ async fn silent_gateway(
     force: bool,
 ) -> Result<Member> {
     let list = membership.list().await.context("cannot read the list of members")?;
+    // Under another secret no record in etcd can be read, and nobody would heed one that was written.
+    ensure!(
+        !list.is_empty(),
+        "the list has no members: check the cluster secret, and where the list is"
+    );
     let namesakes = Namesakes::find(name, &list, secret, WITNESS_PATIENCE).await;
     let gateway = match namesakes.last(None) {
         Some(last) => last.clone(),

@@ -268,6 +268,15 @@ fn retire_needs_force_if_none_of_the_other_gateways_answers_it() {
 }
 
 #[test]
+fn retire_cannot_be_forced_with_the_wrong_secret() {
+    let stage = Stage::on_etcd();
+    let mut stranger = baton(&format!("retire b --force {}", stage.etcd().access()));
+    let said = complaint(stranger.env("BATON_SECRET", "a wrong one"));
+    assert!(said.contains("check the cluster secret"), "{said}");
+    output(&mut stage.retire("b --force"));
+}
+
+#[test]
 fn retire_refuses_a_gateway_that_came_back_while_it_waited_for_the_lock() {
     let folder = tempfile::tempdir().unwrap();
     let (path, listen) = (folder.path().join("members"), format!("{}:7000", own_loopback()));
