@@ -325,3 +325,6 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A vLLM that outlived its keeper](a-vllm-that-outlived-its-keeper.md)
 - [A spare that stayed cold](a-spare-that-stayed-cold.md)
 - [A wait for each silent renderer](a-wait-for-each-silent-renderer.md)
+- [Retired under another secret](retired-under-another-secret.md)
+- [A dial to a life that was over](a-dial-to-a-life-that-was-over.md)
+- [Claims that cost nothing](claims-that-cost-nothing.md)

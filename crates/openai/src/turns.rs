@@ -31,11 +31,22 @@ const DELAY_MAX: Duration = Duration::from_millis(150);
 /// It may wait as long again for a parser, or to be refused, and `busy` is promised within 2 s.
 pub(crate) const WAIT_MAX: Duration = Duration::from_millis(750);
 
+/// So many of a tenant's requests may claim their IDs before their bodies have come. A head costs its
+/// sender next to nothing, and others' cancels would wait behind a flood of those claims.
+const UPLOADS_MAX: usize = 256;
+
 /// One thread's.
 #[derive(Default)]
 pub(crate) struct Turns {
     queues: Mutex<Queues>,
     has_waiters: Notify,
+    uploads: Mutex<FxHashMap<Tenant, usize>>,
+}
+
+/// A place among its tenant's [`UPLOADS_MAX`].
+pub(crate) struct Upload<'a> {
+    turns: &'a Turns,
+    tenant: Tenant,
 }
 
 #[derive(Default)]
@@ -102,10 +113,28 @@ impl Turns {
         self.wait_as(Party::Refusals, REQUEST_BYTES).await;
     }
 
+    pub(crate) fn count_upload(&self, tenant: Tenant) -> Option<Upload<'_>> {
+        let mut uploads = self.uploads.lock();
+        let count = Some(uploads.entry(tenant).or_default()).filter(|it| **it < UPLOADS_MAX)?;
+        *count += 1;
+        Some(Upload { turns: self, tenant })
+    }
+
     async fn wait_as(&self, party: Party, bytes: usize) -> Option<()> {
         let Some(turn) = self.queues.lock().join(party, bytes) else { return Some(()) };
         self.has_waiters.notify_one();
         timeout(WAIT_MAX, turn).await.ok()?.ok()
+    }
+}
+
+impl Drop for Upload<'_> {
+    fn drop(&mut self) {
+        let mut uploads = self.turns.uploads.lock();
+        let count = uploads.get_mut(&self.tenant).expect("it was counted");
+        *count -= 1;
+        if *count == 0 {
+            uploads.remove(&self.tenant);
+        }
     }
 }
 
@@ -241,5 +270,15 @@ mod tests {
         turns.queues.lock().give_turns();
         assert_eq!(turns.check(HOG), Ok(()));
         assert!(turns.queues.lock().by_party.is_empty());
+    }
+
+    #[test]
+    fn a_tenant_has_only_so_many_uploads_and_takes_no_others_place() {
+        let (turns, [hog, modest]) = (Turns::default(), [1, 2].map(|it| Tenant([it; 16])));
+        let uploads = Vec::from_iter((0..1000).filter_map(|_| turns.count_upload(hog)));
+        assert_eq!(uploads.len(), UPLOADS_MAX);
+        assert!(turns.count_upload(modest).is_some());
+        drop(uploads);
+        assert!(turns.uploads.lock().is_empty());
     }
 }
