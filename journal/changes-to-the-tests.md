@@ -607,5 +607,7 @@ The judge is again exactly as it was before. Its stricter rule for `conflict` we
 
 | Test | Change | An independent check's verdict |
 |---|---|---|
-| `test_an_argument_that_was_cut_at_a_tag_does_not_pass_its_check`, an expected failure | [Replaced](an-argument-that-was-cut.md) under the same name. It gave `calls.check` only the parsed call, in which no fix could see the loss. It now gives the same text, schema and parser to a derender, strict and not, and still demands the whole value or an error | Not yet checked |
-| `objection` in `test_renders.py` | Its calls have no tokens, so it skips the new check of those. Its assertions are the same | Not yet checked |
+| `test_an_argument_that_was_cut_at_a_tag_does_not_pass_its_check`, an expected failure | [Replaced](an-argument-that-was-cut.md) under the same name. It gave `calls.check` only the parsed call, in which no fix could see the loss. It now gives the same text, schema and parser to a derender, strict and not, and still demands the whole value or an error | The old one was wrong, and this is stricter. It fails with the fix undone, and an honest call gets 200 |
+| `objection` in `test_renders.py` | Its calls have no tokens, so it skips the new check of those. Its assertions are the same | As strict |
+
+That check also read the three expected failures that became ordinary tests with their fixes, and `writers_at_once_lose_none…`, which now repeats a call that asks to be repeated. Each is as strict as before, or stricter.

@@ -2,7 +2,7 @@
 
 **Found by** a tester.
 
-**How it showed.** One tenant sent 20,000 HTTP/2 heads at once, with no bodies. Another's cancels took up to 1 s, and up to a quarter got 503. Before [uploads listened for cancels](deaf-until-its-last-byte.md), they took up to 0.4 s, and none was refused.
+**How it showed.** On a busy machine, one tenant sent 20,000 HTTP/2 heads at once, with no bodies. Another's cancels took up to 1 s, and up to a quarter got 503. Before [uploads listened for cancels](deaf-until-its-last-byte.md), they took up to 0.4 s, and none was refused.
 
 **The cause.** Each head made a claim, with a message to each of its homes. That took no turn, and passed no limit.
 
