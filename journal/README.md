@@ -328,3 +328,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Retired under another secret](retired-under-another-secret.md)
 - [A dial to a life that was over](a-dial-to-a-life-that-was-over.md)
 - [Claims that cost nothing](claims-that-cost-nothing.md)
+- [A parse on the only thread](a-parse-on-the-only-thread.md)

@@ -3,7 +3,6 @@
 Nor does a call, or a grammar's text, get from a derender to a client without a check.
 """
 
-import asyncio
 import json
 from collections.abc import Iterator
 from typing import Any
@@ -13,6 +12,7 @@ from starlette.requests import Request
 from starlette.responses import JSONResponse, Response
 from starlette.types import ASGIApp, Message, Receive, Scope
 
+from . import parses
 from .answers import Answer
 from .grammars import names_a_special_token, special_ids
 from .trials import Grammar, Trials, Unfit, Untried
@@ -79,6 +79,7 @@ async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -
 
 async def derender(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -> Response:
     body = await Request(scope, receive).body()
+    parses.tenant.set(_query(scope, "tenant"))
     answer = await call(app, scope, body, receive)
     if answer.status_code != 200 or not any(it in body for it in FIELDS):
         return answer
@@ -111,7 +112,7 @@ async def _check_parse(trials: Trials, scope: Scope, body: bytes, message: dict[
         return Answer(renderer, scope["vocabulary"], json.loads(body), message, is_whole).check()
 
     try:
-        outputs = await asyncio.to_thread(check) if renderer.parser else None
+        outputs = await parses.run(check) if renderer.parser else None
     except ValueError as error:
         raise Unfit(error) from None
     if outputs:
