@@ -329,3 +329,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A dial to a life that was over](a-dial-to-a-life-that-was-over.md)
 - [Claims that cost nothing](claims-that-cost-nothing.md)
 - [A parse on the only thread](a-parse-on-the-only-thread.md)
+- [A probe that waited for etcd](a-probe-that-waited-for-etcd.md)

@@ -53,6 +53,10 @@ pub async fn run(Args { name, etcd, members, secret_file, force, .. }: Args) -> 
             return Ok(());
         }
     }
+    ensure!(
+        !etcd.is_given(),
+        "etcd keeps taking over a second: run this nearer to it, or once it is well"
+    );
     bail!(
         "--members keeps taking too long to rewrite: see `lslocks` and its file system, and try again"
     )

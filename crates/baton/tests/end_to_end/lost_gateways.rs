@@ -1,8 +1,9 @@
 //! Gateways that are killed, replaced or retired, and what an operator is told meanwhile.
 
+use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::process::Command;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 use std::{fs, io};
@@ -298,6 +299,61 @@ fn retire_refuses_a_gateway_that_came_back_while_it_waited_for_the_lock() {
     assert_eq!(fs::read_to_string(path).unwrap(), list);
 }
 
+/// Retires a paused `b`, which wakes while that call to etcd is on its way. True if it was retired.
+fn is_retired_though_back_during(call: &'static str) -> bool {
+    let stage = Stage::on_etcd();
+    let ([a, b], etcd) = (stage.pair(), stage.etcd());
+    signal(b.pid, Signal::STOP).unwrap();
+    wait_for_trouble(&a, "a is waiting for b");
+
+    let listener = TcpListener::bind((own_loopback(), 0)).unwrap();
+    let (relay, server) = (listener.local_addr().unwrap(), etcd.url().replace("http://", ""));
+    let ((hold, held), (release, released)) = (mpsc::channel(), mpsc::channel::<()>());
+    thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            let Ok(mut server) = TcpStream::connect(&server) else { return };
+            let (mut from, mut to) = (server.try_clone().unwrap(), client.try_clone().unwrap());
+            thread::spawn(move || io::copy(&mut from, &mut to));
+            let mut bytes = [0; 4096];
+            while let Ok(length @ 1..) = client.read(&mut bytes) {
+                if String::from_utf8_lossy(&bytes[..length]).contains(call) {
+                    _ = hold.send(());
+                    _ = released.recv();
+                }
+                _ = server.write_all(&bytes[..length]);
+            }
+        }
+    });
+    let flags = stage.flags().replace(&etcd.url(), &format!("http://{relay}"));
+    let mut retire = baton(&format!("retire b --force {flags}")).spawn().unwrap();
+    wait_for("the call", || held.try_recv().ok());
+    signal(b.pid, Signal::CONT).unwrap();
+    wait_until_whole(&[&a, &b]);
+    sleep(Duration::from_millis(1100));
+    drop(release);
+    let has_succeeded = wait_for("its end", || retire.try_wait().unwrap()).success();
+    // A write can land after `retire` has given up on it.
+    has_succeeded
+        || (0..20).any(|_| {
+            sleep(Duration::from_millis(100));
+            record(etcd, "b").1.contains("retired")
+        })
+}
+
+#[test]
+fn retire_refuses_a_gateway_that_came_back_while_it_waited_for_etcd() {
+    assert!(!is_retired_though_back_during("lease/grant"));
+}
+
+#[test]
+fn retire_gets_past_servers_of_etcd_that_are_frozen_or_dead() {
+    let stage = Stage::on_etcd();
+    let frozen = TcpListener::bind((own_loopback(), 0)).unwrap();
+    let (frozen_at, dead_at) = (frozen.local_addr().unwrap(), own_loopback());
+    output(&mut stage.retire(&format!("b --force --etcd http://{frozen_at},http://{dead_at}:1")));
+    assert!(record(stage.etcd(), "b").1.contains("retired"));
+}
+
 #[test]
 fn a_gateway_that_wakes_to_find_itself_retired_ends_its_streams_and_exits() {
     let stage = Stage::on_etcd();
@@ -581,6 +637,12 @@ mod known_issues {
         assert_normal(&b);
         let is_confirmed = (0..10).any(|_| b.api().cancel(&chat) == 200);
         assert!(is_confirmed, "a healthy fleet cannot confirm a cancel");
+    }
+
+    #[test]
+    #[should_panic(expected = "a gateway that answers was retired")]
+    fn retire_spares_a_gateway_that_comes_back_while_the_write_is_on_its_way() {
+        assert!(!is_retired_though_back_during("kv/txn"), "a gateway that answers was retired");
     }
 
     #[test]

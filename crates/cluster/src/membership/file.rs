@@ -11,13 +11,11 @@ use baton_protocol::Member;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-use super::{FIRST_LIST_INTERVAL, disk};
+use super::{FIRST_LIST_INTERVAL, STALE_AFTER, disk};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 const LOCK_WAIT_MAX: Duration = Duration::from_secs(10);
-/// After a longer wait for the lock or the file system, what the writer had found out before it is too old.
-const STALE_AFTER: Duration = Duration::from_secs(1);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// It compares the text, since a file can change, or become readable, with the same inode and time.

@@ -20,6 +20,9 @@ pub use names::{Holder, Namesakes, Tenure};
 /// Until its first list has come a gateway is of no use, so it looks often.
 const FIRST_LIST_INTERVAL: Duration = Duration::from_millis(10);
 
+/// After a longer wait to write a retirement, what the writer had found out before it is too old.
+const STALE_AFTER: Duration = Duration::from_secs(1);
+
 #[derive(Clone)]
 pub enum Membership {
     /// A JSON array of members, which somebody else keeps up to date.
@@ -54,7 +57,7 @@ impl Membership {
             Self::File(path) => {
                 file::replace(path, &Member { address: Member::RETIRED.into(), ..gateway.clone() })
             }
-            Self::Etcd(etcd) => etcd.retire(gateway).await.map(|()| true),
+            Self::Etcd(etcd) => etcd.retire(gateway).await,
         }
     }
 
