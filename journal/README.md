@@ -330,3 +330,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [Claims that cost nothing](claims-that-cost-nothing.md)
 - [A parse on the only thread](a-parse-on-the-only-thread.md)
 - [A probe that waited for etcd](a-probe-that-waited-for-etcd.md)
+- [A success that nobody read](a-success-that-nobody-read.md)

@@ -3,6 +3,7 @@
 
 use std::env;
 use std::fmt::Display;
+use std::io::{self, Write};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -58,7 +59,8 @@ struct Reply {
 }
 
 pub fn run() -> Result<()> {
-    println!(
+    _ = writeln!(
+        io::stdout(),
         "Each act starts four processes: a gateway, a prefill node, a decode node and its NIC.\n\
          Prefill writes pages into decode's memory through the NIC. Decode's pool has one page."
     );
@@ -68,7 +70,10 @@ pub fn run() -> Result<()> {
     return sabotage::run();
     #[cfg(not(feature = "sabotage"))]
     {
-        println!("\nTo see what Bob gets without tickets: cargo run --features sabotage -- demo");
+        _ = writeln!(
+            io::stdout(),
+            "\nTo see what Bob gets without tickets: cargo run --features sabotage -- demo"
+        );
         Ok(())
     }
 }
@@ -126,7 +131,7 @@ mod sabotage {
 
 impl Stage {
     fn set(title: &str, flags: &[&str]) -> Result<Self> {
-        println!("\n{title}");
+        _ = writeln!(io::stdout(), "\n{title}");
         let fleet = Fleet::start(&env::current_exe()?, FLEET.iter().chain(flags))?;
         Ok(Self { decode: fleet.node("decode-0")?, fleet, began: Instant::now() })
     }
@@ -232,7 +237,7 @@ impl Stage {
     }
 
     fn say(&self, who: &str, what: impl Display) {
-        println!("{:>6} ms  {who:<8} {what}", self.began.elapsed().as_millis());
+        _ = writeln!(io::stdout(), "{:>6} ms  {who:<8} {what}", self.began.elapsed().as_millis());
     }
 }
 

@@ -1,5 +1,6 @@
 //! `baton retire`: an operator's word that a gateway is gone for good.
 
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -49,7 +50,7 @@ pub async fn run(Args { name, etcd, members, secret_file, force, .. }: Args) -> 
     for _ in 0..ATTEMPTS_MAX {
         let gateway = silent_gateway(&name, &membership, &secret, force).await?;
         if membership.retire(&gateway).await.context("cannot write to the list of members")? {
-            println!("{name} is retired");
+            _ = writeln!(io::stdout(), "{name} is retired");
             return Ok(());
         }
     }

@@ -269,6 +269,14 @@ fn retire_needs_force_if_none_of_the_other_gateways_answers_it() {
 }
 
 #[test]
+fn retire_succeeds_though_nobody_reads_its_output() {
+    let (stage, (reader, closed)) = (Stage::on_a_file(), io::pipe().unwrap());
+    drop(reader);
+    stage.list(&[]);
+    assert!(stage.retire("b --force").stdout(closed).status().unwrap().success());
+}
+
+#[test]
 fn retire_cannot_be_forced_with_the_wrong_secret() {
     let stage = Stage::on_etcd();
     let mut stranger = baton(&format!("retire b --force {}", stage.etcd().access()));
