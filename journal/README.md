@@ -331,3 +331,8 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A parse on the only thread](a-parse-on-the-only-thread.md)
 - [A probe that waited for etcd](a-probe-that-waited-for-etcd.md)
 - [A success that nobody read](a-success-that-nobody-read.md)
+- [JSON that was split at a marker](json-that-was-split-at-a-marker.md)
+- [A name that Gemma's parser misread](a-name-that-gemmas-parser-misread.md)
+- [A parser without its prompt](a-parser-without-its-prompt.md)
+- [A grammar with its own reasoning](a-grammar-with-its-own-reasoning.md)
+- [Gemma calls that were whole](gemma-calls-that-were-whole.md)

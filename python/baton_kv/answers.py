@@ -18,8 +18,19 @@ Json = dict[str, Any]
 # Some reasoning parsers read all the tokens that they are given, so each step is first shown a few.
 RECENT_TOKENS = 64
 FULL_LOOKS_MAX = 8
+# A client can tell a model that it has no tool of such a name.
+PLAIN_NAME = re.compile(r"[\w.:/ -]+")
 
 TAKEN = "vLLM's parser took some of the grammar's text for reasoning or for a call"
+
+
+def with_prompt(body: bytes) -> bytes:
+    """The `hf` parser reads the prompt, and vLLM gives it only the one in `generate_response`."""
+    prompt = re.search(rb'"prompt_token_ids": ?\[[\d, ]*\]', body)
+    answer = re.search(rb'"generate_response": ?\{(?=")', body)
+    if not (prompt and answer):
+        return body
+    return body[: answer.end()] + prompt[0] + b"," + body[answer.end() :]
 
 
 class Answer:
@@ -72,7 +83,7 @@ class Answer:
             if may_have_reasoned and not (content and content.strip() == text.strip()):
                 if self.is_whole and not text.rstrip().endswith(content.rstrip()):
                     raise ValueError(TAKEN)
-                return self.is_whole and bool(content)
+                return self.is_whole and bool(content) and not self._has_reasoned(text, content)
             reasoning, rest, _ = self._parse(self._text(self.tokens[:start]))
             reasoning = reasoning + rest if self.request.include_reasoning else None
             self.message |= {"content": text, "reasoning": reasoning or None}
@@ -81,6 +92,20 @@ class Answer:
         elif self.may_call and self.is_whole:
             return not has_markup and text.lstrip().startswith("<")
         return False
+
+    def _has_reasoned(self, text: str, content: str) -> bool:
+        """Whether `text` is reasoning between its own two tags, and then `content`."""
+        start, end = self._reasoning_tags()
+        # It may be a call that the parser has missed.
+        if not (start and end) or (self.may_call and content.lstrip().startswith("<")):
+            return False
+        prompt = self._text(self.prompt[-RECENT_TOKENS:])
+        has_begun = text.lstrip().startswith(start) or prompt.rstrip().endswith(start)
+        return has_begun and text.partition(end)[2].strip() == content.strip() != ""
+
+    def _reasoning_tags(self) -> list[str | None]:
+        reasoner = self._parser().reasoning_parser
+        return [getattr(reasoner, f"reasoning_{it}_str", None) for it in ("start", "end")]
 
     def _grammars_start(self) -> int | None:
         """The first token that the engine held to the grammar, as its `StructuredOutputManager` does."""
@@ -106,17 +131,21 @@ class Answer:
         """An answer with neither content nor a call gets the gateway's error, which has advice."""
         if not self.calls and (self.message.get("content") or "").strip():
             raise ValueError("vLLM's parser found no call, though `tool_choice` demands one")
-        for call in self.calls:
+
+    def _check_finished_calls(self) -> None:
+        """A parser that splits JSON at a quoted marker leaves a string open, and the rest as a name."""
+        offered = {it.function.name for it in self.request.tools or []}
+        for call in self.calls if self.is_whole else self.calls[:-1]:
+            if call["name"] not in offered and not PLAIN_NAME.fullmatch(call["name"]):
+                raise ValueError("a call of the model's has no tool's name")
             try:
                 json.loads(call["arguments"] or "{}")
-            except ValueError:
+            except (ValueError, RecursionError):
                 raise ValueError(f"the model's call of `{call['name']}` is not JSON") from None
 
     def _check_calls(self) -> None:
         parser, text = self._parser(), self._text(self.tokens)
-        start, end = (
-            getattr(parser.reasoning_parser, f"reasoning_{it}_str", None) for it in ("start", "end")
-        )
+        start, end = self._reasoning_tags()
         head = text[: text.index(end) + len(end)] if end and end in text else ""
         _, content, calls = self._parse(head)
         if content.strip() or calls:
@@ -129,6 +158,7 @@ class Answer:
         names = [start, end, *(name for name, id in special if id not in written)]
         if quoted := [it for it in names if it and it in rest]:
             self._restore(head, rest, quoted)
+        self._check_finished_calls()
         template = str(getattr(self.tokenizer, "response_template", ""))
         arguments = [it["arguments"] for it in self.calls]
         tags.check(parser.tool_parser_cls, template, rest, arguments, self.is_whole)
@@ -163,7 +193,9 @@ class Answer:
     def _parse(self, text: str) -> tuple[str, str, list[Json]]:
         if not text:
             return "", "", []
-        parsed = self._parser().parse(text, self.request, self.renderer.enable_auto_tools)
+        parser = self._parser()
+        parser.set_prompt_token_ids(self.prompt)
+        parsed = parser.parse(text, self.request, self.renderer.enable_auto_tools)
         reasoning, content, made = parsed
         calls = [{"name": it.name, "arguments": it.arguments} for it in made or []]
         return reasoning or "", content or "", calls

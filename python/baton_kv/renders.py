@@ -13,7 +13,7 @@ from starlette.responses import JSONResponse, Response
 from starlette.types import ASGIApp, Message, Receive, Scope
 
 from . import parses
-from .answers import Answer
+from .answers import Answer, with_prompt
 from .grammars import names_a_special_token, special_ids
 from .trials import Grammar, Trials, Unfit, Untried
 
@@ -80,7 +80,7 @@ async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -
 async def derender(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -> Response:
     body = await Request(scope, receive).body()
     parses.tenant.set(_query(scope, "tenant"))
-    answer = await call(app, scope, body, receive)
+    answer = await call(app, scope, with_prompt(body), receive)
     if answer.status_code != 200 or not any(it in body for it in FIELDS):
         return answer
     asked, parsed = json.loads(body), json.loads(bytes(answer.body))

@@ -3,10 +3,12 @@
 A value has no escapes there, so its parser ends it at any tag that it quotes, and drops the rest.
 """
 
+import json
 import re
 from typing import NamedTuple
 
 CUT = "an argument of the model's call quotes one of its format's tags, or lacks one"
+MISREAD = "vLLM's parser lost or misread a name in the model's call, as it does one with a colon"
 
 
 class Format(NamedTuple):
@@ -16,6 +18,7 @@ class Format(NamedTuple):
     argument: str
     argument_end: str
     call_end: str
+    has_bare_names: bool = False
 
 
 def _elements(prefix: str) -> Format:
@@ -33,7 +36,8 @@ def _keyed(prefix: str = "", suffix: str = "") -> Format:
 
 def _quoted(quote: str) -> Format:
     """Gemma's objects are nested, and a string in a list has no name."""
-    return Format("call:|[{}]", f"(?:(?<=[{{,>])[^{{}},:<>]*:)?{quote}", quote, r"[,:\]}]")
+    argument = f"(?:(?<=[{{,>])[^{{}},:<>]*:)?{quote}"
+    return Format("call:|[{}]", argument, quote, r"[,:\]}]|\)\s*(?:<tool_call\|>|\Z)", True)
 
 
 # By the modules of vLLM's tool parsers.
@@ -82,11 +86,28 @@ def check(
             # A value may be trimmed or given a type. But every tag has one of these.
             if is_whole and "".join(values).count("<") > "".join(arguments).count("<"):
                 raise ValueError(CUT)
+            if is_whole and format.has_bare_names:
+                _check_names(format.argument_end, text, arguments)
+
+
+def _check_names(quote: str, text: str, arguments: list[str]) -> None:
+    """Each name in Gemma's calls must reach the client. A bare one runs to its last colon."""
+    parsed = json.dumps([json.loads(it or "{}") for it in arguments])
+    if re.search(quote, parsed.replace('\\"', '"')):
+        raise ValueError(MISREAD)
+    begin, end = r"<\|tool_call>|<start_function_call>", r"<tool_call\|>|<end_function_call>"
+    piece = rf"(?s){quote}(.*?){quote}(\s*:)?|((?:(?!{quote})[^,{{}}\[\]])+)"
+    for call in re.findall(rf"(?s)(?:{begin})[^<{{(]*[{{(](.*?)(?:{end}|\Z)", text):
+        for string, colon, bare in re.findall(piece, call):
+            name = string if colon else bare.rpartition(":")[0].strip()
+            # Only its end was found, if it has a comma or a bracket.
+            if name and f"{json.dumps(name)[1:]}:" not in parsed:
+                raise ValueError(MISREAD)
 
 
 def _values(format: Format, text: str, is_whole: bool) -> list[str]:
     """Each must be closed, and followed by the next or by its call's end."""
-    call, argument, end, call_end = format
+    call, argument, end, call_end, _ = format
     tags = re.compile(f"({argument})|({end})|{call}")
     value_end, sequel = re.compile(end), re.compile(rf"\s*(?:{argument}|{call_end}|\Z)")
     if not is_whole:
@@ -104,9 +125,11 @@ def _values(format: Format, text: str, is_whole: bool) -> list[str]:
             break
         if tag[2] or not closed or not sequel.match(text, closed.end()):
             raise ValueError(CUT)
+        # Gemma may quote a name, which was then read as the last value.
+        name = "".join(values[-1:]) + tag[1] if tag[1].lstrip().startswith(":") else tag[1]
         values.append(value := text[at : closed.start()])
         # Of two with one name, a parser keeps one.
-        if not value_end.match(tag[1]) and named.setdefault(tag[1], value) != value:
+        if not value_end.match(tag[1]) and named.setdefault(name, value) != value:
             raise ValueError(CUT)
         at = closed.end()
     return values

@@ -31,6 +31,7 @@ from baton_kv.routes import serve_gateway
 ADDED = "<think> </think> <tool_call> </tool_call> <tool_calls> </tool_calls> <tool_sep>"
 ADDED += " <arg_key> </arg_key> <arg_value> </arg_value> <ifm|tool_calls> </ifm|tool_calls>"
 ADDED += " <｜tool_calls_begin｜> <｜tool_calls_end｜> <｜tool_call_begin｜> <｜tool_call_end｜>"
+ADDED += " [TOOL_CALLS] [ARGS] <｜tool▁calls▁begin｜> <｜tool▁calls▁end｜>"
 # Between two pieces of a text, so that no token spans them.
 APART = "\0"
 PARAMETERS = {"type": "object", "properties": {"x": STRING, "y": STRING}}
@@ -122,7 +123,13 @@ Ask = Callable[..., Any]
 @pytest.fixture
 def ask(trier: Trier) -> Ask:
     def ask(
-        text: str, tools: str = "", reasoning: str = "", /, finish: str = "stop", **fields: Any
+        text: str,
+        tools: str = "",
+        reasoning: str = "",
+        /,
+        finish: str = "stop",
+        prompt: str = "Hi",
+        **fields: Any,
     ) -> Any:
         """The reasoning, the content and each call's arguments, or None after an error."""
         words, vocabulary = tokenizer()
@@ -136,7 +143,9 @@ def ask(trier: Trier) -> Ask:
         )
 
         async def app(scope: Scope, receive: Receive, send: Send) -> None:
-            asked = words.decode(tokens), tokens, ChatCompletionRequest(**request), kwargs, None
+            body = json.loads((await receive())["body"])
+            given = body["generate_response"].get("prompt_token_ids")
+            asked = words.decode(tokens), tokens, ChatCompletionRequest(**request), kwargs, given
             message = OnlineDerenderer._parse_and_assemble(renderer, words, *asked)
             await JSONResponse({"choices": [{"message": message.model_dump()}]})(
                 scope, receive, send
@@ -144,7 +153,7 @@ def ask(trier: Trier) -> Ask:
 
         async def receive() -> Message:
             body = {"generate_response": {"choices": [{"token_ids": tokens}]}}
-            asked = body | {"chat_request": request, "prompt_token_ids": words.encode("Hi")}
+            asked = body | {"chat_request": request, "prompt_token_ids": words.encode(prompt)}
             return {"type": "http.request", "body": json.dumps(asked).encode()}
 
         scope: Json = {"type": "http", "path": "/derender", "vocabulary": vocabulary}
@@ -273,3 +282,79 @@ def test_reasoning_is_hidden_only_if_the_rest_matches_the_grammar(ask: Ask) -> N
     assert answer == ("", "So <a>1</a>", [])
     spelled = {"grammar": 'root ::= "a</think>b"'}
     assert ask("a</think>b", "", "qwen3", structured_outputs=spelled, **HIDDEN) is None
+
+
+@pytest.mark.parametrize("reasoning", ["qwen3", "glm45", "deepseek_r1"])
+@pytest.mark.parametrize("tools", ["", "hermes"])
+def test_a_grammar_may_spell_out_its_own_reasoning(ask: Ask, reasoning: str, tools: str) -> None:
+    for prompt, start in [("Hi", "<think>"), ("Hi<think>\n", "")]:
+        grammar = {"grammar": f'root ::= "{start}" [^<]* "</think>" ("yes" | "no")'}
+        fields = {"structured_outputs": grammar, "prompt": prompt, **HIDDEN}
+        assert ask(f"{start}hm</think>yes", tools, reasoning, **fields) == ("", "yes", [])
+
+
+# What comes before and after a call's JSON, and the marker at which its parser splits the text.
+SPLIT = {
+    "mistral": ("[TOOL_CALLS]w[ARGS]", "", "[TOOL_CALLS]"),
+    "kimi_k2": (
+        "<|tool_calls_section_begin|><|tool_call_begin|>functions.w:0<|tool_call_argument_begin|>",
+        "<|tool_call_end|><|tool_calls_section_end|>",
+        "<|tool_call_end|>",
+    ),
+    "deepseek_v31": (
+        "<｜tool▁calls▁begin｜><｜tool▁call▁begin｜>w<｜tool▁sep｜>",
+        "<｜tool▁call▁end｜><｜tool▁calls▁end｜>",
+        "<｜tool▁call▁end｜>",
+    ),
+}
+
+
+@pytest.mark.parametrize("name", SPLIT)
+def test_json_that_was_split_at_a_quoted_marker_is_an_error(ask: Ask, name: str) -> None:
+    begin, end, marker = SPLIT[name]
+    text = begin + '{"x": "a@b", "y": "c"}' + end
+    assert ask(text, name)[2] == [{"x": "a@b", "y": "c"}]
+    assert ask(text.replace("@", marker), name) is None
+
+
+def test_a_call_may_name_a_tool_that_was_not_offered_if_the_name_is_plain(ask: Ask) -> None:
+    assert ask("[TOOL_CALLS]files.get-all[ARGS]{}", "mistral")[2] == [{}]
+    assert ask('[TOOL_CALLS]b", "y": [ARGS]{}', "mistral") is None
+
+
+def gemma(arguments: str) -> str:
+    return f"<|tool_call>call:w{arguments}<tool_call|>".replace("@", '<|"|>')
+
+
+def test_gemma_may_quote_its_names_or_use_parentheses(ask: Ask) -> None:
+    for text, wanted in {
+        "{@x@:@1@,@y@:@2@}": {"x": "1", "y": "2"},
+        "{h:{@a@:@b@,@b@:@a:b@}}": {"h": {"a": "b", "b": "a:b"}},
+        "(x:@1@,y:@2@)": {"x": "1", "y": "2"},
+        "{\n é[]: [@a:@, @b@],\n a,b:@{c:d}@}": {"é[]": ["a:", "b"], "a,b": "{c:d}"},
+    }.items():
+        assert ask(gemma(text) + "Note: at 10:30", "gemma4")[2] == [wanted]
+    assert ask(gemma("{@x@:@1@,@x@:@2@}"), "gemma4") is None
+    assert ask(gemma("(x:@a@)b@c@)"), "gemma4") is None
+
+
+@pytest.mark.parametrize("text", ["og:title:@a@", "@og:title@:@a@", "og:width:5", "@http://a@:1"])
+def test_a_name_that_gemmas_parser_misreads_is_an_error(ask: Ask, text: str) -> None:
+    assert ask(gemma(f"{{{text}}}"), "gemma4") is None
+    assert ask(gemma(f"{{h:[{{{text}}}]}}"), "gemma4") is None
+
+
+def test_a_name_that_functiongemmas_parser_loses_is_an_error(ask: Ask) -> None:
+    assert ask(call("functiongemma", **{"og:title": "a"}), "functiongemma") is None
+    assert ask(call("functiongemma", x="a").replace("{", "{n:5,"), "functiongemma") is None
+
+
+def test_the_hf_parser_knows_that_the_prompt_began_the_reasoning(ask: Ask) -> None:
+    thinking = {"open": "<think>", "close": "</think>", "content": "text"}
+    fields = {"thinking": thinking, "content": {"content": "text"}}
+    template = {"start_anchor": "Hi", "fields": fields}
+    with mock.patch.object(tokenizer()[0], "response_template", template, create=True):
+        assert ask("hm</think>yes", "", "hf", prompt="Hi<think>") == ("hm", "yes", [])
+        choice = {"structured_outputs": {"choice": ["<think>a"]}}
+        answer = ask("hm</think><think>a", "", "hf", prompt="Hi<think>", **choice)
+        assert answer == ("hm", "<think>a", [])
