@@ -336,3 +336,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A parser without its prompt](a-parser-without-its-prompt.md)
 - [A grammar with its own reasoning](a-grammar-with-its-own-reasoning.md)
 - [Gemma calls that were whole](gemma-calls-that-were-whole.md)
+- [A version that was not raised](a-version-that-was-not-raised.md)

@@ -7,7 +7,8 @@
 **The cause.** Since a request [hears its cancel during its upload](deaf-until-its-last-byte.md), its error can come long before its last byte. A gateway read on for only a second after an error.
 
 **The fix.** After a 499 or a 503 on HTTP/1.1, the rest of a tenant's body is read and thrown away, within the limits that it had anyway ([`body.rs`](../crates/openai/src/body.rs)).
+Another tester found that a drain still closed such a connection once its last stream had ended. It now waits, within `--drain-timeout`.
 
-**The test.** `a_client_that_reads_only_once_it_has_sent_its_body_hears_of_its_cancel`.
+**The tests.** `cargo test --test end_to_end only_once_it_has_sent`.
 
 **The cost.** Such a connection stays for as long as its upload. Any other early error, like 401, 413 or 429, still leaves a client one second, since to read on is what those refuse.

@@ -611,3 +611,12 @@ The judge is again exactly as it was before. Its stricter rule for `conflict` we
 | `objection` in `test_renders.py` | Its calls have no tokens, so it skips the new check of those. Its assertions are the same | As strict |
 
 That check also read the three expected failures that became ordinary tests with their fixes, and `writers_at_once_lose_none…`, which now repeats a call that asks to be repeated. Each is as strict as before, or stricter.
+
+### Two changes that were not upheld
+
+An independent check read every other change to a test since 21f92dc. It upheld the judge's return and the tests that came with it, and all the rest but these.
+
+| Test | What was wrong | Now |
+|---|---|---|
+| The model check | When claims began to say whether their gateway has tokens, nearly all said no. So no search covered a refused retry that renews its ID | They say yes, as that check proposed, which is the old model. One more test has them say no |
+| `wire_version.rs` | A hash was overwritten, where the test demands [a new version](a-version-that-was-not-raised.md) | The line is back, and version 10 has its own |

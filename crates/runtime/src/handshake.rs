@@ -23,7 +23,7 @@ const MAGIC: &[u8; 5] = b"baton";
 
 /// Covers every message between nodes. Change it whenever one of them changes: a test in
 /// `protocol` insists.
-pub const WIRE_VERSION: u16 = 9;
+pub const WIRE_VERSION: u16 = 10;
 
 /// The same in every release, so that any two can tell each other their versions.
 pub(crate) type Greeting = [u8; MAGIC.len() + size_of::<u16>()];

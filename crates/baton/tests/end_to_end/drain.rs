@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use baton_lab::fleet::Fleet;
 
-use crate::support::{Chat, ENDLESS, Etcd, Lone, start, wait_until};
+use crate::support::{CHAT_HEAD, Chat, ENDLESS, Etcd, Lone, connect_and_send, start, wait_until};
 
 fn fleet_with_gateway(profile: &str, drain_timeout: &str) -> (Etcd, Fleet, Lone) {
     let [etcd] = Etcd::cluster();
@@ -28,6 +28,26 @@ fn a_draining_gateway_takes_nothing_new_and_finishes_what_it_has() {
     assert_eq!(gateway.api().ask(&Chat::new(1, 1)).ending, "unavailable");
     short.assert_answered(&finishing.answer());
     drop(last);
+    gateway.wait_for_exit();
+}
+
+#[test]
+fn a_drain_waits_for_a_client_that_reads_its_refusal_only_once_it_has_sent_its_body() {
+    let (_etcd, _workers, mut gateway) = fleet_with_gateway("quillmark", "1h");
+    let last = gateway.api().open(&Chat::new(1, ENDLESS));
+    gateway.drain();
+    wait_until("a refusal", || gateway.api().ask(&Chat::new(1, 1)).ending == "unavailable");
+    let head = format!("{CHAT_HEAD}Content-Length: 20\r\n\r\n");
+    let mut socket = connect_and_send(&gateway.api().address.to_string(), head.as_bytes());
+    socket.peek(&mut [0]).unwrap();
+    drop(last);
+    for _ in 0..20 {
+        sleep(Duration::from_millis(100));
+        socket.write_all(b" ").expect("its connection was reset");
+    }
+    let mut status = [0; 12];
+    socket.read_exact(&mut status).unwrap();
+    assert_eq!(str::from_utf8(&status), Ok("HTTP/1.1 503"));
     gateway.wait_for_exit();
 }
 

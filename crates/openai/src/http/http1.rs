@@ -4,6 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use baton_runtime::Mutex;
 use http::header::CONNECTION;
 use http::{HeaderValue, Request, Version};
 use hyper::body::{Body, Incoming};
@@ -21,7 +22,7 @@ pub(super) async fn serve(
     api: Arc<Api>,
 ) -> hyper::Result<()> {
     let (connection, api) = (&connection, &api);
-    let is_http10 = AtomicBool::new(false);
+    let (is_http10, discarding) = (AtomicBool::new(false), &Mutex::new(None));
     let respond = |request: Request<Incoming>| {
         let (head, mut body) = request.into_parts();
         // HTTP/1.0, which nginx speaks by default, ends a stream by closing. So only a reset can tell
@@ -46,7 +47,7 @@ pub(super) async fn serve(
             if !body.is_end_stream() {
                 let status = response.as_ref().map(|it| it.status().as_u16());
                 if has_key && matches!(status, Ok(499 | 503)) {
-                    tokio::spawn(body::discard_patiently(body));
+                    *discarding.lock() = Some(tokio::spawn(body::discard_patiently(body)));
                 } else {
                     tokio::spawn(body::discard(body));
                 }
@@ -66,10 +67,18 @@ pub(super) async fn serve(
             .max_buf_size(BUFFER_BYTES_MAX)
             .serve_connection(TokioIo::new(io), service_fn(respond))
     );
+    let closing = async {
+        connection.closing.cancelled().await;
+        // Hyper has written its last response, and would close on a client that is still sending.
+        let discarding = discarding.lock().take();
+        if let Some(discarding) = discarding {
+            _ = discarding.await;
+        }
+    };
     tokio::select! {
         biased;
         ended = &mut hyper => ended?,
-        () = connection.closing.cancelled() => {
+        () = closing => {
             hyper.as_mut().graceful_shutdown();
             hyper.await?;
         }

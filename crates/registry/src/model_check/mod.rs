@@ -82,6 +82,8 @@ struct Fleet {
     makes_id_up: bool,
     /// A claim that follows an end is a resume.
     resumes: bool,
+    /// A request that has ended has left tokens at its gateway.
+    has_tokens: bool,
     /// Every gateway may be slow, and may drain or be retired.
     is_unhurried: bool,
     /// Everything on a claimant's links may wait, and not only its claims.
@@ -117,6 +119,7 @@ impl Fleet {
             claims: 1,
             makes_id_up: false,
             resumes: false,
+            has_tokens: true,
             is_unhurried: false,
             has_slow_handovers: false,
             has_slow_parsers: false,
@@ -338,6 +341,13 @@ fn a_claim_that_begins_with_no_body_breaks_no_promise() {
     holds_for("gghc", 0, alter);
     holds_on_walks_for("hrc Hrc gghrc", alter);
     holds_on_walks_for("hrc ggHrc", |fleet| Fleet { makes_id_up: true, ..alter(fleet) });
+}
+
+#[test]
+fn a_retry_of_a_request_that_had_no_token_breaks_no_promise() {
+    let alter = |fleet| Fleet { has_tokens: false, claims: 2, ..fleet };
+    holds_for("hr hc", 0, alter);
+    holds_on_walks_for("hrc gghrc", alter);
 }
 
 #[test]
