@@ -4,17 +4,23 @@
 //! writer closes.
 
 use std::io::{self, PipeWriter};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command};
 
+use rustix::io::fcntl_dupfd_cloexec;
+
 use crate::reload::F_SETSIG;
+
+/// A wrapper in shell would close one of 3 to 9 without knowing, to use its number.
+const READER_MIN: RawFd = 100;
 
 /// Starts a group that lives no longer than the writer. One of its processes must keep the reader
 /// that it inherits. No other thread may be starting a process.
 #[allow(unsafe_code)]
 pub fn spawn(command: &mut Command) -> io::Result<(Child, PipeWriter)> {
     let (reader, writer) = io::pipe()?;
+    let reader = fcntl_dupfd_cloexec(reader, READER_MIN)?;
     let control = |command, value: libc::c_int| {
         // SAFETY: the descriptor is open, and these commands take an integer and touch no memory of ours.
         let result = unsafe { libc::fcntl(reader.as_raw_fd(), command, value) };

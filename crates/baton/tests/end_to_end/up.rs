@@ -396,25 +396,33 @@ fn a_vllm_that_will_not_stop_is_killed_though_every_process_was_signalled() {
     worker.wait_for_exit();
 }
 
+/// A worker whose vLLM is a script that starts an engine so. With it, its keeper, vLLM and that engine.
+fn worker_with_a_script(engine: &str) -> (TempDir, Lone, [u32; 3]) {
+    let folder = TempDir::new().unwrap();
+    symlink("/bin/sh", folder.path().join("vllm")).unwrap();
+    let script = format!("trap '' HUP INT TERM IO; {engine} & echo pids $PPID $$ $! end; wait");
+    fs::write(folder.path().join("serve"), script).unwrap();
+    let flags = format!("--listen 127.0.0.1:0 --vllm http://{}:8100", own_loopback());
+    let mut command = baton(&format!("decode --vllm-model model {flags}"));
+    let worker = Lone::run(command.current_dir(&folder).env("PATH", folder.path()));
+    let pids @ [keeper, ..] = wait_for("vLLM to start", || {
+        let log = worker.log();
+        let pids = log.split_once("pids ")?.1.split_once(" end")?.0.split(' ');
+        <[u32; 3]>::try_from(Vec::from_iter(pids.map(|pid| pid.parse().unwrap()))).ok()
+    });
+    // Its second thread starts once it has taken charge of vLLM.
+    let threads = || fs::read_dir(format!("/proc/{keeper}/task")).unwrap().count();
+    wait_until("the keeper to watch its worker", || threads() > 1);
+    (folder, worker, pids)
+}
+
 #[test]
 fn all_of_a_vllm_ends_when_its_keeper_is_killed() {
-    for is_worker_killed in [false, true] {
-        let folder = TempDir::new().unwrap();
-        symlink("/bin/sh", folder.path().join("vllm")).unwrap();
-        let script = "trap '' HUP INT TERM IO; /bin/sleep 300 & echo pids $PPID $$ $! end; wait";
-        fs::write(folder.path().join("serve"), script).unwrap();
-        let flags = format!("--listen 127.0.0.1:0 --vllm http://{}:8100", own_loopback());
-        let mut command = baton(&format!("decode --vllm-model model {flags}"));
-        let worker = Lone::run(command.current_dir(&folder).env("PATH", folder.path()));
-        let [keeper, vllm, engine] = wait_for("vLLM to start", || {
-            let log = worker.log();
-            let pids = log.split_once("pids ")?.1.split_once(" end")?.0.split(' ');
-            <[u32; 3]>::try_from(Vec::from_iter(pids.map(|pid| pid.parse().unwrap()))).ok()
-        });
-        // Its second thread starts once it has taken charge of vLLM.
-        let threads = || fs::read_dir(format!("/proc/{keeper}/task")).unwrap().count();
-        wait_until("the keeper to watch its worker", || threads() > 1);
-
+    let behind_a_wrapper = "exec 3>&- 4>&- 5>&- 6>&- 7>&- 8>&- 9>&-; /bin/sleep 300";
+    for (is_worker_killed, engine) in
+        [(false, "/bin/sleep 300"), (true, "/bin/sleep 300"), (false, behind_a_wrapper)]
+    {
+        let (_folder, worker, [keeper, vllm, engine]) = worker_with_a_script(engine);
         if is_worker_killed {
             // So that neither can act on the other's end.
             signal(worker.pid, Signal::STOP).unwrap();
@@ -445,4 +453,23 @@ fn a_gateway_has_its_threads_and_files_before_a_cancel_can_connect() {
     let (threads, files) = (count("Threads:"), count("FDSize:"));
     wait_until("its start", || gateway.stderr().contains("started at"));
     assert!(threads >= 9 && files == count("FDSize:"), "{threads} threads and {files} files");
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "a vLLM outlived its keeper")]
+    fn a_vllm_that_leaves_its_process_group_ends_when_its_keeper_is_killed() {
+        let (_folder, _worker, [keeper, vllm, engine]) =
+            worker_with_a_script("/usr/bin/setsid /bin/sleep 300");
+        let program = || fs::read_to_string(format!("/proc/{engine}/comm")).unwrap();
+        wait_until("the engine to leave", || program() == "sleep\n");
+        signal(keeper, Signal::KILL).unwrap();
+        wait_until("the script to end", || !is_running(vllm));
+        sleep(Duration::from_secs(1));
+        let has_ended = !is_running(engine);
+        _ = signal(engine, Signal::KILL);
+        assert!(has_ended, "a vLLM outlived its keeper");
+    }
 }
