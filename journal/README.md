@@ -337,3 +337,6 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A grammar with its own reasoning](a-grammar-with-its-own-reasoning.md)
 - [Gemma calls that were whole](gemma-calls-that-were-whole.md)
 - [A version that was not raised](a-version-that-was-not-raised.md)
+- [A timeout that others used up](a-timeout-that-others-used-up.md)
+- [A value with no quotes](a-value-with-no-quotes.md)
+- [A call that nobody would get](a-call-that-nobody-would-get.md)

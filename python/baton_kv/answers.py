@@ -135,7 +135,9 @@ class Answer:
     def _check_finished_calls(self) -> None:
         """A parser that splits JSON at a quoted marker leaves a string open, and the rest as a name."""
         offered = {it.function.name for it in self.request.tools or []}
-        for call in self.calls if self.is_whole else self.calls[:-1]:
+        finished = self.calls if self.is_whole else self.calls[:-1]
+        # The gateway drops the rest.
+        for call in finished[:1] if self.request.parallel_tool_calls is False else finished:
             if call["name"] not in offered and not PLAIN_NAME.fullmatch(call["name"]):
                 raise ValueError("a call of the model's has no tool's name")
             try:

@@ -15,6 +15,7 @@ from types import FrameType
 from typing import Any, TypeVar
 from weakref import WeakValueDictionary
 
+from vllm import envs
 from vllm.entrypoints.openai.chat_completion.protocol import ChatMessage
 from vllm.parser.engine.parser_engine import ParserEngine
 from vllm.renderers.online_derenderer import OnlineDerenderer
@@ -27,7 +28,7 @@ PARSE_CPU_SECONDS = TURN_WAIT_SECONDS = 30
 # A parse is ended only within these, where it holds no lock.
 PARSERS_MODULES = "vllm.parser.", "vllm.reasoning.", "vllm.tool_parsers."
 
-# Whose answer is being derendered. vLLM's own clients have none, and nothing changes for them.
+# Whose answer is being derendered. vLLM's own clients have none, and are parsed as before.
 tenant: ContextVar[str | None] = ContextVar("tenant", default=None)
 
 _is_parsing = ContextVar("is_parsing", default=False)
@@ -68,9 +69,14 @@ def _limited(parse: Callable[..., T], *arguments: Any) -> T:
                 raise _Overtime
 
     _is_parsing.set(True)
+    began = time.process_time()
     try:
         sys.setprofile(watch)
-        return parse(*arguments)
+        parsed = parse(*arguments)
+        # A pattern's timeout counts the whole process's CPU, and a parser then gives a call as content.
+        if time.process_time() - began >= envs.VLLM_TOOL_PARSE_REGEX_TIMEOUT_SECONDS:
+            raise _Overtime
+        return parsed
     except _Overtime:
         raise ValueError(f"vLLM's parser needs over {PARSE_CPU_SECONDS} s of CPU") from None
     finally:
@@ -103,6 +109,7 @@ def _wrap_vllm() -> None:
         """It reads all the arguments again at each `<`, for a stream that a whole parse discards."""
         return None if _is_parsing.get() else compute_delta(engine, *arguments)
 
+    envs.VLLM_TOOL_PARSE_REGEX_TIMEOUT_SECONDS = PARSE_CPU_SECONDS
     OnlineDerenderer.derender_chat = derender_chat  # type: ignore[assignment, method-assign]
     ParserEngine._compute_arg_delta = compute_arg_delta  # type: ignore[assignment, method-assign]
 

@@ -64,6 +64,8 @@ FORMATS = {
     "gemma4_engine": _quoted(r'<\|"\|>'),
     "functiongemma": _quoted("<escape>"),
 }
+GEMMA_BEGIN = r"<\|tool_call>|<start_function_call>"
+GEMMA_END = r"<tool_call\|>|<end_function_call>"
 # MiniMax M3's elements are nested, and each of its tags begins so.
 NAMESPACE = "]<]minimax[>["
 
@@ -86,8 +88,15 @@ def check(
             # A value may be trimmed or given a type. But every tag has one of these.
             if is_whole and "".join(values).count("<") > "".join(arguments).count("<"):
                 raise ValueError(CUT)
-            if is_whole and format.has_bare_names:
-                _check_names(format.argument_end, text, arguments)
+            if format.has_bare_names:
+                # Only the calls that were finished.
+                ends = [0, *(it.end() for it in re.finditer(GEMMA_END, text))]
+                finished = (
+                    (text, arguments)
+                    if is_whole
+                    else (text[: ends[-1]], arguments[: len(ends) - 1])
+                )
+                _check_names(format.argument_end, *finished)
 
 
 def _check_names(quote: str, text: str, arguments: list[str]) -> None:
@@ -95,14 +104,39 @@ def _check_names(quote: str, text: str, arguments: list[str]) -> None:
     parsed = json.dumps([json.loads(it or "{}") for it in arguments])
     if re.search(quote, parsed.replace('\\"', '"')):
         raise ValueError(MISREAD)
-    begin, end = r"<\|tool_call>|<start_function_call>", r"<tool_call\|>|<end_function_call>"
     piece = rf"(?s){quote}(.*?){quote}(\s*:)?|((?:(?!{quote})[^,{{}}\[\]])+)"
-    for call in re.findall(rf"(?s)(?:{begin})[^<{{(]*[{{(](.*?)(?:{end}|\Z)", text):
+    for opening, call in re.findall(
+        rf"(?s)(?:{GEMMA_BEGIN})[^<{{(]*([{{(])(.*?)(?:{GEMMA_END}|\Z)", text
+    ):
+        _check_bare_values(quote, opening, call)
         for string, colon, bare in re.findall(piece, call):
             name = string if colon else bare.rpartition(":")[0].strip()
             # Only its end was found, if it has a comma or a bracket.
             if name and f"{json.dumps(name)[1:]}:" not in parsed:
                 raise ValueError(MISREAD)
+
+
+def _check_bare_values(quote: str, opening: str, call: str) -> None:
+    # vLLM counts the parentheses in strings too, and may leave the last in a bare value.
+    is_kept = opening == "(" and call.count("(") >= call.count(")")
+    if is_kept and not re.search(rf"(?:{quote}|[\]}}])\s*\)\s*\Z", call):
+        raise ValueError(CUT)
+    outline = re.sub(rf"(?s){quote}.*?{quote}", lambda it: f"'{it.start()}", call)
+    outline = "{" + outline.rstrip().removesuffix(")") + "}"
+    # A bare value ends at a comma, and what follows it is dropped if it has no name.
+    if re.search(r",\s*[^\s,:{}\[\]][^,:{}\[\]]*}", outline):
+        raise ValueError(CUT)
+    # Of two with one name, it keeps one.
+    objects: list[set[str]] = [set()]
+    for part in re.findall(r"[{}]|(?<=[{,])[^,:{}\[\]]+(?=:)", outline):
+        if part == "{":
+            objects.append(set())
+        elif part == "}":
+            del objects[max(len(objects) - 1, 1) :]
+        elif part.strip() in objects[-1]:
+            raise ValueError(MISREAD)
+        else:
+            objects[-1].add(part.strip())
 
 
 def _values(format: Format, text: str, is_whole: bool) -> list[str]:

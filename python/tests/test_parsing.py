@@ -358,3 +358,27 @@ def test_the_hf_parser_knows_that_the_prompt_began_the_reasoning(ask: Ask) -> No
         choice = {"structured_outputs": {"choice": ["<think>a"]}}
         answer = ask("hm</think><think>a", "", "hf", prompt="Hi<think>", **choice)
         assert answer == ("hm", "<think>a", [])
+
+
+def test_gemmas_last_parenthesis_is_no_part_of_a_value(ask: Ask) -> None:
+    assert ask(gemma("(x:@a@,n:1)"), "gemma4")[2] == [{"x": "a", "n": "1"}]
+    assert ask(gemma("(n:1,x:@(@)"), "gemma4")[2] == [{"n": "1", "x": "("}]
+    assert ask(gemma("(x:@(@,n:1)"), "gemma4") is None
+
+
+@pytest.mark.parametrize("text", ["{n:1,x:Paris, France}", '{x:"a, b"}', "{n:1,n:2}"])
+def test_a_bare_value_of_gemmas_is_not_lost(ask: Ask, text: str) -> None:
+    assert ask(gemma("{n:1,a:{n:2,b:[{n:3},{n:4},5,@c,n:6@]},b:[1,2]}"), "gemma4")
+    assert ask(gemma(text), "gemma4") is None
+
+
+def test_a_finished_call_is_checked_though_the_next_was_cut_off(ask: Ask) -> None:
+    unfinished = "<|tool_call>call:w{x:"
+    assert ask(gemma("{width:5}") + unfinished, "gemma4", finish="length")
+    assert ask(gemma("{og:width:5}") + unfinished, "gemma4", finish="length") is None
+
+
+def test_a_call_that_the_client_does_not_get_is_not_checked(ask: Ask) -> None:
+    text = '[TOOL_CALLS]w[ARGS]{"x": "a"}[TOOL_CALLS]"w"[ARGS]{}'
+    assert ask(text, "mistral") is None
+    assert ask(text, "mistral", parallel_tool_calls=False)

@@ -3,9 +3,11 @@
 import asyncio
 import json
 import math
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from threading import Event
+from threading import Event, Thread
+from types import SimpleNamespace
 from typing import Any
 from unittest import mock
 
@@ -17,6 +19,7 @@ from vllm.entrypoints.openai.chat_completion.protocol import ChatCompletionReque
 from vllm.entrypoints.scale_out.token_in_token_out.protocol import GenerateTokensResponse
 from vllm.parser import qwen3
 from vllm.renderers.online_derenderer import OnlineDerenderer
+from vllm.tool_parsers.llama_tool_parser import Llama3JsonToolParser
 
 from baton_kv import parses
 from baton_kv.renders import derender
@@ -106,3 +109,21 @@ def test_a_parse_is_an_error_at_its_limit(limit: str) -> None:
 def test_a_long_call_is_well_within_the_limit(name: str) -> None:
     arguments = {"x": (CODE * 1000).strip()}
     assert asyncio.run(Renderer(name).ask("a", call(name, **arguments))) == arguments
+
+
+def test_another_threads_cpu_does_not_turn_a_call_into_content() -> None:
+    def burn() -> None:
+        while time.thread_time() < 1.2:
+            pass
+
+    def decode(text: str) -> Any:
+        other = Thread(target=burn)
+        other.start()
+        other.join()
+        return json.JSONDecoder().raw_decode(text)
+
+    text = json.dumps({"name": "w", "parameters": {"x": "a"}})
+    changes: Any = {"bot_token": "<tool_call>", "json_decoder": SimpleNamespace(raw_decode=decode)}
+    with mock.patch.multiple(Llama3JsonToolParser, **changes):
+        parser = Llama3JsonToolParser(tokenizer()[0])
+        assert asyncio.run(parses.run(parser.extract_tool_calls, text, None)).tools_called

@@ -1,0 +1,13 @@
+# A value with no quotes
+
+**Found by** a tester.
+
+**How it showed.** `x:Paris, France` reached the client as `Paris`, and `n:1)` as `1)` after a string with a parenthesis. Of `n:1,n:2` one was lost. A misread name passed if a later call ended with `length`. A plain vLLM does the same.
+
+**The cause.** vLLM's parser ends a bare value at any comma, and counts the parentheses in strings. [Our check](an-argument-that-was-cut.md) accounted only for quoted values, and only in whole answers.
+
+**The fix.** [Each of those is an error](../python/baton_kv/tags.py), in every call that was finished.
+
+**The tests.** `test_a_bare_value_of_gemmas_is_not_lost`, and the tests on either side of it.
+
+**The cost.** Such a call is refused, and the client must ask again.
