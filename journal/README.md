@@ -340,3 +340,4 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A timeout that others used up](a-timeout-that-others-used-up.md)
 - [A value with no quotes](a-value-with-no-quotes.md)
 - [A call that nobody would get](a-call-that-nobody-would-get.md)
+- [A name that another hid](a-name-that-another-hid.md)

@@ -7,7 +7,8 @@
 **The cause.** vLLM's parser ends a bare value at any comma, and counts the parentheses in strings. [Our check](an-argument-that-was-cut.md) accounted only for quoted values, and only in whole answers.
 
 **The fix.** [Each of those is an error](../python/baton_kv/tags.py), in every call that was finished.
+Another tester found more: a value cut at a bracket, or at a comma before the next name, a value with no name, stray brackets, and JSON's quotes. Those are errors too.
 
-**The tests.** `test_a_bare_value_of_gemmas_is_not_lost`, and the tests on either side of it.
+**The tests.** `test_a_bare_value_of_gemmas_is_not_lost`, and the others of Gemma near it in `test_parsing.py`.
 
 **The cost.** Such a call is refused, and the client must ask again.

@@ -621,4 +621,5 @@ An independent check read every other change to a test since 21f92dc. It upheld 
 | The model check | When claims began to say whether their gateway has tokens, nearly all said no. So no search covered a refused retry that renews its ID | They say yes, as that check proposed, which is the old model. One more test has them say no |
 | `wire_version.rs` | A hash was overwritten, where the test demands [a new version](a-version-that-was-not-raised.md) | The line is back, and version 10 has its own |
 
+Another upheld both of those, and found two more stricter than before: the expected failure of an upload, and `all_of_a_vllm_ends…`, each of which gained a case.
 Another upheld the new prompt and tokens of `test_parsing.py`'s fixture. With the checks removed, the same number of old cases fail under either fixture, 51 of 77.

@@ -5,6 +5,8 @@ A value has no escapes there, so its parser ends it at any tag that it quotes, a
 
 import json
 import re
+from collections import Counter
+from itertools import accumulate
 from typing import NamedTuple
 
 CUT = "an argument of the model's call quotes one of its format's tags, or lacks one"
@@ -101,7 +103,13 @@ def check(
 
 def _check_names(quote: str, text: str, arguments: list[str]) -> None:
     """Each name in Gemma's calls must reach the client. A bare one runs to its last colon."""
-    parsed = json.dumps([json.loads(it or "{}") for it in arguments])
+    names: Counter[str] = Counter()
+
+    def count(members: dict[str, object]) -> dict[str, object]:
+        names.update(map(_end_of, members))
+        return members
+
+    parsed = json.dumps([json.loads(it or "{}", object_hook=count) for it in arguments])
     if re.search(quote, parsed.replace('\\"', '"')):
         raise ValueError(MISREAD)
     piece = rf"(?s){quote}(.*?){quote}(\s*:)?|((?:(?!{quote})[^,{{}}\[\]])+)"
@@ -111,9 +119,15 @@ def _check_names(quote: str, text: str, arguments: list[str]) -> None:
         _check_bare_values(quote, opening, call)
         for string, colon, bare in re.findall(piece, call):
             name = string if colon else bare.rpartition(":")[0].strip()
-            # Only its end was found, if it has a comma or a bracket.
-            if name and f"{json.dumps(name)[1:]}:" not in parsed:
+            # Each time that it was written: of two with one name, a parser keeps one.
+            names[name := _end_of(name)] -= 1
+            if name and names[name] < 0:
                 raise ValueError(MISREAD)
+
+
+def _end_of(name: str) -> str:
+    """Only that is found of a bare name with a comma or a bracket."""
+    return re.split(r"[,{}\[\]]", name)[-1].strip()
 
 
 def _check_bare_values(quote: str, opening: str, call: str) -> None:
@@ -121,22 +135,17 @@ def _check_bare_values(quote: str, opening: str, call: str) -> None:
     is_kept = opening == "(" and call.count("(") >= call.count(")")
     if is_kept and not re.search(rf"(?:{quote}|[\]}}])\s*\)\s*\Z", call):
         raise ValueError(CUT)
-    outline = re.sub(rf"(?s){quote}.*?{quote}", lambda it: f"'{it.start()}", call)
-    outline = "{" + outline.rstrip().removesuffix(")") + "}"
-    # A bare value ends at a comma, and what follows it is dropped if it has no name.
-    if re.search(r",\s*[^\s,:{}\[\]][^,:{}\[\]]*}", outline):
+    outline = re.sub(rf"(?s){quote}.*?{quote}", "'", call)
+    inside = outline.rstrip().removesuffix("}" if opening == "{" else ")")
+    depths = [0, *accumulate((it in "{[") - (it in "}]") for it in inside)]
+    # JSON's quotes are none of Gemma's, and a stray bracket ends the call or becomes part of a name.
+    if '"' in inside or min(depths) < 0 or depths[-1]:
         raise ValueError(CUT)
-    # Of two with one name, it keeps one.
-    objects: list[set[str]] = [set()]
-    for part in re.findall(r"[{}]|(?<=[{,])[^,:{}\[\]]+(?=:)", outline):
-        if part == "{":
-            objects.append(set())
-        elif part == "}":
-            del objects[max(len(objects) - 1, 1) :]
-        elif part.strip() in objects[-1]:
-            raise ValueError(MISREAD)
-        else:
-            objects[-1].add(part.strip())
+    outline = "{" + outline.rstrip().removesuffix(")") + "}"
+    # A value with no name is dropped, and a bare one ends at a comma or a closing bracket.
+    bare = r"\s*[^\s,:{}\[\]][^,:{}\[\]]*"
+    if re.search(rf"[{{,]{bare}}}|:{bare}(?:[{{\[\]]|,{bare},)", outline):
+        raise ValueError(CUT)
 
 
 def _values(format: Format, text: str, is_whole: bool) -> list[str]:

@@ -382,3 +382,27 @@ def test_a_call_that_the_client_does_not_get_is_not_checked(ask: Ask) -> None:
     text = '[TOOL_CALLS]w[ARGS]{"x": "a"}[TOOL_CALLS]"w"[ARGS]{}'
     assert ask(text, "mistral") is None
     assert ask(text, "mistral", parallel_tool_calls=False)
+
+
+@pytest.mark.parametrize(
+    "text",
+    ["{x:Paris, France,n:1}", "{n:1,000,x:@a@}", "{x:a[0]}", "(@Paris@)", "{@n@:1,@n@:2}"],
+)
+def test_no_part_of_a_call_of_gemmas_is_dropped(ask: Ask, text: str) -> None:
+    assert ask(gemma("{n:1,h:[1,2,3],k:{},x:@a@}") * 2 + gemma("{}"), "gemma4")
+    assert ask(gemma(text), "gemma4") is None
+
+
+def test_one_name_does_not_stand_for_another_that_was_lost(ask: Ask) -> None:
+    text = call("functiongemma", user_id="a")
+    assert ask(text + text, "functiongemma")
+    assert ask(text.replace("{", "{id:5,"), "functiongemma") is None
+    assert ask(text + call("functiongemma").replace("{", "{user_id:5"), "functiongemma") is None
+
+
+@pytest.mark.parametrize(
+    "text", ["{x:a}b}", "{h:{a:1}},n:2}", '{h:["a, b"]}', '{x:"a"}', "{n:1} Note: done"]
+)
+def test_a_call_of_gemmas_with_a_stray_bracket_or_quote_is_an_error(ask: Ask, text: str) -> None:
+    assert ask(gemma('{h:{a:[1,{b:@}"@}]}}'), "gemma4")
+    assert ask(gemma(text), "gemma4") is None

@@ -52,6 +52,22 @@ fn a_drain_waits_for_a_client_that_reads_its_refusal_only_once_it_has_sent_its_b
 }
 
 #[test]
+fn a_drain_does_not_wait_for_a_cancelled_upload_that_has_ended() {
+    let (_etcd, _workers, gateway) = fleet_with_gateway("quillmark", "1h");
+    let chat = Chat::new(1, 1);
+    wait_until("the cancel to be confirmed", || gateway.api().cancel(&chat) == 200);
+    let head = format!("{CHAT_HEAD}X-Request-Id: {}\r\nContent-Length: 1\r\n\r\n", chat.id());
+    let mut socket = connect_and_send(&gateway.api().address.to_string(), head.as_bytes());
+    socket.peek(&mut [0]).unwrap();
+    socket.write_all(b" ").unwrap();
+    sleep(Duration::from_millis(200));
+    gateway.drain();
+    // A body may pause for 10 s.
+    socket.set_read_timeout(Some(Duration::from_secs(8))).unwrap();
+    socket.read_to_end(&mut Vec::new()).expect("its connection is still open");
+}
+
+#[test]
 fn a_gateway_fails_its_health_check_and_serves_on_before_it_drains() {
     let [etcd] = Etcd::cluster();
     let _workers = start(&format!("--gateways 0 --decode 1 {}", etcd.flags()));
