@@ -141,7 +141,8 @@ class Answer:
             if call["name"] not in offered and not PLAIN_NAME.fullmatch(call["name"]):
                 raise ValueError("a call of the model's has no tool's name")
             try:
-                json.loads(call["arguments"] or "{}")
+                # `NaN` and `Infinity` are no JSON, and no integers.
+                json.loads(call["arguments"] or "{}", parse_constant=int)
             except (ValueError, RecursionError):
                 raise ValueError(f"the model's call of `{call['name']}` is not JSON") from None
 

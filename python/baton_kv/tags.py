@@ -6,7 +6,6 @@ A value has no escapes there, so its parser ends it at any tag that it quotes, a
 import json
 import re
 from collections import Counter
-from itertools import accumulate
 from typing import NamedTuple
 
 CUT = "an argument of the model's call quotes one of its format's tags, or lacks one"
@@ -68,6 +67,7 @@ FORMATS = {
 }
 GEMMA_BEGIN = r"<\|tool_call>|<start_function_call>"
 GEMMA_END = r"<tool_call\|>|<end_function_call>"
+DEPTH_MAX = 64
 # MiniMax M3's elements are nested, and each of its tags begins so.
 NAMESPACE = "]<]minimax[>["
 
@@ -120,8 +120,8 @@ def _check_names(quote: str, text: str, arguments: list[str]) -> None:
         for string, colon, bare in re.findall(piece, call):
             name = string if colon else bare.rpartition(":")[0].strip()
             # Each time that it was written: of two with one name, a parser keeps one.
-            names[name := _end_of(name)] -= 1
-            if name and names[name] < 0:
+            names[name := _end_of(name)] -= bool(colon) or ":" in bare
+            if names[name] < 0:
                 raise ValueError(MISREAD)
 
 
@@ -135,17 +135,22 @@ def _check_bare_values(quote: str, opening: str, call: str) -> None:
     is_kept = opening == "(" and call.count("(") >= call.count(")")
     if is_kept and not re.search(rf"(?:{quote}|[\]}}])\s*\)\s*\Z", call):
         raise ValueError(CUT)
-    outline = re.sub(rf"(?s){quote}.*?{quote}", "'", call)
-    inside = outline.rstrip().removesuffix("}" if opening == "{" else ")")
-    depths = [0, *accumulate((it in "{[") - (it in "}]") for it in inside)]
-    # JSON's quotes are none of Gemma's, and a stray bracket ends the call or becomes part of a name.
-    if '"' in inside or min(depths) < 0 or depths[-1]:
+    outline = re.sub(rf"(?s){quote}.*?{quote}", "\0", call)
+    outline = outline.rstrip().removesuffix("}" if opening == "{" else ")")
+    # Other quotes are none of Gemma's, and would stay in a value or fail to keep it whole.
+    if re.search(r"\"|[:,\[]\s*'", outline):
         raise ValueError(CUT)
-    outline = "{" + outline.rstrip().removesuffix(")") + "}"
-    # A value with no name is dropped, and a bare one ends at a comma or a closing bracket.
-    bare = r"\s*[^\s,:{}\[\]][^,:{}\[\]]*"
-    if re.search(rf"[{{,]{bare}}}|:{bare}(?:[{{\[\]]|,{bare},)", outline):
-        raise ValueError(CUT)
+    # vLLM makes something of any text, so it must be well formed: bare, quoted, or a whole value.
+    shape = re.sub(r"[^{}\[\],:\0]+", lambda it: "b" if it[0].strip() else "", outline)
+    shape = "{" + shape.replace("\0", "q") + "}"
+    # A name may end in brackets, and have commas where no bare value could own them.
+    shape = re.sub(r"b(?:\[b?\])+(?=:)", "b", shape)
+    shape = re.sub(r"(?:(?<={)|(?<=[q\]}],))b(?:,b)+(?=:)", "b", shape)
+    for _ in range(DEPTH_MAX):
+        shape = re.sub(r"\[(?:[bqv](?:,|(?=\])))*\]|{(?:[bq]:[bqv](?:,|(?=})))*}", "v", shape)
+        if shape == "v":
+            return
+    raise ValueError(CUT)
 
 
 def _values(format: Format, text: str, is_whole: bool) -> list[str]:

@@ -406,3 +406,21 @@ def test_one_name_does_not_stand_for_another_that_was_lost(ask: Ask) -> None:
 def test_a_call_of_gemmas_with_a_stray_bracket_or_quote_is_an_error(ask: Ask, text: str) -> None:
     assert ask(gemma('{h:{a:[1,{b:@}"@}]}}'), "gemma4")
     assert ask(gemma(text), "gemma4") is None
+
+
+def test_a_name_of_gemmas_that_ends_in_a_bracket_is_counted(ask: Ask) -> None:
+    assert ask(gemma("{page[size]:1,@ids[]@:[2]}"), "gemma4")
+    assert ask(gemma("{ids[]:1,ids[]:2}"), "gemma4") is None
+    assert ask(call("functiongemma", **{"page[size]": "a"}), "functiongemma") is None
+
+
+@pytest.mark.parametrize(
+    "text", ["{h:[a[0],b]}", "{h:[1}}", "{h:[1]2}", "{x:a, [b]}", "{h:['a, b']}"]
+)
+def test_a_call_of_gemmas_that_is_not_well_formed_is_an_error(ask: Ask, text: str) -> None:
+    assert ask(gemma("{ x: it's, h: [ [], {}, [1, {a: @b@}] ], }"), "gemma4")
+    assert ask(gemma(text), "gemma4") is None
+
+
+def test_a_number_that_json_does_not_have_is_an_error(ask: Ask) -> None:
+    assert ask(call("functiongemma", x="NaN"), "functiongemma") is None

@@ -53,13 +53,18 @@ fn a_drain_waits_for_a_client_that_reads_its_refusal_only_once_it_has_sent_its_b
 
 #[test]
 fn a_drain_does_not_wait_for_a_cancelled_upload_that_has_ended() {
+    assert_no_wait_for_an_upload("Content-Length: 1", b" ");
+    assert_no_wait_for_an_upload("Transfer-Encoding: chunked", b"0\r\nTrailing: yes\r\n\r\n");
+}
+
+fn assert_no_wait_for_an_upload(framing: &str, body: &[u8]) {
     let (_etcd, _workers, gateway) = fleet_with_gateway("quillmark", "1h");
     let chat = Chat::new(1, 1);
     wait_until("the cancel to be confirmed", || gateway.api().cancel(&chat) == 200);
-    let head = format!("{CHAT_HEAD}X-Request-Id: {}\r\nContent-Length: 1\r\n\r\n", chat.id());
+    let head = format!("{CHAT_HEAD}X-Request-Id: {}\r\n{framing}\r\n\r\n", chat.id());
     let mut socket = connect_and_send(&gateway.api().address.to_string(), head.as_bytes());
     socket.peek(&mut [0]).unwrap();
-    socket.write_all(b" ").unwrap();
+    socket.write_all(body).unwrap();
     sleep(Duration::from_millis(200));
     gateway.drain();
     // A body may pause for 10 s.
