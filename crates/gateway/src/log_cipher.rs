@@ -1,7 +1,7 @@
 //! A moved stream's earlier tokens are kept by its new worker, so that they outlive this gateway. But
 //! a worker must get a sequence only as pages, so they are encrypted under a key for gateways alone.
 
-use baton_protocol::{BlockHash, RequestKey, SealedLog, TokenId};
+use baton_protocol::{BlockHash, RequestKey, SealedLog, TokenId, packed};
 use baton_runtime::Secret;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 
@@ -25,7 +25,7 @@ impl LogCipher {
         tokens: &[TokenId],
     ) -> SealedLog {
         let subject = [request.0, prompt.0].concat();
-        let mut bytes = postcard::to_stdvec(tokens).expect("it is plain data");
+        let mut bytes = packed::pack(tokens);
         let mut nonce = [0; NONCE_LEN];
         let mut hasher = blake3::Hasher::new_keyed(&self.nonce_key);
         hasher.update(&subject).update(&bytes).finalize_xof().fill(&mut nonce);
@@ -50,7 +50,7 @@ impl LogCipher {
         let (bytes, nonce) = log.0.split_last_chunk_mut()?;
         let nonce = Nonce::assume_unique_for_key(*nonce);
         let subject = [request.0, prompt.0].concat();
-        postcard::from_bytes(self.key.open_in_place(nonce, Aad::from(subject), bytes).ok()?).ok()
+        packed::unpack(self.key.open_in_place(nonce, Aad::from(subject), bytes).ok()?)
     }
 }
 
@@ -64,7 +64,7 @@ mod tests {
         let tokens = vec![TokenId(u32::from_le_bytes(*b"word")); 8];
         let prompt = BlockHash([1; 16]);
         let sealed = cipher.seal(key, prompt, &tokens);
-        let plain = postcard::to_stdvec(&tokens[0]).unwrap();
+        let plain = packed::pack(&tokens[..1]);
         assert!(!sealed.0.windows(plain.len()).any(|bytes| bytes == plain));
         assert_eq!(cipher.open(RequestKey([2; 16]), prompt, sealed.clone()), None);
         assert_eq!(cipher.open(key, BlockHash([2; 16]), sealed.clone()), None);

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
+use serde::Deserialize;
 
 /// Time to first token: a gateway's setting. It reaches workers as [`crate::Prefill::due_in`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,7 +31,8 @@ impl TtftObjective {
 }
 
 /// Mean inter-token latency: a worker's setting. It reaches gateways in [`crate::WorkerInfo`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Deserialize)]
+#[cbor(transparent)]
 pub struct ItlObjective(pub Duration);
 
 impl Default for ItlObjective {

@@ -1,10 +1,13 @@
 //! A list as one run of bytes. Item by item, a prompt would take longer to encode than to tokenise.
 
-use serde::{Deserialize, Deserializer, Serializer};
+use minicbor::decode::Error as DecodeError;
+use minicbor::encode::{Error as EncodeError, Write};
+use minicbor::{Decoder, Encoder};
+use serde::{Deserialize, Deserializer};
 
 use crate::{BlockHash, TokenId};
 
-pub(crate) trait Packed<const BYTES: usize>: Copy {
+pub trait Packed<const BYTES: usize>: Copy {
     fn pack(self) -> [u8; BYTES];
     fn unpack(bytes: [u8; BYTES]) -> Self;
 }
@@ -29,14 +32,32 @@ impl Packed<16> for BlockHash {
     }
 }
 
-pub(crate) fn serialize<S: Serializer, const BYTES: usize>(
-    items: &[impl Packed<BYTES>],
-    serializer: S,
-) -> Result<S::Ok, S::Error> {
-    let items: Vec<_> = items.iter().map(|item| item.pack()).collect();
-    serializer.serialize_bytes(items.as_flattened())
+pub fn pack<const BYTES: usize>(items: &[impl Packed<BYTES>]) -> Vec<u8> {
+    Vec::from_iter(items.iter().map(|item| item.pack())).into_flattened()
 }
 
+/// `None` unless the bytes are a whole number of items.
+pub fn unpack<T: Packed<BYTES>, const BYTES: usize>(bytes: &[u8]) -> Option<Vec<T>> {
+    let (items, rest) = bytes.as_chunks();
+    rest.is_empty().then(|| items.iter().copied().map(T::unpack).collect())
+}
+
+pub(crate) fn encode<C, W: Write, const BYTES: usize>(
+    items: &[impl Packed<BYTES>],
+    encoder: &mut Encoder<W>,
+    _: &mut C,
+) -> Result<(), EncodeError<W::Error>> {
+    encoder.bytes(&pack(items))?.ok()
+}
+
+pub(crate) fn decode<C, T: Packed<BYTES>, const BYTES: usize>(
+    decoder: &mut Decoder,
+    _: &mut C,
+) -> Result<Vec<T>, DecodeError> {
+    unpack(decoder.bytes()?).ok_or_else(|| DecodeError::message("a list ends inside an item"))
+}
+
+/// For the fuzzer, which gets more lists if a part of an item is dropped.
 pub(crate) fn deserialize<'de, D: Deserializer<'de>, T: Packed<BYTES>, const BYTES: usize>(
     deserializer: D,
 ) -> Result<Vec<T>, D::Error> {

@@ -1,20 +1,24 @@
 //! What began a sampled answer, and who has it now.
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
+use serde::Deserialize;
 
 use crate::BlockHash;
 use crate::ids::digest;
 
 /// What began an answer. Nothing else may go on with it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Deserialize)]
 pub struct Origin {
+    #[n(0)]
     pub prompt: PromptDigest,
+    #[n(1)]
     pub engine: EngineDigest,
 }
 
 /// What a vocabulary and a chat template have made of a request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PromptDigest([u8; 8]);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Deserialize)]
+#[cbor(transparent)]
+pub struct PromptDigest(#[cbor(with = "minicbor::bytes")] [u8; 8]);
 
 impl PromptDigest {
     /// `model` is as in [`crate::WorkerInfo`], and `prompt` is the name of the last block.
@@ -24,8 +28,9 @@ impl PromptDigest {
 }
 
 /// Of a worker's vocabulary, its weights, and all else that decides its tokens.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct EngineDigest([u8; 8]);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Deserialize)]
+#[cbor(transparent)]
+pub struct EngineDigest(#[cbor(with = "minicbor::bytes")] [u8; 8]);
 
 impl EngineDigest {
     pub(crate) fn of(model: &str, layout: &str) -> Self {
@@ -34,16 +39,21 @@ impl EngineDigest {
 }
 
 /// What a gateway or a worker has of a sampled answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Deserialize)]
 pub enum Holding {
     /// No log, though it may have had one.
+    #[n(0)]
     Nothing,
     /// A log, which will not grow.
+    #[n(1)]
     Stopped,
     /// It is starting a stream. Ask again.
+    #[n(2)]
     Busy,
     /// A log, whose stream can be adopted.
+    #[n(3)]
     Streaming,
     /// Only a request that has had no token. It cannot speak for an earlier life.
+    #[n(4)]
     Waiting,
 }

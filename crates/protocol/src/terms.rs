@@ -25,7 +25,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
+use serde::Deserialize;
 
 use crate::ids::digest;
 use crate::{Life, NodeId};
@@ -38,63 +39,82 @@ const CHUNK_TERMS: u64 = 4096;
 const CHUNKS_MAX: usize = 4096;
 
 /// One process. After a restart it would not know how it had voted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode, Deserialize)]
 pub struct Witness {
+    #[n(0)]
     pub node: NodeId,
+    #[n(1)]
     pub life: Life,
 }
 
 /// A listening address on one machine. A process holds it for as long as it votes, and the kernel gives it
 /// to one at a time. So whoever has it now proves that the earlier ones have ended, which a name does not.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seat([u8; 16]);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Deserialize)]
+#[cbor(transparent)]
+pub struct Seat(#[cbor(with = "minicbor::bytes")] [u8; 16]);
 
 /// Of one gateway's, the greater is the later.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode, Deserialize)]
 pub struct TermId {
+    #[n(0)]
     pub gateway: Witness,
     /// It counts only terms, so that [`Votes`] can keep a bit for each. A remnant's is odd.
+    #[n(1)]
     pub serial: u64,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode, Deserialize)]
 pub struct Term {
+    #[n(0)]
     pub id: TermId,
     /// Its own is the first.
+    #[n(1)]
     pub gateways: Vec<Witness>,
     /// Its decode is the first.
+    #[n(2)]
     pub workers: Vec<Witness>,
     /// Of its own gateway and its workers, if they have any.
+    #[n(3)]
     pub seats: Vec<(NodeId, Seat)>,
 }
 
 /// The terms that have made a log.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode, Deserialize)]
 pub struct Lineage {
     /// An ID that has been forgotten may be used again, for an answer with another first term.
+    #[n(0)]
     pub first: TermId,
     /// How many came before `elected`.
+    #[n(1)]
     pub earlier: u32,
     /// The latest that is known to have been elected. The first needs no votes.
+    #[n(2)]
     pub elected: Term,
     /// Each stands to succeed the one before. Their gateways have left those for good, so anybody may
     /// collect the votes.
+    #[n(3)]
     pub candidates: Vec<Term>,
     /// The log is a decode's, which may have run on after its gateway had moved the stream.
+    #[n(4)]
     pub may_be_astray: bool,
 }
 
 /// "Let `to` succeed `from`."
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Encode, Decode, Deserialize)]
 pub struct Motion {
+    #[n(0)]
     pub from: TermId,
+    #[n(1)]
     pub to: TermId,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Encode, Decode, Deserialize)]
 pub struct Ballot {
+    #[n(0)]
     pub life: Life,
+    #[n(1)]
     pub seat: Option<Seat>,
+    #[n(2)]
     pub is_for: bool,
 }
 

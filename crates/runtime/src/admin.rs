@@ -24,7 +24,7 @@ use tokio::net::TcpListener;
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
-use crate::{Driver, Metrics, Mutex, Secret, Shell, WIRE_VERSION, link, net};
+use crate::{Driver, Metrics, Mutex, Secret, Shell, WIRE_VERSION, frame, net};
 
 const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
 const HEAD_BYTES_MAX: usize = 16 << 10;
@@ -127,7 +127,7 @@ async fn answer<S: Admin>(
         (&Method::GET, "/metrics") => {
             let mut metrics = Metrics::default();
             driver.with(|shell, now| shell.metrics(now, &mut metrics));
-            link::metrics(&mut metrics);
+            frame::metrics(&mut metrics);
             metrics.gauge("ready", "Whether /health passes", u8::from(readiness(&driver).is_ok()));
             metrics.build_info(build);
             respond(StatusCode::OK, PROMETHEUS_TEXT, metrics.into_text())

@@ -21,9 +21,9 @@ const PATTERN: &str = "Noise_NNpsk2_25519_AESGCM_SHA256";
 const KEY_PURPOSE: &str = "baton handshake";
 const MAGIC: &[u8; 5] = b"baton";
 
-/// Covers every message between nodes. Change it whenever one of them changes: a test in
-/// `protocol` insists.
-pub const WIRE_VERSION: u16 = 10;
+/// Covers the handshake and the framing. It stays the same when a message gains a field or a variant:
+/// see [`crate::frame`].
+pub const WIRE_VERSION: u16 = 11;
 
 /// The same in every release, so that any two can tell each other their versions.
 pub(crate) type Greeting = [u8; MAGIC.len() + size_of::<u16>()];
@@ -134,7 +134,7 @@ pub(crate) fn check_greeting([magic @ .., low, high]: Greeting) -> io::Result<()
     match u16::from_le_bytes([low, high]) {
         WIRE_VERSION => Ok(()),
         version => Err(refusal(&format!(
-            "the peer speaks wire version {version} and this node {WIRE_VERSION}: run one release on both"
+            "the peer speaks wire version {version} and this node {WIRE_VERSION}: see CHANGELOG.md for that upgrade"
         ))),
     }
 }

@@ -1,21 +1,16 @@
-//! Messages over a byte stream: each is a little-endian `u32` length and then postcard. Between
-//! nodes, that stream travels in the encrypted records of [`crate::cipher`].
+//! A link between two nodes: a stream of [frames](crate::frame), in the encrypted records of
+//! [`crate::cipher`].
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use std::{io, mem};
 
-use serde::{Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
 use crate::cipher::{RecordReader, encrypt_records};
-use crate::{Cipher, Connection, Metrics, Mutex};
-
-/// Room for the longest prompt and its ticket.
-pub const FRAME_BYTES_MAX: usize = 4 << 20;
+use crate::{Cipher, Connection, Frame, Mutex, count_bad_frame, decode_frames, encode_frame};
 
 /// A peer that falls this far behind loses its link.
 const OUTBOX_BYTES_MAX: usize = 64 << 20;
@@ -28,9 +23,6 @@ const READ_BYTES_MIN: usize = 4 << 10;
 
 /// A backlog is encrypted as the socket takes it, and not copied whole.
 const WRITE_BYTES_MAX: usize = 256 << 10;
-
-/// Of all this process's links.
-static BAD_FRAMES: AtomicU64 = AtomicU64::new(0);
 
 /// The sending end of a link. Sending never blocks, and dropping this closes the link.
 pub struct Link(Arc<Outbox>);
@@ -59,13 +51,13 @@ impl Link {
     }
 
     /// Messages sent in one go leave in one write.
-    pub fn send(&self, message: &impl Serialize) {
+    pub fn send(&self, message: &impl Frame) {
         self.send_within(Duration::ZERO, message);
     }
 
     /// The message waits that long for another to leave with. A write of its own would wake the
     /// peer, which costs both ends more than most messages do.
-    pub fn send_within(&self, delay: Duration, message: &impl Serialize) {
+    pub fn send_within(&self, delay: Duration, message: &impl Frame) {
         let Unsent { bytes, due_at } = &mut *self.0.unsent.lock();
         let own = (!delay.is_zero()).then(|| Instant::now() + delay);
         *due_at = if bytes.is_empty() { own } else { own.min(*due_at) };
@@ -85,7 +77,7 @@ impl Drop for Link {
 
 impl Pump {
     /// Runs until the link breaks or is closed, and says why. `deliver` gets each read's messages.
-    pub async fn run<M: DeserializeOwned>(
+    pub async fn run<M: Frame>(
         self,
         Connection { mut stream, session }: Connection,
         deliver: impl FnMut(Vec<M>),
@@ -130,7 +122,7 @@ impl Pump {
     }
 }
 
-async fn read<M: DeserializeOwned>(
+async fn read<M: Frame>(
     mut reader: impl AsyncRead + Unpin,
     mut records: RecordReader,
     mut deliver: impl FnMut(Vec<M>),
@@ -152,39 +144,4 @@ async fn read<M: DeserializeOwned>(
             deliver(messages);
         }
     }
-}
-
-/// A connection was dropped for what it sent, by this process or by its NIC.
-pub fn count_bad_frame() {
-    BAD_FRAMES.fetch_add(1, Ordering::Relaxed);
-}
-
-pub(crate) fn metrics(metrics: &mut Metrics) {
-    let help = "Links dropped because a frame was changed on its way here, or made no sense";
-    metrics.counter("bad_frames", help, BAD_FRAMES.load(Ordering::Relaxed));
-}
-
-pub fn encode_frame(message: &impl Serialize, bytes: &mut Vec<u8>) {
-    let start = bytes.len();
-    bytes.extend_from_slice(&[0; 4]);
-    *bytes = postcard::to_extend(message, mem::take(bytes)).expect("messages are plain data");
-    let length = (bytes.len() - start - 4) as u32;
-    bytes[start..start + 4].copy_from_slice(&length.to_le_bytes());
-}
-
-/// The whole messages at the start of `bytes`, and how many bytes they took.
-pub fn decode_frames<M: DeserializeOwned>(bytes: &[u8]) -> io::Result<(Vec<M>, usize)> {
-    let invalid = |reason: String| io::Error::new(io::ErrorKind::InvalidData, reason);
-    let (mut messages, mut rest) = (Vec::new(), bytes);
-    while let Some((length, body)) = rest.split_first_chunk() {
-        let length = u32::from_le_bytes(*length) as usize;
-        if length > FRAME_BYTES_MAX {
-            return Err(invalid(format!("a frame of {length} bytes is over the limit")));
-        }
-        let Some((frame, after)) = body.split_at_checked(length) else { break };
-        let message = postcard::from_bytes(frame);
-        messages.push(message.map_err(|error| invalid(format!("malformed frame: {error}")))?);
-        rest = after;
-    }
-    Ok((messages, bytes.len() - rest.len()))
 }

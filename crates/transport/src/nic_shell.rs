@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use baton_runtime::{Driver, Shell};
+use minicbor::{Decode, Encode};
 use rustc_hash::FxHashMap;
 use rustix::time::{ClockId, clock_gettime};
-use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use crate::queue_pair::QueuePair;
@@ -13,11 +13,13 @@ use crate::verbs::{Epoch, Event};
 use crate::{FaultyNic, SharedMemory};
 
 /// What the NIC posts to its owner.
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 pub(crate) enum Completion {
     /// With its [`machine_time`], because the owner may not look for a while.
-    Event(Duration, Event),
+    #[n(0)]
+    Event(#[n(0)] Duration, #[n(1)] Event),
     /// A connection was dropped for what it sent.
+    #[n(1)]
     BadFrame,
 }
 

@@ -11,10 +11,9 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU8, AtomicUsize};
 
-use baton_runtime::{decode_frames, encode_frame};
+use baton_runtime::{Frame, decode_frames, encode_frame};
 use memmap2::MmapRaw;
 use rustix::event::{EventfdFlags, eventfd};
-use serde::{Serialize, de::DeserializeOwned};
 use tokio::net::unix::pipe;
 
 use crate::memory::sealed_file;
@@ -74,7 +73,7 @@ impl QueuePair {
     }
 
     /// The peer finds the message when it next looks, if [`QueuePair::is_flushed`].
-    pub(crate) fn post(&mut self, message: &impl Serialize) {
+    pub(crate) fn post(&mut self, message: &impl Frame) {
         encode_frame(message, &mut self.unsent);
         self.flush();
     }
@@ -92,7 +91,7 @@ impl QueuePair {
     }
 
     /// Takes what the peer has posted. `will_poll_again` spares us the doorbell until the next call.
-    pub(crate) fn poll<M: DeserializeOwned>(&mut self, will_poll_again: bool) -> Vec<M> {
+    pub(crate) fn poll<M: Frame>(&mut self, will_poll_again: bool) -> Vec<M> {
         if !self.is_flushed() && self.outgoing().writer_is_waiting.load(SeqCst) == 0 {
             self.flush();
             self.notify();

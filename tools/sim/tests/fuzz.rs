@@ -51,6 +51,11 @@ proptest! {
     }
 
     #[test]
+    fn a_message_crosses_a_link_unchanged(bytes in mostly_small(200), offset: usize, change: u8) {
+        fuzz::messages(&bytes, offset, change);
+    }
+
+    #[test]
     fn a_packet_is_refused_or_survives_a_round_trip(bytes in mostly_zero()) {
         fuzz::packets(&bytes);
     }

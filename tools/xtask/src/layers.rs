@@ -61,7 +61,8 @@ fn check_crate(package: &Package) -> Result<()> {
             Some(_) => may_depend(user, used)?,
             // Any other library could bring I/O or a clock with it.
             None if user == "pool" => {
-                used == "serde" || dependency.kind == DependencyKind::Development
+                matches!(used, "minicbor" | "serde")
+                    || dependency.kind == DependencyKind::Development
             }
             None => true,
         };

@@ -1,15 +1,17 @@
 //! What must hold for any bytes at all. The targets in `fuzz/` and the everyday tests run these.
 
+use std::fmt::Debug;
 use std::sync::Arc;
 
 use baton_gateway::EventId;
 use baton_model::{CONTEXT_TOKENS_MAX, FakeTokenizer};
 use baton_openai::{ApiKeys, DIALECTS, Model};
 use baton_protocol::{Call, CallerId, Reply, Role, directory, peer};
-use baton_runtime::{decode_frames, encode_frame};
+use baton_runtime::{Frame, decode_frames, encode_frame};
 use baton_transport::verbs::{Command, Event};
 use baton_transport::{FaultKind, FenceKind, wire::Packet};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
 
 use super::{Lane, Message, Rig, chat};
 
@@ -45,7 +47,25 @@ pub fn frames(bytes: &[u8]) {
     round_trip::<Event>(bytes);
 }
 
-fn round_trip<M: Serialize + DeserializeOwned>(bytes: &[u8]) {
+/// Few bytes are a frame by chance. So this draws a message from them, which must cross a link
+/// unchanged, and then changes one byte of its frame.
+pub fn messages(bytes: &[u8], offset: usize, change: u8) {
+    cross::<Call>(bytes, offset, change);
+    cross::<Reply>(bytes, offset, change);
+}
+
+fn cross<M: Frame + DeserializeOwned + Debug>(bytes: &[u8], offset: usize, change: u8) {
+    let Ok(message) = postcard::from_bytes::<M>(bytes) else { return };
+    let mut frame = Vec::new();
+    encode_frame(&message, &mut frame);
+    let (crossed, _) = decode_frames::<M>(&frame).expect("it was just encoded");
+    assert_eq!(format!("{crossed:?}"), format!("{:?}", [message]));
+    let offset = offset % frame.len();
+    frame[offset] ^= change;
+    frames(&frame);
+}
+
+fn round_trip<M: Frame>(bytes: &[u8]) {
     let encode = |messages: &[M]| {
         let mut bytes = Vec::new();
         messages.iter().for_each(|message| encode_frame(message, &mut bytes));
