@@ -45,6 +45,7 @@ impl Setup {
             Role::Gateway => (0, self.gateways),
             Role::Prefill => (self.gateways, self.prefill),
             Role::Decode => (self.gateways + self.prefill, self.decode),
+            Role::Ids => (0, 0),
         };
         (first..first + count).map(ProcessId)
     }

@@ -37,5 +37,6 @@ pub fn subcommand(role: Role) -> &'static str {
         Role::Gateway => "gateway",
         Role::Prefill => "prefill",
         Role::Decode => "decode",
+        Role::Ids => "ids",
     }
 }
