@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
+use std::mem;
 use std::time::Duration;
 
 use crate::events::Event;
@@ -32,6 +33,19 @@ impl Agenda {
 
     pub(crate) fn after(&mut self, delay: Duration, event: impl Into<Event>) {
         self.at(self.now + delay, event);
+    }
+
+    /// Calls this moment zero. What has yet to happen is as far off as it was.
+    pub(crate) fn rewind(&mut self) {
+        let by = mem::take(&mut self.now);
+        let earlier = |mut entry: Entry| {
+            entry.at -= by;
+            if let Event::Dial { began, .. } = &mut entry.event {
+                *began = began.saturating_sub(by);
+            }
+            entry
+        };
+        self.entries = mem::take(&mut self.entries).into_iter().map(earlier).collect();
     }
 
     pub(crate) fn next_at(&self) -> Option<Duration> {

@@ -29,14 +29,18 @@ pub(crate) enum Harm {
     Drain(ProcessId),
     /// Killed, and its machine says nothing of it.
     Lose(ProcessId),
-    /// A gateway loses its machine, and at the end a successor has its name and another address.
+    /// A gateway is killed, and at the end a successor starts on another machine, under a new name.
     Replace(ProcessId),
     /// A gateway is no member until the end.
     Join(ProcessId),
-    /// A gateway is drained for good. At the end it is stopped, and retired if it has not said so.
+    /// A gateway is drained for good, and stopped at the end.
     ScaleIn(ProcessId),
     /// A gateway is killed for good, and retired at the end.
     Retire(ProcessId),
+    /// A gateway is killed for good, and nobody retires it. At the end it leaves the list.
+    Abandon(ProcessId),
+    /// The replicas are renumbered for this harm, so that the first is whichever leads when it begins.
+    AtLeader(Box<Harm>),
     Partition {
         from: BTreeSet<ProcessId>,
         to: BTreeSet<ProcessId>,
@@ -61,12 +65,12 @@ pub(crate) enum Harm {
     },
     /// The list of members loses these, whether they are running or not.
     Unlist(BTreeSet<ProcessId>),
-    /// The gateways' records go back to what they were then, which at zero is none. At the end the
-    /// operator writes again what no gateway will.
+    /// The gateways' records go back to what they were then, which at zero is none. At the end they
+    /// are written again.
     Restore {
         copied_at: Duration,
     },
-    /// A gateway can neither read nor write the list.
+    /// A gateway cannot read the list.
     CutFromList(ProcessId),
     Nic {
         decode: ProcessId,
@@ -93,9 +97,13 @@ pub(crate) enum Operation {
     Admit(ProcessId),
     Readdress(ProcessId),
     Remove(ProcessId),
+    Retire(ProcessId),
     List(BTreeSet<ProcessId>),
     EditList,
-    CheckRecord(Life),
+    /// The operator looks at the table, and says what there is to say.
+    Attend,
+    /// A process has ended itself, and its supervisor starts it again.
+    Revive(Life),
     ReadMembers(ProcessId),
     /// A node has drained, and said its last words.
     Exit(Life),
@@ -106,10 +114,49 @@ pub(crate) enum Operation {
     },
 }
 
+impl Harm {
+    /// Aiming changes nothing of what it does to other processes than replicas.
+    fn unaimed(&self) -> &Self {
+        if let Self::AtLeader(harm) = self { harm } else { self }
+    }
+
+    /// Applies `change` to each process that it names, if it is a harm that can befall a replica.
+    pub(crate) fn renumbered(self, change: impl Fn(ProcessId) -> ProcessId) -> Self {
+        let all = |side: BTreeSet<ProcessId>| side.into_iter().map(&change).collect();
+        match self {
+            Self::Kill(it) => Self::Kill(change(it)),
+            Self::Freeze(it) => Self::Freeze(change(it)),
+            Self::Lose(it) => Self::Lose(change(it)),
+            Self::Reset(it) => Self::Reset(change(it)),
+            Self::FlipBits { node, one_in } => Self::FlipBits { node: change(node), one_in },
+            Self::Partition { from, to, both_ways } => {
+                Self::Partition { from: all(from), to: all(to), both_ways }
+            }
+            Self::Reject { one, other } => Self::Reject { one: all(one), other: all(other) },
+            other => other,
+        }
+    }
+}
+
 impl Fault {
+    /// Whether the fleet may have felt it in that time, if it takes `recovery` to get over it.
+    pub(crate) fn is_felt(&self, time: &Range<Duration>, recovery: Duration) -> bool {
+        // Nobody misses a gateway that has yet to join.
+        let start = if let Harm::Join(_) = self.harm { self.during.end } else { self.during.start };
+        start <= time.end && time.start <= self.healed_at() + recovery
+    }
+
+    /// Whether it is a partition with one of these on each side.
+    pub(crate) fn parts(&self, one: ProcessId, other: ProcessId) -> bool {
+        self.sides().is_some_and(|(left, right)| {
+            (left.contains(&one) && right.contains(&other))
+                || (left.contains(&other) && right.contains(&one))
+        })
+    }
+
     /// A frozen gateway can keep no promise about time.
     pub(crate) fn outage(&self, setup: &Setup) -> Option<Outage> {
-        let Harm::Freeze(process) = self.harm else { return None };
+        let Harm::Freeze(process) = *self.harm.unaimed() else { return None };
         let during = self.during.start..self.during.end + THAW_SPREAD;
         setup.is_gateway(process).then_some(Outage { gateway: process.0, during })
     }
@@ -125,6 +172,7 @@ impl Fault {
             | Harm::Join(it)
             | Harm::ScaleIn(it)
             | Harm::Retire(it)
+            | Harm::Abandon(it)
             | Harm::Reset(it)
             | Harm::FlipBits { node: it, .. } => Some(it),
             _ => None,
@@ -147,24 +195,12 @@ impl Fault {
 
     /// For good.
     pub(crate) fn removes(&self, gateway: ProcessId) -> bool {
-        matches!(self.harm, Harm::ScaleIn(it) | Harm::Retire(it) if it == gateway)
-    }
-
-    pub(crate) fn concerns_the_list(&self) -> bool {
-        matches!(self.harm, Harm::Unlist(_) | Harm::Restore { .. } | Harm::CutFromList(_))
-    }
-
-    /// Whether the list may lack a gateway because of it.
-    pub(crate) fn loses_records(&self, setup: &Setup) -> bool {
-        match &self.harm {
-            Harm::Unlist(nodes) => nodes.iter().any(|&it| setup.is_gateway(it)),
-            harm => matches!(harm, Harm::Restore { .. }),
-        }
+        matches!(self.harm, Harm::ScaleIn(it) | Harm::Retire(it) | Harm::Abandon(it) if it == gateway)
     }
 
     /// Pages travel only between workers.
     pub(crate) fn damages_pages(&self, setup: &Setup) -> bool {
-        matches!(self.harm, Harm::FlipBits { node, .. } if !setup.is_gateway(node))
+        matches!(self.harm, Harm::FlipBits { node, .. } if setup.is_worker(node))
     }
 
     /// When the last of what it delayed has happened.

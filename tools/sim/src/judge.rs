@@ -3,7 +3,6 @@
 //! The lab's checker holds the records to the promises, as it would a real fleet's. What is added
 //! here is what only a simulation knows: whether each error had a cause, and what the nodes hold.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -15,7 +14,10 @@ use baton_protocol::Role;
 use baton_transport::FenceKind;
 
 use crate::clients::{Clients, Script};
-use crate::excuses::RECOVERY;
+use crate::excuses::{Excuses, MEMORY};
+use crate::history::History;
+use crate::reach::{QUARANTINE, RECOVERY, RENEWAL};
+use crate::samples::Reading;
 use crate::faults::Fault;
 use crate::ids::ProcessId;
 use crate::world::{WAIT_STEP, World};
@@ -52,7 +54,6 @@ impl Scenario {
         let clients = Clients::new(self.setup.gateways, Range::default());
         let mut world = World::new(self.seed, self.setup, clients, &self.faults);
         (world.logs, world.clients.keeps_records) = (logs, true);
-        world.clients.history.are_workers_spared = self.spares_the_workers();
         world.clients.add(self.scripts.clone().into_iter(), &mut world.network);
         world
     }
@@ -69,6 +70,7 @@ impl Scenario {
 
         let mut problems = world.await_idle();
         world.run_until(healed_at + RECOVERY);
+        problems.extend(world.await_table());
         problems.extend(self.probe(&mut world));
         problems.extend(world.await_idle());
         if self.setup.fence == FenceKind::Revoke && reclaim.after > REVOKE_RECLAIM_LIMIT {
@@ -79,7 +81,13 @@ impl Scenario {
         if hits.seal_failures > 2 * hits.page_bits_flipped {
             problems.push("a seal failed, so a fence did".into());
         }
-        let checker = self.check(&records, &world.clients, reclaim, &mut problems);
+        let excuses = Excuses::new(self, &world.history);
+        problems.extend(losses_without_cause(&excuses, &world.history));
+        let checker = self.check(&records, &excuses, reclaim, &mut problems);
+        for record in &records {
+            let readings = world.clients.readings.get(&record.id).map_or(&[][..], Vec::as_slice);
+            problems.extend(self.check_samples(record, readings, &excuses));
+        }
         let connections = records.iter().flat_map(|record| &record.connections);
         let longest_gap = connections.map(|it| it.longest_gap.length).max().unwrap_or_default();
         Run {
@@ -95,7 +103,7 @@ impl Scenario {
     fn check(
         &self,
         records: &[Record],
-        clients: &Clients,
+        excuses: &Excuses,
         reclaim: Reclaim,
         problems: &mut Vec<String>,
     ) -> Checker {
@@ -107,13 +115,12 @@ impl Scenario {
         checker.reclaim = Some(reclaim);
         for record in records {
             let rivals: Vec<_> = records.iter().filter(|it| self.clash(record, it)).collect();
-            self.find_causes(record, &rivals, records, clients, problems);
+            self.find_causes(record, &rivals, records, excuses, problems);
             let mut bound = record.clone();
             if let Some(cancel) = record.cancel {
-                let key = clients.keys[&record.id];
-                bound
-                    .connections
-                    .retain(|it| !clients.history.may_forget(key, cancel, self.read_at(it)));
+                let is_late = cancel.answered > cancel.sent + CANCEL_LIMIT;
+                let forgotten_at = if is_late { cancel.sent } else { cancel.answered } + MEMORY;
+                bound.connections.retain(|it| self.read_at(it) <= forgotten_at);
             }
             if bound.connections.iter().any(|it| self.outlasts_its_end(&bound, it)) {
                 problems.push(format!("a stream outlasted its cancel or its deadline: {record:?}"));
@@ -143,32 +150,55 @@ impl Scenario {
         record: &Record,
         rivals: &[&Record],
         all: &[Record],
-        clients: &Clients,
+        excuses: &Excuses,
         problems: &mut Vec<String>,
     ) {
-        let history = &clients.history;
         for connection in &record.connections {
-            if !self.may_end_so(record, connection, rivals, all) {
-                problems.push(format!("{:?} without cause: {record:?}", connection.outcome));
+            if !self.may_end_so(record, connection, rivals, all, excuses) {
+                let Connection { outcome, gateway, sent, ended, .. } = connection;
+                let time = sent..ended;
+                problems.push(format!("{outcome:?} without cause at {gateway} in {time:?}: {record:?}"));
             }
-            let gateway = ProcessId(connection.gateway);
-            let pauses = pauses(connection).flat_map(|it| self.calm_parts(it, gateway));
+            let pauses = pauses(connection).flat_map(|it| excuses.calm_parts(record, connection, it));
             let is_long = |it: &Range<Duration>| it.end.saturating_sub(it.start) > PAUSE_MAX;
             for pause in pauses.filter(|it| is_long(it) && !self.was_decode_full(it.clone(), all)) {
                 problems.push(format!("a reader waited without cause in {pause:?}: {record:?}"));
             }
         }
-        if let Some(rival) = rivals.iter().find(|it| was_let_in_beside(record, it, clients)) {
+        if let Some(rival) = rivals.iter().find(|it| was_let_in_beside(record, it, excuses)) {
             problems.push(format!("one ID had two bodies: {record:?} after {rival:?}"));
         }
         let connections = rivals.iter().chain([&record]).flat_map(|it| &it.connections);
-        let holders = BTreeSet::from_iter(connections.map(|it| ProcessId(it.gateway)));
-        if record
-            .cancel
-            .is_some_and(|it| it.status != Some(200) && !self.may_fail(it, &holders, history))
+        if let Some(cancel) = record.cancel
+            && cancel.status != Some(200)
+            && !excuses.may_fail(cancel, connections)
         {
-            problems.push(format!("a cancel failed without cause: {record:?}"));
+            problems.push(format!("{cancel:?} failed without cause: {record:?}"));
         }
+    }
+
+    /// Each reading of a sampled answer must be one sample. So must all of them together, for as
+    /// long as their ID is known.
+    fn check_samples(&self, record: &Record, readings: &[Reading], excuses: &Excuses) -> Option<String> {
+        let plan = &self.script(record).plan;
+        for (index, reading) in readings.iter().enumerate() {
+            if let Some(position) = reading.splice(&plan.tokens()) {
+                return Some(format!("an answer was spliced at token {position}: {record:?}"));
+            }
+            if reading.is_finished && reading.tokens.len() != plan.max_tokens as usize {
+                return Some(format!("an answer ended too soon or too late: {record:?}"));
+            }
+            for other in &readings[..index] {
+                let began_at = reading.began_at.max(other.began_at);
+                let earlier = record.connections.iter().filter(|it| it.first_token < Some(began_at));
+                let is_known = earlier.clone().all(|it| it.tokens == 0)
+                    || earlier.clone().any(|it| excuses.is_known(it, began_at));
+                if let Some(position) = reading.fork(other).filter(|_| is_known) {
+                    return Some(format!("one ID had two answers from token {position}: {record:?}"));
+                }
+            }
+        }
+        None
     }
 
     /// Whatever else befalls a request that has been admitted, it only pauses.
@@ -178,22 +208,23 @@ impl Scenario {
         connection: &Connection,
         rivals: &[&Record],
         all: &[Record],
+        excuses: &Excuses,
     ) -> bool {
         let Outcome::Error(code) = connection.outcome else {
             return !matches!(connection.outcome, Outcome::Open | Outcome::Malformed);
         };
-        let mut faults = self.faults_in(connection.sent..connection.ended);
+        let mut faults = excuses.faults_in(connection.sent..connection.ended);
         match code {
             ErrorCode::Busy => {
                 connection.tokens == 0
-                    && (self.may_refuse(record, connection) || self.was_loaded(connection, all))
+                    && (excuses.may_refuse(record, connection) || self.was_loaded(connection, all))
             }
             ErrorCode::Integrity => faults.any(|fault| fault.damages_pages(&self.setup)),
             ErrorCode::Unavailable if connection.tokens == 0 => {
-                self.may_refuse(record, connection)
-                    || self.may_have_nothing_left(record, connection)
+                excuses.may_refuse(record, connection)
+                    || excuses.may_have_nothing_left(record, connection)
             }
-            ErrorCode::Unavailable => self.may_give_up(connection),
+            ErrorCode::Unavailable => excuses.may_give_up(record, connection),
             ErrorCode::Timeout => {
                 record.conduct.timeout.is_some_and(|it| connection.ended >= connection.sent + it)
             }
@@ -204,7 +235,14 @@ impl Scenario {
             ErrorCode::Conflict => {
                 connection.tokens == 0 && rivals.iter().any(|it| it.due <= connection.ended)
             }
-            ErrorCode::Superseded => record.connections.len() > READERS_MAX,
+            ErrorCode::Superseded => {
+                let is_elsewhere = |it: &Connection| it.gateway != connection.gateway;
+                let is_beside = |it: &&Connection| {
+                    it.sent <= connection.ended && connection.sent <= it.ended.max(self.read_at(it)) + CANCEL_LIMIT
+                };
+                record.connections.len() > READERS_MAX
+                    || record.connections.iter().filter(is_beside).any(is_elsewhere)
+            }
             ErrorCode::TooLarge => {
                 let tokens = record.prompt_tokens + self.script(record).plan.max_tokens - 1;
                 pages_for(tokens as usize) > self.setup.decode_pages as usize
@@ -289,13 +327,21 @@ impl Scenario {
 }
 
 /// While an ID is known with one body, no other gets a token, whatever has gone wrong.
-fn was_let_in_beside(record: &Record, rival: &Record, clients: &Clients) -> bool {
-    let first_tokens = || record.connections.iter().filter_map(|it| it.first_token);
-    let mut known = rival
-        .connections
-        .iter()
-        .filter_map(|it| clients.history.known_by(clients.keys[&rival.id], it));
-    known.any(|known| first_tokens().any(|at| known.contains(&at)))
+fn was_let_in_beside(record: &Record, rival: &Record, excuses: &Excuses) -> bool {
+    let mut first_tokens = record.connections.iter().filter_map(|it| it.first_token);
+    first_tokens.any(|at| rival.connections.iter().any(|it| excuses.is_known(it, at)))
+}
+
+/// A table may be lost only with its majority, and a lease only with the table.
+fn losses_without_cause(excuses: &Excuses, history: &History) -> Vec<String> {
+    let reach = &excuses.reach;
+    let ends = reach.new_tables().map(|it| it.at).chain(history.resignations.iter().copied());
+    let tables = ends.filter(|&at| !reach.lost_majorities.meet(&(at..at)));
+    let lapses = history.tenures.iter().filter(|it| it.lapsed_at < it.stopped_at);
+    let leases = lapses.filter(|it| !reach.may_have_lapsed(it.gateway, it.lapsed_at));
+    let tables = tables.map(|at| format!("a table was given up without cause at {at:?}"));
+    let leases = leases.map(|it| format!("{:?} lost its lease without cause at {:?}", it.gateway, it.lapsed_at));
+    tables.chain(leases).collect()
 }
 
 /// Between tokens, and after the last. The checker times the wait for the first.
@@ -318,6 +364,23 @@ fn without_clashes(record: &Record, has_rivals: bool) -> Record {
 }
 
 impl World {
+    /// Waits for a leader, and for a new table's restrictions to end. An operator who has been away
+    /// comes back, if the wait for that would be long.
+    fn await_table(&mut self) -> Option<String> {
+        self.setup.table.is_attended |= self.setup.table.lease > QUARANTINE;
+        let mut limit = 2 * QUARANTINE;
+        while !limit.is_zero() {
+            let waited = self.wait(limit, Self::has_an_open_table);
+            if waited.is_zero() {
+                return None;
+            }
+            // The gateways restore, and any that have lost their leases start again.
+            self.run_until(self.now() + 3 * RENEWAL);
+            limit = limit.saturating_sub(waited + 3 * RENEWAL);
+        }
+        Some("the ID table did not recover".into())
+    }
+
     /// Runs from the healing until the clients are done. Every page is timed from the healing or,
     /// if it came later, from its entering quarantine. Once the last request is due, the whole
     /// quarantine must also empty in time.

@@ -1,7 +1,7 @@
 //! The production state machines on a simulated clock, network and NIC.
 //!
 //! ```text
-//! seed ─▶ Scenario ─▶ World: clients ⇄ shells(Gateway, Prefill, Decode, FaultyNic) ⇄ network
+//! seed ─▶ Scenario ─▶ World: clients ⇄ shells(Gateway, Worker, FaultyNic, Replica) ⇄ network
 //!                       └─▶ the lab's checker, the memory's assertions, and the state at the end
 //! ```
 //!
@@ -14,6 +14,7 @@
 mod agenda;
 pub mod cli;
 mod clients;
+mod clock;
 mod conditions;
 mod events;
 mod excuses;
@@ -24,28 +25,28 @@ mod hits;
 mod ids;
 mod judge;
 mod load;
-#[cfg(test)]
-mod membership_tests;
 mod memory;
 mod network;
 mod nodes;
-#[cfg(test)]
-mod registry_tests;
+mod reach;
 #[cfg(test)]
 mod regressions;
 pub mod rig;
+mod samples;
 mod scenario;
 mod setup;
 mod shells;
 #[cfg(test)]
 mod shortages;
+mod spans;
 mod stages;
 mod sweep;
+pub mod vllm;
 mod world;
 
 pub use hits::Hits;
 pub use judge::Run;
 pub use scenario::{
-    BIT_FLIP_SEEDS_FROM, ELASTIC_SEEDS_FROM, GATEWAY_SEEDS_FROM, SLOW_LINK_SEEDS_FROM, Scenario,
+    BIT_FLIP_SEEDS_FROM, ELASTIC_SEEDS_FROM, GATEWAY_SEEDS_FROM, SAMPLING_SEEDS_FROM, SLOW_LINK_SEEDS_FROM, Scenario, TABLE_SEEDS_FROM,
 };
 pub use sweep::{Sweep, sweep};

@@ -1,5 +1,7 @@
 //! What a world is made of, and how its processes are numbered.
 
+use std::time::Duration;
+
 use baton_model::{PageLayout, Profile};
 use baton_protocol::Role;
 use baton_transport::FenceKind;
@@ -20,22 +22,53 @@ pub(crate) struct Setup {
     pub(crate) layout: PageLayout,
     pub(crate) profile: Profile,
     pub(crate) is_elastic: bool,
-    pub(crate) list: ListKind,
+    pub(crate) engine: Engine,
+    pub(crate) table: TableSetup,
     pub(crate) fence: FenceKind,
     pub(crate) sabotage: Sabotage,
     pub(crate) conditions: Conditions,
 }
 
-/// Where the list of members is kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum ListKind {
-    File,
-    Etcd,
+pub(crate) enum Engine {
+    /// Baton's own worker, with the fake model and real pages.
+    Fake,
+    /// The worker that stands before a vLLM, with a [stand-in](crate::vllm) for the vLLM.
+    Sampling,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct TableSetup {
+    pub(crate) replicas: usize,
+    pub(crate) lease: Duration,
+    /// Whether the operator confirms each new table, as soon as that is the truth.
+    pub(crate) is_attended: bool,
+    pub(crate) mistake: Option<Mistake>,
+}
+
+impl Default for TableSetup {
+    fn default() -> Self {
+        Self { replicas: 3, lease: Duration::from_mins(10), is_attended: true, mistake: None }
+    }
+}
+
+/// A mistake that is planted in the nodes, to prove that the judge can find it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mistake {
+    /// A gateway goes on writing after its lease has run out.
+    NoLeaseCheck,
+    /// A replica that has restarted votes before it has caught up.
+    EarlyVote,
+    /// A new table serves every ID and confirms every cancel at once.
+    NoRestrictions,
+    /// A gateway delivers the tokens of an answer that it has not become the owner of.
+    NoSwap,
 }
 
 /// Gateways come first, so a gateway's number is also its number in the lab's records. Then come
-/// prefill, decode, and the NICs, which are processes but not nodes.
+/// prefill, decode, the NICs, and the ID table's replicas.
 impl Setup {
+    /// The gateways and the workers, which are what the list of members has.
     pub(crate) fn nodes(&self) -> impl ExactSizeIterator<Item = ProcessId> + use<> {
         (0..self.gateways + self.prefill + self.decode).map(ProcessId)
     }
@@ -45,9 +78,19 @@ impl Setup {
             Role::Gateway => (0, self.gateways),
             Role::Prefill => (self.gateways, self.prefill),
             Role::Decode => (self.gateways + self.prefill, self.decode),
+            Role::Ids => (self.gateways + 2 * (self.prefill + self.decode), self.table.replicas),
             Role::Ids => (0, 0),
         };
         (first..first + count).map(ProcessId)
+    }
+
+    pub(crate) fn replicas(&self) -> impl ExactSizeIterator<Item = ProcessId> + use<> {
+        self.with_role(Role::Ids)
+    }
+
+    /// Every process but the NICs, which share their workers' machines.
+    pub(crate) fn machines(&self) -> impl Iterator<Item = ProcessId> + use<> {
+        self.nodes().chain(self.replicas())
     }
 
     pub(crate) fn workers(&self) -> impl Iterator<Item = ProcessId> + use<> {
@@ -71,8 +114,16 @@ impl Setup {
         }
     }
 
-    pub(crate) fn is_node(&self, process: ProcessId) -> bool {
-        process.0 < self.nodes().len()
+    pub(crate) fn is_nic(&self, process: ProcessId) -> bool {
+        process.0 >= self.nodes().len() && !self.is_replica(process)
+    }
+
+    pub(crate) fn is_worker(&self, process: ProcessId) -> bool {
+        (self.gateways..self.nodes().len()).contains(&process.0)
+    }
+
+    pub(crate) fn is_replica(&self, process: ProcessId) -> bool {
+        self.replicas().next().is_some_and(|first| process >= first)
     }
 
     pub(crate) fn is_gateway(&self, process: ProcessId) -> bool {

@@ -52,7 +52,7 @@ impl Failure {
         let for_good = failing.start..FOR_EVER;
         // One partition for them all, since every frame is held against every partition.
         let lose = |nodes: BTreeSet<ProcessId>| {
-            let to = setup.nodes().filter(|node| !nodes.contains(node)).collect();
+            let to = setup.machines().filter(|node| !nodes.contains(node)).collect();
             let silence = Harm::Partition { from: nodes.clone(), to, both_ways: true };
             let harms = [silence].into_iter().chain(nodes.iter().copied().map(Harm::Kill));
             let lost = harms.map(|harm| (for_good.clone(), harm));

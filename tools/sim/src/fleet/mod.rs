@@ -22,7 +22,7 @@ use baton_worker::Sabotage;
 
 use crate::clients::{Clients, Script};
 use crate::conditions::Conditions;
-use crate::setup::{ListKind, Setup};
+use crate::setup::{Engine, Setup, TableSetup};
 use crate::world::World;
 use failure::{FAILURE_LENGTH, Failure};
 use survey::Survey;
@@ -212,7 +212,8 @@ impl Trial<'_> {
             layout: args.page_bytes,
             profile: Profile::Quillmark,
             is_elastic: args.roles.as_deref() != Some("fixed"),
-            list: ListKind::File,
+            engine: Engine::Fake,
+            table: TableSetup::default(),
             fence: args.fence,
             sabotage: Sabotage::default(),
             conditions: Conditions::DATA_CENTRE,

@@ -90,6 +90,14 @@ impl Network {
         self.ends.iter_mut().for_each(|end| end.is_astray |= end.process == process);
     }
 
+    /// Calls this moment zero. No fault may have begun, and no page been sent.
+    pub(crate) fn rewind(&mut self) {
+        let by = self.now();
+        self.agenda.rewind();
+        let frames = self.ends.iter_mut().flat_map(|end| &mut end.incoming);
+        frames.for_each(|(due, _)| *due = due.saturating_sub(by));
+    }
+
     /// A connection within one machine, with both its ends.
     pub(crate) fn pair(&mut self, one: ProcessId, other: ProcessId) -> (Socket, Socket) {
         let socket = self.connection(one, other);

@@ -1,4 +1,4 @@
-//! Worlds whose troubles are the gateways': who is a member, who is silent, and what the list says.
+//! Worlds whose troubles are the gateways': who comes and goes, who is silent, and what the list says.
 //!
 //! Their workers have room, so that load excuses no refusal.
 
@@ -14,10 +14,10 @@ use super::{Dice, milliseconds};
 use crate::clients::Script;
 use crate::faults::{Fault, Harm};
 use crate::ids::ProcessId;
-use crate::setup::{ListKind, Setup};
+use crate::setup::{Setup, TableSetup};
 
 /// Long enough for any memory or patience to run out twice.
-const MINUTES: Duration = Duration::from_secs(180);
+pub(super) const MINUTES: Duration = Duration::from_secs(180);
 
 const ROOMY_PAGES: u32 = 20_000;
 
@@ -67,7 +67,7 @@ impl Dice {
             odd_decodes: 0,
             profile: Profile::Quillmark,
             is_elastic: self.one_in(2),
-            list: self.pick([ListKind::File, ListKind::Etcd]),
+            table: TableSetup { replicas: self.pick([3, 5]), ..TableSetup::default() },
             ..self.setup()
         };
         let span = milliseconds(self.pick([500, 2000, 5000, 10_000]));
@@ -103,7 +103,6 @@ impl Dice {
 
     pub(super) fn faults_of_gateways(&mut self, setup: &Setup, span: Duration) -> Vec<Fault> {
         let mut faults = if self.one_in(2) { self.changes(setup, span) } else { Vec::new() };
-        let changed_at = faults.iter().map(Fault::healed_at).max().unwrap_or_default();
         let troubles: Vec<_> = TROUBLES.into_iter().filter(|_| self.one_in(3)).collect();
         for _ in 0..if troubles.is_empty() { 0 } else { self.pick([1, 1, 2, 4, 8]) } {
             let (during, trouble) = (self.during(&faults, span), self.pick(&troubles));
@@ -113,9 +112,6 @@ impl Dice {
         if self.one_in(4) {
             faults.extend(self.faults(setup, span));
         }
-        // While the fleet's size changes, no `--min-gateways` is right. A list that is lost just
-        // then leaves a gateway that starts with no way to tell its fleet from a smaller one.
-        faults.retain(|it| !it.loses_records(setup) || it.during.start > changed_at);
         faults
     }
 
@@ -133,8 +129,8 @@ impl Dice {
         faults
     }
 
-    /// Half begin just as an earlier one begins or ends, before the gateways agree on that.
-    fn during(&mut self, earlier: &[Fault], span: Duration) -> Range<Duration> {
+    /// Half begin just as an earlier one begins or ends, before the fleet has got over that.
+    pub(super) fn during(&mut self, earlier: &[Fault], span: Duration) -> Range<Duration> {
         let edges = Vec::from_iter(earlier.iter().flat_map(|it| [it.during.start, it.during.end]));
         let start = match edges.is_empty() || self.one_in(2) {
             true => self.time(span),

@@ -4,6 +4,7 @@
 //! once every time, the mild ones would hide behind the harsh.
 
 mod gateways;
+mod table;
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -19,7 +20,7 @@ use crate::clients::Script;
 use crate::conditions::{Conditions, Speed};
 use crate::faults::{Fault, Harm};
 use crate::ids::ProcessId;
-use crate::setup::{ListKind, Setup};
+use crate::setup::{Engine, Mistake, Setup, TableSetup};
 
 const NIC_FAULTS: [FaultKind; 8] = [
     FaultKind::HoldWrites,
@@ -76,7 +77,14 @@ pub const SLOW_LINK_SEEDS_FROM: u64 = 4 * BIT_FLIP_SEEDS_FROM;
 /// From this seed on, the troubles are mostly the [`gateways`]'.
 pub const GATEWAY_SEEDS_FROM: u64 = 6 * BIT_FLIP_SEEDS_FROM;
 
+/// From this seed on, the troubles are mostly the ID [`table`]'s.
+pub const TABLE_SEEDS_FROM: u64 = 10 * BIT_FLIP_SEEDS_FROM;
+
+/// From this seed on the engine samples, in every other two thousand million.
+pub const SAMPLING_SEEDS_FROM: u64 = 12 * BIT_FLIP_SEEDS_FROM;
+
 /// A world, what its clients do, and what goes wrong in it.
+#[derive(Clone)]
 pub struct Scenario {
     pub(crate) seed: u64,
     pub(crate) setup: Setup,
@@ -89,7 +97,12 @@ impl Scenario {
         let mut dice = Dice(SmallRng::seed_from_u64(seed));
         let has_slow_links = (SLOW_LINK_SEEDS_FROM..GATEWAY_SEEDS_FROM).contains(&seed);
         let (mut setup, span, scripts, mut faults);
-        if seed >= GATEWAY_SEEDS_FROM {
+        if seed >= TABLE_SEEDS_FROM {
+            let is_sampling = (seed / (2 * BIT_FLIP_SEEDS_FROM)).is_multiple_of(2);
+            (setup, span) = dice.setup_of_the_table(is_sampling);
+            scripts = dice.scripts_for_gateways(&setup, span);
+            faults = dice.faults_of_the_table(&setup, span);
+        } else if seed >= GATEWAY_SEEDS_FROM {
             (setup, span) = dice.setup_of_gateways();
             scripts = dice.scripts_for_gateways(&setup, span);
             faults = dice.faults_of_gateways(&setup, span);
@@ -103,6 +116,9 @@ impl Scenario {
                 milliseconds(if dice.one_in(40) { 90_000 } else { dice.pick([500, 2000, 5000]) });
             scripts = dice.scripts(&setup, span, &[2, 5, 20, u32::MAX]);
             faults = dice.faults(&setup, span);
+        }
+        if seed < TABLE_SEEDS_FROM {
+            faults.iter_mut().for_each(|fault| table::take_replicas_along(fault, &setup));
         }
         if (seed / BIT_FLIP_SEEDS_FROM) % 2 == 1 {
             setup.conditions.is_noisy = true;
@@ -118,6 +134,12 @@ impl Scenario {
     /// The same, with defences down.
     pub fn sabotaged(self, sabotage: Sabotage) -> Self {
         Self { setup: Setup { sabotage, ..self.setup }, ..self }
+    }
+
+    /// The same, with a mistake planted in its nodes.
+    pub fn with_mistake(mut self, mistake: Mistake) -> Self {
+        self.setup.table.mistake = Some(mistake);
+        self
     }
 }
 
@@ -176,7 +198,8 @@ impl Dice {
             layout: "128".parse().expect("the smallest page"),
             profile: if self.one_in(5) { Profile::Instant } else { Profile::Quillmark },
             is_elastic: false,
-            list: ListKind::File,
+            engine: Engine::Fake,
+            table: TableSetup::default(),
             fence: self.pick([FenceKind::Revoke, FenceKind::Drain]),
             sabotage: Sabotage::default(),
             conditions: Conditions {
@@ -370,11 +393,12 @@ impl fmt::Display for Scenario {
         writeln!(
             formatter,
             "seed {}: {gateways} gateways, {prefill} prefill, {decode} decode of {decode_pages} pages, \
-             {profile}, {fence}, {} roles, {:?}, {} requests\n{:?}",
+             {profile}, {fence}, {} roles, {:?}, {} requests\n{:?}\n{:?}",
             self.seed,
             if self.setup.is_elastic { "elastic" } else { "fixed" },
-            self.setup.list,
+            self.setup.engine,
             self.scripts.len(),
+            self.setup.table,
             self.setup.conditions
         )?;
         self.faults.iter().try_for_each(|it| writeln!(formatter, "{:.3?} {:?}", it.during, it.harm))

@@ -4,6 +4,9 @@
 mod callers;
 mod gateway;
 mod nic;
+mod replica;
+mod replica_links;
+mod sampler;
 mod worker;
 
 use std::time::Duration;
@@ -11,6 +14,10 @@ use std::time::Duration;
 use callers::{Callers, Heard};
 pub(crate) use gateway::GatewayShell;
 pub(crate) use nic::NicShell;
+pub(crate) use replica::ReplicaShell;
+use replica_links::{LinkEvent, ReplicaLinks};
+pub(crate) use replica_links::replica_address;
+pub(crate) use sampler::SamplerShell;
 pub(crate) use worker::WorkerShell;
 
 use crate::Hits;
@@ -21,7 +28,9 @@ use crate::network::Network;
 pub(crate) enum Shell {
     Gateway(Box<GatewayShell>),
     Worker(Box<WorkerShell>),
+    Sampler(Box<SamplerShell>),
     Nic(Box<NicShell>),
+    Replica(Box<ReplicaShell>),
 }
 
 impl Shell {
@@ -30,28 +39,34 @@ impl Shell {
         match self {
             Self::Gateway(shell) => shell.take(now, input),
             Self::Worker(shell) => shell.take(now, input),
+            Self::Sampler(shell) => shell.take(now, input),
             Self::Nic(shell) => shell.take(now, input),
+            Self::Replica(shell) => shell.take(now, input),
         }
     }
 
     /// Carries out what the state machine wants done, and says when to tick.
     pub(crate) fn settle(
         &mut self,
+        now: Duration,
         network: &mut Network,
         clients: &mut Clients,
     ) -> Option<Duration> {
         match self {
             Self::Gateway(shell) => shell.settle(network, clients),
             Self::Worker(shell) => shell.settle(network),
+            Self::Sampler(shell) => shell.settle(network),
             Self::Nic(shell) => shell.settle(network),
+            Self::Replica(shell) => shell.settle(now, network),
         }
     }
 
     pub(crate) fn is_drained(&self) -> bool {
         match self {
-            Self::Gateway(shell) => shell.gateway.open_requests() == 0 && shell.gateway.has_left(),
+            Self::Gateway(shell) => shell.gateway.has_left(),
             Self::Worker(shell) => shell.machine.worker.is_drained(),
-            Self::Nic(_) => false,
+            Self::Sampler(shell) => shell.worker.is_drained(),
+ Self::Nic(_) | Self::Replica(_) => false,
         }
     }
 
@@ -66,7 +81,8 @@ impl Shell {
                 let machine = &shell.machine;
                 (!machine.is_idle()).then(|| format!("{:?}", machine.worker.pool().counts()))
             }
-            Self::Nic(_) => None,
+            Self::Sampler(shell) => shell.leftovers(),
+ Self::Nic(_) | Self::Replica(_) => None,
         }
     }
 
@@ -96,7 +112,7 @@ impl Shell {
                     ..Hits::default()
                 }
             }
-            Self::Nic(_) => Hits::default(),
+            Self::Sampler(_) | Self::Nic(_) | Self::Replica(_) => Hits::default(),
         }
     }
 }

@@ -15,11 +15,15 @@ impl World {
     }
 
     pub(crate) fn operate(&mut self, operation: Operation) {
-        if self.logs {
+        if self.logs && !matches!(operation, Operation::Attend) {
             self.log(format!("*** {operation:?}"));
         }
         match operation {
-            Operation::Begin(fault) => self.begin(fault),
+            Operation::Begin(Fault { during, harm }) => {
+                let fault = Fault { during, harm: self.aim(harm) };
+                self.history.faults.push(fault.clone());
+                self.begin(fault);
+            }
             Operation::Restart(node) => self.restart(node),
             Operation::Thaw(process) => self.thaw(process),
             Operation::Admit(gateway) => {
@@ -33,21 +37,38 @@ impl World {
                 self.processes[gateway.0].place = Place::Vacated;
                 self.edit_list();
             }
+            Operation::Retire(gateway) => {
+                let lives = self.history.tenures.iter_mut().filter(|it| it.gateway == gateway);
+                lives.for_each(|it| it.retired_at = self.network.now());
+            }
             Operation::List(nodes) => self.set_listed(&nodes, true),
             Operation::EditList => self.edit_list(),
-            Operation::CheckRecord(life) if life == self.network.life(life.process) => {
-                self.check_record(life.process);
+            Operation::Attend => self.attend(),
+            Operation::Revive(life) if life == self.network.life(life.process) => {
+                self.restart(life.process);
             }
             Operation::ReadMembers(gateway) => self.read_members(gateway),
             Operation::Exit(life) if life == self.network.life(life.process) => {
-                self.kill(life.process);
+                self.exit(life.process);
             }
             Operation::Reap { worker, nic } if worker == self.network.life(worker.process) => {
                 self.kill(nic);
                 self.network.post(worker.process, Duration::ZERO, Input::NicExited);
             }
-            Operation::CheckRecord(_) | Operation::Exit(_) | Operation::Reap { .. } => {}
+            Operation::Revive(_) | Operation::Exit(_) | Operation::Reap { .. } => {}
         }
+    }
+
+    fn aim(&self, harm: Harm) -> Harm {
+        let Harm::AtLeader(harm) = harm else { return harm };
+        let replicas = Vec::from_iter(self.setup.replicas());
+        let ordinal = |process| replicas.iter().position(|&it| it == process);
+        let leader = self.history.leaders.last().and_then(|&(it, _)| ordinal(it)).unwrap_or(0);
+        let aimed = harm.renumbered(|it| ordinal(it).map_or(it, |it| replicas[(it + leader) % replicas.len()]));
+        if self.logs {
+            self.log(format!("*** which is {aimed:?}"));
+        }
+        aimed
     }
 
     fn begin(&mut self, Fault { during, harm }: Fault) {
@@ -55,7 +76,7 @@ impl World {
         match harm {
             Harm::Kill(process) => {
                 self.kill(process);
-                if self.setup.is_node(process) {
+                if !self.setup.is_nic(process) {
                     self.network.agenda.at(until, Operation::Restart(process));
                 }
             }
@@ -70,7 +91,7 @@ impl World {
                 self.network.agenda.at(until, Operation::Restart(node));
             }
             Harm::Lose(node) => {
-                let to = self.setup.nodes().filter(|&it| it != node).collect();
+                let to = self.setup.machines().filter(|&it| it != node).collect();
                 let harm = Harm::Partition { from: [node].into(), to, both_ways: true };
                 self.begin(Fault { during: during.clone(), harm });
                 self.begin(Fault { during, harm: Harm::Kill(node) });
@@ -83,11 +104,17 @@ impl World {
             Harm::ScaleIn(gateway) => {
                 self.network.post(gateway, Duration::ZERO, Input::Drain);
                 self.let_go(gateway, until);
+                self.network.agenda.at(until, Operation::Retire(gateway));
             }
             Harm::Retire(gateway) => {
+                self.begin(Fault { during, harm: Harm::Abandon(gateway) });
+                self.network.agenda.at(until, Operation::Retire(gateway));
+            }
+            Harm::Abandon(gateway) => {
                 self.kill(gateway);
                 self.let_go(gateway, until);
             }
+            Harm::AtLeader(_) => unreachable!("it has been aimed"),
             Harm::Partition { from, to, both_ways } => {
                 self.network.cut(Cut { from, to, until, rejects: false }, both_ways);
             }
@@ -158,15 +185,17 @@ impl World {
     fn readdress(&mut self, gateway: ProcessId) {
         let process = &mut self.processes[gateway.0];
         if process.place == Place::Held && process.running.is_none() {
-            process.member.address = format!("{}'", process.member.address).into();
+            process.member.name = format!("{}'", process.member.name).into();
+            process.member.address = process.member.name.clone();
             self.network.readdress(gateway, process.member.address.clone());
             self.edit_list();
-            self.start(gateway);
+            self.network.next_life(gateway);
+            self.start_gateway(gateway, false);
         }
     }
 
-    fn let_go(&mut self, gateway: ProcessId, retired_at: Duration) {
+    fn let_go(&mut self, gateway: ProcessId, unlisted_at: Duration) {
         self.processes[gateway.0].place = Place::Leaving;
-        self.network.agenda.at(retired_at, Operation::Remove(gateway));
+        self.network.agenda.at(unlisted_at, Operation::Remove(gateway));
     }
 }

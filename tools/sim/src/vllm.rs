@@ -1,16 +1,20 @@
 //! A stand-in for vLLM. As with a real one, a seed does not make two streams draw alike, unless a test says so.
+//!
+//! Half of each token follows from all that came before it, and half is chance. So a client can tell by
+//! itself that its answer has been spliced.
 
 use std::collections::BTreeMap;
-use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
 use baton_protocol::{Finish, TokenId, mix};
 use baton_vllm::worker::{Cost, Engine, Event, Job, Request, Worker};
 use serde_json::Value;
 
-use crate::fleet::STEP;
+/// The time of a step, as its worker is told.
+pub const STEP: Duration = Duration::from_millis(10);
 
-pub const MODEL: &str = "model";
+/// The bits of a token that are drawn by chance.
+pub const DRAWN_BITS: u32 = 0xffff;
 
 /// It dies or hangs on a prompt that begins with one of these: at prefill, at decode, or after some tokens.
 pub const KILLS_PREFILL: TokenId = TokenId(1);
@@ -34,9 +38,32 @@ pub struct Vllm {
 
 struct Work {
     tokens: Vec<TokenId>,
+    context: Context,
     /// None for a prefill.
     tokens_left: Option<u32>,
     random: u64,
+}
+
+/// A hash of a sequence of tokens.
+#[derive(Clone, Copy)]
+pub(crate) struct Context(u64);
+
+impl Context {
+    pub(crate) fn of(tokens: &[TokenId]) -> Self {
+        tokens.iter().fold(Self(0), |context, &token| context.followed_by(token))
+    }
+
+    pub(crate) fn followed_by(self, token: TokenId) -> Self {
+        Self(mix(self.0.wrapping_add(u64::from(token.0) + 1)))
+    }
+
+    pub(crate) fn allows(self, token: TokenId) -> bool {
+        self.draw(token.0) == token
+    }
+
+    fn draw(self, chance: u32) -> TokenId {
+        TokenId(self.0 as u32 & !DRAWN_BITS | chance & DRAWN_BITS)
+    }
 }
 
 impl Vllm {
@@ -51,7 +78,7 @@ impl Vllm {
     pub fn engine(&self) -> Engine {
         let one = self.pass_time.max(STEP);
         Engine {
-            identity: MODEL.into(),
+            identity: baton_model::NAME.into(),
             layout: self.weights.to_string().into(),
             pool_tokens: 100_000,
             block_tokens: 16,
@@ -60,17 +87,20 @@ impl Vllm {
         }
     }
 
-    pub fn start(&mut self, job: Job, request: &Request) {
+    /// `chance` decides the sample, unless the request's seed does.
+    pub fn start(&mut self, job: Job, request: &Request, chance: u64) {
         let body: Value = serde_json::from_slice(&request.to_json(None).unwrap()).unwrap();
         let params = &body["sampling_params"];
         let seed = params["seed"].as_u64().filter(|_| self.is_repeatable);
+        let tokens: Vec<_> = serde_json::from_value(body["token_ids"].clone()).unwrap();
         let work = Work {
-            tokens: serde_json::from_value(body["token_ids"].clone()).unwrap(),
+            context: Context::of(&tokens),
+            tokens,
             tokens_left: params["max_tokens"]
                 .as_u64()
                 .filter(|_| body["stream"] == true)
                 .map(|it| it as u32),
-            random: seed.unwrap_or_else(|| RandomState::new().hash_one(0)),
+            random: seed.unwrap_or(chance),
         };
         self.jobs.insert(job, work);
     }
@@ -100,7 +130,7 @@ impl Vllm {
         if self.jobs.is_empty() {
             self.pass_ends_at = now + self.pass_time;
         }
-        self.jobs.retain(|&job, Work { tokens, tokens_left, random }| {
+        self.jobs.retain(|&job, Work { tokens, context, tokens_left, random }| {
             let Some(left) = tokens_left else {
                 if now < self.pass_ends_at {
                     return true;
@@ -110,7 +140,8 @@ impl Vllm {
                 return false;
             };
             (*left, *random) = (*left - 1, mix(random.wrapping_add(1)));
-            let token = TokenId(*random as u32);
+            let token = context.draw(*random as u32);
+            *context = context.followed_by(token);
             tokens.push(token);
             worker.handle(
                 now,
