@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use baton_gateway::{Chat, ClientId};
-use baton_protocol::{Call, Maker, Member, Reply, RequestKey, Tenant};
+use baton_ids::replica::PeerMessage;
+use baton_protocol::{Call, Member, Reply, peer, table};
 use baton_transport::verbs;
 
 use crate::faults::Operation;
@@ -52,17 +53,22 @@ pub(crate) enum Input {
     Drain,
     /// The end of the time that a drain allows.
     Stop,
+    /// It is time to dial the replica with that ordinal again.
+    Redial(usize),
 
     // To a gateway.
     Members(Vec<Member>),
     Open(ClientId, Chat),
     Close(ClientId),
-    Cancel(ClientId, (Tenant, RequestKey), Option<Maker>),
+    Cancel(ClientId, table::Id),
 
     // To a worker.
     NicExited,
     /// One of its threads gets round to this.
     Job(baton_worker::Job),
+
+    // To a replica.
+    FromOperator(table::Call),
 
     // To a NIC.
     Inject(baton_transport::Fault),
@@ -76,8 +82,16 @@ pub(crate) enum Frame {
     Connected,
     Call(Call),
     Reply(Reply),
+    /// Between two gateways.
+    ToPeer(peer::Call),
+    FromPeer(peer::Reply),
+    /// Between a gateway and a replica.
+    ToTable(table::Call),
+    FromTable(table::Reply),
+    /// Between two replicas.
+    ToReplica(Box<PeerMessage>),
     Bytes(Vec<u8>),
-    /// A NIC has read that many more.
+    /// A NIC has read that many more bytes, or a replica has read a hello.
     Acknowledged(usize),
     Command(verbs::Command),
     Event(verbs::Event),
@@ -93,4 +107,12 @@ pub(crate) enum Act {
     Duplicate(RequestNumber),
     Cancel(RequestNumber),
     Resume(ClientId),
+}
+
+impl Input {
+    /// Whether it comes so often that it would drown a log.
+    pub(crate) fn is_routine(&self) -> bool {
+        let Self::Frame(_, frame) = self else { return matches!(self, Self::Timer) };
+        matches!(frame, Frame::ToReplica(_) | Frame::Acknowledged(0) | Frame::ToTable(table::Call::Hello(_)))
+    }
 }

@@ -20,6 +20,7 @@ use crate::reach::{QUARANTINE, RECOVERY, RENEWAL};
 use crate::samples::Reading;
 use crate::faults::Fault;
 use crate::ids::ProcessId;
+use crate::setup::Engine;
 use crate::world::{WAIT_STEP, World};
 use crate::{Hits, Scenario};
 
@@ -54,6 +55,7 @@ impl Scenario {
         let clients = Clients::new(self.setup.gateways, Range::default());
         let mut world = World::new(self.seed, self.setup, clients, &self.faults);
         (world.logs, world.clients.keeps_records) = (logs, true);
+        world.clients.keeps_samples = self.setup.engine == Engine::Sampling;
         world.clients.add(self.scripts.clone().into_iter(), &mut world.network);
         world
     }

@@ -26,6 +26,8 @@ mod ids;
 mod judge;
 mod load;
 mod memory;
+#[cfg(test)]
+mod mistakes;
 mod network;
 mod nodes;
 mod reach;

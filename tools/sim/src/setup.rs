@@ -43,26 +43,16 @@ pub(crate) struct TableSetup {
     pub(crate) lease: Duration,
     /// Whether the operator confirms each new table, as soon as that is the truth.
     pub(crate) is_attended: bool,
-    pub(crate) mistake: Option<Mistake>,
+    #[cfg(test)]
+    pub(crate) mistake: Option<crate::mistakes::Mistake>,
 }
 
 impl Default for TableSetup {
     fn default() -> Self {
-        Self { replicas: 3, lease: Duration::from_mins(10), is_attended: true, mistake: None }
+        Self { replicas: 3, lease: Duration::from_mins(10), is_attended: true, 
+#[cfg(test)]
+mistake: None }
     }
-}
-
-/// A mistake that is planted in the nodes, to prove that the judge can find it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Mistake {
-    /// A gateway goes on writing after its lease has run out.
-    NoLeaseCheck,
-    /// A replica that has restarted votes before it has caught up.
-    EarlyVote,
-    /// A new table serves every ID and confirms every cancel at once.
-    NoRestrictions,
-    /// A gateway delivers the tokens of an answer that it has not become the owner of.
-    NoSwap,
 }
 
 /// Gateways come first, so a gateway's number is also its number in the lab's records. Then come

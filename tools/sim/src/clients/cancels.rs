@@ -49,7 +49,7 @@ impl Clients {
         }
         request.parts += 1;
         let (script, trip) = (&request.script, network.trip());
-        network.post(gateway, trip, Input::Cancel(client, script.names(), script.maker));
+        network.post(gateway, trip, Input::Cancel(client, script.id()));
         let cancel = Cancel { gateway: gateway.0, sent, answered: sent, status: None };
         self.cancels.insert(client, PendingCancel { request: number, cancel });
         if self.desk(gateway).maker.is_none() {

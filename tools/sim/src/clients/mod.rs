@@ -15,20 +15,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_gateway::ClientId;
+use baton_ids::Maker;
 use baton_lab::load::Tally;
 use baton_lab::record::{Cancel, Recorder};
 use baton_lab::score::Score;
 use baton_lab::traffic::PlanId;
 use baton_model::Reference;
-use baton_protocol::{Maker, RequestKey};
 use parking_lot::Mutex;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
 use crate::events::Act;
-use crate::history::History;
 use crate::ids::{ProcessId, RequestNumber};
 use crate::network::Network;
+use crate::samples::Reading;
 use cancels::{Aim, PendingCancel, PromptHash};
 use desk::{Desk, Stream};
 pub(crate) use script::Script;
@@ -38,9 +38,9 @@ pub(crate) struct Clients {
     pub(crate) tally: Tally,
     /// Keep the records in the tally, instead of checking and scoring each as it ends.
     pub(crate) keeps_records: bool,
-    /// The key of each record that is kept.
-    pub(crate) keys: FxHashMap<PlanId, RequestKey>,
-    pub(crate) history: History,
+    /// The engine samples, so what clients read is kept for the judge, in `readings`.
+    pub(crate) keeps_samples: bool,
+    pub(crate) readings: FxHashMap<PlanId, Vec<Reading>>,
     /// Scripts are drawn as they fall due, as a fleet has millions.
     sources: Vec<Peekable<Box<dyn Iterator<Item = Script>>>>,
     sources_left: usize,
@@ -133,13 +133,11 @@ impl Clients {
         &self.desks
     }
 
-    pub(crate) fn gateway_started(&mut self, gateway: ProcessId, maker: Maker, now: Duration) {
-        self.history.started(gateway, now);
+    pub(crate) fn gateway_started(&mut self, gateway: ProcessId, maker: Maker) {
         self.desk(gateway).maker = Some(maker);
     }
 
     pub(crate) fn gateway_ended(&mut self, gateway: ProcessId, network: &mut Network) {
-        self.history.ended(gateway, network.now());
         self.desk(gateway).break_all(network.now());
         self.follow_up(gateway, network);
         self.break_cancels(gateway, network.now());
@@ -156,8 +154,8 @@ impl Clients {
         let (number, plan, conduct) =
             (RequestNumber(self.number()), &script.plan, script.plan.conduct);
         let tokens = plan.tokens();
-        let answer = Reference::new(&tokens, plan.max_tokens, plan.ignore_eos);
-        let recorder = Arc::new(Mutex::new(Recorder::new(plan.clone(), Some(answer))));
+        let answer = (!self.keeps_samples).then(|| Reference::new(&tokens, plan.max_tokens, plan.ignore_eos));
+        let recorder = Arc::new(Mutex::new(Recorder::new(plan.clone(), answer)));
         let mut parts = 1;
         if let Some(after) = conduct.duplicate_after {
             parts += script.duplicates;
@@ -177,6 +175,14 @@ impl Clients {
         self.read_from_the_start(number, tokens, conduct.retry_after_tokens, network);
     }
 
+    /// Its client reads no more.
+    fn end_stream(&mut self, Stream { request, recorder, reading, .. }: Stream, now: Duration) {
+        drop(recorder);
+        let id = self.request(request).script.plan.id;
+        reading.into_iter().for_each(|it| self.readings.entry(id).or_default().push(it));
+        self.end_part(request, now);
+    }
+
     fn end_part(&mut self, number: RequestNumber, now: Duration) {
         self.request(number).parts -= 1;
         if self.request(number).parts == 0 {
@@ -189,7 +195,6 @@ impl Clients {
         let recorder = Arc::into_inner(request.recorder).expect("its streams have ended");
         let record = recorder.into_inner().finish(now);
         if self.keeps_records {
-            self.keys.insert(record.id, request.script.names().1);
             self.tally.records.push(record);
         } else {
             self.tally.score.add(&record);

@@ -12,6 +12,7 @@ use super::{Clients, Request};
 use crate::events::{Act, Input};
 use crate::ids::{ProcessId, RequestNumber};
 use crate::network::Network;
+use crate::samples::Reading;
 
 const RECONNECT_PAUSE_MAX: Duration = Duration::from_millis(200);
 const RECONNECTS_MAX: u32 = 100;
@@ -35,11 +36,11 @@ impl Clients {
         let Request { script, clients, .. } = self.request(request);
         let is_first = clients.is_empty();
         let gateway = script.first_gateway.filter(|_| is_first).unwrap_or(any);
-        let maker = self.desk(gateway).maker;
+        let (maker, keeps_samples) = (self.desk(gateway).maker.clone(), self.keeps_samples);
         let Request { script, recorder, .. } = self.request(request);
         if is_first && script.brings_no_id {
             // With no gateway to make one up, the client tries again under an ID of its own.
-            script.maker = maker;
+            script.made_up_id = maker.map(|it| it.make_up(script.request_id));
         }
         let connection = recorder.lock().open(now, gateway.0);
         let stream = Stream {
@@ -54,6 +55,7 @@ impl Clients {
             hang_up_at,
             stalls_at: script.stalls_at,
             reconnects: 0,
+            reading: keeps_samples.then(Reading::default),
         };
         self.connect(stream, prompt, network);
     }
@@ -62,7 +64,7 @@ impl Clients {
         let (gateway, now) = (self.choose_gateway(stream.request, network), network.now());
         let request = self.request(stream.request);
         if request.has_cancelled {
-            return self.end_part(stream.into_request(), now);
+            return self.end_stream(stream, now);
         }
         let connection = request.recorder.lock().resume(now, gateway.0, stream.connection);
         let (prompt, reconnects) = (request.script.plan.tokens(), stream.reconnects + 1);
@@ -73,9 +75,9 @@ impl Clients {
     fn connect(&mut self, stream: Stream, prompt: Vec<TokenId>, network: &mut Network) {
         let (client, gateway, trip) = (ClientId(self.number()), stream.gateway, network.trip());
         let Request { script, clients, .. } = self.request(stream.request);
-        let has_new_id = script.maker.is_some() && clients.is_empty();
+        let has_new_id = script.made_up_id.is_some() && clients.is_empty();
         clients.push((gateway, client));
-        let chat = Chat { has_new_id, ..script.chat(prompt, stream.last_event) };
+        let chat = Chat { has_new_id, ..script.chat(prompt, stream.last_event, stream.reading.is_some()) };
         network.post(gateway, trip, Input::Open(client, chat));
         let stream = Stream { reaches_at: network.now() + trip, ..stream };
         self.desk(gateway).streams.insert(client, stream);
@@ -117,7 +119,7 @@ impl Clients {
                 network.agenda.after(pause, Act::Resume(client));
                 self.pausing.insert(client, stream);
             }
-            None => self.end_part(stream.into_request(), now),
+            None => self.end_stream(stream, now),
         }
     }
 }

@@ -20,7 +20,7 @@ use crate::clients::Script;
 use crate::conditions::{Conditions, Speed};
 use crate::faults::{Fault, Harm};
 use crate::ids::ProcessId;
-use crate::setup::{Engine, Mistake, Setup, TableSetup};
+use crate::setup::{Engine, Setup, TableSetup};
 
 const NIC_FAULTS: [FaultKind; 8] = [
     FaultKind::HoldWrites,
@@ -136,11 +136,6 @@ impl Scenario {
         Self { setup: Setup { sabotage, ..self.setup }, ..self }
     }
 
-    /// The same, with a mistake planted in its nodes.
-    pub fn with_mistake(mut self, mistake: Mistake) -> Self {
-        self.setup.table.mistake = Some(mistake);
-        self
-    }
 }
 
 /// One in how many clients does each thing.

@@ -6,9 +6,6 @@ use crate::events::{Frame, Input};
 use crate::ids::{ProcessId, Socket};
 use crate::network::Network;
 
-/// As the real links wait.
-const REDIAL_PAUSE: Duration = Duration::from_millis(50);
-
 pub(crate) fn replica_address(ordinal: usize) -> String {
     format!("ids-{ordinal}")
 }
@@ -17,6 +14,7 @@ pub(super) struct ReplicaLinks {
     me: ProcessId,
     /// By ordinal.
     links: Vec<Link>,
+    redial_pause: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -38,9 +36,9 @@ pub(super) enum LinkEvent {
 
 impl ReplicaLinks {
     /// A replica has none to `itself`.
-    pub(super) fn new(me: ProcessId, replicas: usize, itself: Option<usize>) -> Self {
+    pub(super) fn new(me: ProcessId, replicas: usize, itself: Option<usize>, redial_pause: Duration) -> Self {
         let link = |ordinal| if Some(ordinal) == itself { Link::Pausing } else { Link::Due };
-        Self { me, links: (0..replicas).map(link).collect() }
+        Self { me, links: (0..replicas).map(link).collect(), redial_pause }
     }
 
     pub(super) fn concern(&self, input: &Input) -> bool {
@@ -92,7 +90,7 @@ impl ReplicaLinks {
                 Link::Due => *link = Link::Dialling(network.dial(self.me, &replica_address(ordinal))),
                 Link::Ended => {
                     *link = Link::Pausing;
-                    network.post(self.me, REDIAL_PAUSE, Input::Redial(ordinal));
+                    network.post(self.me, self.redial_pause, Input::Redial(ordinal));
                 }
                 _ => {}
             }

@@ -1,0 +1,111 @@
+//! A replica of the ID table. It dials the others, and they, the gateways and the operator call it.
+
+use std::time::Duration;
+
+use baton_ids::CallerId;
+use baton_ids::replica::{Action, Replica, Settings};
+use baton_protocol::table::{Status, TableId};
+use rand::Rng;
+
+use super::{LinkEvent, ReplicaLinks};
+use crate::events::{Frame, Input};
+use crate::ids::{ProcessId, Socket};
+use crate::network::Network;
+use crate::setup::Setup;
+
+/// As the real shell has them.
+const REDIAL_PAUSE: Duration = Duration::from_millis(50);
+const SILENCE_MAX: Duration = Duration::from_secs(1);
+
+/// Every other caller has the number of its socket.
+const OPERATOR: CallerId = CallerId(u64::MAX);
+
+pub(crate) struct ReplicaShell {
+    replica: Replica,
+    peers: ReplicaLinks,
+    /// When each peer last answered, while the link to it is up.
+    heard_at: Vec<Option<Duration>>,
+    /// The sockets whose hellos are yet to be answered.
+    greeted: Vec<Socket>,
+}
+
+impl ReplicaShell {
+    pub(crate) fn new(me: ProcessId, setup: &Setup, network: &mut Network) -> Self {
+        let ordinal = setup.replicas().position(|it| it == me).expect("it is a replica");
+        let replicas = setup.table.replicas;
+        let settings = Settings { lease: setup.table.lease, ..Settings::new(ordinal, replicas) };
+        let replica = Replica::new(settings, network.random.random());
+        #[cfg(test)]
+        let replica = crate::mistakes::in_replica(replica, setup.table.mistake);
+        Self {
+            replica,
+            peers: ReplicaLinks::new(me, replicas, Some(ordinal), REDIAL_PAUSE),
+            heard_at: vec![None; replicas],
+            greeted: Vec::new(),
+        }
+    }
+
+    pub(super) fn take(&mut self, now: Duration, input: Input) {
+        if self.peers.concern(&input) {
+            match self.peers.take(input) {
+                Some(LinkEvent::Up(peer) | LinkEvent::Frame(peer, _)) => self.heard_at[peer] = Some(now),
+                Some(LinkEvent::Down(peer)) => self.heard_at[peer] = None,
+                None => {}
+            }
+            return;
+        }
+        match input {
+            Input::FromOperator(call) => self.replica.handle_call(OPERATOR, call),
+            Input::Frame(socket, Frame::ToTable(call)) => self.replica.handle_call(caller(socket), call),
+            Input::Frame(socket, Frame::Ended { .. }) => self.replica.handle_hang_up(caller(socket)),
+            Input::Frame(socket, Frame::ToReplica(message)) => {
+                self.greeted.extend(message.is_hello().then_some(socket));
+                self.replica.handle_peer(*message);
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn settle(&mut self, now: Duration, network: &mut Network) -> Option<Duration> {
+        for (peer, heard_at) in self.heard_at.iter_mut().enumerate() {
+            if heard_at.take_if(|at| now > *at + SILENCE_MAX).is_some() {
+                self.peers.hang_up(peer, network);
+            }
+        }
+        self.peers.settle(network);
+        self.greeted.drain(..).for_each(|socket| network.send(socket, Frame::Acknowledged(0)));
+        for action in self.replica.poll_actions(now) {
+            match action {
+                Action::Send(peer, message) => {
+                    self.peers.send(peer, Frame::ToReplica(Box::new(message)), network);
+                }
+                Action::Reply(OPERATOR, _) => {}
+                Action::Reply(CallerId(socket), reply) => {
+                    network.send(Socket(socket as usize), Frame::FromTable(reply));
+                }
+            }
+        }
+        Some(self.replica.wake_at())
+    }
+
+    /// The table, if it leads it.
+    pub(crate) fn leads(&self) -> Option<TableId> {
+        self.replica.table_id().filter(|_| self.replica.is_leader())
+    }
+
+    pub(crate) fn status(&self) -> Option<Status> {
+        Some(self.replica.table()?.status())
+    }
+
+    pub(crate) fn is_ready(&self) -> bool {
+        self.replica.readiness().is_ok()
+    }
+
+    pub(crate) fn is_stuck(&self) -> bool {
+        self.replica.is_stuck()
+    }
+}
+
+fn caller(socket: Socket) -> CallerId {
+    CallerId(socket.0 as u64)
+}
