@@ -158,7 +158,7 @@ async def bodies(p):
     for headers, echo in (
         ({}, r"[\w.:-]{1,128}"),
         ({"idempotency-key": "k1"}, "k1"),
-        ({"idempotency-key": "k2", "x-request-id": "k3"}, "k3"),
+        ({"idempotency-key": "k2", "x-request-id": "k3"}, "k2"),
     ):
         status, got, _ = await wire.fetch(p.a, "POST", CHAT, headers, body)
         p.v.check("requests", status == 200 and re.fullmatch(echo, got.get("x-request-id", "")), f"{headers}: {status} {got}")

@@ -4,10 +4,18 @@ use std::time::Duration;
 
 use baton_gateway::shell::traces::Parent;
 use baton_gateway::{Error, EventId};
-use http::{HeaderMap, header::ACCEPT};
+use http::{HeaderMap, HeaderName, header::ACCEPT};
 
-pub(crate) fn request_id(headers: &HeaderMap) -> Result<Option<String>, Error> {
-    let value = headers.get("x-request-id").or_else(|| headers.get("idempotency-key"));
+/// `only` is the header that an operator has chosen. With none, `Idempotency-Key` comes first,
+/// because proxies add an `X-Request-Id` of their own.
+pub(crate) fn request_id(
+    headers: &HeaderMap,
+    only: Option<&HeaderName>,
+) -> Result<Option<String>, Error> {
+    let value = match only {
+        Some(name) => headers.get(name),
+        None => headers.get("idempotency-key").or_else(|| headers.get("x-request-id")),
+    };
     value.map(|value| checked_id(value.as_bytes())).transpose()
 }
 

@@ -29,6 +29,8 @@ use std::sync::Arc;
 
 use baton_protocol::{Tokenizer, Vocabulary};
 
+pub use ::http::HeaderName;
+
 pub use self::dialect::{Ask, DIALECTS, Dialect, Usage};
 pub use self::error::status;
 pub use self::http::Tls;

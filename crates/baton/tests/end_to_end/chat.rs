@@ -139,7 +139,8 @@ fn the_request_id_is_always_echoed() {
         };
         let chat = Chat::new(1, 1);
         assert_eq!(echo(&chat), chat.id());
-        assert_eq!(echo(&chat.header("idempotency-key", "second.choice")), chat.id());
+        let key = format!("key.{}", chat.id());
+        assert_eq!(echo(&chat.header("idempotency-key", &key)), key);
         assert_eq!(echo(&chat.with("model", "another")), chat.id());
         assert_eq!(echo(&chat.with("n", 2)), chat.id());
 
@@ -147,6 +148,25 @@ fn the_request_id_is_always_echoed() {
         let nameless = chat.without("x-request-id");
         assert_eq!(echo(&nameless.header("idempotency-key", &longest)), longest);
         assert_ne!(echo(&nameless), echo(&nameless));
+    }
+}
+
+#[test]
+fn calls_under_one_propagated_id_do_not_conflict_if_another_header_is_chosen() {
+    let fleet = start("--decode 1 --profile instant --id-header X-Call-Id");
+    for gateway in both_protocols(&fleet) {
+        let (first, second) = (Chat::new(3, 1), Chat::new(4, 1));
+        let send = |chat: &Chat, name, id| gateway.send(&chat.header(name, id)).reply();
+        for ignored in ["x-request-id", "idempotency-key"] {
+            for chat in [&first, &second] {
+                let reply = send(chat, ignored, "propagated");
+                assert_eq!(reply.status, 200);
+                assert_ne!(reply.header("x-request-id"), Some("propagated"));
+            }
+        }
+        let id = first.id();
+        assert_eq!(send(&first, "x-call-id", &id).header("x-request-id"), Some(&*id));
+        assert_eq!(send(&second, "x-call-id", &id).status, 409);
     }
 }
 
