@@ -20,8 +20,7 @@ up)
         echo $! >control.pid
     fi
     exec baton up --state-dir baton-state --host "$me" \
-        --gateways "$gateways" --prefill "$prefill" --decode "$decode" \
-        --min-gateways "$(awk '{ all += $2 } END { print all }' "$hosts")" "$@"
+        --gateways "$gateways" --prefill "$prefill" --decode "$decode" "$@"
     ;;
 load)
     # Each host with gateways is a shard, and sends their part of RATE. The others are only measured.

@@ -33,7 +33,6 @@ spec:
             - --secret-file=/etc/baton/secret
             - --log-format=json
             - --pages=250000
-            # It may keep a gateway's cancels for a minute.
             - --drain-timeout=65s
           env:
             - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}

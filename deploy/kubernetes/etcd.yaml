@@ -1,13 +1,5 @@
-# One etcd is enough: requests never wait for it. Only a gateway that is starting, and `baton retire`,
-# need it. If that matters, use a cluster of your own. Its volume remembers the gateways that are silent.
-apiVersion: v1
-kind: PersistentVolumeClaim
-metadata: {name: baton-etcd}
-spec:
-  accessModes: [ReadWriteOnce]
-  resources:
-    requests: {storage: 4Gi}
----
+# One etcd with no volume is enough: requests never wait for it, and nodes register again if it comes
+# back empty. Only a node that is starting needs it. If that matters, use a cluster of your own.
 apiVersion: apps/v1
 kind: Deployment
 metadata: {name: baton-etcd}
@@ -38,7 +30,7 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /data}
       volumes:
-        - {name: data, persistentVolumeClaim: {claimName: baton-etcd}}
+        - {name: data, emptyDir: {}}
 ---
 apiVersion: v1
 kind: Service

@@ -1,14 +1,11 @@
 # For TLS, add a certificate and its key to the secret, and give --tls-cert and --tls-key.
 apiVersion: apps/v1
-# A gateway that was killed is waited for until it is back under its name, so the names must last.
-kind: StatefulSet
+kind: Deployment
 metadata: {name: baton-gateway}
 spec:
-  replicas: 3 # Keep --min-gateways the same.
-  serviceName: baton-gateway
-  podManagementPolicy: Parallel
-  # A rolling update would go on while a gateway is silent. Use deploy/restart-gateways.sh.
-  updateStrategy: {type: OnDelete}
+  replicas: 3
+  strategy:
+    rollingUpdate: {maxUnavailable: 0}
   selector:
     matchLabels: {app: baton, role: gateway}
   template:
@@ -16,9 +13,14 @@ spec:
       labels: {app: baton, role: gateway}
       annotations: {prometheus.io/scrape: "true", prometheus.io/port: "7001"}
     spec:
-      # The delay, the drain, and a minute to hand its cancels over.
-      terminationGracePeriodSeconds: 385
+      # The delay, the drain, and time to release its lease.
+      terminationGracePeriodSeconds: 320
       topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {app: baton, role: gateway}
         - maxSkew: 1
           topologyKey: kubernetes.io/hostname
           whenUnsatisfiable: ScheduleAnyway
@@ -39,7 +41,7 @@ spec:
             - --listen=0.0.0.0:7000
             - --advertise=$(POD_IP)
             - --etcd=http://baton-etcd:2379
-            - --min-gateways=3
+            - --ids=baton-ids-0.baton-ids:7000,baton-ids-1.baton-ids:7000,baton-ids-2.baton-ids:7000,baton-ids-3.baton-ids:7000,baton-ids-4.baton-ids:7000
             - --secret-file=/etc/baton/secret
             - --log-format=json
             - --api-keys=/etc/baton/api-keys
@@ -72,17 +74,6 @@ spec:
       volumes:
         - name: secret
           secret: {secretName: baton}
----
-# Gives each gateway a name in DNS, for `baton status`.
-apiVersion: v1
-kind: Service
-metadata: {name: baton-gateway}
-spec:
-  clusterIP: None
-  publishNotReadyAddresses: true
-  selector: {app: baton, role: gateway}
-  ports:
-    - {name: admin, port: 7001}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
