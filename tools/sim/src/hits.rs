@@ -20,6 +20,10 @@ pub struct Hits {
     pub role_changes: u64,
     pub nic_restarts: u64,
     pub seal_failures: u64,
+    /// After the first, as are the tables.
+    pub elections: u64,
+    pub tables_founded: u64,
+    pub leases_lost: u64,
     /// The network's counts.
     pub frames_damaged: u64,
     pub page_bits_flipped: u64,
@@ -41,6 +45,9 @@ impl AddAssign for Hits {
         self.role_changes += other.role_changes;
         self.nic_restarts += other.nic_restarts;
         self.seal_failures += other.seal_failures;
+        self.elections += other.elections;
+        self.tables_founded += other.tables_founded;
+        self.leases_lost += other.leases_lost;
         self.frames_damaged += other.frames_damaged;
         self.page_bits_flipped += other.page_bits_flipped;
     }
@@ -53,7 +60,8 @@ impl fmt::Display for Hits {
             "{} tickets quarantined, {} stale writes refused, {} streams moved, {} preempted, \
              {} migrated, {} called off, {} adopted, {} pages reused, {} sent, {} fetched, {} passes lent, \
              {} changes of role, \
-             {} NICs replaced, {} seal failures, {} frames damaged, {} bits of pages flipped",
+             {} NICs replaced, {} seal failures, {} elections, {} tables founded, {} leases lost, \
+             {} frames damaged, {} bits of pages flipped",
             self.tickets_quarantined,
             self.stale_writes_refused,
             self.streams_moved,
@@ -68,6 +76,9 @@ impl fmt::Display for Hits {
             self.role_changes,
             self.nic_restarts,
             self.seal_failures,
+            self.elections,
+            self.tables_founded,
+            self.leases_lost,
             self.frames_damaged,
             self.page_bits_flipped
         )

@@ -12,6 +12,8 @@
 //! `fleet` puts realistic traffic on the same kind of world, and scores it instead.
 
 mod agenda;
+#[cfg(test)]
+mod cancel_tests;
 pub mod cli;
 mod clients;
 mod clock;
@@ -25,6 +27,8 @@ mod hits;
 mod ids;
 mod judge;
 mod load;
+#[cfg(test)]
+mod membership_tests;
 mod memory;
 #[cfg(test)]
 mod mistakes;
@@ -43,6 +47,8 @@ mod shortages;
 mod spans;
 mod stages;
 mod sweep;
+#[cfg(test)]
+mod table_tests;
 pub mod vllm;
 mod world;
 

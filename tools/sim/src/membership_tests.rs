@@ -1,39 +1,41 @@
-//! A gateway leaves only on proof, and catches up before it votes. Each test sets out one way in
-//! which a guess would give a false 200, lose a cancel, or let an ID have two bodies.
+//! Gateways come and go, and fall silent. Each test sets out one way in which that could give a false
+//! 200, lose a cancel, or let an ID have two bodies.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use baton_gateway::ClientId;
 use baton_lab::record::{Cancel, ErrorCode, Fate, Outcome, Record};
 use baton_lab::traffic::CancelBy;
-use baton_protocol::{RequestKey, Role, Tenant};
+use baton_protocol::table::Id;
+use baton_protocol::{Role, Tenant};
 
 use crate::Scenario;
 use crate::conditions::Speed;
 use crate::events::Input;
-use crate::faults::{Fault, Harm};
-use crate::history::News;
+use crate::excuses::Excuses;
+use crate::faults::Harm;
 use crate::ids::ProcessId;
-use crate::registry_tests::{FIRST, SECOND, THIRD};
-use crate::setup::{ListKind, Setup};
+use crate::cancel_tests::{FIRST, SECOND, THIRD};
+use crate::setup::{Setup, TableSetup};
+use crate::shells::Shell;
 
-const LISTS: [ListKind; 2] = [ListKind::File, ListKind::Etcd];
+pub(crate) const REPLICAS: [usize; 2] = [3, 5];
 
-const CANCELLED: Fate = Fate::Failed(Outcome::Error(ErrorCode::Cancelled));
-const CONFLICT: Fate = Fate::Failed(Outcome::Error(ErrorCode::Conflict));
+pub(crate) const CANCELLED: Fate = Fate::Failed(Outcome::Error(ErrorCode::Cancelled));
+pub(crate) const UNAVAILABLE: Fate = Fate::Failed(Outcome::Error(ErrorCode::Unavailable));
+pub(crate) const CONFLICT: Fate = Fate::Failed(Outcome::Error(ErrorCode::Conflict));
 
 impl Scenario {
-    fn listed_in(list: ListKind, gateways: usize) -> Self {
-        let mut scenario = Self::of_gateways(gateways);
-        scenario.setup =
-            Setup { list, prefill_pages: 20_000, decode_pages: 20_000, ..scenario.setup };
+    /// So that load refuses nothing.
+    pub(crate) fn roomy(replicas: usize, gateways: usize) -> Self {
+        let (mut scenario, table) = (Self::of_gateways(gateways), TableSetup { replicas, ..TableSetup::default() });
+        scenario.setup = Setup { table, prefill_pages: 20_000, decode_pages: 20_000, ..scenario.setup };
         scenario
     }
 
     /// Streams of about that length at `holder`. Whatever else their clients send goes to the first.
-    fn streaming(
+    pub(crate) fn streaming(
         self,
         holder: ProcessId,
         during_ms: Range<u64>,
@@ -49,14 +51,14 @@ impl Scenario {
     }
 
     /// The IDs of the first requests come again at `gateway`, with other bodies.
-    fn clashing(self, gateway: ProcessId, during_ms: Range<u64>) -> Self {
+    pub(crate) fn clashing(self, gateway: ProcessId, during_ms: Range<u64>) -> Self {
         let earlier = self.scripts.len();
         let mut scenario = self.asking(during_ms, None).at(gateway, earlier..);
         scenario.scripts[earlier..].iter_mut().zip(0..).for_each(|(it, id)| it.request_id = id);
         scenario
     }
 
-    fn duplicated_after(mut self, after_ms: u64) -> Self {
+    pub(crate) fn duplicated_after(mut self, after_ms: u64) -> Self {
         let after = Some(Duration::from_millis(after_ms));
         self.scripts.iter_mut().for_each(|it| it.plan.conduct.duplicate_after = after);
         self
@@ -73,7 +75,7 @@ impl Scenario {
 
     /// Of those requests, in the order of their scripts.
     #[track_caller]
-    fn fates(&self, scripts: Range<usize>) -> Vec<Fate> {
+    pub(crate) fn fates(&self, scripts: Range<usize>) -> Vec<Fate> {
         let mut records = self.play().1;
         records.sort_by_key(|record| record.id.0);
         records[scripts].iter().map(Record::fate).collect()
@@ -82,8 +84,8 @@ impl Scenario {
 
 #[test]
 fn a_gateway_that_is_cut_off_for_minutes_is_not_forgotten() {
-    for (list, count) in [(ListKind::File, 2), (ListKind::Etcd, 3)] {
-        let scenario = Scenario::listed_in(list, count);
+    for (replicas, count) in [(3, 2), (5, 3)] {
+        let scenario = Scenario::roomy(replicas, count);
         let harm = scenario.cut_off(SECOND);
         scenario
             .streaming(SECOND, 500..502, 140, Some(130_000))
@@ -95,7 +97,7 @@ fn a_gateway_that_is_cut_off_for_minutes_is_not_forgotten() {
 
 #[test]
 fn nor_is_one_that_is_frozen() {
-    Scenario::listed_in(ListKind::Etcd, 3)
+    Scenario::roomy(5, 3)
         .streaming(SECOND, 500..504, 5, Some(130_000))
         .with(2000..150_000, Harm::Freeze(SECOND))
         .with(2000..150_000, Harm::Unlist([SECOND].into()))
@@ -104,9 +106,11 @@ fn nor_is_one_that_is_frozen() {
 
 #[test]
 fn a_refused_dial_is_not_taken_for_a_death() {
-    for (list, count) in LISTS.into_iter().flat_map(|list| [(list, 2), (list, 3)]) {
-        let other = (0..count).map(ProcessId).filter(|&it| it != SECOND).collect();
-        Scenario::listed_in(list, count)
+    for (replicas, count) in REPLICAS.into_iter().flat_map(|replicas| [(replicas, 2), (replicas, 3)]) {
+        let scenario = Scenario::roomy(replicas, count);
+let others = (0..count).map(ProcessId).filter(|&it| it != SECOND);
+let other = others.chain(scenario.setup.replicas()).collect();
+        scenario
             .streaming(SECOND, 500..510, 8, Some(5000))
             .with(1000..10_000, Harm::Reject { one: [SECOND].into(), other })
             .with(1000..10_000, Harm::Unlist([SECOND].into()))
@@ -114,26 +118,29 @@ fn a_refused_dial_is_not_taken_for_a_death() {
     }
 }
 
+/// A successor elsewhere proves nothing, so then the wait is for its lease.
 #[test]
-fn a_killed_gateway_is_waited_for_until_it_is_retired_or_has_a_successor() {
-    let harms = [Harm::Retire(SECOND), Harm::Replace(SECOND), Harm::Kill(SECOND)];
-    for (list, harm) in LISTS.into_iter().flat_map(|it| harms.clone().map(|harm| (it, harm))) {
-        let scenario = Scenario::listed_in(list, 2)
+fn a_killed_gateway_is_waited_for_until_it_is_retired_or_restarts_in_place() {
+    let harms = [(Harm::Retire(SECOND), 200), (Harm::Replace(SECOND), 503), (Harm::Kill(SECOND), 200)];
+    for (replicas, (harm, later)) in REPLICAS.into_iter().flat_map(|it| harms.clone().map(|harm| (it, harm))) {
+        let scenario = Scenario::roomy(replicas, 2)
             .with(2000..5000, harm)
+            .streaming(SECOND, 1000..1020, 8, Some(3000))
+            .streaming(SECOND, 1020..1040, 8, Some(5000))
             .asking(4000..4020, Some(20))
             .asking(6000..6020, Some(20));
-        for Record { cancel, due, .. } in scenario.only_at_first().play().1 {
-            let expected = if due < Duration::from_secs(5) { 503 } else { 200 };
-            assert_eq!(cancel.unwrap().status, Some(expected));
+        for Record { id, cancel, .. } in scenario.only_at_first().play().1 {
+            // It has never had the last two sets.
+            let expected = [503, later, 200, 200][id.0 as usize / 20];
+            assert_eq!(cancel.unwrap().status, Some(expected), "{id:?}");
         }
     }
 }
 
-/// The second alone remembers the cancels, and the others are a majority.
 #[test]
-fn homes_that_restart_while_another_is_cut_off_serve_no_id_that_it_knows_to_be_cancelled() {
-    for (list, duplicate_after_ms) in LISTS.into_iter().flat_map(|it| [(it, 3000), (it, 55_000)]) {
-        let scenario = Scenario::listed_in(list, 3);
+fn gateways_that_restart_while_another_is_cut_off_serve_no_cancelled_id() {
+    for (replicas, duplicate_after_ms) in REPLICAS.into_iter().flat_map(|it| [(it, 3000), (it, 55_000)]) {
+        let scenario = Scenario::roomy(replicas, 3);
         let harm = scenario.isolate(&[SECOND]);
         scenario
             .asking(500..520, Some(50))
@@ -148,7 +155,7 @@ fn homes_that_restart_while_another_is_cut_off_serve_no_id_that_it_knows_to_be_c
 
 #[test]
 fn nor_after_any_wait_another_body_under_an_id_that_it_is_serving() {
-    let scenario = Scenario::listed_in(ListKind::Etcd, 3);
+    let scenario = Scenario::roomy(5, 3);
     let harm = scenario.cut_off(SECOND);
     scenario
         .streaming(SECOND, 500..502, 140, None)
@@ -159,30 +166,26 @@ fn nor_after_any_wait_another_body_under_an_id_that_it_is_serving() {
         .must_pass();
 }
 
-/// Each link to the second comes up for just long enough to carry its hello.
+/// The second's links come up for a moment, which ends at each point of what it has to say.
 #[test]
-fn a_hello_with_no_handover_after_it_makes_no_home_forget_a_running_id() {
-    let mut scenario = Scenario::listed_in(ListKind::File, 3).streaming(SECOND, 500..504, 80, None);
-    for (home, healed_at_ms) in [(FIRST, 4000), (THIRD, 8000)] {
-        let (one, other) = ([SECOND].into(), [home].into());
-        scenario = scenario.with(healed_at_ms - 3000..healed_at_ms, Harm::Reject { one, other });
-        let mut world = scenario.world(false);
-        world.run_until(Duration::from_millis(healed_at_ms + 1000));
-        let mut greetings = world.clients.history.heard.iter().filter(|it| it.news == News::Hello);
-        let greeted_at = greetings.rfind(|it| it.gateway == home).unwrap().at;
-        assert!(greeted_at > Duration::from_millis(healed_at_ms));
-        let harm = Harm::Partition { from: [SECOND].into(), to: [home].into(), both_ways: true };
-        let during = greeted_at + Duration::from_nanos(1)..Duration::from_secs(85);
-        scenario.faults.push(Fault { during, harm });
+fn a_link_that_comes_and_goes_makes_the_table_forget_no_running_id() {
+    for cut_at_ms in (4000..4210).step_by(15) {
+        let scenario = Scenario::roomy(3, 3).streaming(SECOND, 500..504, 80, None);
+        let other = scenario.setup.replicas().chain([FIRST, THIRD]).collect();
+        let harm = scenario.cut_off(SECOND);
+        scenario
+            .with(1000..4000, Harm::Reject { one: [SECOND].into(), other })
+            .with(cut_at_ms..85_000, harm)
+            .clashing(FIRST, 75_000..75_004)
+            .must_pass();
     }
-    scenario.clashing(FIRST, 75_000..75_004).must_pass();
 }
 
-/// The holder reaches everyone. Two of the old homes have a member that is silent.
+/// The holder reaches everyone. Some of the others do not reach each other.
 #[test]
-fn homes_that_disagree_on_newcomers_serve_no_running_id_with_another_body() {
+fn gateways_that_are_parted_while_newcomers_join_serve_no_running_id_with_another_body() {
     let cut = Harm::Partition { from: [FIRST, SECOND].into(), to: [THIRD].into(), both_ways: true };
-    let scenario = Scenario::listed_in(ListKind::Etcd, 8).with(1000..80_000, cut);
+    let scenario = Scenario::roomy(5, 8).with(1000..80_000, cut);
     (4..8)
         .fold(scenario, |it, newcomer| it.with(0..5000, Harm::Join(ProcessId(newcomer))))
         .streaming(ProcessId(3), 500..516, 75, None)
@@ -193,8 +196,8 @@ fn homes_that_disagree_on_newcomers_serve_no_running_id_with_another_body() {
 /// Those that go may be out of touch with the one that stays, just when they are told to.
 #[test]
 fn a_scale_in_loses_no_cancel() {
-    for (list, cut_until_ms) in LISTS.into_iter().flat_map(|it| [(it, 900), (it, 3000)]) {
-        let scenario = Scenario::listed_in(list, 6).asking(500..540, Some(50)).at(SECOND, ..);
+    for (replicas, cut_until_ms) in REPLICAS.into_iter().flat_map(|it| [(it, 900), (it, 3000)]) {
+        let scenario = Scenario::roomy(replicas, 6).asking(500..540, Some(50)).at(SECOND, ..);
         let harm = scenario.cut_off(FIRST);
         let fates = (1..6)
             .fold(scenario, |it, gateway| it.with(1000..9000, Harm::ScaleIn(ProcessId(gateway))))
@@ -208,8 +211,8 @@ fn a_scale_in_loses_no_cancel() {
 /// Each ID is tried twice, since a try that is turned away must not erase it either.
 #[test]
 fn a_rolling_restart_forgets_no_id() {
-    for (list, count) in LISTS.into_iter().flat_map(|list| [(list, 2), (list, 5)]) {
-        let scenario = Scenario::listed_in(list, count).streaming(FIRST, 500..520, 1, None);
+    for (replicas, count) in REPLICAS.into_iter().flat_map(|replicas| [(replicas, 2), (replicas, 5)]) {
+        let scenario = Scenario::roomy(replicas, count).streaming(FIRST, 500..520, 1, None);
         let restart = |it: Scenario, turn: u64| {
             let at_ms = 3000 + 2000 * turn;
             it.with(at_ms..at_ms + 1000, Harm::Drain(ProcessId(turn as usize)))
@@ -226,9 +229,9 @@ fn a_rolling_restart_forgets_no_id() {
 /// The next starts only when all have gone, or is a stranger that starts just as they go.
 #[test]
 fn the_last_gateways_to_drain_lose_no_cancel_and_no_id() {
-    for (list, count) in LISTS.into_iter().flat_map(|list| [(list, 1), (list, 3)]) {
+    for (replicas, count) in REPLICAS.into_iter().flat_map(|replicas| [(replicas, 1), (replicas, 3)]) {
         for back_ms in (3000..3060).step_by(10).chain([5000]) {
-            let (newcomer, scenario) = (ProcessId(count), Scenario::listed_in(list, count + 1));
+            let (newcomer, scenario) = (ProcessId(count), Scenario::roomy(replicas, count + 1));
             let scenario = scenario
                 .with(0..back_ms, Harm::Join(newcomer))
                 .streaming(FIRST, 500..510, 1, Some(50))
@@ -245,8 +248,8 @@ fn the_last_gateways_to_drain_lose_no_cancel_and_no_id() {
 }
 
 #[test]
-fn nor_a_cancel_that_is_confirmed_while_the_workers_take_the_others() {
-    let scenario = Scenario::listed_in(ListKind::File, 1);
+fn nor_a_cancel_that_is_confirmed_during_the_last_drain() {
+    let scenario = Scenario::roomy(3, 1);
     let machines = scenario.setup.workers().collect();
     let speed = Speed { bytes_per_s: 2_000_000, delay: Duration::from_millis(50) };
     let scenario = scenario
@@ -261,14 +264,14 @@ fn nor_a_cancel_that_is_confirmed_while_the_workers_take_the_others() {
 
 /// The first drains and is started again at 9 s. Its cancels' IDs come again after that.
 fn restarting_alone() -> Scenario {
-    Scenario::listed_in(ListKind::File, 1)
+    Scenario::roomy(3, 1)
         .streaming(FIRST, 500..510, 1, Some(50))
         .with(3000..9000, Harm::Drain(FIRST))
         .clashing(FIRST, 12_000..12_010)
 }
 
 #[test]
-fn the_last_gateway_waits_for_a_worker_to_take_its_cancels() {
+fn a_cancel_outlives_the_last_gateway_while_no_worker_runs() {
     for harm in [Harm::Kill, Harm::Drain] {
         let scenario = restarting_alone();
         let workers = scenario.setup.workers();
@@ -277,10 +280,9 @@ fn the_last_gateway_waits_for_a_worker_to_take_its_cancels() {
     }
 }
 
-/// The next gateway starts once they no longer need their logs.
 #[test]
-fn a_draining_worker_waits_for_a_gateway_to_take_the_cancels_that_it_keeps() {
-    let scenario = Scenario::listed_in(ListKind::File, 1)
+fn a_cancel_outlives_the_drain_of_every_node() {
+    let scenario = Scenario::roomy(3, 1)
         .streaming(FIRST, 500..510, 1, Some(50))
         .with(3000..40_000, Harm::Drain(FIRST))
         .clashing(FIRST, 47_000..47_010);
@@ -289,10 +291,9 @@ fn a_draining_worker_waits_for_a_gateway_to_take_the_cancels_that_it_keeps() {
     assert_eq!(scenario.fates(10..20), [CANCELLED; 10]);
 }
 
-/// A record says how long it has left, and not how long it has waited in a socket.
 #[test]
-fn a_cancel_that_waits_at_a_frozen_worker_ends_with_its_minute() {
-    let scenario = Scenario::listed_in(ListKind::File, 1);
+fn a_cancel_ends_with_its_minute_though_a_worker_is_frozen_through_a_drain() {
+    let scenario = Scenario::roomy(3, 1);
     let worker = scenario.setup.workers().next().unwrap();
     let scenario = scenario
         .streaming(FIRST, 500..501, 1, Some(50))
@@ -305,9 +306,9 @@ fn a_cancel_that_waits_at_a_frozen_worker_ends_with_its_minute() {
 
 /// In one of these moments it has greeted the workers, and has yet to read their answers.
 #[test]
-fn so_does_one_that_waits_at_a_frozen_gateway() {
+fn and_though_the_next_gateway_is_frozen_as_it_starts() {
     for frozen_at_ms in (9025..9400).step_by(25) {
-        let scenario = Scenario::listed_in(ListKind::File, 1);
+        let scenario = Scenario::roomy(3, 1);
         let machines = scenario.setup.workers().collect();
         let speed = Speed { bytes_per_s: 2_000_000, delay: Duration::from_millis(50) };
         let scenario = scenario
@@ -321,65 +322,63 @@ fn so_does_one_that_waits_at_a_frozen_gateway() {
     }
 }
 
-/// The second leaves at 2 s. All the others lose power for so long, at each moment of its handover.
-fn loses_no_cancel_with_its_heirs(scenario: impl Fn() -> Scenario, lost_for_ms: u64) {
+/// The second leaves at 2 s. All the others lose power for so long, at each moment of its leaving.
+fn loses_no_cancel_with_the_others(scenario: impl Fn() -> Scenario, lost_for_ms: u64) {
     for lost_at_ms in 2000..2045 {
         let scenario = scenario().with(2000..5000, Harm::ScaleIn(SECOND)).duplicated_after(8000);
-        let heirs = (0..scenario.setup.gateways).map(ProcessId).filter(|&it| it != SECOND);
+        let others = (0..scenario.setup.gateways).map(ProcessId).filter(|&it| it != SECOND);
         let lose =
-            |it: Scenario, heir| it.with(lost_at_ms..lost_at_ms + lost_for_ms, Harm::Lose(heir));
-        let problems = heirs.fold(scenario, lose).run(false).problems;
+            |it: Scenario, other| it.with(lost_at_ms..lost_at_ms + lost_for_ms, Harm::Lose(other));
+        let problems = others.fold(scenario, lose).run(false).problems;
         assert!(problems.is_empty(), "lost at {lost_at_ms} ms: {problems:?}");
     }
 }
 
 #[test]
-fn a_cancel_outlives_heirs_that_are_lost_together() {
+fn a_cancel_outlives_a_scale_in_and_the_loss_of_all_other_gateways() {
     for count in [3, 4] {
-        let scenario = || Scenario::listed_in(ListKind::Etcd, count);
-        loses_no_cancel_with_its_heirs(
+        let scenario = || Scenario::roomy(5, count);
+        loses_no_cancel_with_the_others(
             || scenario().streaming(SECOND, 1000..1001, 1, Some(100)),
             1000,
         );
     }
 }
 
-/// The workers have the first cancel already when the heir confirms some of the others.
 #[test]
-fn a_cancel_outlives_an_heir_that_confirms_it_during_the_handover() {
+fn so_does_one_that_is_confirmed_during_the_scale_in() {
     let scenario =
         || {
-            Scenario::listed_in(ListKind::Etcd, 2)
+            Scenario::roomy(5, 2)
                 .streaming(SECOND, 500..501, 1, Some(100))
                 .streaming(SECOND, 600..640, 1, Some(1400))
         };
-    loses_no_cancel_with_its_heirs(scenario, 1000);
+    loses_no_cancel_with_the_others(scenario, 1000);
 }
 
-/// It has met the workers again before they have the cancel, and its old link is half open.
+/// Its old links are half open.
 #[test]
-fn a_cancel_outlives_an_heir_that_is_back_before_the_goodbye() {
+fn and_also_if_the_lost_gateway_is_back_at_once() {
     for seed in 0..8 {
         let scenario = || Scenario {
             seed,
-            ..Scenario::listed_in(ListKind::File, 2).streaming(SECOND, 1000..1001, 1, Some(100))
+            ..Scenario::roomy(3, 2).streaming(SECOND, 1000..1001, 1, Some(100))
         };
-        loses_no_cancel_with_its_heirs(scenario, 1 + seed);
+        loses_no_cancel_with_the_others(scenario, 1 + seed);
     }
 }
 
-/// In one of these milliseconds the heir has just answered, and the goodbye has yet to be said.
 #[test]
-fn a_cancel_outlives_an_only_heir_that_is_lost_just_before_the_goodbye() {
+fn a_cancel_outlives_both_of_a_pair() {
     for lost_at_ms in 2000..2030 {
-        let scenario = Scenario::listed_in(ListKind::Etcd, 2)
+        let scenario = Scenario::roomy(5, 2)
             .with(2000..5000, Harm::ScaleIn(SECOND))
             .with(lost_at_ms..3000, Harm::Lose(FIRST))
             .streaming(SECOND, 1000..1001, 1, Some(100))
             .duplicated_after(5000);
         let problems = scenario.run(false).problems;
         let is_served = problems.iter().any(|it| it.contains("outlasted its cancel"));
-        assert!(!is_served, "a cancel was lost with its only heir at {lost_at_ms} ms");
+        assert!(!is_served, "a cancel was lost with the gateway that stayed, at {lost_at_ms} ms");
     }
 }
 
@@ -389,7 +388,7 @@ fn a_gateway_that_thaws_does_not_begin_a_records_minute_again() {
     let cases = [(Some(20), 20_000), (Some(20), 67_000), (None, 20_000), (None, 67_000)];
     // What is unread on a link that has been given up may also be lost.
     for (seed, (cancel_after_ms, thawed_at_ms)) in (0..16).zip(cases.into_iter().cycle()) {
-        let mut scenario = Scenario::listed_in(ListKind::Etcd, 3)
+        let mut scenario = Scenario::roomy(5, 3)
             .with(1990..thawed_at_ms, Harm::Freeze(THIRD))
             .streaming(FIRST, 2000..2001, 1, cancel_after_ms)
             .clashing(FIRST, 66_000..66_001);
@@ -404,21 +403,21 @@ fn a_gateway_that_thaws_does_not_begin_a_records_minute_again() {
     }
 }
 
-/// The first has said goodbye, and has yet to exit.
+/// The first has drained, and has yet to exit.
 #[test]
-fn an_id_outlives_an_only_heir_that_is_back_at_once() {
-    let mut scenario = Scenario::listed_in(ListKind::File, 2).streaming(FIRST, 500..501, 1, None);
+fn an_id_outlives_a_scale_in_and_the_restart_of_the_other_gateway() {
+    let mut scenario = Scenario::roomy(3, 2).streaming(FIRST, 500..501, 1, None);
     scenario = scenario.with(3000..9000, Harm::ScaleIn(FIRST)).with(3070..3080, Harm::Kill(SECOND));
     assert_eq!(scenario.clashing(SECOND, 3150..3151).fates(1..2), [CONFLICT]);
 }
 
 /// The third misses the end of a retry, and is back during the ID's next answer. The second then
-/// restarts, and catches up from it.
+/// restarts.
 #[test]
 fn nor_does_one_that_missed_a_close_bring_the_first_body_back() {
     for (is_frozen, retried_at) in [(true, SECOND), (true, THIRD), (false, SECOND), (false, THIRD)]
     {
-        let scenario = Scenario::listed_in(ListKind::Etcd, 3);
+        let scenario = Scenario::roomy(5, 3);
         let harm = if is_frozen { Harm::Freeze(THIRD) } else { scenario.cut_off(THIRD) };
         let mut scenario = scenario
             .with(4000..82_000, harm)
@@ -437,11 +436,10 @@ fn nor_does_one_that_missed_a_close_bring_the_first_body_back() {
     }
 }
 
-/// The ID's own gateway does not die, whether its heir is lost before the goodbye or after.
 #[test]
-fn an_id_outlives_an_only_heir_too() {
+fn an_id_outlives_both_of_a_pair() {
     for lost_at_ms in (2000..2030).step_by(2).chain([2070, 2500]) {
-        let scenario = Scenario::listed_in(ListKind::Etcd, 2)
+        let scenario = Scenario::roomy(5, 2)
             .with(2000..9000, Harm::ScaleIn(SECOND))
             .with(lost_at_ms..3000, Harm::Lose(FIRST))
             .streaming(SECOND, 500..501, 1, None)
@@ -460,22 +458,24 @@ fn fifty_gateways_confirm_every_cancel_while_some_restart_in_turn() {
         });
         it.with(at_ms..at_ms + 500, Harm::Drain(ProcessId(turn as usize)))
     };
-    let scenario = (1..4).fold(Scenario::listed_in(ListKind::Etcd, 50), restart);
+    let scenario = (1..4).fold(Scenario::roomy(5, 50), restart);
     scenario.only_at_first().must_confirm_every_cancel();
 }
 
 #[test]
-fn a_pair_that_is_parted_serves_no_new_id() {
-    let scenario = Scenario::listed_in(ListKind::Etcd, 2);
-    let harm = scenario.cut_off(SECOND);
-    let scenario = scenario.with(2000..9000, harm).asking(5000..5040, None).only_at_first();
-    let fates = scenario.clashing(SECOND, 5100..5140).fates(0..80);
-    assert!(!fates.contains(&Fate::Complete), "{fates:?}");
+fn of_a_pair_that_is_parted_only_one_serves_a_new_id() {
+    let parted = Harm::Partition { from: [FIRST].into(), to: [SECOND].into(), both_ways: true };
+    let cut_off = Scenario::roomy(5, 2).cut_off(SECOND);
+    for (harm, refusal) in [(parted, CONFLICT), (cut_off, UNAVAILABLE)] {
+        let scenario = Scenario::roomy(5, 2).with(2000..9000, harm).asking(5000..5040, None);
+        let fates = scenario.only_at_first().clashing(SECOND, 5100..5140).fates(0..80);
+        assert_eq!(fates, [[Fate::Complete; 40], [refusal; 40]].concat());
+    }
 }
 
 #[test]
 fn one_of_a_pair_serves_again_what_it_has_served_itself() {
-    let scenario = Scenario::listed_in(ListKind::Etcd, 2).streaming(FIRST, 500..520, 1, None);
+    let scenario = Scenario::roomy(5, 2).streaming(FIRST, 500..520, 1, None);
     let scenario = scenario.duplicated_after(5000).with(3000..20_000, Harm::Lose(SECOND));
     for record in scenario.play().1 {
         assert_eq!(record.connections.iter().filter(|it| it.tokens > 0).count(), 2, "{record:?}");
@@ -484,25 +484,25 @@ fn one_of_a_pair_serves_again_what_it_has_served_itself() {
 
 #[test]
 fn either_of_a_pair_resumes_the_streams_of_the_other() {
-    let scenario = Scenario::listed_in(ListKind::Etcd, 2).streaming(SECOND, 500..540, 4, None);
+    let scenario = Scenario::roomy(5, 2).streaming(SECOND, 500..540, 4, None);
     let fates = scenario.with(2000..20_000, Harm::Lose(SECOND)).fates(0..40);
     assert_eq!(fates, [Fate::Complete; 40]);
 }
 
-/// The duplicates come as the second is lost, and wait in vain for its vote.
+/// The duplicates come as the second is lost.
 #[test]
-fn and_does_so_beside_a_duplicate_that_it_cannot_grant() {
-    Scenario::listed_in(ListKind::Etcd, 2)
+fn and_does_so_beside_a_duplicate() {
+    Scenario::roomy(5, 2)
         .streaming(SECOND, 500..540, 4, None)
         .duplicated_after(1500)
         .with(2000..20_000, Harm::Kill(SECOND))
         .must_pass();
 }
 
-/// The duplicates bring no event ID, so they find nothing of the answer and begin it again.
+/// The duplicates bring no event ID, and come just before the second is killed.
 #[test]
 fn a_resume_takes_its_stream_over_even_if_a_duplicate_came_first() {
-    let scenario = Scenario::listed_in(ListKind::File, 3)
+    let scenario = Scenario::roomy(3, 3)
         .streaming(SECOND, 500..510, 12, None)
         .duplicated_after(9000)
         .with(9500..20_000, Harm::Kill(SECOND));
@@ -513,7 +513,7 @@ fn a_resume_takes_its_stream_over_even_if_a_duplicate_came_first() {
 
 /// The first restarts where neither the list nor any worker in reach remembers the second.
 fn beside_an_unknown_holder(list: ListKind) -> Scenario {
-    let scenario = Scenario::listed_in(list, 2);
+    let scenario = Scenario::roomy(replicas, 2);
     let [prefill, decode] =
         [Role::Prefill, Role::Decode].map(|it| scenario.setup.with_role(it).next().unwrap());
     let harm = scenario.isolate(&[SECOND, decode]);
@@ -526,14 +526,13 @@ fn beside_an_unknown_holder(list: ListKind) -> Scenario {
 }
 
 #[test]
-fn a_gateway_that_knows_fewer_than_the_fleet_has_confirms_no_cancel() {
-    LISTS.into_iter().for_each(|list| beside_an_unknown_holder(list).must_confirm_no_cancel());
+fn no_cancel_is_confirmed_without_a_holder_that_no_other_node_knows_of() {
+    REPLICAS.into_iter().for_each(|replicas| beside_an_unknown_holder(replicas).must_confirm_no_cancel());
 }
 
-/// The second is to go, so the first is told that it is alone.
 #[test]
-fn nor_one_of_a_made_up_id_even_if_it_is_told_too_small_a_size() {
-    beside_an_unknown_holder(ListKind::Etcd)
+fn nor_one_of_an_id_that_it_made_up() {
+    beside_an_unknown_holder(5)
         .with(13_000..13_100, Harm::Retire(SECOND))
         .with_no_ids_at(SECOND)
         .must_confirm_no_cancel();
@@ -542,8 +541,8 @@ fn nor_one_of_a_made_up_id_even_if_it_is_told_too_small_a_size() {
 #[test]
 fn a_gateway_that_joins_while_one_is_lost_serves_requests_with_no_id_and_hinders_nobody() {
     let newcomer = ProcessId(3);
-    for list in LISTS {
-        let scenario = Scenario::listed_in(list, 4)
+    for replicas in REPLICAS {
+        let scenario = Scenario::roomy(replicas, 4)
             .with(2000..20_000, Harm::Lose(SECOND))
             .with(0..6000, Harm::Join(newcomer))
             .asking(10_000..10_020, Some(1000))
@@ -557,9 +556,9 @@ fn a_gateway_that_joins_while_one_is_lost_serves_requests_with_no_id_and_hinders
 }
 
 #[test]
-fn a_restored_record_of_an_earlier_lifes_end_removes_no_gateway() {
+fn an_old_copy_of_the_list_removes_no_holder() {
     for restarts in [false, true] {
-        let scenario = Scenario::listed_in(ListKind::Etcd, 3);
+        let scenario = Scenario::roomy(5, 3);
         let harm = scenario.cut_off(SECOND);
         let scenario = scenario
             .with(500..1500, Harm::Drain(SECOND))
@@ -575,26 +574,23 @@ fn a_restored_record_of_an_earlier_lifes_end_removes_no_gateway() {
 }
 
 #[test]
-fn no_record_removes_a_gateway_that_still_answers() {
-    let mut world = Scenario::listed_in(ListKind::Etcd, 3)
+fn a_cancel_ends_its_stream_at_a_gateway_that_the_list_has_dropped() {
+    let scenario = Scenario::roomy(5, 3)
         .streaming(SECOND, 500..520, 10, Some(5000))
         .with(1000..12_000, Harm::CutFromList(SECOND))
-        .world(false);
-    world.run_until(Duration::from_secs(2));
-    world.retire(SECOND);
-    world.await_clients(world.now());
-    for record in &world.clients.tally.records {
+        .with(2000..12_000, Harm::Unlist([SECOND].into()));
+    for record in scenario.play().1 {
         let cancel = record.cancel.unwrap();
         assert_eq!((record.fate(), cancel.status), (Fate::EndedEarly, Some(200)));
         assert!(record.ended() <= cancel.answered);
     }
 }
 
-/// The file only drops the second, and the first was cut off from it when it left.
+/// The first was cut off from the second when it left.
 #[test]
-fn a_gateway_that_missed_a_goodbye_hears_of_it_from_another() {
+fn ids_that_a_gateway_made_up_can_be_cancelled_after_it_has_left() {
     let cut = Harm::Partition { from: [FIRST].into(), to: [SECOND].into(), both_ways: true };
-    Scenario::listed_in(ListKind::File, 3)
+    Scenario::roomy(3, 3)
         .streaming(SECOND, 500..510, 1, Some(12_000))
         .duplicated_after(12_500)
         .with_no_ids_at(SECOND)
@@ -607,7 +603,7 @@ fn a_gateway_that_missed_a_goodbye_hears_of_it_from_another() {
 /// While their holder and prefill are frozen, the duplicates are turned away wherever they go.
 #[test]
 fn duplicates_that_are_turned_away_do_not_erase_an_id() {
-    let mut scenario = Scenario::listed_in(ListKind::File, 8).streaming(SECOND, 500..520, 10, None);
+    let mut scenario = Scenario::roomy(3, 8).streaming(SECOND, 500..520, 10, None);
     scenario.scripts.iter_mut().for_each(|it| (it.gateway, it.duplicates) = (None, 12));
     let frozen = scenario.setup.workers().chain([SECOND]);
     let fates = frozen
@@ -620,74 +616,71 @@ fn duplicates_that_are_turned_away_do_not_erase_an_id() {
 
 /// A turn that takes in a flood of them keeps every cancel waiting.
 #[test]
-fn a_handover_of_many_cancels_takes_many_turns() {
+fn many_cancels_are_restored_in_many_turns() {
     const CANCELS: usize = 20_000;
-    let mut world =
-        Scenario::listed_in(ListKind::File, 2).with(2000..3000, Harm::Kill(SECOND)).world(false);
-    let tenant = Tenant::named(b"tenant");
+    let scenario = Scenario::roomy(3, 2);
+    let victims = scenario.setup.replicas().chain([SECOND]);
+    let mut world = victims.fold(scenario, |it, victim| it.with(2000..3000, Harm::Kill(victim))).world(false);
     for number in 0..CANCELS {
-        let id = (tenant, RequestKey::new(tenant, &number.to_string()));
-        let cancel = Input::Cancel(ClientId(number as u64), id, None);
-        world.network.post(FIRST, Duration::from_secs(1), cancel);
+        let id = Id::new(Tenant::named(b"tenant"), &number.to_string());
+        world.network.post(FIRST, Duration::from_secs(1), Input::Cancel(ClientId(number as u64), id));
     }
-    world.run_until(Duration::from_secs(5));
-    let mut by_millisecond = BTreeMap::<_, usize>::new();
-    let heard = world.clients.history.heard.iter().filter(|it| it.gateway == SECOND);
-    let heard = heard.filter(|it| matches!(it.news, News::Cancel(_)));
-    for cancel in heard.filter(|it| it.at > Duration::from_secs(3)) {
-        *by_millisecond.entry(cancel.at.as_millis()).or_default() += 1;
+    world.run_until(Duration::from_secs(3));
+    let mut records = vec![0];
+    while world.now() < Duration::from_secs(5) {
+        world.run_until(world.now() + world.setup.conditions.round);
+        let statuses = world.shells().filter_map(|(_, shell)| match shell {
+            Shell::Replica(shell) => shell.status(),
+            _ => None,
+        });
+        records.extend(statuses.map(|it| it.records as usize).max());
     }
-    assert!(by_millisecond.values().sum::<usize>() >= CANCELS);
-    assert!(by_millisecond.values().all(|&count| count <= CANCELS / 4), "{by_millisecond:?}");
+    assert_eq!(records.last(), Some(&CANCELS));
+    let turn = records.windows(2).map(|it| it[1] - it[0]).max();
+    assert!(turn <= Some(CANCELS / 4), "{turn:?} in one turn");
 }
 
-/// It knows two of its three, and the list that says that the third has left may be an old copy.
 #[test]
-fn a_cancel_that_is_sent_just_as_its_gateway_starts_is_judged_like_any_other() {
-    let scenario = Scenario::listed_in(ListKind::Etcd, 3)
+fn a_cancel_that_is_sent_just_as_its_gateway_starts_is_confirmed() {
+    let scenario = Scenario::roomy(5, 3)
         .with(500..6000, Harm::Drain(THIRD))
         .with(1500..2000, Harm::Kill(FIRST))
         .streaming(SECOND, 1900..1901, 1, Some(100));
     let cancel = scenario.play().1[0].cancel.unwrap();
-    assert_eq!((cancel.sent, cancel.status), (Duration::from_secs(2), Some(503)));
+    assert_eq!((cancel.sent, cancel.status), (Duration::from_secs(2), Some(200)));
 }
 
-/// It was killed with no goodbye, so the old file cannot be told from one that adds it again.
 #[test]
-fn a_file_that_takes_a_retirement_back_may_fail_a_cancel_that_has_begun() {
-    let mut scenario = Scenario::listed_in(ListKind::File, 3)
+fn a_list_that_brings_a_retired_gateway_back_fails_no_cancel() {
+    let mut scenario = Scenario::roomy(3, 3)
         .with(1000..1001, Harm::ScaleIn(THIRD))
         .with(9000..9500, Harm::Restore { copied_at: Duration::from_millis(500) })
         .streaming(THIRD, 900..901, 1, None)
         .streaming(SECOND, 8880..8960, 1, Some(100));
     scenario.setup.conditions.latency = Duration::from_millis(10);
     let cancels = scenario.play().1.into_iter().filter_map(|it| it.cancel);
-    assert!(Vec::from_iter(cancels).iter().any(|it| it.status == Some(503)));
+    assert_eq!(Vec::from_iter(cancels.map(|it| it.status)), [Some(200); 80]);
 }
 
-/// The third has gone, and the first reads a file that lacks its retirement.
+/// The third has gone, and the first reads a list that has it again, or has no gateway.
 #[test]
-fn a_file_excuses_a_cancel_only_if_it_brings_back_a_gateway_that_said_no_goodbye() {
-    let excuses = |departure, harm, holders: &[ProcessId]| {
-        let scenario = Scenario::listed_in(ListKind::File, 3)
-            .with(1000..2000, departure)
-            .with(9000..12_000, harm);
-        let (mut world, sent) = (scenario.world(false), Duration::from_secs(10));
-        world.run_until(sent);
+fn no_fault_of_the_list_excuses_a_failed_cancel() {
+    let departures = [Harm::Retire(THIRD), Harm::ScaleIn(THIRD)];
+    for (departure, copied_at_ms) in departures.iter().flat_map(|it| [(it, 500), (it, 0)]) {
+        let scenario = Scenario::roomy(3, 3)
+            .streaming(THIRD, 500..501, 2, None)
+            .with(1000..2000, departure.clone())
+            .with(9000..12_000, Harm::Restore { copied_at: Duration::from_millis(copied_at_ms) });
+        let ((mut world, records), sent) = (scenario.play(), Duration::from_secs(10));
+        world.run_until(2 * sent);
         let cancel = Cancel { gateway: FIRST.0, sent, answered: sent, status: Some(503) };
-        scenario.may_fail(cancel, &holders.iter().copied().collect(), &world.clients.history)
-    };
-    let old = || Harm::Restore { copied_at: Duration::from_millis(500) };
-    let wiped = || Harm::Restore { copied_at: Duration::ZERO };
-    assert!(excuses(Harm::Retire(THIRD), old(), &[]));
-    assert!(excuses(Harm::Retire(THIRD), wiped(), &[THIRD]));
-    assert!(!excuses(Harm::Retire(THIRD), wiped(), &[]));
-    assert!(!excuses(Harm::ScaleIn(THIRD), old(), &[THIRD]));
+        assert!(!Excuses::new(&scenario, &world.history).may_fail(cancel, records[0].connections.iter()));
+    }
 }
 
 #[test]
 fn a_gateway_that_starts_while_no_prefill_node_lives_serves_and_confirms_cancels() {
-    let mut scenario = Scenario::listed_in(ListKind::File, 2);
+    let mut scenario = Scenario::roomy(3, 2);
     (scenario.setup.decode, scenario.setup.is_elastic) = (4, true);
     let prefill = scenario.setup.with_role(Role::Prefill).next().unwrap();
     let scenario = scenario
@@ -700,14 +693,13 @@ fn a_gateway_that_starts_while_no_prefill_node_lives_serves_and_confirms_cancels
     }
 }
 
-/// Whether each gateway is a home or not, and also if no third home can break the tie.
 #[test]
 fn a_race_for_an_id_has_one_winner_in_a_fleet_of_any_size() {
     let fleets = [(2, 2, false), (3, 2, false), (3, 3, false), (5, 2, false), (5, 4, false)];
     for (seed, (count, bodies, is_one_frozen)) in
         (0..24).zip(fleets.into_iter().chain([(3, 2, true)]).cycle())
     {
-        let mut scenario = Scenario { seed, ..Scenario::listed_in(ListKind::Etcd, count) };
+        let mut scenario = Scenario { seed, ..Scenario::roomy(5, count) };
         if is_one_frozen {
             scenario = scenario.with(1990..5000, Harm::Freeze(THIRD));
         }
@@ -724,7 +716,7 @@ fn a_race_for_an_id_has_one_winner_in_a_fleet_of_any_size() {
 
 /// The ID ends or is cancelled just after 3 s, and comes again with another body at 64.5 s.
 fn reused_after_its_minute(is_cancelled: bool) -> Scenario {
-    let mut scenario = Scenario::listed_in(ListKind::Etcd, 3)
+    let mut scenario = Scenario::roomy(5, 3)
         .streaming(FIRST, 3000..3001, 1, is_cancelled.then_some(20))
         .clashing(THIRD, 64_500..64_501);
     scenario.scripts[0].plan.max_tokens = 5;
@@ -738,76 +730,63 @@ fn an_id_and_its_cancel_are_let_go_when_their_minute_is_over() {
     }
 }
 
-mod known_issues {
-    use super::*;
-
-    /// The third is paused too briefly to hang up, and counts the minute from when it wakes.
-    #[test]
-    #[should_panic(expected = "a late record kept an ID past its minute")]
-    fn an_id_and_its_cancel_are_let_go_in_time_at_a_home_that_heard_of_them_late() {
-        let fates = [(false, 3030), (true, 2990)].map(|(is_cancelled, paused_at_ms)| {
-            let scenario = reused_after_its_minute(is_cancelled);
-            scenario.with(paused_at_ms..4500, Harm::Freeze(THIRD)).fates(1..2)[0]
-        });
-        assert_eq!(fates, [Fate::Complete; 2], "a late record kept an ID past its minute");
+#[test]
+fn and_in_time_at_a_gateway_that_was_paused_meanwhile() {
+    for (is_cancelled, paused_at_ms) in [(false, 3030), (true, 2990)] {
+        let scenario = reused_after_its_minute(is_cancelled).with(paused_at_ms..4500, Harm::Freeze(THIRD));
+        assert_eq!(scenario.fates(1..2), [Fate::Complete]);
     }
+}
 
-    /// Until it is back, its stream may be running behind a firewall.
-    #[test]
-    #[should_panic(expected = "an ID was refused after its minute")]
-    fn an_id_is_free_a_minute_after_its_gateway_was_killed() {
-        let scenario = Scenario::listed_in(ListKind::Etcd, 3)
-            .with(2500..20_000, Harm::Kill(FIRST))
-            .streaming(FIRST, 2000..2001, 1, None)
-            .clashing(THIRD, 75_000..75_001);
-        assert_eq!(scenario.fates(1..2), [Fate::Complete], "an ID was refused after its minute");
-    }
+/// Until it is back, its stream may be running behind a firewall.
+#[test]
+fn an_id_is_free_a_minute_after_its_gateway_has_restarted_in_place() {
+    let scenario = Scenario::roomy(5, 3)
+        .with(2500..20_000, Harm::Kill(FIRST))
+        .streaming(FIRST, 2000..2001, 1, None)
+        .clashing(THIRD, 75_000..75_001)
+        .clashing(THIRD, 83_000..83_001);
+    assert_eq!(scenario.fates(1..3), [CONFLICT, Fate::Complete]);
+}
 
-    /// What the next gateway sees is a new fleet.
-    #[test]
-    #[should_panic(expected = "a cancel died with the workers that kept it")]
-    fn a_cancel_outlives_the_last_gateway_and_every_worker_that_kept_it() {
-        let scenario = restarting_alone();
-        let workers = scenario.setup.workers();
-        let scenario = workers.fold(scenario, |it, worker| it.with(4000..6000, Harm::Kill(worker)));
-        let fates = scenario.fates(10..20);
-        assert_eq!(fates, [CANCELLED; 10], "a cancel died with the workers that kept it");
-    }
+#[test]
+fn a_cancel_outlives_the_last_gateway_and_every_worker() {
+    let scenario = restarting_alone();
+    let workers = scenario.setup.workers();
+    let scenario = workers.fold(scenario, |it, worker| it.with(4000..6000, Harm::Kill(worker)));
+    assert_eq!(scenario.fates(10..20), [CANCELLED; 10]);
+}
 
-    /// The third cannot tell when the first answer ended, since its gateway has restarted.
-    #[test]
-    #[should_panic(expected = "an ID was refused after its minute")]
-    fn an_id_is_free_after_its_minute_at_a_home_that_missed_its_end_and_its_gateways() {
-        let scenario = Scenario::listed_in(ListKind::Etcd, 3)
-            .with(2500..80_000, Harm::Freeze(THIRD))
-            .with(5000..5100, Harm::Kill(FIRST))
-            .streaming(FIRST, 2000..2001, 1, None)
-            .clashing(THIRD, 83_000..83_001);
-        assert_eq!(scenario.fates(1..2), [Fate::Complete], "an ID was refused after its minute");
-    }
+#[test]
+fn an_id_is_free_after_its_minute_at_a_gateway_that_missed_its_end_and_its_gateways() {
+    let scenario = Scenario::roomy(5, 3)
+        .with(2500..80_000, Harm::Freeze(THIRD))
+        .with(5000..5100, Harm::Kill(FIRST))
+        .streaming(FIRST, 2000..2001, 1, None)
+        .clashing(THIRD, 83_000..83_001);
+    assert_eq!(scenario.fates(1..2), [Fate::Complete]);
+}
 
-    /// The answer ends during the cut, so to the homes it is still running.
-    #[test]
-    #[should_panic(expected = "an ID was refused after its minute")]
-    fn an_id_is_free_after_its_minute_though_its_gateway_could_not_report_its_end() {
-        let scenario = Scenario::listed_in(ListKind::Etcd, 3);
+/// The answer ends during the cut, so to the table it is running until that gateway's lease is over.
+#[test]
+fn an_id_whose_gateway_could_not_report_its_end_is_free_a_minute_after_that_ones_lease() {
+    for (lease_s, fate) in [(600, CONFLICT), (10, Fate::Complete)] {
+        let mut scenario = Scenario::roomy(5, 3);
+        scenario.setup.table.lease = Duration::from_secs(lease_s);
         let harm = scenario.cut_off(FIRST);
         let scenario = scenario
             .with(2500..90_000, harm)
             .streaming(FIRST, 2000..2001, 1, None)
             .clashing(THIRD, 83_000..83_001);
-        assert_eq!(scenario.fates(1..2), [Fate::Complete], "an ID was refused after its minute");
+        assert_eq!(scenario.fates(1..2), [fate]);
     }
+}
 
-    /// No list can tell it that it is alone, so it waits to hear who else calls the workers.
-    #[test]
-    #[should_panic(expected = "a lone gateway refused a cancel")]
-    fn a_lone_gateway_confirms_cancels_from_its_start() {
-        let scenario = Scenario::listed_in(ListKind::File, 1);
-        let machines = scenario.setup.workers().collect();
-        let speed = Speed { bytes_per_s: 2_000_000, delay: Duration::from_millis(50) };
-        let slow = scenario.with(0..1000, Harm::SlowLink { machines, speed });
-        let status = slow.asking(10..11, Some(1)).play().1[0].cancel.unwrap().status;
-        assert_eq!(status, Some(200), "a lone gateway refused a cancel");
-    }
+#[test]
+fn a_lone_gateway_confirms_cancels_from_its_start() {
+    let scenario = Scenario::roomy(3, 1);
+    let machines = scenario.setup.workers().collect();
+    let speed = Speed { bytes_per_s: 2_000_000, delay: Duration::from_millis(50) };
+    let slow = scenario.with(0..1000, Harm::SlowLink { machines, speed });
+    slow.asking(10..11, Some(1)).must_confirm_every_cancel();
 }

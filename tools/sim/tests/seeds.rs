@@ -3,8 +3,8 @@
 use std::{panic, thread};
 
 use baton_sim::{
-    BIT_FLIP_SEEDS_FROM, ELASTIC_SEEDS_FROM, GATEWAY_SEEDS_FROM, Hits, SLOW_LINK_SEEDS_FROM,
-    Scenario, sweep,
+    BIT_FLIP_SEEDS_FROM, ELASTIC_SEEDS_FROM, GATEWAY_SEEDS_FROM, Hits, SAMPLING_SEEDS_FROM, SLOW_LINK_SEEDS_FROM,
+    Scenario, TABLE_SEEDS_FROM, sweep,
 };
 
 #[test]
@@ -82,8 +82,23 @@ fn promises_hold_while_gateways_come_and_go_and_lists_are_lost() {
 }
 
 #[test]
+fn promises_hold_while_replicas_and_leases_are_lost_whether_the_engine_samples_or_not() {
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    let firsts = [TABLE_SEEDS_FROM, SAMPLING_SEEDS_FROM].map(|it| [it, it + BIT_FLIP_SEEDS_FROM]);
+    for first in firsts.into_iter().flatten() {
+        let sweep = sweep(first..first + 200, threads, || ());
+        assert!(sweep.failures.is_empty(), "{:?}", sweep.failures);
+
+        let Hits { elections, tables_founded, leases_lost, .. } = sweep.hits;
+        let hits = [elections, tables_founded, leases_lost];
+        assert!(hits.iter().all(|&count| count > 5), "the table had too little trouble: {}", sweep.hits);
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
-    let seeds = || (0..50).chain(GATEWAY_SEEDS_FROM..GATEWAY_SEEDS_FROM + 20);
+    let later = [GATEWAY_SEEDS_FROM, TABLE_SEEDS_FROM, SAMPLING_SEEDS_FROM];
+    let seeds = || (0..50).chain(later.into_iter().flat_map(|first| first..first + 20));
     let fingerprints = || seeds().map(|seed| Scenario::from_seed(seed).run(false).fingerprint);
     assert!(fingerprints().eq(fingerprints()));
 }

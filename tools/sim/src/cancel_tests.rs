@@ -48,15 +48,16 @@ impl Scenario {
         self
     }
 
-    /// From the other gateways.
+    /// From the other gateways and from the table. It keeps the workers.
     pub(crate) fn cut_off(&self, gateway: ProcessId) -> Harm {
-        let to = self.setup.with_role(Role::Gateway).filter(|&other| other != gateway).collect();
+        let others = self.setup.with_role(Role::Gateway).filter(|&other| other != gateway);
+let to = others.chain(self.setup.replicas()).collect();
         Harm::Partition { from: [gateway].into(), to, both_ways: true }
     }
 
-    /// From every other node.
+    /// From every other machine.
     pub(crate) fn isolate(&self, nodes: &[ProcessId]) -> Harm {
-        let to = self.setup.nodes().filter(|other| !nodes.contains(other)).collect();
+        let to = self.setup.machines().filter(|other| !nodes.contains(other)).collect();
         Harm::Partition { from: nodes.iter().copied().collect(), to, both_ways: true }
     }
 
@@ -89,7 +90,7 @@ fn a_cancel_costs_at_most_four_calls_however_many_gateways_there_are() {
         });
         let calls: usize = calls.sum();
         println!("{count} gateways: {calls} calls for 100 cancels");
-        assert!((200..=400).contains(&calls));
+        assert!((100..=400).contains(&calls));
     }
 }
 
@@ -107,13 +108,11 @@ fn one_silent_gateway_holds_up_no_cancel_and_no_request() {
     }
 }
 
-/// Its hello takes back, for a round trip, what the homes could say for it. The first cannot ask it.
 #[test]
-fn nor_does_one_that_is_greeting_the_homes_again() {
+fn nor_does_one_that_is_coming_back() {
     for count in [3, 5] {
         let scenario = Scenario::of_gateways(count);
         let harm = scenario.cut_off(SECOND);
-        // These make the first notice the cut sooner, so its dials are out of step with the second's.
         let scenario = scenario.with(500..3000, harm).asking(900..920, Some(0));
         let mut scenario = scenario.asking(3000..3500, Some(0));
         scenario.setup.conditions.latency = Duration::from_millis(2);
@@ -121,18 +120,17 @@ fn nor_does_one_that_is_greeting_the_homes_again() {
     }
 }
 
-/// Its goodbye ended what the homes could say for it. Only the workers tell them of its next life.
+/// It has no lease, so it can hold no request.
 #[test]
-fn nobody_speaks_for_a_gateway_that_starts_where_it_is_cut_off() {
+fn no_cancel_waits_for_a_gateway_that_starts_where_it_is_cut_off() {
     let scenario = Scenario::of_gateways(3);
     let harm = scenario.cut_off(SECOND);
     let scenario = scenario.with(1000..1200, Harm::Drain(SECOND)).with(1100..4000, harm);
-    let (_, records) = scenario.asking(1500..1510, Some(10)).only_at_first().play();
-    assert!(records.iter().all(|it| it.cancel.unwrap().status == Some(503)));
+    scenario.asking(1500..1510, Some(10)).only_at_first().must_confirm_every_cancel();
 }
 
 #[test]
-fn cancels_are_confirmed_while_a_machine_that_has_vanished_is_forgotten() {
+fn cancels_are_confirmed_while_a_machine_has_vanished() {
     let mut scenario = Scenario::of_gateways(4)
         .with(500..100_000, Harm::Lose(SECOND))
         .with(20_000..100_000, Harm::Unlist([SECOND].into()));
@@ -142,7 +140,7 @@ fn cancels_are_confirmed_while_a_machine_that_has_vanished_is_forgotten() {
     scenario.only_at_first().must_confirm_every_cancel();
 }
 
-/// It is cut off from the other gateways and off the list, so they forget it. It still has workers.
+/// It is cut off and off the list, and the table has never heard of its IDs. It still has workers.
 #[test]
 fn no_cancel_is_confirmed_without_the_gateway_that_its_id_names() {
     let scenario = Scenario::of_gateways(4);
@@ -178,14 +176,14 @@ fn a_request_at_a_gateway_that_is_cut_off_ends_in_time_for_its_cancel() {
     let scenario = Scenario::of_gateways(4);
     let harm = scenario.cut_off(SECOND);
     let (_, records) = scenario.with(500..4000, harm).asking(490..600, Some(1)).play();
-    // It may have waited 20 ms to be parsed, and its client's machine may stall for 50.
-    let limit = CANCEL_LIMIT - Duration::from_millis(70);
+    // Its client's machine may stall for 50 ms.
+    let limit = CANCEL_LIMIT - Duration::from_millis(50);
     let refused = records.iter().filter(|it| it.first_token().is_none());
     assert!(refused.map(|it| it.ended() - it.due).max().unwrap() < limit);
 }
 
 #[test]
-fn a_draining_gateway_counts_until_it_has_said_goodbye_even_off_the_list() {
+fn a_draining_gateway_counts_until_it_has_released_its_lease_even_off_the_list() {
     let scenario = Scenario::of_gateways(2).asking(500..530, Some(1700));
     let harm = scenario.cut_off(FIRST);
     scenario
@@ -211,10 +209,10 @@ fn a_cancel_that_dies_with_its_gateway_still_ends_a_request_at_one_that_it_never
 }
 
 #[test]
-fn homes_that_restart_together_learn_of_a_cancel_from_the_gateway_that_took_it() {
+fn a_cancel_outlives_the_restart_of_every_replica_and_of_most_gateways() {
     let mut scenario = Scenario::of_gateways(4).asking(500..540, Some(50));
-    for gateway in (1..4).map(ProcessId) {
-        scenario = scenario.with(1000..1100, Harm::Kill(gateway));
+    for process in (1..4).map(ProcessId).chain(scenario.setup.replicas()) {
+        scenario = scenario.with(1000..1100, Harm::Kill(process));
     }
     let duplicate_after = Some(Duration::from_secs(1));
     scenario.scripts.iter_mut().for_each(|it| it.plan.conduct.duplicate_after = duplicate_after);
@@ -228,7 +226,7 @@ fn a_gateway_that_restarts_cut_off_serves_no_id_that_the_other_has_cancelled() {
     let mut scenario = scenario.with(1000..1100, Harm::Kill(FIRST)).with(1050..80_000, harm);
     let duplicate_after = Some(Duration::from_secs(10));
     scenario.scripts.iter_mut().for_each(|it| it.plan.conduct.duplicate_after = duplicate_after);
-    // The other's streams may outlast any wait, so it serves again only once they have met.
+    // It serves nothing until it has a lease.
     let scenario = scenario.asking(63_000..63_001, None).asking(84_000..84_001, None);
     let (_, records) = scenario.at(FIRST, 20..).play();
     assert_eq!(records[20].fate(), Fate::Failed(Outcome::Error(ErrorCode::Unavailable)));
@@ -243,7 +241,7 @@ fn a_gateway_that_restarts_in_a_calm_fleet_serves_from_its_first_moment() {
 }
 
 #[test]
-fn a_cancel_waits_for_a_gateway_that_has_just_started_to_meet_the_others() {
+fn a_gateway_that_has_just_started_confirms_cancels_before_it_has_met_the_workers() {
     let scenario = Scenario::of_gateways(2);
     let machines = scenario.setup.with_role(Role::Prefill).collect();
     let speed = Speed { bytes_per_s: 2_000_000, delay: Duration::from_millis(20) };
@@ -254,9 +252,9 @@ fn a_cancel_waits_for_a_gateway_that_has_just_started_to_meet_the_others() {
 }
 
 #[test]
-fn a_new_gateway_that_another_cannot_know_of_serves_nobody() {
+fn no_cancel_is_false_beside_a_new_gateway_that_another_cannot_know_of() {
     let scenario = Scenario::of_gateways(2);
-    let others = scenario.setup.nodes().filter(|&node| node != FIRST).collect();
+    let others = scenario.setup.machines().filter(|&node| node != FIRST).collect();
     scenario
         .with(100..1000, Harm::Kill(SECOND))
         .with(200..6000, Harm::Unlist([SECOND].into()))
@@ -265,9 +263,9 @@ fn a_new_gateway_that_another_cannot_know_of_serves_nobody() {
         .must_pass();
 }
 
-/// Whoever knew of the first gateway has restarted, so only that one can tell that it is in the dark.
+/// Every node that knew of the first gateway has restarted.
 #[test]
-fn no_request_waits_for_workers_at_a_gateway_that_nobody_may_know_of() {
+fn nor_beside_one_that_is_cut_off_with_requests_that_wait_for_workers() {
     let scenario = Scenario::of_gateways(2);
     let (harm, workers) = (scenario.isolate(&[FIRST]), scenario.setup.workers());
     let restart = |it: Scenario, worker| it.with(600..700, Harm::Kill(worker));
@@ -281,7 +279,7 @@ fn no_request_waits_for_workers_at_a_gateway_that_nobody_may_know_of() {
 
 /// Its list has only a prefill node, which the other gateway cannot reach.
 #[test]
-fn nor_at_one_that_starts_with_half_a_list() {
+fn nor_beside_one_that_starts_with_half_a_list() {
     let scenario = Scenario::of_gateways(2);
     let prefill = scenario.setup.with_role(Role::Prefill).next().unwrap();
     let (harm, rest) = (scenario.isolate(&[SECOND]), scenario.setup.nodes());
@@ -294,7 +292,6 @@ fn nor_at_one_that_starts_with_half_a_list() {
         .must_pass();
 }
 
-/// The other gateway has stopped dialling it by then.
 #[test]
 fn nor_when_it_has_been_dead_for_over_a_minute() {
     let scenario = Scenario::of_gateways(2);
@@ -309,9 +306,9 @@ fn nor_when_it_has_been_dead_for_over_a_minute() {
         .must_pass();
 }
 
-/// The streams' gateway has seen the other die, and has yet to call the prefill node again.
+/// No list and no worker tells the gateway that restarts of the one that has the streams.
 #[test]
-fn a_gateway_that_the_list_has_lost_goes_on_dialling_one_that_has_died() {
+fn a_cancel_reaches_a_gateway_that_the_list_has_lost() {
     let scenario = Scenario::of_gateways(2);
     let prefill = scenario.setup.with_role(Role::Prefill).next().unwrap();
     let rest = scenario.setup.nodes().filter(|&it| it != prefill).collect();
@@ -325,9 +322,9 @@ fn a_gateway_that_the_list_has_lost_goes_on_dialling_one_that_has_died() {
         .must_pass();
 }
 
-/// The cancels come as soon as the other is back, which is at any point of a backoff.
+/// The cancels come as soon as the other is back.
 #[test]
-fn and_finds_it_within_the_time_that_a_cancel_has() {
+fn and_does_so_from_the_first_moment_of_the_gateway_that_takes_it() {
     for back_ms in (1400..1900).step_by(100) {
         let scenario = Scenario::of_gateways(2);
         let prefill = scenario.setup.with_role(Role::Prefill).next().unwrap();
@@ -343,9 +340,8 @@ fn and_finds_it_within_the_time_that_a_cancel_has() {
     }
 }
 
-/// Only the prefill node, which has restarted too, can tell the newcomer of the streams' gateway.
 #[test]
-fn and_as_soon_finds_the_prefill_node_when_it_has_forgotten_the_other() {
+fn and_also_if_that_one_was_dead_for_over_a_minute() {
     for back_ms in (63_400..63_900).step_by(100) {
         let scenario = Scenario::of_gateways(2);
         let prefill = scenario.setup.with_role(Role::Prefill).next().unwrap();
@@ -359,9 +355,9 @@ fn and_as_soon_finds_the_prefill_node_when_it_has_forgotten_the_other() {
     }
 }
 
-/// The third alone remembers the cancels, and is frozen.
+/// Of the gateways that took the cancels, one is dead and the other frozen.
 #[test]
-fn a_silent_home_is_needed_once_another_gateway_has_died() {
+fn a_gateway_that_was_cut_off_serves_no_id_that_was_cancelled_meanwhile() {
     let scenario = Scenario::of_gateways(3).asking(3000..3030, Some(50));
     let harm = scenario.cut_off(FIRST);
     let mut scenario = scenario
@@ -375,7 +371,7 @@ fn a_silent_home_is_needed_once_another_gateway_has_died() {
 
 /// It still has workers, but the other can reach only one that has never heard of it.
 #[test]
-fn a_gateway_that_is_off_the_list_grants_nothing_on_its_own_word() {
+fn no_cancel_is_false_beside_a_gateway_that_is_off_the_list() {
     let mut scenario = Scenario::of_gateways(2);
     scenario.setup.prefill = 2;
     let prefill = scenario.setup.with_role(Role::Prefill).next().unwrap();
@@ -389,9 +385,8 @@ fn a_gateway_that_is_off_the_list_grants_nothing_on_its_own_word() {
         .must_pass();
 }
 
-/// The second still speaks for the first one's earlier life, and only the third can say so.
 #[test]
-fn a_gateway_that_restarts_learns_from_its_peers_who_may_speak_for_it() {
+fn nor_beside_one_that_restarts_and_then_loses_both_of_the_others() {
     let scenario = Scenario::of_gateways(3);
     let workers = scenario.setup.workers();
     let from = [SECOND].into();
@@ -409,9 +404,8 @@ fn a_gateway_that_restarts_learns_from_its_peers_who_may_speak_for_it() {
         .must_pass();
 }
 
-/// The second says goodbye at once. The first forgets it, and serves as one of a pair.
 #[test]
-fn a_gateway_that_has_said_goodbye_speaks_for_nobody() {
+fn nor_beside_one_that_is_cut_off_just_as_another_has_drained() {
     let scenario = Scenario::of_gateways(3);
     let harm = scenario.cut_off(FIRST);
     let mut scenario = scenario

@@ -1,0 +1,232 @@
+//! What the loss of replicas and of leases may cost, to the letter. A seed's judge allows a little more.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use baton_lab::record::{ErrorCode, Fate, Outcome, Record};
+
+use crate::Scenario;
+use crate::cancel_tests::{FIRST, SECOND, THIRD};
+use crate::faults::Harm;
+use crate::ids::ProcessId;
+use crate::membership_tests::{CANCELLED, CONFLICT, REPLICAS, UNAVAILABLE};
+use crate::setup::Engine;
+
+impl Scenario {
+    fn with_lease(mut self, seconds: u64) -> Self {
+        self.setup.table.lease = Duration::from_secs(seconds);
+        self
+    }
+
+    fn unattended(mut self) -> Self {
+        self.setup.table.is_attended = false;
+        self
+    }
+
+    /// The first replica stands for the leader, and the others for its followers.
+    fn at_leader(self, during_ms: Range<u64>, harm: Harm) -> Self {
+        self.with(during_ms, Harm::AtLeader(Box::new(harm)))
+    }
+
+    fn replica(&self, ordinal: usize) -> ProcessId {
+        self.setup.replicas().nth(ordinal).unwrap()
+    }
+
+    fn losing_every_replica(self, during_ms: Range<u64>) -> Self {
+        self.setup.replicas().fold(self, |it, replica| it.with(during_ms.clone(), Harm::Kill(replica)))
+    }
+
+    /// A short request at the first gateway every 10 ms. Every other one is cancelled.
+    fn busy(self, during_ms: Range<u64>) -> Self {
+        let earlier = self.scripts.len();
+        let ask = |it: Self, at: u64| it.asking(at..at + 1, at.is_multiple_of(20).then_some(50));
+        let mut scenario = during_ms.step_by(10).fold(self, ask).at(FIRST, earlier..);
+        scenario.scripts[earlier..].iter_mut().for_each(|it| it.plan.max_tokens = 5);
+        scenario
+    }
+
+    /// In the order of their scripts.
+    #[track_caller]
+    fn records(&self) -> Vec<Record> {
+        let mut records = self.play().1;
+        records.sort_by_key(|record| record.id.0);
+        records
+    }
+
+    #[track_caller]
+    fn statuses(&self) -> Vec<u16> {
+        self.records().iter().filter_map(|it| it.cancel?.status).collect()
+    }
+}
+
+fn is_hindered(record: &Record) -> bool {
+    record.fate() == UNAVAILABLE || record.cancel.is_some_and(|it| it.status != Some(200))
+}
+
+#[test]
+fn each_loss_of_the_leader_refuses_under_a_fifth_of_a_second_of_requests() {
+    for (replicas, harm) in REPLICAS.into_iter().flat_map(|it| [Harm::Kill, Harm::Freeze, Harm::Lose].map(|harm| (it, harm))) {
+        let calm = Scenario::roomy(replicas, 2).streaming(SECOND, 100..101, 45, None);
+        let leader = calm.replica(0);
+        let lose = |it: Scenario, at: u64| it.at_leader(at..at + 500, harm(leader)).busy(at - 100..at + 400);
+        let records = (1000..41_000).step_by(2000).fold(calm, lose).records();
+        assert!(records[0].connections[0].longest_gap.length < Duration::from_millis(50));
+        for loss in records[1..].chunks(50) {
+            assert!(loss.iter().filter(|it| is_hindered(it)).count() < 20, "{:?}", loss[0].due);
+        }
+    }
+}
+
+#[test]
+fn the_loss_of_a_minority_of_followers_costs_nothing() {
+    for (replicas, harm) in REPLICAS.into_iter().flat_map(|it| [Harm::Kill, Harm::Freeze, Harm::Lose].map(|harm| (it, harm))) {
+        let calm = Scenario::roomy(replicas, 2).busy(500..4000);
+        let followers = calm.setup.replicas().skip(1).take(replicas / 2);
+        let scenario = followers.fold(calm, |it, follower| it.at_leader(1000..2000, harm(follower)));
+        assert!(!scenario.records().iter().any(is_hindered), "{scenario}");
+    }
+}
+
+#[test]
+fn a_leader_that_is_deaf_or_mute_is_replaced_within_half_a_second() {
+    for (replicas, is_deaf) in REPLICAS.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let calm = Scenario::roomy(replicas, 2).busy(1500..4000);
+        let (leader, others) = ([calm.replica(0)].into(), calm.setup.replicas().skip(1).collect());
+        let (from, to) = if is_deaf { (others, leader) } else { (leader, others) };
+        let scenario = calm.at_leader(1000..3000, Harm::Partition { from, to, both_ways: false });
+        assert!(!scenario.records().iter().any(is_hindered), "{scenario}");
+    }
+}
+
+#[test]
+fn a_zone_is_lost_with_the_leader_and_nobody_attends() {
+    let calm = Scenario::roomy(5, 3).unattended().streaming(SECOND, 500..520, 4, None).busy(2500..4000);
+    let zone = [calm.replica(0), calm.replica(1), SECOND];
+    let scenario = zone.into_iter().fold(calm, |it, lost| it.at_leader(2000..30_000, Harm::Lose(lost)));
+    let records = scenario.records();
+    assert!(records[..20].iter().all(|it| it.fate() == Fate::Complete));
+    assert!(!records[20..].iter().any(is_hindered));
+}
+
+#[test]
+fn a_rolling_restart_of_the_replicas_keeps_every_id_and_cancel() {
+    for replicas in REPLICAS {
+        let calm = Scenario::roomy(replicas, 2)
+            .unattended()
+            .streaming(FIRST, 500..510, 1, Some(50))
+            .streaming(FIRST, 510..520, 1, None)
+            .with(2000..2100, Harm::Kill(FIRST))
+            .clashing(SECOND, 15_000..15_020);
+        let turns = calm.setup.replicas().zip((3000..).step_by(2000));
+        let scenario = turns.fold(calm, |it, (replica, at)| it.with(at..at + 100, Harm::Kill(replica)));
+        assert_eq!(scenario.fates(20..40), [[CANCELLED; 10], [CONFLICT; 10]].concat());
+    }
+}
+
+#[test]
+fn with_no_table_streams_go_on_and_only_requests_with_no_id_are_served() {
+    let mut scenario = Scenario::roomy(3, 2)
+        .losing_every_replica(1000..9000)
+        .streaming(FIRST, 500..501, 6, None)
+        .streaming(FIRST, 2000..2002, 1, None);
+    scenario.scripts[2].brings_no_id = true;
+    let [running, with_an_id, with_none] = &scenario.records()[..] else { unreachable!() };
+    assert!(running.connections[0].longest_gap.length < Duration::from_millis(50));
+    assert_eq!([running, with_an_id, with_none].map(Record::fate), [Fate::Complete, UNAVAILABLE, Fate::Complete]);
+    assert!(with_an_id.ended() - with_an_id.due <= Duration::from_millis(151));
+}
+
+#[test]
+fn a_cancel_ends_its_stream_at_another_gateway_while_there_is_no_leader() {
+    let calm = Scenario::roomy(3, 2).streaming(SECOND, 500..510, 5, Some(1500));
+    let frozen = calm.setup.replicas().take(2);
+    let scenario = frozen.fold(calm, |it, replica| it.at_leader(1000..4000, Harm::Freeze(replica)));
+    for record in scenario.records() {
+        let cancel = record.cancel.unwrap();
+        assert_eq!((record.fate(), cancel.status), (Fate::EndedEarly, Some(503)));
+        assert!(record.ended() < cancel.sent + Duration::from_millis(50));
+    }
+}
+
+#[test]
+fn a_new_table_that_is_confirmed_has_every_id_and_cancel_within_seconds() {
+    for replicas in REPLICAS {
+        let scenario = Scenario::roomy(replicas, 3)
+            .streaming(FIRST, 500..510, 1, Some(50))
+            .streaming(SECOND, 510..520, 1, None)
+            .streaming(SECOND, 520..530, 8, None)
+            .losing_every_replica(3000..3100)
+            .clashing(THIRD, 5000..5040);
+        let expected = [[CANCELLED; 10], [CONFLICT; 10], [CONFLICT; 10], [Fate::Complete; 10]];
+        assert_eq!(scenario.fates(30..70), expected.concat());
+    }
+}
+
+#[test]
+fn one_that_is_not_refuses_ids_for_61_seconds_and_confirms_no_cancel_for_a_lease() {
+    let calm = Scenario::roomy(3, 2).with_lease(90).unattended().losing_every_replica(1000..1100);
+    let ask = |it: Scenario, at| it.asking(at..at + 1, None).asking(at + 1..at + 2, Some(10));
+    let scenario = [61_000, 64_000, 90_000, 93_500].into_iter().fold(calm, ask);
+    let fates = Vec::from_iter(scenario.records().iter().step_by(2).map(Record::fate));
+    assert_eq!(fates, [UNAVAILABLE, Fate::Complete, Fate::Complete, Fate::Complete]);
+    assert_eq!(scenario.statuses(), [503, 503, 503, 200]);
+}
+
+/// Only the table and the first gateway knew of the cancels.
+#[test]
+fn a_cancel_outlives_the_table_and_its_gateway_together() {
+    let scenario = Scenario::roomy(3, 2)
+        .streaming(FIRST, 500..510, 1, Some(50))
+        .losing_every_replica(2000..2100)
+        .with(2000..2100, Harm::Kill(FIRST))
+        .clashing(SECOND, 60_000..60_010);
+    assert_eq!(scenario.fates(10..20), [UNAVAILABLE; 10]);
+}
+
+#[test]
+fn a_new_table_confirms_no_cancel_while_a_holder_is_cut_off() {
+    let scenario = Scenario::roomy(3, 2).streaming(SECOND, 500..510, 10, Some(6000));
+    let harm = scenario.cut_off(SECOND);
+    assert_eq!(scenario.with(1000..20_000, harm).losing_every_replica(2000..2100).statuses(), [503; 10]);
+}
+
+#[test]
+fn a_gateway_with_no_table_ends_its_streams_resumably_after_nine_tenths_of_its_lease() {
+    for engine in [Engine::Fake, Engine::Sampling] {
+        let mut scenario = Scenario::roomy(3, 2).with_lease(10).streaming(SECOND, 500..510, 20, None);
+        scenario.setup.engine = engine;
+        let harm = scenario.cut_off(SECOND);
+        for record in scenario.with(2000..30_000, harm).records() {
+            let first = &record.connections[0];
+            assert_eq!((first.outcome, record.fate()), (Outcome::Error(ErrorCode::Unavailable), Fate::Complete));
+            assert!((Duration::from_secs(10)..Duration::from_secs(11)).contains(&first.ended), "{first:?}");
+        }
+    }
+}
+
+#[test]
+fn a_gateway_that_is_paused_past_its_lease_writes_nothing_more() {
+    let scenario = Scenario::roomy(3, 2)
+        .with_lease(10)
+        .streaming(SECOND, 500..510, 30, Some(7000))
+        .streaming(SECOND, 510..520, 30, Some(13_000))
+        .with(2000..16_000, Harm::Freeze(SECOND));
+    assert_eq!(scenario.statuses(), [[503; 10], [200; 10]].concat());
+    assert!(scenario.records().iter().all(|it| it.connections[0].last_token <= Duration::from_secs(2)));
+}
+
+#[test]
+fn gateways_that_are_lost_for_good_and_replaced_need_no_operator() {
+    let newcomer = ProcessId(3);
+    let mut scenario = Scenario::roomy(5, 4)
+        .with_lease(10)
+        .unattended()
+        .streaming(SECOND, 500..510, 30, Some(13_000))
+        .with(2000..5000, Harm::Abandon(SECOND))
+        .with(2000..5000, Harm::Abandon(THIRD))
+        .with(0..3000, Harm::Join(newcomer))
+        .with(4000..4100, Harm::Replace(FIRST))
+        .busy(3000..8000);
+    scenario.scripts.iter_mut().for_each(|it| it.gateway = Some(newcomer));
+    assert!(!scenario.records().iter().any(is_hindered));
+}
