@@ -39,6 +39,7 @@ fn may_depend(user: &str, used: &str) -> Result<bool> {
         // Of a model, they know only a tokenizer.
         "gateway" => (is_below_nodes && used != "model") || used == "registry",
         "registry" => matches!(used, "cluster" | "protocol"),
+        "ids" => matches!(used, "cluster" | "protocol" | "runtime"),
         "openai" => matches!(used, "gateway" | "protocol" | "runtime"),
         // It judges a fleet from outside, so it must not share the fleet's mistakes.
         "lab" => matches!(used, "admin" | "model"),

@@ -1,0 +1,68 @@
+//! One ID for which this gateway has a connection.
+
+use baton_protocol::BodyDigest;
+use baton_protocol::table::{Id, LeaseId, Owner, Report};
+
+use super::waits::WaitId;
+
+#[derive(Clone, Debug)]
+pub(super) struct Hold {
+    pub(super) id: Id,
+    /// Tells it from the ID's earlier holds.
+    pub(super) serial: u64,
+    pub(super) body: Option<BodyDigest>,
+    pub(super) grant: Grant,
+    /// The latest that this gateway has heard of.
+    pub(super) owner: Option<Owner>,
+    pub(super) was_admitted: bool,
+    /// The open that is under way.
+    pub(super) opening: Option<WaitId>,
+    pub(super) first_swap: Option<WaitId>,
+}
+
+/// What the table has agreed to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Grant {
+    Nothing,
+    /// Cancels will find the hold, but it has no body yet.
+    Upload,
+    Body,
+    /// It needs nothing: this gateway has made the ID up, and has told no table of it.
+    Unreported,
+}
+
+impl Hold {
+    pub(super) fn new(id: Id, serial: u64, grant: Grant) -> Self {
+        Self {
+            id,
+            serial,
+            body: None,
+            grant,
+            owner: None,
+            was_admitted: false,
+            opening: None,
+            first_swap: None,
+        }
+    }
+
+    /// Whether the ID must stay known after its close.
+    pub(super) fn is_kept(&self, lease: LeaseId) -> bool {
+        let is_owner = self.owner.as_ref().is_some_and(|it| it.version.lease == lease);
+        self.granted_body().is_some() && (self.was_admitted || is_owner)
+    }
+
+    fn granted_body(&self) -> Option<BodyDigest> {
+        self.body.filter(|_| matches!(self.grant, Grant::Body | Grant::Unreported))
+    }
+
+    pub(super) fn report(&self) -> Report {
+        Report {
+            id: self.id,
+            body: self.granted_body(),
+            owner: self.owner.clone(),
+            is_cancelled: false,
+            lasts: None,
+            is_new: self.grant == Grant::Unreported,
+        }
+    }
+}

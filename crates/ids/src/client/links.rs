@@ -1,0 +1,128 @@
+//! A gateway's links to the replicas: which of them answer, and which to send to.
+//!
+//! The shell dials each replica, and dials again whenever a link is down.
+
+use std::time::Duration;
+
+use baton_protocol::table::{Call, Leader, LeaseId, Standing, TableId};
+
+use super::output::Action;
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Once a heartbeat has had no answer for this long, any replica that does answer is preferred.
+const DOUBTED_AFTER: Duration = Duration::from_millis(250);
+
+/// Time for TCP to send a packet again several times. After that, a new connection is quicker.
+const GIVEN_UP_AFTER: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug)]
+pub(super) struct Links {
+    lease: LeaseId,
+    /// By ordinal. None while it is down.
+    links: Vec<Option<Link>>,
+    dials: u64,
+    actions: Vec<Action>,
+}
+
+#[derive(Clone, Debug)]
+struct Link {
+    dial: u64,
+    standing: Option<Standing>,
+    heard_at: Duration,
+    /// When the heartbeat that is still unanswered was sent.
+    asked_at: Option<Duration>,
+}
+
+/// A way to a table's log. What was sent by one route may be lost when another takes its place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Route {
+    pub(super) ordinal: usize,
+    dial: u64,
+    pub(super) standing: Standing,
+}
+
+impl Links {
+    pub(super) fn new(lease: LeaseId, replicas: usize) -> Self {
+        Self { lease, links: vec![None; replicas], dials: 0, actions: Vec::new() }
+    }
+
+    pub(super) fn handle_up(&mut self, now: Duration, ordinal: usize) {
+        self.dials += 1;
+        self.links[ordinal] =
+            Some(Link { dial: self.dials, standing: None, heard_at: now, asked_at: Some(now) });
+        self.send(ordinal, Call::Hello(self.lease));
+    }
+
+    pub(super) fn handle_down(&mut self, ordinal: usize) {
+        self.links[ordinal] = None;
+    }
+
+    pub(super) fn hear(&mut self, now: Duration, ordinal: usize, standing: Option<Standing>) {
+        if let Some(link) = &mut self.links[ordinal] {
+            (link.standing, link.heard_at, link.asked_at) = (standing, now, None);
+        }
+    }
+
+    /// Sends heartbeats, and gives up the links that do not answer them.
+    pub(super) fn tick(&mut self, now: Duration) {
+        for (ordinal, slot) in self.links.iter_mut().enumerate() {
+            let Some(link) = slot else { continue };
+            match link.asked_at {
+                Some(at) if now > at + GIVEN_UP_AFTER => {
+                    *slot = None;
+                    self.actions.push(Action::HangUp(ordinal));
+                }
+                None if now >= link.heard_at + HEARTBEAT_INTERVAL => {
+                    link.asked_at = Some(now);
+                    self.actions.push(Action::Send(ordinal, Call::Hello(self.lease)));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Begins every wait for an answer again, since this process has not been listening.
+    pub(super) fn excuse_silence(&mut self, now: Duration) {
+        for link in self.links.iter_mut().flatten() {
+            link.asked_at = link.asked_at.map(|_| now);
+        }
+    }
+
+    /// The replica of that table that is most likely to lead or, failing that, to reach the leader.
+    pub(super) fn best(&self, now: Duration, table: TableId) -> Option<Route> {
+        let routes = self.routes().filter(|(it, _)| it.standing.table == table);
+        let best = routes.max_by_key(|(Route { standing, .. }, link)| {
+            let is_answering = link.asked_at.is_none_or(|at| now <= at + DOUBTED_AFTER);
+            (is_answering, standing.leader != Leader::Unknown, standing.term, standing.leader)
+        });
+        best.map(|(route, _)| route)
+    }
+
+    /// The replicas that know of a leader in any table but that one.
+    pub(super) fn to_other_tables(&self, table: Option<TableId>) -> Vec<Route> {
+        let led =
+            self.routes().map(|(it, _)| it).filter(|it| it.standing.leader != Leader::Unknown);
+        led.filter(|it| Some(it.standing.table) != table).collect()
+    }
+
+    fn routes(&self) -> impl Iterator<Item = (Route, &Link)> {
+        self.links.iter().enumerate().filter_map(|(ordinal, link)| {
+            let link = link.as_ref()?;
+            Some((Route { ordinal, dial: link.dial, standing: link.standing? }, link))
+        })
+    }
+
+    pub(super) fn send(&mut self, ordinal: usize, call: Call) {
+        self.actions.push(Action::Send(ordinal, call));
+    }
+
+    pub(super) fn send_to_all(&mut self, call: &Call) {
+        let up = self.links.iter().enumerate().filter(|(_, link)| link.is_some());
+        self.actions.extend(up.map(|(ordinal, _)| Action::Send(ordinal, call.clone())));
+    }
+
+    pub(super) fn poll_actions(&mut self) -> impl Iterator<Item = Action> {
+        self.actions.drain(..)
+    }
+}

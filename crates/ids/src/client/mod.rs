@@ -1,0 +1,447 @@
+//! A gateway's side of the table.
+//!
+//! | Part | Owns |
+//! |---|---|
+//! | [`links`] | which replicas answer, and which of them leads |
+//! | [`session`] | the numbered commands to one table |
+//! | [`lease`] | when the gateway must stop |
+//! | [`hold`] | an ID for which the gateway has a connection |
+//! | [`recent`] | the IDs of the last minute, for a new table |
+//! | [`made_up`] | which of its own IDs the table knows of |
+//! | [`waits`] | deadlines, and when to ask again |
+//!
+//! This file joins tables and keeps the lease. [`requests`] has what a gateway asks about an ID.
+
+mod events;
+mod hold;
+mod lease;
+mod links;
+mod made_up;
+mod output;
+mod recent;
+mod requests;
+mod session;
+mod waits;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem;
+use std::time::Duration;
+
+use baton_protocol::RequestKey;
+use baton_protocol::table::{
+    Call, Command, LeaseId, Lessee, Outcome, Proposal, Renewal, Reply, Report, Restrictions,
+    TableId,
+};
+
+use self::events::Events;
+use self::hold::{Grant, Hold};
+use self::lease::{Lease, Stage};
+use self::links::Links;
+use self::made_up::MadeUpIds;
+pub use self::made_up::Maker;
+pub use self::output::{Action, CancelId, Error, Event, LeaseLoss, LookupId, Stream, Swap};
+use self::recent::Recent;
+use self::session::Session;
+use self::waits::{WaitId, Waits};
+
+/// The client asks to be woken this often, for heartbeats, renewals and expiry.
+const TICK: Duration = Duration::from_millis(50);
+
+/// A longer gap between two calls means that this process was paused.
+const PAUSE_MIN: Duration = Duration::from_millis(200);
+
+const ACQUIRE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// After a long pause everything expires at once, and a cancel must not wait behind it.
+const EXPIRIES_PER_TICK_MAX: usize = 8192;
+
+const LOOKUPS_PER_CALL_MAX: usize = 4096;
+
+/// Every `now` must be from a clock that goes on while the process or its machine sleeps. After any
+/// call, take all [events](Client::poll_event) and act on them before taking the
+/// [actions](Client::poll_actions), since those tell the table that revoked streams have ended.
+#[derive(Clone, Debug)]
+pub struct Client {
+    id: LeaseId,
+    lessee: Lessee,
+    links: Links,
+    /// None until a table has given it a lease.
+    session: Option<Session<Purpose>>,
+    tables_joined: u32,
+    acquire_at: Duration,
+    lease: Lease,
+    holds: BTreeMap<RequestKey, Hold>,
+    /// Numbers both holds and swaps.
+    serials: u64,
+    recent: Recent,
+    /// IDs that the table must be told of, once there is room among the commands.
+    backlog: VecDeque<RequestKey>,
+    made_up: MadeUpIds,
+    waits: Waits,
+    /// Those that have yet to be sent.
+    lookups: Vec<(u64, RequestKey)>,
+    seen_at: Duration,
+    ticked_at: Duration,
+    events: Events,
+}
+
+/// What a command's outcome is for.
+#[derive(Clone, Copy, Debug)]
+enum Purpose {
+    Nothing,
+    Wait(WaitId),
+    /// A swap or a report, by the hold with that serial.
+    Hold(RequestKey, u64),
+    /// A renewal that was asked for at that time.
+    Renewal(Duration),
+}
+
+/// For the shell.
+impl Client {
+    /// `lease` must be new to every table, so draw it at random.
+    pub fn new(lease: LeaseId, lessee: Lessee, replicas: usize) -> Self {
+        Self {
+            id: lease,
+            lessee,
+            links: Links::new(lease, replicas),
+            session: None,
+            tables_joined: 0,
+            acquire_at: Duration::ZERO,
+            lease: Lease::new(),
+            holds: BTreeMap::new(),
+            serials: 0,
+            recent: Recent::default(),
+            backlog: VecDeque::new(),
+            made_up: MadeUpIds::new(lease),
+            waits: Waits::default(),
+            lookups: Vec::new(),
+            seen_at: Duration::ZERO,
+            ticked_at: Duration::ZERO,
+            events: Events::default(),
+        }
+    }
+
+    pub fn handle_link_up(&mut self, now: Duration, ordinal: usize) {
+        self.observe(now);
+        self.links.handle_up(now, ordinal);
+    }
+
+    pub fn handle_link_down(&mut self, now: Duration, ordinal: usize) {
+        self.observe(now);
+        self.links.handle_down(ordinal);
+    }
+
+    pub fn handle_reply(&mut self, now: Duration, ordinal: usize, reply: Reply) {
+        self.observe(now);
+        match reply {
+            Reply::Standing(standing) => self.links.hear(now, ordinal, standing),
+            _ if self.lease.is_over() => {}
+            Reply::Acquired { table, tables_joined } => {
+                if tables_joined == self.tables_joined {
+                    self.join(now, table);
+                }
+            }
+            Reply::Applied { table, first, outcomes } => {
+                let Some(session) = self.session.as_mut().filter(|it| it.table == table) else {
+                    return;
+                };
+                for (command, purpose, outcome) in session.handle_outcomes(now, first, outcomes) {
+                    self.handle_outcome(now, command, purpose, outcome);
+                }
+            }
+            Reply::LeaseEnded(_) => self.lose_lease(LeaseLoss::Ended),
+            Reply::Cancelled(id) => self.cancel_here(now, id.key),
+            // The backlog may have that ID's record. Whoever wants it will ask again.
+            Reply::Wanted(_) if !self.backlog.is_empty() => {}
+            Reply::Wanted(number) => self.announce(now, number),
+            Reply::LookedUp(answers) => self.handle_lookups(answers),
+            Reply::Ordered(..) | Reply::Status(_) => {}
+        }
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        self.observe(now);
+        self.ticked_at = now;
+        self.links.tick(now);
+        while let Some((id, wait)) = self.waits.pop_due(now) {
+            self.attend(now, id, wait);
+        }
+        for _ in 0..EXPIRIES_PER_TICK_MAX {
+            let Some(expired) = self.recent.pop_expired(now) else { break };
+            if expired.is_new {
+                self.made_up.end(expired.id);
+            }
+        }
+        // While the table is silent, what has been forgotten must not pile up.
+        let is_forgotten =
+            |key: &mut _| !self.holds.contains_key(key) && !self.recent.contains(*key);
+        while self.backlog.pop_front_if(is_forgotten).is_some() {}
+    }
+
+    /// When to [tick](Client::tick) and take the actions, at the latest.
+    pub fn wake_at(&self) -> Option<Duration> {
+        let lease = [self.lease.stop_at(), self.session.as_ref().and_then(Session::wake_at)];
+        let lease = lease.into_iter().flatten().filter(|_| !self.lease.is_over());
+        lease.chain(self.waits.wake_at()).chain([self.ticked_at + TICK]).min()
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop()
+    }
+
+    pub fn poll_actions(&mut self, now: Duration) -> impl Iterator<Item = Action> {
+        if !self.lease.is_over() {
+            self.acquire(now);
+            self.report_backlog(now);
+            self.keep_lease(now);
+            self.flush(now);
+        }
+        self.links.poll_actions()
+    }
+
+    /// Notices a pause, and the end of the lease, before anything else can happen at that time.
+    fn observe(&mut self, now: Duration) {
+        if now > mem::replace(&mut self.seen_at, now) + PAUSE_MIN {
+            self.links.excuse_silence(now);
+            self.session.iter_mut().for_each(|it| it.excuse_silence(now));
+        }
+        if self.lease.stop_at().is_some_and(|at| now >= at) {
+            self.lose_lease(LeaseLoss::RanOut);
+        }
+    }
+
+    fn submit(&mut self, now: Duration, command: Command, purpose: Purpose) {
+        if let Some(session) = self.session.as_mut().filter(|_| !self.lease.is_over()) {
+            session.submit(now, command, purpose);
+        }
+    }
+
+    fn flush(&mut self, now: Duration) {
+        let lookups = mem::take(&mut self.lookups);
+        let Some(session) = &mut self.session else { return };
+        let route = self.links.best(now, session.table);
+        while let (Some(batch), Some(route)) = (session.poll_batch(now, self.id, route), route) {
+            self.links.send(route.ordinal, Call::Propose(session.table, Proposal::Batch(batch)));
+        }
+        if let Some(route) = route {
+            for lookups in lookups.chunks(LOOKUPS_PER_CALL_MAX) {
+                self.links.send(route.ordinal, Call::LookUp(lookups.to_vec()));
+            }
+        }
+    }
+
+    fn handle_outcome(&mut self, now: Duration, sent: Command, purpose: Purpose, outcome: Outcome) {
+        match (purpose, outcome) {
+            (Purpose::Renewal(asked_at), Outcome::Renewed(renewal)) => {
+                self.handle_renewal(now, asked_at, *renewal);
+            }
+            (Purpose::Wait(id), outcome) => self.handle_answer(now, id, outcome),
+            (Purpose::Hold(key, serial), outcome) if self.is_held(key, serial) => {
+                self.handle_owner(now, key, sent, outcome);
+            }
+            _ => {}
+        }
+    }
+
+    fn is_held(&self, key: RequestKey, serial: u64) -> bool {
+        self.holds.get(&key).is_some_and(|it| it.serial == serial)
+    }
+}
+
+/// Joining a table.
+impl Client {
+    /// Asks for a lease from any table that it has not joined.
+    ///
+    /// A replica that claims to lead may be left over from a lost table. But a lost table commits nothing,
+    /// so one that commits what was asked after joining the current table is the later of the two.
+    fn acquire(&mut self, now: Duration) {
+        if now < self.acquire_at {
+            return;
+        }
+        for route in self.links.to_other_tables(self.session.as_ref().map(|it| it.table)) {
+            let (lease, lessee, tables_joined) = (self.id, self.lessee.clone(), self.tables_joined);
+            let proposal = Proposal::Acquire { lease, lessee, tables_joined };
+            self.links.send(route.ordinal, Call::Propose(route.standing.table, proposal));
+            self.acquire_at = now + ACQUIRE_INTERVAL;
+        }
+    }
+
+    /// Restores what it holds, asks again what the last table did not answer, and then restores the rest.
+    fn join(&mut self, now: Duration, table: TableId) {
+        let last = self.session.replace(Session::new(table));
+        self.tables_joined += 1;
+        self.lease.join_table();
+        self.backlog = self.recent.keys().collect();
+        for key in Vec::from_iter(self.holds.keys().copied()) {
+            self.report_hold(now, key);
+        }
+        for (command, purpose) in last.into_iter().flat_map(Session::into_pending) {
+            let is_wanted = match (&command, purpose) {
+                (_, Purpose::Wait(id)) => self.waits.contains(id),
+                (Command::SetOwner { .. }, Purpose::Hold(key, serial)) => self.is_held(key, serial),
+                _ => false,
+            };
+            if is_wanted {
+                self.submit(now, command, purpose);
+            }
+        }
+    }
+
+    fn report_backlog(&mut self, now: Duration) {
+        while self.session.as_ref().is_some_and(|it| it.has_room(now))
+            && let Some(key) = self.backlog.pop_front()
+        {
+            if let Some(report) = self.recent.report(now, key) {
+                self.report(now, report, Purpose::Nothing);
+            }
+            if self.holds.get(&key).is_some_and(|it| it.grant == Grant::Unreported) {
+                self.report_hold(now, key);
+            }
+        }
+    }
+
+    /// Tells the table of a hold, unless that waits for its open, or is made up and has no owner yet.
+    fn report_hold(&mut self, now: Duration, key: RequestKey) {
+        let Some(hold) = self.holds.get_mut(&key) else { return };
+        let (report, purpose) = (hold.report(), Purpose::Hold(key, hold.serial));
+        match hold.grant {
+            Grant::Unreported if hold.owner.is_some() => hold.grant = Grant::Body,
+            Grant::Nothing | Grant::Unreported => return,
+            Grant::Upload | Grant::Body => {}
+        }
+        self.report(now, report, purpose);
+    }
+
+    fn report(&mut self, now: Duration, report: Report, purpose: Purpose) {
+        let id = report.id;
+        if report.is_new {
+            self.made_up.end(id);
+        }
+        self.submit(now, Command::Report(Box::new(report)), purpose);
+        if let Some(number) = self.made_up.number(id) {
+            self.announce(now, number);
+        }
+    }
+
+    fn announce(&mut self, now: Duration, number: u64) {
+        if self.made_up.announce(number) {
+            self.submit(now, Command::Announce(number), Purpose::Nothing);
+        }
+    }
+}
+
+/// The lease.
+impl Client {
+    fn keep_lease(&mut self, now: Duration) {
+        let has_restored = self.lease.restrictions.is_some() || self.backlog.is_empty();
+        if has_restored && self.lease.begin_renewal(now) {
+            let announced_below = self.made_up.announce_the_old(now);
+            self.submit(now, Command::Renew(announced_below), Purpose::Renewal(now));
+        }
+        let has_told_all = self.backlog.is_empty() && self.waits.wake_at().is_none();
+        if self.lease.stage == Stage::Leaving && has_told_all {
+            self.lease.stage = Stage::Releasing;
+            self.submit(now, Command::Release(self.id), Purpose::Nothing);
+        }
+    }
+
+    fn handle_renewal(&mut self, now: Duration, asked_at: Duration, renewal: Renewal) {
+        self.lease.handle_renewal(asked_at, &renewal);
+        // Only a process that runs can ask this, and it runs in that seat, so the others have ended.
+        for predecessor in renewal.predecessors {
+            self.submit(now, Command::Release(predecessor), Purpose::Nothing);
+        }
+        for key in renewal.cancelled {
+            self.revoke(now, key, Error::Cancelled);
+        }
+    }
+
+    fn lose_lease(&mut self, loss: LeaseLoss) {
+        match self.lease.stage {
+            Stage::Serving => {
+                self.lease.stage = Stage::Lost;
+                self.events.push(Event::LeaseLost(loss));
+            }
+            Stage::Leaving | Stage::Releasing => self.lease.stage = Stage::Released,
+            Stage::Released | Stage::Lost => {}
+        }
+    }
+
+    /// Closes every hold, and ends the lease once the table has been told all. The gateway must have
+    /// ended its streams.
+    pub fn release(&mut self, now: Duration) {
+        self.observe(now);
+        if self.lease.stage == Stage::Serving {
+            for key in Vec::from_iter(self.holds.keys().copied()) {
+                self.close(now, key);
+            }
+            self.lease.stage =
+                if self.session.is_some() { Stage::Leaving } else { Stage::Released };
+        }
+    }
+
+    /// Whether the lease is over, so that there is nothing left to wait for.
+    pub fn has_released(&self) -> bool {
+        self.lease.is_over()
+    }
+
+    /// No write to a client may begin at or after this time. None before the first lease.
+    pub fn write_until(&self) -> Option<Duration> {
+        self.lease.write_until()
+    }
+
+    /// How long until the gateway must end its streams, if no renewal is acknowledged.
+    pub fn lease_left(&self, now: Duration) -> Option<Duration> {
+        self.lease.stop_at().map(|at| at.saturating_sub(now))
+    }
+}
+
+/// Status.
+impl Client {
+    pub fn lease(&self) -> LeaseId {
+        self.id
+    }
+
+    pub fn maker(&self) -> Maker {
+        self.made_up.maker.clone()
+    }
+
+    /// Whether it has a lease, and so may serve.
+    pub fn is_ready(&self) -> bool {
+        self.lease.stage == Stage::Serving && self.lease.stop_at().is_some()
+    }
+
+    /// The table that it has restored its records to, and renewed its lease in.
+    pub fn table(&self) -> Option<TableId> {
+        self.lease.restrictions.and(self.session.as_ref()).map(|it| it.table)
+    }
+
+    /// False once the table has left a command unanswered for a second.
+    pub fn is_answering(&self, now: Duration) -> bool {
+        !self.lease.is_over() && self.session.as_ref().is_some_and(|it| !it.is_silent(now))
+    }
+
+    /// Why requests that bring an ID are refused just now.
+    pub fn refusal(&self, now: Duration) -> Option<Error> {
+        self.hindrance(now, |it| it.refuses_ids_for, Error::TableRefusesIds)
+    }
+
+    /// Why no cancel is confirmed just now.
+    pub fn cancel_refusal(&self, now: Duration) -> Option<Error> {
+        self.hindrance(now, |it| it.confirms_no_cancel_for, Error::TableConfirmsNoCancel)
+    }
+
+    fn hindrance(
+        &self,
+        now: Duration,
+        restriction: fn(Restrictions) -> Duration,
+        restricted: Error,
+    ) -> Option<Error> {
+        match self.lease.restrictions {
+            _ if self.lease.stage != Stage::Serving => Some(Error::Stopping),
+            _ if !self.is_answering(now) => Some(Error::TableSilent),
+            Some(restrictions) if restriction(restrictions).is_zero() => None,
+            _ => Some(restricted),
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! What a client tells its gateway, and asks of its shell.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_protocol::table::{Call, Owner, StreamId, Version};
+use baton_protocol::{NodeId, RequestKey};
+
+/// The gateway's own number for a cancel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CancelId(pub u64);
+
+/// The gateway's own number for a lookup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LookupId(pub u64);
+
+/// The stream that a swap attaches this gateway to.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stream {
+    pub id: StreamId,
+    pub decode: NodeId,
+    pub decode_address: Arc<str>,
+    pub cached_tokens: u32,
+}
+
+/// For the shell. Each names a replica by its ordinal.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    Send(usize, Call),
+    /// The link is silent, so the shell should close it and dial again.
+    HangUp(usize),
+}
+
+/// No event of one hold comes after that hold is closed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// An open with a body has succeeded. No token may be delivered before a swap from this owner has.
+    Opened {
+        key: RequestKey,
+        owner: Option<Owner>,
+    },
+    /// An open with a body has failed, so the clients that wait for it must end. The hold stays for
+    /// the others, which are uploads or were granted before, and must still be closed.
+    Refused {
+        key: RequestKey,
+        error: Error,
+    },
+    /// All of the ID's clients must end now. The hold is gone.
+    Revoked {
+        key: RequestKey,
+        error: Error,
+    },
+    Swapped {
+        key: RequestKey,
+        version: Version,
+        result: Result<(), Swap>,
+    },
+    CancelDone {
+        id: CancelId,
+        result: Result<(), Error>,
+        took: Duration,
+    },
+    LookupDone {
+        id: LookupId,
+        is_cancelled: bool,
+    },
+    /// The gateway must end all its streams now, and exit.
+    LeaseLost(LeaseLoss),
+}
+
+/// Why a swap has failed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Swap {
+    /// This is the owner now.
+    Lost(Option<Owner>),
+    /// The table is new, and cannot know yet who the owner is.
+    Restricted,
+}
+
+/// Why an ID is refused, or a cancel is not confirmed. The text is fit for a client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("The request was cancelled.")]
+    Cancelled,
+    #[error("This request ID was used with another body.")]
+    Conflict,
+    #[error("Another connection has taken over this request.")]
+    Superseded,
+    #[error("Too many of this tenant's request IDs are remembered. Try again later.")]
+    TooManyIds,
+    #[error("Too many of this tenant's cancels are remembered. Try again later.")]
+    TooManyCancels,
+    #[error("The ID table does not answer. Try again, or send the request without an ID.")]
+    TableSilent,
+    #[error(
+        "The ID table is new, and refuses request IDs for its first minute. Send the request \
+         without an ID, or have an operator run `baton ids confirm --none-lost`."
+    )]
+    TableRefusesIds,
+    #[error(
+        "The ID table is new, and confirms no cancel for one lease, though it passes them on. An \
+         operator can end that with `baton ids confirm`."
+    )]
+    TableConfirmsNoCancel,
+    #[error("A gateway that may have this request does not answer.")]
+    GatewaySilent,
+    #[error("This gateway is stopping. Try another.")]
+    Stopping,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LeaseLoss {
+    #[error("the ID table has not answered for nine tenths of this gateway's lease")]
+    RanOut,
+    #[error("the ID table has ended this gateway's lease: it was retired, or another has its seat")]
+    Ended,
+}

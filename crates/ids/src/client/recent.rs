@@ -1,0 +1,73 @@
+//! The IDs that this gateway has closed or cancelled in the last minute, which a new table must be told.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use baton_protocol::RequestKey;
+use baton_protocol::table::Report;
+
+use crate::MEMORY;
+
+/// A minute of 50,000 requests a second. Past that, only cancels are added, which the table limits.
+const RECORDS_MAX: usize = 3_000_000;
+
+/// A B-tree, because rehashing a map of this size would pause the gateway and delay cancels.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Recent {
+    /// Each with when it expires.
+    records: BTreeMap<RequestKey, (Duration, Report)>,
+    /// Each key once, with when to see whether it has expired.
+    expiries: VecDeque<(Duration, RequestKey)>,
+}
+
+impl Recent {
+    /// Remembers an ID for a minute, along with what is known of it already. False if there is no room.
+    pub(super) fn insert(&mut self, now: Duration, mut report: Report) -> bool {
+        let (key, until) = (report.id.key, now + MEMORY);
+        match self.records.remove(&key) {
+            Some((expires_at, earlier)) => {
+                report.is_new |= earlier.is_new;
+                if now < expires_at {
+                    report.is_cancelled |= earlier.is_cancelled;
+                    report.body = report.body.or(earlier.body);
+                    report.owner = report.owner.or(earlier.owner);
+                }
+            }
+            None if self.records.len() >= RECORDS_MAX && !report.is_cancelled => return false,
+            None => self.expiries.push_back((until, key)),
+        }
+        self.records.insert(key, (until, report));
+        true
+    }
+
+    pub(super) fn is_cancelled(&self, now: Duration, key: RequestKey) -> bool {
+        self.records.get(&key).is_some_and(|(until, it)| now < *until && it.is_cancelled)
+    }
+
+    pub(super) fn keys(&self) -> impl Iterator<Item = RequestKey> {
+        self.expiries.iter().map(|&(_, key)| key)
+    }
+
+    pub(super) fn contains(&self, key: RequestKey) -> bool {
+        self.records.contains_key(&key)
+    }
+
+    /// Returns what to tell a table of the ID. No later report of it is new.
+    pub(super) fn report(&mut self, now: Duration, key: RequestKey) -> Option<Report> {
+        let (until, report) = self.records.get_mut(&key)?;
+        let told = Report { lasts: Some(until.saturating_sub(now)), ..report.clone() };
+        report.is_new = false;
+        Some(told)
+    }
+
+    /// Removes and returns a record whose minute is over.
+    pub(super) fn pop_expired(&mut self, now: Duration) -> Option<Report> {
+        loop {
+            let (_, key) = self.expiries.pop_front_if(|(at, _)| *at <= now)?;
+            match self.records[&key] {
+                (until, _) if now < until => self.expiries.push_back((until, key)),
+                _ => return self.records.remove(&key).map(|(_, report)| report),
+            }
+        }
+    }
+}

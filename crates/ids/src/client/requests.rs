@@ -1,0 +1,359 @@
+//! What a gateway asks about an ID: to open it, own it, close it, cancel it or look it up.
+
+use std::time::Duration;
+
+use baton_protocol::table::{Call, Command, Id, Outcome, Owner, Report, Version};
+use baton_protocol::{BodyDigest, RequestKey};
+
+use super::hold::{Grant, Hold};
+use super::lease::Stage;
+use super::output::{CancelId, Error, Event, LookupId, Stream, Swap};
+use super::waits::{Question, Wait, WaitId};
+use super::{Client, Purpose};
+
+/// Holds.
+impl Client {
+    /// Holds an ID, or adds the body to an upload's hold, or reads the owner again.
+    ///
+    /// With a body, [`Event::Opened`], [`Event::Refused`] or [`Event::Revoked`] follows within 150 ms.
+    /// With none, only the last can. `is_new` says that the ID was made up for this very request. An
+    /// error refuses only this client, and has changed nothing.
+    pub fn open(
+        &mut self,
+        now: Duration,
+        id: Id,
+        body: Option<BodyDigest>,
+        is_new: bool,
+    ) -> Result<(), Error> {
+        self.observe(now);
+        let key = id.key;
+        self.check(now, key, body)?;
+        if !self.holds.contains_key(&key) {
+            let grant = match is_new && self.made_up.begin(id) {
+                true => Grant::Unreported,
+                false if self.is_answering(now) => Grant::Nothing,
+                false => return Err(Error::TableSilent),
+            };
+            self.serials += 1;
+            self.holds.insert(key, Hold::new(id, self.serials, grant));
+        } else if body.is_none() {
+            return Ok(());
+        }
+        let is_answering = self.is_answering(now);
+        let hold = self.holds.get_mut(&key).expect("it has just been found or added");
+        if hold.grant == Grant::Unreported {
+            hold.body = body;
+            if body.is_some() {
+                self.events.push(Event::Opened { key, owner: hold.owner.clone() });
+            }
+        } else if hold.opening.is_none() || hold.body != body {
+            if !is_answering {
+                return Err(Error::TableSilent);
+            }
+            // The upload that came first must not wait any longer for this.
+            let earlier = hold.opening.and_then(|it| self.waits.remove(it));
+            let wait = Wait::new(earlier.map_or(now, |it| it.since), Question::Open(key));
+            let wait_id = self.waits.next_id();
+            (hold.body, hold.opening) = (body, Some(wait_id));
+            self.ask(now, wait_id, wait);
+        }
+        Ok(())
+    }
+
+    fn check(&self, now: Duration, key: RequestKey, body: Option<BodyDigest>) -> Result<(), Error> {
+        let held = self.holds.get(&key).and_then(|it| it.body);
+        match () {
+            () if self.is_cancelled(now, key) => Err(Error::Cancelled),
+            () if self.lease.stage != Stage::Serving => Err(Error::Stopping),
+            () if !self.is_ready() => Err(Error::TableSilent),
+            () if held.zip(body).is_some_and(|(held, body)| held != body) => Err(Error::Conflict),
+            () => Ok(()),
+        }
+    }
+
+    /// Notes that the request was admitted, so that its ID stays known after its close.
+    pub fn keep(&mut self, key: RequestKey) {
+        if let Some(hold) = self.holds.get_mut(&key) {
+            hold.was_admitted = true;
+        }
+    }
+
+    /// Makes this gateway the answer's owner, if that is still `expected`. Returns the new version, or
+    /// None if the ID is not [open](Event::Opened). [`Event::Swapped`] follows once the table answers.
+    ///
+    /// A new made-up ID has no rival. Its first swap waits 140 ms at most, and only so that the stream
+    /// can be resumed elsewhere.
+    pub fn swap(
+        &mut self,
+        now: Duration,
+        key: RequestKey,
+        expected: Option<Version>,
+        Stream { id: stream, decode, decode_address, cached_tokens }: Stream,
+    ) -> Option<Version> {
+        self.observe(now);
+        let (is_ready, is_answering) = (self.is_ready(), self.is_answering(now));
+        let hold = self.holds.get_mut(&key).filter(|it| is_ready && it.body.is_some())?;
+        self.serials += 1;
+        let count = expected.map_or(1, |it| it.count.saturating_add(1));
+        let version = Version { count, lease: self.id, serial: self.serials as u32 };
+        let gateway_address = self.lessee.address.clone();
+        let owner =
+            Owner { version, gateway_address, stream, decode, decode_address, cached_tokens };
+        match hold.grant {
+            Grant::Nothing | Grant::Upload => return None,
+            Grant::Body => {
+                let purpose = Purpose::Hold(key, hold.serial);
+                self.submit(now, Command::SetOwner { key, expected, owner }, purpose);
+            }
+            Grant::Unreported if hold.owner.as_ref().map(|it| it.version) != expected => {
+                let result = Err(Swap::Lost(hold.owner.clone()));
+                self.events.push(Event::Swapped { key, version, result });
+            }
+            Grant::Unreported if is_answering => {
+                let wait_id = self.waits.next_id();
+                (hold.owner, hold.first_swap) = (Some(owner), Some(wait_id));
+                self.waits.insert(wait_id, Wait::new(now, Question::FirstSwap(key, version)));
+                self.report_hold(now, key);
+            }
+            Grant::Unreported => {
+                hold.owner = Some(owner);
+                self.backlog.push_back(key);
+                self.events.push(Event::Swapped { key, version, result: Ok(()) });
+            }
+        }
+        Some(version)
+    }
+
+    /// Ends the hold, since the last of the ID's clients has gone.
+    pub fn close(&mut self, now: Duration, key: RequestKey) {
+        self.end_hold(now, key, false);
+    }
+
+    /// Keeps the hold for uploads alone, since the last client that had a body has gone.
+    pub fn drop_body(&mut self, now: Duration, key: RequestKey) {
+        let Some(hold) = self.holds.get(&key).filter(|it| it.body.is_some()) else { return };
+        let (id, is_new) = (hold.id, hold.grant == Grant::Unreported);
+        self.close(now, key);
+        if let Err(error) = self.open(now, id, None, is_new) {
+            self.events.push(Event::Revoked { key, error });
+        }
+    }
+
+    /// `is_cancelled`: this gateway has heard of a cancel that the table may not have.
+    fn end_hold(&mut self, now: Duration, key: RequestKey, is_cancelled: bool) -> bool {
+        let Some(hold) = self.holds.remove(&key) else { return false };
+        for wait in hold.opening.into_iter().chain(hold.first_swap) {
+            self.waits.remove(wait);
+        }
+        self.events.forget(key);
+        let is_remembered = (is_cancelled || hold.is_kept(self.id))
+            && self.recent.insert(now, Report { is_cancelled, ..hold.report() });
+        match hold.grant {
+            Grant::Unreported if is_remembered => self.backlog.push_back(key),
+            Grant::Unreported => self.made_up.end(hold.id),
+            Grant::Nothing | Grant::Upload | Grant::Body => {
+                if is_cancelled {
+                    self.submit(now, Command::Cancel(hold.id), Purpose::Nothing);
+                }
+                let was_admitted = hold.is_kept(self.id);
+                self.submit(now, Command::Close { key, was_admitted }, Purpose::Nothing);
+            }
+        }
+        true
+    }
+
+    pub(super) fn revoke(&mut self, now: Duration, key: RequestKey, error: Error) {
+        if self.end_hold(now, key, false) {
+            self.events.push(Event::Revoked { key, error });
+        }
+    }
+
+    /// Handles the outcome of a swap or a report, by a hold that is still open.
+    pub(super) fn handle_owner(
+        &mut self,
+        now: Duration,
+        key: RequestKey,
+        sent: Command,
+        outcome: Outcome,
+    ) {
+        let hold = self.holds.get_mut(&key).expect("the caller has found it");
+        let (version, result) = match (sent, outcome) {
+            (_, Outcome::Cancelled) => return self.revoke(now, key, Error::Cancelled),
+            (_, Outcome::Conflict) => return self.revoke(now, key, Error::Conflict),
+            (Command::SetOwner { owner, .. }, Outcome::Done) => {
+                (hold.owner.insert(owner).version, Ok(()))
+            }
+            (Command::SetOwner { owner, .. }, Outcome::Owner(current)) => {
+                hold.owner.clone_from(&current);
+                (owner.version, Err(Swap::Lost(current)))
+            }
+            (Command::SetOwner { owner, .. }, _) => (owner.version, Err(Swap::Restricted)),
+            (_, Outcome::Owner(current)) => {
+                hold.owner = current;
+                return self.revoke(now, key, Error::Superseded);
+            }
+            _ => {
+                let wait = hold.first_swap.take().and_then(|it| self.waits.remove(it));
+                return wait.into_iter().for_each(|it| self.give_up(now, it));
+            }
+        };
+        self.events.push(Event::Swapped { key, version, result });
+    }
+
+    fn handle_opened(
+        &mut self,
+        now: Duration,
+        key: RequestKey,
+        result: Result<Option<Owner>, Error>,
+    ) {
+        let hold = self.holds.get_mut(&key).expect("a hold's waits end with it");
+        hold.opening = None;
+        match result {
+            Ok(_) if hold.body.is_none() => hold.grant = Grant::Upload,
+            Ok(owner) => {
+                (hold.grant, hold.owner) = (Grant::Body, owner.clone());
+                self.events.push(Event::Opened { key, owner });
+            }
+            Err(error @ Error::Conflict) if hold.grant != Grant::Body => {
+                (hold.grant, hold.body, hold.was_admitted) = (Grant::Upload, None, false);
+                self.events.push(Event::Refused { key, error });
+            }
+            Err(error @ (Error::TableSilent | Error::GatewaySilent))
+                if hold.grant == Grant::Body =>
+            {
+                self.events.push(Event::Refused { key, error });
+            }
+            Err(error) => self.revoke(now, key, error),
+        }
+    }
+}
+
+/// Cancels and lookups.
+impl Client {
+    /// Cancels a request, which may be running anywhere. [`Event::CancelDone`] follows within 150 ms.
+    pub fn cancel(&mut self, now: Duration, cancel: CancelId, id: Id) {
+        self.observe(now);
+        self.cancel_here(now, id.key);
+        let mut wait = Wait::new(now, Question::Cancel(cancel, id));
+        if self.lease.stage == Stage::Serving {
+            let wait_id = self.waits.next_id();
+            self.ask(now, wait_id, wait);
+        } else {
+            self.links.send_to_all(&Call::PassOnCancel(id));
+            wait.error = Error::Stopping;
+            self.give_up(now, wait);
+        }
+    }
+
+    /// Ends the ID's hold, if there is one, and makes sure that the table gets the cancel.
+    pub(super) fn cancel_here(&mut self, now: Duration, key: RequestKey) {
+        if self.end_hold(now, key, true) {
+            self.events.push(Event::Revoked { key, error: Error::Cancelled });
+        }
+    }
+
+    /// Whether this gateway has seen the ID cancelled in the last minute.
+    pub fn is_cancelled(&self, now: Duration, key: RequestKey) -> bool {
+        self.recent.is_cancelled(now, key)
+    }
+
+    /// Asks whether the ID of a request that is being refused has been cancelled. It writes nothing to
+    /// the log. The request has had `waited` of the time that this may take.
+    pub fn look_up(&mut self, now: Duration, id: LookupId, key: RequestKey, waited: Duration) {
+        self.observe(now);
+        let is_cancelled = self.is_cancelled(now, key);
+        if is_cancelled || !self.is_answering(now) {
+            return self.events.push(Event::LookupDone { id, is_cancelled });
+        }
+        let wait_id = self.waits.next_id();
+        self.waits.insert(wait_id, Wait::new(now.saturating_sub(waited), Question::Lookup(id)));
+        self.lookups.push((wait_id.0, key));
+    }
+
+    pub(super) fn handle_lookups(&mut self, answers: Vec<(u64, bool)>) {
+        for (number, is_cancelled) in answers {
+            if let Some(Wait { question: Question::Lookup(id), .. }) =
+                self.waits.remove(WaitId(number))
+            {
+                self.events.push(Event::LookupDone { id, is_cancelled });
+            }
+        }
+    }
+}
+
+/// Waiting for the table.
+impl Client {
+    fn ask(&mut self, now: Duration, id: WaitId, mut wait: Wait) {
+        let command = match wait.question {
+            Question::Open(key) => Command::Open(self.holds[&key].id, self.holds[&key].body),
+            Question::Cancel(_, id) => Command::Cancel(id),
+            Question::FirstSwap(..) | Question::Lookup(_) => unreachable!("they are asked once"),
+        };
+        if self.is_answering(now) {
+            wait.ask_at = None;
+            self.submit(now, command, Purpose::Wait(id));
+        } else {
+            wait.ask_later(now);
+        }
+        self.waits.insert(id, wait);
+    }
+
+    /// Does what is due for a question that has no answer yet.
+    pub(super) fn attend(&mut self, now: Duration, id: WaitId, mut wait: Wait) {
+        if let (Some(_), Question::Cancel(_, cancelled)) =
+            (wait.pass_on_at.take_if(|at| *at <= now), wait.question)
+        {
+            self.links.send_to_all(&Call::PassOnCancel(cancelled));
+        }
+        match () {
+            () if now >= wait.deadline() => self.give_up(now, wait),
+            () if wait.ask_at.is_some_and(|at| at <= now) => self.ask(now, id, wait),
+            () => self.waits.insert(id, wait),
+        }
+    }
+
+    pub(super) fn handle_answer(&mut self, now: Duration, id: WaitId, outcome: Outcome) {
+        let Some(mut wait) = self.waits.remove(id) else { return };
+        if let Question::Cancel(_, id) = wait.question
+            && matches!(outcome, Outcome::Done | Outcome::Restricted)
+        {
+            let (body, owner, lasts) = (None, None, None);
+            let report = Report { id, body, owner, is_cancelled: true, lasts, is_new: false };
+            self.recent.insert(now, report);
+        }
+        wait.error = match (wait.question, outcome) {
+            (_, Outcome::Waiting) => {
+                wait.error = Error::GatewaySilent;
+                wait.ask_later(now);
+                return self.waits.insert(id, wait);
+            }
+            (Question::Open(key), Outcome::Owner(owner)) => {
+                return self.handle_opened(now, key, Ok(owner));
+            }
+            (Question::Cancel(id, _), Outcome::Done) => {
+                let took = now.saturating_sub(wait.since);
+                return self.events.push(Event::CancelDone { id, result: Ok(()), took });
+            }
+            (Question::Cancel(..), Outcome::Full) => Error::TooManyCancels,
+            (Question::Cancel(..), _) => Error::TableConfirmsNoCancel,
+            (_, Outcome::Cancelled) => Error::Cancelled,
+            (_, Outcome::Conflict) => Error::Conflict,
+            (_, Outcome::Full) => Error::TooManyIds,
+            (_, _) => Error::TableRefusesIds,
+        };
+        self.give_up(now, wait);
+    }
+
+    /// Ends a wait with its error, or for what cannot fail, with the answer that needs no table.
+    fn give_up(&mut self, now: Duration, Wait { question, since, error, .. }: Wait) {
+        let event = match question {
+            Question::Open(key) => return self.handle_opened(now, key, Err(error)),
+            Question::FirstSwap(key, version) => Event::Swapped { key, version, result: Ok(()) },
+            Question::Cancel(id, _) => {
+                Event::CancelDone { id, result: Err(error), took: now.saturating_sub(since) }
+            }
+            Question::Lookup(id) => Event::LookupDone { id, is_cancelled: false },
+        };
+        self.events.push(event);
+    }
+}

@@ -1,0 +1,145 @@
+//! A gateway's numbered commands to one table: batches, and sending them again.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use baton_protocol::table::{Batch, Command, Leader, LeaseId, Outcome, TableId};
+
+use super::links::Route;
+use crate::WINDOW;
+
+const BATCH_COMMANDS_MAX: usize = 1024;
+
+/// While a batch is on its way, the next waits this long for more commands.
+const BATCH_INTERVAL: Duration = Duration::from_millis(2);
+
+/// With no answer for this long, all is sent again. The wait doubles each time.
+const RESEND_AFTER_MIN: Duration = Duration::from_millis(60);
+const RESEND_AFTER_MAX: Duration = Duration::from_millis(500);
+
+/// With no answer for this long, or this many commands waiting, the table counts as silent.
+const SILENT_AFTER: Duration = Duration::from_secs(1);
+const PENDING_MAX: usize = 8 * WINDOW;
+
+/// Each command comes with a `T`, which says what its outcome is for.
+#[derive(Clone, Debug)]
+pub(super) struct Session<T> {
+    pub(super) table: TableId,
+    /// The commands with no outcome yet.
+    pending: VecDeque<(Command, T)>,
+    /// The number of the first of them.
+    first: u64,
+    /// How many of them have been sent by `route`.
+    sent: usize,
+    route: Option<Route>,
+    sent_at: Duration,
+    /// Since when it has waited without getting any outcome.
+    waits_since: Duration,
+    resend_at: Duration,
+    resend_after: Duration,
+}
+
+impl<T> Session<T> {
+    pub(super) fn new(table: TableId) -> Self {
+        Self {
+            table,
+            pending: VecDeque::new(),
+            first: 0,
+            sent: 0,
+            route: None,
+            sent_at: Duration::ZERO,
+            waits_since: Duration::ZERO,
+            resend_at: Duration::ZERO,
+            resend_after: RESEND_AFTER_MIN,
+        }
+    }
+
+    pub(super) fn submit(&mut self, now: Duration, command: Command, purpose: T) {
+        if self.pending.is_empty() {
+            self.waits_since = now;
+        }
+        self.pending.push_back((command, purpose));
+    }
+
+    /// Whether nothing should be submitted that can be refused or put off.
+    pub(super) fn is_silent(&self, now: Duration) -> bool {
+        self.pending.len() >= PENDING_MAX
+            || (!self.pending.is_empty() && now > self.waits_since + SILENT_AFTER)
+    }
+
+    /// Whether work that can wait may be submitted, without delaying that which cannot.
+    pub(super) fn has_room(&self, now: Duration) -> bool {
+        self.pending.len() < BATCH_COMMANDS_MAX && !self.is_silent(now)
+    }
+
+    /// Begins the wait for an answer again, since this process has not been listening.
+    pub(super) fn excuse_silence(&mut self, now: Duration) {
+        self.waits_since = now;
+    }
+
+    /// Returns the next batch to send by that route, if one is due.
+    pub(super) fn poll_batch(
+        &mut self,
+        now: Duration,
+        lease: LeaseId,
+        route: Option<Route>,
+    ) -> Option<Batch> {
+        let route = route.filter(|it| it.standing.leader != Leader::Unknown);
+        if route != self.route {
+            (self.route, self.sent, self.resend_after) = (route, 0, RESEND_AFTER_MIN);
+        } else if self.sent > 0 && now >= self.resend_at {
+            (self.sent, self.resend_after) = (0, (self.resend_after * 2).min(RESEND_AFTER_MAX));
+        }
+        if now < self.send_at()? {
+            return None;
+        }
+        if self.sent == 0 {
+            self.resend_at = now + self.resend_after;
+        }
+        let commands = self.pending.range(self.sent..).take(self.unsent().min(BATCH_COMMANDS_MAX));
+        let commands = Vec::from_iter(commands.map(|(command, _)| command.clone()));
+        let first = self.first + self.sent as u64;
+        (self.sent, self.sent_at) = (self.sent + commands.len(), now);
+        Some(Batch { lease, acknowledged: self.first, first, commands })
+    }
+
+    fn unsent(&self) -> usize {
+        self.pending.len().min(WINDOW) - self.sent
+    }
+
+    fn send_at(&self) -> Option<Duration> {
+        match (self.route?, self.unsent()) {
+            (_, 0) => None,
+            (_, 1..BATCH_COMMANDS_MAX) if self.sent > 0 => Some(self.sent_at + BATCH_INTERVAL),
+            _ => Some(Duration::ZERO),
+        }
+    }
+
+    pub(super) fn wake_at(&self) -> Option<Duration> {
+        self.send_at().into_iter().chain((self.sent > 0).then_some(self.resend_at)).min()
+    }
+
+    /// Pairs outcomes with their commands. Those that it has had before are skipped, and so are those
+    /// after a gap, which will come again.
+    pub(super) fn handle_outcomes(
+        &mut self,
+        now: Duration,
+        first: u64,
+        outcomes: Vec<Outcome>,
+    ) -> Vec<(Command, T, Outcome)> {
+        let Some(known) = self.first.checked_sub(first) else { return Vec::new() };
+        let outcomes = outcomes.into_iter().skip(known as usize);
+        let count = outcomes.len().min(self.pending.len());
+        if count > 0 {
+            (self.first, self.sent) = (self.first + count as u64, self.sent.saturating_sub(count));
+            (self.waits_since, self.resend_after) = (now, RESEND_AFTER_MIN);
+            self.resend_at = now + RESEND_AFTER_MIN;
+        }
+        let answered = self.pending.drain(..count).zip(outcomes);
+        answered.map(|((command, purpose), outcome)| (command, purpose, outcome)).collect()
+    }
+
+    pub(super) fn into_pending(self) -> impl Iterator<Item = (Command, T)> {
+        self.pending.into_iter()
+    }
+}

@@ -1,0 +1,99 @@
+//! The questions that a client is waiting for the table to answer, each with a deadline.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use baton_protocol::RequestKey;
+use baton_protocol::table::{Id, Version};
+
+use super::output::{CancelId, Error, LookupId};
+
+/// How long anything waits for the table. It outlasts a change of leader, and leaves the gateway time
+/// to refuse an ID within 150 ms, and to answer a cancel within 200 ms.
+const WAIT_MAX: Duration = Duration::from_millis(140);
+
+/// After this long with no answer, a cancel is sent to every replica, to pass on without a leader.
+const PASS_ON_AFTER: Duration = Duration::from_millis(20);
+
+const ASK_AGAIN_AFTER_MIN: Duration = Duration::from_millis(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct WaitId(pub(super) u64);
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Question {
+    Open(RequestKey),
+    /// The first swap of a made-up ID, which has won whatever the table says.
+    FirstSwap(RequestKey, Version),
+    Cancel(CancelId, Id),
+    Lookup(LookupId),
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Wait {
+    pub(super) question: Question,
+    pub(super) since: Duration,
+    /// None while it has been asked.
+    pub(super) ask_at: Option<Duration>,
+    pub(super) pass_on_at: Option<Duration>,
+    /// Why it fails, if its deadline comes now.
+    pub(super) error: Error,
+}
+
+impl Wait {
+    pub(super) fn new(since: Duration, question: Question) -> Self {
+        let pass_on_at = matches!(question, Question::Cancel(..)).then(|| since + PASS_ON_AFTER);
+        Self { question, since, ask_at: None, pass_on_at, error: Error::TableSilent }
+    }
+
+    pub(super) fn deadline(&self) -> Duration {
+        self.since + WAIT_MAX
+    }
+
+    /// Asks again after half as long as it has waited, so about ten times in all.
+    pub(super) fn ask_later(&mut self, now: Duration) {
+        self.ask_at = Some(now + (now.saturating_sub(self.since) / 2).max(ASK_AGAIN_AFTER_MIN));
+    }
+
+    fn due_at(&self) -> Duration {
+        self.ask_at.into_iter().chain(self.pass_on_at).fold(self.deadline(), Duration::min)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Waits {
+    waits: BTreeMap<WaitId, Wait>,
+    due: BTreeSet<(Duration, WaitId)>,
+    count: u64,
+}
+
+impl Waits {
+    pub(super) fn next_id(&mut self) -> WaitId {
+        self.count += 1;
+        WaitId(self.count)
+    }
+
+    pub(super) fn insert(&mut self, id: WaitId, wait: Wait) {
+        self.due.insert((wait.due_at(), id));
+        self.waits.insert(id, wait);
+    }
+
+    pub(super) fn remove(&mut self, id: WaitId) -> Option<Wait> {
+        let wait = self.waits.remove(&id)?;
+        self.due.remove(&(wait.due_at(), id));
+        Some(wait)
+    }
+
+    pub(super) fn contains(&self, id: WaitId) -> bool {
+        self.waits.contains_key(&id)
+    }
+
+    pub(super) fn pop_due(&mut self, now: Duration) -> Option<(WaitId, Wait)> {
+        let &(_, id) = self.due.first().filter(|(at, _)| *at <= now)?;
+        Some((id, self.remove(id)?))
+    }
+
+    pub(super) fn wake_at(&self) -> Option<Duration> {
+        self.due.first().map(|&(at, _)| at)
+    }
+}

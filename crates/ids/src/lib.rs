@@ -1,0 +1,32 @@
+//! The ID table: which gateways hold each request ID, which of them owns its answer, and whether it
+//! has been cancelled.
+//!
+//! ```text
+//!  gateway                                 replica
+//!  Client ── numbered commands ─▶ Service ── entries ─▶ the replicated log
+//!         ◀─ outcomes, cancels ──         ◀─ Table ◀───┘
+//! ```
+//!
+//! The [`Table`] is a pure state machine, so every replica that applies one log has one table. The
+//! [`Service`] is a replica's side of its links to gateways, and the [`Client`] is a gateway's. None of
+//! the three does I/O or reads a clock.
+
+mod client;
+mod numbers;
+mod service;
+mod table;
+pub mod testing;
+
+use std::time::Duration;
+
+pub use client::{
+    Action, CancelId, Client, Error, Event, LeaseLoss, LookupId, Maker, Stream, Swap,
+};
+pub use service::{Output, Service};
+pub use table::{Chunk, Cursor, Entry, Limits, Settings, Table, UnknownRules};
+
+/// For how long an ID is remembered: a minute, and a little for the reply to reach the client.
+pub const MEMORY: Duration = Duration::from_secs(61);
+
+/// How many commands a gateway may have sent whose outcomes it has not acknowledged.
+const WINDOW: usize = 8192;

@@ -1,0 +1,220 @@
+//! A replica's side of its links to gateways and operators.
+//!
+//! Every replica applies every entry, so any of them can answer: a follower passes a proposal to its
+//! leader, and replies when that comes back in the log. Nothing here needs to last. Whoever gets no
+//! answer asks again.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem;
+use std::time::Duration;
+
+use baton_protocol::CallerId;
+use baton_protocol::table::{Call, Leader, LeaseId, Proposal, Reply, Standing, TableId};
+
+use crate::table::{Entry, Notice, Settings, Table, UnknownRules};
+
+/// A leader writes an entry at least this often, so that table time passes.
+const ENTRY_INTERVAL_MAX: Duration = Duration::from_millis(50);
+
+/// An entry adds no more than this to table time, so that a leader's pause ends no lease.
+const ELAPSED_MAX: Duration = Duration::from_millis(100);
+
+/// An entry takes no further proposal once it has this many commands.
+const ENTRY_COMMANDS: usize = 2048;
+
+/// While this many commands wait for the log, further proposals are dropped.
+const WAITING_COMMANDS_MAX: usize = 1 << 18;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Output {
+    Reply(CallerId, Reply),
+    /// To be given to the leader's [`Service::handle_forwarded`]. It may be lost.
+    Forward(Proposal),
+}
+
+#[derive(Clone, Debug)]
+pub struct Service {
+    settings: Settings,
+    standing: Option<Standing>,
+    /// What it has yet to propose, if it leads.
+    queue: Option<Queue>,
+    gateways: BTreeMap<LeaseId, GatewayLink>,
+    /// The number of each operator's order.
+    operators: BTreeMap<CallerId, u64>,
+    outputs: Vec<Output>,
+}
+
+#[derive(Clone, Debug)]
+struct Queue {
+    proposals: VecDeque<Proposal>,
+    commands: usize,
+    /// Table time has been counted up to then. It starts at the election, after all earlier entries
+    /// were written, so no time is counted twice.
+    counted_until: Duration,
+}
+
+#[derive(Clone, Debug)]
+struct GatewayLink {
+    caller: CallerId,
+    /// The gateway has sent the commands before this one here, so this replica is to answer them.
+    answers_below: u64,
+}
+
+fn commands_in(proposal: &Proposal) -> usize {
+    match proposal {
+        Proposal::Batch(batch) => batch.commands.len().max(1),
+        Proposal::Acquire { .. } | Proposal::Order(..) => 1,
+    }
+}
+
+impl Service {
+    pub fn new(settings: Settings) -> Self {
+        Self {
+            settings,
+            standing: None,
+            queue: None,
+            gateways: BTreeMap::new(),
+            operators: BTreeMap::new(),
+            outputs: Vec::new(),
+        }
+    }
+
+    /// Notes the replica's place, and tells the gateways if that has changed. None while it has no table.
+    pub fn set_standing(&mut self, now: Duration, standing: Option<Standing>) {
+        let earlier = mem::replace(&mut self.standing, standing);
+        if earlier == standing {
+            return;
+        }
+        let leads = standing.is_some_and(|it| it.leader == Leader::Me);
+        self.queue =
+            leads.then(|| Queue { proposals: VecDeque::new(), commands: 0, counted_until: now });
+        for link in self.gateways.values_mut() {
+            if earlier.map(|it| it.table) != standing.map(|it| it.table) {
+                link.answers_below = 0;
+            }
+            self.outputs.push(Output::Reply(link.caller, Reply::Standing(standing)));
+        }
+    }
+
+    /// `table` is None while the replica has none.
+    pub fn handle_call(&mut self, caller: CallerId, call: Call, table: Option<&Table>) {
+        match call {
+            Call::Hello(lease) => {
+                let link = GatewayLink { caller, answers_below: 0 };
+                self.gateways.entry(lease).or_insert(link).caller = caller;
+                self.reply(caller, Reply::Standing(self.standing));
+            }
+            Call::Propose(table, proposal) => self.handle_proposal(caller, table, proposal),
+            Call::PassOnCancel(id) => {
+                let mut notices = Vec::new();
+                if !table.is_some_and(|it| it.tell_holders(id, &mut notices)) {
+                    // Its maker may have no lease in this replica's table yet.
+                    let maker = id.made_up.map(|it| it.lease);
+                    notices.extend(maker.map(|it| Notice::Gateway(it, Reply::Cancelled(id))));
+                }
+                self.deliver(notices);
+            }
+            Call::LookUp(keys) => {
+                let is_cancelled = |key| table.is_some_and(|it| it.is_cancelled(key));
+                let answers = keys.into_iter().map(|(number, key)| (number, is_cancelled(key)));
+                self.reply(caller, Reply::LookedUp(answers.collect()));
+            }
+            Call::Status => {
+                self.reply(caller, Reply::Standing(self.standing));
+                if let Some(table) = table {
+                    self.reply(caller, Reply::Status(Box::new(table.status())));
+                }
+            }
+        }
+    }
+
+    fn handle_proposal(&mut self, caller: CallerId, table: TableId, proposal: Proposal) {
+        let Some(standing) = self.standing.filter(|it| it.table == table) else { return };
+        match &proposal {
+            Proposal::Batch(batch) => {
+                if let Some(link) = self.gateways.get_mut(&batch.lease) {
+                    let end = batch.first + batch.commands.len() as u64;
+                    link.answers_below = link.answers_below.max(end);
+                }
+            }
+            Proposal::Order(number, _) => _ = self.operators.insert(caller, *number),
+            Proposal::Acquire { .. } => {}
+        }
+        match standing.leader {
+            Leader::Me => self.handle_forwarded(proposal),
+            Leader::Other => self.outputs.push(Output::Forward(proposal)),
+            Leader::Unknown => {}
+        }
+    }
+
+    /// Queues a proposal from a follower of the same table. It is dropped unless this replica leads.
+    pub fn handle_forwarded(&mut self, proposal: Proposal) {
+        if let Some(queue) = self.queue.as_mut().filter(|it| it.commands < WAITING_COMMANDS_MAX) {
+            queue.commands += commands_in(&proposal);
+            queue.proposals.push_back(proposal);
+        }
+    }
+
+    pub fn handle_hang_up(&mut self, caller: CallerId) {
+        self.gateways.retain(|_, link| link.caller != caller);
+        self.operators.remove(&caller);
+    }
+
+    /// Returns the next entry for the log, if this replica leads and one is due.
+    pub fn propose(&mut self, now: Duration) -> Option<Entry> {
+        let queue = self.queue.as_mut()?;
+        let elapsed = now.saturating_sub(queue.counted_until);
+        if queue.proposals.is_empty() && elapsed < ENTRY_INTERVAL_MAX {
+            return None;
+        }
+        queue.counted_until += elapsed;
+        let (mut proposals, waiting) = (Vec::new(), queue.commands);
+        while waiting - queue.commands < ENTRY_COMMANDS
+            && let Some(proposal) = queue.proposals.pop_front()
+        {
+            queue.commands -= commands_in(&proposal);
+            proposals.push(proposal);
+        }
+        Some(Entry { elapsed: elapsed.min(ELAPSED_MAX), settings: self.settings, proposals })
+    }
+
+    /// When an entry is due even if nobody has proposed anything.
+    pub fn wake_at(&self) -> Option<Duration> {
+        self.queue.as_ref().map(|it| it.counted_until + ENTRY_INTERVAL_MAX)
+    }
+
+    /// Applies a committed entry, and answers those who wait for it here.
+    pub fn apply(&mut self, table: &mut Table, entry: Entry) -> Result<(), UnknownRules> {
+        let mut notices = Vec::new();
+        table.apply(entry, &mut notices)?;
+        self.deliver(notices);
+        Ok(())
+    }
+
+    pub fn poll_outputs(&mut self) -> impl Iterator<Item = Output> {
+        self.outputs.drain(..)
+    }
+
+    fn deliver(&mut self, notices: Vec<Notice>) {
+        for notice in notices {
+            match notice {
+                Notice::Gateway(lease, reply) => {
+                    let Some(link) = self.gateways.get(&lease) else { continue };
+                    if !matches!(reply, Reply::Applied { first, .. } if first >= link.answers_below)
+                    {
+                        self.reply(link.caller, reply);
+                    }
+                }
+                Notice::Operator(number, is_done) => {
+                    for (caller, _) in self.operators.extract_if(.., |_, it| *it == number) {
+                        self.outputs.push(Output::Reply(caller, Reply::Ordered(number, is_done)));
+                    }
+                }
+            }
+        }
+    }
+
+    fn reply(&mut self, caller: CallerId, reply: Reply) {
+        self.outputs.push(Output::Reply(caller, reply));
+    }
+}

@@ -1,0 +1,68 @@
+//! An entry of the log. It has all that a replica needs to apply it, so that replicas with other
+//! flags, other clocks or another release apply it alike.
+
+use std::time::Duration;
+
+use baton_protocol::table::Proposal;
+use minicbor::{Decode, Encode};
+
+/// The version of the rules by which this release applies an entry.
+///
+/// A release that changes the effect of any entry, or adds a command or a field, raises this and keeps
+/// the old rules for entries that name them. Its leader may name the new rules only while every
+/// replica knows them, and its gateways may send a new command only to such a leader.
+pub(super) const RULES: u32 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Entry {
+    /// Table time moves on by this much, before the proposals are applied.
+    #[n(0)]
+    pub elapsed: Duration,
+    #[n(1)]
+    pub settings: Settings,
+    #[n(2)]
+    pub proposals: Vec<Proposal>,
+}
+
+/// The settings of the leader that wrote an entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Settings {
+    #[n(0)]
+    pub rules: u32,
+    #[n(1)]
+    pub lease: Duration,
+    #[n(2)]
+    pub limits: Limits,
+}
+
+impl Settings {
+    pub fn with_lease(lease: Duration) -> Self {
+        let limits = Limits {
+            tenant_quota: 100_000,
+            records_soft_max: 12_000_000,
+            records_max: 14_000_000,
+            cancels_max: 2_000_000,
+        };
+        Self { rules: RULES, lease, limits }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Limits {
+    /// A tenant's quota of records, and of cancels.
+    #[n(0)]
+    pub tenant_quota: u64,
+    /// Above this many records, only tenants within their quota get more.
+    #[n(1)]
+    pub records_soft_max: u64,
+    #[n(2)]
+    pub records_max: u64,
+    /// Above this many cancels, or its tenant's quota, a cancel of an unknown ID is refused.
+    #[n(3)]
+    pub cancels_max: u64,
+}
+
+/// The replica must stop, since applying the entry could give it another table than the others have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the ID table's log follows rules {0}, and this release knows only {RULES}: upgrade it")]
+pub struct UnknownRules(pub u32);

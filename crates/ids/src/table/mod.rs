@@ -1,0 +1,424 @@
+//! The replicated state machine: leases and their commands.
+//!
+//! A cancel is confirmed once the record is marked and has no holder. That is proof, because a gateway
+//! holds an ID from before its first token until after its last, and stops before its lease ends.
+//! Two things could hide a stream, and each has one rule:
+//!
+//! - A gateway serves the IDs that it makes up without waiting. Until it has *announced* one, no other
+//!   may open it, and a cancel waits for its maker as for a holder.
+//! - A new table does not know which gateways exist. It refuses IDs until those of the lost table have
+//!   expired, and confirms no cancel until that table's leases have, unless an operator confirms it.
+
+mod copy;
+mod entry;
+mod lease;
+mod record;
+mod records;
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::time::Duration;
+
+use baton_protocol::table::{
+    Batch, Command, Id, LeaseId, LeaseStatus, Lessee, MadeUp, Order, Outcome, Owner, Proposal,
+    Renewal, Reply, Report, Restrictions, Status, TableId, Version,
+};
+use baton_protocol::{BodyDigest, RequestKey};
+use minicbor::{Decode, Encode};
+
+pub use self::copy::{Chunk, Cursor};
+pub use self::entry::{Entry, Limits, Settings, UnknownRules};
+use self::lease::{Lease, Stage};
+use self::record::Conflict;
+use self::records::Records;
+use crate::MEMORY;
+
+/// How many missed cancels a renewal names.
+const CANCELS_PER_RENEWAL_MAX: usize = 4096;
+
+#[derive(Clone, Debug)]
+pub struct Table {
+    id: TableId,
+    times: Times,
+    leases: BTreeMap<LeaseId, Lease>,
+    records: Records,
+}
+
+/// In table time, which starts at zero and may run slow, but never fast.
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+struct Times {
+    #[n(0)]
+    now: Duration,
+    /// As the last entry had it.
+    #[n(1)]
+    lease: Duration,
+    #[n(2)]
+    opens_ids_at: Duration,
+    /// None before the first entry, which says how long a lease is.
+    #[n(3)]
+    confirms_cancels_at: Option<Duration>,
+}
+
+/// What applying an entry has to tell someone.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Notice {
+    Gateway(LeaseId, Reply),
+    /// An order's number, and whether it was carried out.
+    Operator(u64, bool),
+}
+
+/// Leases.
+impl Table {
+    pub fn new(id: TableId) -> Self {
+        let times = Times {
+            now: Duration::ZERO,
+            lease: Duration::ZERO,
+            opens_ids_at: MEMORY,
+            confirms_cancels_at: None,
+        };
+        Self { id, times, leases: BTreeMap::new(), records: Records::default() }
+    }
+
+    pub(crate) fn apply(
+        &mut self,
+        entry: Entry,
+        notices: &mut Vec<Notice>,
+    ) -> Result<(), UnknownRules> {
+        let Settings { rules, lease, limits } = entry.settings;
+        if rules != entry::RULES {
+            return Err(UnknownRules(rules));
+        }
+        self.times.lease = lease;
+        self.times.confirms_cancels_at.get_or_insert(lease);
+        self.advance(entry.elapsed, notices);
+        for proposal in entry.proposals {
+            match proposal {
+                Proposal::Acquire { lease, lessee, tables_joined } => {
+                    let reply = self.acquire(lease, lessee, tables_joined);
+                    notices.push(Notice::Gateway(lease, reply));
+                }
+                Proposal::Batch(batch) => self.apply_batch(batch, limits, notices),
+                Proposal::Order(number, order) => {
+                    let is_done = self.obey(order, notices);
+                    notices.push(Notice::Operator(number, is_done));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn advance(&mut self, elapsed: Duration, notices: &mut Vec<Notice>) {
+        let now = self.times.now + elapsed;
+        self.records.sweep(mem::replace(&mut self.times.now, now), now);
+        let expired = self.leases.iter().filter(|(_, it)| it.expires_at <= now);
+        for id in Vec::from_iter(expired.map(|(&id, _)| id)) {
+            match self.live_lease(id) {
+                Some(_) => self.end_lease(id, notices),
+                None => _ = self.leases.remove(&id),
+            }
+        }
+    }
+
+    fn live_lease(&mut self, id: LeaseId) -> Option<&mut Lease> {
+        self.leases.get_mut(&id).filter(|it| it.stage != Stage::Ended)
+    }
+
+    fn acquire(&mut self, id: LeaseId, lessee: Lessee, tables_joined: u32) -> Reply {
+        let lease = self.leases.entry(id).or_insert_with(|| Lease {
+            lessee,
+            stage: Stage::Acquired,
+            renewed_at: self.times.now,
+            expires_at: self.times.now + self.times.lease,
+            announced: Default::default(),
+            outcomes: Default::default(),
+            held: Default::default(),
+        });
+        match lease.stage {
+            Stage::Ended => Reply::LeaseEnded(self.id),
+            Stage::Acquired | Stage::Renewed => Reply::Acquired { table: self.id, tables_joined },
+        }
+    }
+
+    fn apply_batch(&mut self, batch: Batch, limits: Limits, notices: &mut Vec<Notice>) {
+        let (id, table, count) = (batch.lease, self.id, batch.commands.len());
+        let Some(lease) = self.live_lease(id) else {
+            return notices.push(Notice::Gateway(id, Reply::LeaseEnded(table)));
+        };
+        let Some(applied) = lease.outcomes.receive(&batch) else { return };
+        for command in batch.commands.into_iter().skip(applied) {
+            let outcome = self.execute(id, command, limits, notices);
+            let Some(lease) = self.live_lease(id) else { return };
+            lease.outcomes.push(outcome);
+        }
+        let (first, outcomes) = self.leases[&id].outcomes.of(batch.first, count);
+        notices.push(Notice::Gateway(id, Reply::Applied { table, first, outcomes }));
+    }
+
+    fn execute(
+        &mut self,
+        lease: LeaseId,
+        command: Command,
+        limits: Limits,
+        notices: &mut Vec<Notice>,
+    ) -> Outcome {
+        match command {
+            Command::Open(id, body) => return self.open(lease, id, body, limits, notices),
+            Command::SetOwner { key, expected, owner } => {
+                return self.set_owner(lease, key, expected, owner);
+            }
+            Command::Cancel(id) => return self.cancel(id, limits, notices),
+            Command::Report(report) => return self.report(lease, *report, limits, notices),
+            Command::Renew(announced_below) => return self.renew(lease, announced_below),
+            Command::Close { key, was_admitted } => self.close(lease, key, was_admitted),
+            Command::Announce(number) => self.lease(lease).announced.insert(number),
+            Command::Release(ended) => {
+                // A gateway that releases its own lease has reported all that it served.
+                if ended == lease {
+                    self.lease(lease).announced.insert_all_below(u64::MAX);
+                }
+                self.end_lease(ended, notices);
+            }
+        }
+        Outcome::Done
+    }
+
+    fn lease(&mut self, id: LeaseId) -> &mut Lease {
+        self.leases.get_mut(&id).expect("senders and holders have leases")
+    }
+
+    fn renew(&mut self, id: LeaseId, announced_below: u64) -> Outcome {
+        let Times { now, lease: lasts, .. } = self.times;
+        let lease = self.lease(id);
+        (lease.stage, lease.renewed_at) = (Stage::Renewed, now);
+        // Its gateway may not hear that leases have become shorter.
+        lease.expires_at = lease.expires_at.max(now + lasts);
+        lease.announced.insert_all_below(announced_below);
+        let cancelled =
+            lease.held.cancelled.iter().take(CANCELS_PER_RENEWAL_MAX).copied().collect();
+        let seat = lease.lessee.seat;
+        let others = self.live_leases().filter(|&(other, _)| other != id && seat.is_some());
+        let predecessors =
+            others.filter(|(_, it)| it.lessee.seat == seat).map(|(id, _)| id).collect();
+        let restrictions = self.restrictions();
+        Outcome::Renewed(Box::new(Renewal { lasts, predecessors, cancelled, restrictions }))
+    }
+
+    /// Closes all that the lease held.
+    fn end_lease(&mut self, id: LeaseId, notices: &mut Vec<Notice>) {
+        let now = self.times.now;
+        let Some(lease) = self.live_lease(id) else { return };
+        (lease.stage, lease.expires_at) = (Stage::Ended, now + MEMORY);
+        lease.outcomes = Default::default();
+        for key in mem::take(&mut lease.held).all {
+            self.close(id, key, true);
+        }
+        notices.push(Notice::Gateway(id, Reply::LeaseEnded(self.id)));
+    }
+
+    fn obey(&mut self, order: Order, notices: &mut Vec<Notice>) -> bool {
+        match order {
+            Order::Confirm { none_lost } => {
+                self.times.confirms_cancels_at = Some(Duration::ZERO);
+                if none_lost {
+                    self.times.opens_ids_at = Duration::ZERO;
+                }
+            }
+            Order::Retire { lease, renewed_at } => {
+                if self.live_lease(lease).is_some_and(|it| it.renewed_at != renewed_at) {
+                    return false;
+                }
+                self.end_lease(lease, notices);
+            }
+        }
+        true
+    }
+}
+
+/// IDs.
+impl Table {
+    fn open(
+        &mut self,
+        lease: LeaseId,
+        id: Id,
+        body: Option<BodyDigest>,
+        limits: Limits,
+        notices: &mut Vec<Notice>,
+    ) -> Outcome {
+        let now = self.times.now;
+        let record = self.records.get(now, id.key);
+        if record.is_some_and(|it| it.is_cancelled) {
+            return Outcome::Cancelled;
+        }
+        // A holder may read its record again. It is the swap that a new table refuses.
+        let is_held = record.is_some_and(|it| it.is_held_with_body_by(lease));
+        if now < self.times.opens_ids_at && !is_held {
+            return Outcome::Restricted;
+        }
+        if let Some((maker, _)) = self.unannounced(id) {
+            notices.push(Notice::Gateway(maker.lease, Reply::Wanted(maker.number)));
+            return Outcome::Waiting;
+        }
+        let may_be_forgotten = id.made_up.is_some() && now < self.records.overflows_until;
+        if record.is_none()
+            && (may_be_forgotten || !self.records.has_room_for_id(limits, id.tenant))
+        {
+            return Outcome::Full;
+        }
+        self.lease(lease).held.insert(id.key, false);
+        self.records.upsert(now, id, |record| match record.hold(lease, body) {
+            Ok(()) => Outcome::Owner(record.owner.clone().filter(|_| body.is_some())),
+            Err(Conflict) => Outcome::Conflict,
+        })
+    }
+
+    fn set_owner(
+        &mut self,
+        lease: LeaseId,
+        key: RequestKey,
+        expected: Option<Version>,
+        mut owner: Owner,
+    ) -> Outcome {
+        let is_restricted = self.times.now < self.times.opens_ids_at;
+        self.records.share_addresses(&mut owner);
+        let outcome = self.records.update(self.times.now, key, |record| {
+            if record.is_cancelled {
+                Outcome::Cancelled
+            } else if !record.is_held_with_body_by(lease) {
+                Outcome::Conflict
+            } else if is_restricted && (record.is_restored || record.owner.is_none()) {
+                Outcome::Restricted
+            } else if record.version() != expected {
+                Outcome::Owner(record.owner.clone())
+            } else {
+                (record.owner, record.is_restored) = (Some(owner), false);
+                Outcome::Done
+            }
+        });
+        outcome.unwrap_or(Outcome::Conflict)
+    }
+
+    fn close(&mut self, lease: LeaseId, key: RequestKey, was_admitted: bool) {
+        let now = self.times.now;
+        self.lease(lease).held.remove(key);
+        self.records.update(now, key, |record| record.close(now, lease, was_admitted));
+    }
+
+    fn cancel(&mut self, id: Id, limits: Limits, notices: &mut Vec<Notice>) -> Outcome {
+        let now = self.times.now;
+        let has_room = self.records.get(now, id.key).is_some()
+            || self.records.has_room_for_cancel(limits, id.tenant);
+        if has_room {
+            self.records.upsert(now, id, |record| record.cancel(now));
+            self.index(id.key);
+        }
+        match () {
+            () if self.tell_holders(id, notices) => Outcome::Waiting,
+            () if !has_room => Outcome::Full,
+            () if !self.restrictions().confirms_no_cancel_for.is_zero() => Outcome::Restricted,
+            () => Outcome::Done,
+        }
+    }
+
+    /// A report is never refused for want of room, since its stream may be running.
+    fn report(
+        &mut self,
+        lease: LeaseId,
+        mut report: Report,
+        limits: Limits,
+        notices: &mut Vec<Notice>,
+    ) -> Outcome {
+        let (now, id, cancels) = (self.times.now, report.id, report.is_cancelled);
+        let is_surplus = report.is_new
+            && self.records.get(now, id.key).is_none()
+            && !self.records.has_room_for_id(limits, id.tenant);
+        let claimed = report.owner.as_ref().map(|it| it.version).filter(|it| it.lease == lease);
+        report.owner.iter_mut().for_each(|it| self.records.share_addresses(it));
+        let outcome = self.records.upsert(now, id, |record| {
+            record.is_surplus |= is_surplus;
+            match record.merge(now, lease, report) {
+                _ if record.is_cancelled => Outcome::Cancelled,
+                Err(Conflict) => Outcome::Conflict,
+                Ok(()) if claimed.is_some() && claimed != record.version() => {
+                    Outcome::Owner(record.owner.clone())
+                }
+                Ok(()) => Outcome::Done,
+            }
+        });
+        self.index(id.key);
+        if cancels {
+            self.tell_holders(id, notices);
+        }
+        outcome
+    }
+
+    /// Notes a record in the leases that hold it.
+    fn index(&mut self, key: RequestKey) {
+        let Some(record) = self.records.get(self.times.now, key) else { return };
+        for holder in record.holders() {
+            let lease = self.leases.get_mut(&holder).expect("holders have leases");
+            lease.held.insert(key, record.is_cancelled);
+        }
+    }
+}
+
+/// Reading.
+impl Table {
+    pub fn id(&self) -> TableId {
+        self.id
+    }
+
+    pub fn status(&self) -> Status {
+        let describe = |(lease, it): (LeaseId, &Lease)| LeaseStatus {
+            lease,
+            lessee: it.lessee.clone(),
+            renewed_at: it.renewed_at,
+            silent_for: self.times.now - it.renewed_at,
+            has_restored: it.stage == Stage::Renewed,
+            held: it.held.all.len() as u64,
+        };
+        Status {
+            table: self.id,
+            restrictions: self.restrictions(),
+            lease: self.times.lease,
+            records: self.records.len(),
+            leases: self.live_leases().map(describe).collect(),
+        }
+    }
+
+    pub(crate) fn is_cancelled(&self, key: RequestKey) -> bool {
+        self.records.get(self.times.now, key).is_some_and(|it| it.is_cancelled)
+    }
+
+    /// Tells of a cancel to every gateway that may be serving the ID, and returns whether there is any.
+    pub(crate) fn tell_holders(&self, id: Id, notices: &mut Vec<Notice>) -> bool {
+        let told = notices.len();
+        let record = self.records.get(self.times.now, id.key);
+        for holder in record.into_iter().flat_map(|it| it.holders()) {
+            notices.push(Notice::Gateway(holder, Reply::Cancelled(id)));
+        }
+        if let Some((maker, Stage::Acquired | Stage::Renewed)) = self.unannounced(id) {
+            let replies = [Reply::Cancelled(id), Reply::Wanted(maker.number)];
+            notices.extend(replies.map(|it| Notice::Gateway(maker.lease, it)));
+        }
+        notices.len() > told
+    }
+
+    /// The maker of an ID that may have been served without the table's knowledge.
+    fn unannounced(&self, id: Id) -> Option<(MadeUp, Stage)> {
+        let made_up = id.made_up?;
+        let lease = self.leases.get(&made_up.lease)?;
+        (!lease.announced.contains(made_up.number)).then_some((made_up, lease.stage))
+    }
+
+    fn live_leases(&self) -> impl Iterator<Item = (LeaseId, &Lease)> {
+        self.leases.iter().filter(|(_, it)| it.stage != Stage::Ended).map(|(&id, it)| (id, it))
+    }
+
+    fn restrictions(&self) -> Restrictions {
+        let Times { now, opens_ids_at, confirms_cancels_at, .. } = self.times;
+        Restrictions {
+            refuses_ids_for: opens_ids_at.saturating_sub(now),
+            confirms_no_cancel_for: confirms_cancels_at.unwrap_or(MEMORY).saturating_sub(now),
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! What the table knows of one ID.
+
+use std::time::Duration;
+
+use baton_protocol::table::{LeaseId, Owner, Report, Version};
+use baton_protocol::{BodyDigest, Tenant};
+use minicbor::{Decode, Encode};
+use smallvec::SmallVec;
+
+use crate::MEMORY;
+
+#[derive(Clone, Debug, Encode, Decode)]
+pub(super) struct Record {
+    #[n(0)]
+    pub(super) tenant: Tenant,
+    #[n(1)]
+    body: Option<BodyDigest>,
+    #[n(2)]
+    pub(super) owner: Option<Owner>,
+    #[cbor(n(3), with = "holders")]
+    holders: Holders,
+    /// The record lasts until then, and for as long as it has a holder.
+    #[n(4)]
+    pub(super) expires_at: Duration,
+    #[n(5)]
+    pub(super) is_cancelled: bool,
+    /// Its owner is from a lost table, so a gateway that has yet to restore may know of a later one.
+    #[n(6)]
+    pub(super) is_restored: bool,
+    /// It is a made-up ID for which there was no room, so it lasts only while it has a holder.
+    #[n(7)]
+    pub(super) is_surplus: bool,
+}
+
+/// A gateway with a connection for the ID.
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+struct Holder {
+    #[n(0)]
+    lease: LeaseId,
+    /// An upload has none yet. Cancels must find it, but it keeps no other body out.
+    #[n(1)]
+    has_body: bool,
+}
+
+type Holders = SmallVec<[Holder; 1]>;
+
+/// The ID is known with another body.
+pub(super) struct Conflict;
+
+impl Record {
+    pub(super) fn new(tenant: Tenant) -> Self {
+        Self {
+            tenant,
+            body: None,
+            owner: None,
+            holders: Holders::new(),
+            expires_at: Duration::ZERO,
+            is_cancelled: false,
+            is_restored: false,
+            is_surplus: false,
+        }
+    }
+
+    pub(super) fn holders(&self) -> impl Iterator<Item = LeaseId> {
+        self.holders.iter().map(|it| it.lease)
+    }
+
+    pub(super) fn is_held_with_body_by(&self, lease: LeaseId) -> bool {
+        self.holders.iter().any(|it| it.lease == lease && it.has_body)
+    }
+
+    pub(super) fn version(&self) -> Option<Version> {
+        self.owner.as_ref().map(|it| it.version)
+    }
+
+    pub(super) fn is_live(&self, now: Duration) -> bool {
+        !self.holders.is_empty() || (now < self.expires_at && !self.is_surplus)
+    }
+
+    /// Forgets an answer whose minute is over, though an upload may keep the record.
+    pub(super) fn expire(&mut self, now: Duration) {
+        if now >= self.expires_at && !self.holders.iter().any(|it| it.has_body) {
+            (self.body, self.owner) = (None, None);
+        }
+    }
+
+    /// Adds a holder, even if its body is refused.
+    pub(super) fn hold(
+        &mut self,
+        lease: LeaseId,
+        body: Option<BodyDigest>,
+    ) -> Result<(), Conflict> {
+        let result = self.set_body(body);
+        let has_body = body.is_some() && result.is_ok();
+        match self.holders.iter_mut().find(|it| it.lease == lease) {
+            Some(holder) => holder.has_body |= has_body,
+            None => self.holders.push(Holder { lease, has_body }),
+        }
+        result
+    }
+
+    pub(super) fn close(&mut self, now: Duration, lease: LeaseId, was_admitted: bool) {
+        let Some(index) = self.holders.iter().position(|it| it.lease == lease) else { return };
+        let was_owner = self.version().is_some_and(|it| it.lease == lease);
+        if (self.holders.remove(index).has_body && (was_admitted || was_owner)) || self.is_cancelled
+        {
+            self.expires_at = now + MEMORY;
+        }
+    }
+
+    pub(super) fn cancel(&mut self, now: Duration) {
+        (self.is_cancelled, self.expires_at) = (true, now + MEMORY);
+    }
+
+    /// Adds what a gateway knows. Where they disagree, what happened in this table stands.
+    pub(super) fn merge(
+        &mut self,
+        now: Duration,
+        lease: LeaseId,
+        report: Report,
+    ) -> Result<(), Conflict> {
+        self.is_cancelled |= report.is_cancelled;
+        let result = match report.lasts {
+            None => self.hold(lease, report.body),
+            Some(lasts) => {
+                self.expires_at = self.expires_at.max(now + lasts.min(MEMORY));
+                self.set_body(report.body)
+            }
+        };
+        let is_later = |owner: &Owner| {
+            self.version().is_none_or(|it| self.is_restored && it.count < owner.version.count)
+        };
+        if let Some(owner) = report.owner.filter(|it| result.is_ok() && is_later(it)) {
+            (self.owner, self.is_restored) = (Some(owner), !report.is_new);
+        }
+        result
+    }
+
+    fn set_body(&mut self, body: Option<BodyDigest>) -> Result<(), Conflict> {
+        match body {
+            Some(body) if *self.body.get_or_insert(body) != body => Err(Conflict),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Encodes the holders as a list.
+mod holders {
+    use minicbor::decode::Error as DecodeError;
+    use minicbor::encode::{Error as EncodeError, Write};
+    use minicbor::{Decoder, Encoder};
+
+    use super::{Holder, Holders};
+
+    pub(super) fn encode<C, W: Write>(
+        holders: &[Holder],
+        encoder: &mut Encoder<W>,
+        _: &mut C,
+    ) -> Result<(), EncodeError<W::Error>> {
+        encoder.encode(holders)?.ok()
+    }
+
+    pub(super) fn decode<C>(decoder: &mut Decoder, _: &mut C) -> Result<Holders, DecodeError> {
+        decoder.array_iter()?.collect()
+    }
+}

@@ -1,0 +1,441 @@
+//! What gateways and operators say to the replicas of the ID table.
+//!
+//! ```text
+//! gateway ── Hello(lease) ─▶ every replica ── Standing: its table, and whether it leads
+//! gateway ── Acquire ─▶ leader ── log ─▶ Acquired
+//! gateway ── Batch(Open, SetOwner, Close, …) ─▶ leader ── log ─▶ Applied(an outcome for each)
+//! ```
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use minicbor::{Decode, Encode};
+
+use crate::{BodyDigest, NodeId, RequestKey, RequestName, Seat, Tenant, text};
+
+/// The random number of one table. A table that is founded after a lost majority has another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[cbor(transparent)]
+pub struct TableId(pub u64);
+
+/// The random number of one gateway process, which keeps it in every table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[cbor(transparent)]
+pub struct LeaseId(u64);
+
+impl LeaseId {
+    /// Keeps the 48 bits that a made-up ID has room for.
+    pub const fn new(random: u64) -> Self {
+        Self(random & ((1 << 48) - 1))
+    }
+
+    pub const fn get(self) -> u64 {
+        self.0
+    }
+}
+
+impl fmt::Display for TableId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+impl fmt::Display for LeaseId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:012x}", self.0)
+    }
+}
+
+/// Where a made-up ID came from. A client can spell such an ID too, and gains nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+pub struct MadeUp {
+    #[n(0)]
+    pub lease: LeaseId,
+    /// How many IDs that gateway had made up before this one.
+    #[n(1)]
+    pub number: u64,
+}
+
+impl MadeUp {
+    /// The bit after the number's 39, which no hashed name has.
+    const MARK: u64 = 1 << 39;
+
+    /// Spells the ID: 6 bytes of the lease, 5 of the number and its mark, a zero, and 8 at random.
+    pub fn spell(self, random: u64) -> String {
+        let (lease, number) = (self.lease.0, (self.number | Self::MARK).swap_bytes() >> 24);
+        format!("{}{lease:012x}{number:010x}00{random:016x}", RequestName::MADE_UP_PREFIX)
+    }
+
+    /// Reads a name back. None for a client's own ID.
+    pub fn of(RequestName(name): RequestName) -> Option<Self> {
+        let append = |high: u64, &low: &u8| high << 8 | u64::from(low);
+        let lease = LeaseId(name[..6].iter().fold(0, append));
+        let number = name[6..11].iter().rev().fold(0, append);
+        let is_marked = number & Self::MARK != 0 && name[11] == 0;
+        is_marked.then_some(Self { lease, number: number & !Self::MARK })
+    }
+}
+
+/// A tenant's request ID, as the table needs it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+pub struct Id {
+    #[n(0)]
+    pub tenant: Tenant,
+    #[n(1)]
+    pub key: RequestKey,
+    #[n(2)]
+    pub made_up: Option<MadeUp>,
+}
+
+impl Id {
+    pub fn new(tenant: Tenant, request_id: &str) -> Self {
+        let made_up = MadeUp::of(RequestName::of(request_id));
+        Self { tenant, key: RequestKey::new(tenant, request_id), made_up }
+    }
+}
+
+/// One stream on a decode worker. The gateway that begins the stream chooses the number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[cbor(transparent)]
+pub struct StreamId(pub u64);
+
+/// One gateway's attachment to one stream. No two are equal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+pub struct Version {
+    /// One more than that of the version that it replaced, or 1.
+    #[n(0)]
+    pub count: u32,
+    #[n(1)]
+    pub lease: LeaseId,
+    /// Tells apart the swaps that one gateway has tried. It wraps.
+    #[n(2)]
+    pub serial: u32,
+}
+
+/// The version that may deliver an answer's tokens, and the two nodes that may have its log.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Owner {
+    #[n(0)]
+    pub version: Version,
+    #[cbor(n(1), with = "text")]
+    pub gateway_address: Arc<str>,
+    #[n(2)]
+    pub stream: StreamId,
+    #[n(3)]
+    pub decode: NodeId,
+    #[cbor(n(4), with = "text")]
+    pub decode_address: Arc<str>,
+    /// For the answer's usage, which a decode worker's log lacks.
+    #[n(5)]
+    pub cached_tokens: u32,
+}
+
+/// The gateway behind a lease.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Lessee {
+    /// Only a label.
+    #[cbor(n(0), with = "text")]
+    pub name: Arc<str>,
+    #[cbor(n(1), with = "text")]
+    pub address: Arc<str>,
+    /// The gateway must keep it until it exits, since the next one there ends its lease.
+    #[n(2)]
+    pub seat: Option<Seat>,
+}
+
+/// To a replica.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum Call {
+    /// A gateway's first call on a link, and its heartbeat. Answered with [`Reply::Standing`].
+    #[n(0)]
+    Hello(#[n(0)] LeaseId),
+    /// Asks for a place in that table's log. A follower passes it to its leader, and a replica of
+    /// another table drops it. The caller sends it again until it is answered, which does no harm.
+    #[n(1)]
+    Propose(#[n(0)] TableId, #[n(1)] Proposal),
+    /// Passes a cancel to the holders that this replica knows, with or without a leader.
+    #[n(2)]
+    PassOnCancel(#[n(0)] Id),
+    /// Asks which of these IDs are cancelled. Each has the caller's own number.
+    #[n(3)]
+    LookUp(#[n(0)] Vec<(u64, RequestKey)>),
+    /// Answered with [`Reply::Standing`], and then with [`Reply::Status`] if the replica has a table.
+    #[n(4)]
+    Status,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum Proposal {
+    /// Begins a lease, unless it has begun. It does not count until it is renewed.
+    #[n(0)]
+    Acquire {
+        #[n(0)]
+        lease: LeaseId,
+        #[n(1)]
+        lessee: Lessee,
+        /// How many tables the gateway has joined before. The reply repeats it.
+        #[n(2)]
+        tables_joined: u32,
+    },
+    #[n(1)]
+    Batch(#[n(0)] Batch),
+    /// An operator's, with a random number that [`Reply::Ordered`] repeats.
+    #[n(2)]
+    Order(#[n(0)] u64, #[n(1)] Order),
+}
+
+/// Some of a lease's commands. They are numbered from 0 in each table, and applied once, in order.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Batch {
+    #[n(0)]
+    pub lease: LeaseId,
+    /// The gateway has the outcomes of all commands before this one.
+    #[n(1)]
+    pub acknowledged: u64,
+    #[n(2)]
+    pub first: u64,
+    #[n(3)]
+    pub commands: Vec<Command>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum Command {
+    /// Makes the lease a holder of the ID, and reads its owner. An upload has no body yet.
+    #[n(0)]
+    Open(#[n(0)] Id, #[n(1)] Option<BodyDigest>),
+    /// Replaces the owner, if that is still the expected one.
+    #[n(1)]
+    SetOwner {
+        #[n(0)]
+        key: RequestKey,
+        #[n(1)]
+        expected: Option<Version>,
+        #[n(2)]
+        owner: Owner,
+    },
+    /// Removes the holder. If its request was admitted, the ID stays known for a minute.
+    #[n(2)]
+    Close {
+        #[n(0)]
+        key: RequestKey,
+        #[n(1)]
+        was_admitted: bool,
+    },
+    #[n(3)]
+    Cancel(#[n(0)] Id),
+    /// Tells the table of an ID that it has not seen: one that the lease made up, or one of a lost table's.
+    #[n(4)]
+    Report(#[n(0)] Box<Report>),
+    /// Says that the table has all that there is to know of the lease's made-up ID with this number.
+    #[n(5)]
+    Announce(#[n(0)] u64),
+    /// Extends the lease, and announces every made-up ID below that number.
+    #[n(6)]
+    Renew(#[n(0)] u64),
+    /// Ends that lease: the gateway's own, or a predecessor's in its seat.
+    #[n(7)]
+    Release(#[n(0)] LeaseId),
+}
+
+/// What one gateway knows of an ID.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Report {
+    #[n(0)]
+    pub id: Id,
+    #[n(1)]
+    pub body: Option<BodyDigest>,
+    #[n(2)]
+    pub owner: Option<Owner>,
+    #[n(3)]
+    pub is_cancelled: bool,
+    /// For how much longer it is to be known. None while the gateway holds it.
+    #[n(4)]
+    pub lasts: Option<Duration>,
+    /// The gateway made it up and has never announced it, so no other can have opened it.
+    #[n(5)]
+    pub is_new: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum Outcome {
+    /// For a cancel, it means that no stream of the ID is left anywhere.
+    #[n(0)]
+    Done,
+    /// The ID's owner, to an open, and to a swap that has lost.
+    #[n(1)]
+    Owner(#[n(0)] Option<Owner>),
+    /// The ID still has a holder that must close it, or a maker that must announce it. They have
+    /// been told, so the gateway should ask again soon.
+    #[n(2)]
+    Waiting,
+    #[n(3)]
+    Cancelled,
+    /// The ID is known with another body. The lease holds it all the same, as an upload would.
+    #[n(4)]
+    Conflict,
+    /// The tenant has no room for another ID, or another cancel.
+    #[n(5)]
+    Full,
+    /// The table is new. A cancel has been recorded all the same, and has no holder left here.
+    #[n(6)]
+    Restricted,
+    #[n(7)]
+    Renewed(#[n(0)] Box<Renewal>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Renewal {
+    #[n(0)]
+    pub lasts: Duration,
+    /// The other leases with the same seat.
+    #[n(1)]
+    pub predecessors: Vec<LeaseId>,
+    /// Some of the cancelled IDs that the lease still holds, in case it was not told.
+    #[n(2)]
+    pub cancelled: Vec<RequestKey>,
+    #[n(3)]
+    pub restrictions: Restrictions,
+}
+
+/// For how much longer a new table is restricted. Zero once a restriction is over.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
+pub struct Restrictions {
+    #[n(0)]
+    pub refuses_ids_for: Duration,
+    #[n(1)]
+    pub confirms_no_cancel_for: Duration,
+}
+
+/// An operator's word, which the table trusts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+pub enum Order {
+    /// Every running gateway has restored its records. With `none_lost`, none has exited in the
+    /// last minute either.
+    #[n(0)]
+    Confirm {
+        #[n(0)]
+        none_lost: bool,
+    },
+    /// Ends a lease, unless it has been renewed since a [`LeaseStatus`] had that `renewed_at`.
+    #[n(1)]
+    Retire {
+        #[n(0)]
+        lease: LeaseId,
+        #[n(1)]
+        renewed_at: Duration,
+    },
+}
+
+/// From a replica.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum Reply {
+    /// It is also sent to every gateway when it changes. None while the replica has no table.
+    #[n(0)]
+    Standing(#[n(0)] Option<Standing>),
+    #[n(1)]
+    Acquired {
+        #[n(0)]
+        table: TableId,
+        #[n(1)]
+        tables_joined: u32,
+    },
+    /// The outcomes of the lease's commands, from that number on.
+    #[n(2)]
+    Applied {
+        #[n(0)]
+        table: TableId,
+        #[n(1)]
+        first: u64,
+        #[n(2)]
+        outcomes: Vec<Outcome>,
+    },
+    /// The lease has been released or retired, or has run out.
+    #[n(3)]
+    LeaseEnded(#[n(0)] TableId),
+    /// An ID that the gateway holds, or made up, has been cancelled.
+    #[n(4)]
+    Cancelled(#[n(0)] Id),
+    /// Another gateway is waiting for this one to announce its made-up ID with that number.
+    #[n(5)]
+    Wanted(#[n(0)] u64),
+    /// For each of a lookup's numbers, whether its ID is cancelled.
+    #[n(6)]
+    LookedUp(#[n(0)] Vec<(u64, bool)>),
+    /// Whether that order was carried out. Only a retirement can fail, since the lease was renewed.
+    #[n(7)]
+    Ordered(#[n(0)] u64, #[n(1)] bool),
+    #[n(8)]
+    Status(#[n(0)] Box<Status>),
+}
+
+/// A replica's place in its table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+pub struct Standing {
+    #[n(0)]
+    pub table: TableId,
+    /// Raft's term.
+    #[n(1)]
+    pub term: u64,
+    #[n(2)]
+    pub leader: Leader,
+}
+
+/// Who leads, as far as a replica knows. A gateway prefers the replica with the greatest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+pub enum Leader {
+    #[n(0)]
+    Unknown,
+    #[n(1)]
+    Other,
+    #[n(2)]
+    Me,
+}
+
+/// One replica's copy of the table, for an operator.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Status {
+    #[n(0)]
+    pub table: TableId,
+    #[n(1)]
+    pub restrictions: Restrictions,
+    #[n(2)]
+    pub lease: Duration,
+    #[n(3)]
+    pub records: u64,
+    #[n(4)]
+    pub leases: Vec<LeaseStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct LeaseStatus {
+    #[n(0)]
+    pub lease: LeaseId,
+    #[n(1)]
+    pub lessee: Lessee,
+    /// In table time.
+    #[n(2)]
+    pub renewed_at: Duration,
+    #[n(3)]
+    pub silent_for: Duration,
+    /// It has renewed, which a gateway does only once it has restored all its records.
+    #[n(4)]
+    pub has_restored: bool,
+    /// How many IDs it holds.
+    #[n(5)]
+    pub held: u64,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_made_up_id_is_read_back_and_no_other_id_looks_made_up() {
+        for number in [0, 1, 0x12_3456_789a, (1 << 39) - 1] {
+            let made_up = MadeUp { lease: LeaseId::new(u64::MAX / 7), number };
+            assert_eq!(MadeUp::of(RequestName::of(&made_up.spell(u64::MAX))), Some(made_up));
+        }
+        assert!((0..10_000).all(|id| MadeUp::of(RequestName::of(&id.to_string())).is_none()));
+    }
+}
