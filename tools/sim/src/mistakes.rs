@@ -30,7 +30,7 @@ pub(crate) fn in_replica(mut replica: Replica, mistake: Option<Mistake>) -> Repl
 
 pub(crate) fn in_gateway(gateway: Gateway, mistake: Option<Mistake>) -> Gateway {
     match mistake {
-        Some(Mistake::NoSwap) => gateway.with_sabotage("no-swap".parse().unwrap()),
+        Some(Mistake::NoSwap) => gateway.with_no_swap(),
         _ => gateway,
     }
 }

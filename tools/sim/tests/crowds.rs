@@ -2,22 +2,22 @@
 
 use std::time::Duration;
 
-use baton_gateway::{Action, Chat, ClientId, Code, Gateway, LinkId, Update};
+use baton_gateway::{Action, Chat, ClientId, Code, LinkId, Update};
 use baton_protocol::{
     AttemptId, Call, Capabilities, Failure, Finish, ParkedLog, Priority, Refusal, Reply, Reserve,
     Role, Run, Step, Tenant, TokenId, WorkerInfo,
 };
-use baton_sim::rig::{chat, destination, gateway_node, member};
+use baton_sim::rig::{Lone, chat, destination, id_of, member};
 
 /// A gateway whose links to these nodes are all up.
-fn gateway_among(nodes: &[(&str, Role)]) -> Gateway {
-    let mut gateway = gateway_node(member("me", Role::Gateway));
+fn gateway_among(nodes: &[(&str, Role)]) -> Lone {
+    let mut gateway = Lone::default();
     list(&mut gateway, nodes, Capabilities::default());
     gateway
 }
 
 /// Links the gateway to those of `nodes` that are new to it.
-fn list(gateway: &mut Gateway, nodes: &[(&str, Role)], capabilities: Capabilities) {
+fn list(gateway: &mut Lone, nodes: &[(&str, Role)], capabilities: Capabilities) {
     let members = nodes.iter().map(|&(name, role)| member(name, role));
     gateway.handle_members(Duration::ZERO, &Vec::from_iter(members));
     for action in Vec::from_iter(gateway.poll_actions()) {
@@ -29,23 +29,20 @@ fn list(gateway: &mut Gateway, nodes: &[(&str, Role)], capabilities: Capabilitie
                 pool_tokens: 4_000_000,
                 itl_objective: Default::default(),
                 capabilities,
-                life: None,
-                seat: None,
             };
             gateway.handle_reply(Duration::ZERO, link, Reply::Welcome(info));
-            gateway.handle_reply(Duration::ZERO, link, Reply::Gateways(Vec::new()));
         }
     }
 }
 
 /// Opens a request, and says whether it was turned away at once.
-fn is_refused(gateway: &mut Gateway, now: Duration, number: u64) -> bool {
+fn is_refused(gateway: &mut Lone, now: Duration, number: u64) -> bool {
     gateway.handle_request(now, ClientId(number), chat(&number.to_string(), 1), Duration::ZERO);
     gateway.poll_updates().any(|(client, _)| client == ClientId(number))
 }
 
 /// A gateway before two workers, which have answered none of its requests.
-fn gateway_asked(requests: u64, pages: usize) -> Gateway {
+fn gateway_asked(requests: u64, pages: usize) -> Lone {
     let mut gateway = gateway_among(&[("prefill", Role::Prefill), ("decode", Role::Decode)]);
     for number in 0..requests {
         let chat = chat(&number.to_string(), pages);
@@ -55,7 +52,7 @@ fn gateway_asked(requests: u64, pages: usize) -> Gateway {
 }
 
 /// One tick, with all the turns that it takes.
-fn tick(gateway: &mut Gateway, now: Duration) {
+fn tick(gateway: &mut Lone, now: Duration) {
     while gateway.wake_at() <= now {
         gateway.tick(now);
     }
@@ -63,21 +60,22 @@ fn tick(gateway: &mut Gateway, now: Duration) {
 
 #[test]
 fn a_cancel_that_goes_unheard_is_answered_with_time_to_spare() {
-    let mut gateway = gateway_among(&[("silent", Role::Gateway), ("prefill", Role::Prefill)]);
+    let mut gateway = gateway_among(&[("prefill", Role::Prefill)]);
+    gateway.is_cut_off = true;
     let (chat, mut now) = (chat("cancelled", 1), Duration::ZERO);
-    gateway.handle_cancel(now, ClientId(0), chat.tenant, chat.key, None);
+    gateway.handle_cancel(now, ClientId(0), id_of(&chat));
     while !gateway.poll_actions().any(|action| matches!(action, Action::CancelDone(..))) {
         now = gateway.wake_at();
         gateway.tick(now);
     }
-    assert!(now <= Duration::from_millis(110), "it took {now:?}");
+    assert!(now <= Duration::from_millis(150), "it took {now:?}");
 }
 
 #[test]
 fn requests_that_lose_their_worker_together_move_a_few_at_a_time() {
     let nodes = [("prefill", Role::Prefill), ("one", Role::Decode), ("other", Role::Decode)];
     let mut gateway = gateway_among(&nodes);
-    let reservations = |gateway: &mut Gateway| {
+    let reservations = |gateway: &mut Lone| {
         Vec::from_iter(gateway.poll_actions().filter_map(|action| match action {
             Action::Call(link, Call::Reserve(_)) => Some(link),
             _ => None,
@@ -169,7 +167,7 @@ fn a_tenants_longest_prompts_go_to_the_workers_a_few_at_a_time() {
     assert_eq!(gateway.poll_actions().filter(is_reservation).count(), 1);
 }
 
-fn reservation(gateway: &mut Gateway) -> Option<(LinkId, Reserve)> {
+fn reservation(gateway: &mut Lone) -> Option<(LinkId, Reserve)> {
     gateway.poll_actions().find_map(|action| match action {
         Action::Call(link, Call::Reserve(reserve)) => Some((link, reserve)),
         _ => None,
@@ -177,7 +175,7 @@ fn reservation(gateway: &mut Gateway) -> Option<(LinkId, Reserve)> {
 }
 
 /// Answers a reservation as its two workers would, up to the first token.
-fn begin_stream(gateway: &mut Gateway, decode: LinkId, Reserve { attempt, tokens, .. }: Reserve) {
+fn begin_stream(gateway: &mut Lone, decode: LinkId, Reserve { attempt, tokens, .. }: Reserve) {
     let (now, destination) = (Duration::ZERO, destination(tokens as usize));
     gateway.handle_reply(now, decode, Reply::Granted { attempt, destination });
     let Some(Action::Call(source, _)) = gateway.poll_actions().next() else { panic!("no order") };
@@ -190,7 +188,7 @@ fn begin_stream(gateway: &mut Gateway, decode: LinkId, Reserve { attempt, tokens
 #[test]
 fn a_worker_that_ran_one_attempts_passes_may_run_the_next_ones_steps() {
     let nodes = [("one", Role::Decode), ("other", Role::Decode), ("prefill", Role::Prefill)];
-    let mut gateway = gateway_node(member("me", Role::Gateway));
+    let mut gateway = Lone::default();
     list(&mut gateway, &nodes[..2], Capabilities { is_elastic: true, ..Capabilities::default() });
     assert!(!is_refused(&mut gateway, Duration::ZERO, 0));
     let (decode, first) = reservation(&mut gateway).unwrap();
@@ -206,7 +204,7 @@ fn a_stream_that_another_gateway_adopts_keeps_nobody_out_and_asks_again_as_new()
     let mut gateway = gateway_among(&[("prefill", Role::Prefill), ("decode", Role::Decode)]);
     assert!(!is_refused(&mut gateway, Duration::ZERO, 0));
     let (decode, first) = reservation(&mut gateway).unwrap();
-    let adopted = Reply::Failed { attempt: first.attempt, failure: Failure::Adopted };
+    let adopted = Reply::Failed { attempt: first.attempt, failure: Failure::Detached };
     gateway.handle_reply(Duration::ZERO, decode, adopted);
     assert_eq!(reservation(&mut gateway).unwrap().1.priority, Priority::New);
     assert!(!is_refused(&mut gateway, Duration::ZERO, 1));
@@ -218,7 +216,7 @@ fn if_it_finds_no_room_it_asks_again_with_a_new_deadline() {
     let mut gateway = gateway_among(&[("prefill", Role::Prefill), ("decode", Role::Decode)]);
     assert!(!is_refused(&mut gateway, Duration::ZERO, 0));
     let (decode, first) = reservation(&mut gateway).unwrap();
-    let adopted = Reply::Failed { attempt: first.attempt, failure: Failure::Adopted };
+    let adopted = Reply::Failed { attempt: first.attempt, failure: Failure::Detached };
     begin_stream(&mut gateway, decode, first);
     gateway.handle_reply(Duration::ZERO, decode, adopted);
     for now in (0..11_000).step_by(20).map(Duration::from_millis) {
@@ -237,7 +235,7 @@ fn if_it_finds_no_room_it_asks_again_with_a_new_deadline() {
                     assert_eq!(order.priority, Priority::New);
                     return assert!(order.due_in > Duration::from_millis(200), "{order:?}");
                 }
-                _ => Reply::Gateways(Vec::new()),
+                _ => Reply::Load(Default::default()),
             };
             gateway.handle_reply(now, link, reply);
         }
@@ -246,7 +244,7 @@ fn if_it_finds_no_room_it_asks_again_with_a_new_deadline() {
 }
 
 /// A gateway with one request open, which has just been sent 100 steps of 256 tokens.
-fn gateway_with_a_backlog() -> Gateway {
+fn gateway_with_a_backlog() -> Lone {
     let mut gateway = gateway_among(&[("prefill", Role::Prefill), ("decode", Role::Decode)]);
     gateway.handle_request(Duration::ZERO, ClientId(0), chat("first", 1), Duration::ZERO);
     let Some(Action::Call(decode, _)) = gateway.poll_actions().next() else {
@@ -260,14 +258,14 @@ fn gateway_with_a_backlog() -> Gateway {
     gateway
 }
 
-fn turns_to_catch_up(gateway: &mut Gateway, now: Duration) -> usize {
+fn turns_to_catch_up(gateway: &mut Lone, now: Duration) -> usize {
     std::iter::from_fn(|| (gateway.wake_at() <= now).then(|| gateway.tick(now))).count()
 }
 
 #[test]
 fn a_cancel_does_not_wait_behind_a_backlog_of_tokens() {
     let (mut gateway, chat) = (gateway_with_a_backlog(), chat("first", 1));
-    gateway.handle_cancel(Duration::ZERO, ClientId(1), chat.tenant, chat.key, None);
+    gateway.handle_cancel(Duration::ZERO, ClientId(1), id_of(&chat));
     assert!(gateway.poll_actions().any(|action| matches!(action, Action::CancelDone(_, Ok(())))));
     assert_eq!(turns_to_catch_up(&mut gateway, Duration::ZERO), 49);
 }
@@ -280,15 +278,15 @@ fn a_gateway_that_is_far_behind_refuses_new_requests_and_still_takes_turns() {
     assert!(!is_refused(&mut gateway, now, 2));
 }
 
-fn gateway_with_two_workers() -> Gateway {
-    let mut gateway = gateway_node(member("me", Role::Gateway));
+fn gateway_with_two_workers() -> Lone {
+    let mut gateway = Lone::default();
     let nodes = [("prefill", Role::Prefill), ("decode", Role::Decode)];
     list(&mut gateway, &nodes, Capabilities { parks: true, ..Capabilities::default() });
     gateway
 }
 
 /// The clients that have just been told `code`.
-fn told(gateway: &mut Gateway, code: Code) -> Vec<u64> {
+fn told(gateway: &mut Lone, code: Code) -> Vec<u64> {
     let is_told = |update: &Update| matches!(update, Update::Failed(error) if error.code == code);
     gateway.poll_updates().filter(|(_, update)| is_told(update)).map(|(it, _)| it.0).collect()
 }
@@ -313,7 +311,7 @@ const LONG_ANSWER_TOKENS: u32 = 250_000;
 
 /// Resumes so many long answers at once, which another gateway began and their worker has finished.
 /// Returns the resumes, each as it was sent.
-fn resume_long_answers(gateway: &mut Gateway, answers: u64) -> Vec<Chat> {
+fn resume_long_answers(gateway: &mut Lone, answers: u64) -> Vec<Chat> {
     let resume = |number: u64| {
         let chat = Chat { max_tokens: LONG_ANSWER_TOKENS, ..chat(&number.to_string(), 1) };
         let mut other = gateway_with_two_workers();

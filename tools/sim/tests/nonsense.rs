@@ -46,19 +46,15 @@ fn a_recalled_log_that_leaves_no_room_to_go_on_is_ignored() {
     let resume_after = elsewhere.answers[&original].cursor.map(|cursor| cursor.id());
 
     for length in [only.max_tokens, only.max_tokens + 1] {
-        let mut rig = Rig::new(FenceKind::Revoke, 4).with_peer();
+        let mut rig = Rig::new(FenceKind::Revoke, 4);
+        rig.give_to_peer(&only);
         let client = rig.open(Chat { resume_after, ..only.clone() });
-        let is_recall =
-            |it: &Message| matches!(it, Message::Call(_, _, Call::Peer(peer::Call::Recall { .. })));
-        assert!(rig.history.iter().any(is_recall));
+        rig.run_until(|rig| !rig.peer_calls.is_empty());
+        let (link, peer::Call::Detach { id, .. }) = rig.peer_calls[0] else { panic!("no detach") };
         let tokens =
             Reference::new(only.prompt.tokens(), length, true).map(|(word, _)| word.id()).collect();
-        let (key, log) = (only.key, Log { tokens, ..Log::default() });
-        say(
-            &mut rig,
-            Role::Gateway,
-            Reply::Peer(peer::Reply::Recalled { key, body: only.body, log }),
-        );
+        let log = Some(Log { tokens, ..Log::default() });
+        rig.gateway.handle_peer_reply(rig.now, link, peer::Reply::Detached { id, log });
         rig.finish(&[client]);
     }
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use baton_model::pages_for;
 use baton_pool::{Generation, Incarnation, Key, Page, PageId, Ticket};
+use baton_protocol::table::StreamId;
 use baton_protocol::{
     AttemptId, BlockHash, BodyDigest, Destination, NodeId, Prefill, Priority, RequestKey, Reserve,
     Sampling, SealedLog, Tenant, TokenId,
@@ -23,6 +24,7 @@ pub fn reservation(
         tenant: Tenant([0; 16]),
         key: RequestKey(u128::from(attempt).to_le_bytes()),
         body: BodyDigest([0; 16]),
+        stream: StreamId(attempt),
         earlier: SealedLog::default(),
         source: NodeId(1),
         tokens: tokens as u32,

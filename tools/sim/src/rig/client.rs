@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use baton_gateway::{Chat, Code, Cursor, Prompt, Update};
 use baton_model::{Finish, PAGE_TOKENS, Reference, TokenId};
+use baton_protocol::table::Id;
 use baton_protocol::{BodyDigest, RequestKey, Sampling, Tenant};
 
 /// A request for eight tokens, whose ID is `name` and whose prompt of `pages` pages is made from it.
@@ -22,11 +23,15 @@ pub fn chat(name: &str, pages: usize) -> Chat {
         stop: None,
         wants_transcript: false,
         has_new_id: false,
-        maker: None,
+        made_up: None,
         waited: Duration::ZERO,
         resume_after: None,
         timeout: None,
     }
+}
+
+pub fn id_of(&Chat { tenant, key, made_up, .. }: &Chat) -> Id {
+    Id { tenant, key, made_up }
 }
 
 /// What one client has been told so far.
@@ -50,7 +55,6 @@ impl Answer {
         assert!(self.ending.is_none() || cuts_short, "{update:?} came after the end");
         match update {
             Update::Start(cursor) => assert!(self.cursor.replace(cursor).is_none()),
-            Update::Moved(worker) => self.cursor.as_mut().expect("it has started").move_to(worker),
             Update::Tokens(words) => {
                 self.cursor.as_mut().expect("words come after the start").advance(&words);
                 self.words.extend(words);

@@ -6,27 +6,25 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use baton_gateway::{self as gateway, Chat, ClientId, Gateway, LinkId};
+use baton_gateway::{self as gateway, Chat, ClientId, LinkId, PeerLink};
 use baton_model::Profile;
 use baton_pool::{Counts, Ticket};
-use baton_protocol::directory::{self, ClaimVerdict, Delegation, Shards};
-use baton_protocol::{Call, CallerId, Reply, Role, peer};
+use baton_protocol::table::StreamId;
+use baton_protocol::{CallerId, NodeId, Role, peer};
 use baton_transport::send;
 use baton_transport::verbs::Command;
 use baton_transport::{Fault, FaultKind, FaultyNic, FenceKind, Memory, wire::Packet};
 use baton_worker::{Action, Sabotage};
 
-use super::{Answer, Lane, Message, Outlet};
+use super::{Answer, Lane, Lone, Message, Outlet, id_of};
 use crate::memory::CheckedMemory;
-use crate::nodes::{Machine, gateway_node, member};
+use crate::nodes::{Machine, member};
 
-/// Whom the gateway can call, by name. The peer is listed only on request.
-const MEMBERS: [(&str, Role); 3] =
-    [("peer", Role::Gateway), ("prefill", Role::Prefill), ("decode", Role::Decode)];
+const MEMBERS: [(&str, Role); 2] = [("prefill", Role::Prefill), ("decode", Role::Decode)];
 
 pub struct Rig {
     pub now: Duration,
-    pub gateway: Gateway,
+    pub gateway: Lone,
     pub prefill: Machine,
     pub decode: Machine,
     in_flight: VecDeque<Message>,
@@ -40,6 +38,8 @@ pub struct Rig {
     held: Vec<Lane>,
     /// The gateway's links, by the names that their far ends have for them.
     links: BTreeMap<CallerId, (Role, LinkId)>,
+    /// What it has asked of the other gateway, which says only what the test says for it.
+    pub peer_calls: Vec<(PeerLink, peer::Call)>,
     /// By the numbers that the NIC knows them by.
     outlets: Vec<Outlet>,
     broken_outlets: Vec<Outlet>,
@@ -57,7 +57,7 @@ impl Rig {
         let decode = machine(Role::Decode);
         let mut rig = Self {
             now: Duration::ZERO,
-            gateway: gateway_node(member("gateway", Role::Gateway)),
+            gateway: Lone::default(),
             prefill: machine(Role::Prefill),
             nic: FaultyNic::new(decode.nic(fence), 0),
             decode,
@@ -68,29 +68,32 @@ impl Rig {
             fence,
             held: Vec::new(),
             links: BTreeMap::new(),
+            peer_calls: Vec::new(),
             outlets: Vec::new(),
             broken_outlets: Vec::new(),
             serial: 0,
         };
-        rig.list(&MEMBERS[1..]);
+        let members = MEMBERS.map(|(name, role)| member(name, role));
+        rig.gateway.handle_members(rig.now, &members);
+        rig.settle();
         rig
     }
 
-    /// Adds a second gateway. It grants every claim, as if it had served the request before, and
-    /// otherwise says only what the test says for it.
-    pub fn with_peer(mut self) -> Self {
-        self.list(&MEMBERS);
-        // It is a home only once it has said that it knows the same gateways.
-        let peer = member("peer", Role::Gateway);
-        let mut gateways = vec![self.gateway.id(), peer.id()];
-        gateways.sort();
-        let delegation = Delegation { shards: Shards::ALL, gateways, unseated: Vec::new() };
-        let delegate = Call::Peer(peer::Call::Directory(directory::Call::Delegate(delegation)));
-        for call in [Call::Hello(peer), delegate] {
-            self.gateway.handle_call(self.now, CallerId(0), call);
-        }
+    /// Makes another gateway the owner of that answer, on a decode node that cannot be reached.
+    pub fn give_to_peer(&mut self, chat: &Chat) {
+        let (id, decode_address) = (StreamId(0), "elsewhere".into());
+        let stream = baton_ids::Stream { id, decode: NodeId(0), decode_address, cached_tokens: 0 };
+        self.open_at_peer(chat);
+        self.gateway.other.swap(self.now, chat.key, None, stream).expect("it is open");
         self.settle();
-        self
+        self.gateway.other.close(self.now, chat.key);
+        self.settle();
+    }
+
+    /// Another gateway holds that ID, with that body if the table lets it.
+    pub fn open_at_peer(&mut self, chat: &Chat) {
+        self.gateway.other.open(self.now, id_of(chat), Some(chat.body), false).expect("it has a lease");
+        self.settle();
     }
 
     pub fn open(&mut self, chat: Chat) -> ClientId {
@@ -108,7 +111,7 @@ impl Rig {
 
     pub fn cancel(&mut self, chat: &Chat) {
         let client = ClientId(self.next_serial());
-        self.gateway.handle_cancel(self.now, client, chat.tenant, chat.key, None);
+        self.gateway.handle_cancel(self.now, client, id_of(chat));
         self.settle();
     }
 
@@ -236,12 +239,6 @@ impl Rig {
         self.links.iter().find_map(|(&caller, &(to, _))| (to == role).then_some(caller))
     }
 
-    fn list(&mut self, members: &[(&str, Role)]) {
-        let members = members.iter().map(|&(name, role)| member(name, role));
-        self.gateway.handle_members(self.now, &Vec::from_iter(members));
-        self.settle();
-    }
-
     /// Delivers messages, oldest first, until all that are left are held.
     fn settle(&mut self) {
         loop {
@@ -257,12 +254,6 @@ impl Rig {
     fn deliver(&mut self, message: Message) {
         let (now, page_bytes) = (self.now, self.decode.memory.page_bytes());
         match message {
-            Message::Call(Role::Gateway, caller, call) => {
-                if let Some(reply) = reply_of_peer(call) {
-                    self.post(Message::Reply(Role::Gateway, caller, Reply::Peer(reply)));
-                }
-            }
-            Message::HangUp(Role::Gateway, _) => {}
             Message::Call(role, caller, call) => self.machine(role).worker.call(now, caller, call),
             Message::HangUp(role, caller) => self.machine(role).worker.hang_up(now, caller),
             Message::Reply(_, caller, reply) => {
@@ -373,7 +364,10 @@ impl Rig {
         };
         match action {
             gateway::Action::Dial(link, address) => {
-                let &(_, role) = MEMBERS.iter().find(|(name, _)| **name == *address)?;
+                let Some(&(_, role)) = MEMBERS.iter().find(|(name, _)| **name == *address) else {
+                    self.gateway.handle_link_down(self.now, link, true);
+                    return None;
+                };
                 let caller = CallerId(self.next_serial());
                 self.links.insert(caller, (role, link));
                 self.gateway.handle_link_up(self.now, link);
@@ -387,8 +381,16 @@ impl Rig {
             gateway::Action::Call(link, call) => {
                 ends_of(link).map(|(role, caller)| Message::Call(role, caller, call))
             }
-            gateway::Action::Reply(..)
-            | gateway::Action::HangUpOnCaller(_)
+            gateway::Action::DialPeer(link, _) => {
+                self.gateway.handle_peer_up(self.now, link);
+                None
+            }
+            gateway::Action::CallPeer(link, call) => {
+                self.peer_calls.push((link, call));
+                None
+            }
+            gateway::Action::HangUpOnPeer(_)
+            | gateway::Action::Table(_)
             | gateway::Action::CancelDone(..)
             | gateway::Action::LookupDone(..) => None,
         }
@@ -409,19 +411,3 @@ impl Rig {
     }
 }
 
-fn reply_of_peer(call: Call) -> Option<peer::Reply> {
-    let reply = match call {
-        Call::Hello(_) | Call::Ping => return Some(peer::Reply::Pong),
-        Call::Peer(peer::Call::Directory(directory::Call::Delegate { .. })) => {
-            directory::Reply::Delegated
-        }
-        Call::Peer(peer::Call::Directory(directory::Call::Open(claims))) => {
-            let verdict = ClaimVerdict::Granted(vec![member("peer", Role::Gateway).id()]);
-            directory::Reply::Claimed(
-                claims.iter().map(|it| (it.serial, it.key, verdict.clone())).collect(),
-            )
-        }
-        _ => return None,
-    };
-    Some(peer::Reply::Directory(reply))
-}

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use baton_gateway::EventId;
 use baton_model::{CONTEXT_TOKENS_MAX, FakeTokenizer};
 use baton_openai::{ApiKeys, DIALECTS, Model};
-use baton_protocol::{Call, CallerId, Reply, Role, directory, peer};
+use baton_protocol::{Call, Reply, Role, peer, table};
 use baton_runtime::{Frame, decode_frames, encode_frame};
 use baton_transport::verbs::{Command, Event};
 use baton_transport::{FaultKind, FenceKind, wire::Packet};
@@ -43,6 +43,10 @@ pub fn text(bytes: &[u8]) {
 pub fn frames(bytes: &[u8]) {
     round_trip::<Call>(bytes);
     round_trip::<Reply>(bytes);
+    round_trip::<peer::Call>(bytes);
+    round_trip::<peer::Reply>(bytes);
+    round_trip::<table::Call>(bytes);
+    round_trip::<table::Reply>(bytes);
     round_trip::<Command>(bytes);
     round_trip::<Event>(bytes);
 }
@@ -112,6 +116,14 @@ enum Step {
 enum Lie {
     Call(Role, Call),
     Reply(Role, Reply),
+    /// Another gateway asks for the log of a version that this one may have.
+    Detach {
+ name: u8,
+ count: u8,
+ serial: u8,
+ },
+    /// Another gateway answers the last call with this log.
+    Detached(Option<peer::Log>),
     /// An earlier call, reply or packet, once more. A packet gets one byte changed.
     Again {
         back: u8,
@@ -141,7 +153,8 @@ const STEPS_MAX: usize = 64;
 pub fn nodes(bytes: &[u8]) {
     let Some((first, mut script)) = bytes.split_first() else { return };
     let fence = if first & 1 == 0 { FenceKind::Revoke } else { FenceKind::Drain };
-    let mut rig = Rig::new(fence, 4).with_peer();
+    let mut rig = Rig::new(fence, 4);
+    rig.give_to_peer(&chat("0", 1));
     let (mut steps, mut is_honest) = (0, true);
     while steps < STEPS_MAX && !script.is_empty() {
         let Ok((step, rest)) = postcard::take_from_bytes::<Step>(script) else {
@@ -194,23 +207,19 @@ fn play(rig: &mut Rig, step: Step) {
 /// None if there is nobody to tell it to, or nothing to say again.
 fn tell(rig: &mut Rig, lie: Lie) -> Option<()> {
     let message = match lie {
-        Lie::Call(Role::Gateway, call) => {
-            rig.gateway.handle_call(rig.now, CallerId(0), call);
+        Lie::Call(role, call) => Message::Call(role, rig.caller(role)?, call),
+        Lie::Reply(role, reply) => Message::Reply(role, rig.caller(role)?, reply),
+        // No fuzzer would guess the keys and the numbers of these.
+        Lie::Detach { name, count, serial } => {
+            let (key, lease) = (chat(&(name % 4).to_string(), 1).key, table::LeaseId::new(1));
+            let version = table::Version { count: count.into(), lease, serial: serial.into() };
+            rig.gateway.handle_peer_call(rig.now, peer::Call::Detach { id: 0, key, version });
             return Some(());
         }
-        Lie::Call(role, call) => Message::Call(role, rig.caller(role)?, call),
-        Lie::Reply(role, mut reply) => {
-            // No fuzzer would guess these hashes.
-            match &mut reply {
-                Reply::Peer(peer::Reply::Recalled { key, body, .. }) => {
-                    (*key, *body) = (chat("0", 1).key, chat("0", 1).body);
-                }
-                Reply::Peer(peer::Reply::Directory(directory::Reply::Claimed(verdicts))) => {
-                    verdicts.iter_mut().for_each(|(_, key, _)| *key = chat("0", 1).key);
-                }
-                _ => {}
-            }
-            Message::Reply(role, rig.caller(role)?, reply)
+        Lie::Detached(log) => {
+            let &(link, peer::Call::Detach { id, .. }) = rig.peer_calls.last()? else { return None };
+            rig.gateway.handle_peer_reply(rig.now, link, peer::Reply::Detached { id, log });
+            return Some(());
         }
         Lie::Again { back, offset, change } => {
             match rig.history.iter().nth_back(back.into())?.clone() {

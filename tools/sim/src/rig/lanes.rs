@@ -25,7 +25,7 @@ pub enum Lane {
     NicExit,
 }
 
-/// A role is that of the node at the far end of the gateway's link.
+/// A role is that of the worker at the far end of the gateway's link.
 #[derive(Clone, Debug)]
 pub enum Message {
     Call(Role, CallerId, Call),

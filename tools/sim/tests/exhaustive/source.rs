@@ -11,7 +11,7 @@ use std::time::Duration;
 use baton_model::{INITIAL_STATE, PAGE_TOKENS, PageLayout, Profile, Reference, next_state};
 use baton_pool::Page;
 use baton_protocol::{
-    Adopt, AttemptId, Call, CallerId, Migrate, Priority, Reserve, Role, Sampling, TokenId, Urgency,
+    AttemptId, Call, CallerId, Detach, Migrate, Priority, Reserve, Role, Sampling, TokenId, Urgency,
 };
 use baton_sim::rig::{Machine, Solo, blocks_of, destination, order, reservation, sealed_pages};
 use baton_transport::send::{Command, Event, Outcome, TransferId};
@@ -237,7 +237,7 @@ impl<'a> World<'a> {
                 let (Reserve { attempt, key, body, .. }, progress) =
                     (source.reserve(request), &mut seen.requests[request]);
                 (progress.was_adopted, progress.is_wanted) = (true, true);
-                solo.call(GATEWAY, Call::Adopt(Adopt { attempt, key, body }));
+                solo.call(GATEWAY, Call::Detach(Detach { attempt, stream, key, priority: Priority::New }));
             }
             Move::Cache(request) => {
                 seen.requests[request].was_cached = true;

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use baton_gateway::Code;
-use baton_protocol::directory::{Bequest, Tombstone};
 use baton_protocol::{AttemptId, Call, CallerId, Reply, Reserve, Role};
 use baton_sim::rig::{Lane, Message, Rig, chat};
 use baton_transport::{FaultKind, FenceKind};
@@ -44,29 +43,6 @@ fn a_cancel_that_races_completion_gives_one_ending_and_one_free() {
             });
         }
     }
-}
-
-#[test]
-fn a_draining_worker_stays_until_its_gateway_has_acknowledged_the_cancels() {
-    with_each_fence(2, |mut rig| {
-        let (chat, leaver) = (chat("only", 2), CallerId(1000));
-        let cancel =
-            Tombstone { tenant: chat.tenant, key: chat.key, lasts: Duration::from_secs(60) };
-        let leave = Call::Bequest(Bequest::Cancels(vec![cancel]));
-        rig.send([
-            Message::Call(Role::Decode, leaver, leave),
-            Message::HangUp(Role::Decode, leaver),
-        ]);
-        rig.hold(Lane::From(Role::Decode));
-        rig.break_link(Role::Decode);
-        rig.run_ms(100);
-        rig.decode.worker.drain();
-        rig.run_ms(100);
-        assert!(!rig.decode.worker.is_drained(), "it would exit with the cancels on their way");
-        rig.release(Lane::From(Role::Decode));
-        rig.run_ms(100);
-        assert!(rig.decode.worker.is_drained());
-    });
 }
 
 #[test]

@@ -1,30 +1,34 @@
-//! Real gateways and workers on a simulated clock, with a stand-in for each vLLM.
+//! Real gateways and workers on a simulated clock, with a stand-in for each vLLM and one for the ID table.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use baton_gateway::{
-    self as gateway, Chat, ClientId, Cursor, Early, Error, Gateway, LinkId, Update,
+    self as gateway, Chat, ClientId, Cursor, Early, Error, Gateway, LinkId, PeerLink, Update,
 };
-use baton_protocol::{
-    Call, CallerId, LOG_LIFETIME, Life, Member, Reply, Role, Seat, TokenId, TtftObjective, mix,
-    peer,
-};
+use baton_ids::Maker;
+use baton_ids::testing::Group;
+use baton_protocol::table::{self, Command, LeaseId, Lessee, Order, Proposal};
+use baton_protocol::{Call, CallerId, LOG_LIFETIME, Member, Reply, Role, Seat, TokenId, TtftObjective, mix, peer};
 use baton_runtime::Secret;
+use baton_sim::rig::id_of;
+use baton_sim::vllm::{STEP, Vllm};
 use baton_vllm::worker::{Action, Worker};
-
-use crate::vllm::{self, Vllm};
-
-pub const STEP: Duration = Duration::from_millis(10);
 
 /// A node's name, whose first letter is that of its role.
 pub type Name = &'static str;
+
+/// The ID table's name, by which its links can be severed or stalled too.
+pub const TABLE: Name = "table";
 
 pub struct Fleet {
     pub now: Duration,
     /// Of the gateways that start from now on.
     pub objective: TtftObjective,
     members: Vec<Member>,
+    table: Group,
+    /// Of the latest gateway to start under each name.
+    pub makers: BTreeMap<Name, Maker>,
     pub gateways: BTreeMap<Name, Gateway>,
     pub workers: BTreeMap<Name, (Worker, Vllm)>,
     /// Where each starts from now on. With none, it has a machine to itself, and keeps it.
@@ -42,7 +46,7 @@ pub struct Fleet {
     pub unplugged: Option<Name>,
     /// What the first of a pair sends to the second waits.
     pub stalled: BTreeSet<(Name, Name)>,
-    /// A gateway that answers all but inquiries.
+    /// A gateway that answers no other.
     pub slow: Option<Name>,
     /// Each link stands still for half of the steps.
     pub lag_seed: Option<u64>,
@@ -50,8 +54,8 @@ pub struct Fleet {
     pub slow_reader: Option<ClientId>,
     /// A dial to a process that has ended is refused, and does not merely fail.
     pub is_refusing: bool,
-    /// How many one node has asked of another.
-    pub votes: usize,
+    /// How many changes of owner the table has been asked for.
+    pub swaps: usize,
     pub clients: BTreeMap<ClientId, Client>,
     serial: u64,
 }
@@ -64,14 +68,26 @@ struct Process {
 
 #[derive(Clone, Copy)]
 struct Link {
-    id: LinkId,
+    id: Line,
     from: Name,
     to: Name,
+}
+
+/// What its gateway calls a link.
+#[derive(Clone, Copy, PartialEq)]
+enum Line {
+    Worker(LinkId),
+    Peer(PeerLink),
+    Table,
 }
 
 enum Message {
     Call(Box<Call>),
     Reply(Reply),
+    ToPeer(peer::Call),
+    FromPeer(peer::Reply),
+    ToTable(table::Call),
+    FromTable(table::Reply),
 }
 
 #[derive(Clone, Debug)]
@@ -91,6 +107,8 @@ impl Fleet {
             now: Duration::ZERO,
             objective: TtftObjective::default(),
             members: names.iter().map(|name| member(name)).collect(),
+            table: Group::confirmed(Duration::ZERO),
+            makers: BTreeMap::new(),
             gateways: BTreeMap::new(),
             workers: BTreeMap::new(),
             machines: BTreeMap::new(),
@@ -106,7 +124,7 @@ impl Fleet {
             lag_seed: None,
             slow_reader: None,
             is_refusing: false,
-            votes: 0,
+            swaps: 0,
             clients: BTreeMap::new(),
             serial: 0,
         };
@@ -126,20 +144,18 @@ impl Fleet {
 
     pub fn start_gateway(&mut self, name: Name, memory_bytes: usize) {
         self.kill(name);
-        let me = Member { life: Life(self.next_serial()), ..member(name) };
-        let count =
-            self.members.iter().filter(|it| it.role == Role::Gateway && !it.is_retired()).count();
-        let gateway = Gateway::new(me, vllm::MODEL, self.objective, &Secret::new(""))
-            .with_seat(self.seat(name));
-        let mut gateway = gateway.with_memory(memory_bytes).with_roster(count, false);
+        let lessee = Lessee { name: name.into(), address: name.into(), seat: self.seat(name) };
+        let ids = baton_ids::Client::new(LeaseId::new(mix(self.next_serial())), lessee, 1);
+        self.makers.insert(name, ids.maker());
+        let gateway = Gateway::new(member(name), ids, baton_model::NAME, self.objective, &Secret::new(""));
+        let mut gateway = gateway.with_memory(memory_bytes);
         gateway.handle_members(self.now, &self.members);
         self.gateways.insert(name, gateway);
     }
 
     pub fn start_worker(&mut self, name: Name, vllm: Vllm) {
         self.kill(name);
-        let mut worker =
-            Worker::new(member(name).role, Life(self.next_serial()), self.seat(name), None);
+        let mut worker = Worker::new(member(name).role, None);
         worker.tick(self.now);
         worker.engine_found(vllm.engine());
         self.workers.insert(name, (worker, vllm));
@@ -180,13 +196,13 @@ impl Fleet {
         self.publish_members();
     }
 
-    /// A worker leaves the list, and a gateway is retired.
+    /// It leaves the list, and a gateway is retired too.
     pub fn remove(&mut self, name: Name) {
         self.kill(name);
         self.members.retain(|it| &*it.name != name);
-        let (life, address) = (Life(self.next_serial()), Member::RETIRED.into());
-        let retired = Member { life, address, ..member(name) };
-        self.members.extend((retired.role == Role::Gateway).then_some(retired));
+        for it in self.table.table().status().leases.iter().filter(|it| &*it.lessee.name == name) {
+            self.table.order(self.now, Order::Retire { lease: it.lease, renewed_at: it.renewed_at });
+        }
         self.publish_members();
     }
 
@@ -245,9 +261,8 @@ impl Fleet {
 
     /// Its body waits to be parsed.
     pub fn ask_early(&mut self, gateway: Name, chat: &Chat) -> ClientId {
-        let (id, &Chat { tenant, key, has_new_id, maker, .. }) =
-            (ClientId(self.next_serial()), chat);
-        let early = Early { tenant, key, has_new_id, maker };
+        let id = ClientId(self.next_serial());
+        let early = Early { id: id_of(chat), has_new_id: chat.has_new_id };
         self.gateways.entry(gateway).and_modify(|it| it.handle_early(self.now, id, early));
         self.clients.insert(id, Client::new(gateway, chat));
         id
@@ -265,10 +280,10 @@ impl Fleet {
 
     /// The client that it returns ends with the cancel's answer.
     pub fn cancel(&mut self, gateway: Name, chat: &Chat) -> ClientId {
-        let (id, &Chat { tenant, key, maker, .. }) = (ClientId(self.next_serial()), chat);
+        let id = ClientId(self.next_serial());
         self.gateways
             .entry(gateway)
-            .and_modify(|it| it.handle_cancel(self.now, id, tenant, key, maker));
+            .and_modify(|it| it.handle_cancel(self.now, id, id_of(chat)));
         self.clients.insert(id, Client::new(gateway, chat));
         id
     }
@@ -310,14 +325,16 @@ impl Fleet {
                 vllm.step(self.now, worker);
                 worker.tick(self.now);
             }
+            self.table.tick(self.now);
             self.gateways.values_mut().for_each(|gateway| gateway.tick(self.now));
+            self.dial_the_table();
             self.collect();
             let mut held = VecDeque::new();
             while let Some((caller, message)) = self.in_flight.pop_front() {
                 let luck = |seed| mix(seed ^ mix(caller.0 ^ mix(self.now.as_millis() as u64)));
                 let way = self.links.get(&caller).map(|it| match message {
-                    Message::Call(_) => (it.from, it.to),
-                    Message::Reply(_) => (it.to, it.from),
+                    Message::Call(_) | Message::ToPeer(_) | Message::ToTable(_) => (it.from, it.to),
+                    _ => (it.to, it.from),
                 });
                 let is_stalled = way.is_some_and(|it| self.stalled.contains(&it));
                 if is_stalled || self.lag_seed.is_some_and(|seed| luck(seed) % 2 == 0) {
@@ -332,25 +349,27 @@ impl Fleet {
     }
 
     fn deliver(&mut self, caller: CallerId, message: Message) {
-        let (Some(link), now) = (self.links.get(&caller), self.now) else { return };
-        if let Message::Call(call) = &message {
-            let is_vote = matches!(**call, Call::Vote(..) | Call::Peer(peer::Call::Vote(..)));
-            self.votes += usize::from(is_vote);
-        }
-        match message {
-            _ if self.unplugged.is_some_and(|it| [link.from, link.to].contains(&it)) => {}
-            Message::Reply(reply) => {
-                self.gateways
-                    .entry(link.from)
-                    .and_modify(|it| it.handle_reply(now, link.id, reply));
+        let (Some(&Link { id, from, to }), now) = (self.links.get(&caller), self.now) else { return };
+        match (message, id, self.gateways.get_mut(from)) {
+            _ if self.unplugged.is_some_and(|it| [from, to].contains(&it)) => {}
+            (Message::Call(call), ..) => {
+                self.workers.entry(to).and_modify(|(it, _)| it.call(now, caller, *call));
             }
-            Message::Call(call) => match (self.gateways.get_mut(link.to), *call) {
-                (_, Call::Peer(peer::Call::Inquire { .. })) if self.slow == Some(link.to) => {}
-                (Some(gateway), call) => gateway.handle_call(now, caller, call),
-                (None, call) => {
-                    self.workers.entry(link.to).and_modify(|(it, _)| it.call(now, caller, call));
+            (Message::ToPeer(call), ..) if self.slow != Some(to) => {
+                let reply = self.gateways.get_mut(to).map(|it| it.handle_peer_call(now, call));
+                self.in_flight.extend(reply.map(|it| (caller, Message::FromPeer(it))));
+            }
+            (Message::ToTable(call), ..) => {
+                if let table::Call::Propose(_, Proposal::Batch(batch)) = &call {
+                    let is_a_swap = |it: &&Command| matches!(it, Command::SetOwner { .. });
+                    self.swaps += batch.commands.iter().filter(is_a_swap).count();
                 }
-            },
+                self.table.handle_call(now, caller, call);
+            }
+            (Message::Reply(reply), Line::Worker(link), Some(it)) => it.handle_reply(now, link, reply),
+            (Message::FromPeer(reply), Line::Peer(link), Some(it)) => it.handle_peer_reply(now, link, reply),
+            (Message::FromTable(reply), _, Some(it)) => it.handle_table_reply(now, 0, reply),
+            _ => {}
         }
     }
 
@@ -361,11 +380,15 @@ impl Fleet {
                     Action::Reply(to, reply) => {
                         self.in_flight.push_back((to, Message::Reply(reply)))
                     }
-                    Action::Start(job, request) => vllm.start(job, &request),
+                    Action::Start(job, request) => {
+self.serial += 1;
+vllm.start(job, &request, mix(self.serial));
+}
                     Action::Stop(job) => vllm.stop(job),
                 }
             }
         }
+        self.in_flight.extend(self.table.poll_replies().map(|(to, it)| (to, Message::FromTable(it))));
         let mut actions = Vec::new();
         for (&name, gateway) in &mut self.gateways {
             for (id, update) in Vec::from_iter(gateway.poll_updates()) {
@@ -375,26 +398,22 @@ impl Fleet {
                     gateway.handle_close(self.now, id);
                 }
             }
-            actions.extend(gateway.poll_actions().map(|action| (name, action)));
+            actions.extend(gateway.poll_actions(self.now).map(|action| (name, action)));
         }
         actions.into_iter().for_each(|(name, action)| self.carry_out(name, action));
     }
 
     fn carry_out(&mut self, from: Name, action: gateway::Action) {
-        let caller_of = |id| {
-            let found = self.links.iter().find(|(_, it)| (it.from, it.id) == (from, id));
-            found.map(|(&caller, _)| caller)
-        };
+        use baton_ids::Action::{HangUp, Send};
         match action {
-            gateway::Action::Dial(id, address) => self.dial(from, id, &address),
-            gateway::Action::HangUp(id) => caller_of(id).into_iter().for_each(|it| self.close(it)),
-            gateway::Action::Call(id, call) => {
-                self.in_flight.extend(caller_of(id).map(|it| (it, Message::Call(Box::new(call)))));
-            }
-            gateway::Action::Reply(to, reply) => {
-                self.in_flight.push_back((to, Message::Reply(reply)))
-            }
-            gateway::Action::HangUpOnCaller(caller) => self.break_link(caller),
+            gateway::Action::Dial(link, address) => self.dial(from, Line::Worker(link), &address),
+            gateway::Action::DialPeer(link, address) => self.dial(from, Line::Peer(link), &address),
+            gateway::Action::HangUp(link) => self.hang_up(from, Line::Worker(link)),
+            gateway::Action::HangUpOnPeer(link) => self.hang_up(from, Line::Peer(link)),
+            gateway::Action::Table(HangUp(_)) => self.hang_up(from, Line::Table),
+            gateway::Action::Call(link, call) => self.send(from, Line::Worker(link), Message::Call(Box::new(call))),
+            gateway::Action::CallPeer(link, call) => self.send(from, Line::Peer(link), Message::ToPeer(call)),
+            gateway::Action::Table(Send(_, call)) => self.send(from, Line::Table, Message::ToTable(call)),
             gateway::Action::CancelDone(id, answer) => {
                 self.clients.entry(id).and_modify(|it| it.ending = Some(answer));
             }
@@ -405,23 +424,53 @@ impl Fleet {
         }
     }
 
-    fn dial(&mut self, from: Name, id: LinkId, address: &str) {
+    fn caller(&self, from: Name, id: Line) -> Option<CallerId> {
+        let found = self.links.iter().find(|(_, it)| it.id == id && it.from == from);
+        found.map(|(&caller, _)| caller)
+    }
+
+    fn send(&mut self, from: Name, id: Line, message: Message) {
+        self.in_flight.extend(self.caller(from, id).map(|it| (it, message)));
+    }
+
+    fn hang_up(&mut self, from: Name, id: Line) {
+        self.caller(from, id).into_iter().for_each(|it| self.close(it));
+    }
+
+    fn dial_the_table(&mut self) {
+        for name in Vec::from_iter(self.gateways.keys().copied()) {
+            if self.caller(name, Line::Table).is_none() {
+                self.dial(name, Line::Table, TABLE);
+            }
+        }
+    }
+
+    fn dial(&mut self, from: Name, id: Line, address: &str) {
         let caller = CallerId(self.next_serial());
-        let to = self.gateways.keys().chain(self.workers.keys()).copied().find(|it| *it == address);
+        let mut running = self.gateways.keys().chain(self.workers.keys()).chain([&TABLE]).copied();
+        let to = running.find(|it| *it == address);
         let is_refused = self.is_refusing && to.is_none();
         let is_cut = |to| {
             [from, to].iter().any(|&it| self.cut_off.contains(it) || self.unplugged == Some(it))
         };
         let to = to.filter(|&to| !is_cut(to) || self.spared.contains(&(from, to)));
         let to = to.filter(|&to| !self.severed.contains(&(from, to)));
+        let Some(to) = to else { return self.report_down(from, id, is_refused) };
+        self.links.insert(caller, Link { id, from, to });
         let gateway = self.gateways.get_mut(from).expect("it has just dialled");
-        match to {
-            Some(to) => {
-                self.links.insert(caller, Link { id, from, to });
-                gateway.handle_link_up(self.now, id);
-            }
-            None => gateway.handle_link_down(self.now, id, is_refused),
+        match id {
+            Line::Worker(link) => gateway.handle_link_up(self.now, link),
+            Line::Peer(link) => gateway.handle_peer_up(self.now, link),
+            Line::Table => gateway.handle_table_up(self.now, 0),
         }
+    }
+
+    fn report_down(&mut self, from: Name, id: Line, is_refused: bool) {
+        self.gateways.entry(from).and_modify(|gateway| match id {
+            Line::Worker(link) => gateway.handle_link_down(self.now, link, is_refused),
+            Line::Peer(link) => gateway.handle_peer_down(self.now, link),
+            Line::Table => gateway.handle_table_down(self.now, 0),
+        });
     }
 
     fn break_links(&mut self, is_broken: impl Fn(Name, Name) -> bool) {
@@ -435,12 +484,12 @@ impl Fleet {
     fn break_link(&mut self, caller: CallerId) {
         let Some(&Link { id, from, .. }) = self.links.get(&caller) else { return };
         self.close(caller);
-        self.gateways.entry(from).and_modify(|it| it.handle_link_down(self.now, id, false));
+        self.report_down(from, id, false);
     }
 
     fn close(&mut self, caller: CallerId) {
         let Some(Link { to, .. }) = self.links.remove(&caller) else { return };
-        self.gateways.entry(to).and_modify(|it| it.handle_hang_up(caller));
+        self.table.handle_hang_up(caller);
         self.workers.entry(to).and_modify(|(it, _)| it.hang_up(self.now, caller));
     }
 
@@ -458,7 +507,6 @@ impl Client {
     fn hear(&mut self, update: Update) {
         match (update, &mut self.cursor) {
             (Update::Start(start), cursor) => *cursor = Some(start),
-            (Update::Moved(worker), Some(cursor)) => cursor.move_to(worker),
             (Update::Tokens(tokens), Some(cursor)) => {
                 cursor.advance(&tokens);
                 self.tokens.extend(tokens);
@@ -489,5 +537,5 @@ fn member(name: &str) -> Member {
         b'p' => Role::Prefill,
         _ => Role::Decode,
     };
-    Member { name: name.into(), role, address: name.into(), life: Life::UNKNOWN }
+    Member { name: name.into(), role, address: name.into() }
 }

@@ -1,8 +1,7 @@
 //! An ID has one sample, made by one model, and a request harms no more than a few engines.
 
 mod fleet;
-mod vllm;
-mod witnesses;
+mod takeovers;
 
 use std::env;
 use std::ops::Range;
@@ -10,12 +9,12 @@ use std::time::Duration;
 
 use baton_gateway::{Chat, ClientId, Code, Error, Prompt};
 use baton_protocol::{BodyDigest, LOG_LIFETIME, Recovery, RequestKey, Sampling, Tenant, TokenId};
+use baton_sim::vllm::{DRAWN_BITS, HANGS_DECODE, HANGS_PREFILL, KILLS_DECODE, KILLS_LATER, KILLS_PREFILL, STEP, Vllm};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
-use self::fleet::{Client, Fleet, Name, STEP};
-use self::vllm::{HANGS_DECODE, HANGS_PREFILL, KILLS_DECODE, KILLS_LATER, KILLS_PREFILL, Vllm};
+use self::fleet::{Client, Fleet, Name, TABLE};
 
 const NODES: [Name; 6] = ["g0", "g1", "g2", "p0", "d0", "d1"];
 const PAIR: [Name; 5] = ["g0", "g1", "p0", "d0", "d1"];
@@ -34,7 +33,7 @@ fn chat_of(id: &str, prompt: TokenId) -> Chat {
         tenant,
         key: RequestKey::new(tenant, id),
         has_new_id: false,
-        maker: None,
+        made_up: None,
         body: BodyDigest::of("", &prompt.0.to_le_bytes()),
         prompt: Prompt::new(tenant, "", vec![prompt]),
         max_tokens: 100,
@@ -114,6 +113,16 @@ impl Fleet {
     fn restart_decodes(&mut self) {
         ["d0", "d1"].into_iter().for_each(|name| self.start(name));
         self.run(SECOND);
+    }
+
+    /// It must have released its lease within that time.
+    fn drain(&mut self, name: Name, time: Duration) {
+        let gateway = self.gateways.get_mut(name).unwrap();
+        gateway.drain();
+        assert_eq!(gateway.open_requests(), 0);
+        gateway.stop(self.now);
+        self.run(time);
+        assert!(self.gateways[name].has_left());
     }
 
     fn heal(&mut self) {
@@ -723,7 +732,7 @@ fn a_stream_outlives_a_rolling_restart_and_then_its_gateway_or_its_decode() {
 
 /// The gateway moves the stream, and nothing that it says of that gets out, but to the new decode.
 #[test]
-fn no_token_of_a_moved_stream_is_sent_before_its_witnesses_know() {
+fn no_token_of_a_moved_stream_is_sent_before_the_table_knows() {
     let mut fleet = Fleet::new(&NODES);
     let client = fleet.ask("g0", &chat());
     let start = fleet.read(client, 10);
@@ -731,7 +740,7 @@ fn no_token_of_a_moved_stream_is_sent_before_its_witnesses_know() {
     fleet.sever("g0", first);
     while fleet.vllm(other_decode(first)).requests() == 0 {
         fleet.run(STEP);
-        fleet.stalled.extend([("g0", "g1"), ("g0", "g2")]);
+        fleet.stalled.extend([("g0", "g1"), ("g0", "g2"), ("g0", TABLE)]);
     }
     fleet.stalled.insert(("g0", "p0"));
     fleet.run(SECOND / 4);
@@ -740,42 +749,36 @@ fn no_token_of_a_moved_stream_is_sent_before_its_witnesses_know() {
     fleet.expect_one_answer(0);
 }
 
-/// Any node restarts, and any link breaks or stalls. Once a gateway has restarted, the ID may have
-/// been forgotten, so from then on clients only resume.
+/// Any node restarts, and any link breaks or stalls, those to the table included.
 fn expect_one_answer_whatever_fails(seed: u64, mut more_faults: impl FnMut(&mut Fleet)) {
     let fleets = [&NODES[..], &PAIR, &LONE, &["g0", "g1", "p0", "p1", "d0", "d1", "d2"]];
     let names = fleets[seed as usize % fleets.len()];
     let (mut fleet, mut random) = (Fleet::new(names), SmallRng::seed_from_u64(seed));
     let gateways = names.iter().filter(|it| it.starts_with('g'));
     let chat = Chat { max_tokens: random.random_range(20..1500), ..chat() };
-    let (mut places, mut may_ask) = (Vec::<Client>::new(), true);
+    let mut places = Vec::<Client>::new();
     let pause_max = random.random_range(2..80);
     fleet.lag_seed = Some(seed);
     fleet.ask("g0", &chat);
     for _ in 0..40 {
         let gateway = *gateways.clone().choose(&mut random).unwrap();
         let node = *names.iter().choose(&mut random).unwrap();
+        let far_end = if node == gateway { TABLE } else { node };
         let client = fleet.clients.keys().copied().choose(&mut random).unwrap();
         let place = places.iter().filter(|it| !it.tokens.is_empty()).choose(&mut random);
         match (random.random_range(0..24), place) {
-            (0..2 | 11 | 20, _) => {
-                may_ask &= !node.starts_with('g');
-                fleet.start(node);
-            }
+            (0..2 | 11 | 20, _) => fleet.start(node),
             (2, _) => fleet.cut_off(node),
-            (3..7, _) => fleet.sever(gateway, node),
-            (7, _) => _ = fleet.stalled.insert((gateway, node)),
-            (8, _) => _ = fleet.stalled.insert((node, gateway)),
+            (3..7, _) => fleet.sever(gateway, far_end),
+            (7, _) => _ = fleet.stalled.insert((gateway, far_end)),
+            (8, _) => _ = fleet.stalled.insert((far_end, gateway)),
             (9..11, _) => fleet.heal(),
             (12..14, _) => places.push(fleet.hang_up_after(client, 0)),
             (14..20, Some(place)) if random.random() => _ = fleet.resume(gateway, place),
-            (21.., _) if may_ask => _ = fleet.ask(gateway, &chat),
+            (21.., _) => _ = fleet.ask(gateway, &chat),
             _ => places.push(fleet.read(client, 0)),
         }
-        let lives = |fleet: &Fleet| Vec::from_iter(fleet.gateways.values().map(|it| it.maker()));
-        let before = lives(&fleet);
         more_faults(&mut fleet);
-        may_ask &= lives(&fleet) == before;
         fleet.run(STEP * random.random_range(0..pause_max));
     }
     fleet.expect_one_answer(seed);
@@ -796,7 +799,7 @@ fn the_loss_of_one_node_costs_no_answer() {
         fleet.lag_seed = Some(seed);
         let mut first = fleet.ask("g0", &chat());
         if fleet.read(first, 10).ending.is_some() {
-            fleet.clients[&first].assert_failed_with("keep this request's ID are slow");
+            fleet.clients[&first].assert_failed_with("table does not answer");
             first = fleet.ask("g0", &chat());
         }
         let start = match random.random() {
@@ -834,7 +837,7 @@ fn a_seeded_resume_does_not_repeat_its_start() {
     chat.sampling.opaque = Some(r#"{"sampling_params": {"seed": 42}}"#.into());
     let start = fleet.first_tokens("g0", &chat);
     let answer = fleet.rest("g0", &start).answer();
-    assert!(!answer[1..].contains(&answer[0]));
+    assert!(answer[1..].iter().all(|it| (it.0 ^ answer[0].0) & DRAWN_BITS != 0));
 }
 
 #[test]
@@ -904,7 +907,7 @@ fn a_resume_waits_for_a_long_log_to_be_drawn_again() {
 }
 
 /// A client that has waited past its limit, with an excuse. Its token has just left the decode,
-/// which hears no more from the gateway, so the election stays open.
+/// and the table hears no more from the gateway, so the swap stays open.
 fn with_a_late_token_held(is_resume: bool) -> (Fleet, ClientId) {
     let mut fleet = Fleet::repeatable(&["g0", "p0", "d0"]);
     let (client, drawn) = if is_resume {
@@ -927,11 +930,11 @@ fn with_a_late_token_held(is_resume: bool) -> (Fleet, ClientId) {
     }
     fleet.run(drawn * STEP);
     assert!(fleet.now - asked_at > 5 * SECOND);
-    fleet.stalled.insert(("g0", "d0"));
+    fleet.stalled.extend([("g0", "d0"), ("g0", TABLE)]);
     (fleet, client)
 }
 
-fn expect_a_late_token_to_outlast_its_election(is_resume: bool) {
+fn expect_a_late_token_to_outlast_its_swap(is_resume: bool) {
     let (mut fleet, client) = with_a_late_token_held(is_resume);
     let tokens = fleet.clients[&client].tokens.len();
     fleet.run(SECOND / 3);
@@ -941,13 +944,13 @@ fn expect_a_late_token_to_outlast_its_election(is_resume: bool) {
 }
 
 #[test]
-fn a_late_token_of_a_log_that_was_drawn_again_outlasts_its_election() {
-    expect_a_late_token_to_outlast_its_election(true);
+fn a_late_token_of_a_log_that_was_drawn_again_outlasts_its_swap() {
+    expect_a_late_token_to_outlast_its_swap(true);
 }
 
 #[test]
-fn a_late_token_of_a_long_prompt_outlasts_its_election() {
-    expect_a_late_token_to_outlast_its_election(false);
+fn a_late_token_of_a_long_prompt_outlasts_its_swap() {
+    expect_a_late_token_to_outlast_its_swap(false);
 }
 
 #[test]
@@ -1107,7 +1110,7 @@ fn a_bad_body_that_waited_to_be_parsed_leaves_its_id_free_at_once() {
 fn a_body_that_waits_to_be_parsed_at_a_gateway_that_is_cut_off_is_refused_in_time() {
     for is_parsed in [false, true] {
         let mut fleet = Fleet::new(&NODES);
-        fleet.severed.extend([("g0", "g1"), ("g0", "g2")]);
+        fleet.severed.extend([("g0", "g1"), ("g0", "g2"), ("g0", TABLE)]);
         fleet.cut_off("g0");
         fleet.cut_off.clear();
         let mut client = fleet.ask_early("g0", &chat());
@@ -1115,8 +1118,8 @@ fn a_body_that_waits_to_be_parsed_at_a_gateway_that_is_cut_off_is_refused_in_tim
         if is_parsed {
             client = fleet.ask("g0", &chat());
         }
-        fleet.run(3 * STEP);
-        fleet.clients[&client].assert_failed_with("cut off");
+        fleet.run(5 * STEP);
+        fleet.clients[&client].assert_failed_with("table does not answer");
     }
 }
 
@@ -1152,14 +1155,13 @@ fn bodies_that_wait_to_be_parsed_do_not_hold_up_a_drain() {
     let mut fleet = Fleet::new(&NODES);
     fleet.gateways.get_mut("g0").unwrap().drain();
     let client = fleet.ask_early("g0", &chat());
-    fleet.run(10 * STEP);
-    assert!(fleet.gateways["g0"].has_left(), "it has not said goodbye");
+    fleet.drain("g0", 10 * STEP);
     assert!(matches!(fleet.clients[&client].ending, Some(Err(_))));
 }
 
-/// The prefill has restarted, and of the three decodes only two were left the cancel.
+/// The prefill has restarted too, and two of the three decodes are slow to answer.
 #[test]
-fn a_gateway_that_starts_waits_for_the_cancels_that_decodes_keep() {
+fn a_gateway_that_starts_serves_no_id_that_its_predecessor_cancelled() {
     let decodes = ["d0", "d1", "d2"];
     let mut chat = chat();
     chat.sampling.recovery = Recovery::Regenerate;
@@ -1167,9 +1169,7 @@ fn a_gateway_that_starts_waits_for_the_cancels_that_decodes_keep() {
         let mut fleet = Fleet::repeatable(&["g0", "p0", "d0", "d1", "d2"]);
         let cancel = fleet.cancel("g0", &chat);
         assert_eq!(fleet.read_all(cancel).ending, Some(Ok(())));
-        fleet.gateways.get_mut("g0").unwrap().drain();
-        fleet.run(SECOND);
-        assert!(fleet.gateways["g0"].has_left());
+        fleet.drain("g0", SECOND);
         fleet.start("p0");
         fleet.stalled.extend(decodes.into_iter().filter(|&it| it != first).map(|it| (it, "g0")));
         fleet.start("g0");
@@ -1183,7 +1183,7 @@ fn a_gateway_that_starts_waits_for_the_cancels_that_decodes_keep() {
     }
 }
 
-/// Of six gateways, two or three never hear of a cancel.
+/// Of six gateways, only one hears of the cancel.
 #[test]
 fn a_refusal_of_a_cancelled_id_says_so_at_any_gateway_though_one_is_silent() {
     let names = ["g0", "g1", "g2", "g3", "g4", "g5", "p0", "d0"];
@@ -1202,14 +1202,14 @@ fn a_refusal_of_a_cancelled_id_says_so_at_any_gateway_though_one_is_silent() {
     }
 }
 
-/// A cancel may have missed it, so it has no longer than a claim, however that time was spent.
+/// A cancel may have missed it, so it has no longer than an open, however that time was spent.
 #[test]
-fn a_refusal_does_not_wait_long_for_silent_homes() {
+fn a_refusal_does_not_wait_long_for_a_silent_table() {
     let mut fleet = Fleet::new(&NODES);
     fleet.unplugged = Some("g0");
     for waited in [0, 10, 20].map(|steps| steps * STEP) {
         let client = fleet.refuse("g0", &chat(), waited);
-        fleet.run((13 * STEP).saturating_sub(waited).max(STEP));
+        fleet.run((15 * STEP).saturating_sub(waited).max(STEP));
         assert_eq!(fleet.clients[&client].ending, Some(Err(Error::BUSY)));
     }
 }

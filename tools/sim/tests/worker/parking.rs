@@ -1,7 +1,8 @@
 //! Streams that outlive their gateways.
 
+use baton_protocol::table::StreamId;
 use baton_protocol::{
-    Adopt, AttemptId, BodyDigest, Call, CallerId, Failure, Member, Reply, RequestKey, Reserve,
+    AttemptId, Call, CallerId, Detach, Failure, NodeId, Priority, Reply, RequestKey, Reserve,
     Role, SealedLog, TokenId,
 };
 use baton_sim::rig::{Solo, sealed_pages};
@@ -11,12 +12,12 @@ use crate::{GATEWAY, OTHER_GATEWAY, Request, failures, worker};
 const ADOPTER: AttemptId = AttemptId(100);
 
 /// Returns the log, and whether the stream goes on.
-fn adopt(decode: &mut Solo, Reserve { key, body, .. }: Reserve) -> (Vec<TokenId>, bool) {
-    decode.call(OTHER_GATEWAY, Call::Adopt(Adopt { attempt: ADOPTER, key, body }));
-    let Some(Reply::Adopted { log, goes_on, .. }) = decode.replies.last() else {
+fn adopt(decode: &mut Solo, Reserve { key, stream, .. }: Reserve) -> (Vec<TokenId>, bool) {
+    decode.call(OTHER_GATEWAY, Call::Detach(Detach { attempt: ADOPTER, stream, key, priority: Priority::New }));
+    let Some(Reply::Detached { log, goes_on, .. }) = decode.replies.last() else {
         panic!("no answer")
     };
-    (log.tokens.clone(), *goes_on)
+    (log.as_ref().map(|it| it.tokens.clone()).unwrap_or_default(), *goes_on)
 }
 
 /// A worker of four pages, with a stream that has made five of its 40 tokens.
@@ -44,7 +45,7 @@ fn a_stream_is_taken_from_a_gateway_that_has_not_been_missed() {
     assert!(adopt(&mut decode, request.reservation()).1);
     decode.call(GATEWAY, Call::Abort(request.attempt()));
     decode.run_ms(1000);
-    assert_eq!(failures(&decode), [(request.number, Failure::Adopted)]);
+    assert_eq!(failures(&decode), [(request.number, Failure::Detached)]);
     assert_eq!(
         [decode.tokens(request.attempt()), decode.tokens(ADOPTER)].concat(),
         request.answer()
@@ -57,8 +58,8 @@ fn a_gateway_takes_its_stream_back_unless_another_is_running_it() {
         let (mut decode, request) = streaming();
         decode.machine.worker.hang_up(decode.now, GATEWAY);
         assert!(!is_adopted || adopt(&mut decode, request.reservation()).1);
-        let (Reserve { key, body, .. }, attempt) = (request.reservation(), AttemptId(2));
-        decode.call(CallerId(3), Call::TakeBack(Adopt { attempt, key, body }));
+        let (Reserve { key, stream, .. }, attempt) = (request.reservation(), AttemptId(2));
+        decode.call(CallerId(3), Call::Detach(Detach { attempt, stream, key, priority: Priority::Running }));
         decode.run_ms(1000);
         let owner = if is_adopted { ADOPTER } else { attempt };
         assert_eq!(decode.tokens(owner), request.answer()[5..]);
@@ -75,11 +76,14 @@ fn the_log_outlives_the_pages() {
 
 /// Its client may not read for 30 s, and may resume for 30 s after that if the gateway dies.
 #[test]
-fn a_finished_answer_is_kept_for_a_minute_and_only_for_the_same_body() {
+fn a_finished_answer_is_kept_for_a_minute_and_only_for_the_same_key_and_stream() {
     let (mut decode, request) = streaming();
     decode.run_ms(61_000);
-    let other_body = Reserve { body: BodyDigest([1; 16]), ..request.reservation() };
-    assert_eq!(adopt(&mut decode, other_body), (Vec::new(), false));
+    let other_key = Reserve { key: RequestKey([9; 16]), ..request.reservation() };
+    let other_stream = Reserve { stream: StreamId(9), ..request.reservation() };
+    for stranger in [other_key, other_stream] {
+        assert_eq!(adopt(&mut decode, stranger), (Vec::new(), false));
+    }
     assert_eq!(adopt(&mut decode, request.reservation()), (request.answer(), false));
     decode.run_ms(6000);
     assert_eq!(adopt(&mut decode, request.reservation()), (Vec::new(), false));
@@ -98,6 +102,7 @@ fn one_tenants_parked_streams_push_out_only_its_own() {
     let numbered = |number: u8| Reserve {
         attempt: AttemptId(1000 + u64::from(number)),
         key: RequestKey([number; 16]),
+stream: StreamId(1000 + u64::from(number)),
         earlier: SealedLog(vec![0; 512 << 10]),
         ..reserve.clone()
     };
@@ -146,9 +151,7 @@ fn an_orphan_goes_on_at_a_draining_worker() {
 fn a_draining_worker_keeps_its_logs_until_each_gateway_has_spoken() {
     for speaks in [true, false] {
         let (mut decode, _) = streaming();
-        let (name, life) = Default::default();
-        let gateway = Member { name, role: Role::Gateway, address: "gateway:1".into(), life };
-        decode.call(GATEWAY, Call::Hello(gateway));
+        decode.call(GATEWAY, Call::Hello(NodeId(1)));
         decode.machine.worker.drain();
         decode.run_ms(29_000);
         assert!(!decode.machine.worker.is_drained(), "it would exit with the only copy");
@@ -177,6 +180,7 @@ fn leave_40_mib_of_logs(decode: &mut Solo) {
         let reserve = Reserve {
             attempt: AttemptId(1000 + u64::from(number)),
             key: RequestKey([number; 16]),
+stream: StreamId(1000 + u64::from(number)),
             earlier: SealedLog(vec![0; 512 << 10]),
             ..later.reservation()
         };
@@ -199,7 +203,7 @@ fn a_log_is_kept_for_as_long_as_its_gateway_says_that_it_is_being_read() {
     let (mut decode, request) = streaming();
     for _ in 0..5 {
         decode.run_ms(30_000);
-        decode.call(GATEWAY, Call::Keep(request.reservation().key));
+        decode.call(GATEWAY, Call::Keep(request.reservation().stream));
     }
     leave_40_mib_of_logs(&mut decode);
     let (log, _) = adopt(&mut decode, request.reservation());

@@ -1,8 +1,6 @@
-//! What a stream's witnesses cost it, while nodes come and go.
+//! An answer changes its owner while nodes come and go.
 
-use baton_protocol::{
-    AttemptId, Call, CallerId, Life, Motion, NodeId, RequestName, TermId, Witness, peer,
-};
+use baton_protocol::table::Id;
 
 use super::*;
 
@@ -23,9 +21,8 @@ impl Fleet {
 
     /// A request with no ID, and its retry with the one that it was given.
     fn with_made_up_id(&self, gateway: Name) -> [Chat; 2] {
-        let maker = self.gateways[gateway].maker();
-        let key = RequestKey::new(chat().tenant, &RequestName::make_up(maker, 0));
-        [Chat { key, has_new_id: true, ..chat() }, Chat { key, maker: Some(maker), ..chat() }]
+        let Id { key, made_up, .. } = Id::new(chat().tenant, &self.makers[gateway].make_up(0));
+        [true, false].map(|has_new_id| Chat { key, made_up, has_new_id, ..chat() })
     }
 
     /// The longest time in which the client gets no token.
@@ -94,10 +91,9 @@ fn whichever_workers_come_and_go_an_id_has_one_answer() {
     }
 }
 
-/// One rival has every worker's vote, and hears later that the gateway has ended. In between, that
-/// gateway has heard that a worker has ended.
+/// The resume hears late from the decode, and the first gateway moves the stream meanwhile.
 #[test]
-fn a_workers_vote_does_not_count_with_a_later_end_of_the_gateway() {
+fn a_resume_and_a_move_that_race_do_not_both_go_on() {
     let (mut fleet, first) = Fleet::with_a_long_stream(&NODES);
     let (start, decode) = (fleet.read(first, 0), fleet.busy_decode());
     fleet.stalled.extend([("g0", "p0"), (decode, "g1")]);
@@ -117,10 +113,9 @@ fn a_workers_vote_does_not_count_with_a_later_end_of_the_gateway() {
     fleet.expect_one_answer(0);
 }
 
-/// One rival has most gateways' votes, and hears later that a worker has ended. In between, the
-/// other has heard that the term's gateway has ended.
+/// The first to begin is held up, and the gateway that both have read from restarts.
 #[test]
-fn a_gateways_vote_does_not_count_with_a_later_end_of_a_worker() {
+fn two_resumes_that_race_do_not_both_go_on() {
     let mut fleet = Fleet::new(&NODES);
     let start = fleet.first_tokens("g0", &chat());
     fleet.slow = Some("g2");
@@ -128,18 +123,18 @@ fn a_gateways_vote_does_not_count_with_a_later_end_of_a_worker() {
     while ["d0", "d1"].into_iter().all(|it| fleet.vllm(it).requests() == 0) {
         fleet.run(STEP);
     }
-    fleet.stalled.extend(["p0", "d0", "d1"].map(|it| ("g2", it)));
+    fleet.stalled.extend(["p0", "d0", "d1", TABLE].map(|it| ("g2", it)));
     fleet.run(10 * STEP);
     let second = fleet.resume("g1", &start);
-    fleet.votes = 0;
-    while fleet.votes == 0 {
+    fleet.swaps = 0;
+    while fleet.swaps == 0 {
         fleet.run(STEP);
     }
 
     fleet.start("g0");
     assert_eq!(fleet.read(second, start.tokens.len() + 5).ending, None);
     fleet.start("p0");
-    fleet.stalled.remove(&("g2", "p0"));
+    fleet.stalled.retain(|it| ![("g2", "p0"), ("g2", TABLE)].contains(it));
     fleet.run(SECOND);
     fleet.expect_one_answer(0);
 }
@@ -280,19 +275,6 @@ fn a_stream_whose_workers_have_all_been_replaced_gets_an_error_within_seconds() 
         }
         fleet.read_all(client).assert_failed_with("cannot be continued");
         assert!(fleet.now - lost_at < 5 * SECOND);
-    }
-}
-
-#[test]
-fn a_gateway_that_has_said_goodbye_votes_no_more() {
-    let mut fleet = Fleet::new(&NODES);
-    let term = TermId { gateway: Witness { node: NodeId(0), life: Life(1) }, serial: 0 };
-    let vote = Call::Peer(peer::Call::Vote(AttemptId(0), Motion { from: term, to: term }));
-    fleet.gateways.get_mut("g0").unwrap().drain();
-    fleet.run(5 * SECOND);
-    for (name, gateway) in &mut fleet.gateways {
-        gateway.handle_call(fleet.now, CallerId(0), vote.clone());
-        assert_eq!(gateway.poll_actions().count(), usize::from(*name != "g0"));
     }
 }
 
@@ -525,28 +507,28 @@ fn no_nodes_that_go_one_at_a_time_cost_an_answer_that_is_kept() {
 }
 
 #[test]
-fn a_nodes_start_costs_a_running_stream_one_vote_and_no_pause() {
+fn a_nodes_start_costs_a_running_stream_no_swap_and_no_pause() {
     let (mut fleet, client) = Fleet::with_a_long_stream(&MANY);
     for name in ["g1", "p0"] {
-        fleet.votes = 0;
+        fleet.swaps = 0;
         fleet.start(name);
         assert!(fleet.longest_pause(client, 2 * SECOND) <= 2 * STEP);
-        assert_eq!(fleet.votes, 1);
+        assert_eq!(fleet.swaps, 0);
     }
 }
 
 /// In a fleet of this size, a gateway dials some decodes only for a resume.
 #[test]
-fn a_resume_makes_no_other_stream_vote() {
+fn a_resume_costs_one_swap() {
     let decodes = (0..100).map(|it| &*format!("d{it}").leak());
     let names = Vec::from_iter(["g0", "g1", "g2", "g3", "p0"].into_iter().chain(decodes));
     let (mut fleet, _) = Fleet::with_a_long_stream(&names);
     for (number, gateway) in names[1..4].iter().cycle().take(15).enumerate() {
         let client = fleet.ask(gateway, &chat_of(&number.to_string(), HARMLESS));
         let start = fleet.read(client, 10);
-        fleet.votes = 0;
+        fleet.swaps = 0;
         fleet.rest("g0", &start).answer();
-        assert_eq!(fleet.votes, 2);
+        assert_eq!(fleet.swaps, 1);
     }
 }
 
@@ -564,6 +546,7 @@ fn a_deadline_is_heard_while_tokens_are_held() {
     let (asked_at, timeout) = (fleet.now, 3 * SECOND);
     let client = fleet.ask("g0", &Chat { timeout: Some(timeout), max_tokens: 2000, ..chat() });
     let start = fleet.read(client, 10);
+    fleet.stalled.insert(("g0", TABLE));
     ["p0", "d0"].into_iter().for_each(|name| fleet.remove(name));
     ["p1", "d1"].into_iter().for_each(|name| fleet.add(name));
     fleet.run(2 * SECOND);
@@ -739,11 +722,7 @@ fn a_forgotten_id_is_drawn_again_from_the_same_seed() {
     assert_eq!(fleet.whole("g0", &chat()).answer(), answer);
 }
 
-mod known_issues {
-    use super::*;
-
     #[test]
-    #[should_panic(expected = "an ID had two answers")]
     fn a_retry_is_not_sampled_afresh_when_all_that_knew_its_id_are_lost() {
         let mut fleet = Fleet::new(&LONE);
         let answer = fleet.whole("g0", &chat()).answer();
@@ -753,7 +732,6 @@ mod known_issues {
     }
 
     #[test]
-    #[should_panic(expected = "a resume was refused")]
     fn a_log_outlives_a_gateway_at_which_a_resume_waited_while_a_node_restarted() {
         let mut fleet = Fleet::new(SMALL_FLEETS[2]);
         let start = fleet.first_tokens("g0", &chat());
@@ -771,7 +749,6 @@ mod known_issues {
     }
 
     #[test]
-    #[should_panic(expected = "a resume was refused")]
     fn a_decode_that_is_back_can_be_resumed_from_though_a_resume_came_while_it_was_away() {
         let mut fleet = Fleet::new(SMALL_FLEETS[1]);
         let start = fleet.first_tokens("g0", &chat());
@@ -790,7 +767,6 @@ mod known_issues {
     }
 
     #[test]
-    #[should_panic(expected = "a resume was refused")]
     fn a_stream_resumes_though_half_of_the_workers_are_lost_with_its_gateway() {
         let (mut fleet, client) = Fleet::with_a_long_stream(&["g0", "g1", "p0", "d0"]);
         fleet.start("p0");
@@ -798,7 +774,6 @@ mod known_issues {
     }
 
     #[test]
-    #[should_panic(expected = "a running stream was lost")]
     fn a_stream_outlives_most_of_its_workers_and_half_of_its_gateways() {
         let (mut fleet, client) = Fleet::with_a_long_stream(&PAIR);
         ["g1", "p0", fleet.busy_decode()].into_iter().for_each(|name| fleet.start(name));
@@ -806,7 +781,6 @@ mod known_issues {
     }
 
     #[test]
-    #[should_panic(expected = "a running stream was lost")]
     fn a_stream_outlives_all_of_its_workers_though_none_comes_back_under_its_name() {
         let mut fleet = Fleet::new(&["g0", "g1", "g2", "p0", "d0"]);
         let client = fleet.ask("g0", &chat());
@@ -817,7 +791,6 @@ mod known_issues {
     }
 
     #[test]
-    #[should_panic(expected = "a running stream was lost")]
     fn a_stream_outlives_all_of_its_workers_though_none_comes_back_in_place() {
         let (mut fleet, client) = Fleet::with_a_long_stream(&NODES);
         ["p0", "d0", "d1"].into_iter().for_each(|name| fleet.start_elsewhere(name));
@@ -825,7 +798,6 @@ mod known_issues {
     }
 
     #[test]
-    #[should_panic(expected = "a running stream was lost")]
     fn a_lone_gateways_stream_outlives_the_restart_of_all_of_its_workers() {
         let (mut fleet, client) = Fleet::with_a_long_stream(&["g0", "p0", "d0"]);
         ["p0", "d0"].into_iter().for_each(|name| fleet.start(name));
@@ -833,7 +805,6 @@ mod known_issues {
     }
 
     #[test]
-    #[should_panic(expected = "a resume was refused")]
     fn a_stream_resumes_though_most_gateways_are_lost_and_its_own_is_not_back_in_place() {
         let (mut fleet, client) = Fleet::with_a_long_stream(&PAIR);
         let start = fleet.read(client, 0);
@@ -843,15 +814,11 @@ mod known_issues {
     }
 
     #[test]
-    #[should_panic(expected = "a retry was refused")]
     fn an_id_that_had_no_token_is_served_after_its_gateway_has_drained() {
         let mut fleet = Fleet::new(&NODES);
         fleet.no_tokens("g0", &chat());
-        fleet.gateways.get_mut("g0").unwrap().drain();
-        fleet.run(5 * SECOND);
-        assert!(fleet.gateways["g0"].has_left());
+        fleet.drain("g0", 5 * SECOND);
         fleet.start("g0");
         fleet.run(5 * SECOND);
         assert_eq!(fleet.whole("g1", &chat()).ending, Some(Ok(())), "a retry was refused");
     }
-}
