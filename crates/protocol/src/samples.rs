@@ -1,4 +1,4 @@
-//! What began a sampled answer, and who has it now.
+//! What began a sampled answer.
 
 use minicbor::{Decode, Encode};
 use serde::Deserialize;
@@ -36,24 +36,4 @@ impl EngineDigest {
     pub(crate) fn of(model: &str, layout: &str) -> Self {
         Self(digest("engine", [model.as_bytes(), b"\0", layout.as_bytes()]))
     }
-}
-
-/// What a gateway or a worker has of a sampled answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode, Deserialize)]
-pub enum Holding {
-    /// No log, though it may have had one.
-    #[n(0)]
-    Nothing,
-    /// A log, which will not grow.
-    #[n(1)]
-    Stopped,
-    /// It is starting a stream. Ask again.
-    #[n(2)]
-    Busy,
-    /// A log, whose stream can be adopted.
-    #[n(3)]
-    Streaming,
-    /// Only a request that has had no token. It cannot speak for an earlier life.
-    #[n(4)]
-    Waiting,
 }

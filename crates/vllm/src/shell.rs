@@ -176,7 +176,7 @@ impl AgentShell {
     fn dial(&mut self, peer: SocketAddr, driver: Driver<Self>) {
         let ((link, pump), secret, member) = (Link::new(), self.secret.clone(), member_at(peer));
         self.links.insert(peer, link);
-        self.call_peer(peer, &Call::Hello(self.me.clone()));
+        self.call_peer(peer, &Call::Hello(self.me.id()));
         tokio::spawn(async move {
             let deliver = |replies: Vec<Reply>| {
                 driver.with(|shell, now| {

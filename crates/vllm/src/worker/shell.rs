@@ -6,7 +6,7 @@ use std::time::Duration;
 use std::{io, mem};
 
 use baton_cluster::{Callee, Callers};
-use baton_protocol::{Call, CallerId, ItlObjective, Life, NodeId, Reply, Role, Seat};
+use baton_protocol::{Call, CallerId, ItlObjective, NodeId, Reply, Role};
 use baton_runtime::client::Server;
 use baton_runtime::{Driver, Metrics, Shell, admin::Admin};
 use serde_json::{Value, json};
@@ -49,14 +49,12 @@ pub struct WorkerShell {
 /// With no `itl_objective`, it picks one that this vLLM can meet.
 pub fn start(
     role: Role,
-    life: Life,
-    seat: Option<Seat>,
     vllm: Server,
     itl_objective: Option<ItlObjective>,
     allow_faults: bool,
 ) -> io::Result<Driver<WorkerShell>> {
     let (callers, jobs, engine_pid, agents, agent_status, agent_metrics) = Default::default();
-    let worker = Worker::new(role, life, seat, itl_objective);
+    let worker = Worker::new(role, itl_objective);
     Driver::start(WorkerShell {
         worker,
         callers,
@@ -337,7 +335,7 @@ mod tests {
     async fn a_worker_hangs_up_on_a_lost_vllm_that_has_its_sample() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let vllm = Server::at(listener.local_addr().unwrap().to_string());
-        let driver = start(Role::Prefill, Life(1), None, vllm, None, false).unwrap();
+        let driver = start(Role::Prefill, vllm, None, false).unwrap();
         let (identity, layout, cost) = Default::default();
         let engine =
             Engine { identity, layout, pool_tokens: 1, block_tokens: 1, streams_max: 1, cost };

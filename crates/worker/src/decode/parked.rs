@@ -1,13 +1,13 @@
 //! Streams that have left the batch, for whatever reason, and may yet be wanted.
 //!
-//! A stream's last tokens may have died with its gateway, so its log is kept for another to adopt.
+//! A stream's last tokens may have died with its gateway, so its log is kept for another to take over.
 //! Its pages are only cached, so parking costs the pool nothing. Logs and lists of pages have
 //! separate budgets: a prefill makes up for a lost list, but a lost log has to be generated again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use baton_protocol::{BodyDigest, CallerId, LOG_LIFETIME, RequestKey};
+use baton_protocol::{CallerId, LOG_LIFETIME, StreamId};
 use rustc_hash::FxHashMap;
 
 use super::budget::Budget;
@@ -32,8 +32,7 @@ pub(super) struct Parked {
     records: BTreeMap<u64, Record>,
     serials: u64,
     by_owner: FxHashMap<Owner, u64>,
-    /// Of a request's attempts, the one that got furthest.
-    by_key: BTreeMap<RequestKey, (u64, usize)>,
+    by_stream: BTreeMap<StreamId, u64>,
     logs: Budget,
     page_lists: Budget,
     /// None expires before then, since a gateway that has gone cannot say which are still wanted.
@@ -47,9 +46,9 @@ struct Record {
 
 impl Default for Parked {
     fn default() -> Self {
-        let (records, serials, by_owner, by_key) = Default::default();
+        let (records, serials, by_owner, by_stream) = Default::default();
         let (logs, page_lists) = (Budget::new(LOG_BYTES_MAX), Budget::new(PAGE_LIST_BYTES_MAX));
-        Self { records, serials, by_owner, by_key, logs, page_lists, kept_until: Duration::ZERO }
+        Self { records, serials, by_owner, by_stream, logs, page_lists, kept_until: Duration::ZERO }
     }
 }
 
@@ -58,15 +57,12 @@ impl Parked {
         self.by_owner.len()
     }
 
-    /// `position` is how long its sequence had grown.
-    pub(super) fn insert(&mut self, now: Duration, mut stream: ParkedStream, position: usize) {
+    pub(super) fn insert(&mut self, now: Duration, mut stream: ParkedStream) {
         stream.answer.log.tokens.shrink_to_fit();
         self.serials += 1;
-        let (serial, Answer { owner, tenant, key, body, .. }) = (self.serials, &stream.answer);
+        let (serial, Answer { id, owner, tenant, .. }) = (self.serials, &stream.answer);
         self.by_owner.insert(*owner, serial);
-        if self.of_request(*key, *body).is_none() || position >= self.by_key[key].1 {
-            self.by_key.insert(*key, (serial, position));
-        }
+        self.by_stream.insert(*id, serial);
         self.logs.charge(*tenant, serial, stream.log_bytes());
         self.page_lists.charge(*tenant, serial, stream.sequence.heap_bytes());
         self.records.insert(serial, Record { parked_at: now, stream: Box::new(stream) });
@@ -79,11 +75,10 @@ impl Parked {
     }
 
     /// A client has yet to read some of it.
-    pub(super) fn keep(&mut self, now: Duration, key: RequestKey) {
-        let Some(&(serial, position)) = self.by_key.get(&key) else { return };
-        let stream = self.take(serial);
+    pub(super) fn keep(&mut self, now: Duration, id: StreamId) {
+        let Some(stream) = self.take_stream(id) else { return };
         let tenant = stream.answer.tenant;
-        self.insert(now, stream, position);
+        self.insert(now, stream);
         self.logs.spare(tenant, self.serials);
     }
 
@@ -101,9 +96,8 @@ impl Parked {
         Some(&self.records[self.by_owner.get(&owner)?].stream)
     }
 
-    pub(super) fn of_request(&self, key: RequestKey, body: BodyDigest) -> Option<&ParkedStream> {
-        let stream = &*self.records[&self.by_key.get(&key)?.0].stream;
-        (stream.answer.body == body).then_some(stream)
+    pub(super) fn of_stream(&self, id: StreamId) -> Option<&ParkedStream> {
+        Some(&self.records[self.by_stream.get(&id)?].stream)
     }
 
     /// Leaves it only its log.
@@ -111,8 +105,8 @@ impl Parked {
         Some(self.take_pages(*self.by_owner.get(&owner)?))
     }
 
-    pub(super) fn take_request(&mut self, key: RequestKey) -> Option<ParkedStream> {
-        Some(self.take(self.by_key.get(&key)?.0))
+    pub(super) fn take_stream(&mut self, id: StreamId) -> Option<ParkedStream> {
+        Some(self.take(*self.by_stream.get(&id)?))
     }
 
     pub(super) fn expire(&mut self, now: Duration) {
@@ -135,12 +129,12 @@ impl Parked {
 
     fn take(&mut self, serial: u64) -> ParkedStream {
         let stream = self.records.remove(&serial).expect("it is indexed").stream;
-        let Answer { owner, tenant, key, .. } = &stream.answer;
+        let Answer { id, owner, tenant, .. } = &stream.answer;
         if self.by_owner.get(owner) == Some(&serial) {
             self.by_owner.remove(owner);
         }
-        if self.by_key.get(key).is_some_and(|furthest| furthest.0 == serial) {
-            self.by_key.remove(key);
+        if self.by_stream.get(id) == Some(&serial) {
+            self.by_stream.remove(id);
         }
         self.logs.refund(*tenant, serial);
         self.page_lists.refund(*tenant, serial);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use baton_protocol::{BodyDigest, ParkedLog, RequestKey, Run, Step, Tenant};
+use baton_protocol::{ParkedLog, RequestKey, Run, Step, StreamId, Tenant};
 use baton_transfer::{BrokenSeal, Cache};
 use baton_transport::Memory;
 
@@ -17,10 +17,10 @@ pub(super) struct Stream {
 
 /// All of a stream but its pages.
 pub(super) struct Answer {
+    pub(super) id: StreamId,
     pub(super) owner: Owner,
     pub(super) tenant: Tenant,
     pub(super) key: RequestKey,
-    pub(super) body: BodyDigest,
     pub(super) log: ParkedLog,
     pub(super) tokens_left: u32,
     pub(super) ignore_eos: bool,
@@ -40,7 +40,7 @@ impl Stream {
     }
 
     /// Where its next token would go in the whole sequence.
-    pub(super) fn position(&self) -> usize {
+    fn position(&self) -> usize {
         self.sequence.tokens() + usize::from(self.answer.log.finish.is_some())
     }
 
