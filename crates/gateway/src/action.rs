@@ -3,18 +3,22 @@
 use std::sync::Arc;
 
 use baton_cluster::links::{self, LinkId};
-use baton_protocol::{Call, CallerId, Reply};
+use baton_protocol::{Call, peer};
 
-use crate::{ClientId, Error};
+use crate::{ClientId, Error, PeerLink};
 
 #[derive(Debug)]
 pub enum Action {
-    /// Report the outcome as a link that is up or down.
+    /// Of a worker. Report the outcome as a link that is up or down.
     Dial(LinkId, Arc<str>),
     HangUp(LinkId),
     Call(LinkId, Call),
-    Reply(CallerId, Reply),
-    HangUpOnCaller(CallerId),
+    /// Likewise, of another gateway.
+    DialPeer(PeerLink, Arc<str>),
+    HangUpOnPeer(PeerLink),
+    CallPeer(PeerLink, peer::Call),
+    /// On a link to a replica of the ID table, which the shell keeps dialled.
+    Table(baton_ids::Action),
     /// The answer to a client's cancel.
     CancelDone(ClientId, Result<(), Error>),
     /// Whether the ID of a client that is being refused has been cancelled.

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use baton_protocol::table::{Id, MadeUp};
 use baton_protocol::{
-    BLOCK_TOKENS, BlockHash, BodyDigest, Finish, Maker, RequestKey, Sampling, Tenant, TokenId,
+    BLOCK_TOKENS, BlockHash, BodyDigest, Finish, RequestKey, Sampling, Tenant, TokenId,
 };
 use smallvec::SmallVec;
 
-use crate::{Cursor, Error, EventId, StopMatcher, WorkerHint};
+use crate::{Cursor, Error, EventId, StopMatcher};
 
 /// One connection's wait for one reply. The caller numbers them, and never reuses a number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -25,8 +26,8 @@ pub struct Chat {
     pub key: RequestKey,
     /// It brought no ID, and this gateway has just made one up.
     pub has_new_id: bool,
-    /// Who made the ID up, if the client has brought it back.
-    pub maker: Option<Maker>,
+    /// Where the ID came from, if this gateway or another made it up.
+    pub made_up: Option<MadeUp>,
     pub body: BodyDigest,
     pub prompt: Prompt,
     pub max_tokens: u32,
@@ -44,11 +45,8 @@ pub struct Chat {
 /// What is known of a [`Chat`] before it has tokens.
 #[derive(Clone, Copy, Debug)]
 pub struct Early {
-    pub tenant: Tenant,
-    pub key: RequestKey,
+    pub id: Id,
     pub has_new_id: bool,
-    /// Who made the ID up, if the client has brought it back.
-    pub maker: Option<Maker>,
 }
 
 /// Tokens, and the names of their blocks. Hashing takes a while, so the connection's thread does it.
@@ -60,6 +58,10 @@ pub struct Prompt {
 }
 
 impl Chat {
+    pub fn id(&self) -> Id {
+        Id { tenant: self.tenant, key: self.key, made_up: self.made_up }
+    }
+
     pub(crate) fn stop_strings(&self) -> usize {
         self.stop.as_ref().map_or(0, |stop| stop.strings())
     }
@@ -100,8 +102,6 @@ pub enum Update {
     /// The tokens that follow come after this place in the answer.
     Start(Cursor),
     Tokens(SmallVec<[TokenId; 4]>),
-    /// Another worker has the stream now. Pass this to [`Cursor::move_to`].
-    Moved(WorkerHint),
     Finished(Ending),
     Failed(Error),
 }

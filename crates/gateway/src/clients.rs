@@ -6,10 +6,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use baton_ids::Stream;
 use baton_protocol::RequestKey;
 use rustc_hash::FxHashMap;
 
-use crate::{ClientId, Early, WorkerHint};
+use crate::ClientId;
 
 #[derive(Default)]
 pub(crate) struct Clients {
@@ -26,40 +27,46 @@ struct Client {
     deadline: Option<Duration>,
     /// It has been handed the whole answer.
     has_finished: bool,
-    /// Where its event ids lead.
-    worker: WorkerHint,
+    /// Where the log of that answer is.
+    stream: Option<Stream>,
     /// Its body is still being read or parsed.
-    early: Option<Early>,
+    is_early: bool,
 }
 
 impl Clients {
     pub(crate) fn add(&mut self, id: ClientId, key: RequestKey, deadline: Option<Duration>) {
-        let worker = WorkerHint::default();
-        self.insert(id, Client { key, deadline, has_finished: false, worker, early: None });
+        self.insert(id, Client { key, deadline, has_finished: false, stream: None, is_early: false });
     }
 
     /// It reads from no request, so it counts as finished.
-    pub(crate) fn add_early(&mut self, id: ClientId, early: Early) {
-        let (key, worker, early) = (early.key, WorkerHint::default(), Some(early));
-        self.insert(id, Client { key, deadline: None, has_finished: true, worker, early });
+    pub(crate) fn add_early(&mut self, id: ClientId, key: RequestKey) {
+        self.insert(id, Client { key, deadline: None, has_finished: true, stream: None, is_early: true });
     }
 
     fn insert(&mut self, id: ClientId, client: Client) {
-        self.by_key.insert((client.key, client.early.is_some(), id));
+        self.by_key.insert((client.key, client.is_early, id));
         self.deadlines.extend(client.deadline.map(|deadline| (deadline, id)));
         self.connected.insert(id, client);
     }
 
-    pub(crate) fn early(&self, id: ClientId) -> Option<Early> {
-        self.connected.get(&id)?.early
+    pub(crate) fn is_early(&self, id: ClientId) -> bool {
+        self.connected[&id].is_early
+    }
+
+    /// Whether any client has yet to read the end of an answer.
+    pub(crate) fn has_readers(&self) -> bool {
+        self.connected.values().any(|client| !client.is_early)
     }
 
     pub(crate) fn finish(&mut self, id: ClientId) {
         self.connected.entry(id).and_modify(|client| client.has_finished = true);
     }
 
-    pub(crate) fn move_to(&mut self, id: ClientId, worker: WorkerHint) {
-        self.connected.entry(id).and_modify(|client| client.worker = worker);
+    /// The answer with that key has ended, on that stream.
+    pub(crate) fn note_stream(&mut self, key: RequestKey, stream: &Stream) {
+        for id in Vec::from_iter(self.with(key)) {
+            self.connected.entry(id).and_modify(|client| client.stream = Some(stream.clone()));
+        }
     }
 
     pub(crate) fn remind_at(&mut self, at: Duration, id: ClientId) {
@@ -70,23 +77,23 @@ impl Clients {
     pub(crate) fn pop_reminder(
         &mut self,
         now: Duration,
-    ) -> Option<(ClientId, WorkerHint, RequestKey)> {
+    ) -> Option<(ClientId, Stream)> {
         loop {
             self.reminders.first().filter(|&&(at, _)| at <= now)?;
             let (_, id) = self.reminders.pop_first()?;
-            if let Some(client) = self.connected.get(&id) {
-                return Some((id, client.worker, client.key));
+            if let Some(stream) = self.connected.get(&id).and_then(|it| it.stream.clone()) {
+                return Some((id, stream));
             }
         }
     }
 
     /// Returns its request, and whether it had been handed the whole answer.
     pub(crate) fn remove(&mut self, id: ClientId) -> Option<(RequestKey, bool)> {
-        let Client { key, deadline, has_finished, early, .. } = self.connected.remove(&id)?;
+        let Client { key, deadline, has_finished, is_early, .. } = self.connected.remove(&id)?;
         if let Some(deadline) = deadline {
             self.deadlines.remove(&(deadline, id));
         }
-        self.by_key.remove(&(key, early.is_some(), id));
+        self.by_key.remove(&(key, is_early, id));
         Some((key, has_finished))
     }
 

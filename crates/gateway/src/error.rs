@@ -74,6 +74,11 @@ impl Error {
     pub(crate) const LOG_MISSING: Self = Code::Unavailable.because(
         "This ID may have an answer, which cannot be found now. Try again, or ask with a new ID.",
     );
+    pub(crate) const UNSWAPPED: Self = Code::Unavailable.because(
+        "This answer has moved, and the ID table has not confirmed it. Retry through another gateway.",
+    );
+    pub(crate) const LEASE_LOST: Self =
+        Code::Unavailable.because("This gateway has lost its lease. Retry through another.");
     pub(crate) const MODEL_GONE: Self = Code::Unavailable
         .because("The model has changed since this answer began. Ask again with a new ID.");
     pub const HARMFUL: Self = Code::Unavailable.because(

@@ -1,12 +1,12 @@
 //! Event ids that any gateway can check with no stored state.
 //!
-//! An id is a count of tokens, a digest of those tokens, the worker that has the stream, and a check
-//! that ties them to the request. The check turns away another request's id at once. The digest is
-//! compared when the tokens are at hand, so two different answers can never be spliced.
+//! An id is a count of tokens, a digest of those tokens, and a check that ties them to the request.
+//! The check turns away another request's id at once. The digest is compared when the tokens are at
+//! hand, so two different answers can never be spliced.
 
 use std::{fmt, str::FromStr};
 
-use baton_protocol::{BodyDigest, NodeId, RequestKey, TokenId};
+use baton_protocol::{BodyDigest, RequestKey, TokenId};
 use smallvec::{SmallVec, smallvec};
 
 use crate::hash::mix;
@@ -15,23 +15,7 @@ use crate::hash::mix;
 pub struct EventId {
     pub tokens: u32,
     digest: u32,
-    pub(crate) worker: WorkerHint,
     check: u32,
-}
-
-/// Enough of a worker's id to find it among those that are known. It holds no address.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct WorkerHint(u32);
-
-impl WorkerHint {
-    pub(crate) fn of(node: NodeId) -> Self {
-        Self((node.0 >> 32) as u32)
-    }
-
-    pub(crate) fn nodes(self) -> std::ops::RangeInclusive<NodeId> {
-        let first = u64::from(self.0) << 32;
-        NodeId(first)..=NodeId(first | u64::from(u32::MAX))
-    }
 }
 
 /// A place in an answer.
@@ -39,7 +23,6 @@ impl WorkerHint {
 pub struct Cursor {
     request: u64,
     tokens: u32,
-    worker: WorkerHint,
     digest: u64,
 }
 
@@ -47,7 +30,7 @@ impl Cursor {
     pub fn start(key: RequestKey, body: BodyDigest) -> Self {
         let [key, body] = [key.0, body.0].map(|bytes| u128::from_le_bytes(bytes) as u64);
         let request = mix(mix(key) ^ body);
-        Self { request, tokens: 0, worker: WorkerHint::default(), digest: request }
+        Self { request, tokens: 0, digest: request }
     }
 
     pub fn advance(&mut self, tokens: &[TokenId]) {
@@ -57,17 +40,13 @@ impl Cursor {
         }
     }
 
-    pub fn move_to(&mut self, worker: WorkerHint) {
-        self.worker = worker;
-    }
-
     pub fn id(&self) -> EventId {
-        self.id_of(self.tokens, self.digest as u32, self.worker)
+        self.id_of(self.tokens, self.digest as u32)
     }
 
     /// Whether `id` was made for this request.
     pub(crate) fn recognises(&self, id: EventId) -> bool {
-        self.id_of(id.tokens, id.digest, id.worker) == id
+        self.id_of(id.tokens, id.digest) == id
     }
 
     /// Whether `id` was made at this place in this very answer.
@@ -75,9 +54,9 @@ impl Cursor {
         (self.tokens, self.digest as u32) == (id.tokens, id.digest)
     }
 
-    fn id_of(&self, tokens: u32, digest: u32, worker: WorkerHint) -> EventId {
+    fn id_of(&self, tokens: u32, digest: u32) -> EventId {
         let place = mix(self.request ^ (u64::from(tokens) << 32 | u64::from(digest)));
-        EventId { tokens, digest, worker, check: mix(place ^ u64::from(worker.0)) as u32 }
+        EventId { tokens, digest, check: place as u32 }
     }
 }
 
@@ -111,7 +90,7 @@ impl EventId {
     pub fn write(self, bytes: &mut Vec<u8>) {
         bytes.extend_from_slice(itoa::Buffer::new().format(self.tokens).as_bytes());
         bytes.extend_from_slice(b"-");
-        bytes.extend_from_slice([self.digest, self.worker.0, self.check].map(hex).as_flattened());
+        bytes.extend_from_slice([self.digest, self.check].map(hex).as_flattened());
     }
 }
 
@@ -132,11 +111,10 @@ impl FromStr for EventId {
 
     fn from_str(text: &str) -> Result<Self, ()> {
         let (tokens, tag) = text.split_once('-').ok_or(())?;
-        let tag = u128::from_str_radix(tag, 16).map_err(drop)?;
+        let tag = u64::from_str_radix(tag, 16).map_err(drop)?;
         let id = Self {
             tokens: tokens.parse().map_err(drop)?,
-            digest: (tag >> 64) as u32,
-            worker: WorkerHint((tag >> 32) as u32),
+            digest: (tag >> 32) as u32,
             check: tag as u32,
         };
         (id.to_string() == text).then_some(id).ok_or(())

@@ -7,9 +7,11 @@
 //! |---|---|
 //! | `admission` | who is let in, and what each tenant holds |
 //! | `router` | the workers: their load, their health, and which to ask |
-//! | [`baton_registry`] | the other gateways: who serves which ID, and cancels |
+//! | [`baton_ids::Client`] | the ID table: which IDs are held here, cancels, and the lease |
+//! | `peers` | other gateways, when one has a log that is needed here |
 //! | `suspects` | the requests that engines have died under |
-//! | `request` | one request's life, which uses those four |
+//! | `request` | one request's life, which uses those five |
+//! | `takeover` | the steps by which a request gains the right to deliver its answer |
 
 mod action;
 mod admission;
@@ -22,21 +24,24 @@ mod gateway;
 mod hash;
 mod inbox;
 mod log_cipher;
+mod peers;
 mod request;
 mod retry_cache;
 mod router;
 pub mod shell;
 mod stop;
 mod suspects;
+mod takeover;
 mod telemetry;
 
 pub use action::Action;
 use baton_cluster::links;
 pub use chat::{Chat, ClientId, ConnectionId, Early, Ending, Prompt, Update};
 pub use error::{Code, Error};
-pub use event_id::{Cursor, EventId, WorkerHint};
+pub use event_id::{Cursor, EventId};
 pub use gateway::Gateway;
 pub use links::LinkId;
+pub use peers::PeerLink;
 pub use stop::{StopMatcher, Tail};
 pub use suspects::Suspects;
 pub use telemetry::Counters;

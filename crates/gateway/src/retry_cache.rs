@@ -1,72 +1,47 @@
 //! The logs of requests that have ended here, for their retries. First in, first out.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use baton_protocol::peer::Log;
-use baton_protocol::{BodyDigest, Lineage, RequestKey, TermId, Witness};
-use baton_registry::{Expiring, MEMORY};
+use baton_protocol::table::Version;
+use baton_protocol::{BodyDigest, RequestKey};
 
 use crate::admission::LONG_LOG_TOKENS;
 use crate::event_id::Checkpoints;
 
-/// Its places in two B-trees, whose nodes may be half empty, and the allocator's header.
+/// As long as the table knows an ID after its last client has gone.
+const MEMORY: Duration = Duration::from_secs(61);
+
+/// Its places in two B-trees, whose nodes may be half empty, its decode's address, and the
+/// allocator's headers.
 const ENTRY_OVERHEAD_BYTES: usize =
-    2 * (size_of::<Remains>() + 2 * size_of::<(RequestKey, u64)>()) + 32;
+    2 * (size_of::<Entry>() + 2 * size_of::<(RequestKey, u64)>()) + 96;
 
 /// What is left of a request that nobody is reading.
 pub(crate) struct Remains {
     pub(crate) body: BodyDigest,
     pub(crate) log: Log,
+    /// The log has all that this version has delivered.
+    pub(crate) version: Version,
+    pub(crate) stream: baton_ids::Stream,
     pub(crate) checkpoints: Checkpoints,
-    pub(crate) renewer: Renewer,
-    /// One that has the log under that term, and was left out of those that have renewed it.
-    pub(crate) absent_decode: Option<Box<(Witness, TermId)>>,
 }
 
-/// The gateway that had the turn last. A new term from any other could split the vote with its own.
-#[derive(Clone, Copy, Default)]
-pub(crate) enum Renewer {
-    #[default]
-    This,
-    /// It had it from this one, which has it again if it is given back.
-    Borrower(Witness),
-    Other(Witness),
-    /// The other has gone.
-    ThisAfter(Duration),
-    Unknown,
-}
-
-impl Renewer {
-    pub(crate) fn give_to(&mut self, gateway: Witness) {
-        *self = match *self {
-            Self::This | Self::Borrower(_) => Self::Borrower(gateway),
-            _ => Self::Other(gateway),
-        };
-    }
-
-    pub(crate) fn take_back(&mut self, gateway: Witness) {
-        if matches!(*self, Self::Borrower(it) if it == gateway) {
-            *self = Self::This;
-        }
-    }
-}
-
-impl Remains {
-    pub(crate) fn new(key: RequestKey, body: BodyDigest) -> Self {
-        Self {
-            body,
-            log: Log::default(),
-            checkpoints: Checkpoints::new(key, body),
-            renewer: Renewer::This,
-            absent_decode: None,
-        }
-    }
-}
-
+/// B-trees, because rehashing a table of this size would pause the gateway and delay cancels.
 #[derive(Default)]
 pub(crate) struct RetryCache {
-    logs: Expiring<Remains>,
+    entries: BTreeMap<RequestKey, Entry>,
+    /// By serial, and so oldest first.
+    order: BTreeMap<u64, RequestKey>,
+    serials: u64,
     bytes: usize,
+}
+
+struct Entry {
+    remains: Remains,
+    serial: u64,
+    expires_at: Duration,
 }
 
 impl RetryCache {
@@ -74,47 +49,14 @@ impl RetryCache {
         self.bytes
     }
 
-    pub(crate) fn get(&self, key: RequestKey, body: BodyDigest) -> Option<&Remains> {
-        self.logs.get(key).filter(|remains| remains.body == body)
-    }
-
-    /// Those that have a lineage.
-    pub(crate) fn sampled(&self) -> impl Iterator<Item = RequestKey> {
-        self.logs.iter().filter(|(.., it)| it.log.lineage.is_some()).map(|(key, ..)| key)
-    }
-
-    pub(crate) fn renewer(&mut self, key: RequestKey) -> Option<&mut Renewer> {
-        self.logs.get_mut(key).map(|it| &mut it.renewer)
-    }
-
-    /// Another gateway's request may give the ID a new minute. An empty log must last as long, since
-    /// nothing else proves that this gateway made no token.
-    pub(crate) fn prolong_if_empty(&mut self, now: Duration, key: RequestKey) {
-        let is_empty = |log: &Log| log.tokens.is_empty() && log.finish.is_none();
-        if self.logs.get(key).is_some_and(|it| is_empty(&it.log)) {
-            self.logs.extend(now + MEMORY, key);
-        }
-    }
-
-    /// Lets `change` alter the lineage, which it is given with the rest of what remains.
-    pub(crate) fn amend<T>(
-        &mut self,
-        key: RequestKey,
-        change: impl FnOnce(&mut Lineage, &mut Remains) -> T,
-    ) -> Option<T> {
-        let remains = self.logs.get_mut(key)?;
-        let mut lineage = remains.log.lineage.take()?;
-        self.bytes -= lineage.bytes();
-        let result = change(&mut lineage, remains);
-        self.bytes += lineage.bytes();
-        remains.log.lineage = Some(lineage);
-        Some(result)
+    pub(crate) fn get(&self, key: RequestKey) -> Option<&Remains> {
+        self.entries.get(&key).map(|entry| &entry.remains)
     }
 
     /// A long log is moved and never copied, so that retrying a long answer is as cheap as a short one.
     pub(crate) fn take(&mut self, key: RequestKey, body: BodyDigest) -> Option<Remains> {
-        self.get(key, body)?;
-        self.logs.remove(key).inspect(|remains| self.bytes -= weight(remains))
+        self.get(key).filter(|remains| remains.body == body)?;
+        self.remove(key)
     }
 
     /// A log that is dropped early, to stay within `bytes_max`, is still on its worker for a while.
@@ -131,30 +73,40 @@ impl RetryCache {
             *tokens = tokens.to_vec();
         }
         tokens.shrink_to_fit();
+        self.remove(key);
         self.bytes += weight(&remains);
-        self.bytes -= self.logs.insert(now + MEMORY, key, remains).as_ref().map_or(0, weight);
+        self.serials += 1;
+        self.order.insert(self.serials, key);
+        self.entries.insert(key, Entry { remains, serial: self.serials, expires_at: now + MEMORY });
         self.tick(now, bytes_max);
     }
 
     pub(crate) fn tick(&mut self, now: Duration, bytes_max: usize) {
-        while let Some(entry) =
-            self.logs.pop(if self.bytes > bytes_max { Duration::MAX } else { now })
+        while let Some((_, &oldest)) = self.order.first_key_value()
+            && (self.bytes > bytes_max || self.entries[&oldest].expires_at <= now)
         {
-            self.bytes -= weight(&entry);
+            self.remove(oldest);
         }
+    }
+
+    fn remove(&mut self, key: RequestKey) -> Option<Remains> {
+        let Entry { remains, serial, .. } = self.entries.remove(&key)?;
+        self.order.remove(&serial);
+        self.bytes -= weight(&remains);
+        Some(remains)
     }
 }
 
 fn weight(remains: &Remains) -> usize {
-    let Log { tokens, lineage, .. } = &remains.log;
-    size_of_val(&tokens[..]) + lineage.as_ref().map_or(0, |it| it.bytes()) + ENTRY_OVERHEAD_BYTES
+    size_of_val(&remains.log.tokens[..]) + ENTRY_OVERHEAD_BYTES
 }
 
 #[cfg(test)]
 mod tests {
     use std::alloc::System;
 
-    use baton_protocol::{Recovery, Tenant, TokenId};
+    use baton_protocol::table::LeaseId;
+    use baton_protocol::{NodeId, Recovery, StreamId, Tenant, TokenId};
     use baton_runtime::Meter;
     use baton_transport::MeteredAllocator;
 
@@ -163,6 +115,17 @@ mod tests {
 
     #[global_allocator]
     static ALLOCATOR: MeteredAllocator<System> = MeteredAllocator(System);
+
+    fn remains_of(key: RequestKey, body: BodyDigest) -> Remains {
+        let (id, decode, decode_address) = (StreamId(1), NodeId(1), "127.0.0.1:7200".into());
+        Remains {
+            body,
+            log: Log::default(),
+            version: Version { count: 1, lease: LeaseId::new(1), serial: 1 },
+            stream: baton_ids::Stream { id, decode, decode_address, cached_tokens: 0 },
+            checkpoints: Checkpoints::new(key, body),
+        }
+    }
 
     #[test]
     fn the_allocator_finds_no_more_in_the_cache_than_its_limit_and_nothing_after_a_minute() {
@@ -173,7 +136,7 @@ mod tests {
             for number in 0..2 * BYTES_MAX / (100 + 4 * tokens) {
                 let key = RequestKey::new(tenant, &number.to_string());
                 meter.run(|| {
-                    let mut remains = Remains::new(key, body);
+                    let mut remains = remains_of(key, body);
                     remains.log.tokens = Vec::with_capacity(2 * tokens);
                     remains.log.tokens.resize(tokens, TokenId(0));
                     cache.insert(Duration::from_millis(number as u64), key, remains, BYTES_MAX);
@@ -190,11 +153,11 @@ mod tests {
     fn a_log_is_kept_for_a_minute_and_never_given_to_another_body() {
         let (mut cache, key, body) =
             (RetryCache::default(), RequestKey([1; 16]), BodyDigest([1; 16]));
-        cache.insert(Duration::ZERO, key, Remains::new(key, body), usize::MAX);
-        assert!(cache.get(key, BodyDigest([2; 16])).is_none());
+        cache.insert(Duration::ZERO, key, remains_of(key, body), usize::MAX);
+        assert!(cache.take(key, BodyDigest([2; 16])).is_none());
         for (now, is_kept) in [(Duration::from_secs(60), true), (MEMORY, false)] {
             cache.tick(now, usize::MAX);
-            assert_eq!((cache.get(key, body).is_some(), cache.bytes > 0), (is_kept, is_kept));
+            assert_eq!((cache.get(key).is_some(), cache.bytes > 0), (is_kept, is_kept));
         }
     }
 
@@ -203,7 +166,7 @@ mod tests {
         let (mut cache, body) = (RetryCache::default(), BodyDigest([1; 16]));
         let key = |ms: u64| RequestKey(u128::from(ms).to_le_bytes());
         for ms in (0..60_000).step_by(2) {
-            let mut remains = Remains::new(key(ms), body);
+            let mut remains = remains_of(key(ms), body);
             remains.log.tokens = vec![TokenId(0); 300];
             cache.insert(
                 Duration::from_millis(ms),
@@ -212,8 +175,8 @@ mod tests {
                 Admission::default().bytes_for_logs(Recovery::Continue),
             );
         }
-        assert!(cache.get(key(0), body).is_some(), "an answer was forgotten early");
+        assert!(cache.get(key(0)).is_some(), "an answer was forgotten early");
         cache.tick(Duration::from_secs(60), 1 << 20);
-        assert!(cache.bytes <= 1 << 20 && cache.get(key(59_998), body).is_some());
+        assert!(cache.bytes <= 1 << 20 && cache.get(key(59_998)).is_some());
     }
 }

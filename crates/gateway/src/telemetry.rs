@@ -62,6 +62,9 @@ pub struct Counters {
     pub streams_migrated: u64,
     pub migrations_called_off: u64,
     pub streams_adopted: u64,
+    pub logs_taken: u64,
+    pub logs_missing: u64,
+    pub swaps_lost: u64,
     pub role_changes: u64,
     pub(crate) tokens: u64,
     pub(crate) queue_seconds: Histogram,
@@ -85,9 +88,10 @@ impl Counters {
         metrics.counter("streams_migrated", "Running streams taken off a draining or slow worker", self.streams_migrated);
         metrics.counter("migrations_called_off", "Copies of a running stream that were begun and given up", self.migrations_called_off);
         metrics.counter("streams_adopted", "Resumed streams that went on where their worker had parked them", self.streams_adopted);
+        metrics.counters("takeovers", "outcome", "Retries that took their answer's log or found none, and swaps that another gateway won", [("log_taken", self.logs_taken), ("log_missing", self.logs_missing), ("swap_lost", self.swaps_lost)]);
         metrics.counter("role_changes", "Times that this gateway has given a worker the other stage", self.role_changes);
         metrics.counter("token_runs_out_of_order", "Runs of tokens refused for not being next in their answer", self.runs_out_of_order);
-        metrics.counter("cancels_unconfirmed", "Cancels that some gateway did not acknowledge in time", self.cancels_unconfirmed);
+        metrics.counter("cancels_unconfirmed", "Cancels that the ID table, or a gateway that had the request, did not confirm in time", self.cancels_unconfirmed);
         metrics.histogram("cancel_time_seconds", "Time from a cancel or a deadline until its client was told", &self.cancel_seconds);
         metrics.vllm().counter("generation_tokens", "Tokens that workers have sent", self.tokens);
         metrics.vllm().histogram("request_queue_time_seconds", "Time until both workers had admitted a request", &self.queue_seconds);

@@ -52,7 +52,6 @@ impl ParsedAnswer {
         let end = |unread: &Unread| {
             let (ending, mut cursor) = (unread.end.clone()?.ok()?, **unread.start.as_ref()?);
             cursor.advance(&unread.tokens);
-            unread.moved_to.inspect(|&worker| cursor.move_to(worker));
             Some((ending, (!unread.tokens.is_empty()).then(|| cursor.id())))
         };
         let (ending, id) = self.wait(end).await?;

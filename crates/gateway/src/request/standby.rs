@@ -11,6 +11,7 @@ use baton_protocol::{AttemptId, NodeId, Priority, Recovery};
 use super::{Context, Request, State, Stream};
 use crate::LinkId;
 use crate::router::Route;
+use crate::takeover::Takeover;
 use crate::telemetry::Milestone;
 
 impl Request {
@@ -36,7 +37,7 @@ impl Request {
         let mut streams = self.details.standby.into_iter().chain(self.stream());
         if let Some(stream) = streams.find(|it| lost.contains(&it.decode.node))
             && self.priority == Priority::Running
-            && !self.is_sampled()
+            && !matches!(self.takeover, Takeover::Reading { .. } | Takeover::Detaching { .. })
         {
             self.details.parked_on = Some(stream.decode.node);
         }
@@ -67,9 +68,7 @@ impl Request {
     fn leave_workers(&mut self, context: &mut Context, nodes: &BTreeSet<NodeId>) {
         match self.state {
             _ if !self.attempt_uses(nodes) => {}
-            State::Recalling(_) if self.details.parked_on.is_none() => {
-                self.give_up_adoption(context)
-            }
+            State::Detaching(_) if self.details.parked_on.is_none() => self.miss_log(context),
             _ => self.retry_after_fault(context),
         }
     }

@@ -15,9 +15,6 @@ const SLOT_BITS: u32 = 20;
 pub(crate) struct Slot(u32);
 
 impl Slot {
-    /// For what belongs to no open request.
-    pub(crate) const NONE: Self = Self((1 << SLOT_BITS) - 1);
-
     /// The slot may be another request's by now. That one will not know the attempt.
     pub(crate) fn of(attempt: AttemptId) -> Self {
         Self((attempt.0 % (1 << SLOT_BITS)) as u32)
@@ -40,7 +37,7 @@ pub(crate) struct Requests {
 impl Requests {
     pub(crate) fn insert(&mut self, request: impl FnOnce(Slot) -> Request) -> Slot {
         let entry = self.slots.vacant_entry();
-        assert!(entry.key() < Slot::NONE.0 as usize, "admission lets in fewer");
+        assert!(entry.key() < 1 << SLOT_BITS, "admission lets in fewer");
         let slot = Slot(entry.key() as u32);
         self.by_key.insert(entry.insert(request(slot)).key(), slot);
         slot

@@ -6,7 +6,6 @@ use std::time::Duration;
 use baton_protocol::{ItlObjective, Load, Priority, Refusal, WorkerInfo};
 
 use super::health::{Health, Unhealthy};
-use super::keepers::Keeping;
 use super::window::Window;
 
 /// How long a refusal is taken to hold for others like it.
@@ -47,9 +46,6 @@ pub(super) struct Worker {
     /// One that is not is kept only for the streams that it has of ours.
     pub(super) is_neighbour: bool,
     pub(super) kept_until: Duration,
-    /// A prefill node has said who else calls it.
-    pub(super) has_introduced: bool,
-    pub(super) keeping: Keeping,
 }
 
 /// Its last report, and what we have sent it or been refused since.

@@ -17,7 +17,7 @@ use baton_runtime::{ROUNDS_PER_BATCH, prefetch_bytes};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use crate::{ClientId, Cursor, Ending, Error, Update, WorkerHint};
+use crate::{ClientId, Cursor, Ending, Error, Update};
 
 /// A batch of new tokens takes a millisecond or two over HTTP/1.1, and fills a write over HTTP/2.
 const TURNS_PER_BATCH: usize = 128;
@@ -33,7 +33,6 @@ const TASK_BYTES: usize = 1 << 10;
 pub struct Unread {
     /// The place just before the first token.
     pub start: Option<Box<Cursor>>,
-    pub moved_to: Option<WorkerHint>,
     pub tokens: SmallVec<[TokenId; 4]>,
     /// An ending follows `tokens`. A failure overtakes them, and can follow an ending.
     pub end: Option<Box<Result<Ending, Error>>>,
@@ -91,7 +90,6 @@ impl Mailboxes {
         }
         match update {
             Update::Start(cursor) => return unread.start = Some(Box::new(cursor)),
-            Update::Moved(worker) => return unread.moved_to = Some(worker),
             Update::Tokens(tokens) if unread.tokens.is_empty() => unread.tokens = tokens,
             // Its reader has heard of the others already, or wants the whole answer.
             Update::Tokens(tokens) => return unread.tokens.extend_from_slice(&tokens),

@@ -1,0 +1,283 @@
+//! Carries out a request's [`Takeover`]: finds the answer so far, and wins the right to deliver it.
+//!
+//! An ordinary request finds no owner, and swaps once, at its first token. A resume, a duplicate or a
+//! replay finds one, and takes its log. If its decode still has the stream's pages, the stream goes on
+//! there, so no token is generated twice. The same is done for a stream whose link has only broken.
+
+use std::time::Duration;
+
+use baton_ids::Swap;
+use baton_protocol::peer::{self, Log};
+use baton_protocol::table::{Owner, Version};
+use baton_protocol::{AttemptId, Call, Detach, ParkedLog, Priority};
+
+use super::patience::TROUBLE_MAX;
+use super::{Context, Hold, Request, State, Stream};
+use crate::router::Reach;
+use crate::takeover::{OwnLog, Source, Swapped, Takeover};
+use crate::telemetry::Milestone;
+use crate::{Error, LinkId};
+
+/// How long each of an owner's two nodes is waited for. Both fit in the time for a refusal.
+const DETACH_WAIT_MAX: Duration = Duration::from_millis(800);
+
+/// A log may be missing only because its owner is being replaced, so it is looked for again for a while.
+pub(super) const MISSING_LOG_WAIT_MAX: Duration = Duration::from_secs(1);
+const READ_AGAIN_AFTER: Duration = Duration::from_millis(50);
+
+/// One try in this many goes elsewhere, in case no link to the stream's own worker ever lasts.
+const RECONNECT_TURNS: u32 = 4;
+
+/// Whose log a request is waiting for.
+#[derive(Clone, Copy)]
+pub(super) enum Asked {
+    /// The decode is being dialled.
+    NobodyYet,
+    Decode(Stream),
+    Gateway(AttemptId),
+}
+
+/// What other nodes say.
+impl Request {
+    /// The table has granted the ID, and names its owner.
+    pub(crate) fn handle_opened(&mut self, context: &mut Context, owner: Option<Owner>) {
+        if self.hold == Hold::Awaited {
+            self.hold = Hold::Granted;
+            self.read_owner(context, owner);
+        }
+    }
+
+    pub(crate) fn handle_swapped(
+        &mut self,
+        context: &mut Context,
+        version: Version,
+        result: Result<(), Swap>,
+    ) {
+        match (self.takeover.finish_swap(version, result.is_ok()), result) {
+            (Swapped::Lost, Err(Swap::Lost(owner))) => {
+                context.telemetry.counters.swaps_lost += 1;
+                self.answer.fail(context, |newcomer| newcomer.is_none().then_some(Error::SUPERSEDED));
+                self.read_owner(context, owner);
+            }
+            (Swapped::Lost, _) => self.fail(context, &baton_ids::Error::NewTable.into()),
+            (Swapped::Won | Swapped::Overtaken, _) => {}
+        }
+    }
+
+    pub(crate) fn handle_decodes_log(
+        &mut self,
+        context: &mut Context,
+        id: AttemptId,
+        log: Option<ParkedLog>,
+        goes_on: bool,
+    ) {
+        let State::Detaching(Asked::Decode(stream)) = self.state else { return };
+        if stream.id != id {
+            return;
+        }
+        let Some(log) = log else { return self.miss_log(context) };
+        let prompt = self.details.chat.prompt.name();
+        let Some(earlier) = context.cipher.open(self.key(), prompt, log.earlier) else {
+            if self.is_sampled() {
+                self.fail(context, &Error::MODEL_GONE);
+            }
+            return self.miss_log(context);
+        };
+        let inherited = earlier.len() as u32;
+        let log = Log {
+            tokens: [earlier, log.tokens].concat(),
+            finish: log.finish,
+            origin: self.origin_on(context, stream.decode),
+        };
+        // A refusal would stop a stream that another gateway has just lost. The pools bound their logs.
+        if !self.answer.take_over(context, &self.details.chat, &log, !goes_on) {
+            return self.miss_log(context);
+        }
+        self.take_log(context);
+        if goes_on && log.finish.is_none() {
+            context.telemetry.counters.streams_adopted += 1;
+            self.note(context, Milestone::Decode, stream.decode);
+            self.admit(context);
+            self.details.retries.succeeded();
+            self.end_standby(context);
+            self.enter(context, State::Streaming(Stream { inherited, ..stream }));
+        } else {
+            self.end_attempt(context);
+        }
+        // The log may have grown, and a stream that was its own needs a new version too.
+        if goes_on || !matches!(self.takeover, Takeover::Detached { .. }) {
+            self.swap(context);
+        }
+    }
+
+    /// `log` is None if that gateway has none, or its link has failed.
+    pub(crate) fn handle_gateways_log(
+        &mut self,
+        context: &mut Context,
+        id: AttemptId,
+        log: Option<Log>,
+    ) {
+        if !matches!(self.state, State::Detaching(Asked::Gateway(asked)) if asked == id) {
+            return;
+        }
+        match log {
+            Some(log) if self.is_of_another_prompt(context, &log) => {
+                self.fail(context, &Error::MODEL_GONE);
+            }
+            Some(log) if self.answer.take_over(context, &self.details.chat, &log, true) => {
+                self.take_log(context);
+                self.end_attempt(context);
+            }
+            _ => self.miss_log(context),
+        }
+    }
+
+    /// Another gateway is taking the log, so it must not grow under this version. The request goes
+    /// on with a new stream, in case that gateway never swaps.
+    pub(crate) fn handle_detach(&mut self, context: &mut Context) {
+        self.end_standby(context);
+        if matches!(self.state, State::Streaming(_) | State::Moving(_)) {
+            self.end_attempt(context);
+        }
+    }
+}
+
+/// What the request does.
+impl Request {
+    /// Takes whichever step is due. True if the request may begin an attempt.
+    pub(super) fn recover(&mut self, context: &mut Context) -> bool {
+        if matches!(self.state, State::Detaching(_)) && self.silence(context) > DETACH_WAIT_MAX {
+            self.miss_log(context);
+        }
+        while self.ask_for_log(context).is_err() {
+            self.miss_log(context);
+        }
+        let has_tokens = !self.answer.log.tokens.is_empty() || self.answer.log.finish.is_some();
+        match self.takeover {
+            Takeover::Reading { log_of } => log_of.is_none() && self.may_begin_unread(),
+            Takeover::Detaching { .. } => false,
+            Takeover::Detached { .. } if has_tokens && self.is_admitted() => {
+                self.swap(context);
+                false
+            }
+            Takeover::Swapping(_) => {
+                if context.awake - self.details.swapped_at > TROUBLE_MAX {
+                    self.fail(context, &Error::UNSWAPPED);
+                }
+                false
+            }
+            Takeover::Detached { .. } | Takeover::Delivering(_) => !self.reconnect(context),
+        }
+    }
+
+    /// Asks the table to make this gateway the owner, with the stream that the log now comes from.
+    pub(super) fn swap(&mut self, context: &mut Context) {
+        let Some(stream) = self.answer.stream.clone() else { return };
+        if !matches!(self.takeover, Takeover::Swapping(_)) {
+            self.details.swapped_at = context.awake;
+        }
+        let key = self.key();
+        let send = |expected| context.ids.swap(context.now, key, expected, stream).ok_or(());
+        if self.takeover.swap(send).is_err() {
+            self.fail(context, &Error::UNSWAPPED);
+        }
+    }
+
+    /// The source that was asked has no log, or is silent.
+    pub(super) fn miss_log(&mut self, context: &mut Context) {
+        self.end_attempt(context);
+        if self.takeover.miss_log(!self.is_sampled()).is_ok() {
+            return;
+        }
+        self.hold = Hold::DueAt(context.awake + READ_AGAIN_AFTER);
+        if context.awake - self.details.opened_at > MISSING_LOG_WAIT_MAX {
+            context.telemetry.counters.logs_missing += 1;
+            self.fail(context, &Error::LOG_MISSING);
+        }
+    }
+
+    /// Most requests are new, so their prefill need not wait for the table. But a refusal for want
+    /// of room must not cost a sampled answer's client the only stream that there is.
+    fn may_begin_unread(&self) -> bool {
+        let chat = &self.details.chat;
+        chat.has_new_id || (chat.resume_after.is_none() && !self.is_sampled())
+    }
+
+    fn read_owner(&mut self, context: &mut Context, owner: Option<Owner>) {
+        let own_stream = self.answer.stream.as_ref().map(|it| it.id);
+        let has_its_ending =
+            self.answer.log.finish.is_some() && owner.as_ref().map(|it| it.stream) == own_stream;
+        if self.takeover.read(owner.clone(), has_its_ending) == OwnLog::Drop {
+            self.details.retries.has_given_up_room = self.transfer().is_some();
+            self.end_standby(context);
+            self.end_attempt(context);
+            (self.details.left_behind, self.details.parked_on) = (None, None);
+            self.answer.restart(&self.details.chat);
+            self.enter(context, State::Queued);
+        }
+        if let Some(Owner { stream: id, decode, decode_address, cached_tokens, .. }) = owner {
+            self.answer.stream = Some(baton_ids::Stream { id, decode, decode_address, cached_tokens });
+        }
+    }
+
+    fn take_log(&mut self, context: &mut Context) {
+        let is_anothers = matches!(self.takeover, Takeover::Detaching { .. });
+        context.telemetry.counters.logs_taken += u64::from(is_anothers);
+        self.takeover.take_log();
+    }
+
+    /// Asks the source whose turn it is, unless it has been asked. An error if it cannot be.
+    fn ask_for_log(&mut self, context: &mut Context) -> Result<(), ()> {
+        let Takeover::Detaching { owner, source, .. } = &self.takeover else { return Ok(()) };
+        let asked = match (&self.state, source) {
+            (State::Detaching(Asked::Decode(_) | Asked::Gateway(_)), _) => return Ok(()),
+            (state, Source::Decode) => {
+                match context.router.reach(context.now, owner.decode, &owner.decode_address) {
+                    Reach::Linked(decode) => self.ask_decode(context, decode, Priority::New),
+                    Reach::Dialling if matches!(state, State::Detaching(_)) => return Ok(()),
+                    Reach::Dialling => Asked::NobodyYet,
+                    Reach::Unreachable => return Err(()),
+                }
+            }
+            (_, Source::Gateway) if owner.version.lease == context.ids.lease() => return Err(()),
+            (_, Source::Gateway) => {
+                let id = self.slot.attempt(context.next_serial());
+                let detach = peer::Detach { id, key: self.key(), version: owner.version };
+                context.peers.ask(context.now, &owner.gateway_address, detach);
+                Asked::Gateway(id)
+            }
+        };
+        self.enter(context, State::Detaching(asked));
+        Ok(())
+    }
+
+    fn ask_decode(&self, context: &mut Context, decode: LinkId, priority: Priority) -> Asked {
+        let stream = self.answer.stream.as_ref().expect("an owner or a token has named it").id;
+        let id = self.slot.attempt(context.next_serial());
+        let detach = Detach { attempt: id, stream, key: self.key(), priority };
+        context.router.ask(context.now, decode, Call::Detach(detach));
+        context.router.stream_began(decode);
+        Asked::Decode(Stream { id, decode, inherited: 0 })
+    }
+
+    /// A worker parks the streams of a link that breaks. Once it is linked again, they can go on there
+    /// with no pass and no write. False if this one must look for another home.
+    fn reconnect(&mut self, context: &mut Context) -> bool {
+        let (Some(worker), State::Queued) = (self.details.parked_on, &self.state) else {
+            return false;
+        };
+        if self.answer.is_paused || self.details.retries.faults.is_multiple_of(RECONNECT_TURNS) {
+            return false;
+        }
+        match context.router.reach_again(context.now, worker) {
+            Reach::Linked(decode) => {
+                self.details.parked_on = None;
+                let asked = self.ask_decode(context, decode, Priority::Running);
+                self.enter(context, State::Detaching(asked));
+                true
+            }
+            Reach::Dialling => true,
+            Reach::Unreachable => false,
+        }
+    }
+}
