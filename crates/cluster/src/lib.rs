@@ -6,5 +6,5 @@ pub mod links;
 pub mod membership;
 pub mod topology;
 
-pub use callers::{Callee, Callers, answer_calls};
+pub use callers::{Callee, Callers, answer_calls, link_metrics};
 pub use gateways::Gateways;

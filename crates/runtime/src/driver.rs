@@ -2,9 +2,9 @@
 
 use std::io;
 use std::sync::{Arc, Condvar, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+use rustix::time::{self, ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 use tokio::net::unix::pipe;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Notify;
@@ -26,6 +26,11 @@ pub fn single_threaded_runtime() -> io::Result<Runtime> {
     Builder::new_current_thread().enable_all().event_interval(8).global_queue_interval(1).build()
 }
 
+/// Reads `CLOCK_BOOTTIME`. Unlike an `Instant`, it runs on while the machine is suspended, as a lease must.
+pub fn time_since_boot() -> Duration {
+    time::clock_gettime(ClockId::Boottime).try_into().expect("it is not negative")
+}
+
 /// A state machine together with its sockets. Times count from the start of the process.
 pub trait Shell: Sized + Send + 'static {
     /// Called at or after the time that [`Shell::settle`] asked for, and sometimes before.
@@ -43,7 +48,7 @@ struct Shared<S> {
     posted: Mutex<Vec<Event<S>>>,
     has_posted: Notify,
     has_room: Condvar,
-    started: Instant,
+    started_at: Duration,
     /// Tokio's own timers round up to a millisecond, which is 3% of a decode step. This is a
     /// timerfd, which becomes readable just as a pipe does.
     timer: pipe::Receiver,
@@ -59,13 +64,13 @@ struct State<S> {
 impl<S: Shell> Driver<S> {
     pub fn start(shell: S) -> io::Result<Self> {
         let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
-        let timer = time::timerfd_create(TimerfdClockId::Monotonic, flags)?;
+        let timer = time::timerfd_create(TimerfdClockId::Boottime, flags)?;
         let driver = Self(Arc::new(Shared {
             state: Mutex::new(State { shell, armed_for: None }),
             posted: Mutex::default(),
             has_posted: Notify::new(),
             has_room: Condvar::new(),
-            started: Instant::now(),
+            started_at: time_since_boot(),
             timer: pipe::Receiver::from_owned_fd_unchecked(timer)?,
         }));
         driver.with(|_, _| ());
@@ -111,7 +116,12 @@ impl<S: Shell> Driver<S> {
 
     /// The time on the shell's clock.
     pub fn now(&self) -> Duration {
-        self.0.started.elapsed()
+        time_since_boot() - self.0.started_at
+    }
+
+    /// The [`time_since_boot`] from which that clock counts.
+    pub fn started_at(&self) -> Duration {
+        self.0.started_at
     }
 
     /// Resolves once `condition` holds. It polls, so it is for starting and stopping only.
@@ -122,13 +132,13 @@ impl<S: Shell> Driver<S> {
     }
 
     fn run<T>(&self, state: &mut State<S>, event: impl FnOnce(&mut S, Duration) -> T) -> T {
-        let now = self.0.started.elapsed();
+        let now = self.now();
         let result = event(&mut state.shell, now);
         if let Some(wake_at) = state.shell.settle(now, self)
             && state.armed_for.is_none_or(|armed_for| wake_at < armed_for)
         {
             state.armed_for = Some(wake_at);
-            self.arm(wake_at.saturating_sub(self.0.started.elapsed()));
+            self.arm(wake_at.saturating_sub(self.now()));
         }
         result
     }

@@ -134,11 +134,12 @@ impl Request {
 
     /// Another gateway is taking the log, so it must not grow under this version. The request goes
     /// on with a new stream, in case that gateway never swaps.
-    pub(crate) fn handle_detach(&mut self, context: &mut Context) {
+    pub(crate) fn give_up_log(&mut self, context: &mut Context) -> Log {
         self.end_standby(context);
         if matches!(self.state, State::Streaming(_) | State::Moving(_)) {
             self.end_attempt(context);
         }
+        self.answer.log.clone()
     }
 }
 

@@ -2,44 +2,53 @@
 //! serves clients reaches it through a [`Dispatcher`].
 
 mod dispatcher;
+mod links;
 mod mailboxes;
 mod request_log;
 mod tenants;
 pub mod traces;
+mod write_fence;
 
-use std::sync::Arc;
+use std::io;
 use std::time::Duration;
-use std::{io, mem};
 
-use baton_cluster::{Callee, Callers};
-use baton_protocol::{Call, CallerId, Reply, peer};
-use baton_runtime::{Driver, Link, Metrics, Pump, Purpose, Secret, Shell, admin::Admin, net};
+use baton_cluster::link_metrics;
+use baton_ids::ReplicaLink;
+use baton_protocol::{MessageCounts, MessageKind};
+use baton_runtime::{Driver, Link, Metrics, Secret, Shell, admin::Admin};
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use self::dispatcher::Outboxes;
 pub use self::dispatcher::{CONFIRMATION_DELAY_MAX, Dispatcher, Subscription};
+pub use self::links::{answer_peers, dial_replicas};
+use self::links::{run_peer_link, run_worker_link};
 pub use self::mailboxes::Unread;
 use self::request_log::RequestLog;
 use self::traces::Tracer;
-use crate::{Action, ClientId, Error, Gateway, LinkId, Update};
+pub use self::write_fence::WriteFence;
+use crate::{Action, ClientId, Error, Gateway, LinkId, PeerLink, Update};
 
-/// How soon, and how often, the log says why a gateway has not joined the others.
-const JOINING_WARNING_INTERVAL: Duration = Duration::from_secs(10);
+/// How soon, and how often, the log says why a gateway refuses IDs.
+const REFUSAL_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct GatewayShell {
     pub gateway: Gateway,
     model_name: String,
-    is_name_in_doubt: bool,
     has_been_ready: bool,
-    joining_checked_at: Duration,
+    refusal_checked_at: Duration,
     is_leaving: bool,
     is_about_to_stop: bool,
     secret: Secret,
     runtime: Handle,
     links: FxHashMap<LinkId, Link>,
-    callers: Callers,
+    peers: FxHashMap<PeerLink, Link>,
+    /// By ordinal, while they are up.
+    replicas: FxHashMap<usize, ReplicaLink>,
+    sent: MessageCounts,
+    received: MessageCounts,
+    write_fence: WriteFence,
     outboxes: Outboxes,
     cancels: FxHashMap<ClientId, PendingCancel>,
     lookups: FxHashMap<ClientId, oneshot::Sender<bool>>,
@@ -53,7 +62,7 @@ struct PendingCancel {
     done: oneshot::Sender<Result<Duration, Error>>,
 }
 
-/// Runs `gateway` on this thread.
+/// Runs `gateway` on this thread. It also needs [`dial_replicas`] and [`answer_peers`].
 pub fn start(
     mut gateway: Gateway,
     model_name: &str,
@@ -64,15 +73,18 @@ pub fn start(
     Driver::start(GatewayShell {
         gateway,
         model_name: model_name.into(),
-        is_name_in_doubt: false,
         has_been_ready: false,
-        joining_checked_at: Duration::ZERO,
+        refusal_checked_at: Duration::ZERO,
         is_leaving: false,
         is_about_to_stop: false,
         secret,
         runtime: Handle::current(),
         links: FxHashMap::default(),
-        callers: Callers::default(),
+        peers: FxHashMap::default(),
+        replicas: FxHashMap::default(),
+        sent: MessageCounts::default(),
+        received: MessageCounts::default(),
+        write_fence: WriteFence::default(),
         outboxes: Outboxes::default(),
         cancels: FxHashMap::default(),
         lookups: FxHashMap::default(),
@@ -82,11 +94,8 @@ pub fn start(
 }
 
 impl GatewayShell {
-    /// While another process may have its name, it answers no gateway. Those that called dial again.
-    pub fn doubt_name(&mut self, is_in_doubt: bool) {
-        if mem::replace(&mut self.is_name_in_doubt, is_in_doubt) != is_in_doubt {
-            self.callers.close_all();
-        }
+    pub fn write_fence(&self) -> WriteFence {
+        self.write_fence.clone()
     }
 
     /// It serves on, until it is [drained](Gateway::drain).
@@ -106,8 +115,9 @@ impl GatewayShell {
 
     /// Whether a cancel could end anything from here. That needs no workers, and outlasts `/health`.
     fn takes_cancels(&self) -> bool {
-        let is_in_fleet = self.has_been_ready || self.gateway.joining().is_none();
-        is_in_fleet && !self.is_name_in_doubt && !self.is_about_to_stop && !self.gateway.has_left()
+        let has_lease = self.has_been_ready || self.gateway.ids().is_ready();
+        let has_ended = self.gateway.has_left() || self.gateway.lease_lost().is_some();
+        has_lease && !self.is_about_to_stop && !has_ended
     }
 }
 
@@ -115,16 +125,16 @@ impl Shell for GatewayShell {
     fn tick(&mut self, now: Duration) {
         self.gateway.tick(now);
         self.has_been_ready = self.has_been_ready || self.gateway.is_ready();
-        if now >= self.joining_checked_at + JOINING_WARNING_INTERVAL {
-            self.joining_checked_at = now;
-            // Otherwise it serves nothing, and its health check says why.
-            if let Some(reason) = self.gateway.joining().filter(|_| self.gateway.is_ready()) {
-                tracing::warn!("serving only requests that bring no ID: {reason}");
+        if now >= self.refusal_checked_at + REFUSAL_WARNING_INTERVAL {
+            self.refusal_checked_at = now;
+            if let Some(reason) = self.gateway.ids().refusal(now) {
+                tracing::warn!("refusing the requests that bring an ID: {reason}");
             }
         }
     }
 
     fn settle(&mut self, now: Duration, driver: &Driver<Self>) -> Option<Duration> {
+        self.write_fence.close_at(driver.started_at().saturating_add(self.gateway.write_until()));
         for (client, event) in self.gateway.telemetry.span_events.drain(..) {
             self.request_log.note(client, event);
         }
@@ -136,21 +146,39 @@ impl Shell for GatewayShell {
             self.outboxes.push(client, update);
         }
         self.outboxes.flush();
-        for action in self.gateway.poll_actions() {
+        for action in self.gateway.poll_actions(now) {
             match action {
                 Action::Dial(id, address) => {
                     let (link, pump) = Link::new();
                     self.links.insert(id, link);
                     let (secret, driver) = (self.secret.clone(), driver.clone());
-                    self.runtime.spawn(run_link(id, address, pump, secret, driver));
+                    self.runtime.spawn(run_worker_link(id, address, pump, secret, driver));
                 }
                 Action::HangUp(id) => drop(self.links.remove(&id)),
                 Action::Call(id, call) => {
-                    self.callers.sent.add_call(&call);
+                    self.sent.add_call(&call);
                     self.links[&id].send_within(call.delay_max(), &call);
                 }
-                Action::Reply(caller, reply) => self.callers.reply(caller, &reply),
-                Action::HangUpOnCaller(caller) => self.callers.close(caller),
+                Action::DialPeer(id, address) => {
+                    let (link, pump) = Link::new();
+                    self.peers.insert(id, link);
+                    let (secret, driver) = (self.secret.clone(), driver.clone());
+                    self.runtime.spawn(run_peer_link(id, address, pump, secret, driver));
+                }
+                Action::HangUpOnPeer(id) => drop(self.peers.remove(&id)),
+                Action::CallPeer(id, call) => {
+                    self.sent.add(MessageKind::Attempt);
+                    self.peers[&id].send(&call);
+                }
+                Action::Table(baton_ids::Action::Send(ordinal, call)) => {
+                    if let Some(link) = self.replicas.get(&ordinal) {
+                        self.sent.add(MessageKind::Table);
+                        link.send(call);
+                    }
+                }
+                Action::Table(baton_ids::Action::HangUp(ordinal)) => {
+                    self.replicas.remove(&ordinal);
+                }
                 Action::CancelDone(client, result) => {
                     if let Some(PendingCancel { since, done }) = self.cancels.remove(&client) {
                         _ = done.send(result.map(|()| since));
@@ -165,72 +193,14 @@ impl Shell for GatewayShell {
     }
 }
 
-async fn run_link(
-    id: LinkId,
-    address: Arc<str>,
-    pump: Pump,
-    secret: Secret,
-    driver: Driver<GatewayShell>,
-) {
-    let purpose = Purpose::Calls(id.node.0);
-    let dialled = if id.is_to_gateway {
-        net::dial_urgently(&address, &secret, purpose).await
-    } else {
-        net::dial(&address, &secret, purpose).await
-    };
-    let error = match dialled {
-        Ok(connection) => {
-            driver.with(|shell, now| shell.gateway.handle_link_up(now, id));
-            let deliver = |replies: Vec<Reply>| {
-                driver.with(|shell, now| {
-                    for reply in replies {
-                        shell.callers.received.add_reply(&reply);
-                        shell.gateway.handle_reply(now, id, reply);
-                    }
-                });
-            };
-            let error = pump.run(connection, deliver).await;
-            if error.kind() == io::ErrorKind::InvalidData {
-                tracing::warn!(%address, %error, "link dropped");
-            } else {
-                tracing::info!(%address, %error, "link lost");
-            }
-            error
-        }
-        Err(error) => error,
-    };
-    let refused = error.kind() == io::ErrorKind::ConnectionRefused;
-    driver.with(|shell, now| shell.gateway.handle_link_down(now, id, refused));
-}
-
-impl Callee for GatewayShell {
-    fn callers(&mut self) -> &mut Callers {
-        &mut self.callers
-    }
-
-    fn call(&mut self, now: Duration, caller: CallerId, call: Call) {
-        match call {
-            Call::Peer(peer::Call::Census) => {
-                self.callers
-                    .reply(caller, &Reply::Peer(peer::Reply::Census(self.gateway.census())));
-            }
-            _ if self.is_name_in_doubt => {}
-            call => self.gateway.handle_call(now, caller, call),
-        }
-    }
-
-    fn hang_up(&mut self, _: Duration, caller: CallerId) {
-        self.gateway.handle_hang_up(caller);
-    }
-}
-
 impl Admin for GatewayShell {
     fn metrics(&self, now: Duration, metrics: &mut Metrics) {
         metrics.name_model(&self.model_name);
         self.gateway.metrics(now, metrics);
         self.request_log.metrics(metrics);
         (self.other_metrics)(metrics);
-        self.callers.metrics(self.links.len(), metrics);
+        let links = self.links.len() + self.peers.len() + self.replicas.len();
+        link_metrics(links, self.sent, self.received, metrics);
     }
 
     fn status(&self, now: Duration) -> serde_json::Value {
@@ -240,8 +210,6 @@ impl Admin for GatewayShell {
     fn readiness(&self) -> Result<(), String> {
         if self.is_leaving {
             Err("it is draining".into())
-        } else if self.is_name_in_doubt {
-            Err("it must be sure that no other process has its --name".into())
         } else {
             self.gateway.readiness()
         }
@@ -250,49 +218,5 @@ impl Admin for GatewayShell {
     /// It must still get cancels while its workers are silent.
     fn is_in_service(&self) -> bool {
         self.has_been_ready && !self.is_leaving
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::thread;
-
-    use baton_protocol::{Life, Member, Role, TtftObjective};
-    use tokio::net::TcpSocket;
-    use tokio::time::{sleep, timeout};
-
-    use super::*;
-
-    /// A listener whose queue is full drops SYNs, as a cut does.
-    #[tokio::test(start_paused = true)]
-    async fn another_gateway_is_reached_within_a_cancels_wait_once_a_cut_has_healed() {
-        let socket = TcpSocket::new_v4().unwrap();
-        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
-        let (address, other) = (socket.local_addr().unwrap(), socket.listen(1).unwrap());
-        let queued = [(); 2].map(|()| std::net::TcpStream::connect(address).unwrap());
-        let member = |name: &str| Member {
-            name: name.into(),
-            role: Role::Gateway,
-            address: address.to_string().into(),
-            life: Life(1),
-        };
-        let secret = Secret::new("");
-        let gateway = Gateway::new(member("g0"), "model", TtftObjective::default(), &secret);
-        let driver = start(gateway, "model", secret, None).unwrap();
-        // Or the paused clock would leap while a socket was awaited.
-        tokio::spawn(async {
-            loop {
-                sleep(Duration::from_millis(1)).await;
-                thread::sleep(Duration::from_millis(1));
-            }
-        });
-        driver.with(|shell, now| shell.gateway.handle_members(now, &[member("g1")]));
-        driver.until(|shell| !shell.links.is_empty()).await;
-        sleep(Duration::from_millis(200)).await;
-        for _ in &queued {
-            other.accept().await.unwrap();
-        }
-        let dial = timeout(Duration::from_millis(110), other.accept()).await;
-        assert!(dial.is_ok(), "its dial waits for the kernel to send a SYN again");
     }
 }

@@ -1,0 +1,73 @@
+//! Events from the ID table: holds that are granted or revoked, swaps, cancels and the lease.
+
+use std::time::Duration;
+
+use baton_ids::Event;
+use baton_protocol::table::Reply;
+
+use super::{Gateway, Phase};
+use crate::{Action, ClientId, Code, Error, Update};
+
+impl Gateway {
+    pub fn handle_table_up(&mut self, now: Duration, ordinal: usize) {
+        self.ids.handle_link_up(now, ordinal);
+        self.settle(now);
+    }
+
+    pub fn handle_table_down(&mut self, now: Duration, ordinal: usize) {
+        self.ids.handle_link_down(now, ordinal);
+        self.settle(now);
+    }
+
+    pub fn handle_table_reply(&mut self, now: Duration, ordinal: usize, reply: Reply) {
+        self.ids.handle_reply(now, ordinal, reply);
+        self.settle(now);
+    }
+
+    /// Follows every event, and acts on what the table's client has decided.
+    pub(super) fn settle(&mut self, now: Duration) {
+        loop {
+            self.apply_updates();
+            let Some(event) = self.ids.poll_event() else { break };
+            self.handle_table_event(now, event);
+        }
+    }
+
+    fn handle_table_event(&mut self, now: Duration, event: Event) {
+        match event {
+            Event::Opened { key, owner } => {
+                self.update_key(now, key, |request, context| request.handle_opened(context, owner));
+            }
+            Event::Swapped { key, version, result } => {
+                #[cfg(feature = "sabotage")]
+                let result = if self.wins_every_swap { Ok(()) } else { result };
+                self.update_key(now, key, |request, context| {
+                    request.handle_swapped(context, version, result)
+                });
+            }
+            Event::Conflict { key } => {
+                self.update_key(now, key, |it, context| it.fail(context, &Error::OTHER_BODY));
+            }
+            Event::Revoked { key, error } => {
+                let error = Error::from(error);
+                let others = self.clients.finished_with(key);
+                self.updates.extend(others.map(|it| (it, Update::Failed(error.clone()))));
+                self.update_key(now, key, |request, context| request.fail(context, &error));
+            }
+            Event::CancelDone { id, result, took } => {
+                let (result, counters) = (result.map_err(Error::from), &mut self.telemetry.counters);
+                let is_unconfirmed = result.as_ref().is_err_and(|it| it.code == Code::Unavailable);
+                counters.cancels_unconfirmed += u64::from(is_unconfirmed);
+                counters.cancel_seconds.observe(took);
+                self.actions.push(Action::CancelDone(ClientId(id.0), result));
+            }
+            Event::LookupDone { id, is_cancelled } => {
+                self.actions.push(Action::LookupDone(ClientId(id.0), is_cancelled));
+            }
+            Event::LeaseLost(why) => {
+                self.phase = Phase::LeaseLost(why.to_string());
+                self.end_every_answer(now, &Error::LEASE_LOST);
+            }
+        }
+    }
+}

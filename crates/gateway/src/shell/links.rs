@@ -1,0 +1,113 @@
+//! The tasks that carry a gateway's links: to workers, to the ID table, and to and from other gateways.
+
+use std::io;
+use std::sync::Arc;
+
+use baton_ids::{LinkEvent, keep_link};
+use baton_protocol::{MessageKind, Reply, peer};
+use baton_runtime::{Driver, Link, Pump, Purpose, Secret, net};
+use tokio::net::TcpListener;
+
+use super::GatewayShell;
+use crate::{LinkId, PeerLink};
+
+const TO_A_GATEWAY: Purpose = Purpose::Calls(peer::GATEWAY.0);
+
+pub(super) async fn run_worker_link(
+    id: LinkId,
+    address: Arc<str>,
+    pump: Pump,
+    secret: Secret,
+    driver: Driver<GatewayShell>,
+) {
+    let error = match net::dial(&address, &secret, Purpose::Calls(id.node.0)).await {
+        Ok(connection) => {
+            driver.with(|shell, now| shell.gateway.handle_link_up(now, id));
+            let deliver = |replies: Vec<Reply>| {
+                driver.with(|shell, now| {
+                    for reply in replies {
+                        shell.received.add_reply(&reply);
+                        shell.gateway.handle_reply(now, id, reply);
+                    }
+                });
+            };
+            let error = pump.run(connection, deliver).await;
+            if error.kind() == io::ErrorKind::InvalidData {
+                tracing::warn!(%address, %error, "link dropped");
+            } else {
+                tracing::info!(%address, %error, "link lost");
+            }
+            error
+        }
+        Err(error) => error,
+    };
+    let refused = error.kind() == io::ErrorKind::ConnectionRefused;
+    driver.with(|shell, now| shell.gateway.handle_link_down(now, id, refused));
+}
+
+pub(super) async fn run_peer_link(
+    id: PeerLink,
+    address: Arc<str>,
+    pump: Pump,
+    secret: Secret,
+    driver: Driver<GatewayShell>,
+) {
+    if let Ok(connection) = net::dial_urgently(&address, &secret, TO_A_GATEWAY).await {
+        driver.with(|shell, _| shell.gateway.handle_peer_up(id));
+        let deliver = |replies: Vec<peer::Reply>| {
+            driver.with(|shell, now| {
+                for reply in replies {
+                    shell.received.add(MessageKind::Attempt);
+                    shell.gateway.handle_peer_reply(now, id, reply);
+                }
+            });
+        };
+        pump.run(connection, deliver).await;
+    }
+    driver.with(|shell, now| shell.gateway.handle_peer_down(now, id));
+}
+
+/// Keeps a link to each of the ID table's replicas, which are at these addresses, by ordinal.
+pub fn dial_replicas(addresses: Arc<[String]>, driver: &Driver<GatewayShell>) {
+    for ordinal in 0..addresses.len() {
+        let (secret, driver) = (driver.inspect(|shell| shell.secret.clone()), driver.clone());
+        let on_event = move |event| {
+            driver.with(|shell, now| match event {
+                LinkEvent::Up(link) => {
+                    shell.replicas.insert(ordinal, link);
+                    shell.gateway.handle_table_up(now, ordinal);
+                }
+                LinkEvent::Messages(replies) => {
+                    for reply in replies {
+                        shell.received.add(MessageKind::Table);
+                        shell.gateway.handle_table_reply(now, ordinal, reply);
+                    }
+                }
+                LinkEvent::Down => {
+                    shell.replicas.remove(&ordinal);
+                    shell.gateway.handle_table_down(now, ordinal);
+                }
+            });
+        };
+        tokio::spawn(keep_link(addresses.clone(), ordinal, secret, on_event));
+    }
+}
+
+/// Answers the calls of other gateways and of operators. Never returns.
+pub async fn answer_peers(listener: TcpListener, driver: Driver<GatewayShell>) {
+    let secret = driver.inspect(|shell| shell.secret.clone());
+    let answer = move |connection| async move {
+        let (link, pump) = Link::new();
+        let deliver = |calls: Vec<peer::Call>| {
+            driver.with(|shell, now| {
+                for call in calls {
+                    shell.received.add(MessageKind::Attempt);
+                    shell.sent.add(MessageKind::Attempt);
+                    link.send(&shell.gateway.handle_peer_call(now, call));
+                }
+            });
+        };
+        pump.run(connection, deliver).await
+    };
+    net::serve(listener, secret, TO_A_GATEWAY, answer).await;
+}
