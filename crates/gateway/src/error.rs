@@ -97,25 +97,17 @@ impl Error {
     }
 }
 
-impl From<baton_registry::Error> for Error {
-    fn from(error: baton_registry::Error) -> Self {
-        use baton_registry::Error::*;
+impl From<baton_ids::Error> for Error {
+    fn from(error: baton_ids::Error) -> Self {
+        use baton_ids::Error::*;
         match error {
             Cancelled => Self::CANCELLED,
             Conflict => Self::OTHER_BODY,
-            NoQuorum => Code::Unavailable.because(
-                "This gateway is starting, or is cut off from the others. Retry through another.",
-            ),
-            SlowHomes => Code::Busy
-                .because("The gateways that keep this request's ID are slow. Try again shortly."),
-            Unconfirmed => Code::Unavailable.because(
-                "A gateway that may be running the request did not answer. Cancel it again.",
-            ),
-            TooManyIds => {
-                Code::Busy.because("Too many request IDs are being remembered. Try again shortly.")
-            }
-            TooManyCancels => {
-                Code::Busy.because("Too many cancels of unknown request IDs. Try again shortly.")
+            Superseded => Self::SUPERSEDED,
+            Stopping => Self::STOPPING,
+            TooManyIds | TooManyCancels => Code::Busy.saying(error.to_string()),
+            TableSilent | TableRefusesIds | TableConfirmsNoCancel | GatewaySilent => {
+                Code::Unavailable.saying(error.to_string())
             }
         }
     }

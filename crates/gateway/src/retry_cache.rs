@@ -3,15 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use baton_ids::MEMORY;
 use baton_protocol::peer::Log;
 use baton_protocol::table::Version;
 use baton_protocol::{BodyDigest, RequestKey};
 
 use crate::admission::LONG_LOG_TOKENS;
 use crate::event_id::Checkpoints;
-
-/// As long as the table knows an ID after its last client has gone.
-const MEMORY: Duration = Duration::from_secs(61);
 
 /// Its places in two B-trees, whose nodes may be half empty, its decode's address, and the
 /// allocator's headers.

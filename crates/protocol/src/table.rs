@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
+use serde::Deserialize;
 
 use crate::{BodyDigest, NodeId, RequestKey, RequestName, Seat, Tenant, text};
 
@@ -96,7 +97,7 @@ impl Id {
 }
 
 /// One stream on a decode worker. The gateway that begins the stream chooses the number.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode, Deserialize)]
 #[cbor(transparent)]
 pub struct StreamId(pub u64);
 

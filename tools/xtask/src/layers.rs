@@ -37,8 +37,7 @@ fn may_depend(user: &str, used: &str) -> Result<bool> {
         "vllm" => (is_below_nodes && used != "model") || used == "transfer",
         "worker" => is_below_nodes || used == "transfer",
         // Of a model, they know only a tokenizer.
-        "gateway" => (is_below_nodes && used != "model") || used == "registry",
-        "registry" => matches!(used, "cluster" | "protocol"),
+        "gateway" => (is_below_nodes && used != "model") || used == "ids",
         "ids" => matches!(used, "cluster" | "protocol" | "runtime"),
         "openai" => matches!(used, "gateway" | "protocol" | "runtime"),
         // It judges a fleet from outside, so it must not share the fleet's mistakes.

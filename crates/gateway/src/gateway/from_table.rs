@@ -45,8 +45,8 @@ impl Gateway {
                     request.handle_swapped(context, version, result)
                 });
             }
-            Event::Conflict { key } => {
-                self.update_key(now, key, |it, context| it.fail(context, &Error::OTHER_BODY));
+            Event::Refused { key, error } => {
+                self.update_key(now, key, |it, context| it.fail(context, &error.into()));
             }
             Event::Revoked { key, error } => {
                 let error = Error::from(error);

@@ -59,7 +59,7 @@ impl Request {
                 self.answer.fail(context, |newcomer| newcomer.is_none().then_some(Error::SUPERSEDED));
                 self.read_owner(context, owner);
             }
-            (Swapped::Lost, _) => self.fail(context, &baton_ids::Error::NewTable.into()),
+            (Swapped::Lost, _) => self.fail(context, &baton_ids::Error::TableRefusesIds.into()),
             (Swapped::Won | Swapped::Overtaken, _) => {}
         }
     }

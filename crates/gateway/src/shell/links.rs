@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use baton_ids::{LinkEvent, keep_link};
+use baton_ids::shell::{LinkEvent, keep_link};
 use baton_protocol::{MessageKind, Reply, peer};
 use baton_runtime::{Driver, Link, Pump, Purpose, Secret, net};
 use tokio::net::TcpListener;
@@ -74,7 +74,7 @@ pub fn dial_replicas(addresses: Arc<[String]>, driver: &Driver<GatewayShell>) {
         let on_event = move |event| {
             driver.with(|shell, now| match event {
                 LinkEvent::Up(link) => {
-                    shell.replicas.insert(ordinal, link);
+                    shell.replicas.insert(ordinal, Box::new(move |call| link.send(call)));
                     shell.gateway.handle_table_up(now, ordinal);
                 }
                 LinkEvent::Messages(replies) => {

@@ -6,6 +6,7 @@ mod links;
 mod mailboxes;
 mod request_log;
 mod tenants;
+pub mod testing;
 pub mod traces;
 mod write_fence;
 
@@ -13,8 +14,7 @@ use std::io;
 use std::time::Duration;
 
 use baton_cluster::link_metrics;
-use baton_ids::ReplicaLink;
-use baton_protocol::{MessageCounts, MessageKind};
+use baton_protocol::{MessageCounts, MessageKind, table};
 use baton_runtime::{Driver, Link, Metrics, Secret, Shell, admin::Admin};
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
@@ -44,8 +44,8 @@ pub struct GatewayShell {
     runtime: Handle,
     links: FxHashMap<LinkId, Link>,
     peers: FxHashMap<PeerLink, Link>,
-    /// By ordinal, while they are up.
-    replicas: FxHashMap<usize, ReplicaLink>,
+    /// By ordinal, what sends to each while its link is up. Dropping that hangs up.
+    replicas: FxHashMap<usize, Box<dyn Fn(table::Call) + Send>>,
     sent: MessageCounts,
     received: MessageCounts,
     write_fence: WriteFence,
@@ -171,9 +171,9 @@ impl Shell for GatewayShell {
                     self.peers[&id].send(&call);
                 }
                 Action::Table(baton_ids::Action::Send(ordinal, call)) => {
-                    if let Some(link) = self.replicas.get(&ordinal) {
+                    if let Some(send) = self.replicas.get(&ordinal) {
                         self.sent.add(MessageKind::Table);
-                        link.send(call);
+                        send(call);
                     }
                 }
                 Action::Table(baton_ids::Action::HangUp(ordinal)) => {

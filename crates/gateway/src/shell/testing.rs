@@ -1,0 +1,55 @@
+//! For tests of what serves clients: a gateway with no workers, and an ID table in the same process.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_ids::Client;
+use baton_ids::testing::Group;
+use baton_protocol::table::{Call, LeaseId, Lessee, Reply};
+use baton_protocol::{CallerId, Member, RequestKey, Role, TtftObjective};
+use baton_runtime::{Driver, Mutex, Secret};
+
+use super::{GatewayShell, start};
+use crate::Gateway;
+
+const GATEWAY: CallerId = CallerId(0);
+
+pub struct LoneGateway {
+    pub driver: Driver<GatewayShell>,
+    table: Arc<Mutex<Group>>,
+}
+
+impl LoneGateway {
+    /// It has a lease, and confirms cancels.
+    pub fn start() -> Self {
+        let me = Member { name: "g0".into(), role: Role::Gateway, address: "127.0.0.1:1".into() };
+        let lessee = Lessee { name: me.name.clone(), address: me.address.clone(), seat: None };
+        let (mut ids, now) = (Client::new(LeaseId::new(1), lessee, 1), Duration::ZERO);
+        let mut table = Group::confirmed(now);
+        ids.handle_link_up(now, 0);
+        table.exchange(now, &mut [&mut ids]);
+
+        let secret = Secret::new("");
+        let gateway = Gateway::new(me, ids, "model", TtftObjective::default(), &secret);
+        let driver = start(gateway, "model", secret, None).expect("a timer can be had");
+        let lone = Self { driver: driver.clone(), table: Arc::new(Mutex::new(table)) };
+        let table = lone.table.clone();
+        let send = move |call| {
+            let mut table = table.lock();
+            table.handle_call(driver.now(), GATEWAY, call);
+            for (_, reply) in table.poll_replies() {
+                driver.post(move |shell, now| shell.gateway.handle_table_reply(now, 0, reply));
+            }
+        };
+        lone.driver.inspect(|shell| shell.replicas.insert(0, Box::new(send)));
+        lone
+    }
+
+    /// Whether the table will have that ID as cancelled at `time`, on the driver's clock.
+    pub fn will_be_cancelled(&self, time: Duration, key: RequestKey) -> bool {
+        let mut table = self.table.lock().clone();
+        table.tick(time);
+        table.handle_call(time, GATEWAY, Call::LookUp(vec![(0, key)]));
+        table.poll_replies().any(|(_, reply)| reply == Reply::LookedUp(vec![(0, true)]))
+    }
+}
