@@ -4,7 +4,6 @@ use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::{fmt, fs, io};
 
 use http::Uri;
@@ -29,9 +28,6 @@ pub struct Servers {
         env = "BATON_ETCD"
     )]
     pub(super) endpoints: Vec<Endpoint>,
-    /// The index of the endpoint that answered last.
-    #[arg(skip)]
-    pub(super) answered: Arc<AtomicUsize>,
     /// The PEM certificates of the authorities to trust, for an https --etcd.
     // This and the three below reach an etcd that has TLS or a login; there is no gain to measure.
     // Off, since each needs a file from the operator. Turn on those that your etcd asks for. See
@@ -80,7 +76,7 @@ impl Servers {
 
     /// The flags that give another process these settings.
     pub fn flags(&self) -> Vec<OsString> {
-        let Self { endpoints, answered: _, etcd_ca, etcd_cert, etcd_key, etcd_login } = self;
+        let Self { endpoints, etcd_ca, etcd_cert, etcd_key, etcd_login } = self;
         let mut flags = Vec::from_iter(endpoints.iter().map(|it| format!("--etcd={it}").into()));
         for (name, file) in
             [("ca", etcd_ca), ("cert", etcd_cert), ("key", etcd_key), ("login", etcd_login)]
