@@ -34,7 +34,7 @@ def engine(name: str, logs: Path, role: str, **options: Any) -> Vllm:
 
 
 class Node(Server):
-    """`baton gateway`, `baton prefill` or `baton decode`. Its `url` is its admin port."""
+    """`baton gateway`, `baton prefill`, `baton decode` or `baton ids`. Its `url` is its admin port."""
 
     def __init__(self, name: str, logs: Path, *flags: str, cores: Sequence[int] = ()) -> None:
         super().__init__(name, logs, cores)
@@ -53,6 +53,20 @@ class Node(Server):
         return Metrics(HTTP.get(f"{self.url}/metrics").text).sum(name, **labels)
 
 
+class Table(Node):
+    """An ID table of one replica. Once it is ready, it has been told that no gateway is missing."""
+
+    def __init__(self, logs: Path, cores: Sequence[int] = ()) -> None:
+        super().__init__("ids-0", logs, "--ordinal=0", cores=cores)
+        self.flag = f"--ids={self.address}"
+        self.command.append(self.flag)
+
+    def wait_until_ready(self) -> None:
+        super().wait_until_ready()
+        confirm = [BATON, "ids", "confirm", "--none-lost", self.flag]
+        subprocess.run(confirm, env=self.environment, check=True)
+
+
 @dataclass
 class Fleet:
     """The engines and workers for prefill come first."""
@@ -60,6 +74,7 @@ class Fleet:
     engines: list[Vllm]
     workers: list[Node]
     gateways: list[Node]
+    table: Table
 
 
 def fleet_of(engines: list[Vllm], count: int, *flags: str, cores: Sequence[int] = ()) -> Fleet:
@@ -73,14 +88,13 @@ def fleet_of(engines: list[Vllm], count: int, *flags: str, cores: Sequence[int] 
         for name, vllm in zip(names, engines, strict=True)
     ]
     urls, members = ",".join(vllm.url for vllm in engines), logs / "members.json"
-    gateways = [
-        Node(f"gateway-{i}", logs, f"--vllm={urls}", f"--members={members}", *flags, cores=cores)
-        for i in range(count)
-    ]
+    table = Table(logs, cores)
+    flags = (f"--vllm={urls}", f"--members={members}", table.flag, *flags)
+    gateways = [Node(f"gateway-{i}", logs, *flags, cores=cores) for i in range(count)]
     nodes = workers + gateways
     listed = [{"name": it.name, "role": it.role, "address": it.address} for it in nodes]
     members.write_text(json.dumps(listed))
-    return Fleet(engines, workers, gateways)
+    return Fleet(engines, workers, gateways, table)
 
 
 @contextmanager
@@ -88,7 +102,7 @@ def behind_gateways(
     engines: list[Vllm], count: int, *flags: str, cores: Sequence[int] = ()
 ) -> Iterator[Fleet]:
     fleet = fleet_of(engines, count, *flags, cores=cores)
-    with running(*engines), running(*fleet.workers, *fleet.gateways):
+    with running(*engines, fleet.table), running(*fleet.workers, *fleet.gateways):
         yield fleet
 
 

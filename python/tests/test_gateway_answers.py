@@ -210,7 +210,7 @@ def test_a_chat_on_the_live_page(up: Up) -> None:
         return "[DONE]" in HTTP.post(url, json=body, headers={"Origin": live}).text
 
     wait_until(post, "it had answered", 60)
-    assert all(node["pages"] for node in HTTP.get(f"{live}/fleet").json()["nodes"][1:])
+    assert all(node["pages"] for node in HTTP.get(f"{live}/fleet").json()["nodes"][1:3])
 
 
 def test_it_shows_progress_and_leaves_nothing_running(up: Up) -> None:

@@ -16,7 +16,7 @@ def test_a_new_prefill_is_proved_while_the_only_decodes_batch_is_full(logs: Path
     (old, new, decode), gateway = fleet.workers, fleet.gateways[0]
     stream = Stream(plainly(chat("Say hello.", max_tokens=400, ignore_eos=True)))
     reader = Thread(target=stream.read, args=[gateway.api])
-    with running(*engines), started(decode, gateway):
+    with running(*engines, fleet.table), started(decode, gateway):
         with running(old):
             gateway.wait_until_ready()
             reader.start()

@@ -18,7 +18,7 @@ def fleet(logs: Path) -> Iterator[Fleet]:
     engines = [engine("vllm-prefill", logs, "kv_producer"), engine("vllm-0", logs, "kv_consumer")]
     engines += [engine("vllm-1", logs, "kv_consumer", secret="another secret, just as long")]
     fleet = fleet_of(engines, 1, "--ttft-objective=60s")
-    with running(*engines), started(fleet.workers[0], *fleet.gateways):
+    with running(*engines, fleet.table), started(fleet.workers[0], *fleet.gateways):
         yield fleet
 
 

@@ -309,16 +309,18 @@ async def intruder(record, fleet, v, seed):
     os.environ["BATON_SECRET"] = secret = os.urandom(16).hex()
     await fleet.up("--gateways 2 --decode 2")
     p, pids, rng, members, meddlers = Probe(record, fleet, v), fleet.pids(), random.Random(seed), [], []
-    for node in fleet.nodes():
+    # A gateway calls another only to take a stream over.
+    for node in fleet.nodes("worker") + fleet.nodes("ids"):
         meddlers.append(meddler := Meddler(node["address"], rng))
         server = await asyncio.start_server(meddler.serve, "127.0.0.1", 0)
         members.append({"name": node["name"], "role": node["role"], "address": f"127.0.0.1:{server.sockets[0].getsockname()[1]}"})
-    (listing := fleet.directory / "intruder.json").write_text(json.dumps(members))
+    ids = ",".join(it["address"] for it in members if it["role"] == "ids")
+    (listing := fleet.directory / "intruder.json").write_text(json.dumps([it for it in members if it["role"] != "ids"]))
 
     @contextlib.asynccontextmanager
     async def gateway(secret):
         url = spare_address()
-        flags = f"--members {listing} --listen 127.0.0.1:0 --admin 127.0.0.1:0 --http {url}"
+        flags = f"--members {listing} --ids {ids} --listen 127.0.0.1:0 --admin 127.0.0.1:0 --http {url}"
         environment = {"BATON_SECRET": secret} if secret else {}
         async with running(fleet.directory / "intruder.log", fleet.binary, "gateway", *flags.split(), env=environment):
             await asyncio.sleep(2)
@@ -352,8 +354,8 @@ async def intruder(record, fleet, v, seed):
     failed = [call for call in record.calls if call.ending in ("unavailable", "busy")]
     v.check("attacks", not failed, f"{len(failed)} of the bystanders' requests failed")
     await p.idle("the intruder's death")
-    for role in "gateway", "prefill", "decode":
-        command = ["timeout", "3", fleet.binary, role, "--listen", "0.0.0.0:0", "--advertise", "localhost"]
+    for role in f"gateway --ids {ids}", "prefill", "decode", f"ids --ids {ids} --ordinal 0":
+        command = ["timeout", "3", fleet.binary, *role.split(), "--listen", "0.0.0.0:0", "--advertise", "localhost"]
         said = subprocess.run(command, env={}, capture_output=True, text=True).stderr
         v.check("attacks", "no cluster secret" in said, f"a {role} with no secret, beyond loopback: {said}")
 

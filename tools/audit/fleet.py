@@ -65,7 +65,7 @@ class Fleet:
         self.admins = [node["admin"] for node in self.nodes("worker")]
 
     def nodes(self, role=None):
-        roles = {None: ("gateway", "prefill", "decode"), "worker": ("prefill", "decode")}.get(role, [role])
+        roles = {None: ("gateway", "prefill", "decode", "ids"), "worker": ("prefill", "decode")}.get(role, [role])
         return [n for n in json.loads((self.directory / "fleet.json").read_text())["nodes"] if n["role"] in roles]
 
     def pool(self, node):

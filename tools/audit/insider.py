@@ -49,6 +49,20 @@ def empty_etcd(fleet, url):
     return running(fleet.directory / "etcd.log", "etcd", "--data-dir", data, "--unsafe-no-fsync", *urls.split())
 
 
+@contextlib.asynccontextmanager
+async def table(fleet):
+    """Three replicas of a new ID table, which has been told that no gateway is missing. Yields their --ids."""
+    addresses = [spare_address() for _ in range(3)]
+    ids = f"--ids={','.join(addresses)}"
+    async with contextlib.AsyncExitStack() as stack:
+        for ordinal, address in enumerate(addresses):
+            command = fleet.binary, "ids", ids, f"--ordinal={ordinal}", f"--listen={address}", f"--admin={spare_address()}"
+            await stack.enter_async_context(running(fleet.directory / "ids.log", *command))
+        async with running(fleet.directory / "ids.log", fleet.binary, "ids", "confirm", "--none-lost", ids) as confirm:
+            assert await confirm.wait() == 0, (fleet.directory / "ids.log").read_text()
+        yield ids
+
+
 async def on_etcd(record, fleet, v, seed):
     """Nodes are hurt while etcd is lied to, dies, and comes back empty."""
     os.environ["BATON_SECRET"], url = os.urandom(16).hex(), f"http://{spare_address()}"
@@ -63,9 +77,9 @@ async def on_etcd(record, fleet, v, seed):
         found = (await ask("range", key=b"baton/members/", range_end=b"baton/members0")).get("kvs", [])
         return {base64.b64decode(it["key"]): base64.b64decode(it["value"]) for it in found}
 
-    async with asyncio.TaskGroup() as group:
+    async with table(fleet) as ids, asyncio.TaskGroup() as group:
         async with empty_etcd(fleet, url):
-            await fleet.up(f"--faults --etcd {url} --gateways 3 --prefill 2 --decode 3 --pages 4000")
+            await fleet.up(f"--faults --etcd {url} {ids} --gateways 3 --prefill 2 --decode 3 --pages 4000")
             group.create_task(load.traffic(record, fleet, seed, 90, 40))
             await asyncio.sleep(3)
             listed, bait = await members(), f"127.0.0.1:{trap.sockets[0].getsockname()[1]}".encode()

@@ -255,6 +255,7 @@ async def bad_links(record, fleet, v, seed):
     os.environ["BATON_SECRET"], rng = os.urandom(16).hex(), random.Random(seed)
     await fleet.up("--prefill 2 --decode 1 --pages 20000")
     nodes, wires, nics, doors = [*fleet.nodes("prefill")], [[], []], [], []
+    to_table = [[Wire(replica["address"], rng) for replica in fleet.nodes("ids")] for _ in wires]
     async with contextlib.AsyncExitStack() as stack:
         processes = []
 
@@ -271,12 +272,14 @@ async def bad_links(record, fleet, v, seed):
         for n, url in enumerate(fleet.urls):
             doors.append(door := Wire(spare_address(), rng))
             flags = f"--http {url} --members {fleet.directory}/far-{n}.json --advertise {(advertised := await door.listen())}"
+            flags += " --ids " + ",".join([await via.listen() for via in to_table[n]])
             await start("gateway", f"far-gateway-{n}", flags, door.address)
             nodes[-1]["address"] = advertised
         for n, own in enumerate(wires):
             own += [Wire(node["address"], rng) for node in nodes]
             members = [{"name": it["name"], "role": it["role"], "address": await via.listen()} for it, via in zip(nodes, own)]
             (fleet.directory / f"far-{n}.json").write_text(json.dumps(members))
+            own += to_table[n]
         await asyncio.sleep(4)
         everything = wires[0] + wires[1] + nics + doors
 

@@ -84,7 +84,7 @@ connect() {
     limit "$rate" eth0 -n "$1"
 }
 
-net=192.168.0
+net=192.168.0 ids=127.0.1.0:7000,127.0.1.1:7000,127.0.1.2:7000
 ip link set lo up
 ip link add hub mtu 9000 up type bridge
 ip address add $net.1/24 dev hub
@@ -107,10 +107,14 @@ done
 for name in "${!links[@]}"; do
     [[ $name == all || -e /run/netns/$name ]] || { echo "--link $name: no such worker" >&2 && exit 2; }
 done
-start gateway-0 gateway $net.1 "$baton" gateway --members "$state/members.json" --http 127.0.0.1:8000 --min-gateways 1
+start gateway-0 gateway $net.1 "$baton" gateway --members "$state/members.json" --http 127.0.0.1:8000 --ids $ids
 awk '{ printf "%s{\"name\":\"%s\",\"role\":\"%s\",\"address\":\"%s:7000\"}", (NR > 1 ? "," : "["), $1, $2, $3 }
     END { print "]" }' "$state/nodes" >"$state/list"
 mv "$state/list" "$state/members.json"
+for ordinal in 0 1 2; do
+    start ids-$ordinal ids 127.0.1.$ordinal "$baton" ids --ids $ids --ordinal $ordinal
+done
+"$baton" ids confirm --ids $ids --none-lost >/dev/null
 
 get() { curl --silent --fail --noproxy '*' --max-time 2 "$@"; }
 while read -r name role address pid; do

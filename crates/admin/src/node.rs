@@ -33,6 +33,8 @@ pub enum Role {
     Gateway,
     Prefill,
     Decode,
+    /// A replica of the ID table.
+    Ids,
 }
 
 /// A way for a NIC to misbehave. The admin port and `baton fault` spell them alike.
@@ -71,7 +73,12 @@ impl Role {
             Self::Gateway => "gateway",
             Self::Prefill => "prefill",
             Self::Decode => "decode",
+            Self::Ids => "ids",
         }
+    }
+
+    pub fn is_worker(self) -> bool {
+        matches!(self, Self::Prefill | Self::Decode)
     }
 }
 

@@ -5,7 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use baton_admin::{Fleet, NicFault, NicFaultKind, Node, Role};
+use baton_admin::{Fleet, NicFault, NicFaultKind, Node};
 
 use crate::state_dir;
 
@@ -36,7 +36,7 @@ pub fn run(args: Args) -> Result<()> {
     let fleet = Fleet::attach(&args.state_dir)
         .context("no fleet is running there (start one with `baton up --faults`)")?;
     let mut nodes = fleet.nodes()?;
-    nodes.retain(|node| node.role != Role::Gateway);
+    nodes.retain(|node| node.role.is_worker());
     if let Some(name) = &args.node {
         nodes.retain(|node| node.name == *name);
         ensure!(!nodes.is_empty(), "--node {name}: the fleet has no worker of that name");

@@ -1,19 +1,20 @@
-//! `baton retire`: an operator's word that a gateway is gone for good.
+//! `baton retire`: an operator's word that a gateway is gone for good, which ends its lease early.
 
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use baton_cluster::membership::{Membership, Namesakes, Servers};
-use baton_protocol::{Member, Role};
-use baton_runtime::Secret;
+use baton_cluster::membership::{Presence, probe};
+use baton_ids::operator;
+use baton_protocol::peer;
+use baton_protocol::table::{LeaseStatus, Lessee};
+use baton_runtime::{Purpose, Secret};
 
-use crate::node::{life_by_the_clock, membership, read_secret};
+use crate::node::read_secret;
 
-const WITNESS_PATIENCE: Duration = Duration::from_secs(2);
-
-const ATTEMPTS_MAX: usize = 3;
+/// A gateway renews its lease every second.
+const SILENT_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -24,87 +25,89 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
 
-    #[command(flatten)]
-    etcd: Servers,
-
-    /// Instead of --etcd, the gateways' JSON list of the fleet's nodes. It is rewritten.
-    #[arg(long, value_name = "FILE")]
-    members: Option<PathBuf>,
+    /// The replicas of the ID table, in the order of their --ordinal.
+    #[arg(long, value_name = "ADDRESS", value_delimiter = ',')]
+    ids: Vec<String>,
 
     /// Holds the cluster secret, which otherwise comes from BATON_SECRET.
     #[arg(long, value_name = "FILE")]
     secret_file: Option<PathBuf>,
 
-    /// Even if nobody knows the name, no other gateway answers, or something that does not answer as this gateway has its port.
-    // Gets a fleet out of waiting where nothing can prove that a gateway is gone; that gain was not
-    // measured. Off, since to retire one that still runs makes a cancel's 200 false. Turn it on
-    // once you have seen that its process has ended. See journal/a-way-out-for-the-operator.md.
+    /// Even if no lease has that name, every other gateway is silent too, or something that does
+    /// not answer has its port.
+    // Ends a lease where nothing can show that its gateway is gone; that gain was not measured.
+    // Off, since to retire one that still runs makes a cancel's 200 false. Turn it on once you have
+    // seen that its process has ended. See journal/a-way-out-for-the-operator.md.
     #[arg(long)]
     force: bool,
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn run(Args { name, etcd, members, secret_file, force, .. }: Args) -> Result<()> {
+pub async fn run(Args { name, ids, secret_file, force, .. }: Args) -> Result<()> {
+    ensure!(!ids.is_empty(), "give --ids, the replicas of the ID table");
     let secret = read_secret(secret_file.as_deref())?.unwrap_or_else(|| Secret::new(""));
-    let membership = membership(&etcd, members, &secret)?;
-    for _ in 0..ATTEMPTS_MAX {
-        let gateway = silent_gateway(&name, &membership, &secret, force).await?;
-        if membership.retire(&gateway).await.context("cannot write to the list of members")? {
-            _ = writeln!(io::stdout(), "{name} is retired");
-            return Ok(());
-        }
+    let status = operator::status(&ids, &secret).await.context("cannot read the ID table")?;
+    let leases = silent_leases(&name, &status.leases, force)?;
+    for lease in &leases {
+        check_address(&lease.lessee, &status.leases, &secret, force).await?;
     }
-    ensure!(
-        !etcd.is_given(),
-        "etcd keeps taking over a second: run this nearer to it, or once it is well"
-    );
-    bail!(
-        "--members keeps taking too long to rewrite: see `lslocks` and its file system, and try again"
-    )
+    for lease in leases {
+        let retire = operator::retire(&ids, &secret, status.table, lease.lease, lease.renewed_at);
+        let has_ended = retire.await.context("cannot write to the ID table")?;
+        ensure!(has_ended, "{name} has just renewed its lease, so it runs");
+    }
+    _ = writeln!(io::stdout(), "{name} is retired");
+    Ok(())
 }
 
-/// The last life of that name, if there is no sign that it still runs.
-async fn silent_gateway(
+fn is_silent(lease: &LeaseStatus) -> bool {
+    lease.silent_for >= SILENT_AFTER
+}
+
+/// Those of that name. A namesake that renews its lease is another process, and is spared.
+fn silent_leases<'a>(
     name: &str,
-    membership: &Membership,
+    all: &'a [LeaseStatus],
+    force: bool,
+) -> Result<Vec<&'a LeaseStatus>> {
+    let named = Vec::from_iter(all.iter().filter(|it| &*it.lessee.name == name));
+    ensure!(
+        force || !named.is_empty(),
+        "no gateway called {name} has a lease: check the name, or it has left already"
+    );
+    let silent = Vec::from_iter(named.iter().copied().filter(|it| is_silent(it)));
+    ensure!(
+        named.is_empty() || !silent.is_empty(),
+        "{name} answers the ID table, or did within {SILENT_AFTER:?}: stop it with SIGTERM, and it \
+         retires by itself"
+    );
+    ensure!(
+        force || all.len() == named.len() || !all.iter().all(is_silent),
+        "no other gateway answers the ID table either, so {name} may only be cut off from it: say \
+         --force if it is switched off"
+    );
+    Ok(silent)
+}
+
+/// Fails if there is a sign that the gateway still runs, though the table does not hear it.
+async fn check_address(
+    Lessee { name, address, .. }: &Lessee,
+    all: &[LeaseStatus],
     secret: &Secret,
     force: bool,
-) -> Result<Member> {
-    let list = membership.list().await.context("cannot read the list of members")?;
-    // Under another secret no record in etcd can be read, and nobody would heed one that was written.
-    ensure!(
-        !list.is_empty(),
-        "the list has no members: check the cluster secret, and where the list is"
-    );
-    let namesakes = Namesakes::find(name, &list, secret, WITNESS_PATIENCE).await;
-    let gateway = match namesakes.last(None) {
-        Some(last) => last.clone(),
-        None if force => Member {
-            name: name.into(),
-            role: Role::Gateway,
-            address: Member::RETIRED.into(),
-            life: life_by_the_clock()?,
-        },
-        None => bail!(
-            "neither the list nor any gateway on it knows {name}: check the name and the cluster \
-             secret, or say --force"
-        ),
-    };
-    ensure!(gateway.role == Role::Gateway, "{name} is a worker, and needs no retiring");
-    if let Some(holder) = namesakes.holder(None, secret).await {
-        ensure!(
-            !holder.is_certain(),
-            "{name} {holder}: stop it with SIGTERM, and it retires by itself"
-        );
-        ensure!(
-            force,
-            "{name} {holder}: end that process, or say --force if it is another program"
-        );
+) -> Result<()> {
+    if all.iter().any(|it| it.lessee.address == *address && !is_silent(it)) {
+        // What answers there is a later gateway.
+        return Ok(());
     }
-    ensure!(
-        force || gateway.is_retired() || !namesakes.asked_in_vain(),
-        "no other gateway answers either, so {name} may only be out of reach from here: run this \
-         where the gateways can be reached, or say --force if it is switched off"
-    );
-    Ok(gateway)
+    match probe(address, secret, Purpose::Calls(peer::GATEWAY.0)).await {
+        Presence::Answers => bail!(
+            "{name} answers at {address}, though it is cut off from the ID table: stop it first"
+        ),
+        Presence::Paused if !force => bail!(
+            "{name} seems to be paused at {address}: end that process, or say --force if it is \
+             another program"
+        ),
+        Presence::Paused | Presence::Absent => Ok(()),
+    }
 }

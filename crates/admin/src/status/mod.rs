@@ -2,6 +2,7 @@
 //! page draws it.
 
 mod print;
+mod table;
 
 use std::{cmp::Reverse, collections::BTreeMap, fmt, thread};
 
@@ -9,6 +10,7 @@ use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+pub use self::table::{Lease, TableStatus};
 use crate::{
     metrics::{Metrics, NIC_RESTARTS, SEAL_FAILURES, STALE_WRITES_REFUSED, STREAMS_MOVED},
     node::{Node, Role, call_admin},
@@ -23,6 +25,8 @@ const QUARANTINE_MS_MAX: u64 = 10_000;
 #[derive(Serialize)]
 pub struct FleetStatus {
     pub nodes: Vec<NodeStatus>,
+    /// None unless a replica that has a table was asked.
+    pub table: Option<TableStatus>,
     /// Empty if all is well.
     pub troubles: Vec<String>,
     /// The oldest first.
@@ -49,10 +53,8 @@ pub struct NodeStatus {
     pub streams: Option<u64>,
     pub pages: BTreeMap<String, u64>,
     pub tokens: f64,
-    /// The gateways that this one is waiting for.
-    pub awaited: Vec<Awaited>,
-    /// Why this gateway serves only requests that bring no ID.
-    pub joining: Option<String>,
+    /// Only a gateway has this.
+    pub ids: Option<GatewayIds>,
     pub requests_stuck: f64,
     pub are_transfers_stalled: bool,
     /// After a fault, or to leave a worker.
@@ -66,11 +68,15 @@ pub struct NodeStatus {
     pub first_tokens: BTreeMap<String, f64>,
 }
 
+/// How a gateway stands with the ID table.
 #[derive(Serialize, Deserialize)]
-pub struct Awaited {
-    pub name: String,
-    /// Otherwise it answers, and has yet to hand over its IDs and cancels.
-    pub is_silent: bool,
+pub struct GatewayIds {
+    /// The table to which it has restored all that it knows.
+    pub table: Option<String>,
+    /// Why it refuses requests that bring an ID.
+    pub refusing: Option<String>,
+    /// Why its cancels get 503.
+    pub confirms_no_cancel: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,9 +125,8 @@ struct StatusBody {
     role: Role,
     #[serde(default)]
     peers: Vec<Peer>,
-    #[serde(default)]
-    awaited: Vec<Awaited>,
-    joining: Option<String>,
+    ids: Option<GatewayIds>,
+    table: Option<TableStatus>,
 }
 
 /// What a gateway thinks of another node.
@@ -148,6 +153,7 @@ struct Answer {
     node: NodeStatus,
     quarantine: Vec<Ticket>,
     peers: Vec<Peer>,
+    table: Option<TableStatus>,
 }
 
 /// Whom to ask. A node that answers shows its role anyway.
@@ -178,6 +184,7 @@ impl FleetStatus {
                 });
             }
         });
+        let table = TableStatus::best(answers.iter_mut().filter_map(|it| it.table.take()));
         let (mut nodes, mut quarantine) = (Vec::new(), Vec::new());
         let mut opinions = BTreeMap::<String, Vec<Peer>>::new();
         for answer in answers {
@@ -194,7 +201,7 @@ impl FleetStatus {
             node.stage = overrule(node.stage, opinions.iter().filter_map(|it| it.stage).map(Some));
         }
         quarantine.sort_by_key(|ticket| Reverse(ticket.age_ms));
-        Self { troubles: troubles(&nodes, &quarantine), nodes, quarantine }
+        Self { troubles: troubles(&nodes, table.as_ref(), &quarantine), nodes, table, quarantine }
     }
 
     /// How many nodes are ready.
@@ -204,8 +211,12 @@ impl FleetStatus {
 }
 
 /// A fleet that is merely full is not in trouble.
-fn troubles(nodes: &[NodeStatus], quarantine: &[Ticket]) -> Vec<String> {
-    let mut troubles = Vec::new();
+fn troubles(nodes: &[NodeStatus], table: Option<&TableStatus>, quarantine: &[Ticket]) -> Vec<String> {
+    let has_replica = nodes.iter().any(|node| node.stage == Some(Role::Ids));
+    let mut troubles = match table {
+        Some(table) => table.troubles(),
+        None => Vec::from_iter(has_replica.then(|| table::NO_LEADER.into())),
+    };
     if nodes.iter().any(|node| node.are_transfers_stalled) {
         troubles.push("transfers between workers are stalled".into());
     }
@@ -220,36 +231,34 @@ fn troubles(nodes: &[NodeStatus], quarantine: &[Ticket]) -> Vec<String> {
         let reason = node.reason.as_deref().unwrap_or("the gateways are avoiding it");
         troubles.push(format!("{} is {}: {reason}", node.name, node.health));
     }
-    troubles.extend(waits(nodes));
+    troubles.extend(refusals(nodes, "requests that bring an ID are refused", |it| &it.refusing));
+    troubles.extend(refusals(nodes, "cancels get 503", |it| &it.confirms_no_cancel));
     troubles
 }
 
-/// One line for each gateway that is waited for, and for each that has not joined the others.
-fn waits(nodes: &[NodeStatus]) -> impl Iterator<Item = String> {
-    let mut waiting = BTreeMap::<_, Vec<_>>::new();
+/// One line for each cause, with the gateways that give it.
+fn refusals(
+    nodes: &[NodeStatus],
+    what: &str,
+    cause: fn(&GatewayIds) -> &Option<String>,
+) -> impl Iterator<Item = String> {
+    let groups = grouped(nodes, move |node| cause(node.ids.as_ref()?).as_deref());
+    groups.map(move |(cause, gateways)| format!("at {gateways}, {what}: {cause}"))
+}
+
+/// Each text that some node has, with the first such node's name and how many more there are.
+fn grouped(
+    nodes: &[NodeStatus],
+    text: impl Fn(&NodeStatus) -> Option<&str>,
+) -> impl Iterator<Item = (&str, String)> {
+    let mut names = BTreeMap::<_, Vec<_>>::new();
     for node in nodes {
-        for Awaited { name, is_silent } in &node.awaited {
-            waiting.entry((name, *is_silent)).or_default().push(&node.name);
-        }
+        text(node).into_iter().for_each(|it| names.entry(it).or_default().push(&node.name));
     }
-    let awaited = waiting.into_iter().map(|((name, is_silent), waiting)| {
-        let who = match waiting.len() - 1 {
-            0 => format!("{} is", waiting[0]),
-            more => format!("{} and {more} more are", waiting[0]),
-        };
-        if is_silent {
-            format!(
-                "{who} waiting for {name}, which is silent. Restart no other gateway. Bring it \
-                 back, or switch it off and run `baton retire {name}`"
-            )
-        } else {
-            format!("{who} waiting for {name} to hand over its IDs and cancels")
-        }
-    });
-    awaited.chain(nodes.iter().filter_map(|node| {
-        let reason = node.joining.as_ref()?;
-        Some(format!("{} serves only requests that bring no ID: {reason}", node.name))
-    }))
+    names.into_iter().map(|(text, names)| match names.len() - 1 {
+        0 => (text, names[0].clone()),
+        more => (text, format!("{} and {more} more", names[0])),
+    })
 }
 
 impl fmt::Display for Health {
@@ -290,8 +299,7 @@ impl Contact {
             streams: status.streams,
             pages: status.pages,
             tokens: metrics.get("baton_generation_tokens_total"),
-            awaited: status.awaited,
-            joining: status.joining,
+            ids: status.ids,
             requests_stuck: metrics.get("baton_requests_stuck"),
             are_transfers_stalled: metrics.get("baton_transfers_stalled") > 0.0,
             streams_moved: metrics.get(STREAMS_MOVED) + metrics.get("baton_streams_migrated_total"),
@@ -303,7 +311,7 @@ impl Contact {
         };
         let tickets = status.tickets.into_iter().filter(|ticket| !ticket.cause.is_empty());
         let quarantine = tickets.map(|ticket| Ticket { node: node.name.clone(), ..ticket });
-        Ok(Answer { quarantine: quarantine.collect(), node, peers: status.peers })
+        Ok(Answer { quarantine: quarantine.collect(), node, peers: status.peers, table: status.table })
     }
 
     fn down(&self, error: &anyhow::Error) -> Answer {

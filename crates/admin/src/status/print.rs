@@ -1,8 +1,8 @@
 //! A fleet's status as text.
 
-use std::{collections::BTreeMap, fmt};
+use std::fmt;
 
-use super::{FleetStatus, NodeStatus, Ticket};
+use super::{FleetStatus, NodeStatus, TableStatus, Ticket, grouped};
 use crate::node::Role;
 
 const TICKETS_PRINTED_MAX: usize = 20;
@@ -16,7 +16,12 @@ impl fmt::Display for FleetStatus {
         let (refused, seals) = (sum(|it| it.stale_writes_refused), sum(|it| it.seal_failures));
         write!(out, "\n\n{} of {} nodes ready, ", self.ready(), self.nodes.len())?;
         writeln!(out, "{refused} stale writes refused, {seals} seals broken")?;
-        self.print_releases(out)?;
+        for (release, nodes) in grouped(&self.nodes, |node| node.release.as_deref()) {
+            writeln!(out, "{release}: {nodes}")?;
+        }
+        for line in self.table.iter().flat_map(TableStatus::summary) {
+            writeln!(out, "{line}")?;
+        }
         self.print_quarantine(out, width)?;
         self.troubles.iter().try_for_each(|trouble| write!(out, "\nTROUBLE: {trouble}"))
     }
@@ -41,17 +46,6 @@ impl FleetStatus {
             write!(out, "  {}", node.short_of.as_deref().unwrap_or("-"))?;
         }
         Ok(())
-    }
-
-    fn print_releases(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut names = BTreeMap::<_, Vec<_>>::new();
-        for node in &self.nodes {
-            node.release.iter().for_each(|it| names.entry(it).or_default().push(&node.name));
-        }
-        names.iter().try_for_each(|(release, names)| match names.len() - 1 {
-            0 => writeln!(out, "{release}: {}", names[0]),
-            more => writeln!(out, "{release}: {} and {more} more", names[0]),
-        })
     }
 
     fn print_quarantine(&self, out: &mut fmt::Formatter<'_>, width: usize) -> fmt::Result {

@@ -5,11 +5,11 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 use std::process::Command;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use baton_cluster::membership::Servers;
 use baton_protocol::Role;
 
-use crate::node::{Addresses, Advertised, SIZE_IS_NEEDED};
+use crate::node::{Addresses, Advertised};
 
 /// Below the ports that a kernel gives to outgoing connections, even with a widened range.
 const BASE_PORT: u16 = 10_000;
@@ -25,10 +25,10 @@ pub struct Host {
     #[arg(long = "host", value_name = "HOST")]
     advertised: Option<Advertised>,
 
-    /// How many gateways the whole fleet has. With --etcd and --host, a host that has any needs it.
-    /// [default: --gateways]
-    #[arg(long, value_name = "N", env = "BATON_MIN_GATEWAYS")]
-    min_gateways: Option<u16>,
+    /// The replicas of the fleet's ID table, each of which is a `baton ids`. With --etcd this is
+    /// needed. [default: three that this starts]
+    #[arg(long, value_name = "ADDRESS", value_delimiter = ',', env = "BATON_IDS")]
+    pub ids: Vec<String>,
 
     /// The first of the internal ports, three for each node. 0 picks free ones.
     /// [default: 10000 with --host, otherwise 0]
@@ -59,14 +59,9 @@ impl Host {
         self.etcd.is_given()
     }
 
-    /// For the gateways of a host that has `own` of them.
-    pub fn min_gateways(&self, own: u16) -> Result<u16> {
-        let is_needed = self.is_one_of_many() && self.advertised.is_some();
-        ensure!(
-            !is_needed || self.min_gateways.is_some(),
-            "with --etcd and --host, {SIZE_IS_NEEDED}"
-        );
-        Ok(own.max(self.min_gateways.unwrap_or(own)))
+    /// Where other nodes reach a port of this host.
+    pub fn reached_at(&self, bound: SocketAddr) -> String {
+        self.advertised().map_or(bound.to_string(), |host| host.of(bound))
     }
 
     pub fn advertised(&self) -> Option<Advertised> {
@@ -95,7 +90,8 @@ impl Host {
     /// All but the public port, for the node at `place` among this host's.
     pub fn internal_addresses(&self, role: Role, place: usize) -> Result<Addresses> {
         let [listen, admin, nic] = self.internal_ports(place)?.map(|port| self.address(port));
-        Ok(Addresses { listen, admin, http: None, nic: (role != Role::Gateway).then_some(nic) })
+        let nic = matches!(role, Role::Prefill | Role::Decode).then_some(nic);
+        Ok(Addresses { listen, admin, http: None, nic })
     }
 
     fn internal_ports(&self, place: usize) -> Result<[u16; PORTS_PER_NODE]> {
@@ -112,9 +108,14 @@ impl Host {
     pub fn flags(&self, command: &mut Command) {
         command.args(self.etcd.flags());
         command.args(self.advertised().map(|host| format!("--advertise={host}")));
+        command.args(self.insecure_without_secret.then_some("--insecure-without-secret"));
+    }
+
+    /// Gives a command this fleet's secret.
+    pub fn secret(&self, command: &mut Command, made_up: Option<&str>) {
+        command.envs(made_up.map(|secret| ("BATON_SECRET", secret)));
         if let Some(file) = &self.secret_file {
             command.arg("--secret-file").arg(file);
         }
-        command.args(self.insecure_without_secret.then_some("--insecure-without-secret"));
     }
 }

@@ -39,6 +39,16 @@ pub struct Supervisor {
     /// Of a gateway's public port.
     pub scheme: &'static str,
     pub restarts: bool,
+    pub vitals: watch::Sender<Vitals>,
+}
+
+/// What is certain of a node's processes, sooner than the roster says it.
+#[derive(Clone, Copy, Default)]
+pub struct Vitals {
+    /// From before a process starts until it has gone.
+    pub is_running: bool,
+    /// When the last one was found to have gone.
+    pub ended_at: Option<Instant>,
 }
 
 impl Supervisor {
@@ -53,7 +63,9 @@ impl Supervisor {
         let mut back_off = BACK_OFF_MIN;
         loop {
             let born = Instant::now();
+            self.vitals.send_modify(|vitals| vitals.is_running = true);
             let ending = self.run_once(&roster, place, stop.clone()).await;
+            self.vitals.send_replace(Vitals { is_running: false, ended_at: Some(Instant::now()) });
             if stop.has_changed().unwrap_or(true) {
                 return Ok(());
             }
@@ -137,18 +149,9 @@ impl Supervisor {
     }
 
     fn spawn(&self) -> io::Result<Child> {
-        // Its file may have been replaced by another release.
-        Command::new("/proc/self/exe")
-            .arg0(self.command.get_program())
-            // Before the rest, which may end with flags for another program.
-            .args(self.command.get_args().take(1))
-            .args(self.addresses.flags())
-            .arg("--supervised")
-            .args(self.command.get_args().skip(1))
-            .envs(self.command.get_envs().filter_map(|(name, value)| Some((name, value?))))
-            // A terminal's Ctrl-C goes to a whole group, and is meant for `up` alone.
-            .process_group(0)
-            .stdin(Stdio::null())
+        // Before the rest, which may end with flags for another program.
+        let flags = self.addresses.flags().chain(["--supervised".into()]);
+        this_program(&self.command, 1, flags)
             .stdout(Stdio::piped())
             .stderr(Stdio::piped())
             .spawn()
@@ -168,6 +171,25 @@ impl Supervisor {
             nic_address: self.addresses.nic.map(address),
         }
     }
+}
+
+/// `command`, with `flags` after the first `words` of its arguments. It runs this very program,
+/// whose file may have been replaced by another release.
+pub(super) fn this_program(
+    command: &std::process::Command,
+    words: usize,
+    flags: impl IntoIterator<Item = String>,
+) -> Command {
+    let mut copy = Command::new("/proc/self/exe");
+    copy.arg0(command.get_program())
+        .args(command.get_args().take(words))
+        .args(flags)
+        .args(command.get_args().skip(words))
+        .envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))))
+        // A terminal's Ctrl-C goes to a whole group, and is meant for `up` alone.
+        .process_group(0)
+        .stdin(Stdio::null());
+    copy
 }
 
 /// Why a node that never started says it did not.

@@ -9,7 +9,7 @@ use std::{env, thread};
 
 use anyhow::{Result, bail};
 use baton_admin::call_admin;
-use baton_protocol::TtftObjective;
+use baton_protocol::{Role, TtftObjective};
 use serde_json::Value;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
@@ -64,11 +64,12 @@ pub(super) fn share_machine(
     if has_gpus { Vec::new() } else { CPU_FLAGS.split(' ').collect() }
 }
 
-/// Waits for the last `workers` of the roster, and returns an objective that they can meet.
+/// Waits for the roster's `workers`, and returns an objective that they can meet.
 pub(super) async fn measure(roster: &Roster, workers: usize) -> Result<TtftObjective> {
-    let latest = || Vec::from_iter(roster.borrow().iter().flatten().cloned());
+    let is_worker = |node: &&Entry| matches!(node.role, Role::Prefill | Role::Decode);
+    let latest = || Vec::from_iter(roster.borrow().iter().flatten().filter(is_worker).cloned());
     let mut changes = roster.subscribe();
-    changes.wait_for(|nodes| nodes.iter().flatten().count() == workers).await?;
+    changes.wait_for(|nodes| nodes.iter().flatten().filter(is_worker).count() == workers).await?;
     let (first, began, mut said_at) = (latest(), Instant::now(), None::<Instant>);
     loop {
         let nodes = latest();

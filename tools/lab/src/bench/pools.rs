@@ -66,7 +66,7 @@ pub fn watch(fleet: &Fleet, load: &Load) -> Vec<Pools> {
     let mut read = || {
         let mut total = Pools::default();
         let nodes = fleet.nodes().unwrap_or_default();
-        for node in nodes.iter().filter(|node| node.role != Role::Gateway) {
+        for node in nodes.iter().filter(|node| node.role.is_worker()) {
             let Ok(now) = node.metrics() else { continue };
             let before = latest.insert(node.pid, now.clone()).unwrap_or_default();
             total.merge(Pools::between(&before, &now));

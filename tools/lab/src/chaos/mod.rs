@@ -325,7 +325,7 @@ impl History {
     }
 
     fn worker_logs(&self) -> impl Iterator<Item = &Log> {
-        self.logs.iter().filter(|log| log.role != Role::Gateway)
+        self.logs.iter().filter(|log| log.role.is_worker())
     }
 
     fn logs_of(&self, role: Role) -> impl Iterator<Item = &Log> {

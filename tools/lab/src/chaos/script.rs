@@ -193,6 +193,8 @@ impl ScriptBuilder {
             Role::Gateway => &mut self.script.gateways,
             Role::Prefill => &mut self.script.prefill,
             Role::Decode => &mut self.script.decode,
+            // `baton up` starts three.
+            Role::Ids => return,
         };
         *count = (*count).max(2);
     }

@@ -45,6 +45,7 @@ function draw(fleet) {
   drawTroubles(fleet.troubles, now);
   logEvents(nodes, now);
   drawNodes(nodes);
+  $('#table').textContent = fleet.table.join('\n');
   drawQuarantine(fleet);
   $('#summary').textContent = [
     `${nodes.filter(node => node.health === 'ready').length} of ${nodes.length} nodes ready`,

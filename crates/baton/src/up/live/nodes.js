@@ -6,6 +6,7 @@ import { $, element, number, sum } from './common.js';
 const CROWD = 24;
 const STATES = ['quarantined', 'receiving', 'live', 'cached', 'free'];
 const WORK = { gateway: 'requests', prefill: 'prompts', decode: 'streams' };
+const ROLES = [...Object.keys(WORK), 'ids'];
 
 const tiles = new Map();
 let nodes = [];
@@ -42,7 +43,8 @@ function drawNode(node, place) {
     title: describe(node),
     ariaPressed: node.name === picked,
   });
-  work.textContent = node.health === 'ready' ? number(node[WORK[node.stage]]) : node.health;
+  const count = node.stage in WORK ? number(node[WORK[node.stage]]) : '';
+  work.textContent = node.health === 'ready' ? count : node.health;
   short.textContent = node.short_of ? `short of ${node.short_of}` : '';
   pool.replaceChildren(
     ...STATES.filter(state => node.pages[state]).map(state => {
@@ -55,10 +57,10 @@ function drawNode(node, place) {
 
 export function drawNodes(latest) {
   nodes = latest;
-  const chosen = nodes.find(node => node.name === picked) ?? nodes.at(-1);
+  const chosen = nodes.find(node => node.name === picked) ?? nodes.findLast(it => it.stage in WORK);
   picked = chosen.name;
   nodes.forEach(drawNode);
-  for (const role in WORK) {
+  for (const role of ROLES) {
     const ours = nodes.filter(node => node.stage === role);
     $(`#${role}`).classList.toggle('crowd', ours.length > CROWD);
     const states = STATES.filter(state => ours.some(node => state in node.pages)).reverse();
