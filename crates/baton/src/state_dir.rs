@@ -90,8 +90,7 @@ impl StateDir {
     }
 
     pub fn write_members(&self, nodes: &[Entry]) -> Result<()> {
-        let nodes = nodes.iter().filter(|node| node.role != Role::Ids);
-        let members = nodes.map(|Entry { name, role, address, nic_address, .. }| {
+        let members = nodes.iter().map(|Entry { name, role, address, nic_address, .. }| {
             json!({ "name": name, "role": role, "address": address, "nic_address": nic_address })
         });
         replace(&self.members_path(), &members.collect::<Vec<_>>())

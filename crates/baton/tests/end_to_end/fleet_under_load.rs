@@ -20,7 +20,7 @@ use tempfile::NamedTempFile;
 use tokio::runtime::Runtime;
 
 use crate::support::{
-    Chat, ENDLESS, Etcd, Lone, SECRET, gateway, peers_up, start, wait_for, wait_until,
+    Chat, ENDLESS, Etcd, Lone, SECRET, Table, gateway, peers_up, start, wait_for, wait_until,
     wait_until_idle,
 };
 
@@ -36,18 +36,23 @@ fn pause(short_ms: u64, full_ms: u64) {
     sleep(Duration::from_millis(sized(short_ms, full_ms)));
 }
 
-fn start_on_etcd() -> (Etcd, Fleet) {
+/// The table has the fleet's file of secrets, and is not on its list.
+fn start_on_etcd() -> (Etcd, Table, Fleet) {
     let [etcd] = Etcd::cluster();
+    let table = Table::start(&format!("--secret-file {}", etcd.file("secret").display()));
     let size = sized("--gateways 2 --prefill 2 --decode 2", "--gateways 3 --prefill 4 --decode 16");
-    let fleet = start(&format!("{size} {}", etcd.flags()));
+    let fleet = start(&format!("{size} {} {}", etcd.flags(), table.flag()));
     wait_until_linked(&fleet);
-    (etcd, fleet)
+    (etcd, table, fleet)
+}
+
+fn workers(fleet: &Fleet) -> usize {
+    fleet.nodes().unwrap().iter().filter(|node| node.role.is_worker()).count()
 }
 
 fn wait_until_linked(fleet: &Fleet) {
-    let others = fleet.nodes().unwrap().len() - 1;
     for gateway in fleet.nodes_of(Role::Gateway).unwrap() {
-        wait_until("every link", || peers_up(&gateway).len() >= others);
+        wait_until("every link", || peers_up(&gateway).len() >= workers(fleet));
     }
 }
 
@@ -132,7 +137,7 @@ fn restart(fleet: &Fleet, node: &Node) {
 
 #[test]
 fn no_request_fails_while_etcd_is_down_or_when_it_comes_back_empty() {
-    let (mut etcd, fleet) = start_on_etcd();
+    let (mut etcd, _table, fleet) = start_on_etcd();
     let members = fleet.nodes().unwrap().len();
     under_load(&fleet, Clients::GiveUp, || {
         etcd.kill();
@@ -154,7 +159,7 @@ fn no_request_fails_while_etcd_is_down_or_when_it_comes_back_empty() {
 
         let mut newcomer = Lone::start(&format!("prefill {}", etcd.flags()));
         for gateway in fleet.nodes_of(Role::Gateway).unwrap() {
-            wait_until("the watch to work again", || peers_up(&gateway).len() == members);
+            wait_until("the watch to work again", || peers_up(&gateway).len() == workers(&fleet) + 1);
         }
         newcomer.drain();
         newcomer.wait_for_exit();
@@ -163,21 +168,21 @@ fn no_request_fails_while_etcd_is_down_or_when_it_comes_back_empty() {
 
 #[test]
 fn a_rolling_restart_of_every_worker_fails_no_request() {
-    let (_etcd, fleet) = start_on_etcd();
+    let (_etcd, _table, fleet) = start_on_etcd();
     let workers = fleet.nodes().unwrap().into_iter().filter(|node| node.role != Role::Gateway);
     under_load(&fleet, Clients::GiveUp, || workers.for_each(|node| restart(&fleet, &node)));
 }
 
 #[test]
 fn a_rolling_restart_of_the_gateways_loses_nothing_for_clients_that_retry() {
-    let (_etcd, fleet) = start_on_etcd();
+    let (_etcd, _table, fleet) = start_on_etcd();
     let gateways = fleet.nodes_of(Role::Gateway).unwrap();
     under_load(&fleet, Clients::Retry, || gateways.iter().for_each(|node| restart(&fleet, node)));
 }
 
 #[test]
 fn a_new_machine_takes_its_share() {
-    let (etcd, fleet) = start_on_etcd();
+    let (etcd, _table, fleet) = start_on_etcd();
     let machines = fleet.nodes_of(Role::Decode).unwrap().len() as f64;
     under_load(&fleet, Clients::GiveUp, || {
         let began = Instant::now();
@@ -196,7 +201,7 @@ fn a_new_machine_takes_its_share() {
 
 #[test]
 fn the_secret_is_changed_and_no_request_fails_or_loses_its_name() {
-    let (etcd, fleet) = start_on_etcd();
+    let (etcd, table, fleet) = start_on_etcd();
     let write = |text: &str| {
         fs::write(etcd.file("next"), text).unwrap();
         fs::rename(etcd.file("next"), etcd.file("secret")).unwrap();
@@ -207,7 +212,9 @@ fn the_secret_is_changed_and_no_request_fails_or_loses_its_name() {
         let stream = gateway(&fleet, 0).open(&chat);
         let mut previous = SECRET.to_owned();
         for lines in [format!("{SECRET}\nnew"), format!("new\n{SECRET}"), "new".into()] {
-            let (nodes, text) = (fleet.nodes().unwrap(), format!("salt {SECRET}\n{lines}"));
+            let replicas = table.replicas.iter().map(|replica| Node::clone(replica));
+            let nodes = Vec::from_iter(fleet.nodes().unwrap().into_iter().chain(replicas));
+            let text = format!("salt {SECRET}\n{lines}");
             let before = secrets(&nodes[0]);
             write(&text);
             nodes.iter().for_each(|node| signal(node.pid, Signal::HUP).unwrap());
@@ -221,14 +228,14 @@ fn the_secret_is_changed_and_no_request_fails_or_loses_its_name() {
             fs::write(etcd.file("behind"), std::mem::replace(&mut previous, text)).unwrap();
             let flags =
                 format!("{} --secret-file {}", etcd.access(), etcd.file("behind").display());
-            let mut behind = Lone::start(&format!("gateway {flags}"));
-            wait_until("every link", || peers_up(&behind).len() == nodes.len());
+            let mut behind = Lone::start(&format!("gateway {flags} {}", table.flag()));
+            wait_until("every link", || peers_up(&behind).len() == workers(&fleet));
             behind.ready_api().assert_answers(&Chat::new(2, 4));
             behind.drain();
             behind.wait_for_exit();
         }
 
-        let newcomer = Lone::start(&format!("gateway {}", etcd.flags()));
+        let newcomer = Lone::start(&format!("gateway {} {}", etcd.flags(), table.flag()));
         wait_until("the cancel to be heard by all", || newcomer.ready_api().cancel(&chat) == 200);
         chat.assert_cut_short(&stream.answer(), "cancelled");
 
@@ -236,7 +243,7 @@ fn the_secret_is_changed_and_no_request_fails_or_loses_its_name() {
         write("no salt");
         newcomer.wait_for_log("the salt cannot change");
         assert_eq!(secrets(&newcomer), kept);
-        let outdated = Lone::start(&format!("gateway {}", etcd.access()));
+        let outdated = Lone::start(&format!("gateway {} {}", etcd.access(), table.flag()));
         outdated.wait_for_log("not signed with the cluster secret");
         assert!(peers_up(&outdated).is_empty());
     });

@@ -82,6 +82,19 @@ def another_worker_takes_over_from_a_frozen_one(page):
     expect(page.locator("#verdict")).to_have_text("All is well")
 
 
+def a_frozen_table_is_trouble(page):
+    fleet = page.evaluate("fetch('fleet').then(response => response.json())")
+    pids = [node["pid"] for node in fleet["nodes"] if node["name"] in ("ids-0", "ids-1")]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    expect(page.locator("#verdict.bad")).to_contain_text("the ID table has no leader")
+    expect(page.locator("#ids .down .name")).to_have_text(["ids-0", "ids-1"])
+    page.screenshot(path=f"{SCREENSHOTS}/live-table.png")
+    for pid in pids:
+        os.kill(pid, signal.SIGCONT)
+    expect(page.locator("#verdict")).to_have_text("All is well")
+
+
 def markup_stays_text(page):
     """No real gateway would send this, so the browser is given it in the gateway's name."""
     events = [{"choices": [{"delta": {"content": MARKUP}}]}, {"error": {"message": MARKUP}}]
@@ -96,13 +109,13 @@ def markup_stays_text(page):
 def hundreds_of_nodes_fit_on_one_screen(page):
     """Copies of the real nodes, because a laptop cannot run so many."""
     fleet = page.evaluate("fetch('fleet').then(response => response.json())")
-    fleet["nodes"] = [
-        {**node, "name": f"{node['name']}-{copy}"} for node in fleet["nodes"] for copy in range(75)
-    ]
+    nodes, replicas = fleet["nodes"][:6], fleet["nodes"][6:]
+    copies = [{**it, "name": f"{it['name']}-{copy}"} for it in nodes for copy in range(75)]
+    fleet["nodes"] = copies + replicas
     fleet["nodes"][200].update(health="down", reason="connection refused", pages={})
     page.route("**/fleet", lambda route: route.fulfill(json=fleet))
     page.reload()
-    expect(page.locator("#summary")).to_contain_text("449 of 450 nodes ready")
+    expect(page.locator("#summary")).to_contain_text("452 of 453 nodes ready")
     expect(page.locator(".node").last).to_be_in_viewport()
     page.screenshot(path=f"{SCREENSHOTS}/live-crowd.png")
 
@@ -123,12 +136,14 @@ with sync_playwright() as playwright:
     page.on("console", complaints.append)
     page.on("request", lambda it: it.url.startswith(URL) or complaints.append(it.url))
     page.goto(URL)
-    expect(page.locator("#summary")).to_contain_text("6 of 6 nodes ready")
+    expect(page.locator("#summary")).to_contain_text("9 of 9 nodes ready")
+    expect(page.locator("#table")).to_contain_text("3 replicas, led by replica")
 
     a_stream_can_be_stopped(page)
     held_writes_are_refused_or_waited_for(page)
     a_killed_node_comes_back_empty(page)
     another_worker_takes_over_from_a_frozen_one(page)
+    a_frozen_table_is_trouble(page)
     markup_stays_text(page)
     hundreds_of_nodes_fit_on_one_screen(page)
     a_hidden_tab_asks_for_nothing(page)

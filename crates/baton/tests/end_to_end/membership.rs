@@ -73,11 +73,13 @@ fn nodes_may_start_before_etcd_and_a_gateway_is_not_ready_without_the_list() {
         .map(|role| Lone::start(&format!("{role} --advertise localhost {}", etcd.flags())));
     gateway.wait_for_log("cannot use etcd");
     assert_eq!(gateway.api().get("/health").status, 503);
-    // It cannot know which other gateways would have to hear.
-    assert_eq!(gateway.api().cancel(&Chat::new(1, 1)), 503);
+    // The table knows who has an ID, so a cancel needs no list.
+    let cancelled = Chat::new(1, 1);
+    wait_until("a cancel to be confirmed", || gateway.api().cancel(&cancelled) == 200);
 
     etcd.start();
     gateway.ready_api().assert_answers(&Chat::new(2, 4));
+    assert_eq!(gateway.api().ask(&cancelled).ending, "cancelled");
     assert!(peers_up(&gateway).iter().all(|name| name.contains("@localhost:")));
 }
 
@@ -148,7 +150,7 @@ fn cancels_and_duplicates_reach_open_streams_while_gateways_join_and_leave() {
 fn hosts_that_each_run_some_roles_make_one_fleet() {
     let [etcd] = Etcd::cluster();
     let host = |name: &str, counts: &str| {
-        let flags = format!("--min-gateways 1 {}", etcd.flags());
+        let flags = etcd.flags();
         start(&format!("--host {name} --base-port 0 --insecure-without-api-keys {counts} {flags}"))
     };
     let workers = host("127.0.0.2", "--gateways 0 --prefill 1 --decode 2 --faults");

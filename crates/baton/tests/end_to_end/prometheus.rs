@@ -93,7 +93,7 @@ fn every_panel_has_data_and_a_frozen_gateway_raises_an_alert() {
     }
     let fleet = start("--decode 1");
     let (prometheus, api) = (Prometheus::scrape(&fleet), gateway(&fleet, 0));
-    prometheus.wait_for_data("count(up == 1) == 3");
+    prometheus.wait_for_data("count(up == 1) == 6");
     api.assert_answers(&Chat::new(2, 5));
 
     let dashboard = fs::read(format!("{DEPLOY}/grafana.json")).unwrap();

@@ -25,7 +25,7 @@ fn wait_to_be_told(arguments: &[&str], phrase: &str) -> bool {
 fn status_says_why_a_ticket_is_held_and_which_node_is_down() {
     let fleet = start("--decode 1 --faults --no-restart gateway-0");
     let directory = ["--state-dir", fleet.state_dir().to_str().unwrap()];
-    assert!(wait_to_be_told(&directory, "3 of 3 nodes ready"));
+    assert!(wait_to_be_told(&directory, "6 of 6 nodes ready"));
 
     inject(&fleet, NicFaultKind::StallCopies, None);
     let alice = Chat::new(4, 1);
@@ -60,7 +60,7 @@ fn status_fails_while_every_transfer_is_stalled() {
     });
     wait_until("all to be well", || {
         gateway(&fleet, 0).ask(&Chat::new(2, 1));
-        wait_to_be_told(&directory, "4 of 4 nodes ready")
+        wait_to_be_told(&directory, "7 of 7 nodes ready")
     });
 }
 
@@ -137,7 +137,7 @@ fn a_worker_that_limps_is_shown_as_slow_until_it_recovers() {
         assert!(!wait_to_be_told(&directory, "decode-0   slow"));
         is_limping.store(false, Relaxed);
     });
-    assert!(wait_to_be_told(&directory, "4 of 4 nodes ready"));
+    assert!(wait_to_be_told(&directory, "7 of 7 nodes ready"));
 }
 
 #[test]

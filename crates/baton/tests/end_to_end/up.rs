@@ -42,15 +42,16 @@ fn fleet_json_lists_a_process_for_every_node_and_nic() {
     let nodes = fleet.nodes().unwrap();
     let names: Vec<_> = nodes.iter().map(|node| &*node.name).collect();
     assert_eq!(
-        names,
+        names[..7],
         ["gateway-0", "gateway-1", "prefill-0", "prefill-1", "decode-0", "decode-1", "decode-2"]
     );
+    assert_eq!(names[7..], ["ids-0", "ids-1", "ids-2"]);
     for node in &nodes {
         assert_eq!(node.url.is_some(), node.role == Role::Gateway);
-        assert_eq!(node.nic_pid.is_some(), node.role != Role::Gateway);
+        assert_eq!(node.nic_pid.is_some(), node.role.is_worker());
         node.metrics().unwrap();
     }
-    assert_eq!(pids(&fleet).into_iter().filter(|&pid| is_running(pid)).count(), 1 + 7 + 5);
+    assert_eq!(pids(&fleet).into_iter().filter(|&pid| is_running(pid)).count(), 1 + 10 + 5);
     assert_eq!(metric(&fleet, r#"baton_pages{state="free"}"#), 3 * 250_000);
     gateway(&fleet, 1).assert_answers(&Chat::new(1, 2));
 }

@@ -47,21 +47,23 @@ const TURN_BYTES: usize = 64 << 10;
 /// A relay that held megabytes would hide a slow link from its sender.
 const RECEIVE_BUFFER_BYTES: u32 = 128 << 10;
 
-/// Named for the end that listens. Gateways dial the first three, and prefill dials a NIC.
+/// Named for the end that listens. Gateways dial the first four, and prefill dials a NIC.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LinkKind {
     Gateway,
+    Table,
     Prefill,
     Decode,
     Nic,
 }
 
 impl LinkKind {
-    pub const ALL: [Self; 4] = [Self::Gateway, Self::Prefill, Self::Decode, Self::Nic];
+    pub const ALL: [Self; 5] = [Self::Gateway, Self::Table, Self::Prefill, Self::Decode, Self::Nic];
 
     pub fn name(self) -> &'static str {
         match self {
             Self::Gateway => "gateway-gateway",
+            Self::Table => "gateway-table",
             Self::Prefill => "gateway-prefill",
             Self::Decode => "gateway-decode",
             Self::Nic => "prefill-NIC",
@@ -138,6 +140,7 @@ impl Relays {
         for node in &nodes {
             let kind = match node.role {
                 Role::Gateway => LinkKind::Gateway,
+                Role::Ids => LinkKind::Table,
                 Role::Prefill => LinkKind::Prefill,
                 Role::Decode => LinkKind::Decode,
             };
@@ -167,8 +170,8 @@ impl Relays {
     }
 }
 
-/// A fleet serves only once a NIC has been reached at its advertised address, so until then each has
-/// a plain relay there.
+/// A fleet serves only once the table and a NIC have been reached at the other address, so until then
+/// each has a plain relay there.
 fn start_advertising(
     ip: Ipv4Addr,
     program: &Path,
@@ -176,19 +179,21 @@ fn start_advertising(
 ) -> Result<Fleet> {
     let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let mut is_relaying = false;
+    let arguments = arguments.into_iter().map(Into::into).chain([format!("--ids-relay={ip}").into()]);
     Fleet::start_beside(program, arguments, &[("BATON_ADVERTISE", &ip.to_string())], |state_dir| {
         let members = fs::read(state_dir.join("members.json")).ok().filter(|_| !is_relaying);
         let Some(members) = members else { return Ok(()) };
         is_relaying = true;
         for member in serde_json::from_slice::<Vec<Value>>(&members)? {
-            let Some(nic) = member["nic_address"].as_str() else { continue };
-            let target: SocketAddr = nic.parse()?;
+            let field = if member["role"] == "ids" { "address" } else { "nic_address" };
+            let Some(target) = member[field].as_str() else { continue };
+            let target: SocketAddr = target.parse()?;
             let listener = runtime.block_on(TcpListener::bind((ip, target.port())))?;
             runtime.spawn(async move {
                 while let Ok((mut dialler, _)) = listener.accept().await {
                     tokio::spawn(async move {
-                        let mut nic = TcpStream::connect(target).await?;
-                        copy_bidirectional(&mut dialler, &mut nic).await
+                        let mut listener = TcpStream::connect(target).await?;
+                        copy_bidirectional(&mut dialler, &mut listener).await
                     });
                 }
             });

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
@@ -15,6 +16,8 @@ use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
 use super::PATIENCE;
+
+const SILENCE: Duration = Duration::from_secs(1);
 
 static RUNTIME: LazyLock<Runtime> =
     LazyLock::new(|| Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap());
@@ -112,6 +115,16 @@ impl Reply {
     #[track_caller]
     pub fn breaks(self) -> bool {
         wait(self.body.collect()).is_err()
+    }
+
+    /// Reads until the body has ended or broken, or is silent for a second.
+    pub fn take_what_has_come(&mut self) -> String {
+        let mut next = || RUNTIME.block_on(async { timeout(SILENCE, self.body.frame()).await });
+        let mut bytes = std::mem::take(&mut self.unread);
+        while let Ok(Some(Ok(frame))) = next() {
+            bytes.extend(frame.data_ref().into_iter().flatten());
+        }
+        String::from_utf8(bytes).unwrap()
     }
 
     /// The text up to the next empty line, unless the body has ended.

@@ -10,14 +10,17 @@ use hyper::Version;
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
 
-use super::{BATON, Gateway, wait_for, wait_until};
+use super::{BATON, Gateway, Table, wait_for, wait_until};
 
 pub const SECRET: &str = "correct-horse-battery-staple";
 
-/// `baton` with these arguments and [`SECRET`].
+/// `baton` with these arguments and [`SECRET`]. A gateway has [this test's table](Table::of_this_test).
 pub fn baton(arguments: &str) -> Command {
     let mut command = Command::new(BATON);
     command.args(arguments.split_whitespace()).env("BATON_SECRET", SECRET).envs(PROMPT_DRAIN);
+    if arguments.starts_with("gateway") && !arguments.contains("--ids") {
+        command.env("BATON_IDS", Table::of_this_test());
+    }
     command
 }
 
@@ -44,7 +47,7 @@ impl Lone {
         assert!(!line.is_empty(), "{}", fs::read_to_string(&log).unwrap());
         let ports: Value = serde_json::from_str(&line).unwrap();
         let mut arguments = command.get_args().map(|argument| argument.to_str().unwrap());
-        let role = arguments.find(|it| ["gateway", "prefill", "decode"].contains(it)).unwrap();
+        let role = arguments.find(|it| ["gateway", "prefill", "decode", "ids"].contains(it)).unwrap();
         let admin = format!("http://{}", ports["admin"].as_str().unwrap());
         let node = json!({"name": role, "role": role, "pid": process.id(), "admin": admin, "address": ports["listen"]});
         Self { node: serde_json::from_value(node).unwrap(), ports, process, log }
@@ -116,7 +119,7 @@ impl Drop for Lone {
     }
 }
 
-/// The names of the nodes to which a gateway has a link, and that take work.
+/// The names of the workers to which a gateway has a link, and that take work.
 pub fn peers_up(gateway: &Node) -> Vec<String> {
     let status = gateway.status().unwrap();
     let up = status["peers"].as_array().unwrap().iter().filter(|peer| peer["state"] == "up");

@@ -7,7 +7,10 @@ pub mod frames;
 mod http;
 mod lone;
 mod programs;
+mod relay;
 mod socket;
+pub mod stage;
+mod table;
 
 use std::fs;
 use std::net::Ipv4Addr;
@@ -26,7 +29,9 @@ pub use self::etcd::Etcd;
 pub use self::http::{Gateway, Pending};
 pub use self::lone::{Lone, SECRET, baton, peers_up};
 pub use self::programs::{Background, DEPLOY, installed, output, script, skip_for_want_of};
+pub use self::relay::Relay;
 pub use self::socket::{CHAT_HEAD, connect_and_send, read_until_closed};
+pub use self::table::Table;
 
 pub const BATON: &str = env!("CARGO_BIN_EXE_baton");
 
@@ -36,9 +41,11 @@ pub const PATIENCE: Duration = Duration::from_secs(60);
 /// So many tokens that, on the `quillmark` profile, the answer outlasts any test.
 pub const ENDLESS: u32 = 10_000;
 
-/// `baton up` with these flags.
+/// `baton up` with these flags. As one host of many, it has [this test's table](Table::of_this_test).
 pub fn start(flags: &str) -> Fleet {
-    Fleet::start(Path::new(BATON), flags.split_whitespace()).unwrap()
+    let needs_table = flags.contains("--etcd") && !flags.contains("--ids");
+    let ids = needs_table.then(|| format!("--ids={}", Table::of_this_test()));
+    Fleet::start(Path::new(BATON), flags.split_whitespace().chain(ids.as_deref())).unwrap()
 }
 
 /// The whole file, of which [`Fleet`] reads only a part.

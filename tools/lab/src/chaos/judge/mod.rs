@@ -123,7 +123,7 @@ impl<'a> Judge<'a> {
     fn cancels_heard(&mut self) {
         let met_outage = |cancel: &Cancel| {
             let outages = outages(self.history).map(|outage| outage.during);
-            outages.chain(self.flipped(LinkKind::Gateway)).any(|during| {
+            outages.chain(self.flipped(LinkKind::Table)).any(|during| {
                 during.start <= cancel.answered && cancel.sent <= during.end + REUNION
             })
         };

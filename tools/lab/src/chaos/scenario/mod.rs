@@ -173,7 +173,7 @@ impl ScriptBuilder {
         self.send_doomed(0.2, ms(5)..ms(500));
         // Apart, because a flip in a page may fail its request, and no other flip may.
         let half = self.duration() / 2;
-        for link in [LinkKind::Gateway, LinkKind::Prefill, LinkKind::Decode] {
+        for link in [LinkKind::Gateway, LinkKind::Table, LinkKind::Prefill, LinkKind::Decode] {
             self.flip_bits(link, ms(0)..half);
         }
         self.flip_bits(LinkKind::Nic, half..self.duration());

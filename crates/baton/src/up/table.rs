@@ -1,0 +1,120 @@
+//! The ID table of a fleet that is all on this machine.
+//!
+//! A new table cannot know which gateways exist, so it restricts IDs and cancels until it is told
+//! that none is missing. `baton up` started them all, and so can tell it.
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use baton_admin::status::{Contact, FleetStatus, GatewayIds, TableStatus};
+use baton_protocol::Role;
+use tokio::net::TcpSocket;
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+use super::supervisor::{Roster, Supervisor, Vitals, log, this_program};
+use crate::state_dir::Entry;
+
+/// With one, every crash would lose the table.
+pub(super) const REPLICAS: u16 = 3;
+
+/// For so long after its exit, a gateway may have been the only one to know of an ID or a cancel.
+const ID_MEMORY: Duration = Duration::from_secs(61);
+
+const POLL: Duration = Duration::from_millis(250);
+const START_POLL: Duration = Duration::from_millis(20);
+
+pub(super) struct OwnTable {
+    /// `baton ids confirm`, with the addresses and the secret.
+    confirm: Command,
+    /// Each with its place in the roster.
+    gateways: Vec<(usize, watch::Receiver<Vitals>)>,
+    _ports: Vec<TcpSocket>,
+}
+
+/// Chooses the ports that replicas were to pick for themselves, since each must be told the others'.
+/// The sockets never listen. They keep other programs from being given those ports.
+pub(super) fn reserve_ports(supervisors: &mut [Supervisor]) -> Result<Vec<TcpSocket>> {
+    let replicas = supervisors.iter_mut().filter(|it| it.role == Role::Ids);
+    let reserve = |address: &mut SocketAddr| {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(*address)?;
+        *address = socket.local_addr()?;
+        anyhow::Ok(socket)
+    };
+    let unchosen = replicas.map(|it| &mut it.addresses.listen).filter(|it| it.port() == 0);
+    unchosen.map(reserve).collect::<Result<_>>().context("cannot find a free port")
+}
+
+impl OwnTable {
+    pub fn new(confirm: Command, supervisors: &[Supervisor], ports: Vec<TcpSocket>) -> Self {
+        let gateways = supervisors.iter().enumerate().filter(|(_, it)| it.role == Role::Gateway);
+        let gateways = gateways.map(|(place, it)| (place, it.vitals.subscribe())).collect();
+        Self { confirm, gateways, _ports: ports }
+    }
+
+    /// Lifts the restrictions of each new table, as soon and as far as that is true.
+    pub async fn keep_confirmed(self, roster: &Roster) -> Infallible {
+        let mut interval = START_POLL;
+        loop {
+            sleep(interval).await;
+            let nodes = Vec::from_iter(roster.borrow().iter().flatten().cloned());
+            let Some(table) = ask(&nodes, &[Role::Ids]).await.table else { continue };
+            if !table.is_restricted() {
+                interval = POLL;
+            } else if let Err(error) = self.confirm_if_true(&table, roster).await {
+                log("up", format_args!("cannot confirm the ID table: {error:#}"));
+                interval = POLL;
+            }
+        }
+    }
+
+    async fn confirm_if_true(&self, table: &TableStatus, roster: &Roster) -> Result<()> {
+        if table.leader.is_none() || !self.have_all_restored(table, roster).await {
+            return Ok(());
+        }
+        // Only now, since a gateway that has just answered may be the successor of one that is lost.
+        let mut exits = self.gateways.iter().filter_map(|(_, vitals)| vitals.borrow().ended_at);
+        let is_none_lost = exits.all(|at| at.elapsed() >= ID_MEMORY);
+        if !is_none_lost && table.confirms_no_cancel_for_ms == 0 {
+            return Ok(());
+        }
+        let mut flags = vec![format!("--table={}", table.id)];
+        flags.extend(is_none_lost.then(|| "--none-lost".into()));
+        let said = this_program(&self.confirm, 2, flags).kill_on_drop(true).output().await?;
+        ensure!(said.status.success(), "{}", String::from_utf8_lossy(&said.stderr).trim());
+        if !is_none_lost {
+            log("up", "the ID table is new, and a gateway has exited: IDs are refused for a minute");
+        }
+        Ok(())
+    }
+
+    /// A gateway that starts from now on cannot have a lease of an earlier table.
+    async fn have_all_restored(&self, table: &TableStatus, roster: &Roster) -> bool {
+        let running = self.gateways.iter().filter(|(_, vitals)| vitals.borrow().is_running);
+        let running = running.map(|&(place, _)| roster.borrow()[place].clone());
+        let Some(running) = running.collect::<Option<Vec<_>>>() else { return false };
+        let has_restored = |ids: GatewayIds| ids.table.as_ref() == Some(&table.id);
+        let mut gateways = ask(&running, &[Role::Gateway]).await.nodes.into_iter();
+        gateways.all(|gateway| gateway.ids.is_some_and(has_restored))
+    }
+}
+
+/// Returns once every replica votes, and no gateway refuses an ID or a cancel.
+pub(super) async fn until_open(nodes: &[Entry]) {
+    while !ask(nodes, &[Role::Gateway, Role::Ids]).await.troubles.is_empty() {
+        sleep(START_POLL).await;
+    }
+}
+
+async fn ask(nodes: &[Entry], roles: &[Role]) -> FleetStatus {
+    let contact =
+        |it: &Entry| Contact { name: Some(it.name.clone()), role: None, admin: it.admin.clone() };
+    let contacts = Vec::from_iter(nodes.iter().filter(|it| roles.contains(&it.role)).map(contact));
+    spawn_blocking(move || FleetStatus::take(&contacts)).await.expect("asking does not panic")
+}
