@@ -4,14 +4,14 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use baton_cluster::membership::{Presence, probe};
-use baton_ids::operator;
+use baton_ids::shell::operator;
 use baton_protocol::peer;
-use baton_protocol::table::{LeaseStatus, Lessee};
+use baton_protocol::table::{LeaseStatus, Lessee, Order};
 use baton_runtime::{Purpose, Secret};
 
-use crate::node::read_secret;
+use crate::node::{check_ids, read_secret};
 
 /// A gateway renews its lease every second.
 const SILENT_AFTER: Duration = Duration::from_secs(3);
@@ -44,16 +44,16 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(Args { name, ids, secret_file, force, .. }: Args) -> Result<()> {
-    ensure!(!ids.is_empty(), "give --ids, the replicas of the ID table");
+    check_ids(&ids)?;
     let secret = read_secret(secret_file.as_deref())?.unwrap_or_else(|| Secret::new(""));
-    let status = operator::status(&ids, &secret).await.context("cannot read the ID table")?;
+    let status = operator::status(&ids, &secret).await?;
     let leases = silent_leases(&name, &status.leases, force)?;
     for lease in &leases {
         check_address(&lease.lessee, &status.leases, &secret, force).await?;
     }
-    for lease in leases {
-        let retire = operator::retire(&ids, &secret, status.table, lease.lease, lease.renewed_at);
-        let has_ended = retire.await.context("cannot write to the ID table")?;
+    for &LeaseStatus { lease, renewed_at, .. } in leases {
+        let order = Order::Retire { lease, renewed_at };
+        let has_ended = operator::order(&ids, &secret, status.table, order).await?;
         ensure!(has_ended, "{name} has just renewed its lease, so it runs");
     }
     _ = writeln!(io::stdout(), "{name} is retired");

@@ -339,7 +339,7 @@ fn a_rolling_restart_fails_no_id_and_goes_on_while_a_gateway_is_silent() {
 fn a_gateway_demands_the_table() {
     let mut gateway = baton("gateway --listen 127.0.0.1:0 --http 127.0.0.1:0 --members /dev/null");
     let said = complaint(gateway.env_remove("BATON_IDS"));
-    assert!(said.contains("--ids") && said.contains("baton ids"), "{said}");
+    assert!(said.contains("it needs --ids"), "{said}");
 }
 
 #[test]
