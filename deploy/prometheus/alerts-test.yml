@@ -49,7 +49,7 @@ tests:
       - {series: 'baton_table_is_leader{instance="ids-0"}', values: 1 0x3 1x4}
       - {series: 'baton_table_confirms_no_cancel_seconds{instance="ids-0"}', values: 0x4 600-30x4}
     promql_expr_test:
-      - eval_time: 90s
+      - eval_time: 2m
         expr: count by (alertname) (ALERTS{alertstate="firing"})
         exp_samples: [{labels: '{alertname="BatonTableHasNoLeader"}', value: 1}]
       - eval_time: 4m

@@ -121,7 +121,6 @@ fn an_event_id_is_good_at_a_gateway_that_remembers_nothing() {
 #[test]
 fn a_stream_resumes_elsewhere_when_its_gateway_is_gone_for_good() {
     let fleet = start(&format!("{THREE_GATEWAYS} --no-restart gateway-0"));
-    // Enough IDs that the dead gateway was the home of some.
     let chats = [(); 12].map(|()| Chat::new(2, 100));
     let mut replies = chats.each_ref().map(|chat| gateway(&fleet, 0).open(chat));
     let beginnings = replies.each_mut().map(|reply| reply.read_events(2));
@@ -250,7 +249,7 @@ fn a_cancel_that_a_frozen_gateway_misses_says_so_or_holds() {
 }
 
 #[test]
-fn a_request_with_no_id_is_served_while_every_other_gateway_is_frozen() {
+fn requests_with_or_without_an_id_are_served_while_every_other_gateway_is_frozen() {
     let fleet = start("--gateways 4 --decode 1");
     let alone = gateway(&fleet, 0);
     let others = [1, 2, 3].map(|index| fleet.node(&format!("gateway-{index}")).unwrap().pid);
@@ -270,7 +269,7 @@ fn a_request_with_no_id_is_served_while_every_other_gateway_is_frozen() {
     for (chat, answers) in answers {
         answers.iter().for_each(|answer| chat.assert_answered(answer));
     }
-    assert_eq!((health, &*chosen.ending), (200, "unavailable"));
+    assert_eq!((health, &*chosen.ending), (200, "length"));
     // The others have heard nothing of it.
     let endless = endless.header("x-request-id", reply.header("x-request-id").unwrap());
     wait_until("the cancel to get through", || gateway(&fleet, 1).cancel(&endless) == 200);
