@@ -87,6 +87,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 
 ### Tests and tools
 
+- [The ID table: what changed in the tests on real processes](id-table-tests-on-processes.md)
 - [Changes to the tests](changes-to-the-tests.md)
 - [The exhaustive check, and fuzzing](the-exhaustive-check.md)
 - [What the load generator costs](the-load-generator.md)
