@@ -12,7 +12,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::support::{
-    BATON, Background, Chat, DEPLOY, Gateway, SECRET, installed, output, own_loopback, wait_until,
+    BATON, Background, Chat, DEPLOY, Gateway, SECRET, baton, installed, output, own_loopback, wait_until,
 };
 
 fn manifests() -> impl Iterator<Item = PathBuf> {
@@ -32,6 +32,30 @@ print(json.dumps([it for path in sys.argv[1:] for it in yaml.safe_load_all(open(
     let is_it =
         |it: &&Value| it["spec"]["template"].is_object() && it["metadata"]["name"] == workload;
     list(&objects).find(is_it).unwrap()["spec"].clone()
+}
+
+fn replicas(workload: &str) -> u8 {
+    spec_of(workload)["replicas"].as_u64().unwrap() as u8
+}
+
+/// The last byte of the address of `baton-ids-0`. The others follow it.
+const FIRST_REPLICA: u8 = 100;
+
+fn replica_ip(etcd: Ipv4Addr, ordinal: u8) -> Ipv4Addr {
+    let [a, b, c, _] = etcd.octets();
+    Ipv4Addr::new(a, b, c, FIRST_REPLICA + ordinal)
+}
+
+/// The replicas of the ID table, once it has been confirmed as a new fleet's.
+fn start_table(etcd: Ipv4Addr) -> Vec<Pod> {
+    let start = |ordinal| Pod::start("baton-ids", replica_ip(etcd, ordinal), etcd);
+    let pods = Vec::from_iter((0..replicas("baton-ids")).map(start));
+    for pod in &pods {
+        wait_until("the probes", || pod.passes("readinessProbe") && pod.passes("livenessProbe"));
+    }
+    let ids = pods.iter().map(|pod| format!("{}:{}", pod.ip, pod.port(&"calls".into())));
+    output(baton("ids confirm --none-lost --ids").arg(Vec::from_iter(ids).join(",")));
+    pods
 }
 
 /// A workload's container, with a loopback address for its network and a directory for its volume.
@@ -56,10 +80,17 @@ impl Pod {
             ("0.0.0.0".into(), ip.to_string()),
             ("//baton-etcd:".into(), format!("//{etcd}:")),
         ];
+        let replica = |ordinal| {
+            (format!("baton-ids-{ordinal}.baton-ids:"), format!("{}:", replica_ip(etcd, ordinal)))
+        };
+        changes.extend((0..replicas("baton-ids")).map(replica));
         for variable in list(&container["env"]) {
             let value = match variable["valueFrom"]["fieldRef"]["fieldPath"].as_str() {
                 Some("status.podIP") => ip.to_string(),
                 Some("metadata.name") => format!("{workload}-{}", ip.octets()[3]),
+                Some("metadata.labels['apps.kubernetes.io/pod-index']") => {
+                    (ip.octets()[3] - FIRST_REPLICA).to_string()
+                }
                 _ => panic!("this test cannot supply {variable}"),
             };
             changes.push((format!("$({})", variable["name"].as_str().unwrap()), value));
@@ -98,7 +129,7 @@ fn the_command_lines_in_the_manifests_make_a_fleet_that_serves_and_drains() {
     let [a, b, c, _] = own_loopback().octets();
     let ip = |host| Ipv4Addr::new(a, b, c, host);
     let etcd = Pod::start("baton-etcd", ip(1), ip(1));
-    let gateways = spec_of("baton-gateway")["replicas"].as_u64().unwrap() as usize;
+    let (table, gateways) = (start_table(etcd.ip), usize::from(replicas("baton-gateway")));
     let workloads = repeat_n("baton-gateway", gateways).chain(["baton-prefill", "baton-decode"]);
     let mut pods =
         Vec::from_iter(workloads.zip(2..).map(|(it, host)| Pod::start(it, ip(host), etcd.ip)));
@@ -116,6 +147,7 @@ fn the_command_lines_in_the_manifests_make_a_fleet_that_serves_and_drains() {
     let (api, chat) = (Gateway { address, version: Version::HTTP_11 }, Chat::new(4, 20));
     assert_eq!(api.ask(&chat).ending, "invalid_api_key");
     let reply = api.open(&chat.key("key"));
+    pods.extend(table);
     for pod in &mut pods {
         signal(pod.process.id(), Signal::TERM).unwrap();
         pod.process.wait_for_success();
@@ -128,6 +160,7 @@ fn a_gateway_stays_in_the_service_for_cancels_while_it_has_no_worker() {
     let [a, b, c, _] = own_loopback().octets();
     let ip = |host| Ipv4Addr::new(a, b, c, host);
     let etcd = Pod::start("baton-etcd", ip(1), ip(1));
+    let _table = start_table(etcd.ip);
     let gateway = Pod::start("baton-gateway", ip(2), etcd.ip);
     wait_until("the admin port", || gateway.passes("livenessProbe"));
     assert!(!gateway.passes("readinessProbe"));
