@@ -35,12 +35,18 @@ struct Client {
 
 impl Clients {
     pub(crate) fn add(&mut self, id: ClientId, key: RequestKey, deadline: Option<Duration>) {
-        self.insert(id, Client { key, deadline, has_finished: false, stream: None, is_early: false });
+        self.insert(
+            id,
+            Client { key, deadline, has_finished: false, stream: None, is_early: false },
+        );
     }
 
     /// It reads from no request, so it counts as finished.
     pub(crate) fn add_early(&mut self, id: ClientId, key: RequestKey) {
-        self.insert(id, Client { key, deadline: None, has_finished: true, stream: None, is_early: true });
+        self.insert(
+            id,
+            Client { key, deadline: None, has_finished: true, stream: None, is_early: true },
+        );
     }
 
     fn insert(&mut self, id: ClientId, client: Client) {
@@ -74,10 +80,7 @@ impl Clients {
     }
 
     /// A client whose worker is due to hear that its answer is still being read.
-    pub(crate) fn pop_reminder(
-        &mut self,
-        now: Duration,
-    ) -> Option<(ClientId, Stream)> {
+    pub(crate) fn pop_reminder(&mut self, now: Duration) -> Option<(ClientId, Stream)> {
         loop {
             self.reminders.first().filter(|&&(at, _)| at <= now)?;
             let (_, id) = self.reminders.pop_first()?;

@@ -115,7 +115,7 @@ pub struct Version {
 }
 
 /// The version that may deliver an answer's tokens, and the two nodes that may have its log.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct Owner {
     #[n(0)]
     pub version: Version,

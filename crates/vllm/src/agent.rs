@@ -195,8 +195,6 @@ impl<M: Memory> Agent<M> {
             pool_tokens: 0,
             itl_objective: Default::default(),
             capabilities: Default::default(),
-            life: None,
-            seat: None,
         }
     }
 

@@ -55,7 +55,8 @@ impl Gateway {
                 self.update_key(now, key, |request, context| request.fail(context, &error));
             }
             Event::CancelDone { id, result, took } => {
-                let (result, counters) = (result.map_err(Error::from), &mut self.telemetry.counters);
+                let (result, counters) =
+                    (result.map_err(Error::from), &mut self.telemetry.counters);
                 let is_unconfirmed = result.as_ref().is_err_and(|it| it.code == Code::Unavailable);
                 counters.cancels_unconfirmed += u64::from(is_unconfirmed);
                 counters.cancel_seconds.observe(took);

@@ -56,7 +56,8 @@ impl Request {
         match (self.takeover.finish_swap(version, result.is_ok()), result) {
             (Swapped::Lost, Err(Swap::Lost(owner))) => {
                 context.telemetry.counters.swaps_lost += 1;
-                self.answer.fail(context, |newcomer| newcomer.is_none().then_some(Error::SUPERSEDED));
+                self.answer
+                    .fail(context, |newcomer| newcomer.is_none().then_some(Error::SUPERSEDED));
                 self.read_owner(context, owner);
             }
             (Swapped::Lost, _) => self.fail(context, &baton_ids::Error::TableRefusesIds.into()),
@@ -217,7 +218,8 @@ impl Request {
             self.enter(context, State::Queued);
         }
         if let Some(Owner { stream: id, decode, decode_address, cached_tokens, .. }) = owner {
-            self.answer.stream = Some(baton_ids::Stream { id, decode, decode_address, cached_tokens });
+            self.answer.stream =
+                Some(baton_ids::Stream { id, decode, decode_address, cached_tokens });
         }
     }
 

@@ -208,11 +208,7 @@ impl Admin for GatewayShell {
     }
 
     fn readiness(&self) -> Result<(), String> {
-        if self.is_leaving {
-            Err("it is draining".into())
-        } else {
-            self.gateway.readiness()
-        }
+        if self.is_leaving { Err("it is draining".into()) } else { self.gateway.readiness() }
     }
 
     /// It must still get cancels while its workers are silent.

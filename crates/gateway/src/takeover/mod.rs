@@ -28,11 +28,19 @@ use baton_protocol::table::{Owner, Version};
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Takeover {
     /// The table has been asked, or is about to be. An earlier request here may have left a log.
-    Reading { log_of: Option<Version> },
+    Reading {
+        log_of: Option<Version>,
+    },
     /// If it `has_log` already, it asks only so that the stream may go on where it is parked.
-    Detaching { owner: Box<Owner>, source: Source, has_log: bool },
+    Detaching {
+        owner: Box<Owner>,
+        source: Source,
+        has_log: bool,
+    },
     /// The log has all that the owner will deliver, or there is no owner.
-    Detached { from: Option<Version> },
+    Detached {
+        from: Option<Version>,
+    },
     Swapping(Version),
     Delivering(Version),
 }

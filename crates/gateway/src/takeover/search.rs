@@ -69,7 +69,8 @@ impl Search {
             answered: VecDeque::new(),
         };
         let gateways = vec![gateway; self.gateways];
-        let start = World { owner: None, gateways, streams: Vec::new(), swaps: 0, delivered: Log::new() };
+        let start =
+            World { owner: None, gateways, streams: Vec::new(), swaps: 0, delivered: Log::new() };
         let (mut seen, mut unexplored) = (FxHashSet::default(), VecDeque::from([start]));
         while let Some(world) = unexplored.pop_front() {
             for mut next in self.successors(&world) {

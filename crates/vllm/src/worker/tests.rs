@@ -1,9 +1,8 @@
 //! The worker's decisions, with the test in vLLM's place.
 
-use baton_protocol::directory::{Bequest, Tombstone};
 use baton_protocol::{
-    Adopt, AttemptId, BlockHash, BodyDigest, Destination, Lineage, Member, NodeId, Prefill,
-    Priority, RequestKey, Reserve, Sampling, SealedLog, Tenant, Term, TermId, Witness,
+    AttemptId, BlockHash, BodyDigest, Destination, Detach, NodeId, Prefill, Priority, RequestKey,
+    Reserve, Sampling, SealedLog, StreamId, Tenant,
 };
 
 use super::*;
@@ -25,7 +24,7 @@ fn worker(role: Role) -> Worker {
 }
 
 fn with_a_batch_of(streams_max: usize, role: Role) -> Worker {
-    let mut worker = Worker::new(role, Life(1), None, Some(ItlObjective(ms(125))));
+    let mut worker = Worker::new(role, Some(ItlObjective(ms(125))));
     let each = if role == Role::Decode { ms(10) } else { ms(1) };
     worker.engine_found(Engine {
         identity: "model".into(),
@@ -51,6 +50,7 @@ fn reserve(attempt: u8, tenant: u8) -> Call {
         blocks: vec![BlockHash([tenant; 16])],
         max_tokens: 100,
         sampling: Sampling::default(),
+        stream: StreamId(attempt.into()),
     })
 }
 
@@ -98,18 +98,18 @@ fn streaming() -> Worker {
     worker.call(NOW, GATEWAY, reserve(1, 0));
     worker.call(NOW, GATEWAY, pull(1, &[]));
     worker.handle(NOW, Job(1), Event::Tokens(vec![TokenId(7)], None));
-    let id = TermId { gateway: Witness { node: NodeId(0), life: Life(1) }, serial: 0 };
-    let lineage = Lineage::new(Term { id, gateways: vec![], workers: vec![], seats: vec![] });
-    worker.call(NOW, GATEWAY, Call::Record(AttemptId(1), lineage.into()));
     actions(&mut worker);
     worker
 }
 
-fn adopt(worker: &mut Worker) -> (usize, bool) {
-    let (key, body) = (RequestKey([1; 16]), BodyDigest([0; 16]));
-    worker.call(NOW, OTHER_GATEWAY, Call::Adopt(Adopt { attempt: AttemptId(9), key, body }));
-    match actions(worker).pop() {
-        Some(Action::Reply(_, Reply::Adopted { log, goes_on, .. })) => (log.tokens.len(), goes_on),
+/// Another gateway asks for that stream of request 1. Returns its log's length, and whether it goes on.
+fn detach(worker: &mut Worker, stream: u64, priority: Priority) -> (Option<usize>, bool) {
+    let (attempt, stream, key) = (AttemptId(9), StreamId(stream), RequestKey([1; 16]));
+    worker.call(NOW, OTHER_GATEWAY, Call::Detach(Detach { attempt, stream, key, priority }));
+    match worker.outbox.actions.pop_back() {
+        Some(Action::Reply(_, Reply::Detached { log, goes_on, .. })) => {
+            (log.map(|it| it.tokens.len()), goes_on)
+        }
         other => panic!("{other:?}"),
     }
 }
@@ -149,12 +149,23 @@ fn a_vllm_that_has_slowed_down_is_given_fewer_streams() {
 }
 
 #[test]
-fn a_stream_that_its_gateway_has_not_recorded_cannot_be_adopted() {
-    let mut worker = worker(Role::Decode);
-    worker.call(NOW, GATEWAY, reserve(1, 0));
-    worker.call(NOW, GATEWAY, pull(1, &[]));
-    worker.handle(NOW, Job(1), Event::Tokens(vec![TokenId(7)], None));
-    assert_eq!(adopt(&mut worker), (0, false));
+fn only_the_stream_that_is_named_is_detached_and_its_gateway_gets_no_more_tokens() {
+    let mut worker = streaming();
+    assert_eq!(detach(&mut worker, 2, Priority::New), (None, false));
+    assert_eq!(detach(&mut worker, 1, Priority::New), (Some(1), true));
+    worker.handle(ms(50), Job(1), Event::Tokens(vec![TokenId(8)], None));
+    assert!(matches!(
+        actions(&mut worker)[..],
+        [
+            Action::Reply(GATEWAY, Reply::Failed { failure: Failure::Detached, .. }),
+            Action::Reply(OTHER_GATEWAY, Reply::Step(_))
+        ]
+    ));
+}
+
+#[test]
+fn a_gateway_that_reconnects_does_not_take_its_stream_back_from_another() {
+    assert_eq!(detach(&mut streaming(), 1, Priority::Running), (None, false));
 }
 
 #[test]
@@ -163,7 +174,7 @@ fn an_orphan_runs_on_until_it_is_adopted() {
     worker.hang_up(NOW, GATEWAY);
     worker.handle(ms(50), Job(1), Event::Tokens(vec![TokenId(8)], None));
     assert!(actions(&mut worker).is_empty());
-    assert_eq!(adopt(&mut worker), (2, true));
+    assert_eq!(detach(&mut worker, 1, Priority::New), (Some(2), true));
 }
 
 #[test]
@@ -171,7 +182,7 @@ fn an_orphan_gives_way_to_new_streams_and_leaves_its_log() {
     let mut worker = streaming();
     worker.hang_up(NOW, GATEWAY);
     assert!((2..10).all(|it| is_admitted(&mut worker, reserve(it, 0))));
-    assert_eq!(adopt(&mut worker), (1, false));
+    assert_eq!(detach(&mut worker, 1, Priority::New), (Some(1), false));
 }
 
 #[test]
@@ -186,7 +197,7 @@ fn a_tenants_logs_do_not_push_out_anothers() {
         worker.handle(NOW, Job(attempt.into()), Event::Tokens(vec![TokenId(7)], None));
         worker.call(NOW, GATEWAY, Call::Abort(AttemptId(attempt.into())));
     }
-    assert_eq!(adopt(&mut worker), (1, false));
+    assert_eq!(detach(&mut worker, 1, Priority::New), (Some(1), false));
 }
 
 #[test]
@@ -212,16 +223,12 @@ fn a_draining_worker_keeps_a_dead_gateways_logs_for_thirty_seconds() {
 }
 
 #[test]
-fn a_draining_worker_stays_until_a_gateway_has_acknowledged_its_cancels() {
-    let mut decode = worker(Role::Decode);
-    let cancel = Tombstone { tenant: Tenant([0; 16]), key: RequestKey([0; 16]), lasts: ms(60_000) };
-    decode.call(NOW, GATEWAY, Call::Bequest(Bequest::Cancels(vec![cancel])));
+fn a_draining_worker_does_not_wait_for_a_gateway_that_has_said_goodbye() {
+    let mut decode = streaming();
+    decode.call(NOW, GATEWAY, Call::Abort(AttemptId(1)));
+    decode.call(NOW, GATEWAY, Call::Goodbye);
+    decode.hang_up(NOW, GATEWAY);
     decode.drain();
-    let (name, address, life) = Default::default();
-    let hello = Call::Hello(Member { name, role: Role::Gateway, address, life });
-    for (now, call, is_drained) in [(ms(500), hello, false), (ms(1000), Call::Inherited, true)] {
-        decode.call(now, OTHER_GATEWAY, call);
-        decode.tick(now);
-        assert_eq!(decode.is_drained, is_drained);
-    }
+    decode.tick(TICK);
+    assert!(decode.is_drained);
 }
