@@ -46,6 +46,8 @@ pub enum Purpose {
     /// To the NIC whose advertised address has this hash. Which life of its pool a write is meant
     /// for is the fence's business.
     Writes(u64),
+    /// To the replica of the ID table that has this place in its list.
+    Replica(u64),
 }
 
 impl Purpose {
@@ -60,7 +62,7 @@ impl Purpose {
     }
 
     fn identity(self) -> [u8; 8] {
-        let (Self::Calls(identity) | Self::Writes(identity)) = self;
+        let (Self::Calls(identity) | Self::Writes(identity) | Self::Replica(identity)) = self;
         identity.to_le_bytes()
     }
 }
@@ -123,6 +125,10 @@ impl Answered {
             Purpose::Writes(_) => {
                 Err(refusal("another NIC answers at that address: check --nic-advertise"))
             }
+            Purpose::Replica(_) => Err(refusal(
+                "another node answers at that address: give every node the same --ids, in the same \
+                 order, and each replica its own --ordinal",
+            )),
         }
     }
 }

@@ -1,0 +1,210 @@
+//! One member of one table's Raft group: elections, the log, and changes of members.
+
+use std::time::Duration;
+
+use protobuf::Message as _;
+use raft::prelude::{ConfChangeSingle, ConfChangeType, ConfChangeV2, ConfState, Entry, EntryType};
+use raft::prelude::{HardState, Message, MessageType};
+use raft::{Config, RawNode, StateRole};
+
+use super::log::Log;
+use super::messages::{Position, RaftId};
+
+/// How often Raft's clock ticks.
+pub(super) const TICK: Duration = Duration::from_millis(5);
+
+/// With [`MESSAGES_IN_FLIGHT_MAX`], it keeps a slow follower's backlog within a link's outbox.
+pub(super) const ENTRY_BYTES_MAX: usize = 256 << 10;
+const MESSAGES_IN_FLIGHT_MAX: usize = 128;
+
+/// A leader proposes no more while so many entries wait for a majority.
+const UNCOMMITTED_ENTRIES_MAX: u64 = 256;
+
+/// A learner has caught up once it lacks no more entries than this.
+const LEARNER_LAG_MAX: u64 = 100;
+
+pub(super) struct Consensus {
+    node: RawNode<Log>,
+    /// As of the last committed entry.
+    members: ConfState,
+}
+
+impl Consensus {
+    /// Starts as a follower with no log after `position`, in a term in which it has cast `vote`.
+    pub fn start(
+        id: RaftId,
+        election_timeout: Duration,
+        position: Position,
+        (term, vote): (u64, u64),
+    ) -> Self {
+        // Ordinals stand one heartbeat apart. So votes seldom split, and nothing is drawn at random.
+        let ticks = election_timeout.div_duration_f64(TICK).round() as usize;
+        let heartbeat_tick = ticks.div_ceil(5);
+        let min_election_tick = ticks + id.ordinal() * heartbeat_tick;
+        let config = Config {
+            id: id.0,
+            applied: position.index,
+            heartbeat_tick,
+            // The others must have given up on the leader by the time that the first one stands.
+            election_tick: ticks - heartbeat_tick,
+            min_election_tick,
+            max_election_tick: min_election_tick + 1,
+            pre_vote: true,
+            check_quorum: true,
+            max_size_per_msg: ENTRY_BYTES_MAX as u64,
+            max_inflight_msgs: MESSAGES_IN_FLIGHT_MAX,
+            ..Config::default()
+        };
+        let state = HardState { term, vote, commit: position.index, ..HardState::default() };
+        let log = Log::after(state, position.term, position.members.clone());
+        let node = RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()));
+        Self { node: node.expect("the settings are valid"), members: position.members }
+    }
+
+    pub fn members(&self) -> &ConfState {
+        &self.members
+    }
+
+    pub fn log(&self) -> &Log {
+        self.node.store()
+    }
+
+    pub fn log_mut(&mut self) -> &mut Log {
+        self.node.mut_store()
+    }
+
+    pub fn first_index(&self) -> u64 {
+        self.node.raft.raft_log.first_index()
+    }
+
+    pub fn committed(&self) -> u64 {
+        self.node.raft.raft_log.applied
+    }
+
+    pub fn term(&self) -> u64 {
+        self.node.raft.term
+    }
+
+    pub fn leader(&self) -> Option<RaftId> {
+        Some(RaftId(self.node.raft.leader_id)).filter(|id| id.0 != raft::INVALID_ID)
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.node.raft.state == StateRole::Leader
+    }
+
+    /// The last committed entry.
+    pub fn position(&self) -> Position {
+        let index = self.committed();
+        let term = self.node.raft.raft_log.term(index).expect("the last commit is in the log");
+        Position { index, term, members: self.members.clone() }
+    }
+
+    /// Learns that this entry is committed. False if its log does not reach so far.
+    pub fn commit_to(&mut self, position: &Position) -> bool {
+        let log = &mut self.node.raft.raft_log;
+        position.index <= log.committed || log.maybe_commit(position.index, position.term)
+    }
+
+    /// The term and the vote with which to start again, from the copy of a replica in `donors_term`.
+    pub fn ballot(&self, donors_term: u64) -> (u64, u64) {
+        (self.term(), self.node.raft.vote).max((donors_term, raft::INVALID_ID))
+    }
+
+    pub fn tick(&mut self) {
+        self.node.tick();
+    }
+
+    pub fn step(&mut self, message: Message) {
+        // The library would let this process answer for its predecessor, whose log and vote it lacks.
+        if message.to == self.node.raft.id {
+            // It refuses only answers from replicas that are members no more.
+            _ = self.node.step(message);
+        }
+    }
+
+    pub fn can_propose(&self) -> bool {
+        let raft = &self.node.raft;
+        self.is_leader()
+            && raft.lead_transferee.is_none()
+            && raft.raft_log.last_index() - raft.raft_log.committed < UNCOMMITTED_ENTRIES_MAX
+    }
+
+    /// Call it only if it [can](Self::can_propose).
+    pub fn propose(&mut self, data: Vec<u8>) {
+        self.node.propose(Vec::new(), data).expect("a leader takes proposals");
+    }
+
+    /// Takes the next step towards making a running process its ordinal's voter, if this one leads.
+    ///
+    /// It becomes a learner first. Once it has caught up, it replaces the old voter by joint consensus.
+    pub fn admit(&mut self, id: RaftId) {
+        let (raft, members) = (&self.node.raft, &self.members);
+        let is_changing = raft.has_pending_conf() || !members.voters_outgoing.is_empty();
+        if !self.can_propose() || is_changing || members.voters.contains(&id.0) {
+            return;
+        }
+        let (kind, rivals) = match raft.prs().get(id.0).map(|learner| learner.matched) {
+            None => (ConfChangeType::AddLearnerNode, &members.learners),
+            Some(matched) if matched > 0 && matched + LEARNER_LAG_MAX >= self.committed() => {
+                (ConfChangeType::AddNode, &members.voters)
+            }
+            Some(_) => return,
+        };
+        let change =
+            |change_type, node_id| ConfChangeSingle { change_type, node_id, ..Default::default() };
+        let replaced = rivals.iter().filter(|&&old| RaftId(old).ordinal() == id.ordinal());
+        let removals = replaced.map(|&old| change(ConfChangeType::RemoveNode, old));
+        let changes = removals.chain([change(kind, id.0)]).collect();
+        let change = ConfChangeV2 { changes, ..Default::default() };
+        self.node.propose_conf_change(Vec::new(), change).expect("a leader takes proposals");
+    }
+
+    /// Goes on with a follower that had fallen behind the log, and whose copy reaches `applied`.
+    pub fn resume(&mut self, id: RaftId, applied: u64) {
+        let (first, committed) = (self.first_index(), self.committed());
+        if self.is_leader()
+            && (first..=committed + 1).contains(&(applied + 1))
+            && let Some(progress) = self.node.raft.mut_prs().get_mut(id.0)
+            && progress.next_idx < first
+        {
+            progress.become_probe();
+            progress.next_idx = applied + 1;
+        }
+    }
+
+    /// Asks the voter with the longest log, of those given, to lead.
+    pub fn hand_over(&mut self, willing: impl Iterator<Item = RaftId>) {
+        let progress = self.node.raft.prs();
+        let voters = willing.filter(|id| self.members.voters.contains(&id.0));
+        let successor = voters.max_by_key(|id| progress.get(id.0).map(|it| it.matched));
+        if let (Some(successor), None) = (successor, self.node.raft.lead_transferee) {
+            self.node.transfer_leader(successor.0);
+        }
+    }
+
+    /// Does what the library has made ready. Unless this replica `may_stand`, it asks for no votes.
+    pub fn settle(&mut self, may_stand: bool, mut send: impl FnMut(Message)) {
+        while self.node.has_ready() {
+            let mut ready = self.node.ready();
+            let mut messages = ready.take_messages();
+            messages.append(&mut ready.take_persisted_messages());
+            let mut committed = ready.take_committed_entries();
+            self.node.mut_store().append(ready.take_entries());
+            let mut rest = self.node.advance_append(ready);
+            messages.append(&mut rest.take_messages());
+            committed.append(&mut rest.take_committed_entries());
+            messages.retain(|it| may_stand || it.msg_type != MessageType::MsgRequestPreVote);
+            messages.into_iter().for_each(&mut send);
+            committed.iter().for_each(|entry| self.change_members(entry));
+            self.node.advance_apply();
+        }
+    }
+
+    fn change_members(&mut self, entry: &Entry) {
+        if entry.entry_type == EntryType::EntryConfChangeV2 {
+            let change = ConfChangeV2::parse_from_bytes(&entry.data).expect("a leader wrote it");
+            self.members = self.node.apply_conf_change(&change).expect("its leader checked it");
+        }
+    }
+}

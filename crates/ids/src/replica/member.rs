@@ -1,0 +1,169 @@
+//! A replica that has a table: it follows the log, applies it, and gives copies.
+
+use std::time::Duration;
+
+use baton_protocol::table::{Leader, Standing};
+use raft::prelude::{ConfState, EntryType};
+
+use super::Settings;
+use super::consensus::Consensus;
+use super::copy::{Giving, TableCopy};
+use super::messages::{Fetch, Piece, RaftId, Report, names};
+use super::peers::Peers;
+use crate::{Service, Table};
+
+/// A backlog is applied this much at a time, so that heartbeats are answered in between.
+const APPLY_BYTES_MAX: usize = 512 << 10;
+
+/// What other replicas say that they have applied is a little out of date.
+const SPARE_ENTRIES: u64 = 256;
+
+/// A leader that has committed nothing for so long needs a follower to catch up, and gives a copy itself.
+const STALLED_AFTER: Duration = Duration::from_millis(200);
+
+/// A replica that has seen no commit for so long is not ready.
+const UNREADY_AFTER: Duration = Duration::from_secs(1);
+
+pub(super) struct Member {
+    pub id: RaftId,
+    pub consensus: Consensus,
+    pub table: Table,
+    /// The last entry that the table has.
+    applied: u64,
+    giving: Option<Giving>,
+    /// The last committed entry as of the last tick, and for how long it has been that.
+    last_commit: (u64, Duration),
+}
+
+impl Member {
+    /// Starts from a copy, with the term and the vote of `ballot`.
+    pub fn new(id: RaftId, settings: &Settings, copy: TableCopy, ballot: (u64, u64)) -> Self {
+        let applied = copy.position.index;
+        Self {
+            id,
+            consensus: Consensus::start(id, settings.election_timeout, copy.position, ballot),
+            table: copy.table,
+            applied,
+            giving: None,
+            last_commit: (applied, Duration::MAX),
+        }
+    }
+
+    pub fn members(&self) -> &ConfState {
+        self.consensus.members()
+    }
+
+    pub fn applied(&self) -> u64 {
+        self.applied
+    }
+
+    /// What gateways are told.
+    pub fn standing(&self) -> Standing {
+        let leader = match self.consensus.leader() {
+            None => Leader::Unknown,
+            Some(id) if id == self.id => Leader::Me,
+            Some(_) => Leader::Other,
+        };
+        Standing { table: self.table.id(), term: self.consensus.term(), leader }
+    }
+
+    /// What other replicas are told.
+    pub fn report(&self, is_draining: bool) -> Report {
+        Report {
+            table: self.table.id(),
+            members: self.members().clone(),
+            first_index: self.consensus.first_index(),
+            applied: self.applied,
+            is_leader: self.consensus.is_leader(),
+            can_give: self.can_give(),
+            can_lead: self.is_up_to_date() && !is_draining,
+        }
+    }
+
+    /// Whether its table follows the log. If it does not, gateways would wait for it as their leader.
+    pub fn is_up_to_date(&self) -> bool {
+        self.giving.is_none() && self.applied == self.consensus.committed()
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.giving.is_none() && self.applied < self.consensus.committed()
+    }
+
+    pub fn readiness(&self) -> Result<(), &'static str> {
+        let ConfState { voters, voters_outgoing, .. } = self.members();
+        let is_old = voters_outgoing.is_empty() || voters_outgoing.contains(&self.id.0);
+        if self.last_commit.1 >= UNREADY_AFTER {
+            Err("it sees no commits: check that a majority of --ids run, and can reach each other")
+        } else if !voters.contains(&self.id.0) || !is_old {
+            Err("it is catching up, and is not yet a voter")
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Whether the leader's log begins too late for this replica. If so, with which entry.
+    pub fn is_left_behind(&self, peers: &Peers) -> Option<u64> {
+        let leaders = peers.of(self.table.id()).filter(|(_, it)| it.is_leader);
+        let first_index = leaders.map(|(_, it)| it.first_index).max();
+        first_index.filter(|&first| first > self.consensus.committed() + 1)
+    }
+
+    pub fn tick(&mut self, time: Duration, peers: &Peers, log_bytes_max: usize) {
+        let (table, committed) = (self.table.id(), self.consensus.committed());
+        self.last_commit = match self.last_commit {
+            (index, since) if index == committed => (index, since.saturating_add(time)),
+            _ => (committed, Duration::ZERO),
+        };
+        self.consensus.tick();
+        peers.eligible_for(table).for_each(|id| self.consensus.admit(id));
+        peers.of(table).for_each(|(id, it)| self.consensus.resume(id, it.applied));
+
+        let least = peers.least_applied(table).unwrap_or(self.applied).min(self.applied);
+        let log = self.consensus.log_mut();
+        log.trim(least.saturating_sub(SPARE_ENTRIES), self.applied, log_bytes_max);
+        let is_log_full = log.bytes() > log_bytes_max;
+        let is_needed = self.consensus.is_leader() && self.applied < committed;
+        self.giving.take_if(|giving| {
+            giving.pass(time);
+            giving.is_over() || is_needed || (is_log_full && self.applied < committed)
+        });
+    }
+
+    /// Applies some of the committed entries, unless it is giving a copy.
+    pub fn apply(&mut self, service: &mut Service) {
+        let mut bytes = 0;
+        while self.has_work() && bytes < APPLY_BYTES_MAX {
+            self.applied += 1;
+            let entry = self.consensus.log().get(self.applied).expect("it is kept until applied");
+            bytes += entry.data.len();
+            // The others are Raft's own.
+            if entry.entry_type == EntryType::EntryNormal && !entry.data.is_empty() {
+                const ADVICE: &str = "the log is of a much later release: upgrade one at a time";
+                let entry = minicbor::decode(&entry.data).expect(ADVICE);
+                service.apply(&mut self.table, entry).expect(ADVICE);
+            }
+        }
+    }
+
+    /// The piece that `taker` asks for, if this replica can give it.
+    pub fn give(&mut self, taker: RaftId, Fetch { table, cursor }: Fetch) -> Option<Piece> {
+        let position = match &self.giving {
+            Some(giving) => giving.position.clone(),
+            None if self.can_give() => self.consensus.position(),
+            None => return None,
+        };
+        if table != self.table.id() || !names(&position.members, taker) {
+            return None;
+        }
+        let ((chunk, next), term) = (self.table.chunk(cursor), self.consensus.term());
+        let giving = self.giving.get_or_insert_with(|| Giving::new(position.clone()));
+        let piece = Piece { table, position, term, cursor, next, chunk };
+        giving.note(taker, &piece);
+        self.giving.take_if(|giving| giving.is_over());
+        Some(piece)
+    }
+
+    fn can_give(&self) -> bool {
+        !self.has_work() && (!self.consensus.is_leader() || self.last_commit.1 >= STALLED_AFTER)
+    }
+}

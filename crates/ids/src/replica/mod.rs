@@ -1,0 +1,411 @@
+//! One replica of the ID table, with no disk, no I/O, no clock and no randomness but its seed.
+//!
+//! ```text
+//!         founds a table, with a majority that has none ──────────────────┐
+//!        ╱                                                                ▼
+//! empty ─── is named a learner ─▶ copies the table ─▶ catches up ─▶ replaces its ordinal's old voter
+//!   ▲                                                                     │
+//!   └──────────── as a new replica, with a new Raft ID ◀── stuck ◀────────┘
+//! ```
+//!
+//! Every start has a new Raft ID, so a replica that has forgotten its log and its vote is never taken
+//! for the one that had them. It enters one table in its life, and only one whose members name it.
+
+mod consensus;
+mod copy;
+mod log;
+mod member;
+mod messages;
+mod peers;
+#[cfg(any(test, feature = "sabotage"))]
+mod sabotage;
+#[cfg(test)]
+mod simulation;
+mod watchdog;
+
+use std::mem;
+use std::time::Duration;
+
+use baton_protocol::table::{Call, Reply, Standing, TableId};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use self::consensus::TICK;
+use self::copy::{Progress, TableCopy, Taking};
+use self::member::Member;
+pub use self::messages::PeerMessage;
+use self::messages::{Body, Hello, Piece, Position, RaftId, names};
+use self::peers::Peers;
+use self::watchdog::Watchdog;
+use crate::{CallerId, Output, Service, Table};
+
+pub const REPLICAS_MAX: usize = 7;
+
+const HELLO_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Replicas that start together hear of each other within this, and so agree on the founder.
+const FOUNDING_DELAY: Duration = Duration::from_millis(150);
+
+/// Proposals that come sooner after an entry share the next one.
+const ENTRY_INTERVAL_MIN: Duration = Duration::from_millis(1);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// Its place in the list of replicas. No two running processes may have the same.
+    pub ordinal: usize,
+    pub replicas: usize,
+    pub lease: Duration,
+    /// How long ordinal 0 waits for a silent leader. Each later ordinal waits a fifth of it longer.
+    pub election_timeout: Duration,
+    /// How much of the log is kept for replicas that are behind.
+    pub log_bytes_max: usize,
+}
+
+impl Settings {
+    pub fn new(ordinal: usize, replicas: usize) -> Self {
+        Self {
+            ordinal,
+            replicas,
+            lease: Duration::from_secs(600),
+            election_timeout: Duration::from_millis(50),
+            log_bytes_max: 512 << 20,
+        }
+    }
+}
+
+#[derive(Debug)]
+pub enum Action {
+    /// To the replica with that ordinal. It may be lost.
+    Send(usize, PeerMessage),
+    Reply(CallerId, Reply),
+}
+
+/// A replica's place in its table's Raft group, for an operator.
+pub struct Overview {
+    pub term: u64,
+    /// The leader's ordinal.
+    pub leader: Option<usize>,
+    /// The ordinals that have no voter with which this replica is in touch.
+    pub missing: Vec<usize>,
+    pub applied: u64,
+    pub log_bytes: usize,
+}
+
+pub struct Replica {
+    settings: Settings,
+    id: RaftId,
+    random: SmallRng,
+    state: State,
+    peers: Peers,
+    taking: Taking,
+    service: Service,
+    is_draining: bool,
+    actions: Vec<Action>,
+    /// What it last said of itself, and when it will say so again.
+    last_hello: (Hello, Duration),
+    tick_at: Duration,
+    propose_at: Duration,
+    #[cfg(any(test, feature = "sabotage"))]
+    votes_before_catching_up: bool,
+}
+
+enum State {
+    /// It has had the right to found a table for so long.
+    Empty { founder_for: Duration },
+    Member(Box<Member>, Watchdog),
+    /// It has given up its table, and does nothing more.
+    Stuck,
+}
+
+impl Replica {
+    /// Every start needs a new `seed`.
+    pub fn new(settings: Settings, seed: u64) -> Self {
+        assert!(settings.ordinal < settings.replicas && settings.replicas <= REPLICAS_MAX);
+        let mut random = SmallRng::seed_from_u64(seed);
+        let id = RaftId::new(random.random(), settings.ordinal);
+        Self {
+            settings,
+            id,
+            random,
+            state: State::Empty { founder_for: Duration::ZERO },
+            peers: Peers::new(id, settings.replicas),
+            taking: Taking::default(),
+            service: Service::new(crate::Settings::with_lease(settings.lease)),
+            is_draining: false,
+            actions: Vec::new(),
+            last_hello: (Hello::default(), Duration::ZERO),
+            tick_at: Duration::ZERO,
+            propose_at: Duration::ZERO,
+            #[cfg(any(test, feature = "sabotage"))]
+            votes_before_catching_up: false,
+        }
+    }
+
+    pub fn handle_peer(&mut self, PeerMessage { from, body }: PeerMessage) {
+        if from.ordinal() >= self.settings.replicas || from.ordinal() == self.settings.ordinal {
+            return;
+        }
+        #[cfg(any(test, feature = "sabotage"))]
+        self.vote_if_sabotaged(&body);
+        match (body, &mut self.state) {
+            (_, State::Stuck) => {}
+            (Body::Hello(hello), _) => self.peers.hear(from, hello),
+            (Body::Piece(piece), _) => self.take(from, piece),
+            (Body::Raft(table, message), State::Member(member, _)) if table == member.table.id() => {
+                member.consensus.step(message);
+            }
+            (Body::Forward(table, proposal), State::Member(it, _)) if table == it.table.id() => {
+                self.service.handle_forwarded(proposal);
+            }
+            (Body::Fetch(fetch), State::Member(member, watchdog)) => {
+                if let Some(piece) = member.give(from, fetch) {
+                    watchdog.reset();
+                    self.send(from, Body::Piece(piece));
+                }
+            }
+            (Body::Raft(..) | Body::Forward(..) | Body::Fetch(_), _) => {}
+        }
+    }
+
+    pub fn handle_call(&mut self, caller: CallerId, call: Call) {
+        self.service.handle_call(caller, call, self.state.member().map(|member| &member.table));
+    }
+
+    pub fn handle_hang_up(&mut self, caller: CallerId) {
+        self.service.handle_hang_up(caller);
+    }
+
+    /// Hands over the lead, and never stands again.
+    pub fn drain(&mut self) {
+        self.is_draining = true;
+    }
+
+    /// Does what is due, and says what to send. Call it after any input, and at [`Self::wake_at`].
+    pub fn poll_actions(&mut self, now: Duration) -> Vec<Action> {
+        if now >= self.tick_at {
+            // Missed ticks are skipped, since a pause of this process is not another's silence.
+            self.tick_at = (self.tick_at + TICK).max(now + TICK / 2);
+            self.tick(now);
+        }
+        self.settle(now);
+        if self.propose(now) {
+            self.settle(now);
+        }
+        let leader = self.state.member().and_then(|it| Some((it.consensus.leader()?, it.table.id())));
+        for output in Vec::from_iter(self.service.poll_outputs()) {
+            match (output, leader) {
+                (Output::Reply(caller, reply), _) => self.actions.push(Action::Reply(caller, reply)),
+                (Output::Forward(it), Some((id, table))) => self.send(id, Body::Forward(table, it)),
+                (Output::Forward(_), None) => {}
+            }
+        }
+        mem::take(&mut self.actions)
+    }
+
+    /// It may be in the past.
+    pub fn wake_at(&self) -> Duration {
+        match self.state.member() {
+            Some(member) if member.has_work() => Duration::ZERO,
+            Some(member) if member.consensus.can_propose() => {
+                let proposal_at = self.service.wake_at().unwrap_or(Duration::MAX);
+                proposal_at.max(self.propose_at).min(self.tick_at)
+            }
+            _ => self.tick_at,
+        }
+    }
+
+    pub fn table(&self) -> Option<&Table> {
+        self.state.member().map(|member| &member.table)
+    }
+
+    pub fn table_id(&self) -> Option<TableId> {
+        self.table().map(Table::id)
+    }
+
+    pub fn standing(&self) -> Option<Standing> {
+        self.state.member().map(Member::standing)
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.state.member().is_some_and(|member| member.consensus.is_leader())
+    }
+
+    /// Whether it is a voter of a working table, so that another replica may be restarted.
+    pub fn readiness(&self) -> Result<(), &'static str> {
+        match self.state.member() {
+            _ if self.is_draining => Err("it is stopping"),
+            Some(member) => member.readiness(),
+            None if self.peers.has_majority() => Err("it has no table yet"),
+            None => Err("it has no table, and hears from too few of --ids to get one"),
+        }
+    }
+
+    /// Whether it is draining, and another leads or none can.
+    pub fn has_left(&self) -> bool {
+        let is_relieved = |member: &Member| {
+            member.consensus.leader().is_some_and(|leader| leader != self.id)
+                || self.peers.of(member.table.id()).next().is_none()
+        };
+        self.is_draining && self.state.member().is_none_or(is_relieved)
+    }
+
+    /// Whether it has given up its table. Put a new replica in its place.
+    pub fn is_stuck(&self) -> bool {
+        matches!(self.state, State::Stuck)
+    }
+
+    pub fn overview(&self) -> Option<Overview> {
+        let member = self.state.member()?;
+        let running = self.peers.of(member.table.id()).map(|(id, _)| id).chain([self.id]);
+        let voters = running.filter(|id| member.members().voters.contains(&id.0));
+        let is_missing = |&ordinal: &usize| voters.clone().all(|id| id.ordinal() != ordinal);
+        Some(Overview {
+            term: member.consensus.term(),
+            leader: member.consensus.leader().map(RaftId::ordinal),
+            missing: (0..self.settings.replicas).filter(is_missing).collect(),
+            applied: member.applied(),
+            log_bytes: member.consensus.log().bytes(),
+        })
+    }
+
+    fn tick(&mut self, now: Duration) {
+        self.peers.pass(TICK);
+        self.taking.pass(TICK);
+        match &mut self.state {
+            State::Empty { founder_for } => {
+                *founder_for = if self.peers.may_found() { *founder_for + TICK } else { Duration::ZERO };
+                if *founder_for >= FOUNDING_DELAY {
+                    self.found();
+                }
+            }
+            State::Member(member, watchdog) => {
+                member.tick(TICK, &self.peers, self.settings.log_bytes_max);
+                if self.is_draining && member.consensus.is_leader() {
+                    let willing = self.peers.of(member.table.id()).filter(|(_, it)| it.can_lead);
+                    member.consensus.hand_over(willing.map(|(id, _)| id));
+                }
+                if watchdog.is_stuck(TICK, member, &self.peers) {
+                    self.state = State::Stuck;
+                    return;
+                }
+            }
+            State::Stuck => return,
+        }
+        self.fetch();
+        self.say_hello(now);
+    }
+
+    /// The other founders will find themselves named, and copy the table as any replica does.
+    fn found(&mut self) {
+        let members = self.peers.founders(|| self.random.random());
+        let table = Table::new(TableId(self.random.random()));
+        self.enter(TableCopy { table, position: Position { index: 1, term: 1, members }, term: 1 });
+    }
+
+    /// Asks for a piece of a copy, if it needs one.
+    fn fetch(&mut self) {
+        let (table, first_index) = match self.state.member() {
+            Some(member) => match member.is_left_behind(&self.peers) {
+                Some(first_index) => (Some(member.table.id()), first_index),
+                None => return,
+            },
+            None => (None, 0),
+        };
+        let donors = self.peers.members().filter(|(_, it)| {
+            table.is_none_or(|table| table == it.table)
+                && (it.can_give && names(&it.members, self.id))
+                && it.applied + 1 >= first_index
+        });
+        let donors = Vec::from_iter(donors.map(|(id, it)| (id, it.table)));
+        if let Some((donor, fetch)) = self.taking.ask(&donors) {
+            self.send(donor, Body::Fetch(fetch));
+        }
+    }
+
+    fn take(&mut self, donor: RaftId, piece: Piece) {
+        // A piece that was meant for this ordinal's earlier process may not name this one.
+        let is_foreign = self.table_id().is_some_and(|table| table != piece.table);
+        if is_foreign || !names(&piece.position.members, self.id) {
+            return;
+        }
+        match self.taking.take(donor, piece) {
+            Progress::Ignored => return,
+            Progress::Next(fetch) => self.send(donor, Body::Fetch(fetch)),
+            Progress::Whole(copy) => self.enter(*copy),
+        }
+        if let State::Member(_, watchdog) = &mut self.state {
+            watchdog.reset();
+        }
+    }
+
+    /// Goes on from a copy. A member that had fallen behind keeps its vote, and so its Raft ID.
+    fn enter(&mut self, copy: TableCopy) {
+        self.taking = Taking::default();
+        let ballot = match &mut self.state {
+            State::Member(member, _) => match member.consensus.commit_to(&copy.position) {
+                true => return,
+                false => member.consensus.ballot(copy.term),
+            },
+            _ => (copy.term, raft::INVALID_ID),
+        };
+        let member = Member::new(self.id, &self.settings, copy, ballot);
+        self.state = State::Member(Box::new(member), Watchdog::default());
+    }
+
+    /// Tells every replica of this one, at once if there is news.
+    fn say_hello(&mut self, now: Duration) {
+        let report = self.state.member().map(|member| member.report(self.is_draining));
+        let hello = Hello { hears: self.peers.heard(), report };
+        let (last, due_at) = &self.last_hello;
+        if now < *due_at && !hello.is_news_after(last) {
+            return;
+        }
+        let message = PeerMessage { from: self.id, body: Body::Hello(hello.clone()) };
+        let others = (0..self.settings.replicas).filter(|&it| it != self.settings.ordinal);
+        self.actions.extend(others.map(|ordinal| Action::Send(ordinal, message.clone())));
+        self.last_hello = (hello, now + HELLO_INTERVAL);
+    }
+
+    /// Sends what Raft has ready, and applies what it has committed.
+    fn settle(&mut self, now: Duration) {
+        let State::Member(member, _) = &mut self.state else {
+            return self.service.set_standing(now, None);
+        };
+        let (from, table) = (self.id, member.table.id());
+        member.consensus.settle(member.is_up_to_date() && !self.is_draining, |message| {
+            let ordinal = RaftId(message.to).ordinal();
+            let body = Body::Raft(table, message);
+            self.actions.push(Action::Send(ordinal, PeerMessage { from, body }));
+        });
+        self.service.set_standing(now, Some(member.standing()));
+        member.apply(&mut self.service);
+    }
+
+    /// Puts the waiting proposals in the log. False if there were none.
+    fn propose(&mut self, now: Duration) -> bool {
+        let State::Member(member, _) = &mut self.state else { return false };
+        if now < self.propose_at {
+            return false;
+        }
+        while member.consensus.can_propose()
+            && let Some(entry) = self.service.propose(now)
+        {
+            member.consensus.propose(minicbor::to_vec(entry).expect("entries are plain data"));
+            self.propose_at = now + ENTRY_INTERVAL_MIN;
+        }
+        now < self.propose_at
+    }
+
+    fn send(&mut self, to: RaftId, body: Body) {
+        self.actions.push(Action::Send(to.ordinal(), PeerMessage { from: self.id, body }));
+    }
+}
+
+impl State {
+    fn member(&self) -> Option<&Member> {
+        match self {
+            Self::Member(member, _) => Some(member),
+            Self::Empty { .. } | Self::Stuck => None,
+        }
+    }
+}

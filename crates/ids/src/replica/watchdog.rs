@@ -1,0 +1,46 @@
+//! Decides when a replica must give up its table, so that a new one can be founded.
+
+use std::time::Duration;
+
+use super::member::Member;
+use super::peers::Peers;
+
+/// How long a table may stand still while a majority of ordinals are in touch. To have a leader is
+/// not enough, since it may lack what its followers need.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// The same, once other processes have taken the places of too many of its voters.
+const PATIENCE_WITH_LOST_MAJORITY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Watchdog {
+    /// The last entry that any replica of the table is known to have committed.
+    committed: u64,
+    still_for: Duration,
+}
+
+impl Watchdog {
+    /// Lets that much time pass, and says whether the table is stuck. A replica that is merely cut
+    /// off keeps its state, however long that lasts.
+    pub fn is_stuck(&mut self, time: Duration, member: &Member, peers: &Peers) -> bool {
+        let table = member.table.id();
+        // This replica may be behind, and not know today's voters.
+        let (committed, members) = (peers.of(table).map(|(_, it)| (it.applied, &it.members)))
+            .chain([(member.consensus.committed(), member.members())])
+            .max_by_key(|(committed, _)| *committed)
+            .expect("its own is there");
+        self.still_for += time;
+        if committed > self.committed || !peers.has_majority() {
+            self.committed = self.committed.max(committed);
+            self.reset();
+        }
+        self.still_for >= PATIENCE
+            || (self.still_for >= PATIENCE_WITH_LOST_MAJORITY
+                && peers.show_majority_lost(table, members))
+    }
+
+    /// Notes progress. A piece of a copy counts, since commits may be waiting for the whole.
+    pub fn reset(&mut self) {
+        self.still_for = Duration::ZERO;
+    }
+}

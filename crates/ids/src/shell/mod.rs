@@ -1,0 +1,165 @@
+//! A [`Replica`] on real sockets, and the links by which others reach it.
+
+mod admin;
+mod links;
+pub mod operator;
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_protocol::table::Standing;
+use baton_runtime::{Connection, Driver, Link, Secret, Shell, net};
+use tokio::net::TcpListener;
+
+use self::links::Inbound;
+pub use self::links::{LinkEvent, ReplicaLink, keep_link};
+use crate::CallerId;
+use crate::replica::{Action, Replica, Settings};
+
+/// Replicas that start together must hear of each other before one of them founds a table.
+const REDIAL_AFTER: Duration = Duration::from_millis(50);
+
+/// A link to another replica is dialled again once its hellos have gone unanswered for so long.
+/// After a cut or a change of address, TCP would take seconds to notice.
+const SILENCE_MAX: Duration = Duration::from_secs(1);
+
+pub struct ReplicaShell {
+    pub replica: Replica,
+    settings: Settings,
+    zone: Option<String>,
+    /// The links that it has dialled, by ordinal, each with the time of its last answer.
+    peers: Vec<Option<(ReplicaLink, Duration)>>,
+    /// The links that others have dialled.
+    callers: HashMap<CallerId, Link>,
+    next_caller: u64,
+    logged: Option<Standing>,
+    tables_given_up: u64,
+}
+
+/// Starts the replica whose address is `addresses[settings.ordinal]`. It must also be [served](serve).
+pub fn start(
+    settings: Settings,
+    zone: Option<String>,
+    addresses: Arc<[String]>,
+    secret: &Secret,
+) -> io::Result<Driver<ReplicaShell>> {
+    let driver = Driver::start(ReplicaShell {
+        replica: Replica::new(settings, rand::random()),
+        settings,
+        zone,
+        peers: addresses.iter().map(|_| None).collect(),
+        callers: HashMap::new(),
+        next_caller: 0,
+        logged: None,
+        tables_given_up: 0,
+    })?;
+    for ordinal in (0..addresses.len()).filter(|&it| it != settings.ordinal) {
+        let (addresses, secret, driver) = (addresses.clone(), secret.clone(), driver.clone());
+        let on_event = move |event| {
+            let now = driver.now();
+            driver.inspect(|shell| shell.handle_peer_link(now, ordinal, event));
+        };
+        tokio::spawn(async move {
+            links::keep(&addresses, ordinal, &secret, REDIAL_AFTER, on_event).await;
+        });
+    }
+    Ok(driver)
+}
+
+/// Answers gateways, operators and the other replicas, for ever.
+pub async fn serve(listener: TcpListener, secret: Secret, driver: Driver<ReplicaShell>) {
+    let Settings { ordinal, replicas, .. } = driver.inspect(|shell| shell.settings);
+    let answer = move |connection| answer(connection, driver);
+    net::serve(listener, secret, links::purpose(ordinal, replicas), answer).await;
+}
+
+async fn answer(connection: Connection, driver: Driver<ReplicaShell>) -> io::Error {
+    let (link, pump) = Link::new();
+    let caller = driver.inspect(|shell| {
+        shell.next_caller += 1;
+        shell.callers.insert(CallerId(shell.next_caller), link);
+        CallerId(shell.next_caller)
+    });
+    let deliver = |messages| driver.with(|shell, _| shell.handle_messages(caller, messages));
+    let error = pump.run(connection, deliver).await;
+    driver.with(|shell, _| {
+        shell.callers.remove(&caller);
+        shell.replica.handle_hang_up(caller);
+    });
+    error
+}
+
+impl ReplicaShell {
+    fn handle_peer_link(&mut self, now: Duration, ordinal: usize, event: LinkEvent<()>) {
+        match (event, &mut self.peers[ordinal]) {
+            (LinkEvent::Up(link), peer) => *peer = Some((link, now)),
+            (LinkEvent::Messages(_), Some((_, heard_at))) => *heard_at = now,
+            (LinkEvent::Messages(_) | LinkEvent::Down, peer) => *peer = None,
+        }
+    }
+
+    fn handle_messages(&mut self, caller: CallerId, messages: Vec<Inbound>) {
+        let Some(link) = self.callers.get(&caller) else { return };
+        for message in messages {
+            match message {
+                Inbound::Call(call) => self.replica.handle_call(caller, call),
+                Inbound::Peer(message) => {
+                    if message.is_hello() {
+                        link.send(&());
+                    }
+                    self.replica.handle_peer(message);
+                }
+            }
+        }
+    }
+
+    /// Does what an exit and a restart would, and so needs no supervisor.
+    fn start_over(&mut self) {
+        tracing::warn!("the ID table has lost its majority: this replica drops its copy");
+        self.replica = Replica::new(self.settings, rand::random());
+        self.callers.clear();
+        self.tables_given_up += 1;
+    }
+
+    fn log_changes(&mut self) {
+        let standing = self.replica.standing();
+        if standing != self.logged
+            && let Some(Standing { table, term, leader }) = standing
+        {
+            tracing::info!(%table, term, ?leader, "its table or its leader has changed");
+        }
+        self.logged = standing;
+    }
+}
+
+impl Shell for ReplicaShell {
+    fn tick(&mut self, now: Duration) {
+        for peer in &mut self.peers {
+            peer.take_if(|(_, heard_at)| now > *heard_at + SILENCE_MAX);
+        }
+    }
+
+    fn settle(&mut self, now: Duration, _: &Driver<Self>) -> Option<Duration> {
+        for action in self.replica.poll_actions(now) {
+            match action {
+                Action::Send(ordinal, message) => {
+                    if let Some((ReplicaLink(link), _)) = &self.peers[ordinal] {
+                        link.send(&Inbound::Peer(message));
+                    }
+                }
+                Action::Reply(caller, reply) => {
+                    if let Some(link) = self.callers.get(&caller) {
+                        link.send(&reply);
+                    }
+                }
+            }
+        }
+        if self.replica.is_stuck() {
+            self.start_over();
+        }
+        self.log_changes();
+        Some(self.replica.wake_at())
+    }
+}
