@@ -60,9 +60,10 @@ impl Member {
     /// What gateways are told.
     pub fn standing(&self) -> Standing {
         let leader = match self.consensus.leader() {
-            None => Leader::Unknown,
             Some(id) if id == self.id => Leader::Me,
-            Some(_) => Leader::Other,
+            // While it gives a copy it answers nothing, so gateways had better ask another.
+            Some(_) if self.giving.is_none() => Leader::Other,
+            _ => Leader::Unknown,
         };
         Standing { table: self.table.id(), term: self.consensus.term(), leader }
     }

@@ -26,6 +26,7 @@ mod watchdog;
 use std::mem;
 use std::time::Duration;
 
+use baton_protocol::CallerId;
 use baton_protocol::table::{Call, Reply, Standing, TableId};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -37,7 +38,7 @@ pub use self::messages::PeerMessage;
 use self::messages::{Body, Hello, Piece, Position, RaftId, names};
 use self::peers::Peers;
 use self::watchdog::Watchdog;
-use crate::{CallerId, Output, Service, Table};
+use crate::{Output, Service, Table};
 
 pub const REPLICAS_MAX: usize = 7;
 
@@ -104,7 +105,8 @@ pub struct Replica {
     /// What it last said of itself, and when it will say so again.
     last_hello: (Hello, Duration),
     tick_at: Duration,
-    propose_at: Duration,
+    /// Set just after an entry: when the next may be written.
+    propose_at: Option<Duration>,
     #[cfg(any(test, feature = "sabotage"))]
     votes_before_catching_up: bool,
 }
@@ -135,7 +137,7 @@ impl Replica {
             actions: Vec::new(),
             last_hello: (Hello::default(), Duration::ZERO),
             tick_at: Duration::ZERO,
-            propose_at: Duration::ZERO,
+            propose_at: None,
             #[cfg(any(test, feature = "sabotage"))]
             votes_before_catching_up: false,
         }
@@ -207,8 +209,8 @@ impl Replica {
         match self.state.member() {
             Some(member) if member.has_work() => Duration::ZERO,
             Some(member) if member.consensus.can_propose() => {
-                let proposal_at = self.service.wake_at().unwrap_or(Duration::MAX);
-                proposal_at.max(self.propose_at).min(self.tick_at)
+                let entry_at = self.propose_at.or(self.service.wake_at());
+                entry_at.map_or(self.tick_at, |at| at.min(self.tick_at))
             }
             _ => self.tick_at,
         }
@@ -384,16 +386,17 @@ impl Replica {
     /// Puts the waiting proposals in the log. False if there were none.
     fn propose(&mut self, now: Duration) -> bool {
         let State::Member(member, _) = &mut self.state else { return false };
-        if now < self.propose_at {
+        self.propose_at.take_if(|at| *at <= now);
+        if self.propose_at.is_some() {
             return false;
         }
         while member.consensus.can_propose()
             && let Some(entry) = self.service.propose(now)
         {
             member.consensus.propose(minicbor::to_vec(entry).expect("entries are plain data"));
-            self.propose_at = now + ENTRY_INTERVAL_MIN;
+            self.propose_at = Some(now + ENTRY_INTERVAL_MIN);
         }
-        now < self.propose_at
+        self.propose_at.is_some()
     }
 
     fn send(&mut self, to: RaftId, body: Body) {

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::panic::catch_unwind;
 use std::time::Duration;
 
-use baton_protocol::Tenant;
+use baton_protocol::{CallerId, Tenant};
 use baton_protocol::table::{Batch, Call, Command, Id, LeaseId, Lessee, Order, Proposal};
 use baton_protocol::table::{Reply, Status, TableId};
 use rand::rngs::SmallRng;
@@ -17,7 +17,6 @@ use raft::prelude::Entry;
 
 use super::member::Member;
 use super::{Action, Body, PeerMessage, Replica, Settings};
-use crate::CallerId;
 
 /// Times are in milliseconds. Faults end, and then even a table that was stuck must be replaced.
 const FAULTS_END_AT: u64 = 12_000;

@@ -9,13 +9,13 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use baton_protocol::CallerId;
 use baton_protocol::table::Standing;
 use baton_runtime::{Connection, Driver, Link, Secret, Shell, net};
 use tokio::net::TcpListener;
 
 use self::links::Inbound;
 pub use self::links::{LinkEvent, ReplicaLink, keep_link};
-use crate::CallerId;
 use crate::replica::{Action, Replica, Settings};
 
 /// Replicas that start together must hear of each other before one of them founds a table.
