@@ -9,11 +9,14 @@
 //!
 //! The [`Table`] is a pure state machine, so every replica that applies one log has one table. The
 //! [`Service`] is a replica's side of its links to gateways, and the [`Client`] is a gateway's. None of
-//! the three does I/O or reads a clock.
+//! the three does I/O or reads a clock, and nor does the [`replica::Replica`] that keeps the log. Its
+//! [`shell`] has the sockets.
 
 mod client;
 mod numbers;
+pub mod replica;
 mod service;
+pub mod shell;
 mod table;
 pub mod testing;
 
