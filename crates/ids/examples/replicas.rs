@@ -98,6 +98,7 @@ impl Gateway {
                 stream: StreamId(rand::random()),
                 decode: NodeId(u64::MAX),
                 decode_address: address.clone(),
+                cached_tokens: 0,
             };
             [
                 Command::Open(id, Some(BodyDigest(key.0))),
@@ -143,13 +144,17 @@ impl Load {
             Reply::Acquired { .. } => gateway.is_acquired = true,
             Reply::Applied { first, outcomes, .. } if first <= gateway.acknowledged => {
                 for outcome in outcomes.iter().skip((gateway.acknowledged - first) as usize) {
-                    let is_right = matches!(outcome, Outcome::Done | Outcome::Owner(None) | Outcome::Renewed(_));
+                    let is_right = matches!(
+                        outcome,
+                        Outcome::Done | Outcome::Owner(None) | Outcome::Renewed(_)
+                    );
                     assert!(is_right, "a command got {outcome:?}");
                     gateway.acknowledged += 1;
                     self.commands += 1;
                 }
-                let is_answered =
-                    |(_, it): &mut (_, Batch)| it.first + it.commands.len() as u64 <= gateway.acknowledged;
+                let is_answered = |(_, it): &mut (_, Batch)| {
+                    it.first + it.commands.len() as u64 <= gateway.acknowledged
+                };
                 while let Some((sent_at, _)) = gateway.unanswered.pop_front_if(is_answered) {
                     self.latencies.push(sent_at.elapsed());
                 }
@@ -186,7 +191,10 @@ async fn replica(ordinal: usize, ids: Vec<String>) -> Result<()> {
 
 fn spawn(ordinal: usize, ids: &[String]) -> Result<Child> {
     let flags = [format!("--ordinal={ordinal}"), format!("--ids={}", ids.join(","))];
-    Ok(process::Command::new(env::current_exe()?).args(flags).stdout(process::Stdio::piped()).spawn()?)
+    Ok(process::Command::new(env::current_exe()?)
+        .args(flags)
+        .stdout(process::Stdio::piped())
+        .spawn()?)
 }
 
 async fn until_ready(replica: &mut Child) -> Result<()> {
@@ -216,7 +224,8 @@ async fn start_load(args: &Args, ids: Arc<[String]>) -> Result<Arc<Mutex<Load>>>
     };
     let gateways = (1..=args.gateways).map(gateway).collect();
     let load = Arc::new(Mutex::new(Load { table, gateways, latencies: Vec::new(), commands: 0 }));
-    let requests = (args.rate as f64 * BATCH_EVERY.as_secs_f64() / 3.0 / args.gateways as f64).ceil();
+    let requests =
+        (args.rate as f64 * BATCH_EVERY.as_secs_f64() / 3.0 / args.gateways as f64).ceil();
     for gateway in 0..args.gateways as usize {
         for ordinal in 0..ids.len() {
             let load = load.clone();
@@ -237,7 +246,8 @@ async fn start_load(args: &Args, ids: Arc<[String]>) -> Result<Arc<Mutex<Load>>>
 }
 
 async fn measure(args: Args) -> Result<()> {
-    let ports = (0..args.replicas).map(|_| TcpListener::bind(SocketAddr::from(([127, 0, 0, 1], 0))));
+    let ports =
+        (0..args.replicas).map(|_| TcpListener::bind(SocketAddr::from(([127, 0, 0, 1], 0))));
     let ports = ports.collect::<Result<Vec<_>, _>>()?.into_iter();
     let ids = ports.map(|it| Ok(it.local_addr()?.to_string())).collect::<Result<Arc<[_]>>>()?;
     let mut replicas = (0..args.replicas).map(|it| spawn(it, &ids)).collect::<Result<Vec<_>>>()?;
@@ -249,14 +259,17 @@ async fn measure(args: Args) -> Result<()> {
     let leader = || load.lock().gateways[0].leader.context("nobody leads");
 
     let Some(fault) = args.fault else {
-        let (before, term) = (replicas.iter().map(cpu_time).collect::<Result<Vec<_>>>()?, leader()?.0);
+        let (before, term) =
+            (replicas.iter().map(cpu_time).collect::<Result<Vec<_>>>()?, leader()?.0);
         load.lock().take();
         let began = Instant::now();
         sleep(Duration::from_secs(args.seconds)).await;
         let ((commands, latencies), took) = (load.lock().take(), began.elapsed());
         let [p50, p99, worst] = [50, 99, 100].map(|it| latencies[(latencies.len() - 1) * it / 100]);
         let rate = commands as f64 / took.as_secs_f64();
-        println!("{rate:.0} commands a second; commit p50 {p50:.1?}, p99 {p99:.1?}, worst {worst:.1?}");
+        println!(
+            "{rate:.0} commands a second; commit p50 {p50:.1?}, p99 {p99:.1?}, worst {worst:.1?}"
+        );
         println!("replica {} leads, after {} elections", leader()?.1, leader()?.0 - term);
         for (ordinal, (replica, before)) in replicas.iter().zip(before).enumerate() {
             let cores = (cpu_time(replica)? - before).div_duration_f64(took);
@@ -288,7 +301,10 @@ async fn measure(args: Args) -> Result<()> {
         sleep(Duration::from_millis(500 + rand::random_range(0..10))).await;
     }
     waits.sort();
-    println!("{fault:?}, the longest wait of any batch: median {:.0?}, worst {:.0?}", waits[10], waits[19]);
+    println!(
+        "{fault:?}, the longest wait of any batch: median {:.0?}, worst {:.0?}",
+        waits[10], waits[19]
+    );
     if let Some(join) = joins.last() {
         let records = operator::status(&ids, &Secret::new(SECRET)).await?.records;
         println!("the last new replica was ready after {join:.1?}, with about {records} records");

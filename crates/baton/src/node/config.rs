@@ -11,8 +11,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Arg, Command};
 use toml::{Table, Value};
 
-/// The nodes', and the one that must reach the same list with the same secret.
-const SUBCOMMANDS: [&str; 4] = ["gateway", "prefill", "decode", "retire"];
+/// The nodes', and those that must reach the same nodes with the same secret.
+const SUBCOMMANDS: [&str; 5] = ["gateway", "prefill", "decode", "ids", "retire"];
 
 /// Lets the environment and the `--config` file set the flags of the nodes' subcommands.
 pub fn with_settings(command: Command) -> Result<Command> {
@@ -20,6 +20,7 @@ pub fn with_settings(command: Command) -> Result<Command> {
     // A bad command line is reported when it is parsed in earnest.
     let Ok(first_look) = command.clone().try_get_matches() else { return Ok(command) };
     let node = SUBCOMMANDS.into_iter().find_map(|name| first_look.subcommand_matches(name));
+    let node = node.map(|node| node.subcommand().map_or(node, |(_, inner)| inner));
     let Some(path) = node.and_then(|node| node.get_one::<PathBuf>("config")) else {
         return Ok(command);
     };
@@ -28,12 +29,15 @@ pub fn with_settings(command: Command) -> Result<Command> {
 
 fn change_flags(mut command: Command, mut change: impl FnMut(Arg) -> Arg) -> Command {
     for name in SUBCOMMANDS {
-        // A setting never says whom to retire, or forces that.
+        // A setting never says whom to retire, forces that, or gives the operator's word.
         let mut change = |flag: Arg| match flag.get_id().as_str() {
             "name" | "force" if name == "retire" => flag,
+            "none_lost" | "table" => flag,
             _ => change(flag),
         };
-        command = command.mut_subcommand(name, |node| node.mut_args(&mut change));
+        command = command.mut_subcommand(name, |node| {
+            node.mut_args(&mut change).mut_subcommands(|inner| inner.mut_args(&mut change))
+        });
     }
     command
 }

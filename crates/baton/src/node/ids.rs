@@ -103,9 +103,11 @@ fn replica(args: IdsArgs) -> Result<()> {
     common.advertise = common.advertise.or(ids[ordinal].parse().ok());
     run(common.supervised, async {
         let node = Node::bind(&common, Role::Ids)?;
-        let (driver, secret) = (shell::start(settings, zone, ids.into(), &node.secret)?, node.secret.clone());
+        let (driver, secret) =
+            (shell::start(settings, zone, ids.into(), &node.secret)?, node.secret.clone());
         node.announce();
-        let (listed, stopped) = node.serve(&driver, |it| shell::serve(it, secret, driver.clone()))?;
+        let (listed, stopped) =
+            node.serve(&driver, |it| shell::serve(it, secret, driver.clone()))?;
         stopped.await;
         driver.with(|shell, _| shell.replica.drain());
         _ = timeout(HANDOVER_MAX, driver.until(|shell| shell.replica.has_left())).await;
@@ -116,7 +118,9 @@ fn replica(args: IdsArgs) -> Result<()> {
 }
 
 #[tokio::main(flavor = "current_thread")]
-async fn confirm(ConfirmArgs { ids, secret_file, none_lost, table, .. }: ConfirmArgs) -> Result<()> {
+async fn confirm(
+    ConfirmArgs { ids, secret_file, none_lost, table, .. }: ConfirmArgs,
+) -> Result<()> {
     check_ids(&ids)?;
     let secret = read_secret(secret_file.as_deref())?.unwrap_or_else(|| Secret::new(""));
     let status = operator::status(&ids, &secret).await?;

@@ -25,8 +25,8 @@ const LEARNER_LAG_MAX: u64 = 100;
 
 pub(super) struct Consensus {
     node: RawNode<Log>,
-    /// As of the last committed entry.
-    members: ConfState,
+    /// The last committed entry.
+    position: Position,
 }
 
 impl Consensus {
@@ -58,11 +58,11 @@ impl Consensus {
         let state = HardState { term, vote, commit: position.index, ..HardState::default() };
         let log = Log::after(state, position.term, position.members.clone());
         let node = RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()));
-        Self { node: node.expect("the settings are valid"), members: position.members }
+        Self { node: node.expect("the settings are valid"), position }
     }
 
     pub fn members(&self) -> &ConfState {
-        &self.members
+        &self.position.members
     }
 
     pub fn log(&self) -> &Log {
@@ -78,7 +78,7 @@ impl Consensus {
     }
 
     pub fn committed(&self) -> u64 {
-        self.node.raft.raft_log.applied
+        self.position.index
     }
 
     pub fn term(&self) -> u64 {
@@ -93,11 +93,8 @@ impl Consensus {
         self.node.raft.state == StateRole::Leader
     }
 
-    /// The last committed entry.
-    pub fn position(&self) -> Position {
-        let index = self.committed();
-        let term = self.node.raft.raft_log.term(index).expect("the last commit is in the log");
-        Position { index, term, members: self.members.clone() }
+    pub fn position(&self) -> &Position {
+        &self.position
     }
 
     /// Learns that this entry is committed. False if its log does not reach so far.
@@ -139,7 +136,7 @@ impl Consensus {
     ///
     /// It becomes a learner first. Once it has caught up, it replaces the old voter by joint consensus.
     pub fn admit(&mut self, id: RaftId) {
-        let (raft, members) = (&self.node.raft, &self.members);
+        let (raft, members) = (&self.node.raft, &self.position.members);
         let is_changing = raft.has_pending_conf() || !members.voters_outgoing.is_empty();
         if !self.can_propose() || is_changing || members.voters.contains(&id.0) {
             return;
@@ -176,7 +173,7 @@ impl Consensus {
     /// Asks the voter with the longest log, of those given, to lead.
     pub fn hand_over(&mut self, willing: impl Iterator<Item = RaftId>) {
         let progress = self.node.raft.prs();
-        let voters = willing.filter(|id| self.members.voters.contains(&id.0));
+        let voters = willing.filter(|id| self.members().voters.contains(&id.0));
         let successor = voters.max_by_key(|id| progress.get(id.0).map(|it| it.matched));
         if let (Some(successor), None) = (successor, self.node.raft.lead_transferee) {
             self.node.transfer_leader(successor.0);
@@ -196,15 +193,17 @@ impl Consensus {
             committed.append(&mut rest.take_committed_entries());
             messages.retain(|it| may_stand || it.msg_type != MessageType::MsgRequestPreVote);
             messages.into_iter().for_each(&mut send);
-            committed.iter().for_each(|entry| self.change_members(entry));
+            committed.iter().for_each(|entry| self.note_commit(entry));
             self.node.advance_apply();
         }
     }
 
-    fn change_members(&mut self, entry: &Entry) {
+    fn note_commit(&mut self, entry: &Entry) {
+        (self.position.index, self.position.term) = (entry.index, entry.term);
         if entry.entry_type == EntryType::EntryConfChangeV2 {
             let change = ConfChangeV2::parse_from_bytes(&entry.data).expect("a leader wrote it");
-            self.members = self.node.apply_conf_change(&change).expect("its leader checked it");
+            self.position.members =
+                self.node.apply_conf_change(&change).expect("its leader checked it");
         }
     }
 }

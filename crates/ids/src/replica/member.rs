@@ -150,7 +150,7 @@ impl Member {
     pub fn give(&mut self, taker: RaftId, Fetch { table, cursor }: Fetch) -> Option<Piece> {
         let position = match &self.giving {
             Some(giving) => giving.position.clone(),
-            None if self.can_give() => self.consensus.position(),
+            None if self.can_give() => self.consensus.position().clone(),
             None => return None,
         };
         if table != self.table.id() || !names(&position.members, taker) {

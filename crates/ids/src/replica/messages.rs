@@ -39,12 +39,16 @@ pub struct PeerMessage {
     #[n(0)]
     pub(super) from: RaftId,
     #[n(1)]
-    pub(super) body: Body,
+    pub(super) body: Box<Body>,
 }
 
 impl PeerMessage {
+    pub(super) fn new(from: RaftId, body: Body) -> Self {
+        Self { from, body: Box::new(body) }
+    }
+
     pub(crate) fn is_hello(&self) -> bool {
-        matches!(self.body, Body::Hello(_))
+        matches!(*self.body, Body::Hello(_))
     }
 }
 
@@ -147,12 +151,15 @@ pub(super) struct Piece {
 
 /// Whether that process is a voter or a learner.
 pub(super) fn names(members: &ConfState, id: RaftId) -> bool {
-    [&members.voters, &members.voters_outgoing, &members.learners].iter().any(|it| it.contains(&id.0))
+    [&members.voters, &members.voters_outgoing, &members.learners]
+        .iter()
+        .any(|it| it.contains(&id.0))
 }
 
 /// The Raft library's own types travel in its own encoding, whose fields are numbered too.
 mod as_protobuf {
-    use minicbor::{Decoder, Encoder, decode, encode};
+    use minicbor::decode::{self, Decoder};
+    use minicbor::encode::{self, Encoder};
 
     pub fn encode<C, W: encode::Write>(
         message: &impl protobuf::Message,

@@ -113,7 +113,9 @@ pub struct Replica {
 
 enum State {
     /// It has had the right to found a table for so long.
-    Empty { founder_for: Duration },
+    Empty {
+        founder_for: Duration,
+    },
     Member(Box<Member>, Watchdog),
     /// It has given up its table, and does nothing more.
     Stuck,
@@ -149,11 +151,13 @@ impl Replica {
         }
         #[cfg(any(test, feature = "sabotage"))]
         self.vote_if_sabotaged(&body);
-        match (body, &mut self.state) {
+        match (*body, &mut self.state) {
             (_, State::Stuck) => {}
             (Body::Hello(hello), _) => self.peers.hear(from, hello),
             (Body::Piece(piece), _) => self.take(from, piece),
-            (Body::Raft(table, message), State::Member(member, _)) if table == member.table.id() => {
+            (Body::Raft(table, message), State::Member(member, _))
+                if table == member.table.id() =>
+            {
                 member.consensus.step(message);
             }
             (Body::Forward(table, proposal), State::Member(it, _)) if table == it.table.id() => {
@@ -193,10 +197,13 @@ impl Replica {
         if self.propose(now) {
             self.settle(now);
         }
-        let leader = self.state.member().and_then(|it| Some((it.consensus.leader()?, it.table.id())));
+        let leader =
+            self.state.member().and_then(|it| Some((it.consensus.leader()?, it.table.id())));
         for output in Vec::from_iter(self.service.poll_outputs()) {
             match (output, leader) {
-                (Output::Reply(caller, reply), _) => self.actions.push(Action::Reply(caller, reply)),
+                (Output::Reply(caller, reply), _) => {
+                    self.actions.push(Action::Reply(caller, reply))
+                }
                 (Output::Forward(it), Some((id, table))) => self.send(id, Body::Forward(table, it)),
                 (Output::Forward(_), None) => {}
             }
@@ -275,7 +282,8 @@ impl Replica {
         self.taking.pass(TICK);
         match &mut self.state {
             State::Empty { founder_for } => {
-                *founder_for = if self.peers.may_found() { *founder_for + TICK } else { Duration::ZERO };
+                *founder_for =
+                    if self.peers.may_found() { *founder_for + TICK } else { Duration::ZERO };
                 if *founder_for >= FOUNDING_DELAY {
                     self.found();
                 }
@@ -362,7 +370,7 @@ impl Replica {
         if now < *due_at && !hello.is_news_after(last) {
             return;
         }
-        let message = PeerMessage { from: self.id, body: Body::Hello(hello.clone()) };
+        let message = PeerMessage::new(self.id, Body::Hello(hello.clone()));
         let others = (0..self.settings.replicas).filter(|&it| it != self.settings.ordinal);
         self.actions.extend(others.map(|ordinal| Action::Send(ordinal, message.clone())));
         self.last_hello = (hello, now + HELLO_INTERVAL);
@@ -377,7 +385,7 @@ impl Replica {
         member.consensus.settle(member.is_up_to_date() && !self.is_draining, |message| {
             let ordinal = RaftId(message.to).ordinal();
             let body = Body::Raft(table, message);
-            self.actions.push(Action::Send(ordinal, PeerMessage { from, body }));
+            self.actions.push(Action::Send(ordinal, PeerMessage::new(from, body)));
         });
         self.service.set_standing(now, Some(member.standing()));
         member.apply(&mut self.service);
@@ -400,7 +408,7 @@ impl Replica {
     }
 
     fn send(&mut self, to: RaftId, body: Body) {
-        self.actions.push(Action::Send(to.ordinal(), PeerMessage { from: self.id, body }));
+        self.actions.push(Action::Send(to.ordinal(), PeerMessage::new(self.id, body)));
     }
 }
 

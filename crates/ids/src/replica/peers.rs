@@ -100,7 +100,9 @@ impl Peers {
                 || self.eligible_for(table).chain([self.me]).any(|id| id == voter)
         };
         let halves = [&members.voters, &members.voters_outgoing];
-        halves.iter().any(|it| !it.is_empty() && !self.is_majority(it.iter().filter(may_vote).count()))
+        halves
+            .iter()
+            .any(|it| !it.is_empty() && !self.is_majority(it.iter().filter(may_vote).count()))
     }
 
     /// The least that any replica of this table has applied, of those for which the log is kept.

@@ -8,12 +8,12 @@ use std::ops::Range;
 use std::panic::catch_unwind;
 use std::time::Duration;
 
-use baton_protocol::{CallerId, Tenant};
 use baton_protocol::table::{Batch, Call, Command, Id, LeaseId, Lessee, Order, Proposal};
 use baton_protocol::table::{Reply, Status, TableId};
+use baton_protocol::{CallerId, Tenant};
+use raft::prelude::Entry;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use raft::prelude::Entry;
 
 use super::member::Member;
 use super::{Action, Body, PeerMessage, Replica, Settings};
@@ -87,7 +87,8 @@ struct History {
 
 impl Judge {
     fn watch(&mut self, now: u64, member: &Member, (committed, appended): &mut (u64, u64)) {
-        let (history, log) = (self.tables.entry(member.table.id()).or_default(), member.consensus.log());
+        let (history, log) =
+            (self.tables.entry(member.table.id()).or_default(), member.consensus.log());
         *appended = (*appended).max(member.consensus.first_index() - 1);
         while let Some(entry) = log.get(*appended + 1) {
             history.proposed_at.entry((entry.index, entry.term)).or_insert(now);
@@ -113,7 +114,8 @@ impl Judge {
 
     /// How many tables have committed anything.
     fn finish(&self) -> usize {
-        let spans = self.tables.values().filter_map(|it| Some((it.first_commit_at?, it.last_proposal_at)));
+        let spans =
+            self.tables.values().filter_map(|it| Some((it.first_commit_at?, it.last_proposal_at)));
         let spans = Vec::from_iter(spans);
         for (index, one) in spans.iter().enumerate() {
             let overlaps = |other: &(u64, u64)| one.1 > other.0 && other.1 > one.0;
@@ -166,7 +168,8 @@ impl World {
     /// The table in which every replica is ready.
     fn ready_table(&self) -> Option<TableId> {
         let table = self.processes[0].replica.table_id();
-        let is_ready = |it: &Process| it.replica.readiness().is_ok() && it.replica.table_id() == table;
+        let is_ready =
+            |it: &Process| it.replica.readiness().is_ok() && it.replica.table_id() == table;
         table.filter(|_| self.processes.iter().all(is_ready))
     }
 
@@ -218,7 +221,7 @@ impl World {
                 continue;
             }
             let was_behind = replica.state.member().map(|it| it.consensus.first_index());
-            let has_piece = inbox.iter().any(|it| matches!(it.body, Body::Piece(_)));
+            let has_piece = inbox.iter().any(|it| matches!(*it.body, Body::Piece(_)));
             inbox.drain(..).for_each(|message| replica.handle_peer(message));
             let first_index = replica.state.member().map(|it| it.consensus.first_index());
             self.counts.copies_by_members +=
@@ -251,7 +254,8 @@ impl World {
             Action::Send(to, message) => {
                 let bytes = minicbor::to_vec(&message).unwrap();
                 (self.now, to, &bytes).hash(&mut self.hasher);
-                let is_later = matches!(&message.body, Body::Piece(it) if it.cursor != Default::default());
+                let is_later =
+                    matches!(&*message.body, Body::Piece(it) if it.cursor != Default::default());
                 self.counts.later_pieces += usize::from(is_later);
                 let is_rough = self.now < FAULTS_END_AT && self.one_in(30);
                 let copies = if is_rough { self.random.random_range(0..3) } else { 1 };
@@ -283,7 +287,8 @@ fn calls(table: TableId, first: u64) -> impl Iterator<Item = Call> {
     let lease = GATEWAY.1;
     let lessee = Lessee { name: "gateway".into(), address: "gateway:1".into(), seat: None };
     let open = |number: u64| Command::Open(Id::new(Tenant([0; 16]), &number.to_string()), None);
-    let commands = [Command::Renew(0)].into_iter().chain((first + 1..first + 4).map(open)).collect();
+    let commands =
+        [Command::Renew(0)].into_iter().chain((first + 1..first + 4).map(open)).collect();
     let proposals = [
         Proposal::Order(0, Order::Confirm { none_lost: true }),
         Proposal::Acquire { lease, lessee, tables_joined: 0 },
@@ -338,7 +343,9 @@ fn no_commit_is_undone_and_a_new_table_follows_a_lost_majority() {
 fn a_table_outlasts_any_losses_of_a_minority() {
     let [in_joint, pieces, copies] =
         sum(Kills::OfMinority, |it| [it.restarts_in_joint, it.later_pieces, it.copies_by_members]);
-    println!("{in_joint} restarts in joint consensus, {pieces} later pieces, {copies} copies by members");
+    println!(
+        "{in_joint} restarts in joint consensus, {pieces} later pieces, {copies} copies by members"
+    );
     assert!(in_joint > 0 && pieces > 0 && copies > 0);
 }
 

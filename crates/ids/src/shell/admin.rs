@@ -28,7 +28,11 @@ impl Admin for ReplicaShell {
         let help = "For how much longer a new table refuses clients' own IDs";
         metrics.gauge("table_refuses_ids_seconds", help, refuses_ids_for.as_secs_f64());
         let help = "For how much longer a new table confirms no cancel";
-        metrics.gauge("table_confirms_no_cancel_seconds", help, confirms_no_cancel_for.as_secs_f64());
+        metrics.gauge(
+            "table_confirms_no_cancel_seconds",
+            help,
+            confirms_no_cancel_for.as_secs_f64(),
+        );
     }
 
     fn status(&self, _: Duration) -> Value {

@@ -64,11 +64,15 @@ async fn ask<T: Send + 'static>(
         tasks.spawn(async move {
             loop {
                 let dialled = net::dial(&address, &secret, purpose).await;
-                causes.lock()[ordinal] = dialled.as_ref().err().map(|it| format!("; {address}: {it}"));
+                causes.lock()[ordinal] =
+                    dialled.as_ref().err().map(|it| format!("; {address}: {it}"));
                 if let Ok(connection) = dialled {
                     let (link, pump) = Link::new();
                     let deliver = |replies: Vec<Reply>| {
-                        replies.into_iter().filter_map(&mut pick).for_each(|it| _ = found.try_send(it));
+                        replies
+                            .into_iter()
+                            .filter_map(&mut pick)
+                            .for_each(|it| _ = found.try_send(it));
                     };
                     tokio::select! {
                         _ = pump.run(connection, deliver) => {}
