@@ -163,6 +163,12 @@ impl Load {
         }
     }
 
+    /// Of the batches since the last [`Self::take`], whether or not they have been answered.
+    fn longest_wait(&self) -> Option<Duration> {
+        let oldest = self.gateways.iter().filter_map(|it| it.unanswered.front());
+        oldest.map(|(sent_at, _)| sent_at.elapsed()).chain(self.latencies.iter().copied()).max()
+    }
+
     /// The commands and the sorted latencies since the last call.
     fn take(&mut self) -> (u64, Vec<Duration>) {
         self.latencies.sort();
@@ -285,10 +291,7 @@ async fn measure(args: Args) -> Result<()> {
         load.lock().take();
         kill_process(pid, if matches!(fault, Fault::Kill) { Signal::KILL } else { Signal::STOP })?;
         sleep(Duration::from_secs(1)).await;
-        let mut load_now = load.lock();
-        let oldest = load_now.gateways.iter().filter_map(|it| Some(it.unanswered.front()?.0)).min();
-        waits.extend(load_now.take().1.pop().max(oldest.map(|it| it.elapsed())));
-        drop(load_now);
+        waits.extend(load.lock().longest_wait());
         if matches!(fault, Fault::Kill) {
             let began = Instant::now();
             replicas[ordinal].wait()?;
