@@ -51,7 +51,7 @@ impl Scenario {
     /// From the other gateways and from the table. It keeps the workers.
     pub(crate) fn cut_off(&self, gateway: ProcessId) -> Harm {
         let others = self.setup.with_role(Role::Gateway).filter(|&other| other != gateway);
-let to = others.chain(self.setup.replicas()).collect();
+        let to = others.chain(self.setup.replicas()).collect();
         Harm::Partition { from: [gateway].into(), to, both_ways: true }
     }
 

@@ -25,7 +25,8 @@ impl Clock {
 
     pub(crate) fn read(&self, now: Duration) -> Duration {
         let elapsed = now - self.set_at;
-        self.reading + if self.rate == TRUE_RATE { elapsed } else { elapsed * self.rate / TRUE_RATE }
+        self.reading
+            + if self.rate == TRUE_RATE { elapsed } else { elapsed * self.rate / TRUE_RATE }
     }
 
     /// The world's time by which it reads at least `reading`.

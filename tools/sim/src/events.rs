@@ -113,6 +113,9 @@ impl Input {
     /// Whether it comes so often that it would drown a log.
     pub(crate) fn is_routine(&self) -> bool {
         let Self::Frame(_, frame) = self else { return matches!(self, Self::Timer) };
-        matches!(frame, Frame::ToReplica(_) | Frame::Acknowledged(0) | Frame::ToTable(table::Call::Hello(_)))
+        matches!(
+            frame,
+            Frame::ToReplica(_) | Frame::Acknowledged(0) | Frame::ToTable(table::Call::Hello(_))
+        )
     }
 }

@@ -42,7 +42,12 @@ impl<'a> Excuses<'a> {
 
     /// What is left of that time without what can hold up the connection's stream. Other gateways'
     /// faults never can. The table's can only if the stream has to move: for a fault, or for a duplicate.
-    pub(crate) fn calm_parts(&self, record: &Record, connection: &Connection, time: Range<Duration>) -> Vec<Range<Duration>> {
+    pub(crate) fn calm_parts(
+        &self,
+        record: &Record,
+        connection: &Connection,
+        time: Range<Duration>,
+    ) -> Vec<Range<Duration>> {
         let gateway = ProcessId(connection.gateway);
         let faults = self.history.faults.iter().filter(|it| self.concerns_streams(it, gateway));
         let faults = Spans::from_iter(faults.map(|it| it.during.start..it.healed_at() + RECOVERY));
@@ -122,11 +127,16 @@ impl<'a> Excuses<'a> {
     }
 
     /// Whether a cancel may end with no 200. `connections` are all that have brought its ID.
-    pub(crate) fn may_fail<'b>(&self, cancel: Cancel, mut connections: impl Iterator<Item = &'b Connection>) -> bool {
+    pub(crate) fn may_fail<'b>(
+        &self,
+        cancel: Cancel,
+        mut connections: impl Iterator<Item = &'b Connection>,
+    ) -> bool {
         let (gateway, time) = (ProcessId(cancel.gateway), cancel.sent..cancel.answered);
         let life = self.history.tenure(gateway, time.start);
         // The promise binds only a running gateway.
-        let Some(life) = life.filter(|it| it.during.start < time.start && time.end < it.during.end) else {
+        let Some(life) = life.filter(|it| it.during.start < time.start && time.end < it.during.end)
+        else {
             return matches!(cancel.status, None | Some(503));
         };
         cancel.status == Some(503)

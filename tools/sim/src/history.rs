@@ -47,7 +47,13 @@ pub(crate) struct Founding {
 }
 
 impl History {
-    pub(crate) fn started(&mut self, gateway: ProcessId, lease: LeaseId, is_in_place: bool, at: Duration) {
+    pub(crate) fn started(
+        &mut self,
+        gateway: ProcessId,
+        lease: LeaseId,
+        is_in_place: bool,
+        at: Duration,
+    ) {
         let never = Duration::MAX;
         self.tenures.push(Tenure {
             gateway,
@@ -73,7 +79,12 @@ impl History {
                 self.leaders.push((replica, at..Duration::MAX));
                 if self.tables.iter().all(|it| it.table != table) {
                     let never = Duration::MAX;
-                    self.tables.push(Founding { table, at, confirmed_at: never, none_lost_at: never });
+                    self.tables.push(Founding {
+                        table,
+                        at,
+                        confirmed_at: never,
+                        none_lost_at: never,
+                    });
                 }
             }
             _ => {}
@@ -82,7 +93,8 @@ impl History {
 
     /// The replicas that led in some of that time.
     pub(crate) fn leaders_in(&self, time: Range<Duration>) -> impl Iterator<Item = ProcessId> {
-        let led = self.leaders.iter().filter(move |(_, it)| it.start <= time.end && time.start <= it.end);
+        let led =
+            self.leaders.iter().filter(move |(_, it)| it.start <= time.end && time.start <= it.end);
         led.map(|&(replica, _)| replica)
     }
 

@@ -15,11 +15,11 @@ use baton_transport::FenceKind;
 
 use crate::clients::{Clients, Script};
 use crate::excuses::{Excuses, MEMORY};
+use crate::faults::Fault;
 use crate::history::History;
+use crate::ids::ProcessId;
 use crate::reach::{QUARANTINE, RECOVERY, RENEWAL};
 use crate::samples::Reading;
-use crate::faults::Fault;
-use crate::ids::ProcessId;
 use crate::setup::Engine;
 use crate::world::{WAIT_STEP, World};
 use crate::{Hits, Scenario};
@@ -159,9 +159,12 @@ impl Scenario {
             if !self.may_end_so(record, connection, rivals, all, excuses) {
                 let Connection { outcome, gateway, sent, ended, .. } = connection;
                 let time = sent..ended;
-                problems.push(format!("{outcome:?} without cause at {gateway} in {time:?}: {record:?}"));
+                problems.push(format!(
+                    "{outcome:?} without cause at {gateway} in {time:?}: {record:?}"
+                ));
             }
-            let pauses = pauses(connection).flat_map(|it| excuses.calm_parts(record, connection, it));
+            let pauses =
+                pauses(connection).flat_map(|it| excuses.calm_parts(record, connection, it));
             let is_long = |it: &Range<Duration>| it.end.saturating_sub(it.start) > PAUSE_MAX;
             for pause in pauses.filter(|it| is_long(it) && !self.was_decode_full(it.clone(), all)) {
                 problems.push(format!("a reader waited without cause in {pause:?}: {record:?}"));
@@ -181,7 +184,12 @@ impl Scenario {
 
     /// Each reading of a sampled answer must be one sample. So must all of them together, for as
     /// long as their ID is known.
-    fn check_samples(&self, record: &Record, readings: &[Reading], excuses: &Excuses) -> Option<String> {
+    fn check_samples(
+        &self,
+        record: &Record,
+        readings: &[Reading],
+        excuses: &Excuses,
+    ) -> Option<String> {
         let plan = &self.script(record).plan;
         for (index, reading) in readings.iter().enumerate() {
             if let Some(position) = reading.splice(&plan.tokens()) {
@@ -192,11 +200,14 @@ impl Scenario {
             }
             for other in &readings[..index] {
                 let began_at = reading.began_at.max(other.began_at);
-                let earlier = record.connections.iter().filter(|it| it.first_token < Some(began_at));
+                let earlier =
+                    record.connections.iter().filter(|it| it.first_token < Some(began_at));
                 let is_known = earlier.clone().all(|it| it.tokens == 0)
                     || earlier.clone().any(|it| excuses.is_known(it, began_at));
                 if let Some(position) = reading.fork(other).filter(|_| is_known) {
-                    return Some(format!("one ID had two answers from token {position}: {record:?}"));
+                    return Some(format!(
+                        "one ID had two answers from token {position}: {record:?}"
+                    ));
                 }
             }
         }
@@ -240,7 +251,8 @@ impl Scenario {
             ErrorCode::Superseded => {
                 let is_elsewhere = |it: &Connection| it.gateway != connection.gateway;
                 let is_beside = |it: &&Connection| {
-                    it.sent <= connection.ended && connection.sent <= it.ended.max(self.read_at(it)) + CANCEL_LIMIT
+                    it.sent <= connection.ended
+                        && connection.sent <= it.ended.max(self.read_at(it)) + CANCEL_LIMIT
                 };
                 record.connections.len() > READERS_MAX
                     || record.connections.iter().filter(is_beside).any(is_elsewhere)
@@ -342,7 +354,8 @@ fn losses_without_cause(excuses: &Excuses, history: &History) -> Vec<String> {
     let lapses = history.tenures.iter().filter(|it| it.lapsed_at < it.stopped_at);
     let leases = lapses.filter(|it| !reach.may_have_lapsed(it.gateway, it.lapsed_at));
     let tables = tables.map(|at| format!("a table was given up without cause at {at:?}"));
-    let leases = leases.map(|it| format!("{:?} lost its lease without cause at {:?}", it.gateway, it.lapsed_at));
+    let leases = leases
+        .map(|it| format!("{:?} lost its lease without cause at {:?}", it.gateway, it.lapsed_at));
     tables.chain(leases).collect()
 }
 

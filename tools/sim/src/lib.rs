@@ -55,6 +55,7 @@ mod world;
 pub use hits::Hits;
 pub use judge::Run;
 pub use scenario::{
-    BIT_FLIP_SEEDS_FROM, ELASTIC_SEEDS_FROM, GATEWAY_SEEDS_FROM, SAMPLING_SEEDS_FROM, SLOW_LINK_SEEDS_FROM, Scenario, TABLE_SEEDS_FROM,
+    BIT_FLIP_SEEDS_FROM, ELASTIC_SEEDS_FROM, GATEWAY_SEEDS_FROM, SAMPLING_SEEDS_FROM,
+    SLOW_LINK_SEEDS_FROM, Scenario, TABLE_SEEDS_FROM,
 };
 pub use sweep::{Sweep, sweep};

@@ -11,12 +11,12 @@ use baton_protocol::table::Id;
 use baton_protocol::{Role, Tenant};
 
 use crate::Scenario;
+use crate::cancel_tests::{FIRST, SECOND, THIRD};
 use crate::conditions::Speed;
 use crate::events::Input;
 use crate::excuses::Excuses;
 use crate::faults::Harm;
 use crate::ids::ProcessId;
-use crate::cancel_tests::{FIRST, SECOND, THIRD};
 use crate::setup::{Setup, TableSetup};
 use crate::shells::Shell;
 
@@ -29,8 +29,10 @@ pub(crate) const CONFLICT: Fate = Fate::Failed(Outcome::Error(ErrorCode::Conflic
 impl Scenario {
     /// So that load refuses nothing.
     pub(crate) fn roomy(replicas: usize, gateways: usize) -> Self {
-        let (mut scenario, table) = (Self::of_gateways(gateways), TableSetup { replicas, ..TableSetup::default() });
-        scenario.setup = Setup { table, prefill_pages: 20_000, decode_pages: 20_000, ..scenario.setup };
+        let (mut scenario, table) =
+            (Self::of_gateways(gateways), TableSetup { replicas, ..TableSetup::default() });
+        scenario.setup =
+            Setup { table, prefill_pages: 20_000, decode_pages: 20_000, ..scenario.setup };
         scenario
     }
 
@@ -106,10 +108,12 @@ fn nor_is_one_that_is_frozen() {
 
 #[test]
 fn a_refused_dial_is_not_taken_for_a_death() {
-    for (replicas, count) in REPLICAS.into_iter().flat_map(|replicas| [(replicas, 2), (replicas, 3)]) {
+    for (replicas, count) in
+        REPLICAS.into_iter().flat_map(|replicas| [(replicas, 2), (replicas, 3)])
+    {
         let scenario = Scenario::roomy(replicas, count);
-let others = (0..count).map(ProcessId).filter(|&it| it != SECOND);
-let other = others.chain(scenario.setup.replicas()).collect();
+        let others = (0..count).map(ProcessId).filter(|&it| it != SECOND);
+        let other = others.chain(scenario.setup.replicas()).collect();
         scenario
             .streaming(SECOND, 500..510, 8, Some(5000))
             .with(1000..10_000, Harm::Reject { one: [SECOND].into(), other })
@@ -121,8 +125,11 @@ let other = others.chain(scenario.setup.replicas()).collect();
 /// A successor elsewhere proves nothing, so then the wait is for its lease.
 #[test]
 fn a_killed_gateway_is_waited_for_until_it_is_retired_or_restarts_in_place() {
-    let harms = [(Harm::Retire(SECOND), 200), (Harm::Replace(SECOND), 503), (Harm::Kill(SECOND), 200)];
-    for (replicas, (harm, later)) in REPLICAS.into_iter().flat_map(|it| harms.clone().map(|harm| (it, harm))) {
+    let harms =
+        [(Harm::Retire(SECOND), 200), (Harm::Replace(SECOND), 503), (Harm::Kill(SECOND), 200)];
+    for (replicas, (harm, later)) in
+        REPLICAS.into_iter().flat_map(|it| harms.clone().map(|harm| (it, harm)))
+    {
         let scenario = Scenario::roomy(replicas, 2)
             .with(2000..5000, harm)
             .streaming(SECOND, 1000..1020, 8, Some(3000))
@@ -139,7 +146,9 @@ fn a_killed_gateway_is_waited_for_until_it_is_retired_or_restarts_in_place() {
 
 #[test]
 fn gateways_that_restart_while_another_is_cut_off_serve_no_cancelled_id() {
-    for (replicas, duplicate_after_ms) in REPLICAS.into_iter().flat_map(|it| [(it, 3000), (it, 55_000)]) {
+    for (replicas, duplicate_after_ms) in
+        REPLICAS.into_iter().flat_map(|it| [(it, 3000), (it, 55_000)])
+    {
         let scenario = Scenario::roomy(replicas, 3);
         let harm = scenario.isolate(&[SECOND]);
         scenario
@@ -211,7 +220,9 @@ fn a_scale_in_loses_no_cancel() {
 /// Each ID is tried twice, since a try that is turned away must not erase it either.
 #[test]
 fn a_rolling_restart_forgets_no_id() {
-    for (replicas, count) in REPLICAS.into_iter().flat_map(|replicas| [(replicas, 2), (replicas, 5)]) {
+    for (replicas, count) in
+        REPLICAS.into_iter().flat_map(|replicas| [(replicas, 2), (replicas, 5)])
+    {
         let scenario = Scenario::roomy(replicas, count).streaming(FIRST, 500..520, 1, None);
         let restart = |it: Scenario, turn: u64| {
             let at_ms = 3000 + 2000 * turn;
@@ -229,7 +240,9 @@ fn a_rolling_restart_forgets_no_id() {
 /// The next starts only when all have gone, or is a stranger that starts just as they go.
 #[test]
 fn the_last_gateways_to_drain_lose_no_cancel_and_no_id() {
-    for (replicas, count) in REPLICAS.into_iter().flat_map(|replicas| [(replicas, 1), (replicas, 3)]) {
+    for (replicas, count) in
+        REPLICAS.into_iter().flat_map(|replicas| [(replicas, 1), (replicas, 3)])
+    {
         for back_ms in (3000..3060).step_by(10).chain([5000]) {
             let (newcomer, scenario) = (ProcessId(count), Scenario::roomy(replicas, count + 1));
             let scenario = scenario
@@ -347,12 +360,14 @@ fn a_cancel_outlives_a_scale_in_and_the_loss_of_all_other_gateways() {
 
 #[test]
 fn so_does_one_that_is_confirmed_during_the_scale_in() {
-    let scenario =
-        || {
-            Scenario::roomy(5, 2)
-                .streaming(SECOND, 500..501, 1, Some(100))
-                .streaming(SECOND, 600..640, 1, Some(1400))
-        };
+    let scenario = || {
+        Scenario::roomy(5, 2).streaming(SECOND, 500..501, 1, Some(100)).streaming(
+            SECOND,
+            600..640,
+            1,
+            Some(1400),
+        )
+    };
     loses_no_cancel_with_the_others(scenario, 1000);
 }
 
@@ -512,7 +527,7 @@ fn a_resume_takes_its_stream_over_even_if_a_duplicate_came_first() {
 }
 
 /// The first restarts where neither the list nor any worker in reach remembers the second.
-fn beside_an_unknown_holder(list: ListKind) -> Scenario {
+fn beside_an_unknown_holder(replicas: usize) -> Scenario {
     let scenario = Scenario::roomy(replicas, 2);
     let [prefill, decode] =
         [Role::Prefill, Role::Decode].map(|it| scenario.setup.with_role(it).next().unwrap());
@@ -527,7 +542,9 @@ fn beside_an_unknown_holder(list: ListKind) -> Scenario {
 
 #[test]
 fn no_cancel_is_confirmed_without_a_holder_that_no_other_node_knows_of() {
-    REPLICAS.into_iter().for_each(|replicas| beside_an_unknown_holder(replicas).must_confirm_no_cancel());
+    REPLICAS
+        .into_iter()
+        .for_each(|replicas| beside_an_unknown_holder(replicas).must_confirm_no_cancel());
 }
 
 #[test]
@@ -620,10 +637,15 @@ fn many_cancels_are_restored_in_many_turns() {
     const CANCELS: usize = 20_000;
     let scenario = Scenario::roomy(3, 2);
     let victims = scenario.setup.replicas().chain([SECOND]);
-    let mut world = victims.fold(scenario, |it, victim| it.with(2000..3000, Harm::Kill(victim))).world(false);
+    let mut world =
+        victims.fold(scenario, |it, victim| it.with(2000..3000, Harm::Kill(victim))).world(false);
     for number in 0..CANCELS {
         let id = Id::new(Tenant::named(b"tenant"), &number.to_string());
-        world.network.post(FIRST, Duration::from_secs(1), Input::Cancel(ClientId(number as u64), id));
+        world.network.post(
+            FIRST,
+            Duration::from_secs(1),
+            Input::Cancel(ClientId(number as u64), id),
+        );
     }
     world.run_until(Duration::from_secs(3));
     let mut records = vec![0];
@@ -674,7 +696,10 @@ fn no_fault_of_the_list_excuses_a_failed_cancel() {
         let ((mut world, records), sent) = (scenario.play(), Duration::from_secs(10));
         world.run_until(2 * sent);
         let cancel = Cancel { gateway: FIRST.0, sent, answered: sent, status: Some(503) };
-        assert!(!Excuses::new(&scenario, &world.history).may_fail(cancel, records[0].connections.iter()));
+        assert!(
+            !Excuses::new(&scenario, &world.history)
+                .may_fail(cancel, records[0].connections.iter())
+        );
     }
 }
 
@@ -733,7 +758,8 @@ fn an_id_and_its_cancel_are_let_go_when_their_minute_is_over() {
 #[test]
 fn and_in_time_at_a_gateway_that_was_paused_meanwhile() {
     for (is_cancelled, paused_at_ms) in [(false, 3030), (true, 2990)] {
-        let scenario = reused_after_its_minute(is_cancelled).with(paused_at_ms..4500, Harm::Freeze(THIRD));
+        let scenario =
+            reused_after_its_minute(is_cancelled).with(paused_at_ms..4500, Harm::Freeze(THIRD));
         assert_eq!(scenario.fates(1..2), [Fate::Complete]);
     }
 }

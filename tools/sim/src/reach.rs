@@ -87,7 +87,8 @@ impl<'a> Reach<'a> {
         let in_life = |at: Duration, life: &Tenure| (at <= life.during.end).then_some(at);
         let released = in_life(self.heard_by(*gateway, *stopped_at), tenure);
         let succeeded = self.history.successors(tenure);
-        let succeeded = succeeded.filter_map(|it| in_life(self.heard_by(*gateway, it.during.start), it));
+        let succeeded =
+            succeeded.filter_map(|it| in_life(self.heard_by(*gateway, it.during.start), it));
         let retired = self.silences.after_a_gap(*retired_at, 2 * EXCHANGE);
         // Its last renewal may be applied only when the table is next at work.
         let run_out = self.table_time_after(during.end, self.lease);
@@ -127,7 +128,13 @@ impl<'a> Reach<'a> {
         self.history.tables.iter().skip(1)
     }
 
-    fn restricts(&self, from: Duration, length: Duration, lifted_at: Duration, time: &Range<Duration>) -> bool {
+    fn restricts(
+        &self,
+        from: Duration,
+        length: Duration,
+        lifted_at: Duration,
+        time: &Range<Duration>,
+    ) -> bool {
         let lifted_by = self.silences.after_a_gap(lifted_at, 2 * EXCHANGE);
         from <= time.end && time.start <= lifted_by.min(self.table_time_after(from, length))
     }
@@ -205,7 +212,10 @@ impl Fault {
 
     /// Whether its victim has the table for as long as it lives, as does any successor.
     fn ends_its_victim_cleanly(&self) -> bool {
-        !matches!(self.harm, Harm::Freeze(_) | Harm::Lose(_) | Harm::Reset(_) | Harm::FlipBits { .. })
+        !matches!(
+            self.harm,
+            Harm::Freeze(_) | Harm::Lose(_) | Harm::Reset(_) | Harm::FlipBits { .. }
+        )
     }
 
     /// The fewest replicas without which the others would feel nothing of it.
@@ -213,7 +223,8 @@ impl Fault {
         let Some((one, other)) = self.sides() else {
             return Vec::from_iter(self.victim().filter(|&it| setup.is_replica(it)));
         };
-        let sides = [one, other].map(|side| Vec::from_iter(setup.replicas().filter(|it| side.contains(it))));
+        let sides = [one, other]
+            .map(|side| Vec::from_iter(setup.replicas().filter(|it| side.contains(it))));
         sides.into_iter().min_by_key(Vec::len).unwrap_or_default()
     }
 }

@@ -19,8 +19,8 @@ pub(crate) struct Reading {
 impl Reading {
     pub(crate) fn extend(&mut self, now: Duration, tokens: &[TokenId]) {
         if self.tokens.is_empty() {
- self.began_at = now;
- }
+            self.began_at = now;
+        }
         self.tokens.extend(tokens);
     }
 

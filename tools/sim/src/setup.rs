@@ -49,9 +49,13 @@ pub(crate) struct TableSetup {
 
 impl Default for TableSetup {
     fn default() -> Self {
-        Self { replicas: 3, lease: Duration::from_mins(10), is_attended: true, 
-#[cfg(test)]
-mistake: None }
+        Self {
+            replicas: 3,
+            lease: Duration::from_mins(10),
+            is_attended: true,
+            #[cfg(test)]
+            mistake: None,
+        }
     }
 }
 
@@ -69,7 +73,6 @@ impl Setup {
             Role::Prefill => (self.gateways, self.prefill),
             Role::Decode => (self.gateways + self.prefill, self.decode),
             Role::Ids => (self.gateways + 2 * (self.prefill + self.decode), self.table.replicas),
-            Role::Ids => (0, 0),
         };
         (first..first + count).map(ProcessId)
     }

@@ -33,7 +33,9 @@ impl Scenario {
     }
 
     fn losing_every_replica(self, during_ms: Range<u64>) -> Self {
-        self.setup.replicas().fold(self, |it, replica| it.with(during_ms.clone(), Harm::Kill(replica)))
+        self.setup
+            .replicas()
+            .fold(self, |it, replica| it.with(during_ms.clone(), Harm::Kill(replica)))
     }
 
     /// A short request at the first gateway every 10 ms. Every other one is cancelled.
@@ -65,10 +67,15 @@ fn is_hindered(record: &Record) -> bool {
 
 #[test]
 fn each_loss_of_the_leader_refuses_under_a_fifth_of_a_second_of_requests() {
-    for (replicas, harm) in REPLICAS.into_iter().flat_map(|it| [Harm::Kill, Harm::Freeze, Harm::Lose].map(|harm| (it, harm))) {
+    for (replicas, harm) in REPLICAS
+        .into_iter()
+        .flat_map(|it| [Harm::Kill, Harm::Freeze, Harm::Lose].map(|harm| (it, harm)))
+    {
         let calm = Scenario::roomy(replicas, 2).streaming(SECOND, 100..101, 45, None);
         let leader = calm.replica(0);
-        let lose = |it: Scenario, at: u64| it.at_leader(at..at + 500, harm(leader)).busy(at - 100..at + 400);
+        let lose = |it: Scenario, at: u64| {
+            it.at_leader(at..at + 500, harm(leader)).busy(at - 100..at + 400)
+        };
         let records = (1000..41_000).step_by(2000).fold(calm, lose).records();
         assert!(records[0].connections[0].longest_gap.length < Duration::from_millis(50));
         for loss in records[1..].chunks(50) {
@@ -79,10 +86,14 @@ fn each_loss_of_the_leader_refuses_under_a_fifth_of_a_second_of_requests() {
 
 #[test]
 fn the_loss_of_a_minority_of_followers_costs_nothing() {
-    for (replicas, harm) in REPLICAS.into_iter().flat_map(|it| [Harm::Kill, Harm::Freeze, Harm::Lose].map(|harm| (it, harm))) {
+    for (replicas, harm) in REPLICAS
+        .into_iter()
+        .flat_map(|it| [Harm::Kill, Harm::Freeze, Harm::Lose].map(|harm| (it, harm)))
+    {
         let calm = Scenario::roomy(replicas, 2).busy(500..4000);
         let followers = calm.setup.replicas().skip(1).take(replicas / 2);
-        let scenario = followers.fold(calm, |it, follower| it.at_leader(1000..2000, harm(follower)));
+        let scenario =
+            followers.fold(calm, |it, follower| it.at_leader(1000..2000, harm(follower)));
         assert!(!scenario.records().iter().any(is_hindered), "{scenario}");
     }
 }
@@ -100,9 +111,11 @@ fn a_leader_that_is_deaf_or_mute_is_replaced_within_half_a_second() {
 
 #[test]
 fn a_zone_is_lost_with_the_leader_and_nobody_attends() {
-    let calm = Scenario::roomy(5, 3).unattended().streaming(SECOND, 500..520, 4, None).busy(2500..4000);
+    let calm =
+        Scenario::roomy(5, 3).unattended().streaming(SECOND, 500..520, 4, None).busy(2500..4000);
     let zone = [calm.replica(0), calm.replica(1), SECOND];
-    let scenario = zone.into_iter().fold(calm, |it, lost| it.at_leader(2000..30_000, Harm::Lose(lost)));
+    let scenario =
+        zone.into_iter().fold(calm, |it, lost| it.at_leader(2000..30_000, Harm::Lose(lost)));
     let records = scenario.records();
     assert!(records[..20].iter().all(|it| it.fate() == Fate::Complete));
     assert!(!records[20..].iter().any(is_hindered));
@@ -118,7 +131,8 @@ fn a_rolling_restart_of_the_replicas_keeps_every_id_and_cancel() {
             .with(2000..2100, Harm::Kill(FIRST))
             .clashing(SECOND, 15_000..15_020);
         let turns = calm.setup.replicas().zip((3000..).step_by(2000));
-        let scenario = turns.fold(calm, |it, (replica, at)| it.with(at..at + 100, Harm::Kill(replica)));
+        let scenario =
+            turns.fold(calm, |it, (replica, at)| it.with(at..at + 100, Harm::Kill(replica)));
         assert_eq!(scenario.fates(20..40), [[CANCELLED; 10], [CONFLICT; 10]].concat());
     }
 }
@@ -132,7 +146,10 @@ fn with_no_table_streams_go_on_and_only_requests_with_no_id_are_served() {
     scenario.scripts[2].brings_no_id = true;
     let [running, with_an_id, with_none] = &scenario.records()[..] else { unreachable!() };
     assert!(running.connections[0].longest_gap.length < Duration::from_millis(50));
-    assert_eq!([running, with_an_id, with_none].map(Record::fate), [Fate::Complete, UNAVAILABLE, Fate::Complete]);
+    assert_eq!(
+        [running, with_an_id, with_none].map(Record::fate),
+        [Fate::Complete, UNAVAILABLE, Fate::Complete]
+    );
     assert!(with_an_id.ended() - with_an_id.due <= Duration::from_millis(151));
 }
 
@@ -187,19 +204,29 @@ fn a_cancel_outlives_the_table_and_its_gateway_together() {
 fn a_new_table_confirms_no_cancel_while_a_holder_is_cut_off() {
     let scenario = Scenario::roomy(3, 2).streaming(SECOND, 500..510, 10, Some(6000));
     let harm = scenario.cut_off(SECOND);
-    assert_eq!(scenario.with(1000..20_000, harm).losing_every_replica(2000..2100).statuses(), [503; 10]);
+    assert_eq!(
+        scenario.with(1000..20_000, harm).losing_every_replica(2000..2100).statuses(),
+        [503; 10]
+    );
 }
 
 #[test]
 fn a_gateway_with_no_table_ends_its_streams_resumably_after_nine_tenths_of_its_lease() {
     for engine in [Engine::Fake, Engine::Sampling] {
-        let mut scenario = Scenario::roomy(3, 2).with_lease(10).streaming(SECOND, 500..510, 20, None);
+        let mut scenario =
+            Scenario::roomy(3, 2).with_lease(10).streaming(SECOND, 500..510, 20, None);
         scenario.setup.engine = engine;
         let harm = scenario.cut_off(SECOND);
         for record in scenario.with(2000..30_000, harm).records() {
             let first = &record.connections[0];
-            assert_eq!((first.outcome, record.fate()), (Outcome::Error(ErrorCode::Unavailable), Fate::Complete));
-            assert!((Duration::from_secs(10)..Duration::from_secs(11)).contains(&first.ended), "{first:?}");
+            assert_eq!(
+                (first.outcome, record.fate()),
+                (Outcome::Error(ErrorCode::Unavailable), Fate::Complete)
+            );
+            assert!(
+                (Duration::from_secs(10)..Duration::from_secs(11)).contains(&first.ended),
+                "{first:?}"
+            );
         }
     }
 }
@@ -212,7 +239,9 @@ fn a_gateway_that_is_paused_past_its_lease_writes_nothing_more() {
         .streaming(SECOND, 510..520, 30, Some(13_000))
         .with(2000..16_000, Harm::Freeze(SECOND));
     assert_eq!(scenario.statuses(), [[503; 10], [200; 10]].concat());
-    assert!(scenario.records().iter().all(|it| it.connections[0].last_token <= Duration::from_secs(2)));
+    assert!(
+        scenario.records().iter().all(|it| it.connections[0].last_token <= Duration::from_secs(2))
+    );
 }
 
 #[test]

@@ -322,20 +322,25 @@ fn resume_long_answers(gateway: &mut Lone, answers: u64) -> Vec<Chat> {
         let Some((_, Update::Start(start))) = other.poll_updates().next() else {
             panic!("no start")
         };
+        gateway.give_to_peer(&chat, "decode");
         let chat = Chat { resume_after: Some(start.id()), ..chat };
         gateway.handle_request(Duration::ZERO, ClientId(number), chat.clone(), Duration::ZERO);
         (chat, earlier)
     };
     let (chats, sealed): (Vec<_>, Vec<_>) = (0..answers).map(resume).unzip();
     let adoptions = Vec::from_iter(gateway.poll_actions().filter_map(|action| match action {
-        Action::Call(link, Call::Adopt(adopt)) => Some((link, adopt.attempt)),
+        Action::Call(link, Call::Detach(adopt)) => Some((link, adopt.attempt)),
         _ => None,
     }));
     assert_eq!(adoptions.len(), chats.len());
     for ((link, attempt), earlier) in adoptions.into_iter().zip(sealed) {
         let tokens = vec![TokenId(1); LONG_ANSWER_TOKENS as usize];
-        let log = ParkedLog { earlier, tokens, finish: Some(Finish::Length), lineage: None };
-        gateway.handle_reply(Duration::ZERO, link, Reply::Adopted { attempt, log, goes_on: false });
+        let log = Some(ParkedLog { earlier, tokens, finish: Some(Finish::Length) });
+        gateway.handle_reply(
+            Duration::ZERO,
+            link,
+            Reply::Detached { attempt, log, goes_on: false },
+        );
     }
     chats
 }

@@ -47,10 +47,12 @@ fn a_recalled_log_that_leaves_no_room_to_go_on_is_ignored() {
 
     for length in [only.max_tokens, only.max_tokens + 1] {
         let mut rig = Rig::new(FenceKind::Revoke, 4);
-        rig.give_to_peer(&only);
+        rig.gateway.give_to_peer(&only, "lost");
         let client = rig.open(Chat { resume_after, ..only.clone() });
         rig.run_until(|rig| !rig.peer_calls.is_empty());
-        let (link, peer::Call::Detach { id, .. }) = rig.peer_calls[0] else { panic!("no detach") };
+        let (link, peer::Call::Detach(peer::Detach { id, .. })) = rig.peer_calls[0] else {
+            panic!("no detach")
+        };
         let tokens =
             Reference::new(only.prompt.tokens(), length, true).map(|(word, _)| word.id()).collect();
         let log = Some(Log { tokens, ..Log::default() });

@@ -3,8 +3,8 @@
 use std::{panic, thread};
 
 use baton_sim::{
-    BIT_FLIP_SEEDS_FROM, ELASTIC_SEEDS_FROM, GATEWAY_SEEDS_FROM, Hits, SAMPLING_SEEDS_FROM, SLOW_LINK_SEEDS_FROM,
-    Scenario, TABLE_SEEDS_FROM, sweep,
+    BIT_FLIP_SEEDS_FROM, ELASTIC_SEEDS_FROM, GATEWAY_SEEDS_FROM, Hits, SAMPLING_SEEDS_FROM,
+    SLOW_LINK_SEEDS_FROM, Scenario, TABLE_SEEDS_FROM, sweep,
 };
 
 #[test]
@@ -91,7 +91,11 @@ fn promises_hold_while_replicas_and_leases_are_lost_whether_the_engine_samples_o
 
         let Hits { elections, tables_founded, leases_lost, .. } = sweep.hits;
         let hits = [elections, tables_founded, leases_lost];
-        assert!(hits.iter().all(|&count| count > 5), "the table had too little trouble: {}", sweep.hits);
+        assert!(
+            hits.iter().all(|&count| count > 5),
+            "the table had too little trouble: {}",
+            sweep.hits
+        );
     }
 }
 

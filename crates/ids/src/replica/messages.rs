@@ -47,7 +47,7 @@ impl PeerMessage {
         Self { from, body: Box::new(body) }
     }
 
-    pub(crate) fn is_hello(&self) -> bool {
+    pub fn is_hello(&self) -> bool {
         matches!(*self.body, Body::Hello(_))
     }
 }

@@ -154,7 +154,8 @@ impl Clients {
         let (number, plan, conduct) =
             (RequestNumber(self.number()), &script.plan, script.plan.conduct);
         let tokens = plan.tokens();
-        let answer = (!self.keeps_samples).then(|| Reference::new(&tokens, plan.max_tokens, plan.ignore_eos));
+        let answer = (!self.keeps_samples)
+            .then(|| Reference::new(&tokens, plan.max_tokens, plan.ignore_eos));
         let recorder = Arc::new(Mutex::new(Recorder::new(plan.clone(), answer)));
         let mut parts = 1;
         if let Some(after) = conduct.duplicate_after {

@@ -77,7 +77,8 @@ impl Clients {
         let Request { script, clients, .. } = self.request(stream.request);
         let has_new_id = script.made_up_id.is_some() && clients.is_empty();
         clients.push((gateway, client));
-        let chat = Chat { has_new_id, ..script.chat(prompt, stream.last_event, stream.reading.is_some()) };
+        let chat =
+            Chat { has_new_id, ..script.chat(prompt, stream.last_event, stream.reading.is_some()) };
         network.post(gateway, trip, Input::Open(client, chat));
         let stream = Stream { reaches_at: network.now() + trip, ..stream };
         self.desk(gateway).streams.insert(client, stream);

@@ -233,7 +233,14 @@ impl Network {
     fn flip_a_bit(&mut self, socket: Socket, frame: Frame) -> Frame {
         match frame {
             // These are authenticated, so the receiver ends the link and reads no further.
-            Frame::Call(_) | Frame::Reply(_) | Frame::ToPeer(_) | Frame::FromPeer(_) | Frame::ToTable(_) | Frame::FromTable(_) | Frame::ToReplica(_) | Frame::Acknowledged(_) => {
+            Frame::Call(_)
+            | Frame::Reply(_)
+            | Frame::ToPeer(_)
+            | Frame::FromPeer(_)
+            | Frame::ToTable(_)
+            | Frame::FromTable(_)
+            | Frame::ToReplica(_)
+            | Frame::Acknowledged(_) => {
                 self.hits.frames_damaged += 1;
                 self.close(socket);
                 Frame::Ended { refused: false }

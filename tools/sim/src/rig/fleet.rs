@@ -9,8 +9,7 @@ use std::time::Duration;
 use baton_gateway::{self as gateway, Chat, ClientId, LinkId, PeerLink};
 use baton_model::Profile;
 use baton_pool::{Counts, Ticket};
-use baton_protocol::table::StreamId;
-use baton_protocol::{CallerId, NodeId, Role, peer};
+use baton_protocol::{CallerId, Role, peer};
 use baton_transport::send;
 use baton_transport::verbs::Command;
 use baton_transport::{Fault, FaultKind, FaultyNic, FenceKind, Memory, wire::Packet};
@@ -77,23 +76,6 @@ impl Rig {
         rig.gateway.handle_members(rig.now, &members);
         rig.settle();
         rig
-    }
-
-    /// Makes another gateway the owner of that answer, on a decode node that cannot be reached.
-    pub fn give_to_peer(&mut self, chat: &Chat) {
-        let (id, decode_address) = (StreamId(0), "elsewhere".into());
-        let stream = baton_ids::Stream { id, decode: NodeId(0), decode_address, cached_tokens: 0 };
-        self.open_at_peer(chat);
-        self.gateway.other.swap(self.now, chat.key, None, stream).expect("it is open");
-        self.settle();
-        self.gateway.other.close(self.now, chat.key);
-        self.settle();
-    }
-
-    /// Another gateway holds that ID, with that body if the table lets it.
-    pub fn open_at_peer(&mut self, chat: &Chat) {
-        self.gateway.other.open(self.now, id_of(chat), Some(chat.body), false).expect("it has a lease");
-        self.settle();
     }
 
     pub fn open(&mut self, chat: Chat) -> ClientId {
@@ -382,7 +364,7 @@ impl Rig {
                 ends_of(link).map(|(role, caller)| Message::Call(role, caller, call))
             }
             gateway::Action::DialPeer(link, _) => {
-                self.gateway.handle_peer_up(self.now, link);
+                self.gateway.handle_peer_up(link);
                 None
             }
             gateway::Action::CallPeer(link, call) => {
@@ -410,4 +392,3 @@ impl Rig {
         self.serial
     }
 }
-

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use baton_gateway::EventId;
 use baton_model::{CONTEXT_TOKENS_MAX, FakeTokenizer};
 use baton_openai::{ApiKeys, DIALECTS, Model};
-use baton_protocol::{Call, Reply, Role, peer, table};
+use baton_protocol::{AttemptId, Call, Finish, Reply, Role, TokenId, peer, table};
 use baton_runtime::{Frame, decode_frames, encode_frame};
 use baton_transport::verbs::{Command, Event};
 use baton_transport::{FaultKind, FenceKind, wire::Packet};
@@ -118,12 +118,12 @@ enum Lie {
     Reply(Role, Reply),
     /// Another gateway asks for the log of a version that this one may have.
     Detach {
- name: u8,
- count: u8,
- serial: u8,
- },
+        name: u8,
+        count: u8,
+        serial: u8,
+    },
     /// Another gateway answers the last call with this log.
-    Detached(Option<peer::Log>),
+    Detached(Option<(Vec<TokenId>, Option<Finish>)>),
     /// An earlier call, reply or packet, once more. A packet gets one byte changed.
     Again {
         back: u8,
@@ -154,7 +154,7 @@ pub fn nodes(bytes: &[u8]) {
     let Some((first, mut script)) = bytes.split_first() else { return };
     let fence = if first & 1 == 0 { FenceKind::Revoke } else { FenceKind::Drain };
     let mut rig = Rig::new(fence, 4);
-    rig.give_to_peer(&chat("0", 1));
+    rig.gateway.give_to_peer(&chat("0", 1), "lost");
     let (mut steps, mut is_honest) = (0, true);
     while steps < STEPS_MAX && !script.is_empty() {
         let Ok((step, rest)) = postcard::take_from_bytes::<Step>(script) else {
@@ -213,11 +213,18 @@ fn tell(rig: &mut Rig, lie: Lie) -> Option<()> {
         Lie::Detach { name, count, serial } => {
             let (key, lease) = (chat(&(name % 4).to_string(), 1).key, table::LeaseId::new(1));
             let version = table::Version { count: count.into(), lease, serial: serial.into() };
-            rig.gateway.handle_peer_call(rig.now, peer::Call::Detach { id: 0, key, version });
+            rig.gateway.handle_peer_call(
+                rig.now,
+                peer::Call::Detach(peer::Detach { id: AttemptId(0), key, version }),
+            );
             return Some(());
         }
         Lie::Detached(log) => {
-            let &(link, peer::Call::Detach { id, .. }) = rig.peer_calls.last()? else { return None };
+            let &(link, peer::Call::Detach(peer::Detach { id, .. })) = rig.peer_calls.last()?
+            else {
+                return None;
+            };
+            let log = log.map(|(tokens, finish)| peer::Log { tokens, finish, origin: None });
             rig.gateway.handle_peer_reply(rig.now, link, peer::Reply::Detached { id, log });
             return Some(());
         }

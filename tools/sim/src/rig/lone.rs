@@ -4,10 +4,12 @@ use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
 use baton_gateway::{Action, Chat, ClientId, Gateway, Update};
+use baton_ids::Stream;
 use baton_ids::testing::Group;
-use baton_protocol::table::{Id, LeaseId};
+use baton_protocol::table::{Id, LeaseId, StreamId};
 use baton_protocol::{CallerId, Role};
 
+use super::id_of;
 use crate::nodes::{gateway_with, member, table_client};
 
 const GATEWAY: CallerId = CallerId(0);
@@ -18,7 +20,7 @@ pub struct Lone {
     gateway: Gateway,
     table: Group,
     /// Another gateway's client of the same table, which does only what the test has it do.
-    pub other: baton_ids::Client,
+    other: baton_ids::Client,
     /// Nothing reaches the table.
     pub is_cut_off: bool,
     /// The latest time that it has been told.
@@ -51,7 +53,29 @@ impl Lone {
         Self { gateway: self.gateway.with_memory(bytes), ..self }
     }
 
-    pub fn handle_request(&mut self, now: Duration, client: ClientId, chat: Chat, write_delay: Duration) {
+    /// The other gateway holds that ID, with that body if the table lets it.
+    pub fn open_at_peer(&mut self, chat: &Chat) {
+        self.other.open(self.now, id_of(chat), Some(chat.body), false).expect("it has a lease");
+        self.exchange(self.now);
+    }
+
+    /// The other gateway has begun that answer, on the decode node of that name, and its client has gone.
+    pub fn give_to_peer(&mut self, chat: &Chat, decode: &str) {
+        let (decode, decode_address) = (member(decode, Role::Decode).id(), decode.into());
+        let stream = Stream { id: StreamId(0), decode, decode_address, cached_tokens: 0 };
+        self.open_at_peer(chat);
+        self.other.swap(self.now, chat.key, None, stream).expect("it is open");
+        self.other.close(self.now, chat.key);
+        self.exchange(self.now);
+    }
+
+    pub fn handle_request(
+        &mut self,
+        now: Duration,
+        client: ClientId,
+        chat: Chat,
+        write_delay: Duration,
+    ) {
         self.gateway.handle_request(now, client, chat, write_delay);
         self.exchange(now);
     }
@@ -86,8 +110,12 @@ impl Lone {
             for action in Vec::from_iter(self.gateway.poll_actions(now)) {
                 match action {
                     Action::Table(_) if self.is_cut_off => {}
-                    Action::Table(baton_ids::Action::Send(_, call)) => self.table.handle_call(now, GATEWAY, call),
-                    Action::Table(baton_ids::Action::HangUp(_)) => self.gateway.handle_table_up(now, 0),
+                    Action::Table(baton_ids::Action::Send(_, call)) => {
+                        self.table.handle_call(now, GATEWAY, call)
+                    }
+                    Action::Table(baton_ids::Action::HangUp(_)) => {
+                        self.gateway.handle_table_up(now, 0)
+                    }
                     action => self.actions.push(action),
                 }
             }

@@ -135,7 +135,6 @@ impl Scenario {
     pub fn sabotaged(self, sabotage: Sabotage) -> Self {
         Self { setup: Setup { sabotage, ..self.setup }, ..self }
     }
-
 }
 
 /// One in how many clients does each thing.

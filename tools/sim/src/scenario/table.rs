@@ -105,7 +105,11 @@ impl Dice {
                 vec![self.parting([gateway].into(), lost)]
             }
             Trouble::GatewayAway => {
-                vec![self.pick([Harm::Freeze, Harm::Freeze, Harm::Kill, Harm::Lose, Harm::Replace])(gateway)]
+                vec![
+                    self.pick([Harm::Freeze, Harm::Freeze, Harm::Kill, Harm::Lose, Harm::Replace])(
+                        gateway,
+                    ),
+                ]
             }
             Trouble::GatewayAndDecode => {
                 let victims = [gateway, self.process(setup.with_role(Role::Decode))];
@@ -134,7 +138,8 @@ impl Dice {
         let fault = |replica| {
             let start = during.start + self.short_time(200);
             let end = start + self.time(during.end - during.start);
-            let harm = if are_killed { Harm::Kill(replica) } else { self.harm_of_a_replica(replica) };
+            let harm =
+                if are_killed { Harm::Kill(replica) } else { self.harm_of_a_replica(replica) };
             Fault { during: start..end, harm }
         };
         victims.into_iter().map(fault).collect()

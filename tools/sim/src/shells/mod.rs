@@ -15,8 +15,8 @@ use callers::{Callers, Heard};
 pub(crate) use gateway::GatewayShell;
 pub(crate) use nic::NicShell;
 pub(crate) use replica::ReplicaShell;
-use replica_links::{LinkEvent, ReplicaLinks};
 pub(crate) use replica_links::replica_address;
+use replica_links::{LinkEvent, ReplicaLinks};
 pub(crate) use sampler::SamplerShell;
 pub(crate) use worker::WorkerShell;
 
@@ -66,7 +66,7 @@ impl Shell {
             Self::Gateway(shell) => shell.gateway.has_left(),
             Self::Worker(shell) => shell.machine.worker.is_drained(),
             Self::Sampler(shell) => shell.worker.is_drained(),
- Self::Nic(_) | Self::Replica(_) => false,
+            Self::Nic(_) | Self::Replica(_) => false,
         }
     }
 
@@ -82,7 +82,7 @@ impl Shell {
                 (!machine.is_idle()).then(|| format!("{:?}", machine.worker.pool().counts()))
             }
             Self::Sampler(shell) => shell.leftovers(),
- Self::Nic(_) | Self::Replica(_) => None,
+            Self::Nic(_) | Self::Replica(_) => None,
         }
     }
 

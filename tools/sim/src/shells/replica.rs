@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use baton_ids::CallerId;
 use baton_ids::replica::{Action, Replica, Settings};
+use baton_protocol::CallerId;
 use baton_protocol::table::{Status, TableId};
 use rand::Rng;
 
@@ -48,7 +48,9 @@ impl ReplicaShell {
     pub(super) fn take(&mut self, now: Duration, input: Input) {
         if self.peers.concern(&input) {
             match self.peers.take(input) {
-                Some(LinkEvent::Up(peer) | LinkEvent::Frame(peer, _)) => self.heard_at[peer] = Some(now),
+                Some(LinkEvent::Up(peer) | LinkEvent::Frame(peer, _)) => {
+                    self.heard_at[peer] = Some(now)
+                }
                 Some(LinkEvent::Down(peer)) => self.heard_at[peer] = None,
                 None => {}
             }
@@ -56,8 +58,12 @@ impl ReplicaShell {
         }
         match input {
             Input::FromOperator(call) => self.replica.handle_call(OPERATOR, call),
-            Input::Frame(socket, Frame::ToTable(call)) => self.replica.handle_call(caller(socket), call),
-            Input::Frame(socket, Frame::Ended { .. }) => self.replica.handle_hang_up(caller(socket)),
+            Input::Frame(socket, Frame::ToTable(call)) => {
+                self.replica.handle_call(caller(socket), call)
+            }
+            Input::Frame(socket, Frame::Ended { .. }) => {
+                self.replica.handle_hang_up(caller(socket))
+            }
             Input::Frame(socket, Frame::ToReplica(message)) => {
                 self.greeted.extend(message.is_hello().then_some(socket));
                 self.replica.handle_peer(*message);

@@ -36,7 +36,12 @@ pub(super) enum LinkEvent {
 
 impl ReplicaLinks {
     /// A replica has none to `itself`.
-    pub(super) fn new(me: ProcessId, replicas: usize, itself: Option<usize>, redial_pause: Duration) -> Self {
+    pub(super) fn new(
+        me: ProcessId,
+        replicas: usize,
+        itself: Option<usize>,
+        redial_pause: Duration,
+    ) -> Self {
         let link = |ordinal| if Some(ordinal) == itself { Link::Pausing } else { Link::Due };
         Self { me, links: (0..replicas).map(link).collect(), redial_pause }
     }
@@ -87,7 +92,9 @@ impl ReplicaLinks {
     pub(super) fn settle(&mut self, network: &mut Network) {
         for (ordinal, link) in self.links.iter_mut().enumerate() {
             match link {
-                Link::Due => *link = Link::Dialling(network.dial(self.me, &replica_address(ordinal))),
+                Link::Due => {
+                    *link = Link::Dialling(network.dial(self.me, &replica_address(ordinal)))
+                }
                 Link::Ended => {
                     *link = Link::Pausing;
                     network.post(self.me, self.redial_pause, Input::Redial(ordinal));

@@ -26,7 +26,8 @@ pub(crate) struct SamplerShell {
 impl SamplerShell {
     /// The worker is told that its engine is as fast as the fake model.
     pub(crate) fn new(role: Role, profile: Profile, pages: u32) -> Self {
- let (mut worker, pool_tokens) = (Worker::new(role, None), u64::from(pages) * PAGE_TOKENS as u64);
+        let (mut worker, pool_tokens) =
+            (Worker::new(role, None), u64::from(pages) * PAGE_TOKENS as u64);
         let (vllm, step_time) = (Vllm::default(), profile.step(1, 0));
         let cost = match role {
             Role::Prefill => Cost::through(step_time, 8192, step_time + profile.chunk(8192, 0)),
@@ -58,7 +59,9 @@ impl SamplerShell {
         while let Some(action) = self.worker.poll_action() {
             match action {
                 Action::Reply(caller, reply) => self.callers.reply(caller, reply, network),
-                Action::Start(job, request) => self.vllm.start(job, &request, network.random.random()),
+                Action::Start(job, request) => {
+                    self.vllm.start(job, &request, network.random.random())
+                }
                 Action::Stop(job) => self.vllm.stop(job),
             }
         }

@@ -64,7 +64,8 @@ impl World {
         let replicas = Vec::from_iter(self.setup.replicas());
         let ordinal = |process| replicas.iter().position(|&it| it == process);
         let leader = self.history.leaders.last().and_then(|&(it, _)| ordinal(it)).unwrap_or(0);
-        let aimed = harm.renumbered(|it| ordinal(it).map_or(it, |it| replicas[(it + leader) % replicas.len()]));
+        let aimed = harm
+            .renumbered(|it| ordinal(it).map_or(it, |it| replicas[(it + leader) % replicas.len()]));
         if self.logs {
             self.log(format!("*** which is {aimed:?}"));
         }

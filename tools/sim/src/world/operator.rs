@@ -26,8 +26,10 @@ impl World {
         let is_attended = std::mem::replace(&mut self.setup.table.is_attended, true);
         self.setup.replicas().for_each(|replica| self.start(replica));
         self.attend();
-        let is_ready = |(_, shell): (_, &Shell)| matches!(shell, Shell::Replica(it) if it.is_ready());
-        let took = self.wait(FOUNDING_LIMIT, |it| it.has_an_open_table() && it.shells().all(is_ready));
+        let is_ready = |shell: &Shell| matches!(shell, Shell::Replica(it) if it.is_ready());
+        let took = self.wait(FOUNDING_LIMIT, |it| {
+            it.has_an_open_table() && it.shells().all(|(_, it)| is_ready(it))
+        });
         assert!(took <= FOUNDING_LIMIT && self.history.tables.len() == 1, "no table was founded");
         self.setup.table.is_attended = is_attended;
 
@@ -61,7 +63,8 @@ impl World {
             self.history.tenures.iter().any(|it| it.lease == lease && it.retired_at <= self.now())
         };
         let retired = status.leases.iter().filter(|it| is_retired(it.lease));
-        let retirements = retired.map(|it| Order::Retire { lease: it.lease, renewed_at: it.renewed_at });
+        let retirements =
+            retired.map(|it| Order::Retire { lease: it.lease, renewed_at: it.renewed_at });
         let mut orders = Vec::from_iter(retirements);
         orders.extend(self.confirmation(&status));
         for order in orders {
@@ -78,10 +81,12 @@ impl World {
             life.during.end <= now
                 || status.leases.iter().any(|it| it.lease == life.lease && it.has_restored)
         };
-        let has_just_exited = |it: &Tenure| it.during.end <= now && now < it.during.end + QUARANTINE;
+        let has_just_exited =
+            |it: &Tenure| it.during.end <= now && now < it.during.end + QUARANTINE;
         let none_lost = !tenures.iter().any(has_just_exited);
         let Restrictions { refuses_ids_for, confirms_no_cancel_for } = status.restrictions;
-        let would_help = !confirms_no_cancel_for.is_zero() || (none_lost && !refuses_ids_for.is_zero());
+        let would_help =
+            !confirms_no_cancel_for.is_zero() || (none_lost && !refuses_ids_for.is_zero());
         if !(self.setup.table.is_attended && would_help && tenures.iter().all(is_accounted_for)) {
             return None;
         }

@@ -234,10 +234,13 @@ impl<'a> World<'a> {
                 );
             }
             Move::Adopt(request) => {
-                let (Reserve { attempt, key, body, .. }, progress) =
+                let (Reserve { attempt, key, stream, .. }, progress) =
                     (source.reserve(request), &mut seen.requests[request]);
                 (progress.was_adopted, progress.is_wanted) = (true, true);
-                solo.call(GATEWAY, Call::Detach(Detach { attempt, stream, key, priority: Priority::New }));
+                solo.call(
+                    GATEWAY,
+                    Call::Detach(Detach { attempt, stream, key, priority: Priority::New }),
+                );
             }
             Move::Cache(request) => {
                 seen.requests[request].was_cached = true;

@@ -41,7 +41,7 @@ fn resume_beside_a_rival() -> (Chat, Rig) {
     let original = open_and_stream(&mut first, "id");
     let resume_after = first.answers[&original].cursor.map(|cursor| cursor.id());
     let mut rig = Rig::new(FenceKind::default(), 2);
-    rig.open_at_peer(&chat("id", 3));
+    rig.gateway.open_at_peer(&chat("id", 3));
     (Chat { resume_after, ..chat("id", 2) }, rig)
 }
 
@@ -205,7 +205,7 @@ fn a_resume_is_served_though_the_refusal_of_another_body_is_still_on_its_way() {
     let original = open_and_stream(&mut rig, "id");
     let resume_after = rig.answers[&original].cursor.map(|cursor| cursor.id());
     rig.close(original);
-    rig.open_at_peer(&chat("id", 3));
+    rig.gateway.open_at_peer(&chat("id", 3));
     let resumed = rig.open(Chat { resume_after, ..chat("id", 2) });
     rig.finish(&[resumed]);
 }

@@ -6,10 +6,11 @@ use std::time::Duration;
 use baton_gateway::{
     self as gateway, Chat, ClientId, Cursor, Early, Error, Gateway, LinkId, PeerLink, Update,
 };
-use baton_ids::Maker;
 use baton_ids::testing::Group;
 use baton_protocol::table::{self, Command, LeaseId, Lessee, Order, Proposal};
-use baton_protocol::{Call, CallerId, LOG_LIFETIME, Member, Reply, Role, Seat, TokenId, TtftObjective, mix, peer};
+use baton_protocol::{
+    Call, CallerId, LOG_LIFETIME, Member, Reply, Role, Seat, TokenId, TtftObjective, mix, peer,
+};
 use baton_runtime::Secret;
 use baton_sim::rig::id_of;
 use baton_sim::vllm::{STEP, Vllm};
@@ -27,8 +28,6 @@ pub struct Fleet {
     pub objective: TtftObjective,
     members: Vec<Member>,
     table: Group,
-    /// Of the latest gateway to start under each name.
-    pub makers: BTreeMap<Name, Maker>,
     pub gateways: BTreeMap<Name, Gateway>,
     pub workers: BTreeMap<Name, (Worker, Vllm)>,
     /// Where each starts from now on. With none, it has a machine to itself, and keeps it.
@@ -108,7 +107,6 @@ impl Fleet {
             objective: TtftObjective::default(),
             members: names.iter().map(|name| member(name)).collect(),
             table: Group::confirmed(Duration::ZERO),
-            makers: BTreeMap::new(),
             gateways: BTreeMap::new(),
             workers: BTreeMap::new(),
             machines: BTreeMap::new(),
@@ -146,8 +144,8 @@ impl Fleet {
         self.kill(name);
         let lessee = Lessee { name: name.into(), address: name.into(), seat: self.seat(name) };
         let ids = baton_ids::Client::new(LeaseId::new(mix(self.next_serial())), lessee, 1);
-        self.makers.insert(name, ids.maker());
-        let gateway = Gateway::new(member(name), ids, baton_model::NAME, self.objective, &Secret::new(""));
+        let gateway =
+            Gateway::new(member(name), ids, baton_model::NAME, self.objective, &Secret::new(""));
         let mut gateway = gateway.with_memory(memory_bytes);
         gateway.handle_members(self.now, &self.members);
         self.gateways.insert(name, gateway);
@@ -201,7 +199,8 @@ impl Fleet {
         self.kill(name);
         self.members.retain(|it| &*it.name != name);
         for it in self.table.table().status().leases.iter().filter(|it| &*it.lessee.name == name) {
-            self.table.order(self.now, Order::Retire { lease: it.lease, renewed_at: it.renewed_at });
+            self.table
+                .order(self.now, Order::Retire { lease: it.lease, renewed_at: it.renewed_at });
         }
         self.publish_members();
     }
@@ -281,9 +280,7 @@ impl Fleet {
     /// The client that it returns ends with the cancel's answer.
     pub fn cancel(&mut self, gateway: Name, chat: &Chat) -> ClientId {
         let id = ClientId(self.next_serial());
-        self.gateways
-            .entry(gateway)
-            .and_modify(|it| it.handle_cancel(self.now, id, id_of(chat)));
+        self.gateways.entry(gateway).and_modify(|it| it.handle_cancel(self.now, id, id_of(chat)));
         self.clients.insert(id, Client::new(gateway, chat));
         id
     }
@@ -349,7 +346,9 @@ impl Fleet {
     }
 
     fn deliver(&mut self, caller: CallerId, message: Message) {
-        let (Some(&Link { id, from, to }), now) = (self.links.get(&caller), self.now) else { return };
+        let (Some(&Link { id, from, to }), now) = (self.links.get(&caller), self.now) else {
+            return;
+        };
         match (message, id, self.gateways.get_mut(from)) {
             _ if self.unplugged.is_some_and(|it| [from, to].contains(&it)) => {}
             (Message::Call(call), ..) => {
@@ -366,8 +365,12 @@ impl Fleet {
                 }
                 self.table.handle_call(now, caller, call);
             }
-            (Message::Reply(reply), Line::Worker(link), Some(it)) => it.handle_reply(now, link, reply),
-            (Message::FromPeer(reply), Line::Peer(link), Some(it)) => it.handle_peer_reply(now, link, reply),
+            (Message::Reply(reply), Line::Worker(link), Some(it)) => {
+                it.handle_reply(now, link, reply)
+            }
+            (Message::FromPeer(reply), Line::Peer(link), Some(it)) => {
+                it.handle_peer_reply(now, link, reply)
+            }
             (Message::FromTable(reply), _, Some(it)) => it.handle_table_reply(now, 0, reply),
             _ => {}
         }
@@ -381,14 +384,15 @@ impl Fleet {
                         self.in_flight.push_back((to, Message::Reply(reply)))
                     }
                     Action::Start(job, request) => {
-self.serial += 1;
-vllm.start(job, &request, mix(self.serial));
-}
+                        self.serial += 1;
+                        vllm.start(job, &request, mix(self.serial));
+                    }
                     Action::Stop(job) => vllm.stop(job),
                 }
             }
         }
-        self.in_flight.extend(self.table.poll_replies().map(|(to, it)| (to, Message::FromTable(it))));
+        self.in_flight
+            .extend(self.table.poll_replies().map(|(to, it)| (to, Message::FromTable(it))));
         let mut actions = Vec::new();
         for (&name, gateway) in &mut self.gateways {
             for (id, update) in Vec::from_iter(gateway.poll_updates()) {
@@ -411,9 +415,15 @@ vllm.start(job, &request, mix(self.serial));
             gateway::Action::HangUp(link) => self.hang_up(from, Line::Worker(link)),
             gateway::Action::HangUpOnPeer(link) => self.hang_up(from, Line::Peer(link)),
             gateway::Action::Table(HangUp(_)) => self.hang_up(from, Line::Table),
-            gateway::Action::Call(link, call) => self.send(from, Line::Worker(link), Message::Call(Box::new(call))),
-            gateway::Action::CallPeer(link, call) => self.send(from, Line::Peer(link), Message::ToPeer(call)),
-            gateway::Action::Table(Send(_, call)) => self.send(from, Line::Table, Message::ToTable(call)),
+            gateway::Action::Call(link, call) => {
+                self.send(from, Line::Worker(link), Message::Call(Box::new(call)))
+            }
+            gateway::Action::CallPeer(link, call) => {
+                self.send(from, Line::Peer(link), Message::ToPeer(call))
+            }
+            gateway::Action::Table(Send(_, call)) => {
+                self.send(from, Line::Table, Message::ToTable(call))
+            }
             gateway::Action::CancelDone(id, answer) => {
                 self.clients.entry(id).and_modify(|it| it.ending = Some(answer));
             }
@@ -447,8 +457,8 @@ vllm.start(job, &request, mix(self.serial));
 
     fn dial(&mut self, from: Name, id: Line, address: &str) {
         let caller = CallerId(self.next_serial());
-        let mut running = self.gateways.keys().chain(self.workers.keys()).chain([&TABLE]).copied();
-        let to = running.find(|it| *it == address);
+        let running = self.gateways.keys().chain(self.workers.keys()).chain([&TABLE]);
+        let to = running.copied().find(|it| *it == address);
         let is_refused = self.is_refusing && to.is_none();
         let is_cut = |to| {
             [from, to].iter().any(|&it| self.cut_off.contains(it) || self.unplugged == Some(it))
@@ -460,7 +470,7 @@ vllm.start(job, &request, mix(self.serial));
         let gateway = self.gateways.get_mut(from).expect("it has just dialled");
         match id {
             Line::Worker(link) => gateway.handle_link_up(self.now, link),
-            Line::Peer(link) => gateway.handle_peer_up(self.now, link),
+            Line::Peer(link) => gateway.handle_peer_up(link),
             Line::Table => gateway.handle_table_up(self.now, 0),
         }
     }

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use baton_gateway::{Chat, ClientId, Code, Error, Prompt};
 use baton_protocol::{BodyDigest, LOG_LIFETIME, Recovery, RequestKey, Sampling, Tenant, TokenId};
-use baton_sim::vllm::{DRAWN_BITS, HANGS_DECODE, HANGS_PREFILL, KILLS_DECODE, KILLS_LATER, KILLS_PREFILL, STEP, Vllm};
+use baton_sim::vllm::{
+    DRAWN_BITS, HANGS_DECODE, HANGS_PREFILL, KILLS_DECODE, KILLS_LATER, KILLS_PREFILL, STEP, Vllm,
+};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};

@@ -21,7 +21,8 @@ impl Fleet {
 
     /// A request with no ID, and its retry with the one that it was given.
     fn with_made_up_id(&self, gateway: Name) -> [Chat; 2] {
-        let Id { key, made_up, .. } = Id::new(chat().tenant, &self.makers[gateway].make_up(0));
+        let Id { key, made_up, .. } =
+            Id::new(chat().tenant, &self.gateways[gateway].maker().make_up(0));
         [true, false].map(|has_new_id| Chat { key, made_up, has_new_id, ..chat() })
     }
 
@@ -722,103 +723,103 @@ fn a_forgotten_id_is_drawn_again_from_the_same_seed() {
     assert_eq!(fleet.whole("g0", &chat()).answer(), answer);
 }
 
-    #[test]
-    fn a_retry_is_not_sampled_afresh_when_all_that_knew_its_id_are_lost() {
-        let mut fleet = Fleet::new(&LONE);
-        let answer = fleet.whole("g0", &chat()).answer();
-        fleet.start("g0");
-        fleet.restart_decodes();
-        assert!(answer.starts_with(&fleet.whole("g0", &chat()).tokens), "an ID had two answers");
-    }
+#[test]
+fn a_retry_is_not_sampled_afresh_when_all_that_knew_its_id_are_lost() {
+    let mut fleet = Fleet::new(&LONE);
+    let answer = fleet.whole("g0", &chat()).answer();
+    fleet.start("g0");
+    fleet.restart_decodes();
+    assert!(answer.starts_with(&fleet.whole("g0", &chat()).tokens), "an ID had two answers");
+}
 
-    #[test]
-    fn a_log_outlives_a_gateway_at_which_a_resume_waited_while_a_node_restarted() {
-        let mut fleet = Fleet::new(SMALL_FLEETS[2]);
-        let start = fleet.first_tokens("g0", &chat());
-        fleet.vllm("p0").is_hung = true;
-        let client = fleet.resume("g1", &start);
-        fleet.run(SECOND / 2);
-        fleet.start("d0");
-        fleet.run(SECOND / 2);
-        fleet.hang_up_after(client, 0);
-        for name in ["p0", "g1", "d0"] {
-            fleet.start(name);
-            fleet.run(2 * SECOND);
-        }
-        assert_eq!(fleet.rest("g0", &start).ending, Some(Ok(())), "a resume was refused");
-    }
-
-    #[test]
-    fn a_decode_that_is_back_can_be_resumed_from_though_a_resume_came_while_it_was_away() {
-        let mut fleet = Fleet::new(SMALL_FLEETS[1]);
-        let start = fleet.first_tokens("g0", &chat());
-        fleet.cut_off("d0");
-        fleet.unlist("d0");
-        fleet.run(15 * SECOND);
-        let client = fleet.resume("g0", &start);
-        fleet.run(SECOND / 2);
-        fleet.hang_up_after(client, 0);
-        fleet.heal();
-        fleet.list("d0");
-        fleet.run(5 * SECOND);
-        fleet.start("g0");
+#[test]
+fn a_log_outlives_a_gateway_at_which_a_resume_waited_while_a_node_restarted() {
+    let mut fleet = Fleet::new(SMALL_FLEETS[2]);
+    let start = fleet.first_tokens("g0", &chat());
+    fleet.vllm("p0").is_hung = true;
+    let client = fleet.resume("g1", &start);
+    fleet.run(SECOND / 2);
+    fleet.start("d0");
+    fleet.run(SECOND / 2);
+    fleet.hang_up_after(client, 0);
+    for name in ["p0", "g1", "d0"] {
+        fleet.start(name);
         fleet.run(2 * SECOND);
-        assert_eq!(fleet.rest("g0", &start).ending, Some(Ok(())), "a resume was refused");
     }
+    assert_eq!(fleet.rest("g0", &start).ending, Some(Ok(())), "a resume was refused");
+}
 
-    #[test]
-    fn a_stream_resumes_though_half_of_the_workers_are_lost_with_its_gateway() {
-        let (mut fleet, client) = Fleet::with_a_long_stream(&["g0", "g1", "p0", "d0"]);
-        fleet.start("p0");
-        assert_eq!(fleet.lose(client, true).ending, Some(Ok(())), "a resume was refused");
-    }
+#[test]
+fn a_decode_that_is_back_can_be_resumed_from_though_a_resume_came_while_it_was_away() {
+    let mut fleet = Fleet::new(SMALL_FLEETS[1]);
+    let start = fleet.first_tokens("g0", &chat());
+    fleet.cut_off("d0");
+    fleet.unlist("d0");
+    fleet.run(15 * SECOND);
+    let client = fleet.resume("g0", &start);
+    fleet.run(SECOND / 2);
+    fleet.hang_up_after(client, 0);
+    fleet.heal();
+    fleet.list("d0");
+    fleet.run(5 * SECOND);
+    fleet.start("g0");
+    fleet.run(2 * SECOND);
+    assert_eq!(fleet.rest("g0", &start).ending, Some(Ok(())), "a resume was refused");
+}
 
-    #[test]
-    fn a_stream_outlives_most_of_its_workers_and_half_of_its_gateways() {
-        let (mut fleet, client) = Fleet::with_a_long_stream(&PAIR);
-        ["g1", "p0", fleet.busy_decode()].into_iter().for_each(|name| fleet.start(name));
-        assert_eq!(fleet.read_all(client).ending, Some(Ok(())), "a running stream was lost");
-    }
+#[test]
+fn a_stream_resumes_though_half_of_the_workers_are_lost_with_its_gateway() {
+    let (mut fleet, client) = Fleet::with_a_long_stream(&["g0", "g1", "p0", "d0"]);
+    fleet.start("p0");
+    assert_eq!(fleet.lose(client, true).ending, Some(Ok(())), "a resume was refused");
+}
 
-    #[test]
-    fn a_stream_outlives_all_of_its_workers_though_none_comes_back_under_its_name() {
-        let mut fleet = Fleet::new(&["g0", "g1", "g2", "p0", "d0"]);
-        let client = fleet.ask("g0", &chat());
-        fleet.read(client, 10);
-        ["p0", "d0"].into_iter().for_each(|name| fleet.remove(name));
-        ["p1", "d1"].into_iter().for_each(|name| fleet.add(name));
-        assert_eq!(fleet.read_all(client).ending, Some(Ok(())), "a running stream was lost");
-    }
+#[test]
+fn a_stream_outlives_most_of_its_workers_and_half_of_its_gateways() {
+    let (mut fleet, client) = Fleet::with_a_long_stream(&PAIR);
+    ["g1", "p0", fleet.busy_decode()].into_iter().for_each(|name| fleet.start(name));
+    assert_eq!(fleet.read_all(client).ending, Some(Ok(())), "a running stream was lost");
+}
 
-    #[test]
-    fn a_stream_outlives_all_of_its_workers_though_none_comes_back_in_place() {
-        let (mut fleet, client) = Fleet::with_a_long_stream(&NODES);
-        ["p0", "d0", "d1"].into_iter().for_each(|name| fleet.start_elsewhere(name));
-        assert_eq!(fleet.read_all(client).ending, Some(Ok(())), "a running stream was lost");
-    }
+#[test]
+fn a_stream_outlives_all_of_its_workers_though_none_comes_back_under_its_name() {
+    let mut fleet = Fleet::new(&["g0", "g1", "g2", "p0", "d0"]);
+    let client = fleet.ask("g0", &chat());
+    fleet.read(client, 10);
+    ["p0", "d0"].into_iter().for_each(|name| fleet.remove(name));
+    ["p1", "d1"].into_iter().for_each(|name| fleet.add(name));
+    assert_eq!(fleet.read_all(client).ending, Some(Ok(())), "a running stream was lost");
+}
 
-    #[test]
-    fn a_lone_gateways_stream_outlives_the_restart_of_all_of_its_workers() {
-        let (mut fleet, client) = Fleet::with_a_long_stream(&["g0", "p0", "d0"]);
-        ["p0", "d0"].into_iter().for_each(|name| fleet.start(name));
-        assert_eq!(fleet.read_all(client).ending, Some(Ok(())), "a running stream was lost");
-    }
+#[test]
+fn a_stream_outlives_all_of_its_workers_though_none_comes_back_in_place() {
+    let (mut fleet, client) = Fleet::with_a_long_stream(&NODES);
+    ["p0", "d0", "d1"].into_iter().for_each(|name| fleet.start_elsewhere(name));
+    assert_eq!(fleet.read_all(client).ending, Some(Ok(())), "a running stream was lost");
+}
 
-    #[test]
-    fn a_stream_resumes_though_most_gateways_are_lost_and_its_own_is_not_back_in_place() {
-        let (mut fleet, client) = Fleet::with_a_long_stream(&PAIR);
-        let start = fleet.read(client, 0);
-        ["g0", "g1"].into_iter().for_each(|name| fleet.start_elsewhere(name));
-        fleet.run(SECOND);
-        assert_eq!(fleet.rest("g1", &start).ending, Some(Ok(())), "a resume was refused");
-    }
+#[test]
+fn a_lone_gateways_stream_outlives_the_restart_of_all_of_its_workers() {
+    let (mut fleet, client) = Fleet::with_a_long_stream(&["g0", "p0", "d0"]);
+    ["p0", "d0"].into_iter().for_each(|name| fleet.start(name));
+    assert_eq!(fleet.read_all(client).ending, Some(Ok(())), "a running stream was lost");
+}
 
-    #[test]
-    fn an_id_that_had_no_token_is_served_after_its_gateway_has_drained() {
-        let mut fleet = Fleet::new(&NODES);
-        fleet.no_tokens("g0", &chat());
-        fleet.drain("g0", 5 * SECOND);
-        fleet.start("g0");
-        fleet.run(5 * SECOND);
-        assert_eq!(fleet.whole("g1", &chat()).ending, Some(Ok(())), "a retry was refused");
-    }
+#[test]
+fn a_stream_resumes_though_most_gateways_are_lost_and_its_own_is_not_back_in_place() {
+    let (mut fleet, client) = Fleet::with_a_long_stream(&PAIR);
+    let start = fleet.read(client, 0);
+    ["g0", "g1"].into_iter().for_each(|name| fleet.start_elsewhere(name));
+    fleet.run(SECOND);
+    assert_eq!(fleet.rest("g1", &start).ending, Some(Ok(())), "a resume was refused");
+}
+
+#[test]
+fn an_id_that_had_no_token_is_served_after_its_gateway_has_drained() {
+    let mut fleet = Fleet::new(&NODES);
+    fleet.no_tokens("g0", &chat());
+    fleet.drain("g0", 5 * SECOND);
+    fleet.start("g0");
+    fleet.run(5 * SECOND);
+    assert_eq!(fleet.whole("g1", &chat()).ending, Some(Ok(())), "a retry was refused");
+}

@@ -2,8 +2,8 @@
 
 use baton_protocol::table::StreamId;
 use baton_protocol::{
-    AttemptId, Call, CallerId, Detach, Failure, NodeId, Priority, Reply, RequestKey, Reserve,
-    Role, SealedLog, TokenId,
+    AttemptId, Call, CallerId, Detach, Failure, NodeId, Priority, Reply, RequestKey, Reserve, Role,
+    SealedLog, TokenId,
 };
 use baton_sim::rig::{Solo, sealed_pages};
 
@@ -13,7 +13,10 @@ const ADOPTER: AttemptId = AttemptId(100);
 
 /// Returns the log, and whether the stream goes on.
 fn adopt(decode: &mut Solo, Reserve { key, stream, .. }: Reserve) -> (Vec<TokenId>, bool) {
-    decode.call(OTHER_GATEWAY, Call::Detach(Detach { attempt: ADOPTER, stream, key, priority: Priority::New }));
+    decode.call(
+        OTHER_GATEWAY,
+        Call::Detach(Detach { attempt: ADOPTER, stream, key, priority: Priority::New }),
+    );
     let Some(Reply::Detached { log, goes_on, .. }) = decode.replies.last() else {
         panic!("no answer")
     };
@@ -59,7 +62,10 @@ fn a_gateway_takes_its_stream_back_unless_another_is_running_it() {
         decode.machine.worker.hang_up(decode.now, GATEWAY);
         assert!(!is_adopted || adopt(&mut decode, request.reservation()).1);
         let (Reserve { key, stream, .. }, attempt) = (request.reservation(), AttemptId(2));
-        decode.call(CallerId(3), Call::Detach(Detach { attempt, stream, key, priority: Priority::Running }));
+        decode.call(
+            CallerId(3),
+            Call::Detach(Detach { attempt, stream, key, priority: Priority::Running }),
+        );
         decode.run_ms(1000);
         let owner = if is_adopted { ADOPTER } else { attempt };
         assert_eq!(decode.tokens(owner), request.answer()[5..]);
@@ -102,7 +108,7 @@ fn one_tenants_parked_streams_push_out_only_its_own() {
     let numbered = |number: u8| Reserve {
         attempt: AttemptId(1000 + u64::from(number)),
         key: RequestKey([number; 16]),
-stream: StreamId(1000 + u64::from(number)),
+        stream: StreamId(1000 + u64::from(number)),
         earlier: SealedLog(vec![0; 512 << 10]),
         ..reserve.clone()
     };
@@ -180,7 +186,7 @@ fn leave_40_mib_of_logs(decode: &mut Solo) {
         let reserve = Reserve {
             attempt: AttemptId(1000 + u64::from(number)),
             key: RequestKey([number; 16]),
-stream: StreamId(1000 + u64::from(number)),
+            stream: StreamId(1000 + u64::from(number)),
             earlier: SealedLog(vec![0; 512 << 10]),
             ..later.reservation()
         };
