@@ -26,6 +26,9 @@ use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal
 use tokio::time::{interval, sleep};
 
 const BATCH_EVERY: Duration = Duration::from_millis(5);
+
+/// A gateway sends no more while so many commands are unanswered.
+const WINDOW: u64 = 4096;
 const SECRET: &str = "a benchmark";
 
 #[derive(Parser)]
@@ -89,6 +92,9 @@ impl Gateway {
             let lessee = Lessee { name: "gateway".into(), address, seat: None };
             return self.propose(table, Proposal::Acquire { lease, lessee, tables_joined: 0 });
         }
+        if self.next + 3 * requests > self.acknowledged + WINDOW {
+ return;
+ }
         let request = |_| {
             let key = RequestKey(rand::random());
             let id = Id { tenant: Tenant([key.0[0]; 16]), key, made_up: None };

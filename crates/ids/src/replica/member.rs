@@ -13,7 +13,7 @@ use super::peers::Peers;
 use crate::{Service, Table};
 
 /// A backlog is applied this much at a time, so that heartbeats are answered in between.
-const APPLY_BYTES_MAX: usize = 512 << 10;
+const APPLY_BYTES_MAX: usize = 128 << 10;
 
 /// What other replicas say that they have applied is a little out of date.
 const SPARE_ENTRIES: u64 = 256;

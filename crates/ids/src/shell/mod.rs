@@ -82,9 +82,10 @@ async fn answer(connection: Connection, driver: Driver<ReplicaShell>) -> io::Err
         shell.callers.insert(CallerId(shell.next_caller), link);
         CallerId(shell.next_caller)
     });
-    let deliver = |messages| driver.with(|shell, _| shell.handle_messages(caller, messages));
+    // What all links have read is settled together, and a link gets to write between two settlings.
+    let deliver = |messages| driver.post(move |shell, _| shell.handle_messages(caller, messages));
     let error = pump.run(connection, deliver).await;
-    driver.with(|shell, _| {
+    driver.post(move |shell, _| {
         shell.callers.remove(&caller);
         shell.replica.handle_hang_up(caller);
     });
