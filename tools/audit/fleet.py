@@ -109,7 +109,9 @@ class Fleet:
         node = self.nodes(role)[index]
         if not node.get(key) or not alive(pid := node[key]):
             return
-        fault = {"kind": kind, "node": node["name"], "what": key, "url": node.get("url"), "start": now(), "end": now() + 60}
+        # To a gateway, a lost replica is like a lost link.
+        url = "links" if role == "ids" else node.get("url")
+        fault = {"kind": kind, "node": node["name"], "what": key, "url": url, "start": now(), "end": now() + 60}
         self.record.faults.append(fault)
         os.kill(pid, {"kill": signal.SIGKILL, "drain": signal.SIGTERM, "freeze": signal.SIGSTOP}[kind])
         if kind == "freeze":

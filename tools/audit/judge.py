@@ -22,7 +22,7 @@ STATUS = {
 PROMPT_S = 0.2
 # How long after a fault has ended it may still explain an explicit error. It never excuses a token.
 AFTERMATH_S = 3
-# How long the others may take to find a gateway that is back, and it to catch up.
+# How long a gateway that is back may take to reach the table, and to close what it held.
 REUNION_S = 1
 # How long a first token may take, and a later one on average.
 SILENCE_S, GAP_S = 5, 0.05
@@ -87,23 +87,17 @@ def running_since(record, start, end, url):
 
 
 def is_out_of_touch(record, start, end, url, holders=()):
-    """Whether a gateway that must hear of an ID could not be reached from `url`. `holders` have had that ID.
+    """Whether the ID table, or a gateway that has had the ID (`holders`), could not be reached from `url`.
 
-    Of three or more, one that is lost costs only the IDs that it has had. One that drains has handed its own over.
+    No other gateway matters. One that drains closes what it holds.
     """
     lost = {f["url"] for f in faults(record, start, end, "any", slack_s=REUNION_S) if f["kind"] != "drain" or f["url"] == url}
-    return len(lost) >= 2 or lost and len(record.gateways) <= 2 or lost & {url, *holders, "links"}
+    return lost & {url, *holders, "links"}
 
 
 def may_refuse(record, start, end, url):
     """Whether a fault explains that a request was turned away. Another gateway's does only if it was needed."""
     return any(f.get("url") in (None, "links") for f in faults(record, start, end)) or is_out_of_touch(record, start, end, url)
-
-
-def may_forget(record, start, end, url):
-    """A 200 means that another gateway knows too, if there is one. A drain is no death."""
-    dead = {f["url"] for f in faults(record, start, end, "any", ("kill",), 0)}
-    return url in dead and len(dead) >= min(2, len(record.gateways))
 
 
 def name(call):
@@ -193,12 +187,10 @@ def cancel(c, twins, record, v):
     v.timed("P2", heard, c["ended"], PROMPT_S, what)
     for call in twins if c["status"] == 200 else []:
         met = (record, call.sent, call.first or call.ended)
-        if call.sent > c["sent"] and may_forget(record, c["sent"], met[2], c["url"]):
-            continue
         if call.sent > c["ended"]:
             if call.sent < c["sent"] + 60 and call.status:
                 detail = f"{name(call)} came {call.sent - c['ended']:.1f} s after the {what}"
-                # Among three or more, the loss of one gateway costs no ID, whoever has had it.
+                # The loss of other gateways costs no ID, whoever has had it.
                 is_cut_off = is_out_of_touch(*met, call.url)
                 is_barred = call.ending in ("cancelled", "timeout", "unavailable") or call.ending == "busy" and is_cut_off
                 v.check("cancels", is_barred and not call.text, detail)

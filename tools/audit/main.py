@@ -24,6 +24,7 @@ import load
 import proof
 import rules
 import survival
+import table
 import unnamed
 from client import Record
 from fleet import PROMPT_DRAIN, Fleet, Remote
@@ -103,6 +104,8 @@ PARTS = {
     "sabotage-no-seals": partial(storm, flags=f"{SMALL} --sabotage no-fence,no-seals", **RACE),
     "sabotage-no-fence": partial(storm, flags=f"{SMALL} --sabotage no-fence", **RACE),
     "bad-links": survival.bad_links,
+    "lost-leaders": table.lost_leaders,
+    "lost-tables": table.lost_tables,
     "adoption": survival.adoption,
     "limping": survival.limping,
     "brief-freezes": survival.brief_freezes,

@@ -10,7 +10,7 @@ import model
 import wire
 from client import CHAT, now
 from dialects import COMPLETIONS, RESPONSES, request, stopped
-from judge import faults, is_out_of_touch, may_forget, may_refuse, running_since
+from judge import faults, is_out_of_touch, may_refuse, running_since
 
 SECONDS, RATE = 60, 25
 
@@ -92,7 +92,7 @@ async def unnamed(record, fleet, v, seed):
             **dict.fromkeys(("busy", "unavailable"), is_out_of_touch(record, sent, now(), url)),
         }
         is_barred = reasons.get(ending) and answer.text == text
-        v.check("cancels", is_barred or may_forget(record, start, now(), asked), f"{id} was cancelled, and its retry got {ending}")
+        v.check("cancels", is_barred, f"{id} was cancelled, and its retry got {ending}")
         return True
 
     async def client(rng):

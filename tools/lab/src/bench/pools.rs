@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     clock::sleep_until,
-    fleet::{Fleet, Metrics, Role, metrics},
+    fleet::{Fleet, Metrics, metrics},
     load::Load,
 };
 

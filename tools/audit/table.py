@@ -1,0 +1,72 @@
+"""The ID table loses its leader, or all of its replicas, under load."""
+
+import asyncio
+import itertools
+import json
+
+import load
+import wire
+from client import Call, now
+from rules import prompt
+
+FLEET = "--gateways 3 --prefill 2 --decode 3"
+REFUSED_S, PAUSE_S, MENDED_S = 0.2, 0.5, 10
+
+
+async def leader(fleet):
+    """Its ordinal, once every replica votes."""
+    while True:
+        replies = [await wire.fetch(node["admin"], "GET", "/status") for node in fleet.nodes("ids")]
+        views = [json.loads(reply[2]) for reply in replies]
+        if all(view["ready"] and not view["table"]["missing"] for view in views) and views[0]["table"]["leader"] is not None:
+            return views[0]["table"]["leader"]
+        await asyncio.sleep(0.05)
+
+
+def check_pauses(record, v):
+    """A stream that stays where it is needs no table."""
+    streams = [call for call in record.calls if not call.stall_s]
+    longest_s, start = max((b[2] - a[2], a[2]) for call in streams for a, b in itertools.pairwise(call.marks))
+    v.timed("survival", start, start + longest_s, PAUSE_S, "the longest pause of a stream")
+    v.figures["longest pause ms"] = round(1000 * longest_s)
+
+
+async def lost_leaders(record, fleet, v, seed):
+    await fleet.up(FLEET)
+
+    async def strike():
+        for kind in ("kill", "freeze") * 10:
+            await asyncio.sleep(1.5)
+            await fleet.hurt(kind, "ids", await leader(fleet), 1)
+
+    await asyncio.gather(load.traffic(record, fleet, seed, 60, 50, words=(1, 300)), strike())
+    refusals = [call.sent for call in record.calls if call.ending == "unavailable"]
+    refusals += [cancel["sent"] for cancel in record.cancels if cancel["status"] == 503]
+    for fault in record.faults:
+        if its := [sent for sent in refusals if fault["start"] - REFUSED_S < sent < fault["end"] + 1]:
+            v.timed("survival", min(its), max(its), REFUSED_S, f"refusals after the leader's {fault['kind']}")
+    v.figures["refused"] = len(refusals)
+    check_pauses(record, v)
+
+
+async def lost_tables(record, fleet, v, seed):
+    await fleet.up(FLEET)
+
+    async def serves(url):
+        call = await record.chat(Call(url, prompt(1, 1)))
+        return call.ending == "done" and await record.cancel(url, call.id) == 200
+
+    async def strike():
+        for _ in range(5):
+            await asyncio.sleep(4)
+            await leader(fleet)
+            record.faults.append(fault := {"kind": "lost table", "url": "links", "start": now(), "end": now() + MENDED_S})
+            await asyncio.gather(*(fleet.hurt("kill", "ids", ordinal) for ordinal in range(3)))
+            while not all(await asyncio.gather(*map(serves, fleet.urls))) and now() < fault["end"]:
+                await asyncio.sleep(0.05)
+            fault["end"] = now()
+            v.timed("up", fault["start"], fault["end"], MENDED_S, "mending the loss of every replica")
+            v.figures.setdefault("mended in ms", []).append(round(1000 * (fault["end"] - fault["start"])))
+
+    await asyncio.gather(load.traffic(record, fleet, seed, 35, 50, words=(1, 300)), strike())
+    check_pauses(record, v)
