@@ -61,7 +61,6 @@ class Fleet:
                 assert self.process.returncode is None, (self.directory / "fleet.log").read_text()
                 await asyncio.sleep(0.05)
         self.urls = [node["url"] for node in self.nodes("gateway")]
-        self.record.gateways += self.urls
         self.admins = [node["admin"] for node in self.nodes("worker")]
 
     def nodes(self, role=None):

@@ -147,6 +147,7 @@ PARTS = {
 }
 # These fleets have capacity to spare, so `busy` needs a fault to explain it.
 ROOMY = {"gateways", "etcd", "default-drains", "intruder", "bad-links", "limping", "brief-freezes", "flipped-pools", "new-gateway"}
+ROOMY |= {"lost-leaders", "lost-tables"}
 # These take several cores, and so wait for the rest to end.
 GREEDY = {"grid", "reconnects", "pesterers", "long-heads", "saturated", "saturated-threads", "saturated-own"}
 
@@ -164,7 +165,6 @@ async def play(name, record, v, options):
         return None
     if name == "remote":
         fleet = Remote(options.urls, options.admins)
-        record.gateways += fleet.urls
         watchers.append(asyncio.create_task(load.watch_pools(record, fleet)))
         await load.traffic(record, fleet, options.seed, options.seconds, options.rate, tenants=options.keys)
         record.faults = logged_faults(options)

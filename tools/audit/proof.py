@@ -35,7 +35,6 @@ def lies():
         """Another gateway has that fault, from 1 s before the call to just before its first token."""
 
         def lie(record, call):
-            record.gateways += [call.url, "other", "third"]
             record.faults.append({"kind": kind, "url": "other", "start": call.sent - 1, "end": call.first - 0.001})
             tell(record, call)
 

@@ -6,8 +6,7 @@ import json
 
 import load
 import wire
-from client import Call, now
-from rules import prompt
+from client import Call, now, prompt
 
 FLEET = "--gateways 3 --prefill 2 --decode 3"
 REFUSED_S, PAUSE_S, MENDED_S = 0.2, 0.5, 10
