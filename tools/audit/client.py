@@ -142,7 +142,7 @@ class Record:
 
     def __init__(self):
         self.calls, self.cancels, self.faults, self.stalls, self.pools = [], [], [], [], []
-        self.profiles, self.starved, self.gateways = [], [], []
+        self.profiles, self.starved = [], []
 
     async def watch_own_stalls(self):
         while True:

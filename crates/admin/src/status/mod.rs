@@ -211,7 +211,11 @@ impl FleetStatus {
 }
 
 /// A fleet that is merely full is not in trouble.
-fn troubles(nodes: &[NodeStatus], table: Option<&TableStatus>, quarantine: &[Ticket]) -> Vec<String> {
+fn troubles(
+    nodes: &[NodeStatus],
+    table: Option<&TableStatus>,
+    quarantine: &[Ticket],
+) -> Vec<String> {
     let has_replica = nodes.iter().any(|node| node.stage == Some(Role::Ids));
     let mut troubles = match table {
         Some(table) => table.troubles(),
@@ -311,7 +315,12 @@ impl Contact {
         };
         let tickets = status.tickets.into_iter().filter(|ticket| !ticket.cause.is_empty());
         let quarantine = tickets.map(|ticket| Ticket { node: node.name.clone(), ..ticket });
-        Ok(Answer { quarantine: quarantine.collect(), node, peers: status.peers, table: status.table })
+        Ok(Answer {
+            quarantine: quarantine.collect(),
+            node,
+            peers: status.peers,
+            table: status.table,
+        })
     }
 
     fn down(&self, error: &anyhow::Error) -> Answer {

@@ -151,10 +151,7 @@ impl Supervisor {
     fn spawn(&self) -> io::Result<Child> {
         // Before the rest, which may end with flags for another program.
         let flags = self.addresses.flags().chain(["--supervised".into()]);
-        this_program(&self.command, 1, flags)
-            .stdout(Stdio::piped())
-            .stderr(Stdio::piped())
-            .spawn()
+        this_program(&self.command, 1, flags).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()
     }
 
     fn entry(&self, pid: u32, nic_pid: Option<u32>) -> Entry {

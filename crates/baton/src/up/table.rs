@@ -89,7 +89,10 @@ impl OwnTable {
         let said = this_program(&self.confirm, 2, flags).kill_on_drop(true).output().await?;
         ensure!(said.status.success(), "{}", String::from_utf8_lossy(&said.stderr).trim());
         if !is_none_lost {
-            log("up", "the ID table is new, and a gateway has exited: IDs are refused for a minute");
+            log(
+                "up",
+                "the ID table is new, and a gateway has exited: IDs are refused for a minute",
+            );
         }
         Ok(())
     }

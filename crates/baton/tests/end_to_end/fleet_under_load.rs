@@ -159,7 +159,9 @@ fn no_request_fails_while_etcd_is_down_or_when_it_comes_back_empty() {
 
         let mut newcomer = Lone::start(&format!("prefill {}", etcd.flags()));
         for gateway in fleet.nodes_of(Role::Gateway).unwrap() {
-            wait_until("the watch to work again", || peers_up(&gateway).len() == workers(&fleet) + 1);
+            wait_until("the watch to work again", || {
+                peers_up(&gateway).len() == workers(&fleet) + 1
+            });
         }
         newcomer.drain();
         newcomer.wait_for_exit();

@@ -12,7 +12,8 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::support::{
-    BATON, Background, Chat, DEPLOY, Gateway, SECRET, baton, installed, output, own_loopback, wait_until,
+    BATON, Background, Chat, DEPLOY, Gateway, SECRET, baton, installed, output, own_loopback,
+    wait_until,
 };
 
 fn manifests() -> impl Iterator<Item = PathBuf> {

@@ -162,7 +162,8 @@ fn a_host_whose_start_fails_leaves_no_gateway_to_be_waited_for() {
         );
         (all.len() == 6).then(|| (ports, all.pop()))
     });
-    let up = format!("up --prefill 0 --decode 1 --port 0 --base-port {ports} {}", stage.list_flags());
+    let up =
+        format!("up --prefill 0 --decode 1 --port 0 --base-port {ports} {}", stage.list_flags());
     complaint(stage.table.command(&up).arg("--state-dir").arg(directory.path()));
     drop(taken);
     assert_eq!(stage.table.silence_ms("gateway-0"), None);

@@ -179,7 +179,8 @@ fn start_advertising(
 ) -> Result<Fleet> {
     let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let mut is_relaying = false;
-    let arguments = arguments.into_iter().map(Into::into).chain([format!("--ids-relay={ip}").into()]);
+    let arguments =
+        arguments.into_iter().map(Into::into).chain([format!("--ids-relay={ip}").into()]);
     Fleet::start_beside(program, arguments, &[("BATON_ADVERTISE", &ip.to_string())], |state_dir| {
         let members = fs::read(state_dir.join("members.json")).ok().filter(|_| !is_relaying);
         let Some(members) = members else { return Ok(()) };

@@ -47,7 +47,8 @@ impl Lone {
         assert!(!line.is_empty(), "{}", fs::read_to_string(&log).unwrap());
         let ports: Value = serde_json::from_str(&line).unwrap();
         let mut arguments = command.get_args().map(|argument| argument.to_str().unwrap());
-        let role = arguments.find(|it| ["gateway", "prefill", "decode", "ids"].contains(it)).unwrap();
+        let role =
+            arguments.find(|it| ["gateway", "prefill", "decode", "ids"].contains(it)).unwrap();
         let admin = format!("http://{}", ports["admin"].as_str().unwrap());
         let node = json!({"name": role, "role": role, "pid": process.id(), "admin": admin, "address": ports["listen"]});
         Self { node: serde_json::from_value(node).unwrap(), ports, process, log }

@@ -34,7 +34,8 @@ impl Stage {
     /// On a file, which lists the workers.
     pub fn with(table: Table) -> Self {
         let workers = ["prefill --name prefill", "decode --name decode"].map(Lone::start).into();
-        let stage = Self { list: List::File { file: NamedTempFile::new().unwrap(), workers }, table };
+        let stage =
+            Self { list: List::File { file: NamedTempFile::new().unwrap(), workers }, table };
         stage.list(&[]);
         stage
     }
