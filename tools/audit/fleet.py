@@ -61,7 +61,6 @@ class Fleet:
                 assert self.process.returncode is None, (self.directory / "fleet.log").read_text()
                 await asyncio.sleep(0.05)
         self.urls = [node["url"] for node in self.nodes("gateway")]
-        self.record.gateways += self.urls
         self.admins = [node["admin"] for node in self.nodes("worker")]
 
     def nodes(self, role=None):
@@ -109,7 +108,9 @@ class Fleet:
         node = self.nodes(role)[index]
         if not node.get(key) or not alive(pid := node[key]):
             return
-        fault = {"kind": kind, "node": node["name"], "what": key, "url": node.get("url"), "start": now(), "end": now() + 60}
+        # To a gateway, a lost replica is like a lost link.
+        url = "links" if role == "ids" else node.get("url")
+        fault = {"kind": kind, "node": node["name"], "what": key, "url": url, "start": now(), "end": now() + 60}
         self.record.faults.append(fault)
         os.kill(pid, {"kill": signal.SIGKILL, "drain": signal.SIGTERM, "freeze": signal.SIGSTOP}[kind])
         if kind == "freeze":
