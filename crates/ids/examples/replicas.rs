@@ -93,8 +93,8 @@ impl Gateway {
             return self.propose(table, Proposal::Acquire { lease, lessee, tables_joined: 0 });
         }
         if self.next + 3 * requests > self.acknowledged + WINDOW {
- return;
- }
+            return;
+        }
         let request = |_| {
             let key = RequestKey(rand::random());
             let id = Id { tenant: Tenant([key.0[0]; 16]), key, made_up: None };

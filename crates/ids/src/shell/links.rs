@@ -5,25 +5,51 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::table::{Call, Reply};
-use baton_runtime::{Frame, Link, Purpose, Secret, net};
-use minicbor::{Decode, Encode};
+use baton_runtime::{Connection, Frame, Link, Purpose, Secret, TAG_BYTES, net};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::sleep;
 
-use crate::replica::PeerMessage;
-
 /// Each dial looks the name up again, and a fleet may have hundreds of gateways.
-const REDIAL_AFTER: Duration = Duration::from_millis(200);
+const CLIENT_REDIAL_AFTER: Duration = Duration::from_millis(200);
+
+/// Replicas that start together must hear of each other before one of them founds a table.
+const REPLICA_REDIAL_AFTER: Duration = Duration::from_millis(50);
 
 /// A wrong secret or a wrong list is logged each time, and is not mended soon.
 const REDIAL_AFTER_REFUSAL: Duration = Duration::from_secs(1);
 
-/// What a replica's port takes.
-#[derive(Encode, Decode)]
-pub(super) enum Inbound {
-    #[n(0)]
-    Call(#[n(0)] Call),
-    #[n(1)]
-    Peer(#[n(0)] PeerMessage),
+/// Who has dialled, which is the first thing that it says. It decides what messages follow.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Dialler {
+    /// A gateway or an operator.
+    Client = 0,
+    Replica = 1,
+}
+
+impl Dialler {
+    pub async fn dial(
+        self,
+        addresses: &[String],
+        ordinal: usize,
+        secret: &Secret,
+    ) -> io::Result<Connection> {
+        let purpose = purpose(ordinal, addresses.len());
+        let mut connection = net::dial_urgently(&addresses[ordinal], secret, purpose).await?;
+        let mut kind = [self as u8];
+        let tag = connection.session.sending.encrypt(&mut kind);
+        connection.stream.write_all(&[&kind[..], &tag].concat()).await?;
+        Ok(connection)
+    }
+
+    pub async fn of(connection: &mut Connection) -> io::Result<Self> {
+        let mut bytes = [0; 1 + TAG_BYTES];
+        connection.stream.read_exact(&mut bytes).await?;
+        let [kind, tag @ ..] = bytes;
+        let mut kind = [kind];
+        connection.session.receiving.decrypt(&mut kind, tag)?;
+        let known = [Self::Client, Self::Replica].into_iter().find(|&it| [it as u8] == kind);
+        known.ok_or_else(|| io::ErrorKind::Unsupported.into())
+    }
 }
 
 /// The sending end of a link to a replica. Dropping it hangs up.
@@ -31,7 +57,7 @@ pub struct ReplicaLink(pub(super) Link);
 
 impl ReplicaLink {
     pub fn send(&self, call: Call) {
-        self.0.send(&Inbound::Call(call));
+        self.0.send(&call);
     }
 }
 
@@ -54,30 +80,33 @@ pub async fn keep_link(
     secret: Secret,
     on_event: impl FnMut(LinkEvent),
 ) {
-    keep(&addresses, ordinal, &secret, REDIAL_AFTER, on_event).await;
+    keep(Dialler::Client, &addresses, ordinal, &secret, on_event).await;
 }
 
 pub(super) async fn keep<M: Frame>(
+    dialler: Dialler,
     addresses: &[String],
     ordinal: usize,
     secret: &Secret,
-    redial_after: Duration,
     mut on_event: impl FnMut(LinkEvent<M>),
 ) {
-    let (address, purpose) = (&addresses[ordinal], purpose(ordinal, addresses.len()));
     loop {
-        let error = match net::dial_urgently(address, secret, purpose).await {
+        let error = match dialler.dial(addresses, ordinal, secret).await {
             Ok(connection) => {
                 let (link, pump) = Link::new();
                 on_event(LinkEvent::Up(ReplicaLink(link)));
                 let error = pump.run(connection, |it| on_event(LinkEvent::Messages(it))).await;
-                net::report(address, &error);
+                net::report(&addresses[ordinal], &error);
                 on_event(LinkEvent::Down);
                 error
             }
             Err(error) => error,
         };
-        let is_refusal = error.kind() == io::ErrorKind::InvalidData;
-        sleep(if is_refusal { REDIAL_AFTER_REFUSAL } else { redial_after }).await;
+        let wait = match dialler {
+            _ if error.kind() == io::ErrorKind::InvalidData => REDIAL_AFTER_REFUSAL,
+            Dialler::Client => CLIENT_REDIAL_AFTER,
+            Dialler::Replica => REPLICA_REDIAL_AFTER,
+        };
+        sleep(wait).await;
     }
 }

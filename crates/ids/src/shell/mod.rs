@@ -5,21 +5,20 @@ mod links;
 pub mod operator;
 
 use std::collections::HashMap;
-use std::io;
+use std::future::pending;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
+use std::{io, thread};
 
 use baton_protocol::CallerId;
-use baton_protocol::table::Standing;
-use baton_runtime::{Connection, Driver, Link, Secret, Shell, net};
-use tokio::net::TcpListener;
+use baton_protocol::table::{Call, Standing};
+use baton_runtime::{Connection, Driver, Link, Secret, Shell, net, single_threaded_runtime};
+use tokio::net::{TcpListener, TcpStream};
 
-use self::links::Inbound;
+use self::links::Dialler;
 pub use self::links::{LinkEvent, ReplicaLink, keep_link};
-use crate::replica::{Action, Replica, Settings};
-
-/// Replicas that start together must hear of each other before one of them founds a table.
-const REDIAL_AFTER: Duration = Duration::from_millis(50);
+use crate::replica::{Action, PeerMessage, Replica, Settings};
 
 /// A link to another replica is dialled again once its hellos have gone unanswered for so long.
 /// After a cut or a change of address, TCP would take seconds to notice.
@@ -31,9 +30,8 @@ pub struct ReplicaShell {
     zone: Option<String>,
     /// The links that it has dialled, by ordinal, each with the time of its last answer.
     peers: Vec<Option<(ReplicaLink, Duration)>>,
-    /// The links that others have dialled.
+    /// The links of gateways and operators.
     callers: HashMap<CallerId, Link>,
-    next_caller: u64,
     logged: Option<Standing>,
     tables_given_up: u64,
 }
@@ -51,7 +49,6 @@ pub fn start(
         zone,
         peers: addresses.iter().map(|_| None).collect(),
         callers: HashMap::new(),
-        next_caller: 0,
         logged: None,
         tables_given_up: 0,
     })?;
@@ -62,34 +59,62 @@ pub fn start(
             driver.inspect(|shell| shell.handle_peer_link(now, ordinal, event));
         };
         tokio::spawn(async move {
-            links::keep(&addresses, ordinal, &secret, REDIAL_AFTER, on_event).await;
+            links::keep(Dialler::Replica, &addresses, ordinal, &secret, on_event).await;
         });
     }
     Ok(driver)
 }
 
 /// Answers gateways, operators and the other replicas, for ever.
+///
+/// Clients' links have a thread of their own, which takes a third of a leader's work. Those of
+/// replicas stay with Raft's clock, so that a thread that is kept waiting is not taken for silence.
 pub async fn serve(listener: TcpListener, secret: Secret, driver: Driver<ReplicaShell>) {
     let Settings { ordinal, replicas, .. } = driver.inspect(|shell| shell.settings);
-    let answer = move |connection| answer(connection, driver);
+    let runtime = single_threaded_runtime().expect("a starting process has files to spare");
+    let clients = runtime.handle().clone();
+    thread::spawn(move || runtime.block_on(pending::<()>()));
+    let answer = move |mut connection| async move {
+        match Dialler::of(&mut connection).await {
+            Ok(Dialler::Replica) => answer_replica(connection, driver).await,
+            Ok(Dialler::Client) => match clients.spawn(answer_client(connection, driver)).await {
+                Ok(Ok(error) | Err(error)) => error,
+                Err(error) => error.into(),
+            },
+            Err(error) => error,
+        }
+    };
     net::serve(listener, secret, links::purpose(ordinal, replicas), answer).await;
 }
 
-async fn answer(connection: Connection, driver: Driver<ReplicaShell>) -> io::Error {
+async fn answer_replica(connection: Connection, driver: Driver<ReplicaShell>) -> io::Error {
     let (link, pump) = Link::new();
-    let caller = driver.inspect(|shell| {
-        shell.next_caller += 1;
-        shell.callers.insert(CallerId(shell.next_caller), link);
-        CallerId(shell.next_caller)
-    });
-    // What all links have read is settled together, and a link gets to write between two settlings.
-    let deliver = |messages| driver.post(move |shell, _| shell.handle_messages(caller, messages));
-    let error = pump.run(connection, deliver).await;
+    let deliver = |messages: Vec<PeerMessage>| {
+        if messages.iter().any(PeerMessage::is_hello) {
+            link.send(&());
+        }
+        // What all links have read is settled together, and links get to write in between.
+        driver.post(|shell, _| messages.into_iter().for_each(|it| shell.replica.handle_peer(it)));
+    };
+    pump.run(connection, deliver).await
+}
+
+async fn answer_client(
+    Connection { stream, session }: Connection,
+    driver: Driver<ReplicaShell>,
+) -> io::Result<io::Error> {
+    static CALLERS: AtomicU64 = AtomicU64::new(0);
+    // From now on it wakes this thread.
+    let stream = TcpStream::from_std(stream.into_std()?)?;
+    let (caller, (link, pump)) = (CallerId(CALLERS.fetch_add(1, Ordering::Relaxed)), Link::new());
+    driver.post(move |shell, _| _ = shell.callers.insert(caller, link));
+    let deliver = |calls| driver.post(move |shell, _| shell.handle_calls(caller, calls));
+    let error = pump.run(Connection { stream, session }, deliver).await;
     driver.post(move |shell, _| {
         shell.callers.remove(&caller);
         shell.replica.handle_hang_up(caller);
     });
-    error
+    Ok(error)
 }
 
 impl ReplicaShell {
@@ -101,18 +126,9 @@ impl ReplicaShell {
         }
     }
 
-    fn handle_messages(&mut self, caller: CallerId, messages: Vec<Inbound>) {
-        let Some(link) = self.callers.get(&caller) else { return };
-        for message in messages {
-            match message {
-                Inbound::Call(call) => self.replica.handle_call(caller, call),
-                Inbound::Peer(message) => {
-                    if message.is_hello() {
-                        link.send(&());
-                    }
-                    self.replica.handle_peer(message);
-                }
-            }
+    fn handle_calls(&mut self, caller: CallerId, calls: Vec<Call>) {
+        if self.callers.contains_key(&caller) {
+            calls.into_iter().for_each(|call| self.replica.handle_call(caller, call));
         }
     }
 
@@ -147,7 +163,7 @@ impl Shell for ReplicaShell {
             match action {
                 Action::Send(ordinal, message) => {
                     if let Some((ReplicaLink(link), _)) = &self.peers[ordinal] {
-                        link.send(&Inbound::Peer(message));
+                        link.send(&message);
                     }
                 }
                 Action::Reply(caller, reply) => {

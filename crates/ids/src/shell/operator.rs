@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::table::{Call, Leader, Order, Proposal, Reply, Status, TableId};
-use baton_runtime::{Link, Secret, net};
+use baton_runtime::{Link, Secret};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::links::{Inbound, purpose};
+use super::links::Dialler;
 
 /// Time enough for replicas that have just been started to found a table.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -58,12 +58,12 @@ async fn ask<T: Send + 'static>(
     let causes = Arc::new(baton_runtime::Mutex::new(vec![None; addresses.len()]));
     let mut tasks = JoinSet::new();
     for (ordinal, address) in addresses.iter().cloned().enumerate() {
-        let (secret, purpose) = (secret.clone(), purpose(ordinal, addresses.len()));
-        let (call, mut pick) = (Inbound::Call(call.clone()), pick.clone());
+        let (secret, addresses) = (secret.clone(), addresses.to_vec());
+        let (call, mut pick) = (call.clone(), pick.clone());
         let (found, causes) = (found.clone(), causes.clone());
         tasks.spawn(async move {
             loop {
-                let dialled = net::dial(&address, &secret, purpose).await;
+                let dialled = Dialler::Client.dial(&addresses, ordinal, &secret).await;
                 causes.lock()[ordinal] =
                     dialled.as_ref().err().map(|it| format!("; {address}: {it}"));
                 if let Ok(connection) = dialled {
@@ -90,7 +90,7 @@ async fn ask<T: Send + 'static>(
     })
 }
 
-async fn repeat(link: &Link, call: &Inbound) {
+async fn repeat(link: &Link, call: &Call) {
     loop {
         link.send(call);
         sleep(REPEAT_AFTER).await;

@@ -2,7 +2,6 @@
 //!
 //! Nothing depends on a hash map's order, since that differs between a replica and its copy.
 
-use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,7 +21,7 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(2);
 #[derive(Clone, Debug, Default)]
 pub(super) struct Records {
     /// By the first bits of their keys.
-    shards: BTreeMap<u16, FxHashMap<RequestKey, Record>>,
+    shards: FxHashMap<u16, FxHashMap<RequestKey, Record>>,
     records: Counts,
     cancels: Counts,
     /// A few thousand addresses are shared by millions of owners.
@@ -101,10 +100,17 @@ impl Records {
         key: RequestKey,
         change: impl FnOnce(&mut Record) -> T,
     ) -> Option<T> {
-        let mut record = self.take(now, key)?;
-        let result = change(&mut record);
-        self.put_back(now, key, record);
-        Some(result)
+        let shard = self.shards.get_mut(&shard_of(key))?;
+        let record = shard.get_mut(&key)?;
+        uncount(&mut self.records, &mut self.cancels, record);
+        record.expire(now);
+        let result = record.is_live(now).then(|| change(record));
+        if record.is_live(now) {
+            count(&mut self.records, &mut self.cancels, record);
+        } else if let Some(record) = shard.remove(&key).filter(|_| result.is_some()) {
+            self.put_back(now, key, record);
+        }
+        result
     }
 
     fn take(&mut self, now: Duration, key: RequestKey) -> Option<Record> {
@@ -124,10 +130,7 @@ impl Records {
 
     /// Adds a record whose key has none.
     pub(super) fn insert(&mut self, key: RequestKey, record: Record) {
-        self.records.add(record.tenant);
-        if record.is_cancelled {
-            self.cancels.add(record.tenant);
-        }
+        count(&mut self.records, &mut self.cancels, &record);
         self.shards.entry(shard_of(key)).or_default().insert(key, record);
     }
 
@@ -166,12 +169,20 @@ impl Records {
         &self,
         last: Option<RequestKey>,
     ) -> impl Iterator<Item = (RequestKey, &Record)> {
-        self.shards.range(last.map_or(0, shard_of)..).flat_map(move |(_, shard)| {
+        let numbers = last.map_or(0, shard_of)..1 << SHARD_BITS;
+        numbers.filter_map(|number| self.shards.get(&number)).flat_map(move |shard| {
             let rest = shard.iter().map(|(&key, record)| (key, record));
             let mut rest = Vec::from_iter(rest.filter(|&(key, _)| Some(key) > last));
             rest.sort_unstable_by_key(|&(key, _)| key);
             rest
         })
+    }
+}
+
+fn count(records: &mut Counts, cancels: &mut Counts, record: &Record) {
+    records.add(record.tenant);
+    if record.is_cancelled {
+        cancels.add(record.tenant);
     }
 }
 
