@@ -52,7 +52,9 @@ impl<'a> Excuses<'a> {
         let faults = self.history.faults.iter().filter(|it| self.concerns_streams(it, gateway));
         let faults = Spans::from_iter(faults.map(|it| it.during.start..it.healed_at() + RECOVERY));
         let must_move = |it: &Range<Duration>| faults.meet(it) || record.connections.len() > 1;
-        let waits = self.reach.hindrances(gateway).iter().filter(must_move);
+        let refusing = self.reach.refusing_ids();
+        let stills = Spans::from_iter(self.reach.hindrances(gateway).iter().chain(refusing.iter()));
+        let waits = stills.iter().filter(must_move);
         Spans::from_iter(faults.iter().chain(waits)).gaps(&time)
     }
 
@@ -73,7 +75,7 @@ impl<'a> Excuses<'a> {
             || has_no_lease
             || (brings_an_id
                 && (self.reach.hindrances(gateway).meet(&time)
-                    || self.reach.may_refuse_ids(&time)
+                    || self.reach.refusing_ids().meet(&time)
                     || (is_made_up && self.may_be_unannounced(first, &time))))
     }
 
@@ -123,6 +125,7 @@ impl<'a> Excuses<'a> {
         };
         (is_draining && self.history.faults.iter().any(stops_it))
             || self.history.tenure(gateway, ended).is_some_and(|it| it.lapsed_at <= ended)
+            || self.reach.refusing_ids().meet(&(ended..ended)) // TEMP
             || ended.checked_sub(PATIENCE).is_some_and(has_starved)
     }
 
@@ -143,16 +146,16 @@ impl<'a> Excuses<'a> {
             && (life.stopped_at.min(life.lapsed_at) <= time.end
                 || self.reach.may_lack_a_lease(life, time.start)
                 || self.reach.hindrances(gateway).meet(&time)
-                || self.reach.may_confirm_nothing(&time)
+                || self.reach.confirming_nothing().meet(&time)
                 || connections.any(|it| self.may_hold_in_silence(it, &time)))
     }
 
-    /// Until when a connection that has had a token keeps another body from its ID.
+    /// Whether a token that the connection had before then must still make its ID known.
     pub(crate) fn is_known(&self, connection: &Connection, at: Duration) -> bool {
         // The gateway has ended an answer a moment before its client has.
         let until = connection.last_token + MEMORY - CANCEL_LIMIT;
         connection.first_token.is_some_and(|from| {
-            (from..until).contains(&at)
+            (from < at && at < until)
                 && !self.reach.may_be_forgotten(ProcessId(connection.gateway), &(from..at))
         })
     }

@@ -18,7 +18,7 @@ use crate::excuses::{Excuses, MEMORY};
 use crate::faults::Fault;
 use crate::history::History;
 use crate::ids::ProcessId;
-use crate::reach::{QUARANTINE, RECOVERY, RENEWAL};
+use crate::reach::{IDS_REFUSED_FOR, RECOVERY, RENEWAL};
 use crate::samples::Reading;
 use crate::setup::Engine;
 use crate::world::{WAIT_STEP, World};
@@ -191,25 +191,25 @@ impl Scenario {
         excuses: &Excuses,
     ) -> Option<String> {
         let plan = &self.script(record).plan;
-        for (index, reading) in readings.iter().enumerate() {
+        let mut readings = Vec::from_iter(readings.iter().filter(|it| !it.tokens.is_empty()));
+        readings.sort_by_key(|it| it.began_at);
+        let mut known = Vec::<&Reading>::new();
+        for reading in readings {
+            if !record.connections.iter().any(|it| excuses.is_known(it, reading.began_at))
+                && known.last().is_some_and(|it| it.began_at < reading.began_at)
+            {
+                known.clear();
+            }
             if let Some(position) = reading.splice(&plan.tokens()) {
                 return Some(format!("an answer was spliced at token {position}: {record:?}"));
+            }
+            if let Some(position) = known.iter().find_map(|it| it.fork(reading)) {
+                return Some(format!("one ID had two answers from token {position}: {record:?}"));
             }
             if reading.is_finished && reading.tokens.len() != plan.max_tokens as usize {
                 return Some(format!("an answer ended too soon or too late: {record:?}"));
             }
-            for other in &readings[..index] {
-                let began_at = reading.began_at.max(other.began_at);
-                let earlier =
-                    record.connections.iter().filter(|it| it.first_token < Some(began_at));
-                let is_known = earlier.clone().all(|it| it.tokens == 0)
-                    || earlier.clone().any(|it| excuses.is_known(it, began_at));
-                if let Some(position) = reading.fork(other).filter(|_| is_known) {
-                    return Some(format!(
-                        "one ID had two answers from token {position}: {record:?}"
-                    ));
-                }
-            }
+            known.push(reading);
         }
         None
     }
@@ -349,8 +349,12 @@ fn was_let_in_beside(record: &Record, rival: &Record, excuses: &Excuses) -> bool
 /// A table may be lost only with its majority, and a lease only with the table.
 fn losses_without_cause(excuses: &Excuses, history: &History) -> Vec<String> {
     let reach = &excuses.reach;
-    let ends = reach.new_tables().map(|it| it.at).chain(history.resignations.iter().copied());
-    let tables = ends.filter(|&at| !reach.lost_majorities.meet(&(at..at)));
+    let foundings = reach.new_tables().map(|it| it.at);
+    let foundings = foundings.filter(|&at| !reach.lost_majorities.meet(&(at..at)));
+    // A replica that was cut off may learn of the loss much later.
+    let resignations = history.resignations.iter().copied();
+    let tables = foundings
+        .chain(resignations.filter(|&at| !reach.lost_majorities.meet(&(Duration::ZERO..at))));
     let lapses = history.tenures.iter().filter(|it| it.lapsed_at < it.stopped_at);
     let leases = lapses.filter(|it| !reach.may_have_lapsed(it.gateway, it.lapsed_at));
     let tables = tables.map(|at| format!("a table was given up without cause at {at:?}"));
@@ -382,8 +386,8 @@ impl World {
     /// Waits for a leader, and for a new table's restrictions to end. An operator who has been away
     /// comes back, if the wait for that would be long.
     fn await_table(&mut self) -> Option<String> {
-        self.setup.table.is_attended |= self.setup.table.lease > QUARANTINE;
-        let mut limit = 2 * QUARANTINE;
+        self.setup.table.is_attended |= self.setup.table.lease > IDS_REFUSED_FOR;
+        let mut limit = 2 * IDS_REFUSED_FOR;
         while !limit.is_zero() {
             let waited = self.wait(limit, Self::has_an_open_table);
             if waited.is_zero() {

@@ -28,7 +28,7 @@ const STUCK: Duration = Duration::from_secs(10);
 const EXCHANGE: Duration = Duration::from_millis(200);
 
 /// For so long a new table refuses clients' own IDs.
-pub(crate) const QUARANTINE: Duration = Duration::from_secs(61);
+pub(crate) const IDS_REFUSED_FOR: Duration = Duration::from_secs(61);
 
 /// How often a gateway renews its lease, and so hears that a restriction is over.
 pub(crate) const RENEWAL: Duration = Duration::from_secs(1);
@@ -69,10 +69,9 @@ impl<'a> Reach<'a> {
         self.hindrances(gateway).after_a_gap(at, EXCHANGE)
     }
 
-    /// Whether faults may have kept that life from taking a lease until then.
+    /// Whether that life may have had no time yet to take a lease.
     pub(crate) fn may_lack_a_lease(&self, tenure: &Tenure, at: Duration) -> bool {
-        let leased_by = self.heard_by(tenure.gateway, tenure.during.start);
-        leased_by > tenure.during.start + EXCHANGE && at < leased_by
+        at < self.heard_by(tenure.gateway, tenure.during.start)
     }
 
     /// Whether the gateway may have renewed nothing in the nine tenths of a lease before then.
@@ -97,17 +96,19 @@ impl<'a> Reach<'a> {
 
     /// Until when the table may refuse an ID that a life which is over made up, and never announced.
     pub(crate) fn refuses_unseen_ids_until(&self, tenure: &Tenure) -> Duration {
-        self.table_time_after(self.lease_ends_by(tenure), QUARANTINE)
+        self.table_time_after(self.lease_ends_by(tenure), IDS_REFUSED_FOR)
     }
 
-    /// Whether a new table may refuse clients' own IDs in that time.
-    pub(crate) fn may_refuse_ids(&self, time: &Range<Duration>) -> bool {
-        self.new_tables().any(|it| self.restricts(it.at, QUARANTINE, it.none_lost_at, time))
+    /// When a new table may refuse clients' own IDs, and let no answer change its owner.
+    pub(crate) fn refusing_ids(&self) -> Spans {
+        self.new_tables()
+            .map(|it| self.restriction(it.at, IDS_REFUSED_FOR, it.none_lost_at))
+            .collect()
     }
 
-    /// Whether a new table may confirm no cancel in that time.
-    pub(crate) fn may_confirm_nothing(&self, time: &Range<Duration>) -> bool {
-        self.new_tables().any(|it| self.restricts(it.at, self.lease, it.confirmed_at, time))
+    /// When a new table may confirm no cancel.
+    pub(crate) fn confirming_nothing(&self) -> Spans {
+        self.new_tables().map(|it| self.restriction(it.at, self.lease, it.confirmed_at)).collect()
     }
 
     /// Whether the gateway may have stayed away from a new table for so long that, by the end of that
@@ -116,7 +117,7 @@ impl<'a> Reach<'a> {
         let Some(tenure) = self.history.tenure(gateway, time.start) else { return false };
         let is_late = |it: &Founding| {
             // Clocks may differ by 1%.
-            let opens_at = it.at + QUARANTINE.mul_f64(0.99);
+            let opens_at = it.at + IDS_REFUSED_FOR.mul_f64(0.99);
             let restored_by = self.heard_by(gateway, it.at);
             opens_at <= time.end && (restored_by > opens_at || restored_by > tenure.during.end)
         };
@@ -128,15 +129,14 @@ impl<'a> Reach<'a> {
         self.history.tables.iter().skip(1)
     }
 
-    fn restricts(
+    fn restriction(
         &self,
         from: Duration,
         length: Duration,
         lifted_at: Duration,
-        time: &Range<Duration>,
-    ) -> bool {
+    ) -> Range<Duration> {
         let lifted_by = self.silences.after_a_gap(lifted_at, 2 * EXCHANGE);
-        from <= time.end && time.start <= lifted_by.min(self.table_time_after(from, length))
+        from..lifted_by.min(self.table_time_after(from, length))
     }
 
     /// By when the table's time has gone on by `length`. It stands still while there is no leader, and

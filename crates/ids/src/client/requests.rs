@@ -28,10 +28,12 @@ impl Client {
         self.observe(now);
         let key = id.key;
         self.check(now, key, body)?;
+        // Its first lease may come within the wait.
+        let may_wait = self.is_answering(now) || !self.is_ready();
         if !self.holds.contains_key(&key) {
-            let grant = match is_new && self.made_up.begin(id) {
+            let grant = match is_new && self.is_ready() && self.made_up.begin(id) {
                 true => Grant::Unreported,
-                false if self.is_answering(now) => Grant::Nothing,
+                false if may_wait => Grant::Nothing,
                 false => return Err(Error::TableSilent),
             };
             self.serials += 1;
@@ -39,7 +41,6 @@ impl Client {
         } else if body.is_none() {
             return Ok(());
         }
-        let is_answering = self.is_answering(now);
         let hold = self.holds.get_mut(&key).expect("it has just been found or added");
         if hold.grant == Grant::Unreported {
             hold.body = body;
@@ -47,7 +48,7 @@ impl Client {
                 self.events.push(Event::Opened { key, owner: hold.owner.clone() });
             }
         } else if hold.opening.is_none() || hold.body != body {
-            if !is_answering {
+            if !may_wait {
                 return Err(Error::TableSilent);
             }
             // The upload that came first must not wait any longer for this.
@@ -65,7 +66,6 @@ impl Client {
         match () {
             () if self.is_cancelled(now, key) => Err(Error::Cancelled),
             () if self.lease.stage != Stage::Serving => Err(Error::Stopping),
-            () if !self.is_ready() => Err(Error::TableSilent),
             () if held.zip(body).is_some_and(|(held, body)| held != body) => Err(Error::Conflict),
             () => Ok(()),
         }
@@ -289,7 +289,7 @@ impl Client {
             Question::Cancel(_, id) => Command::Cancel(id),
             Question::FirstSwap(..) | Question::Lookup(_) => unreachable!("they are asked once"),
         };
-        if self.is_answering(now) {
+        if self.is_answering(now) && self.lease.stop_at().is_some() {
             wait.ask_at = None;
             self.submit(now, command, Purpose::Wait(id));
         } else {

@@ -11,7 +11,7 @@ use crate::events::Input;
 use crate::faults::Operation;
 use crate::history::Tenure;
 use crate::ids::ProcessId;
-use crate::reach::QUARANTINE;
+use crate::reach::IDS_REFUSED_FOR;
 use crate::shells::Shell;
 
 /// How often the operator looks at the table.
@@ -82,7 +82,7 @@ impl World {
                 || status.leases.iter().any(|it| it.lease == life.lease && it.has_restored)
         };
         let has_just_exited =
-            |it: &Tenure| it.during.end <= now && now < it.during.end + QUARANTINE;
+            |it: &Tenure| it.during.end <= now && now < it.during.end + IDS_REFUSED_FOR;
         let none_lost = !tenures.iter().any(has_just_exited);
         let Restrictions { refuses_ids_for, confirms_no_cancel_for } = status.restrictions;
         let would_help =
