@@ -26,6 +26,7 @@ mod metrics;
 mod openai_client;
 mod prometheus;
 mod proxies;
+mod replicas;
 mod retire;
 mod retries;
 mod security;

@@ -362,3 +362,27 @@ fn a_vote_before_catching_up_is_caught() {
     };
     assert!((0..1_000).any(is_caught));
 }
+
+#[test]
+fn replicas_that_are_all_cut_off_for_a_minute_keep_their_table() {
+    let mut world = World::new(1, Kills::OfMinority, false);
+    let table = world.recover();
+    // The first hears all the others, but nobody hears it.
+    world.cuts = (0..5).flat_map(|from| (1..5).map(move |to| (from, to))).collect();
+    (0..60_000).for_each(|_| world.step());
+    world.cuts.clear();
+    assert_eq!((world.recover(), world.counts.given_up), (table, 0));
+}
+
+#[test]
+fn a_table_that_stands_still_with_a_majority_in_touch_is_given_up() {
+    let mut world = World::new(0, Kills::Any, false);
+    let table = world.recover();
+    // One voter is gone for good, and it is not seen to be. Another is replaced by an empty process.
+    world.restart(1, 0);
+    world.processes[2].runs_at = u64::MAX;
+    (0..RECOVERY_MAX).for_each(|_| world.step());
+    let (first, second) = (&world.processes[0].replica, &world.processes[1].replica);
+    assert_eq!((first.readiness(), second.readiness()), (Ok(()), Ok(())));
+    assert_ne!(first.table_id(), Some(table));
+}
