@@ -215,7 +215,19 @@ async fn until_ready(replica: &mut Child) -> Result<()> {
     Ok(tokio::task::spawn_blocking(read).await??)
 }
 
-/// How long that process has run on a core.
+/// Kills that replica, and says how long its successor took to be ready.
+async fn restart(replica: &mut Child, ordinal: usize, ids: &[String]) -> Result<Duration> {
+    replica.kill()?;
+    while replica.try_wait()?.is_none() {
+        sleep(BATCH_EVERY).await;
+    }
+    let began = Instant::now();
+    *replica = spawn(ordinal, ids)?;
+    until_ready(replica).await?;
+    Ok(began.elapsed())
+}
+
+/// How long that process's main thread has run on a core.
 fn cpu_time(replica: &Child) -> Result<Duration> {
     let text = fs::read_to_string(format!("/proc/{}/schedstat", replica.id()))?;
     Ok(Duration::from_nanos(text.split(' ').next().unwrap_or_default().parse()?))
@@ -285,12 +297,19 @@ async fn measure(args: Args) -> Result<()> {
         println!("replica {} leads, after {} elections", leader()?.1, leader()?.0 - term);
         for (ordinal, (replica, before)) in replicas.iter().zip(before).enumerate() {
             let cores = (cpu_time(replica)? - before).div_duration_f64(took);
-            println!("replica {ordinal}: {cores:.2} cores");
+            println!("replica {ordinal}: {cores:.2} of a core, on its main thread");
         }
+        let follower = (leader()?.1 + 1) % args.replicas;
+        let records = operator::status(&ids, &Secret::new(SECRET)).await?.records;
+        let took = restart(&mut replicas[follower], follower, &ids).await?;
+        let wait = load.lock().longest_wait().unwrap_or_default();
+        println!(
+            "a new replica was ready after {took:.1?}, with {records} records; longest wait {wait:.0?}"
+        );
         return Ok(());
     };
 
-    let (mut waits, mut joins) = (Vec::new(), Vec::new());
+    let mut waits = Vec::new();
     for _ in 0..20 {
         let (_, ordinal) = leader()?;
         let pid = Pid::from_child(&replicas[ordinal]);
@@ -299,11 +318,7 @@ async fn measure(args: Args) -> Result<()> {
         sleep(Duration::from_secs(1)).await;
         waits.extend(load.lock().longest_wait());
         if matches!(fault, Fault::Kill) {
-            let began = Instant::now();
-            replicas[ordinal].wait()?;
-            replicas[ordinal] = spawn(ordinal, &ids)?;
-            until_ready(&mut replicas[ordinal]).await?;
-            joins.push(began.elapsed());
+            restart(&mut replicas[ordinal], ordinal, &ids).await?;
         } else {
             kill_process(pid, Signal::CONT)?;
         }
@@ -314,9 +329,5 @@ async fn measure(args: Args) -> Result<()> {
         "{fault:?}, the longest wait of any batch: median {:.0?}, worst {:.0?}",
         waits[10], waits[19]
     );
-    if let Some(join) = joins.last() {
-        let records = operator::status(&ids, &Secret::new(SECRET)).await?.records;
-        println!("the last new replica was ready after {join:.1?}, with about {records} records");
-    }
     Ok(())
 }

@@ -10,11 +10,14 @@ use baton_protocol::table::TableId;
 use super::messages::{Fetch, Piece, Position, RaftId};
 use crate::{Cursor, Table};
 
-/// A piece that has not come by then is asked for again.
-const RETRY_AFTER: Duration = Duration::from_millis(50);
+/// The first piece is small. If it has not come by then, the next donor is asked.
+const NEXT_DONOR_AFTER: Duration = Duration::from_millis(50);
+
+/// A later piece is asked for again only after this, or repeats would fill a slow link.
+const RETRY_AFTER: Duration = Duration::from_millis(400);
 
 /// Either side gives up a copy that has stood still for so long.
-const SILENCE_MAX: Duration = Duration::from_millis(500);
+const SILENCE_MAX: Duration = Duration::from_secs(1);
 
 /// The donor's side: for whom it holds its table still.
 pub(super) struct Giving {
@@ -92,7 +95,7 @@ impl Taking {
             None => (donors[self.turns.checked_rem(donors.len())?], Cursor::default()),
         };
         self.turns += 1;
-        self.retry_in = RETRY_AFTER;
+        self.retry_in = if self.partial.is_some() { RETRY_AFTER } else { NEXT_DONOR_AFTER };
         Some((donor, Fetch { table, cursor }))
     }
 

@@ -21,7 +21,7 @@ const SPARE_ENTRIES: u64 = 256;
 /// A leader that has committed nothing for so long needs a follower to catch up, and gives a copy itself.
 const STALLED_AFTER: Duration = Duration::from_millis(200);
 
-/// A replica that has seen no commit for so long is not ready.
+/// A replica that has seen no commit for so long, or has been behind with them, is not ready.
 const UNREADY_AFTER: Duration = Duration::from_secs(1);
 
 pub(super) struct Member {
@@ -33,6 +33,8 @@ pub(super) struct Member {
     giving: Option<Giving>,
     /// The last committed entry as of the last tick, and for how long it has been that.
     last_commit: (u64, Duration),
+    /// For how long it has not been [up to date](Self::is_up_to_date).
+    behind_for: Duration,
 }
 
 impl Member {
@@ -46,6 +48,7 @@ impl Member {
             applied,
             giving: None,
             last_commit: (applied, Duration::MAX),
+            behind_for: Duration::MAX,
         }
     }
 
@@ -97,6 +100,8 @@ impl Member {
             Err("it sees no commits: check that a majority of --ids run, and can reach each other")
         } else if !voters.contains(&self.id.0) || !is_old {
             Err("it is catching up, and is not yet a voter")
+        } else if self.behind_for >= UNREADY_AFTER {
+            Err("it is giving a copy of the table, or catching up after one, and could not lead")
         } else {
             Ok(())
         }
@@ -115,6 +120,9 @@ impl Member {
             (index, since) if index == committed => (index, since.saturating_add(time)),
             _ => (committed, Duration::ZERO),
         };
+        let is_following = self.is_up_to_date() && self.members().voters.contains(&self.id.0);
+        self.behind_for =
+            if is_following { Duration::ZERO } else { self.behind_for.saturating_add(time) };
         self.consensus.tick();
         peers.eligible_for(table).for_each(|id| self.consensus.admit(id));
         peers.of(table).for_each(|(id, it)| self.consensus.resume(id, it.applied));
