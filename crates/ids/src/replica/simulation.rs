@@ -374,15 +374,15 @@ fn replicas_that_are_all_cut_off_for_a_minute_keep_their_table() {
     assert_eq!((world.recover(), world.counts.given_up), (table, 0));
 }
 
+/// A zone with two replicas is down, and a third restarts. The survivors give up one after the other.
 #[test]
 fn a_table_that_stands_still_with_a_majority_in_touch_is_given_up() {
-    let mut world = World::new(0, Kills::Any, false);
+    let mut world = World::new(1, Kills::Any, false);
     let table = world.recover();
-    // One voter is gone for good, and it is not seen to be. Another is replaced by an empty process.
-    world.restart(1, 0);
-    world.processes[2].runs_at = u64::MAX;
+    world.restart(2, 0);
+    world.processes[3..].iter_mut().for_each(|process| process.runs_at = u64::MAX);
     (0..RECOVERY_MAX).for_each(|_| world.step());
-    let (first, second) = (&world.processes[0].replica, &world.processes[1].replica);
-    assert_eq!((first.readiness(), second.readiness()), (Ok(()), Ok(())));
-    assert_ne!(first.table_id(), Some(table));
+    for Process { replica, .. } in &world.processes[..3] {
+        assert!(replica.readiness().is_ok() && replica.table_id() != Some(table));
+    }
 }

@@ -29,10 +29,10 @@ impl Watchdog {
             .chain([(member.consensus.committed(), member.members())])
             .max_by_key(|(committed, _)| *committed)
             .expect("its own is there");
-        self.still_for += time;
-        if committed > self.committed || !peers.has_majority() {
-            self.committed = self.committed.max(committed);
-            self.reset();
+        if committed > self.committed {
+            (self.committed, self.still_for) = (committed, Duration::ZERO);
+        } else if peers.has_majority() {
+            self.still_for += time;
         }
         self.still_for >= PATIENCE
             || (self.still_for >= PATIENCE_WITH_LOST_MAJORITY
