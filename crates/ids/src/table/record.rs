@@ -77,9 +77,11 @@ impl Record {
         !self.holders.is_empty() || (now < self.expires_at && !self.is_surplus)
     }
 
-    /// Forgets an answer whose minute is over, though an upload may keep the record.
+    /// Forgets what has expired. An upload keeps the record and its cancel, but not an earlier answer.
     pub(super) fn expire(&mut self, now: Duration) {
-        if now >= self.expires_at && !self.holders.iter().any(|it| it.has_body) {
+        if !self.is_live(now) {
+            *self = Self::new(self.tenant);
+        } else if now >= self.expires_at && !self.holders.iter().any(|it| it.has_body) {
             (self.body, self.owner) = (None, None);
         }
     }

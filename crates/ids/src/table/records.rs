@@ -88,38 +88,35 @@ impl Records {
         id: Id,
         change: impl FnOnce(&mut Record) -> T,
     ) -> T {
-        let mut record = self.take(now, id.key).unwrap_or_else(|| Record::new(id.tenant));
-        let result = change(&mut record);
-        self.put_back(now, id.key, record);
-        result
+        self.shards.entry(shard_of(id.key)).or_default().entry(id.key).or_insert_with(|| {
+            self.records.add(id.tenant);
+            Record::new(id.tenant)
+        });
+        self.update(now, id.key, change).expect("it has just been found or added")
     }
 
-    /// Changes a record, if there is one.
+    /// Changes a record, if there is one. It is empty if it has expired, and is dropped if it is left so.
     pub(super) fn update<T>(
         &mut self,
         now: Duration,
         key: RequestKey,
         change: impl FnOnce(&mut Record) -> T,
     ) -> Option<T> {
-        let mut record = self.take(now, key)?;
-        let result = change(&mut record);
-        self.put_back(now, key, record);
-        Some(result)
-    }
-
-    fn take(&mut self, now: Duration, key: RequestKey) -> Option<Record> {
-        let mut record = self.shards.get_mut(&shard_of(key))?.remove(&key)?;
-        uncount(&mut self.records, &mut self.cancels, &record);
-        record.expire(now);
-        record.is_live(now).then_some(record)
-    }
-
-    fn put_back(&mut self, now: Duration, key: RequestKey, record: Record) {
-        if record.is_live(now) {
-            self.insert(key, record);
-        } else {
-            self.overflows_until = self.overflows_until.max(record.expires_at);
+        let shard = self.shards.get_mut(&shard_of(key))?;
+        let record = shard.get_mut(&key)?;
+        if record.is_cancelled {
+            self.cancels.remove(record.tenant);
         }
+        record.expire(now);
+        let result = change(record);
+        if !record.is_live(now) {
+            self.overflows_until = self.overflows_until.max(record.expires_at);
+            self.records.remove(record.tenant);
+            shard.remove(&key);
+        } else if record.is_cancelled {
+            self.cancels.add(record.tenant);
+        }
+        Some(result)
     }
 
     /// Adds a record whose key has none.
@@ -151,7 +148,10 @@ impl Records {
             }
             let Some(shard) = self.shards.get_mut(&number) else { continue };
             for (_, record) in shard.extract_if(|_, it| !it.is_live(now)) {
-                uncount(&mut self.records, &mut self.cancels, &record);
+                self.records.remove(record.tenant);
+                if record.is_cancelled {
+                    self.cancels.remove(record.tenant);
+                }
             }
             if shard.is_empty() {
                 self.shards.remove(&number);
@@ -172,12 +172,5 @@ impl Records {
             rest.sort_unstable_by_key(|&(key, _)| key);
             rest
         })
-    }
-}
-
-fn uncount(records: &mut Counts, cancels: &mut Counts, record: &Record) {
-    records.remove(record.tenant);
-    if record.is_cancelled {
-        cancels.remove(record.tenant);
     }
 }
