@@ -24,17 +24,34 @@ tests:
           - {labels: '{promise="P4"}', value: 1}
           - {labels: '{promise="P5"}', value: 2}
 
-  # One gateway restarts, and later another is lost. Only that one is named, and only once.
+  # A replica restarts, with an election. Later a gateway is cut off, and then a replica is lost.
   - interval: 30s
     input_series:
-      - {series: 'baton_gateway_awaited{instance="a",gateway="b"}', values: 0 1 0x10}
-      - {series: 'baton_gateway_awaited{instance="a",gateway="c"}', values: 0x4 1x6}
-      - {series: 'baton_gateway_awaited{instance="b",gateway="c"}', values: 0x4 1x6}
-      - {series: 'baton_gateway_joining{instance="b"}', values: 0 1 0x2 1x6}
+      - {series: 'baton_ids_refusing{instance="a"}', values: 0 1 0x10}
+      - {series: 'baton_ids_refusing{instance="b"}', values: 0 1 0x2 1x8}
+      - {series: 'baton_lease_left_seconds{instance="a"}', values: 540x12}
+      - {series: 'baton_lease_left_seconds{instance="b"}', values: 540x4 510-30x8}
+      - {series: 'baton_table_is_leader{instance="ids-0"}', values: 1 0x11}
+      - {series: 'baton_table_is_leader{instance="ids-1"}', values: 0 0 1x10}
+      - {series: 'baton_table_replicas_missing{instance="ids-1"}', values: 0 1 1 0x2 1x6}
     promql_expr_test:
       - {eval_time: 2m, expr: 'ALERTS{alertstate="firing"}', exp_samples: []}
-      - eval_time: 5m
-        expr: count by (alertname, gateway, instance) (ALERTS{alertstate="firing"})
+      - eval_time: 6m
+        expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         exp_samples:
-          - {labels: '{alertname="BatonGatewayAwaited", gateway="c"}', value: 1}
-          - {labels: '{alertname="BatonGatewayJoining", instance="b"}', value: 1}
+          - {labels: '{alertname="BatonIdsRefused", instance="b"}', value: 1}
+          - {labels: '{alertname="BatonLeaseRunningOut", instance="b"}', value: 1}
+          - {labels: '{alertname="BatonTableLacksReplica"}', value: 1}
+
+  # A majority is lost, and a new table forms.
+  - interval: 30s
+    input_series:
+      - {series: 'baton_table_is_leader{instance="ids-0"}', values: 1 0x3 1x4}
+      - {series: 'baton_table_confirms_no_cancel_seconds{instance="ids-0"}', values: 0x4 600-30x4}
+    promql_expr_test:
+      - eval_time: 2m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{labels: '{alertname="BatonTableHasNoLeader"}', value: 1}]
+      - eval_time: 4m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{labels: '{alertname="BatonTableUnconfirmed"}', value: 1}]

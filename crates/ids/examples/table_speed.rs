@@ -13,8 +13,8 @@ use baton_protocol::{BodyDigest, NodeId, RequestKey, Tenant, mix};
 const GATEWAYS: u64 = 200;
 const REQUESTS_PER_ENTRY: u64 = 160;
 
-/// Each entry is a millisecond of table time, so this is 480,000 commands a second for 100 s.
-const ENTRIES: u64 = 100_000;
+/// Each entry is a millisecond of table time, so this is 480,000 commands a second for 200 s.
+const ENTRIES: u64 = 200_000;
 
 /// A request lasts 10 s.
 const OPEN_FOR_ENTRIES: u64 = 50 * GATEWAYS;
@@ -78,7 +78,7 @@ fn main() {
     println!("{rate:.0} commands a second, with decoding. The busiest second took {busiest:.0?}.");
     println!("An entry took {p99:.1?} at p99, and {longest:.1?} at most.");
     let records = table.status().records;
-    println!("{records} records, of {} resident bytes each.", resident_bytes() / records);
+    println!("{records} records take {} MB.", resident_bytes() / 1_000_000);
 
     let (start, mut bytes, mut cursor) = (Instant::now(), 0, Some(Cursor::default()));
     while let Some((chunk, next)) = cursor.map(|at| table.chunk(at)) {

@@ -6,8 +6,8 @@ mod announce;
 mod args;
 mod config;
 mod gateway;
+mod ids;
 mod log;
-mod name;
 mod nic;
 mod process;
 mod vllm;
@@ -22,9 +22,10 @@ pub use agent::{AgentArgs, agent};
 pub use announce::{Addresses, Announcement};
 pub use args::{GatewayArgs, Model, Ttft, WorkerArgs, slowdown};
 pub use config::with_settings;
-pub use gateway::{SIZE_IS_NEEDED, gateway};
+pub use gateway::gateway;
+pub use ids::{IdsArgs, check_ids, ids, lease};
 pub use nic::nic;
-pub use process::{life_by_the_clock, membership, read_secret};
+pub use process::read_secret;
 pub use vllm::{check_installed, keep};
 pub use worker::worker;
 
@@ -37,5 +38,6 @@ pub fn subcommand(role: Role) -> &'static str {
         Role::Gateway => "gateway",
         Role::Prefill => "prefill",
         Role::Decode => "decode",
+        Role::Ids => "ids",
     }
 }

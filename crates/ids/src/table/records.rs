@@ -2,7 +2,6 @@
 //!
 //! Nothing depends on a hash map's order, since that differs between a replica and its copy.
 
-use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,7 +21,7 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(2);
 #[derive(Clone, Debug, Default)]
 pub(super) struct Records {
     /// By the first bits of their keys.
-    shards: BTreeMap<u16, FxHashMap<RequestKey, Record>>,
+    shards: FxHashMap<u16, FxHashMap<RequestKey, Record>>,
     records: Counts,
     cancels: Counts,
     /// A few thousand addresses are shared by millions of owners.
@@ -166,7 +165,8 @@ impl Records {
         &self,
         last: Option<RequestKey>,
     ) -> impl Iterator<Item = (RequestKey, &Record)> {
-        self.shards.range(last.map_or(0, shard_of)..).flat_map(move |(_, shard)| {
+        let numbers = last.map_or(0, shard_of)..1 << SHARD_BITS;
+        numbers.filter_map(|number| self.shards.get(&number)).flat_map(move |shard| {
             let rest = shard.iter().map(|(&key, record)| (key, record));
             let mut rest = Vec::from_iter(rest.filter(|&(key, _)| Some(key) > last));
             rest.sort_unstable_by_key(|&(key, _)| key);
