@@ -1,7 +1,7 @@
 //! One ID for which this gateway has a connection.
 
 use baton_protocol::BodyDigest;
-use baton_protocol::table::{Id, LeaseId, Owner, Report};
+use baton_protocol::table::{Id, Owner, Report};
 
 use super::waits::WaitId;
 
@@ -14,6 +14,7 @@ pub(super) struct Hold {
     pub(super) grant: Grant,
     /// The latest that this gateway has heard of.
     pub(super) owner: Option<Owner>,
+    /// A swap counts as admission, since it may have won.
     pub(super) was_admitted: bool,
     /// The open that is under way.
     pub(super) opening: Option<WaitId>,
@@ -46,9 +47,8 @@ impl Hold {
     }
 
     /// Whether the ID must stay known after its close.
-    pub(super) fn is_kept(&self, lease: LeaseId) -> bool {
-        let is_owner = self.owner.as_ref().is_some_and(|it| it.version.lease == lease);
-        self.granted_body().is_some() && (self.was_admitted || is_owner)
+    pub(super) fn is_kept(&self) -> bool {
+        self.granted_body().is_some() && self.was_admitted
     }
 
     fn granted_body(&self) -> Option<BodyDigest> {

@@ -99,6 +99,7 @@ impl Client {
         let gateway_address = self.lessee.address.clone();
         let owner =
             Owner { version, gateway_address, stream, decode, decode_address, cached_tokens };
+        hold.was_admitted |= matches!(hold.grant, Grant::Body | Grant::Unreported);
         match hold.grant {
             Grant::Nothing | Grant::Upload => return None,
             Grant::Body => {
@@ -146,7 +147,7 @@ impl Client {
             self.waits.remove(wait);
         }
         self.events.forget(key);
-        let is_remembered = (is_cancelled || hold.is_kept(self.id))
+        let is_remembered = (is_cancelled || hold.is_kept())
             && self.recent.insert(now, Report { is_cancelled, ..hold.report() });
         match hold.grant {
             Grant::Unreported if is_remembered => self.backlog.push_back(key),
@@ -155,7 +156,7 @@ impl Client {
                 if is_cancelled {
                     self.submit(now, Command::Cancel(hold.id), Purpose::Nothing);
                 }
-                let was_admitted = hold.is_kept(self.id);
+                let was_admitted = hold.is_kept();
                 self.submit(now, Command::Close { key, was_admitted }, Purpose::Nothing);
             }
         }

@@ -13,9 +13,10 @@ const BATCH_COMMANDS_MAX: usize = 1024;
 /// While a batch is on its way, the next waits this long for more commands.
 const BATCH_INTERVAL: Duration = Duration::from_millis(2);
 
-/// With no answer for this long, all is sent again. The wait doubles each time.
-const RESEND_AFTER_MIN: Duration = Duration::from_millis(60);
-const RESEND_AFTER_MAX: Duration = Duration::from_millis(500);
+/// With no answer for this long, all is sent again, and the wait doubles. A new leader gets all at once,
+/// so this is seldom needed, and must not add much to the work of a leader that is only busy.
+const RESEND_AFTER_MIN: Duration = Duration::from_millis(250);
+const RESEND_AFTER_MAX: Duration = Duration::from_secs(1);
 
 /// With no answer for this long, or this many commands waiting, the table counts as silent.
 const SILENT_AFTER: Duration = Duration::from_secs(1);

@@ -103,9 +103,7 @@ impl Record {
 
     pub(super) fn close(&mut self, now: Duration, lease: LeaseId, was_admitted: bool) {
         let Some(index) = self.holders.iter().position(|it| it.lease == lease) else { return };
-        let was_owner = self.version().is_some_and(|it| it.lease == lease);
-        if (self.holders.remove(index).has_body && (was_admitted || was_owner)) || self.is_cancelled
-        {
+        if (self.holders.remove(index).has_body && was_admitted) || self.is_cancelled {
             self.expires_at = now + MEMORY;
         }
     }

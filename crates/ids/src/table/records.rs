@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use baton_protocol::table::{Id, Owner};
 use baton_protocol::{RequestKey, Tenant};
-use rustc_hash::{FxHashMap, FxHashSet};
+use indexmap::IndexMap;
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use super::entry::Limits;
 use super::record::Record;
@@ -18,10 +19,13 @@ const SHARD_BITS: u32 = 12;
 /// One shard is swept in each such step of table time, so all are in about 8 s.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(2);
 
+/// Its records lie side by side. A plain hash map under steady churn takes twice the memory.
+type Shard = IndexMap<RequestKey, Record, FxBuildHasher>;
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Records {
     /// By the first bits of their keys.
-    shards: FxHashMap<u16, FxHashMap<RequestKey, Record>>,
+    shards: FxHashMap<u16, Shard>,
     records: Counts,
     cancels: Counts,
     /// A few thousand addresses are shared by millions of owners.
@@ -111,7 +115,7 @@ impl Records {
         if !record.is_live(now) {
             self.overflows_until = self.overflows_until.max(record.expires_at);
             self.records.remove(record.tenant);
-            shard.remove(&key);
+            shard.swap_remove(&key);
         } else if record.is_cancelled {
             self.cancels.add(record.tenant);
         }
@@ -146,7 +150,11 @@ impl Records {
                 self.addresses.retain(|it| Arc::strong_count(it) > 1);
             }
             let Some(shard) = self.shards.get_mut(&number) else { continue };
-            for (_, record) in shard.extract_if(|_, it| !it.is_live(now)) {
+            for index in (0..shard.len()).rev() {
+                if shard[index].is_live(now) {
+                    continue;
+                }
+                let (_, record) = shard.swap_remove_index(index).expect("it has just been read");
                 self.records.remove(record.tenant);
                 if record.is_cancelled {
                     self.cancels.remove(record.tenant);

@@ -212,6 +212,18 @@ fn an_upload_outlasts_a_request_with_its_id_and_is_found_by_a_cancel() {
 }
 
 #[test]
+fn retries_that_are_turned_away_do_not_keep_an_id_known_even_at_its_owner() {
+    let (mut fleet, a) = (Fleet::new(1), id("a"));
+    fleet.serve(0, a);
+    fleet.close(0, a);
+    fleet.pass(seconds(50));
+    assert!(fleet.open(0, a, BODY).unwrap().is_some());
+    fleet.close(0, a);
+    fleet.pass(seconds(12));
+    assert_eq!(fleet.open(1, a, OTHER_BODY), Ok(None));
+}
+
+#[test]
 fn no_event_of_a_closed_hold_reaches_the_next() {
     let mut fleet = Fleet::new(1);
     let a = fleet.make_up(0);

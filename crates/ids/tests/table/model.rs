@@ -116,9 +116,8 @@ impl Model {
 
 impl Record {
     fn close(&mut self, now: u64, gateway: u64, was_admitted: bool) {
-        let was_owner = self.owner.as_ref().is_some_and(|it| it.version.lease == lease(gateway));
         let Some(has_body) = self.holders.remove(&gateway) else { return };
-        if self.is_cancelled || (has_body && (was_admitted || was_owner)) {
+        if self.is_cancelled || (has_body && was_admitted) {
             self.until = now + MINUTE;
         }
     }
@@ -233,5 +232,5 @@ fn a_copy_applies_the_log_as_the_original_does() {
 fn the_first_rules_never_change() {
     let mut digest = blake3::Hasher::new();
     (0..50).for_each(|seed| _ = digest.update(run_beside_a_copy(seed).as_bytes()));
-    assert_eq!(&digest.finalize().to_hex()[..16], "8d33ff99e0b98dff");
+    assert_eq!(&digest.finalize().to_hex()[..16], "2d044001f8b3107c");
 }
