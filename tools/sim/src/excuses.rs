@@ -94,7 +94,15 @@ impl<'a> Excuses<'a> {
                 setup.profile.step(1, 0) * retry.resumed_at > FIRST_TOKEN_LIMIT / 2
                     && before.is_some_and(|it| is_lost_since(it.last_token))
             }
-            // Each gateway that has had the answer keeps its log, so that one must be lost too.
+            // A table's time may run slow, so it may know an ID for longer than its log is kept.
+            Engine::Sampling
+                if record.connections.iter().all(|it| {
+                    it.tokens == 0 || !(it.sent..it.ended + MEMORY).contains(&retry.ended)
+                }) =>
+            {
+                record.first_token().is_some_and(|at| at < retry.sent)
+            }
+            // A gateway that has had the answer keeps its log, so that one must be lost too.
             Engine::Sampling => record.connections.iter().any(|earlier| {
                 let (owner, since) = (ProcessId(earlier.gateway), earlier.sent);
                 let is_away = |it: &Fault| it.victim() == Some(owner) || it.parts(owner, gateway);
@@ -187,7 +195,10 @@ impl<'a> Excuses<'a> {
             (first.first_token.is_none() || is_hindered)
                 && time.start <= self.reach.refuses_unseen_ids_until(life)
         } else {
-            time.start <= heard_by && self.reach.hindrances(maker).meet(&(first.sent..time.end))
+            // No real client has the ID before then, since it comes with the status line.
+            time.start <= known_at
+                || (time.start <= heard_by
+                    && self.reach.hindrances(maker).meet(&(first.sent..time.end)))
         }
     }
 
