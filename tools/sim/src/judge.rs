@@ -254,8 +254,10 @@ impl Scenario {
                     it.sent <= connection.ended
                         && connection.sent <= it.ended.max(self.read_at(it)) + CANCEL_LIMIT
                 };
-                record.connections.len() > READERS_MAX
-                    || record.connections.iter().filter(is_beside).any(is_elsewhere)
+                // Of simultaneous duplicates, one must complete.
+                record.fate() != Fate::Busy
+                    && (record.connections.len() > READERS_MAX
+                        || record.connections.iter().filter(is_beside).any(is_elsewhere))
             }
             ErrorCode::TooLarge => {
                 let tokens = record.prompt_tokens + self.script(record).plan.max_tokens - 1;

@@ -97,13 +97,16 @@ fn a_gateway_that_is_cut_off_for_minutes_is_not_forgotten() {
     }
 }
 
+/// It hears of the cancels when it thaws.
 #[test]
 fn nor_is_one_that_is_frozen() {
-    Scenario::roomy(5, 3)
+    let scenario = Scenario::roomy(5, 3)
         .streaming(SECOND, 500..504, 5, Some(130_000))
         .with(2000..150_000, Harm::Freeze(SECOND))
-        .with(2000..150_000, Harm::Unlist([SECOND].into()))
-        .must_confirm_no_cancel();
+        .with(2000..150_000, Harm::Unlist([SECOND].into()));
+    for record in scenario.play().1 {
+        assert_eq!((record.fate(), record.cancel.unwrap().status), (Fate::EndedEarly, Some(503)));
+    }
 }
 
 #[test]

@@ -182,7 +182,7 @@ fn a_new_table_that_is_confirmed_has_every_id_and_cancel_within_seconds() {
 #[test]
 fn one_that_is_not_refuses_ids_for_61_seconds_and_confirms_no_cancel_for_a_lease() {
     let calm = Scenario::roomy(3, 2).with_lease(90).unattended().losing_every_replica(1000..1100);
-    let ask = |it: Scenario, at| it.asking(at..at + 1, None).asking(at + 1..at + 2, Some(10));
+    let ask = |it: Scenario, at| it.asking(at..at + 1, None).asking(at + 1..at + 2, Some(0));
     let scenario = [61_000, 64_000, 90_000, 93_500].into_iter().fold(calm, ask);
     let fates = Vec::from_iter(scenario.records().iter().step_by(2).map(Record::fate));
     assert_eq!(fates, [UNAVAILABLE, Fate::Complete, Fate::Complete, Fate::Complete]);

@@ -90,6 +90,13 @@ impl Fleet {
         self.hang_up_after(client, 10)
     }
 
+    /// Reads the token that its decode drew before it heard of the hang-up, so that the next resume
+    /// gets none at once.
+    fn catch_up(&mut self, earlier: &Client) -> Client {
+        let client = self.resume(earlier.gateway, earlier);
+        self.hang_up_after(client, earlier.tokens.len() + 1)
+    }
+
     /// It is admitted, and its client leaves before the first token.
     fn no_tokens(&mut self, gateway: Name, chat: &Chat) {
         self.vllm("p0").is_hung = true;
@@ -434,8 +441,10 @@ fn retries_that_are_refused_do_not_keep_an_id_known() {
     for last in [chat(), chat_of("id", TokenId(10))] {
         let mut fleet = Fleet::new(&NODES);
         ["g0", "g1"].into_iter().for_each(|gateway| fleet.no_tokens(gateway, &chat()));
+        fleet.whole("g0", &chat()).answer();
         let ended_at = fleet.now;
         fleet.start("g0");
+        fleet.restart_decodes();
         while fleet.now < ended_at + 58 * SECOND {
             fleet.run(SECOND);
             fleet.whole("g1", &chat()).assert_failed_with(MISSING);
@@ -915,6 +924,7 @@ fn with_a_late_token_held(is_resume: bool) -> (Fleet, ClientId) {
     let (client, drawn) = if is_resume {
         let client = fleet.ask("g0", &with_state(Chat { max_tokens: 900, ..chat() }));
         let start = fleet.hang_up_after(client, 800);
+        let start = fleet.catch_up(&start);
         (fleet.resume("g0", &start), 790)
     } else {
         // Its two slices take far longer than their worker has measured, but within its patience.
@@ -997,7 +1007,8 @@ fn an_answer_with_state_that_is_drawn_otherwise_ends_with_an_error() {
     let start = fleet.first_tokens("g0", &with_state(chat()));
     let rest = fleet.rest("g0", &start);
     rest.assert_failed_with("cannot be continued");
-    assert_eq!(rest.tokens, start.tokens);
+    // Its decode had drawn one more before it heard of the hang-up.
+    assert_eq!(rest.tokens[..rest.tokens.len() - 1], start.tokens);
 }
 
 const MANY: [Name; 12] = ["g0", "g1", "g2", "p0", "p1", "p2", "p3", "d0", "d1", "d2", "d3", "d4"];

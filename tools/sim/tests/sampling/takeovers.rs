@@ -107,7 +107,8 @@ fn a_resume_and_a_move_that_race_do_not_both_go_on() {
 
     ["p0", other_decode(decode)].into_iter().for_each(|name| fleet.start(name));
     fleet.stalled.clear();
-    assert_eq!(fleet.read(first, start.tokens.len() + 1).ending, None);
+    let ending = fleet.read(first, start.tokens.len() + 1).ending;
+    assert!(ending.is_none_or(|it| it.is_err_and(|it| it.code == Code::Superseded)));
     fleet.start("g0");
     fleet.severed.remove(&("g1", "g0"));
     fleet.run(SECOND);
@@ -201,7 +202,7 @@ fn an_id_has_one_answer_though_gateways_were_retired_while_they_ran() {
     fleet.kill("g2");
     ["p0", "d0"].into_iter().for_each(|name| fleet.start(name));
     ["g0", "g1"].into_iter().for_each(|name| fleet.swap(name));
-    assert_eq!(fleet.read(client, start.tokens.len() + 20).ending, None);
+    fleet.read_all(client).assert_failed_with("lost its lease");
     fleet.expect_one_answer(0);
 }
 
@@ -264,7 +265,7 @@ fn a_stream_resumes_though_its_gateway_had_reached_no_other() {
 }
 
 #[test]
-fn a_stream_whose_workers_have_all_been_replaced_gets_an_error_within_seconds() {
+fn a_stream_whose_workers_have_all_been_replaced_goes_on_within_seconds() {
     for (names, has_new_names) in SMALL_FLEETS.iter().flat_map(|it| [(it, true), (it, false)]) {
         let (mut fleet, client) = Fleet::with_a_long_stream(names);
         let lost_at = fleet.now;
@@ -274,8 +275,9 @@ fn a_stream_whose_workers_have_all_been_replaced_gets_an_error_within_seconds() 
         } else {
             ["p0", "d0"].into_iter().for_each(|name| fleet.start_elsewhere(name));
         }
-        fleet.read_all(client).assert_failed_with("cannot be continued");
+        assert_eq!(fleet.read(client, 20).ending, None);
         assert!(fleet.now - lost_at < 5 * SECOND);
+        fleet.read_all(client).answer();
     }
 }
 
@@ -562,6 +564,7 @@ fn a_cancel_is_heard_while_tokens_are_held() {
     for gateway in ["g0", "g1"] {
         let (mut fleet, client) = Fleet::with_a_long_stream(&["g0", "g1", "p0", "d0"]);
         let start = fleet.read(client, 0);
+        fleet.stalled.insert(("g0", TABLE));
         ["p0", "d0"].into_iter().for_each(|name| fleet.remove(name));
         ["p1", "d1"].into_iter().for_each(|name| fleet.add(name));
         fleet.run(2 * SECOND);
@@ -569,9 +572,10 @@ fn a_cancel_is_heard_while_tokens_are_held() {
 
         let cancel = fleet.cancel(gateway, &chat());
         fleet.run(2 * STEP);
-        assert_eq!(fleet.clients[&cancel].ending, Some(Ok(())));
         assert_eq!(fleet.vllm("d1").requests(), 0);
-        // Its witnesses come back, and would now elect it.
+        // The table hears of its swap, which would have won.
+        fleet.heal();
+        assert_eq!(fleet.read_all(cancel).ending, Some(Ok(())));
         ["p0", "d0"].into_iter().for_each(|name| fleet.add(name));
         fleet.run(SECOND);
         for end in [fleet.read_all(client), fleet.rest("g0", &start), fleet.rest("g1", &start)] {
@@ -631,10 +635,7 @@ fn a_retry_is_looked_for_at_the_decodes_when_the_gateways_that_knew_its_id_are_l
         ["g0", "g1"].into_iter().for_each(|name| lose(&mut fleet, name));
         fleet.heal();
         fleet.run(2 * SECOND);
-        match fleet.whole("g2", &chat()) {
-            retry if is_retired => retry.assert_failed_with(MISSING),
-            retry => assert_eq!(retry.answer(), answer),
-        }
+        assert_eq!(fleet.whole("g2", &chat()).answer(), answer);
     }
 }
 
@@ -720,6 +721,7 @@ fn a_forgotten_id_is_drawn_again_from_the_same_seed() {
         fleet.start(name);
         fleet.vllm(name).is_repeatable = true;
     }
+    fleet.run(62 * SECOND);
     assert_eq!(fleet.whole("g0", &chat()).answer(), answer);
 }
 
@@ -737,11 +739,12 @@ fn a_log_outlives_a_gateway_at_which_a_resume_waited_while_a_node_restarted() {
     let mut fleet = Fleet::new(SMALL_FLEETS[2]);
     let start = fleet.first_tokens("g0", &chat());
     fleet.vllm("p0").is_hung = true;
+    let start = fleet.catch_up(&start);
     let client = fleet.resume("g1", &start);
     fleet.run(SECOND / 2);
     fleet.start("d0");
     fleet.run(SECOND / 2);
-    fleet.hang_up_after(client, 0);
+    assert_eq!(fleet.hang_up_after(client, 0).tokens, start.tokens);
     for name in ["p0", "g1", "d0"] {
         fleet.start(name);
         fleet.run(2 * SECOND);

@@ -129,6 +129,8 @@ fn a_draining_worker_steps_until_its_streams_have_left() {
     assert!(!decode.machine.worker.is_drained());
     assert_eq!(decode.tokens(request.attempt()).len(), 10);
     decode.call(GATEWAY, Call::Abort(request.attempt()));
+    // That shows that the gateway lives, and so has the log itself.
+    decode.call(GATEWAY, Call::Ping);
     assert!(decode.machine.worker.is_drained());
 }
 
