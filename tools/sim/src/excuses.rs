@@ -9,7 +9,7 @@ use baton_lab::record::{Cancel, Connection, Record};
 
 use crate::Scenario;
 use crate::faults::{Fault, Harm};
-use crate::history::History;
+use crate::history::{History, Tenure};
 use crate::ids::ProcessId;
 use crate::reach::{RECOVERY, Reach};
 use crate::setup::Engine;
@@ -89,32 +89,33 @@ impl<'a> Excuses<'a> {
         };
         let is_its_start = |it: &&Connection| it.tokens > 0 && it.position() == retry.resumed_at;
         let before = record.connections.iter().find(is_its_start);
+        // A table's time may run slow, so it may know an ID for longer than its log is kept.
+        let mut served =
+            record.connections.iter().filter(|it| it.tokens > 0 && it.sent < retry.sent).peekable();
+        let is_overdue =
+            served.peek().is_some() && served.all(|it| it.ended + MEMORY < retry.ended);
         match setup.engine {
             Engine::Fake => {
                 setup.profile.step(1, 0) * retry.resumed_at > FIRST_TOKEN_LIMIT / 2
                     && before.is_some_and(|it| is_lost_since(it.last_token))
             }
-            // A table's time may run slow, so it may know an ID for longer than its log is kept.
-            Engine::Sampling
-                if record.connections.iter().all(|it| {
-                    it.tokens == 0 || !(it.sent..it.ended + MEMORY).contains(&retry.ended)
-                }) =>
-            {
-                record.first_token().is_some_and(|at| at < retry.sent)
-            }
             // A gateway that has had the answer keeps its log, so that one must be lost too.
-            Engine::Sampling => record.connections.iter().any(|earlier| {
-                let (owner, since) = (ProcessId(earlier.gateway), earlier.sent);
-                let is_away = |it: &Fault| it.victim() == Some(owner) || it.parts(owner, gateway);
-                let life = self.history.tenure(owner, since);
-                !std::ptr::eq(earlier, retry)
-                    && since <= retry.ended
-                    && is_lost_since(earlier.last_token.max(since).min(retry.sent))
-                    && life.is_some_and(|it| {
-                        it.during.end.min(it.lapsed_at) <= retry.ended
-                            || self.faults_in(retry.sent..retry.ended).any(is_away)
+            Engine::Sampling => {
+                is_overdue
+                    || record.connections.iter().any(|earlier| {
+                        let (owner, since) = (ProcessId(earlier.gateway), earlier.sent);
+                        let is_away =
+                            |it: &Fault| it.victim() == Some(owner) || it.parts(owner, gateway);
+                        let life = self.history.tenure(owner, since);
+                        !std::ptr::eq(earlier, retry)
+                            && since <= retry.ended
+                            && is_lost_since(earlier.last_token.max(since).min(retry.sent))
+                            && life.is_some_and(|it| {
+                                it.during.end.min(it.lapsed_at) <= retry.ended
+                                    || self.faults_in(retry.sent..retry.ended).any(is_away)
+                            })
                     })
-            }),
+            }
         }
     }
 
@@ -169,36 +170,42 @@ impl<'a> Excuses<'a> {
     }
 
     /// Whether the table may count the connection's gateway as a holder in that time, and hear nothing
-    /// from it: it is out of reach, or it is dead and its lease is not over.
+    /// from it.
     fn may_hold_in_silence(&self, connection: &Connection, time: &Range<Duration>) -> bool {
         let gateway = ProcessId(connection.gateway);
         let Some(life) = self.history.tenure(gateway, connection.sent) else { return false };
-        let read_at = self.scenario.read_at(connection);
-        let closed_by = self.reach.heard_by(gateway, connection.ended.max(read_at));
-        let is_dead = life.during.end.min(life.lapsed_at) <= time.end.min(closed_by);
+        let closed_at = connection.ended.max(self.scenario.read_at(connection));
+        let is_closed = self.reach.heard_by(gateway, closed_at)
+            < time.start.min(life.during.end).min(life.lapsed_at);
         connection.sent <= time.end
-            && match is_dead {
-                true => time.start <= self.reach.lease_ends_by(life),
-                false => time.start <= closed_by && self.reach.hindrances(gateway).meet(time),
-            }
+            && !is_closed
+            && self.may_be_silent(life, time, self.reach.lease_ends_by(life))
     }
 
-    /// Whether the table may have yet to hear of an ID from the gateway that made it up. If that
-    /// gateway never tells it, the ID is refused for a minute after its lease.
+    /// Whether the table may have yet to hear of an ID from the gateway that made it up. That one
+    /// tells of it at its first token, or else when it is asked. If it never does, the ID is refused
+    /// for a minute after its lease.
     fn may_be_unannounced(&self, first: &Connection, time: &Range<Duration>) -> bool {
         let maker = ProcessId(first.gateway);
         let Some(life) = self.history.tenure(maker, first.sent) else { return false };
-        let known_at = first.first_token.unwrap_or(first.ended).max(self.scenario.read_at(first));
-        let heard_by = self.reach.heard_by(maker, known_at);
-        if life.during.end.min(life.lapsed_at) <= heard_by {
-            let is_hindered = self.reach.hindrances(maker).meet(&(first.sent..known_at));
-            (first.first_token.is_none() || is_hindered)
-                && time.start <= self.reach.refuses_unseen_ids_until(life)
-        } else {
-            // No real client has the ID before then, since it comes with the status line.
-            time.start <= known_at
-                || (time.start <= heard_by
-                    && self.reach.hindrances(maker).meet(&(first.sent..time.end)))
+        let is_hindered = |until| self.reach.hindrances(maker).meet(&(first.sent..until));
+        let is_told = first.first_token.is_some_and(|at| {
+            !is_hindered(at) || self.reach.heard_by(maker, at) < time.start.min(life.during.end)
+        });
+        // No real client has the ID before then, since it comes with the status line.
+        let is_early = time.start
+            <= first.first_token.unwrap_or(first.ended).max(self.scenario.read_at(first));
+        is_early
+            || (!is_told
+                && self.may_be_silent(life, time, self.reach.refuses_unseen_ids_until(life)))
+    }
+
+    /// Whether that life may be out of the table's reach in that time, or over. If it is over, that
+    /// counts only `until` then.
+    fn may_be_silent(&self, life: &Tenure, time: &Range<Duration>, until: Duration) -> bool {
+        match life.during.end.min(life.lapsed_at).min(life.stopped_at) <= time.end {
+            true => time.start <= until,
+            false => self.reach.hindrances(life.gateway).meet(time),
         }
     }
 

@@ -230,7 +230,9 @@ impl Scenario {
         match code {
             ErrorCode::Busy => {
                 connection.tokens == 0
-                    && (excuses.may_refuse(record, connection) || self.was_loaded(connection, all))
+                    && (excuses.may_refuse(record, connection)
+                        || excuses.may_have_nothing_left(record, connection)
+                        || self.was_loaded(connection, all))
             }
             ErrorCode::Integrity => faults.any(|fault| fault.damages_pages(&self.setup)),
             ErrorCode::Unavailable if connection.tokens == 0 => {

@@ -168,10 +168,12 @@ fn lost_majorities(setup: &Setup, faults: &[Fault]) -> Spans {
     edges.sort();
     let losses = edges.windows(2).filter(|it| is_lost(it[0]));
     let prolong = |loss: &[Duration]| {
-        let mut end = loss[1] + STUCK + RETURN;
+        // The survivors may give up one after another.
+        let refounding = (STUCK + RETURN) * (setup.table.replicas / 2) as u32;
+        let mut end = loss[1] + refounding;
         for fault in faults.iter().filter(|it| it.felt().start >= loss[1]) {
             if fault.felt().start <= end {
-                end = end.max(fault.felt().start + STUCK + RETURN);
+                end = end.max(fault.felt().start + refounding);
             }
         }
         loss[0]..end

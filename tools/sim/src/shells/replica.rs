@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use baton_ids::replica::{Action, Replica, Settings};
 use baton_protocol::CallerId;
-use baton_protocol::table::{Status, TableId};
+use baton_protocol::table::{Standing, Status, TableId};
 use rand::Rng;
 
 use super::{LinkEvent, ReplicaLinks};
@@ -27,6 +27,7 @@ pub(crate) struct ReplicaShell {
     heard_at: Vec<Option<Duration>>,
     /// The sockets whose hellos are yet to be answered.
     greeted: Vec<Socket>,
+    logged: Option<Standing>,
 }
 
 impl ReplicaShell {
@@ -42,6 +43,7 @@ impl ReplicaShell {
             peers: ReplicaLinks::new(me, replicas, Some(ordinal), REDIAL_PAUSE),
             heard_at: vec![None; replicas],
             greeted: Vec::new(),
+            logged: None,
         }
     }
 
@@ -97,6 +99,12 @@ impl ReplicaShell {
     /// The table, if it leads it.
     pub(crate) fn leads(&self) -> Option<TableId> {
         self.replica.table_id().filter(|_| self.replica.is_leader())
+    }
+
+    /// Its place in its table, if that has changed since the last call.
+    pub(crate) fn news(&mut self) -> Option<Option<Standing>> {
+        let standing = self.replica.standing();
+        (std::mem::replace(&mut self.logged, standing) != standing).then_some(standing)
     }
 
     pub(crate) fn status(&self) -> Option<Status> {
