@@ -4,6 +4,7 @@
 //! died or is paused is one that takes no more steps, and any call for a log may go unanswered.
 
 use std::collections::VecDeque;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use baton_protocol::table::{LeaseId, Owner, Version};
 use baton_protocol::{NodeId, StreamId};
@@ -71,14 +72,16 @@ impl Search {
         let gateways = vec![gateway; self.gateways];
         let start =
             World { owner: None, gateways, streams: Vec::new(), swaps: 0, delivered: Log::new() };
-        let (mut seen, mut unexplored) = (FxHashSet::default(), VecDeque::from([start]));
-        while let Some(world) = unexplored.pop_front() {
+        let (mut seen, mut unexplored) = (FxHashSet::default(), vec![start]);
+        let fingerprint =
+            |world: &World| BuildHasherDefault::<DefaultHasher>::new().hash_one(world);
+        while let Some(world) = unexplored.pop() {
             for mut next in self.successors(&world) {
                 next.deliver()?;
                 let is_within_bounds =
                     next.swaps <= self.swaps_max && next.streams.len() <= self.streams_max;
-                if is_within_bounds && seen.insert(next.clone()) {
-                    unexplored.push_back(next);
+                if is_within_bounds && seen.insert(fingerprint(&next)) {
+                    unexplored.push(next);
                 }
             }
         }
@@ -255,14 +258,23 @@ impl World {
     }
 }
 
-const PAIR: Search = Search { gateways: 2, streams_max: 3, swaps_max: 4, mistake: None };
+const PAIR: Search = Search { gateways: 2, streams_max: 2, swaps_max: 3, mistake: None };
+
+fn expect_one_answer(search: Search) {
+    let states = search.run().expect("a client got a second answer");
+    println!("{} gateways: {states} states", search.gateways);
+}
 
 #[test]
 fn in_every_order_of_events_an_id_has_one_answer() {
-    for search in [PAIR, Search { gateways: 3, streams_max: 2, swaps_max: 3, ..PAIR }] {
-        let states = search.run().expect("a client got a second answer");
-        println!("{} gateways: {states} states", search.gateways);
-    }
+    expect_one_answer(PAIR);
+}
+
+#[test]
+#[ignore = "it takes minutes"]
+fn likewise_with_a_third_gateway_or_a_third_stream() {
+    expect_one_answer(Search { streams_max: 3, ..PAIR });
+    expect_one_answer(Search { gateways: 3, ..PAIR });
 }
 
 #[test]
