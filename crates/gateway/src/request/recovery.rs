@@ -11,10 +11,9 @@ use baton_protocol::peer::{self, Log};
 use baton_protocol::table::{Owner, Version};
 use baton_protocol::{AttemptId, Call, Detach, ParkedLog, Priority};
 
-use super::patience::TROUBLE_MAX;
 use super::{Context, Hold, Request, State, Stream};
 use crate::router::Reach;
-use crate::takeover::{OwnLog, Source, Swapped, Takeover};
+use crate::takeover::{OwnLog, Source, Takeover, Verdict};
 use crate::telemetry::Milestone;
 use crate::{Error, LinkId};
 
@@ -24,6 +23,10 @@ const DETACH_WAIT_MAX: Duration = Duration::from_millis(800);
 /// A log may be missing only because its owner is being replaced, so it is looked for again for a while.
 pub(super) const MISSING_LOG_WAIT_MAX: Duration = Duration::from_secs(1);
 const READ_AGAIN_AFTER: Duration = Duration::from_millis(50);
+
+/// A swap is waited for until a new table would have lifted its restriction by itself.
+const SWAP_WAIT_MAX: Duration = baton_ids::MEMORY.saturating_add(Duration::from_secs(4));
+const SWAP_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
 /// One try in this many goes elsewhere, in case no link to the stream's own worker ever lasts.
 const RECONNECT_TURNS: u32 = 4;
@@ -53,15 +56,17 @@ impl Request {
         version: Version,
         result: Result<(), Swap>,
     ) {
-        match (self.takeover.finish_swap(version, result.is_ok()), result) {
-            (Swapped::Lost, Err(Swap::Lost(owner))) => {
-                context.telemetry.counters.swaps_lost += 1;
-                self.answer
-                    .fail(context, |newcomer| newcomer.is_none().then_some(Error::SUPERSEDED));
-                self.read_owner(context, owner);
-            }
-            (Swapped::Lost, _) => self.fail(context, &baton_ids::Error::TableRefusesIds.into()),
-            (Swapped::Won | Swapped::Overtaken, _) => {}
+        let (verdict, owner) = match result {
+            Ok(()) => (Verdict::Won, None),
+            Err(Swap::Lost(owner)) => (Verdict::Lost(owner.as_ref().map(|it| it.version)), owner),
+            Err(Swap::Restricted) => (Verdict::Postponed, None),
+        };
+        if self.takeover.finish_swap(version, verdict).is_err() {
+            context.telemetry.counters.swaps_lost += 1;
+            self.answer.fail(context, |newcomer| newcomer.is_none().then_some(Error::SUPERSEDED));
+            self.read_owner(context, owner);
+        } else if matches!(self.takeover, Takeover::Postponed { .. }) {
+            self.details.retries.not_before = context.awake + SWAP_AGAIN_AFTER;
         }
     }
 
@@ -76,6 +81,7 @@ impl Request {
         if stream.id != id {
             return;
         }
+        self.details.unheard = None;
         let Some(log) = log else { return self.miss_log(context) };
         let prompt = self.details.chat.prompt.name();
         let Some(earlier) = context.cipher.open(self.key(), prompt, log.earlier) else {
@@ -154,28 +160,33 @@ impl Request {
         while self.ask_for_log(context).is_err() {
             self.miss_log(context);
         }
-        let has_tokens = !self.answer.log.tokens.is_empty() || self.answer.log.finish.is_some();
+        self.ask_the_unheard(context);
+        let is_swap_due = match self.takeover {
+            // Until then, the log at the owner's gateway must stay good for a resume.
+            Takeover::Detached { .. } => self.is_admitted() && self.answer.can_start_a_newcomer(),
+            Takeover::Postponed { .. } => context.awake >= self.details.retries.not_before,
+            _ => false,
+        };
+        if is_swap_due {
+            self.swap(context);
+        }
         match self.takeover {
             Takeover::Reading { log_of } => log_of.is_none() && self.may_begin_unread(),
             Takeover::Detaching { .. } => false,
-            Takeover::Detached { .. } if has_tokens && self.is_admitted() => {
-                self.swap(context);
-                false
-            }
-            Takeover::Swapping(_) => {
-                if context.awake - self.details.swapped_at > TROUBLE_MAX {
+            Takeover::Detached { .. } | Takeover::Delivering(_) => !self.reconnect(context),
+            Takeover::Swapping { .. } | Takeover::Postponed { .. } => {
+                if context.awake - self.details.swapped_at > SWAP_WAIT_MAX {
                     self.fail(context, &Error::UNSWAPPED);
                 }
                 false
             }
-            Takeover::Detached { .. } | Takeover::Delivering(_) => !self.reconnect(context),
         }
     }
 
     /// Asks the table to make this gateway the owner, with the stream that the log now comes from.
     pub(super) fn swap(&mut self, context: &mut Context) {
         let Some(stream) = self.answer.stream.clone() else { return };
-        if !matches!(self.takeover, Takeover::Swapping(_)) {
+        if !self.takeover.is_swapping() {
             self.details.swapped_at = context.awake;
         }
         let key = self.key();
@@ -220,6 +231,7 @@ impl Request {
         if let Some(Owner { stream: id, decode, decode_address, cached_tokens, .. }) = owner {
             self.answer.stream =
                 Some(baton_ids::Stream { id, decode, decode_address, cached_tokens });
+            self.details.unheard = self.answer.stream.clone().filter(|_| !self.is_sampled());
         }
     }
 
@@ -252,6 +264,26 @@ impl Request {
         };
         self.enter(context, State::Detaching(asked));
         Ok(())
+    }
+
+    /// An answer is being generated again, since its decode was silent. That may be back long before
+    /// the log has reached the place where a client resumes.
+    fn ask_the_unheard(&mut self, context: &mut Context) {
+        let is_asking =
+            matches!(self.takeover, Takeover::Reading { .. } | Takeover::Detaching { .. });
+        let Some(stream) = &self.details.unheard else { return };
+        if !is_asking
+            && !matches!(self.state, State::Detaching(_) | State::Finished)
+            && self.answer.is_behind_a_newcomer()
+            && let Reach::Linked(decode) =
+                context.router.reach(context.now, stream.decode, &stream.decode_address)
+        {
+            self.end_standby(context);
+            self.end_attempt(context);
+            (self.answer.stream, self.details.parked_on) = (self.details.unheard.take(), None);
+            let asked = self.ask_decode(context, decode, Priority::New);
+            self.enter(context, State::Detaching(asked));
+        }
     }
 
     fn ask_decode(&self, context: &mut Context, decode: LinkId, priority: Priority) -> Asked {

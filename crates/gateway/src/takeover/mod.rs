@@ -41,7 +41,15 @@ pub(crate) enum Takeover {
     Detached {
         from: Option<Version>,
     },
-    Swapping(Version),
+    /// `from` is the last version that the table is known to have had.
+    Swapping {
+        from: Option<Version>,
+        to: Version,
+    },
+    /// The table would not say who wins, since it is new. The swap must be sent again.
+    Postponed {
+        from: Option<Version>,
+    },
     Delivering(Version),
 }
 
@@ -65,14 +73,17 @@ pub(crate) enum OwnLog {
 #[derive(Debug)]
 pub(crate) struct LogMissing;
 
-/// The outcome of a swap.
+/// Another gateway owns the answer now.
+#[derive(Debug)]
+pub(crate) struct Lost;
+
+/// What the table has made of a swap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Swapped {
+pub(crate) enum Verdict {
     Won,
-    /// Clients that have had tokens here can have no more. Read the owner again for the others.
-    Lost,
-    /// A later swap has been sent, and decides.
-    Overtaken,
+    /// To the owner with this version.
+    Lost(Option<Version>),
+    Postponed,
 }
 
 impl Takeover {
@@ -117,28 +128,40 @@ impl Takeover {
         &mut self,
         send: impl FnOnce(Option<Version>) -> Result<Version, E>,
     ) -> Result<(), E> {
-        let expected = match *self {
+        let (from, expected) = match *self {
             Self::Reading { .. } | Self::Detaching { .. } => return Ok(()),
-            Self::Detached { from } => from,
+            Self::Detached { from } | Self::Postponed { from } => (from, from),
+            Self::Delivering(own) => (Some(own), Some(own)),
             // The table applies a gateway's swaps in order, so this one loses if that one does.
-            Self::Swapping(own) | Self::Delivering(own) => Some(own),
+            Self::Swapping { from, to } => (from, Some(to)),
         };
         *self = Self::Reading { log_of: None };
-        *self = Self::Swapping(send(expected)?);
+        *self = Self::Swapping { from, to: send(expected)? };
         Ok(())
     }
 
-    /// Step 4: the table has answered the swap to that version.
-    pub(crate) fn finish_swap(&mut self, version: Version, has_won: bool) -> Swapped {
-        if *self != Self::Swapping(version) {
-            Swapped::Overtaken
-        } else if has_won {
-            *self = Self::Delivering(version);
-            Swapped::Won
-        } else {
-            *self = Self::Reading { log_of: None };
-            Swapped::Lost
-        }
+    /// Step 4: the table has answered the swap to that version. After a loss, the clients that have had
+    /// tokens here can have no more, and the owner must be read again for the others.
+    pub(crate) fn finish_swap(&mut self, version: Version, verdict: Verdict) -> Result<(), Lost> {
+        let Self::Swapping { from, to } = *self else { return Ok(()) };
+        *self = match verdict {
+            Verdict::Won if version == to => Self::Delivering(to),
+            // A later swap decides.
+            Verdict::Won => Self::Swapping { from: Some(version), to },
+            _ if version != to => return Ok(()),
+            Verdict::Lost(owner) if owner != from => {
+                *self = Self::Reading { log_of: None };
+                return Err(Lost);
+            }
+            // If it has lost, it expected an earlier one that was postponed.
+            Verdict::Lost(_) | Verdict::Postponed => Self::Postponed { from },
+        };
+        Ok(())
+    }
+
+    /// Whether tokens are waiting for the table's answer to a swap.
+    pub(crate) fn is_swapping(&self) -> bool {
+        matches!(self, Self::Swapping { .. } | Self::Postponed { .. })
     }
 
     pub(crate) fn may_deliver(&self) -> bool {
@@ -150,7 +173,8 @@ impl Takeover {
         match *self {
             Self::Reading { log_of: version } | Self::Detached { from: version } => version,
             Self::Detaching { ref owner, has_log, .. } => has_log.then_some(owner.version),
-            Self::Swapping(version) | Self::Delivering(version) => Some(version),
+            Self::Swapping { to: version, .. } | Self::Delivering(version) => Some(version),
+            Self::Postponed { .. } => None,
         }
     }
 }

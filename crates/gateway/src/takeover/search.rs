@@ -10,7 +10,7 @@ use baton_protocol::table::{LeaseId, Owner, Version};
 use baton_protocol::{NodeId, StreamId};
 use rustc_hash::FxHashSet;
 
-use super::{OwnLog, Source, Swapped, Takeover};
+use super::{OwnLog, Source, Takeover, Verdict};
 
 /// The length of a whole answer.
 const TOKENS: usize = 2;
@@ -100,7 +100,8 @@ impl Search {
         }
         for (me, gateway) in world.gateways.iter().enumerate() {
             add(&|world| world.receive_token(me));
-            add(&|world| world.apply_swap(me));
+            add(&|world| world.apply_swap(me, false));
+            add(&|world| world.apply_swap(me, true));
             add(&|world| self.hear_of_swap(world, me));
             add(&|world| world.close_and_reopen(me));
             match &gateway.takeover {
@@ -122,7 +123,7 @@ impl Search {
                         add(&|world| self.take_decodes_log(world, me, true));
                     }
                 }
-                Takeover::Detached { .. } | Takeover::Swapping(_) | Takeover::Delivering(_) => {
+                _ => {
                     add(&|world| world.begin_stream(me));
                     if !gateway.log.is_empty() {
                         add(&|world| world.swap(me));
@@ -181,9 +182,12 @@ impl Search {
     fn hear_of_swap(self, world: &mut World, me: usize) {
         let gateway = &mut world.gateways[me];
         let Some((version, owner)) = gateway.answered.pop_front() else { return };
-        let has_won = owner.as_ref().is_some_and(|it| it.version == version)
-            || self.mistake == Some(Mistake::NoSwap);
-        if gateway.takeover.finish_swap(version, has_won) == Swapped::Lost {
+        let current = owner.as_ref().map(|it| it.version);
+        let verdict = match current == Some(version) || self.mistake == Some(Mistake::NoSwap) {
+            true => Verdict::Won,
+            false => Verdict::Lost(current),
+        };
+        if gateway.takeover.finish_swap(version, verdict).is_err() {
             self.read(world, me, owner);
         }
     }
@@ -223,7 +227,8 @@ impl World {
         let Gateway { takeover, stream, sent, .. } = &mut self.gateways[me];
         let Ok(()) = takeover.swap(|expected| {
             self.swaps += 1;
-            let version = Version { count: 0, lease: LeaseId::new(me as u64), serial: self.swaps };
+            let count = expected.map_or(1, |it| it.count + 1);
+            let version = Version { count, lease: LeaseId::new(me as u64), serial: self.swaps };
             let owner = Owner {
                 version,
                 gateway_address: Default::default(),
@@ -237,11 +242,12 @@ impl World {
         });
     }
 
-    fn apply_swap(&mut self, me: usize) {
+    /// A table that `is_new` applies none.
+    fn apply_swap(&mut self, me: usize, is_new: bool) {
         let Gateway { sent, answered, .. } = &mut self.gateways[me];
         let Some((expected, owner)) = sent.pop_front() else { return };
         let version = owner.version;
-        if self.owner.as_ref().map(|it| it.version) == expected {
+        if self.owner.as_ref().map(|it| it.version) == expected && !is_new {
             self.owner = Some(owner);
         }
         answered.push_back((version, self.owner.clone()));
