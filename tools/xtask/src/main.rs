@@ -5,6 +5,7 @@ mod known_issues;
 mod layers;
 mod tally;
 mod vllm;
+mod wire;
 
 use std::ffi::OsStr;
 use std::path::Path;
@@ -18,6 +19,7 @@ usage: cargo xtask TASK
   test              `layers` and `install`, then every test that needs no vLLM
   known-issues      the tests of open bugs, which are expected to fail
   layers            check what each crate knows, where `unsafe` is, and that no modules form a circle
+  wire              check that other releases can read every message, and add new ones to wire.lock
   install           put the Python packages that tests use in target/venv
 
   up-vllm           serve a small real model on CPU; arguments go to `baton up`
@@ -44,6 +46,7 @@ fn perform(task: &[&str]) -> Result<()> {
         ["test"] => test(),
         ["known-issues"] => known_issues::test(),
         ["layers"] => layers::check(),
+        ["wire"] => wire::update(),
         ["install"] => install(),
         ["up-vllm", arguments @ ..] => vllm::up(arguments),
         ["test-vllm", arguments @ ..] => vllm::test(arguments),
@@ -63,6 +66,7 @@ fn perform(task: &[&str]) -> Result<()> {
 /// replaces `target/release/baton`.
 fn test() -> Result<()> {
     layers::check()?;
+    wire::check()?;
     known_issues::check()?;
     install()?;
     let mut tally = tally::Tally::default();
