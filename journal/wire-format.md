@@ -45,3 +45,9 @@ crosses a link unchanged, and then changes a byte of it. That is why `Call` and 
 
 All six runs were 100% good. The medians differ by less than the runs do. Over the load generator's own cost in the same run, the fleet took 3.68 to 3.78 before, and 3.80 to 3.84 after,
 so the cost is probably about 2%.
+
+## The rolling upgrade in CI
+
+`cargo xtask test-upgrade` copies the tree, adds a field or a message to each kind of link, builds that, and rolls ten loaded nodes to it and back. A Cargo feature would have been quicker to
+build, but would put a dozen `cfg`s on the main path. Padding frames at run time would not have been another build at all. The test fails if an unknown variant is made an error again.
+It does not cover a change to what a command *does* in the ID table: for that, an entry names the version of its rules.

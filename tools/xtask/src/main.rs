@@ -4,6 +4,7 @@ mod circles;
 mod known_issues;
 mod layers;
 mod tally;
+mod upgrade;
 mod vllm;
 mod wire;
 
@@ -17,6 +18,7 @@ use anyhow::{Context, Result, bail, ensure};
 const USAGE: &str = "\
 usage: cargo xtask TASK
   test              `layers` and `install`, then every test that needs no vLLM
+  test-upgrade      roll a loaded fleet to a build with new fields and messages, and back
   known-issues      the tests of open bugs, which are expected to fail
   layers            check what each crate knows, where `unsafe` is, and that no modules form a circle
   wire              check that other releases can read every message, and add new ones to wire.lock
@@ -46,6 +48,7 @@ fn perform(task: &[&str]) -> Result<()> {
         ["test"] => test(),
         ["known-issues"] => known_issues::test(),
         ["layers"] => layers::check(),
+        ["test-upgrade"] => install().and_then(|()| upgrade::test()),
         ["wire"] => wire::update(),
         ["install"] => install(),
         ["up-vllm", arguments @ ..] => vllm::up(arguments),

@@ -132,7 +132,8 @@ fn is_message(attributes: &[Attribute]) -> bool {
 }
 
 fn read_fields(owner: &str, fields: &Fields, schema: &mut Schema) -> Result<()> {
-    for field in fields {
+    let is_skipped = |it: &Attribute| it.to_token_stream().to_string() == "# [cbor (skip)]";
+    for field in fields.iter().filter(|field| !field.attrs.iter().any(is_skipped)) {
         let (number, codec) = read_attributes(&field.attrs)?;
         let name = field.ident.as_ref().map_or("_".into(), ToString::to_string);
         let kind = field.ty.to_token_stream().to_string().replace(' ', "");

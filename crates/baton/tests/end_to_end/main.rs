@@ -34,3 +34,4 @@ mod status;
 mod support;
 mod tls;
 mod up;
+mod upgrades;
