@@ -26,6 +26,9 @@ use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal
 use tokio::time::{interval, sleep};
 
 const BATCH_EVERY: Duration = Duration::from_millis(5);
+
+/// A gateway sends no more while so many commands are unanswered.
+const WINDOW: u64 = 4096;
 const SECRET: &str = "a benchmark";
 
 #[derive(Parser)]
@@ -88,6 +91,9 @@ impl Gateway {
         if !self.is_acquired {
             let lessee = Lessee { name: "gateway".into(), address, seat: None };
             return self.propose(table, Proposal::Acquire { lease, lessee, tables_joined: 0 });
+        }
+        if self.next + 3 * requests > self.acknowledged + WINDOW {
+            return;
         }
         let request = |_| {
             let key = RequestKey(rand::random());

@@ -2,14 +2,14 @@
 //!
 //! Nothing depends on a hash map's order, since that differs between a replica and its copy.
 
-use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::table::{Id, Owner};
 use baton_protocol::{RequestKey, Tenant};
-use rustc_hash::{FxHashMap, FxHashSet};
+use indexmap::IndexMap;
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use super::entry::Limits;
 use super::record::Record;
@@ -19,10 +19,13 @@ const SHARD_BITS: u32 = 12;
 /// One shard is swept in each such step of table time, so all are in about 8 s.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(2);
 
+/// Its records lie side by side. A plain hash map under steady churn takes twice the memory.
+type Shard = IndexMap<RequestKey, Record, FxBuildHasher>;
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Records {
     /// By the first bits of their keys.
-    shards: BTreeMap<u16, FxHashMap<RequestKey, Record>>,
+    shards: FxHashMap<u16, Shard>,
     records: Counts,
     cancels: Counts,
     /// A few thousand addresses are shared by millions of owners.
@@ -88,38 +91,35 @@ impl Records {
         id: Id,
         change: impl FnOnce(&mut Record) -> T,
     ) -> T {
-        let mut record = self.take(now, id.key).unwrap_or_else(|| Record::new(id.tenant));
-        let result = change(&mut record);
-        self.put_back(now, id.key, record);
-        result
+        self.shards.entry(shard_of(id.key)).or_default().entry(id.key).or_insert_with(|| {
+            self.records.add(id.tenant);
+            Record::new(id.tenant)
+        });
+        self.update(now, id.key, change).expect("it has just been found or added")
     }
 
-    /// Changes a record, if there is one.
+    /// Changes a record, if there is one. It is empty if it has expired, and is dropped if it is left so.
     pub(super) fn update<T>(
         &mut self,
         now: Duration,
         key: RequestKey,
         change: impl FnOnce(&mut Record) -> T,
     ) -> Option<T> {
-        let mut record = self.take(now, key)?;
-        let result = change(&mut record);
-        self.put_back(now, key, record);
-        Some(result)
-    }
-
-    fn take(&mut self, now: Duration, key: RequestKey) -> Option<Record> {
-        let mut record = self.shards.get_mut(&shard_of(key))?.remove(&key)?;
-        uncount(&mut self.records, &mut self.cancels, &record);
-        record.expire(now);
-        record.is_live(now).then_some(record)
-    }
-
-    fn put_back(&mut self, now: Duration, key: RequestKey, record: Record) {
-        if record.is_live(now) {
-            self.insert(key, record);
-        } else {
-            self.overflows_until = self.overflows_until.max(record.expires_at);
+        let shard = self.shards.get_mut(&shard_of(key))?;
+        let record = shard.get_mut(&key)?;
+        if record.is_cancelled {
+            self.cancels.remove(record.tenant);
         }
+        record.expire(now);
+        let result = change(record);
+        if !record.is_live(now) {
+            self.overflows_until = self.overflows_until.max(record.expires_at);
+            self.records.remove(record.tenant);
+            shard.swap_remove(&key);
+        } else if record.is_cancelled {
+            self.cancels.add(record.tenant);
+        }
+        Some(result)
     }
 
     /// Adds a record whose key has none.
@@ -150,8 +150,15 @@ impl Records {
                 self.addresses.retain(|it| Arc::strong_count(it) > 1);
             }
             let Some(shard) = self.shards.get_mut(&number) else { continue };
-            for (_, record) in shard.extract_if(|_, it| !it.is_live(now)) {
-                uncount(&mut self.records, &mut self.cancels, &record);
+            for index in (0..shard.len()).rev() {
+                if shard[index].is_live(now) {
+                    continue;
+                }
+                let (_, record) = shard.swap_remove_index(index).expect("it has just been read");
+                self.records.remove(record.tenant);
+                if record.is_cancelled {
+                    self.cancels.remove(record.tenant);
+                }
             }
             if shard.is_empty() {
                 self.shards.remove(&number);
@@ -166,18 +173,12 @@ impl Records {
         &self,
         last: Option<RequestKey>,
     ) -> impl Iterator<Item = (RequestKey, &Record)> {
-        self.shards.range(last.map_or(0, shard_of)..).flat_map(move |(_, shard)| {
+        let numbers = last.map_or(0, shard_of)..1 << SHARD_BITS;
+        numbers.filter_map(|number| self.shards.get(&number)).flat_map(move |shard| {
             let rest = shard.iter().map(|(&key, record)| (key, record));
             let mut rest = Vec::from_iter(rest.filter(|&(key, _)| Some(key) > last));
             rest.sort_unstable_by_key(|&(key, _)| key);
             rest
         })
-    }
-}
-
-fn uncount(records: &mut Counts, cancels: &mut Counts, record: &Record) {
-    records.remove(record.tenant);
-    if record.is_cancelled {
-        cancels.remove(record.tenant);
     }
 }
