@@ -35,3 +35,4 @@ mod status;
 mod support;
 mod tls;
 mod up;
+mod upgrades;
