@@ -230,7 +230,9 @@ impl Scenario {
         match code {
             ErrorCode::Busy => {
                 connection.tokens == 0
-                    && (excuses.may_refuse(record, connection) || self.was_loaded(connection, all))
+                    && (excuses.may_refuse(record, connection)
+                        || excuses.may_have_nothing_left(record, connection)
+                        || self.was_loaded(connection, all))
             }
             ErrorCode::Integrity => faults.any(|fault| fault.damages_pages(&self.setup)),
             ErrorCode::Unavailable if connection.tokens == 0 => {
@@ -254,8 +256,10 @@ impl Scenario {
                     it.sent <= connection.ended
                         && connection.sent <= it.ended.max(self.read_at(it)) + CANCEL_LIMIT
                 };
-                record.connections.len() > READERS_MAX
-                    || record.connections.iter().filter(is_beside).any(is_elsewhere)
+                // Of simultaneous duplicates, one must complete.
+                record.fate() != Fate::Busy
+                    && (record.connections.len() > READERS_MAX
+                        || record.connections.iter().filter(is_beside).any(is_elsewhere))
             }
             ErrorCode::TooLarge => {
                 let tokens = record.prompt_tokens + self.script(record).plan.max_tokens - 1;

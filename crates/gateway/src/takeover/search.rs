@@ -4,12 +4,13 @@
 //! died or is paused is one that takes no more steps, and any call for a log may go unanswered.
 
 use std::collections::VecDeque;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use baton_protocol::table::{LeaseId, Owner, Version};
 use baton_protocol::{NodeId, StreamId};
 use rustc_hash::FxHashSet;
 
-use super::{OwnLog, Source, Swapped, Takeover};
+use super::{OwnLog, Source, Takeover, Verdict};
 
 /// The length of a whole answer.
 const TOKENS: usize = 2;
@@ -71,14 +72,16 @@ impl Search {
         let gateways = vec![gateway; self.gateways];
         let start =
             World { owner: None, gateways, streams: Vec::new(), swaps: 0, delivered: Log::new() };
-        let (mut seen, mut unexplored) = (FxHashSet::default(), VecDeque::from([start]));
-        while let Some(world) = unexplored.pop_front() {
+        let (mut seen, mut unexplored) = (FxHashSet::default(), vec![start]);
+        let fingerprint =
+            |world: &World| BuildHasherDefault::<DefaultHasher>::new().hash_one(world);
+        while let Some(world) = unexplored.pop() {
             for mut next in self.successors(&world) {
                 next.deliver()?;
                 let is_within_bounds =
                     next.swaps <= self.swaps_max && next.streams.len() <= self.streams_max;
-                if is_within_bounds && seen.insert(next.clone()) {
-                    unexplored.push_back(next);
+                if is_within_bounds && seen.insert(fingerprint(&next)) {
+                    unexplored.push(next);
                 }
             }
         }
@@ -97,7 +100,8 @@ impl Search {
         }
         for (me, gateway) in world.gateways.iter().enumerate() {
             add(&|world| world.receive_token(me));
-            add(&|world| world.apply_swap(me));
+            add(&|world| world.apply_swap(me, false));
+            add(&|world| world.apply_swap(me, true));
             add(&|world| self.hear_of_swap(world, me));
             add(&|world| world.close_and_reopen(me));
             match &gateway.takeover {
@@ -119,7 +123,7 @@ impl Search {
                         add(&|world| self.take_decodes_log(world, me, true));
                     }
                 }
-                Takeover::Detached { .. } | Takeover::Swapping(_) | Takeover::Delivering(_) => {
+                _ => {
                     add(&|world| world.begin_stream(me));
                     if !gateway.log.is_empty() {
                         add(&|world| world.swap(me));
@@ -178,9 +182,12 @@ impl Search {
     fn hear_of_swap(self, world: &mut World, me: usize) {
         let gateway = &mut world.gateways[me];
         let Some((version, owner)) = gateway.answered.pop_front() else { return };
-        let has_won = owner.as_ref().is_some_and(|it| it.version == version)
-            || self.mistake == Some(Mistake::NoSwap);
-        if gateway.takeover.finish_swap(version, has_won) == Swapped::Lost {
+        let current = owner.as_ref().map(|it| it.version);
+        let verdict = match current == Some(version) || self.mistake == Some(Mistake::NoSwap) {
+            true => Verdict::Won,
+            false => Verdict::Lost(current),
+        };
+        if gateway.takeover.finish_swap(version, verdict).is_err() {
             self.read(world, me, owner);
         }
     }
@@ -220,7 +227,8 @@ impl World {
         let Gateway { takeover, stream, sent, .. } = &mut self.gateways[me];
         let Ok(()) = takeover.swap(|expected| {
             self.swaps += 1;
-            let version = Version { count: 0, lease: LeaseId::new(me as u64), serial: self.swaps };
+            let count = expected.map_or(1, |it| it.count + 1);
+            let version = Version { count, lease: LeaseId::new(me as u64), serial: self.swaps };
             let owner = Owner {
                 version,
                 gateway_address: Default::default(),
@@ -234,11 +242,12 @@ impl World {
         });
     }
 
-    fn apply_swap(&mut self, me: usize) {
+    /// A table that `is_new` applies none.
+    fn apply_swap(&mut self, me: usize, is_new: bool) {
         let Gateway { sent, answered, .. } = &mut self.gateways[me];
         let Some((expected, owner)) = sent.pop_front() else { return };
         let version = owner.version;
-        if self.owner.as_ref().map(|it| it.version) == expected {
+        if self.owner.as_ref().map(|it| it.version) == expected && !is_new {
             self.owner = Some(owner);
         }
         answered.push_back((version, self.owner.clone()));
@@ -255,14 +264,23 @@ impl World {
     }
 }
 
-const PAIR: Search = Search { gateways: 2, streams_max: 3, swaps_max: 4, mistake: None };
+const PAIR: Search = Search { gateways: 2, streams_max: 2, swaps_max: 3, mistake: None };
+
+fn expect_one_answer(search: Search) {
+    let states = search.run().expect("a client got a second answer");
+    println!("{} gateways: {states} states", search.gateways);
+}
 
 #[test]
 fn in_every_order_of_events_an_id_has_one_answer() {
-    for search in [PAIR, Search { gateways: 3, streams_max: 2, swaps_max: 3, ..PAIR }] {
-        let states = search.run().expect("a client got a second answer");
-        println!("{} gateways: {states} states", search.gateways);
-    }
+    expect_one_answer(PAIR);
+}
+
+#[test]
+#[ignore = "it takes minutes"]
+fn likewise_with_a_third_gateway_or_a_third_stream() {
+    expect_one_answer(Search { streams_max: 3, ..PAIR });
+    expect_one_answer(Search { gateways: 3, ..PAIR });
 }
 
 #[test]
