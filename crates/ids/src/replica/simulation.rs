@@ -381,8 +381,24 @@ fn a_table_that_stands_still_with_a_majority_in_touch_is_given_up() {
     let table = world.recover();
     world.restart(2, 0);
     world.processes[3..].iter_mut().for_each(|process| process.runs_at = u64::MAX);
-    (0..RECOVERY_MAX).for_each(|_| world.step());
+    (0..1_000).for_each(|_| world.step());
+    world.processes[1].runs_at = world.now + 200;
+    (1_000..RECOVERY_MAX).for_each(|_| world.step());
     for Process { replica, .. } in &world.processes[..3] {
         assert!(replica.readiness().is_ok() && replica.table_id() != Some(table));
     }
+}
+
+#[test]
+fn a_table_that_three_of_five_founded_needs_all_three() {
+    let mut world = World::new(1, Kills::Any, false);
+    world.processes[3..].iter_mut().for_each(|process| process.runs_at = u64::MAX);
+    let run = |world: &mut World| {
+        (0..2_000).for_each(|_| world.step());
+        world.processes[0].replica.readiness().is_ok()
+    };
+    assert!(run(&mut world));
+    // It could come back empty, and found another table with the two that were absent.
+    world.processes[2].runs_at = u64::MAX;
+    assert!(!run(&mut world));
 }
