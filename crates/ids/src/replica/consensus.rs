@@ -113,7 +113,7 @@ impl Consensus {
     }
 
     pub fn step(&mut self, message: Message) {
-        // The library would take what was meant for a predecessor, and panic for want of that one's log.
+        // The leader still writes to this ordinal's old voter, and the library does not check.
         if message.to == self.node.raft.id {
             // It refuses only answers from replicas that are members no more.
             _ = self.node.step(message);
