@@ -162,7 +162,7 @@ fn garbage_on_any_port_is_hung_up_on() {
             .flat_map(|node| ["address", "nic_address", "admin", "url"].map(|it| node[it].as_str()))
             .flatten()
             .collect();
-        assert_eq!(addresses.len(), 9);
+        assert_eq!(addresses.len(), 15);
         for address in addresses {
             for bytes in garbage {
                 let socket = connect_and_send(address, bytes);

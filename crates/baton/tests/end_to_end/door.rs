@@ -5,7 +5,8 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use crate::support::{
-    BATON, Chat, ENDLESS, Etcd, Lone, SECRET, connect_and_send, gateway, read_until_closed, start,
+    BATON, Chat, ENDLESS, Etcd, Lone, SECRET, Table, connect_and_send, gateway, read_until_closed,
+    start,
 };
 
 const FILES_MAX: usize = 400;
@@ -14,7 +15,8 @@ fn gateway_with_few_files(etcd: &Etcd) -> Lone {
     let mut command = Command::new("sh");
     command.args(["-c", &format!(r#"ulimit -n {FILES_MAX}; exec "$0" "$@""#), BATON]);
     let flags = format!("gateway --listen 127.0.0.1:0 --http 127.0.0.1:0 {}", etcd.flags());
-    Lone::run(command.args(flags.split_whitespace()).env("BATON_SECRET", SECRET))
+    command.args(flags.split_whitespace()).args(["--ids", &Table::of_this_test()]);
+    Lone::run(command.env("BATON_SECRET", SECRET))
 }
 
 #[test]

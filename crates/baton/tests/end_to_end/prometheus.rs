@@ -106,7 +106,7 @@ fn every_panel_has_data_and_a_frozen_gateway_raises_an_alert() {
     }
     // A rule about a series that does not exist would be silent for ever.
     let rules = fs::read_to_string(format!("{DEPLOY}/prometheus/alerts.yml")).unwrap();
-    let words = rules.split([' ', '(', '[', '\n']);
+    let words = rules.split([' ', '(', ')', '[', '\n']);
     let names = words.filter(|word| word.starts_with("baton_") || word.starts_with("vllm:"));
     names.for_each(|it| prometheus.wait_for_data(it));
 

@@ -388,10 +388,11 @@ fn status_of(client: &mut TcpStream) -> Option<u16> {
 }
 
 #[test]
-fn no_cancel_goes_to_a_gateway_that_has_never_read_its_list() {
+fn no_cancel_goes_to_a_gateway_that_has_never_reached_its_list_or_the_table() {
     for config in shipped() {
         let fleet = start("--decode 1");
-        let stray = Lone::start(&format!("gateway --etcd http://{}:2479", own_loopback()));
+        let nowhere = own_loopback();
+        let stray = Lone::start(&format!("gateway --etcd http://{nowhere}:2479 --ids {nowhere}:1"));
         let proxy = Proxy::start(&config, [stray.api(), gateway(&fleet, 0)]);
         // Long enough for a few checks.
         thread::sleep(Duration::from_secs(2));

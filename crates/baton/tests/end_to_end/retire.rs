@@ -155,5 +155,5 @@ fn a_gateway_that_wakes_to_find_itself_retired_ends_its_streams_and_exits() {
     signal(b.pid, Signal::CONT).unwrap();
     chat.assert_cut_short(&stream.answer(), "unavailable");
     wait_until("it to exit", || !b.is_running());
-    assert!(b.log().contains("it is retired"), "{}", b.log());
+    assert!(b.log().contains("it was retired"), "{}", b.log());
 }

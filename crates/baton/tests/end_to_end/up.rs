@@ -65,6 +65,8 @@ fn a_node_that_dies_comes_back_at_the_same_addresses() {
         assert_eq!((&after.admin, &after.url), (&before.admin, &before.url));
         assert!(before.nic_pid.is_none_or(|nic| !is_running(nic)), "a NIC outlived its decode");
         wait_until("health", || gateway(&fleet, 0).get("/health").status == 200);
+        // Or the next replica's death would lose the table.
+        wait_until("its own health", || after.status().is_ok_and(|it| it["ready"] == true));
         gateway(&fleet, 0).assert_answers(&Chat::new(2, 8));
     }
 }

@@ -127,7 +127,10 @@ impl Shell for GatewayShell {
         self.has_been_ready = self.has_been_ready || self.gateway.is_ready();
         if now >= self.refusal_checked_at + REFUSAL_WARNING_INTERVAL {
             self.refusal_checked_at = now;
-            if let Some(reason) = self.gateway.ids().refusal(now) {
+            // Otherwise it serves nothing, and its health check repeats the warning that says why.
+            if let Some(reason) =
+                self.gateway.ids().refusal(now).filter(|_| self.gateway.is_ready())
+            {
                 tracing::warn!("refusing the requests that bring an ID: {reason}");
             }
         }
