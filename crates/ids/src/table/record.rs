@@ -77,9 +77,11 @@ impl Record {
         !self.holders.is_empty() || (now < self.expires_at && !self.is_surplus)
     }
 
-    /// Forgets an answer whose minute is over, though an upload may keep the record.
+    /// Forgets what has expired. An upload keeps the record and its cancel, but not an earlier answer.
     pub(super) fn expire(&mut self, now: Duration) {
-        if now >= self.expires_at && !self.holders.iter().any(|it| it.has_body) {
+        if !self.is_live(now) {
+            *self = Self::new(self.tenant);
+        } else if now >= self.expires_at && !self.holders.iter().any(|it| it.has_body) {
             (self.body, self.owner) = (None, None);
         }
     }
@@ -101,9 +103,7 @@ impl Record {
 
     pub(super) fn close(&mut self, now: Duration, lease: LeaseId, was_admitted: bool) {
         let Some(index) = self.holders.iter().position(|it| it.lease == lease) else { return };
-        let was_owner = self.version().is_some_and(|it| it.lease == lease);
-        if (self.holders.remove(index).has_body && (was_admitted || was_owner)) || self.is_cancelled
-        {
+        if (self.holders.remove(index).has_body && was_admitted) || self.is_cancelled {
             self.expires_at = now + MEMORY;
         }
     }
