@@ -290,8 +290,10 @@ fn a_node_with_other_pages_or_another_secret_is_never_ready_and_says_why() {
     };
     let strangers = [
         (stranger("decode"), "the fleet's secret"),
-        (stranger("gateway"), "not signed with the cluster secret"),
+        // The table says so too, and its health check has the latest warning.
+        (stranger("gateway"), "cluster secret"),
     ];
+    strangers[1].0.wait_for_log("not signed with the cluster secret");
 
     let _prefill = node("prefill");
     wait_until("decode to be ready", || decode.status().unwrap()["ready"] == true);

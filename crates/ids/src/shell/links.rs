@@ -7,7 +7,10 @@ use std::time::Duration;
 use baton_protocol::table::{Call, Reply};
 use baton_runtime::{Connection, Frame, Link, Purpose, Secret, TAG_BYTES, net};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
+
+/// The wait after a link that worked. It doubles with each failure, up to one of those below.
+const REDIAL_AFTER_MIN: Duration = Duration::from_millis(5);
 
 /// Each dial looks the name up again, and a fleet may have hundreds of gateways.
 const CLIENT_REDIAL_AFTER: Duration = Duration::from_millis(200);
@@ -90,23 +93,29 @@ pub(super) async fn keep<M: Frame>(
     secret: &Secret,
     mut on_event: impl FnMut(LinkEvent<M>),
 ) {
+    let mut back_off = REDIAL_AFTER_MIN;
     loop {
         let error = match dialler.dial(addresses, ordinal, secret).await {
             Ok(connection) => {
                 let (link, pump) = Link::new();
                 on_event(LinkEvent::Up(ReplicaLink(link)));
+                let began = Instant::now();
                 let error = pump.run(connection, |it| on_event(LinkEvent::Messages(it))).await;
+                if began.elapsed() > back_off {
+                    back_off = REDIAL_AFTER_MIN;
+                }
                 net::report(&addresses[ordinal], &error);
                 on_event(LinkEvent::Down);
                 error
             }
             Err(error) => error,
         };
-        let wait = match dialler {
+        let longest = match dialler {
             _ if error.kind() == io::ErrorKind::InvalidData => REDIAL_AFTER_REFUSAL,
             Dialler::Client => CLIENT_REDIAL_AFTER,
             Dialler::Replica => REPLICA_REDIAL_AFTER,
         };
-        sleep(wait).await;
+        sleep(back_off.min(longest)).await;
+        back_off = (2 * back_off).min(longest);
     }
 }

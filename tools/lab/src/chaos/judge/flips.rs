@@ -27,8 +27,13 @@ impl Judge<'_> {
         for &(link, Flips { from_dialler, from_listener }) in &self.history.flips {
             let (name, total) = (link.name(), from_dialler + from_listener);
             let figures = format!("{name}: {total} flips, {from_listener} of them on the way back");
-            // A NIC sends only handshakes, and a short run may have none.
-            let has_hit = from_dialler > 0 && (from_listener > 0 || link == LinkKind::Nic);
+            let has_hit = match link {
+                // One asks another only for a log that decode cannot give.
+                LinkKind::Gateway => continue,
+                // It sends only handshakes, and a short run may have none.
+                LinkKind::Nic => from_dialler > 0,
+                _ => from_dialler > 0 && from_listener > 0,
+            };
             self.require("fault hit", has_hit, figures);
         }
         let dropped = self.totals.get("baton_bad_frames_total");

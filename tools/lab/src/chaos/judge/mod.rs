@@ -118,7 +118,7 @@ impl<'a> Judge<'a> {
     }
 
     /// P2 times a stream only after a 200, so a cancel must not get out of it with another answer.
-    /// Only a fault at a gateway or at the links between gateways, or a slow machine, explains a
+    /// Only a fault at a gateway or at the links to the ID table, or a slow machine, explains a
     /// 503 or a broken connection.
     fn cancels_heard(&mut self) {
         let met_outage = |cancel: &Cancel| {

@@ -165,7 +165,7 @@ impl ScriptBuilder {
     fn bit_flips(&mut self) -> Vec<Expect> {
         self.needs_two(Role::Gateway);
         // A moved stream is prefilled again, several times a second, so prompts are short.
-        // Retries make gateways send each other logs.
+        // Retries make gateways take streams over.
         let traffic = Traffic::Fixed { input_tokens: 100, output_tokens: 40 };
         self.send_altered(traffic, 2.0, self.whole(), |plan, random| {
             meddle(plan, random, 0.3, ms(200));
