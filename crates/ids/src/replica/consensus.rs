@@ -127,9 +127,10 @@ impl Consensus {
             && raft.raft_log.last_index() - raft.raft_log.committed < UNCOMMITTED_ENTRIES_MAX
     }
 
-    /// Call it only if it [can](Self::can_propose).
-    pub fn propose(&mut self, data: Vec<u8>) {
+    /// Call it only if it [can](Self::can_propose). Returns the entry's index and term.
+    pub fn propose(&mut self, data: Vec<u8>) -> (u64, u64) {
         self.node.propose(Vec::new(), data).expect("a leader takes proposals");
+        (self.node.raft.raft_log.last_index(), self.term())
     }
 
     /// Takes the next step towards making a running process its ordinal's voter, if this one leads.

@@ -1,5 +1,6 @@
 //! A replica that has a table: it follows the log, applies it, and gives copies.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use baton_protocol::table::{Leader, Standing};
@@ -10,7 +11,7 @@ use super::consensus::Consensus;
 use super::copy::{Giving, TableCopy};
 use super::messages::{Fetch, Piece, RaftId, Report, names};
 use super::peers::Peers;
-use crate::{Service, Table};
+use crate::{Entry, Service, Table};
 
 /// A backlog is applied this much at a time, so that heartbeats are answered in between.
 const APPLY_BYTES_MAX: usize = 128 << 10;
@@ -30,6 +31,8 @@ pub(super) struct Member {
     pub table: Table,
     /// The last entry that the table has.
     applied: u64,
+    /// The entries that it has written and not yet applied, by index and term, to save decoding them.
+    proposed: VecDeque<((u64, u64), Entry)>,
     giving: Option<Giving>,
     /// The last committed entry as of the last tick, and for how long it has been that.
     last_commit: (u64, Duration),
@@ -46,6 +49,7 @@ impl Member {
             consensus: Consensus::start(id, settings.election_timeout, copy.position, ballot),
             table: copy.table,
             applied,
+            proposed: VecDeque::new(),
             giving: None,
             last_commit: (applied, Duration::MAX),
             behind_for: Duration::MAX,
@@ -138,6 +142,13 @@ impl Member {
         });
     }
 
+    pub fn propose(&mut self, entry: Entry) {
+        let place = self.consensus.propose(minicbor::to_vec(&entry).expect("it is plain data"));
+        // Those of an earlier term may have been overwritten.
+        while self.proposed.pop_back_if(|(earlier, _)| earlier.0 >= place.0).is_some() {}
+        self.proposed.push_back((place, entry));
+    }
+
     /// Applies some of the committed entries, unless it is giving a copy.
     pub fn apply(&mut self, service: &mut Service) {
         let mut bytes = 0;
@@ -145,10 +156,13 @@ impl Member {
             self.applied += 1;
             let entry = self.consensus.log().get(self.applied).expect("it is kept until applied");
             bytes += entry.data.len();
+            let own = self.proposed.pop_front_if(|((index, _), _)| *index <= entry.index);
+            let own = own.filter(|(place, _)| *place == (entry.index, entry.term));
             // The others are Raft's own.
             if entry.entry_type == EntryType::EntryNormal && !entry.data.is_empty() {
                 const ADVICE: &str = "the log is of a much later release: upgrade one at a time";
-                let entry = minicbor::decode(&entry.data).expect(ADVICE);
+                let decode = || minicbor::decode(&entry.data).expect(ADVICE);
+                let entry = own.map_or_else(decode, |(_, own)| own);
                 service.apply(&mut self.table, entry).expect(ADVICE);
             }
         }

@@ -401,7 +401,7 @@ impl Replica {
         while member.consensus.can_propose()
             && let Some(entry) = self.service.propose(now)
         {
-            member.consensus.propose(minicbor::to_vec(entry).expect("entries are plain data"));
+            member.propose(entry);
             self.propose_at = Some(now + ENTRY_INTERVAL_MIN);
         }
         self.propose_at.is_some()
