@@ -31,8 +31,8 @@ const DELAY_MAX: Duration = Duration::from_millis(150);
 /// It may wait as long again for a parser, or to be refused, and `busy` is promised within 2 s.
 pub(crate) const WAIT_MAX: Duration = Duration::from_millis(750);
 
-/// So many of a tenant's requests may claim their IDs before their bodies have come. A head costs its
-/// sender next to nothing, and others' cancels would wait behind a flood of those claims.
+/// So many of a tenant's requests may open their IDs before their bodies have come. A head costs its
+/// sender next to nothing, and others' cancels would wait behind a flood of those opens.
 const UPLOADS_MAX: usize = 256;
 
 /// One thread's.

@@ -3,7 +3,7 @@
 //! ```text
 //!  Reserve ─▶ arriving ─▶ in the batch ⇄ held back
 //!                           ▲      │ finished, aborted, preempted, or its gateway is lost
-//!                     Adopt │      ▼
+//!                    Detach │      ▼
 //!                           └── parked
 //! ```
 //!
