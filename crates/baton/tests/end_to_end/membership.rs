@@ -141,7 +141,7 @@ fn cancels_and_duplicates_reach_open_streams_while_gateways_join_and_leave() {
         assert_eq!(new.api().ask(&chat.with("max_tokens", 1)).ending, "conflict");
 
         wait_until("the cancel to be heard by all", || new.api().cancel(&chat) == 200);
-        chat.assert_cut_short(&stream.answer(), "superseded");
+        chat.assert_cut_short(&stream.answer(), "cancelled");
         assert_eq!(duplicate.answer().ending, "cancelled");
         wait_until("the cancel to be confirmed", || new.api().cancel(&alone) == 200);
         alone.assert_cut_short(&stays.answer(), "cancelled");

@@ -197,20 +197,14 @@ fn of_simultaneous_duplicates_one_completes_and_none_is_wrong() {
 }
 
 #[test]
-fn a_duplicate_that_gives_up_leaves_the_first_connection_alone_or_able_to_resume() {
+fn a_duplicate_that_gives_up_leaves_the_first_connection_alone() {
     let fleet = start(THREE_GATEWAYS);
     for (first, next) in routes(&fleet) {
         let chat = Chat::new(2, 30);
         let reply = first.open(&chat);
         next.open(&chat).read_events(1);
         next.ask(&chat.header("x-request-timeout-ms", "20"));
-        let mut answer = reply.answer();
-        // An answer has one gateway at a time.
-        if first.address != next.address && answer.ending == "superseded" {
-            let rest = first.ask(&resuming(&chat, &answer));
-            (answer.text, answer.ending) = (answer.text + &rest.text, rest.ending);
-        }
-        chat.assert_answered(&answer);
+        chat.assert_answered(&reply.answer());
     }
 }
 
@@ -226,10 +220,8 @@ fn a_cancel_at_any_gateway_ends_every_connection_and_bars_retries() {
                 assert_eq!(gateway(&fleet, index).ask(chat).ending, "cancelled");
             }
         }
-        // An answer has one gateway at a time.
-        let earlier = if first.address == next.address { "cancelled" } else { "superseded" };
-        for (reply, ending) in replies.into_iter().zip([earlier, "cancelled"]) {
-            running.assert_cut_short(&reply.answer(), ending);
+        for reply in replies {
+            running.assert_cut_short(&reply.answer(), "cancelled");
         }
         let elsewhere = Chat::new(2, ENDLESS);
         let reply = first.open(&elsewhere);

@@ -62,11 +62,36 @@ impl Request {
             Err(Swap::Restricted) => (Verdict::Postponed, None),
         };
         if self.takeover.finish_swap(version, verdict).is_err() {
-            context.telemetry.counters.swaps_lost += 1;
-            self.answer.fail(context, |newcomer| newcomer.is_none().then_some(Error::SUPERSEDED));
-            self.read_owner(context, owner);
+            self.handle_swap_lost(context, owner);
         } else if matches!(self.takeover, Takeover::Postponed { .. }) {
             self.details.retries.not_before = context.awake + SWAP_AGAIN_AFTER;
+        }
+    }
+
+    fn handle_swap_lost(&mut self, context: &mut Context, owner: Option<Owner>) {
+        context.telemetry.counters.swaps_lost += 1;
+        if !self.is_sampled() && self.answer.has_any_reader_started() {
+            // Every stream gives the same answer, so its readers need not give way to the winner's.
+            self.takeover = Takeover::Detached { from: owner.as_ref().map(|it| it.version) };
+            self.details.unheard = owner.map(stream_of);
+            return self.swap(context);
+        }
+        self.answer.fail(context, |newcomer| newcomer.is_none().then_some(Error::SUPERSEDED));
+        self.read_owner(context, owner);
+    }
+
+    /// Its decode has given the stream to another gateway. That one may yet fail to swap, so this
+    /// ends no client's answer.
+    pub(super) fn handle_detached(&mut self, context: &mut Context, decode: LinkId) {
+        self.note(context, Milestone::Moved("detached"), decode);
+        self.end_attempt(context);
+        if self.is_sampled() {
+            self.takeover.doubt();
+            self.details.swapped_at = context.awake;
+            self.details.retries.not_before = context.awake + SWAP_AGAIN_AFTER;
+        } else {
+            // Its readers here need a second stream, which is a new request in all but its log.
+            (self.priority, self.details.opened_at) = (Priority::New, context.awake);
         }
     }
 
@@ -228,9 +253,8 @@ impl Request {
             self.answer.restart(&self.details.chat);
             self.enter(context, State::Queued);
         }
-        if let Some(Owner { stream: id, decode, decode_address, cached_tokens, .. }) = owner {
-            self.answer.stream =
-                Some(baton_ids::Stream { id, decode, decode_address, cached_tokens });
+        if let Some(owner) = owner {
+            self.answer.stream = Some(stream_of(owner));
             self.details.unheard = self.answer.stream.clone().filter(|_| !self.is_sampled());
         }
     }
@@ -315,4 +339,9 @@ impl Request {
             Reach::Unreachable => false,
         }
     }
+}
+
+fn stream_of(owner: Owner) -> baton_ids::Stream {
+    let Owner { stream: id, decode, decode_address, cached_tokens, .. } = owner;
+    baton_ids::Stream { id, decode, decode_address, cached_tokens }
 }

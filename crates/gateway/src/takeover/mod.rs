@@ -46,7 +46,7 @@ pub(crate) enum Takeover {
         from: Option<Version>,
         to: Version,
     },
-    /// The table would not say who wins, since it is new. The swap must be sent again.
+    /// A swap is to be sent shortly: the table was too new for the last, or a rival may have won since.
     Postponed {
         from: Option<Version>,
     },
@@ -157,6 +157,13 @@ impl Takeover {
             Verdict::Lost(_) | Verdict::Postponed => Self::Postponed { from },
         };
         Ok(())
+    }
+
+    /// Another gateway has detached this one. Only a swap can show whether it has become the owner.
+    pub(crate) fn doubt(&mut self) {
+        if let Self::Delivering(own) = *self {
+            *self = Self::Postponed { from: Some(own) };
+        }
     }
 
     /// Whether tokens are waiting for the table's answer to a swap.

@@ -104,6 +104,7 @@ impl Search {
             add(&|world| world.apply_swap(me, true));
             add(&|world| self.hear_of_swap(world, me));
             add(&|world| world.close_and_reopen(me));
+            add(&|world| world.gateways[me].takeover.doubt());
             match &gateway.takeover {
                 Takeover::Reading { .. } => {
                     // The table answers a gateway's commands in order.

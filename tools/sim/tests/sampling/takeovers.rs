@@ -522,7 +522,7 @@ fn a_nodes_start_costs_a_running_stream_no_swap_and_no_pause() {
 
 /// In a fleet of this size, a gateway dials some decodes only for a resume.
 #[test]
-fn a_resume_costs_one_swap() {
+fn a_takeover_costs_one_swap_and_another_by_which_the_former_owner_learns_of_it() {
     let decodes = (0..100).map(|it| &*format!("d{it}").leak());
     let names = Vec::from_iter(["g0", "g1", "g2", "g3", "p0"].into_iter().chain(decodes));
     let (mut fleet, _) = Fleet::with_a_long_stream(&names);
@@ -531,7 +531,7 @@ fn a_resume_costs_one_swap() {
         let start = fleet.read(client, 10);
         fleet.swaps = 0;
         fleet.rest("g0", &start).answer();
-        assert_eq!(fleet.swaps, 1);
+        assert_eq!(fleet.swaps, 2);
     }
 }
 
