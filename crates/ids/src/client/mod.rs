@@ -151,8 +151,6 @@ impl Client {
             }
             Reply::LeaseEnded(_) => self.lose_lease(LeaseLoss::Ended),
             Reply::Cancelled(id) => self.cancel_here(now, id.key),
-            // The backlog may have that ID's record. Whoever wants it will ask again.
-            Reply::Wanted(_) if !self.backlog.is_empty() => {}
             Reply::Wanted(number) => self.announce(now, number),
             Reply::LookedUp(answers) => self.handle_lookups(answers),
             Reply::Ordered(..) | Reply::Status(_) => {}

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use baton_ids::testing::Group;
-use baton_ids::{Action, CancelId, Client, Error, Event, LeaseLoss, LookupId, Settings};
-use baton_protocol::table::{Id, Leader, MadeUp, Order, Owner, Reply, Standing, TableId};
+use baton_ids::{Action, CancelId, Client, Error, Event, LeaseLoss, LookupId, Service, Settings};
+use baton_protocol::table::{Id, Leader, MadeUp, Order, Outcome, Owner, Reply, Standing, TableId};
 use baton_protocol::{BodyDigest, CallerId};
 
 use crate::fleet::{Fleet, State, stream};
@@ -188,6 +188,17 @@ fn a_client_that_spells_a_made_up_id_cannot_get_anothers_announced() {
 }
 
 #[test]
+fn a_made_up_id_is_not_announced_while_it_waits_for_its_first_token_however_long() {
+    let mut fleet = Fleet::new(1);
+    let slow = fleet.make_up(0);
+    fleet.client(0).open(ms(0), slow, None, true).unwrap();
+    fleet.pass(seconds(70));
+    fleet.gateways[0].state = State::CutOff;
+    fleet.serve(0, slow);
+    assert_eq!(fleet.cancel(1, slow), Err(Error::GatewaySilent));
+}
+
+#[test]
 fn a_made_up_id_that_is_opened_after_it_was_announced_waits_for_the_table() {
     let mut fleet = Fleet::new(1);
     let late = fleet.make_up(0);
@@ -280,6 +291,24 @@ fn a_renewal_that_is_read_after_a_pause_revives_no_lease() {
 }
 
 #[test]
+fn a_lease_counts_from_before_its_renewal_was_sent() {
+    let mut fleet = Fleet::new(1);
+    fleet.gateways[0].state = State::Deaf;
+    fleet.pass(seconds(50));
+    fleet.gateways[0].hear(fleet.now);
+    assert_eq!(fleet.client(0).write_until(), Some(seconds(1 + 95)));
+}
+
+#[test]
+fn a_leader_that_was_paused_adds_little_to_table_time() {
+    let mut service = Service::new(Settings::with_lease(LEASE));
+    let standing = Standing { table: TableId(1), term: 1, leader: Leader::Me };
+    service.set_standing(seconds(7), Some(standing));
+    let elapsed = [7049, 7060, 900_000, 900_001].map(|at| Some(service.propose(ms(at))?.elapsed));
+    assert_eq!(elapsed, [None, Some(ms(60)), Some(ms(100)), None]);
+}
+
+#[test]
 fn a_restart_in_place_ends_the_last_lease_at_once() {
     let (mut fleet, a) = (Fleet::new(1), id("a"));
     fleet.serve(0, a);
@@ -336,6 +365,25 @@ fn a_new_table_gets_what_gateways_hold_and_what_they_closed_or_cancelled() {
     assert_eq!(fleet.cancel(1, held), Err(Error::GatewaySilent));
     let now = fleet.now;
     assert_eq!(fleet.client(1).refusal(now), None);
+}
+
+#[test]
+fn what_a_lost_table_was_asked_is_asked_of_the_new_one_and_only_its_answer_counts() {
+    let mut fleet = Fleet::new(1);
+    fleet.lose_table();
+    fleet.gateways[0].state = State::Deaf;
+    fleet.client(0).cancel(ms(0), CancelId(1), id("a"));
+    fleet.client(0).handle_link_up(ms(0), 0);
+    while fleet.table().status().records == 0 && fleet.now < ms(120) {
+        fleet.gateways[0].hear(fleet.now);
+        fleet.pass(ms(1));
+    }
+    let (now, outcomes) = (fleet.now, vec![Outcome::Done; 9]);
+    fleet.client(0).handle_reply(now, 0, Reply::Applied { table: TableId(0), first: 0, outcomes });
+    fleet.gateways[0].state = State::Linked;
+    let events = fleet.events_after(0, ms(150));
+    let refused = Err(Error::TableConfirmsNoCancel);
+    assert!(matches!(events[..], [Event::CancelDone { result, .. }] if result == refused));
 }
 
 #[test]

@@ -10,6 +10,9 @@ use baton_protocol::{CallerId, NodeId};
 
 use crate::{BODY, LEASE, TENANT, lease, lessee, ms};
 
+/// Changes a call, and a reply, on its way.
+type Tamper = (fn(&mut Call), fn(&mut Reply));
+
 #[derive(Clone)]
 pub struct Fleet {
     pub now: Duration,
@@ -18,8 +21,7 @@ pub struct Fleet {
     leader: Option<usize>,
     terms: u64,
     starts: u64,
-    /// Changes a call or a reply on its way.
-    pub tamper: (fn(&mut Call), fn(&mut Reply)),
+    pub tamper: Tamper,
 }
 
 #[derive(Clone)]
@@ -64,7 +66,7 @@ impl Fleet {
         Self::tampered(replicas, (|_| {}, |_| {}))
     }
 
-    pub fn tampered(replicas: usize, tamper: (fn(&mut Call), fn(&mut Reply))) -> Self {
+    pub fn tampered(replicas: usize, tamper: Tamper) -> Self {
         let (now, gateways) = (Duration::ZERO, Vec::new());
         let replicas = vec![Self::replica(TableId(0)); replicas];
         let mut fleet = Self { now, gateways, replicas, leader: None, terms: 0, starts: 0, tamper };
