@@ -52,10 +52,10 @@ impl Recent {
         self.records.contains_key(&key)
     }
 
-    /// Returns what to tell a table of the ID. No later report of it is new.
+    /// Returns what to tell a table of the ID, unless it has expired. No later report of it is new.
     pub(super) fn report(&mut self, now: Duration, key: RequestKey) -> Option<Report> {
-        let (until, report) = self.records.get_mut(&key)?;
-        let told = Report { lasts: Some(until.saturating_sub(now)), ..report.clone() };
+        let (until, report) = self.records.get_mut(&key).filter(|(until, _)| now < *until)?;
+        let told = Report { lasts: Some(*until - now), ..report.clone() };
         report.is_new = false;
         Some(told)
     }

@@ -81,7 +81,9 @@ impl Records {
     }
 
     pub(super) fn has_room_for_cancel(&self, limits: Limits, tenant: Tenant) -> bool {
-        self.cancels.total < limits.cancels_max && self.cancels.of(tenant) < limits.tenant_quota
+        self.len() < limits.records_max
+            && self.cancels.total < limits.cancels_max
+            && self.cancels.of(tenant) < limits.tenant_quota
     }
 
     /// Changes a record, which begins empty if there is none.

@@ -405,6 +405,20 @@ fn a_gateway_counts_as_restored_only_once_the_table_has_all_its_records() {
 }
 
 #[test]
+fn a_cancel_that_expired_during_a_pause_is_not_restored() {
+    let mut fleet = Fleet::new(1);
+    let ids = Vec::from_iter((0..10_000).map(|number| id(&number.to_string())));
+    ids.iter().for_each(|&id| fleet.client(0).cancel(ms(0), CancelId(0), id));
+    fleet.pass(ms(100));
+    fleet.gateways[0].state = State::Paused;
+    fleet.lose_table();
+    fleet.pass(seconds(70));
+    fleet.serve(1, ids[9999]);
+    fleet.gateways[0].state = State::Linked;
+    assert_eq!(fleet.events_after(1, seconds(1)), []);
+}
+
+#[test]
 fn a_stream_that_is_restored_after_its_id_was_used_again_ends() {
     let (mut fleet, a) = (Fleet::new(1), id("a"));
     fleet.serve(0, a);

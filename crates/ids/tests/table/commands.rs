@@ -314,6 +314,13 @@ fn only_cancels_of_unknown_ids_are_limited() {
 }
 
 #[test]
+fn cancels_do_not_take_the_table_past_its_size() {
+    let mut log = small();
+    log.settings.limits.records_max = 1;
+    check(&mut log, [(0, 1, Open(id("a"), BODY), NO_OWNER), (0, 1, Cancel(id("b")), Full)]);
+}
+
+#[test]
 fn a_made_up_id_with_no_room_is_served_and_then_refused_for_its_minute() {
     let (mut log, a, first) = (small(), made_up(1, 0), owner(1, 1));
     log.settings.limits.records_soft_max = 0;

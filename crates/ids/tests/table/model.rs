@@ -232,5 +232,5 @@ fn a_copy_applies_the_log_as_the_original_does() {
 fn the_first_rules_never_change() {
     let mut digest = blake3::Hasher::new();
     (0..50).for_each(|seed| _ = digest.update(run_beside_a_copy(seed).as_bytes()));
-    assert_eq!(&digest.finalize().to_hex()[..16], "2d044001f8b3107c");
+    assert_eq!(&digest.finalize().to_hex()[..16], "3e0d56f98aa54875");
 }
