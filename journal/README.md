@@ -53,6 +53,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [An ID that names its gateway](an-id-that-names-its-gateway.md)
 - [A gateway that nobody knows](a-gateway-that-nobody-knows.md)
 - [A smaller registry](a-smaller-registry.md)
+- [One answer for each ID, by compare-and-swap](answer-takeover.md)
 - [A request forgets its machines](a-request-forgets-its-machines.md)
 - [One door for retries, and a cause for busy](one-door-and-a-cause-for-busy.md)
 - [Where an answer stops, and how a response repeats it](where-an-answer-stops.md)
