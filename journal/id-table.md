@@ -58,6 +58,9 @@ Each is one run, so the difference in speed is noise.
 After 100 s the hash maps took 3.1 GB, and looked fine. Under steady churn their deleted slots make them double, and every replica would have passed its 4 GiB at the same moment.
 A record takes 230 bytes, twice the prototype's, which had no tenant and no addresses. The prototype's million commands a second are not reached at this size. A profile shows mostly cache misses, in the shards and in the leases' sets of keys.
 
+A gateway keeps about 250 bytes for each ID of its last minute, to restore it. In one process, with no network, restoring 1.2 million made-up IDs took 2,346 round trips and 2.5 s of the gateway's thread, and at most 16 ms at a time.
+It keeps two million at most, and one million more cancels. Beyond that the table still has them, and a new table's first minute covers their loss unless an operator lifts it.
+
 ## How it is checked
 
 `cargo test -p baton-ids --test table` has tables of commands and outcomes, the client's scenarios, 300,000 random commands against a reference model, and 90,000 against a replica that is copied afresh at random times.

@@ -8,7 +8,8 @@ use baton_protocol::table::Report;
 
 use crate::MEMORY;
 
-/// A minute of 50,000 requests a second. Past that, only cancels are added, which the table limits.
+/// A minute of 32,000 requests a second, in 500 MB. Above the soft limit, only cancels are added.
+const RECORDS_SOFT_MAX: usize = 2_000_000;
 const RECORDS_MAX: usize = 3_000_000;
 
 /// A B-tree, because rehashing a map of this size would pause the gateway and delay cancels.
@@ -24,6 +25,7 @@ impl Recent {
     /// Remembers an ID for a minute, along with what is known of it already. False if there is no room.
     pub(super) fn insert(&mut self, now: Duration, mut report: Report) -> bool {
         let (key, until) = (report.id.key, now + MEMORY);
+        let limit = if report.is_cancelled { RECORDS_MAX } else { RECORDS_SOFT_MAX };
         match self.records.remove(&key) {
             Some((expires_at, earlier)) => {
                 report.is_new |= earlier.is_new;
@@ -33,7 +35,7 @@ impl Recent {
                     report.owner = report.owner.or(earlier.owner);
                 }
             }
-            None if self.records.len() >= RECORDS_MAX && !report.is_cancelled => return false,
+            None if self.records.len() >= limit => return false,
             None => self.expiries.push_back((until, key)),
         }
         self.records.insert(key, (until, report));
