@@ -62,9 +62,18 @@ impl Request {
             Err(Swap::Restricted) => (Verdict::Postponed, None),
         };
         if self.takeover.finish_swap(version, verdict).is_err() {
-            self.handle_swap_lost(context, owner);
-        } else if matches!(self.takeover, Takeover::Postponed { .. }) {
-            self.details.retries.not_before = context.awake + SWAP_AGAIN_AFTER;
+            return self.handle_swap_lost(context, owner);
+        }
+        match self.takeover {
+            // The rival may have won in the lost table, and died before it could tell the new one.
+            Takeover::Postponed { .. } if self.details.has_a_rival && self.is_sampled() => {
+                self.fail(context, &Error::UNSWAPPED);
+            }
+            Takeover::Postponed { .. } => {
+                self.details.retries.not_before = context.awake + SWAP_AGAIN_AFTER;
+            }
+            Takeover::Delivering(_) => self.details.has_a_rival = false,
+            _ => {}
         }
     }
 
@@ -85,6 +94,7 @@ impl Request {
     pub(super) fn handle_detached(&mut self, context: &mut Context, decode: LinkId) {
         self.note(context, Milestone::Moved("detached"), decode);
         self.end_attempt(context);
+        self.details.has_a_rival = true;
         if self.is_sampled() {
             self.takeover.doubt();
             self.details.swapped_at = context.awake;
@@ -167,6 +177,7 @@ impl Request {
     /// Another gateway is taking the log, so it must not grow under this version. The request goes
     /// on with a new stream, in case that gateway never swaps.
     pub(crate) fn give_up_log(&mut self, context: &mut Context) -> Log {
+        self.details.has_a_rival = true;
         self.end_standby(context);
         if matches!(self.state, State::Streaming(_) | State::Moving(_)) {
             self.end_attempt(context);
@@ -246,6 +257,7 @@ impl Request {
         let has_its_ending =
             self.answer.log.finish.is_some() && owner.as_ref().map(|it| it.stream) == own_stream;
         if self.takeover.read(owner.clone(), has_its_ending) == OwnLog::Drop {
+            self.details.has_a_rival = false;
             self.details.retries.has_given_up_room = self.transfer().is_some();
             self.end_standby(context);
             self.end_attempt(context);
