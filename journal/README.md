@@ -48,6 +48,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 ### Requests, retries and cancels
 
 - [The ID table, and a gateway's client for it](id-table.md)
+- [The ID table's replicas](id-table-replicas.md)
 - [A gateway of parts, and a protocol with no model in it](a-gateway-of-parts.md)
 - [Retries and cancels across gateways](retries-and-cancels-across-gateways.md)
 - [An ID that names its gateway](an-id-that-names-its-gateway.md)

@@ -1,0 +1,68 @@
+# The ID table's replicas
+
+[The table](id-table.md) needs a replicated log among processes that have no disk, and that recover from any loss with no operator. The log is the `raft` crate's, 0.7.
+Its `protobuf-codec` runs a bundled `protoc`, and its `prost-codec` fails without an installed one. Both link protobuf 2 (RUSTSEC-2024-0437), so only peers that know the secret are parsed.
+
+Raft assumes a disk. Without one, **every start is a new Raft ID**, which replaces its ordinal's old one by joint consensus. A majority of empty processes founds a new table.
+A prototype had shown that much. This entry is about where the product differs from its plan, and why.
+
+## What changed
+
+| The plan | The problem | Now |
+|---|---|---|
+| A new process copies the table, and then asks to join | It can copy a table that is already dead, and is then no longer empty, so a new table waits 10 s | The leader first commits it as a learner, which proves that the table lives. **A process enters only a table whose members name it** |
+| Founders get an invitation | One more message, which can be lost | The same rule covers them: the founder's hello names them, and they copy its empty table |
+| A majority of empty processes founds at once | Processes that start together hear of each other in any order, so two of them found | The lowest ordinal founds, once it has been that for 150 ms |
+| A stuck replica exits | A fleet with no supervisor never recovers, and Kubernetes backs off | It starts over in its process, with a new Raft ID, and hangs up on its gateways |
+| Stuck means 10 s with no commit | The survivor of two kills in three left the new table with no spare for that long | 1 s, if other processes are seen in the places of too many voters. Otherwise 10 s |
+| In touch means heard | A replica that hears all, and is heard by none, drops its state | In touch means that each hears the other. Another replica's commits count as progress too |
+| A replica that falls behind the log must restart | A pause then costs a voter, so a pause and one kill lose a table of three | It takes a copy, and keeps its ID, its term and its vote, as Raft's own snapshots do |
+| 15 s of log | At 480,000 commands a second that is 400 MB, all the time | The log is kept only for replicas that are behind and were heard in the last 15 s, up to 512 MiB |
+| Ready once the joint configuration is left | With a backlog after its copy, it could not yet lead, and the next restart came too soon | It must have applied the log too |
+
+A copy is fetched a piece at a time, while its donor applies nothing. That needs no second copy of the table in the donor, and no thread. The donor still takes entries and votes.
+A leader gives a copy only while it commits nothing, which is when the taker is the follower that it needs.
+
+Election timeouts are not drawn at random, which the library would do with a generator that no seed reaches. Ordinal N waits 50 + 10 N ms. The library's hash maps have a fixed hasher.
+
+## The simulation
+
+`crates/ids/src/replica/simulation.rs` runs three or five replicas for 12 s of faults: kills, most of them during joint consensus, drains, pauses, partitions of one way or both, and lost, late and repeated messages.
+It checks that no committed entry changes, that tables are equal at equal indexes, that table time is never fast, that no two tables commit at once, and that all recover. In a second mode it kills only while a majority stays ready, and the first table must then last.
+
+SEEDS
+
+| Planted | Caught by |
+|---|---|
+| A new process votes for its predecessor | a committed entry changed |
+| The donor goes on applying | two replicas' tables differ |
+| A minority founds; nobody gives up; the leader does not resume a follower after its copy | no recovery |
+| A new table has voters only for those present | **none of 40 seeds**, so it has a scripted test |
+| To be heard is not needed for being in touch | a scripted test |
+| A message for the predecessor is taken | **nothing, in 400 seeds.** The prototype panicked on that. A copy is now made after the learner is committed, and so has all that the predecessor had. The check stays |
+
+The simulator of whole fleets found one fault. A replica's 10 s began again whenever it lost touch with a majority, which it does for a moment when another survivor starts over. So two survivors took 20 s. The count now only pauses.
+
+## Speed
+
+The aim was a million commands a second on encrypted links, for a need of 480,000. The prototype had done that with fixed-size commands, no leases, no limits and three threads.
+These are of `examples/replicas.rs`: three replicas and 50 gateways on four cores, for 4 or 5 s from an empty table. **The machine was busy**, with a load average of 20 to 35 on 32 cores, and builds ran on those four too.
+
+| | Commands a second, with a million or more offered |
+|---|---|
+| One thread, settled after every read. The load had no window yet | 117,000, with 19 elections |
+| All reads settled together, 128 KB applied at a time, and a window as gateways have | 473,000 to 613,000, with none |
+| Shards in a hash map, and records changed in place | 700,000 |
+| All incoming links on a second thread | 893,000; 965,000 |
+| Only clients' links there | 679,000 to 788,000, and once 562,000 |
+| A leader keeps its entries, and does not decode them again | RATE |
+
+The first row was a collapse: a replica that always had more to read never wrote its heartbeats. The fourth was not kept. If the second thread is kept from its core while the first ticks on, the leader takes that for its followers' silence.
+What is left is mostly cache misses and page faults in a growing table.
+
+## What is still weak
+
+- **A copy races the log.** At 480,000 commands a second on those busy cores, 4.6 million records took 7.7 s to copy, and the log grew by 201 MB. With 8.9 million a new replica was ready after 38 s.
+  If the log passes 512 MiB first, the copy begins again, and so may not end until the load falls. Fetching the next piece while the last is stored would help, and was not tried.
+- A replica took 3 GB with 8.9 million records. One that has fallen behind holds its old table until its copy is whole, and so may need twice that. If it is killed for that, it restarts empty.
+- Two processes with one ordinal are assumed away. The handshake refuses a replica that has another ordinal or list than its address should, but not a twin behind a name that leads to both.
