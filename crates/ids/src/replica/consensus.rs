@@ -27,6 +27,8 @@ pub(super) struct Consensus {
     node: RawNode<Log>,
     /// The last committed entry.
     position: Position,
+    /// The members have not changed since this entry.
+    changed_at: u64,
 }
 
 impl Consensus {
@@ -58,7 +60,7 @@ impl Consensus {
         let state = HardState { term, vote, commit: position.index, ..HardState::default() };
         let log = Log::after(state, position.term, position.members.clone());
         let node = RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()));
-        Self { node: node.expect("the settings are valid"), position }
+        Self { node: node.expect("the settings are valid"), changed_at: position.index, position }
     }
 
     pub fn members(&self) -> &ConfState {
@@ -142,11 +144,11 @@ impl Consensus {
         if !self.can_propose() || is_changing || members.voters.contains(&id.0) {
             return;
         }
+        // It must have the entry that made it a learner. An older answer may be a dead process's.
+        let caught_up_at = self.changed_at.max(self.committed().saturating_sub(LEARNER_LAG_MAX));
         let (kind, rivals) = match raft.prs().get(id.0).map(|learner| learner.matched) {
             None => (ConfChangeType::AddLearnerNode, &members.learners),
-            Some(matched) if matched > 0 && matched + LEARNER_LAG_MAX >= self.committed() => {
-                (ConfChangeType::AddNode, &members.voters)
-            }
+            Some(matched) if matched >= caught_up_at => (ConfChangeType::AddNode, &members.voters),
             Some(_) => return,
         };
         let change =
@@ -202,6 +204,7 @@ impl Consensus {
     fn note_commit(&mut self, entry: &Entry) {
         (self.position.index, self.position.term) = (entry.index, entry.term);
         if entry.entry_type == EntryType::EntryConfChangeV2 {
+            self.changed_at = entry.index;
             let change = ConfChangeV2::parse_from_bytes(&entry.data).expect("a leader wrote it");
             self.position.members =
                 self.node.apply_conf_change(&change).expect("its leader checked it");

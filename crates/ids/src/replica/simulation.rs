@@ -80,6 +80,7 @@ struct History {
     committed: BTreeMap<u64, Entry>,
     /// The table as it was after some of the entries.
     states: BTreeMap<u64, Status>,
+    first_proposal_at: Option<u64>,
     first_commit_at: Option<u64>,
     /// When the last entry that has been committed was proposed.
     last_proposal_at: u64,
@@ -92,6 +93,7 @@ impl Judge {
         *appended = (*appended).max(member.consensus.first_index() - 1);
         while let Some(entry) = log.get(*appended + 1) {
             history.proposed_at.entry((entry.index, entry.term)).or_insert(now);
+            history.first_proposal_at.get_or_insert(now);
             *appended += 1;
         }
         *appended = member.consensus.committed();
@@ -105,7 +107,7 @@ impl Judge {
         if std::mem::replace(committed, member.consensus.committed()) != *committed {
             let status = member.table.status();
             let table_time = status.leases.first().map(|it| it.renewed_at + it.silent_for);
-            let age = history.proposed_at.values().next().map(|it| Duration::from_millis(now - it));
+            let age = history.first_proposal_at.map(|it| Duration::from_millis(now - it));
             assert!(table_time <= age, "table time ran fast");
             let first = history.states.entry(member.applied()).or_insert_with(|| status.clone());
             assert!(*first == status, "two replicas' tables differ");
@@ -347,6 +349,14 @@ fn a_table_outlasts_any_losses_of_a_minority() {
         "{in_joint} restarts in joint consensus, {pieces} later pieces, {copies} copies by members"
     );
     assert!(in_joint > 0 && pieces > 0 && copies > 0);
+}
+
+/// In these, a dead voter's late hello and late acknowledgement once made it a voter again.
+#[test]
+fn late_messages_of_a_dead_process_do_not_displace_its_successor() {
+    for seed in [1103, 1464, 3212, 4696] {
+        simulate(seed, Kills::OfMinority, false);
+    }
 }
 
 #[test]
