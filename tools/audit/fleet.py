@@ -1,6 +1,7 @@
 """A fleet seen from outside: its addresses, its metrics, and, if we started it, its processes."""
 
 import asyncio
+import contextlib
 import json
 import mmap
 import os
@@ -43,6 +44,7 @@ class Remote:
 class Fleet:
     def __init__(self, binary, directory, record, flags):
         self.binary, self.directory, self.record, self.flags, self.process = binary, directory, record, flags, None
+        self.others = contextlib.AsyncExitStack()  # Processes that must last as long as `baton up`.
 
     async def up(self, flags, drain=PROMPT_DRAIN):
         flags = f"{self.flags} {flags}".split()
@@ -81,6 +83,7 @@ class Fleet:
         pids = self.pids()
         self.process.terminate()
         await self.process.wait()
+        await self.others.aclose()
         await asyncio.sleep(1)
         return [pid for pid in pids if alive(pid)]
 

@@ -49,18 +49,16 @@ def empty_etcd(fleet, url):
     return running(fleet.directory / "etcd.log", "etcd", "--data-dir", data, "--unsafe-no-fsync", *urls.split())
 
 
-@contextlib.asynccontextmanager
-async def table(fleet):
-    """Three replicas of a new ID table, which has been told that no gateway is missing. Yields their --ids."""
-    addresses = [spare_address() for _ in range(3)]
+async def start_table(fleet):
+    """Three replicas of a new ID table, which has been told that no gateway is missing. Returns their --ids."""
+    addresses, log = [spare_address() for _ in range(3)], fleet.directory / "ids.log"
     ids = f"--ids={','.join(addresses)}"
-    async with contextlib.AsyncExitStack() as stack:
-        for ordinal, address in enumerate(addresses):
-            command = fleet.binary, "ids", ids, f"--ordinal={ordinal}", f"--listen={address}", f"--admin={spare_address()}"
-            await stack.enter_async_context(running(fleet.directory / "ids.log", *command))
-        async with running(fleet.directory / "ids.log", fleet.binary, "ids", "confirm", "--none-lost", ids) as confirm:
-            assert await confirm.wait() == 0, (fleet.directory / "ids.log").read_text()
-        yield ids
+    for ordinal in range(3):
+        command = fleet.binary, "ids", ids, f"--ordinal={ordinal}", f"--admin={spare_address()}"
+        await fleet.others.enter_async_context(running(log, *command))
+    async with running(log, fleet.binary, "ids", "confirm", "--none-lost", ids, stdout=asyncio.subprocess.DEVNULL) as confirm:
+        assert await confirm.wait() == 0, log.read_text()
+    return ids
 
 
 async def on_etcd(record, fleet, v, seed):
@@ -77,7 +75,8 @@ async def on_etcd(record, fleet, v, seed):
         found = (await ask("range", key=b"baton/members/", range_end=b"baton/members0")).get("kvs", [])
         return {base64.b64decode(it["key"]): base64.b64decode(it["value"]) for it in found}
 
-    async with table(fleet) as ids, asyncio.TaskGroup() as group:
+    ids = await start_table(fleet)
+    async with asyncio.TaskGroup() as group:
         async with empty_etcd(fleet, url):
             await fleet.up(f"--faults --etcd {url} {ids} --gateways 3 --prefill 2 --decode 3 --pages 4000")
             group.create_task(load.traffic(record, fleet, seed, 90, 40))
