@@ -11,13 +11,16 @@ The rule was to change only how a fleet is started, and what the promises now sa
 |---|---|
 | `end_to_end/support` | A gateway that a test starts by itself, and a `baton up --etcd`, get `--ids` of three replicas that are started and confirmed for that test. `Stage` and the relay moved here from `lost_gateways.rs` |
 | `fleet_under_load.rs` | The table reads the fleet's file of secrets, so the change of secret reaches the replicas too |
+| `door.rs` | Its gateway with few files is given that table |
+| `proxies::no_cancel_goes_to_a_gateway_that_has_never_read_its_list` | The stray gateway reaches no table either. With one, it could confirm cancels with no list. The name ends `…never_reached_its_list_or_the_table` |
+| `up::a_node_that_dies_comes_back_at_the_same_addresses` | It kills the replicas too, and so waits for each node's own health before the next |
 | `kubernetes.rs` | Both tests start the five replicas of `ids.yaml` and confirm them. The first now drains those too |
 | `membership.rs`, `tools/links/rig.sh` | No `--min-gateways`. The rig starts three replicas |
 | `python/tests` | Gateways get a table of one replica, since no test there hurts it and vLLM needs the cores |
 | `tools/audit`: `etcd` | It starts three replicas beside etcd |
 | `tools/audit`: `intruder` | The intruder's links to the replicas are spoilt, in place of its links to other gateways, which it no longer opens |
 | `tools/audit`: `bad-links` | The far gateways' links to the replicas are flipped and cut with their others |
-| `baton chaos bit-flips` | Bits are flipped between gateways and replicas too. Cancels go that way now, so those flips excuse a 503, and flips between gateways no longer do. The hidden `up --ids-relay` puts the relays there |
+| `baton chaos bit-flips` | Bits are flipped between gateways and replicas too. Cancels go that way now, so those flips excuse a 503, and flips between gateways no longer do. The hidden `up --ids-relay` puts the relays there. Flips between gateways go on, but no longer must hit both ways: a run had two or three, since a gateway calls another only for a log that decode cannot give. Those at the table must |
 
 ## Only a count changed
 
@@ -25,8 +28,10 @@ Replicas are nodes, and a gateway's `peers` are now only workers.
 
 | Test | Change |
 |---|---|
-| `status.rs`, `prometheus.rs`, `live_page.py`, `up::fleet_json_lists_a_process_for_every_node_and_nic`, `test_gateway_answers.py` | Three more nodes |
+| `status.rs`, `prometheus.rs`, `bad_input::garbage_on_any_port_is_hung_up_on`, `live_page.py`, `up::fleet_json_lists_a_process_for_every_node_and_nic`, `test_gateway_answers.py` | Three more nodes |
 | `fleet_under_load.rs`, `security::without_the_secret_nobody_joins_or_displaces_a_member` | Links are counted to workers, and not to other gateways |
+| `metrics::a_gateway_counts_as_vllm_does_and_by_tenant_and_no_worker_doubles_it` | Every node also counts its own unknown messages |
+| `prometheus::every_panel_has_data_and_a_frozen_gateway_raises_an_alert`, `alerts-test.yml` | A name in a rule may end at `)`. The case of the two alerts that went is now two cases of the five that replace them |
 
 ## The promise changed
 
@@ -34,6 +39,8 @@ Replicas are nodes, and a gateway's `peers` are now only workers.
 |---|---|---|
 | `retries::a_request_with_no_id_is_served_while_every_other_gateway_is_frozen` | A client's own ID got `unavailable` | It is served. The name is `requests_with_or_without_an_id_are_served_while_…` |
 | `membership::nodes_may_start_before_etcd_and_a_gateway_is_not_ready_without_the_list` | A cancel got 503 with no list | It gets 200, and the ID is then refused. The 503 of a gateway that cannot know is in `id_table::a_gateway_serves_nothing_until_it_has_reached_the_table` |
+| `membership::a_node_with_other_pages_or_another_secret_is_never_ready_and_says_why` | A gateway with the wrong secret had "not signed with the cluster secret" in its health check | That is in its log. Its health check has the latest warning, which is that or the table's "another cluster secret" |
+| `tools/audit/judge.py`, `unnamed.py` | Two lost gateways, or one of two, excused a refusal, a 503 and a forgotten cancel | Stricter: only the gateway that was asked, one that had the ID, or a fault of the table or the links excuses a refusal. Nothing excuses a forgotten cancel |
 
 ## `lost_gateways.rs`
 
@@ -83,3 +90,12 @@ Tests of `baton retire` moved to `retire.rs`.
 ## New
 
 `id_table.rs` has the table's own faults: lost leaders, a lost majority with and without a lost or frozen gateway, and a gateway that is cut off or paused past its lease.
+The audit's `lost-leaders` kills or freezes the leader 20 times under load, and `lost-tables` kills every replica five times.
+
+## What the old tests found
+
+- **A second connection at another gateway ended the first, as `superseded`.** The promises allow that, and three tests that demanded more were first loosened to fit. That was a wrong guess. Clients that
+  resume half-read answers at random then lost one resume in 400, in three runs of ten. A deterministic stream now goes on at both gateways, and the three tests are as they were.
+- **A link to a replica that a flipped bit had broken was dialled again only after a second.** `baton chaos bit-flips` refused 177 and 222 of 1,102 requests, where 11 are allowed. It now waits 5 ms
+  after a link that worked, and two runs refused 0 and 4.
+- **A gateway's repeated warning that it refuses IDs displaced the real cause** from its health check, while it served nothing anyway.

@@ -235,6 +235,13 @@ fn troubles(
         let reason = node.reason.as_deref().unwrap_or("the gateways are avoiding it");
         troubles.push(format!("{} is {}: {reason}", node.name, node.health));
     }
+    if let Some(table) = table.filter(|table| table.is_restricted()) {
+        let is_behind = |ids: &GatewayIds| ids.table.as_ref() != Some(&table.id);
+        let behind = nodes.iter().filter(|node| node.ids.as_ref().is_some_and(is_behind));
+        troubles.extend(
+            behind.map(|node| format!("{} has yet to restore to the new ID table", node.name)),
+        );
+    }
     troubles.extend(refusals(nodes, "requests that bring an ID are refused", |it| &it.refusing));
     troubles.extend(refusals(nodes, "cancels get 503", |it| &it.confirms_no_cancel));
     troubles

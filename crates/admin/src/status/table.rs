@@ -32,6 +32,8 @@ pub struct Lease {
     pub name: String,
     pub address: String,
     pub silent_ms: u64,
+    /// The gateway has told this table all that it knew of a lost one.
+    pub has_restored: bool,
 }
 
 impl TableStatus {
@@ -55,17 +57,20 @@ impl TableStatus {
             )
         };
         let mut troubles = Vec::from_iter(self.missing.iter().map(lacks));
+        let restored = self.leases.iter().filter(|lease| lease.has_restored).count();
         if self.refuses_ids_for_ms > 0 {
             troubles.push(format!(
                 "the ID table is new, and refuses clients' own IDs for {} s more: wait, or run \
-                 `baton ids confirm --none-lost` if every gateway of the last minute has a lease",
+                 `baton ids confirm --none-lost` if every gateway of the last minute is among the \
+                 {restored} that have restored to it",
                 self.refuses_ids_for_ms.div_ceil(1000)
             ));
         }
         if self.confirms_no_cancel_for_ms > 0 {
             troubles.push(format!(
                 "the ID table is new, and confirms no cancel for {} s more: wait, or run \
-                 `baton ids confirm` if every gateway that runs has a lease",
+                 `baton ids confirm` if every gateway that runs is among the {restored} that have \
+                 restored to it",
                 self.confirms_no_cancel_for_ms.div_ceil(1000)
             ));
         }

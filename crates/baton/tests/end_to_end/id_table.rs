@@ -8,8 +8,8 @@ use baton_lab::fleet::{Fleet, Role, Signal, signal};
 
 use crate::support::stage::{Stage, assert_normal, wait_for_trouble, wait_until_whole};
 use crate::support::{
-    Chat, ENDLESS, Etcd, Lone, Table, baton, complaint, crash, gateway, output, start, wait_for,
-    wait_until,
+    Chat, ENDLESS, Etcd, Table, baton, complaint, crash, gateway, output, own_loopback, start,
+    wait_for, wait_until,
 };
 
 /// Waits for a leader's view.
@@ -144,7 +144,12 @@ fn a_new_table_says_what_it_refuses_until_an_operator_confirms_it() {
     wait_for_trouble(&[&a], "at a, requests that bring an ID are refused: ");
     wait_for_trouble(&[&a], "at a, cancels get 503: ");
     wait_for_trouble(&replicas, "run `baton ids confirm --none-lost` if");
-    wait_for_trouble(&replicas, "run `baton ids confirm` if");
+    wait_for_trouble(&replicas, "confirm` if every gateway that runs is among the 1 that have");
+    let (relays, ids) = stage.relays_to_table();
+    relays.iter().for_each(|relay| relay.cut(true));
+    let cut_off = stage.start_with("b", &ids);
+    wait_for_trouble(&[&cut_off, replicas[0]], "b has yet to restore");
+    drop(cut_off);
 
     output(&mut stage.table.command("ids confirm"));
     wait_until("a cancel to be confirmed", || a.api().cancel(&Chat::new(1, 1)) == 200);
@@ -165,6 +170,7 @@ fn status_names_a_missing_replica_and_then_the_want_of_a_leader() {
     stage.table.replicas.truncate(1);
     wait_for_trouble(&[&stage.table.replicas[0]], "the ID table has no leader");
     wait_for_trouble(&[&a], "at a, requests that bring an ID are refused: ");
+    wait_for_trouble(&[&a], "Check its --ids");
     assert_eq!(a.api().ask(&Chat::new(1, 2)).ending, "unavailable");
     assert_eq!(a.api().cancel(&Chat::new(1, 1)), 503);
     a.ready_api().assert_answers(&Chat::new(1, 2).without("x-request-id"));
@@ -178,7 +184,7 @@ fn status_finds_the_table_in_etcd_past_servers_that_are_frozen_or_dead() {
     etcd.wait_for_members(3 + 3);
     gateway(&fleet, 0).assert_answers(&Chat::new(1, 2));
     signal(frozen.pid(), Signal::STOP).unwrap();
-    let dead = crate::support::own_loopback();
+    let dead = own_loopback();
     let said = output(&mut baton(&format!(
         "status --etcd {},http://{dead}:1,{}",
         frozen.url(),
@@ -220,7 +226,7 @@ fn a_gateway_that_is_cut_off_from_the_table_ends_its_streams_resumably_before_it
 #[test]
 fn a_gateway_that_was_paused_past_its_lease_writes_no_more_of_a_cancelled_answer() {
     let stage = Stage::with(Table::start("--lease 10s"));
-    let ([a, mut b], chat): ([Lone; 2], _) = (stage.pair(), Chat::new(1, ENDLESS));
+    let ([a, mut b], chat) = (stage.pair(), Chat::new(1, ENDLESS));
     let mut stream = b.api().open(&chat);
     stream.read_events(2);
     signal(b.pid, Signal::STOP).unwrap();

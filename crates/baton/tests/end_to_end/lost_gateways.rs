@@ -10,8 +10,8 @@ use serde_json::{Value, json};
 
 use crate::support::stage::{List, Stage, assert_normal, status_of, wait_until_whole};
 use crate::support::{
-    Chat, ENDLESS, Etcd, Lone, Relay, SECRET, Table, baton, complaint, output, own_loopback, start,
-    wait_for, wait_until,
+    Chat, ENDLESS, Etcd, Lone, Relay, SECRET, Table, baton, complaint, gateway, output,
+    own_loopback, start, wait_for, wait_until,
 };
 
 /// A start that no clock has reached.
@@ -315,7 +315,7 @@ fn an_id_that_a_lost_life_made_up_can_be_cancelled_though_the_clock_has_gone_bac
 fn a_rolling_restart_fails_no_id_and_goes_on_while_a_gateway_is_silent() {
     let fleet = start("--gateways 3 --decode 1");
     let node = |index| fleet.node(&format!("gateway-{index}")).unwrap();
-    let api = |index| crate::support::gateway(&fleet, index);
+    let api = |index| gateway(&fleet, index);
     let cancelled = Chat::new(1, 1);
     assert_eq!(api(0).cancel(&cancelled), 200);
     let roll = |gateways: &[usize]| {
@@ -338,8 +338,8 @@ fn a_rolling_restart_fails_no_id_and_goes_on_while_a_gateway_is_silent() {
 
 #[test]
 fn a_gateway_demands_the_table() {
-    let mut gateway = baton("gateway --listen 127.0.0.1:0 --http 127.0.0.1:0 --members /dev/null");
-    let said = complaint(gateway.env_remove("BATON_IDS"));
+    let mut command = baton("gateway --listen 127.0.0.1:0 --http 127.0.0.1:0 --members /dev/null");
+    let said = complaint(command.env_remove("BATON_IDS"));
     assert!(said.contains("it needs --ids"), "{said}");
 }
 

@@ -40,9 +40,20 @@ impl Gateway {
                 "table": self.ids.table().map(|it| it.to_string()),
                 "lease": self.ids.lease().to_string(),
                 "lease_left_s": self.ids.lease_left(now).map(|it| it.as_secs()),
-                "refusing": self.ids.refusal(now).map(|it| it.to_string()),
-                "confirms_no_cancel": self.ids.cancel_refusal(now).map(|it| it.to_string()),
+                "refusing": self.ids.refusal(now).map(explain),
+                "confirms_no_cancel": self.ids.cancel_refusal(now).map(explain),
             },
         })
+    }
+}
+
+/// A refusal's own message is for a client, who can only try again.
+fn explain(refusal: baton_ids::Error) -> String {
+    match refusal {
+        baton_ids::Error::TableSilent => {
+            "The ID table does not answer. Check its --ids, and that it can reach a majority."
+                .into()
+        }
+        other => other.to_string(),
     }
 }
