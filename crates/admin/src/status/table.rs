@@ -87,7 +87,7 @@ impl TableStatus {
             "ID table {id}: {replicas} replicas, {leader}, {records} IDs, {leases} gateways' leases"
         ));
         let silent = self.leases.iter().filter(|lease| lease.silent_ms >= SILENT_AFTER_MS);
-        lines.extend(silent.map(|Lease { name, address, silent_ms }| {
+        lines.extend(silent.map(|Lease { name, address, silent_ms, .. }| {
             format!(
                 "{name} at {address} has been silent for {} s. Cancels of its requests get 503 for \
                  {} s more, or until you switch it off and run `baton retire {name}`",

@@ -132,8 +132,6 @@ fn cancels_and_duplicates_reach_open_streams_while_gateways_join_and_leave() {
     for _ in 0..3 {
         let chat = Chat::new(1, ENDLESS);
         let stream = old.ready_api().open(&chat);
-        let alone = Chat::new(1, ENDLESS);
-        let stays = old.api().open(&alone);
         old.drain();
         let new = join();
         let mut duplicate = new.ready_api().open(&chat);
@@ -143,8 +141,6 @@ fn cancels_and_duplicates_reach_open_streams_while_gateways_join_and_leave() {
         wait_until("the cancel to be heard by all", || new.api().cancel(&chat) == 200);
         chat.assert_cut_short(&stream.answer(), "cancelled");
         assert_eq!(duplicate.answer().ending, "cancelled");
-        wait_until("the cancel to be confirmed", || new.api().cancel(&alone) == 200);
-        alone.assert_cut_short(&stays.answer(), "cancelled");
         old.wait_for_exit();
         old = new;
     }

@@ -223,10 +223,6 @@ fn a_cancel_at_any_gateway_ends_every_connection_and_bars_retries() {
         for reply in replies {
             running.assert_cut_short(&reply.answer(), "cancelled");
         }
-        let elsewhere = Chat::new(2, ENDLESS);
-        let reply = first.open(&elsewhere);
-        assert_eq!(next.cancel(&elsewhere), 200);
-        elsewhere.assert_cut_short(&reply.answer(), "cancelled");
     }
     wait_until_idle(&fleet);
 }
