@@ -4,7 +4,7 @@
 
 **The cause.** A gateway left with what it knew. One at a time that was hidden, since two homes know everything.
 
-**The fix.** Before its goodbye a gateway sends each shard's cancels and ended IDs to its *heirs*: the homes that the shard would have among the gateways that answer ([`heirs.rs`](../crates/registry/src/heirs.rs)). It waits until they say that they have it all.
+**The fix.** Before its goodbye a gateway sends each shard's cancels and ended IDs to its *heirs*: the homes that the shard would have among the gateways that answer (`heirs.rs`). It waits until they say that they have it all.
 One that is leaving too says so, and the next takes its place. If no heir can be reached while a member is silent, it waits until its records have expired. Heirs pass these records on as they do their own.
 A cancel that is under way stops waiting for a maker that has left, and asks again of a home that had not yet heard the goodbye.
 

@@ -9,7 +9,7 @@
 
 **The cause.** A restarted gateway hands over none of its last life's claims, so a quorum can miss them. And "I have no token" was taken to speak for every life of a name.
 
-**The fix.** Every gateway is asked before such an ID is sampled, and each now names the *runners* that it knows of ([`inquiry.rs`](../crates/gateway/src/request/inquiry.rs)): those that its home knows to have run the ID, and those that have restarted since it gave them the turn.
+**The fix.** Every gateway is asked before such an ID is sampled, and each now names the *runners* that it knows of (`inquiry.rs`): those that its home knows to have run the ID, and those that have restarted since it gave them the turn.
 A runner's log is missing until it shows one. A request that has had no token says only that it is waiting, which accounts for no runner. A retry whose own log is empty also asks the decodes after a gateway's loss.
 
 **The tests.** `cargo test -p baton-sim --test sampling -- any_gateway_knows last_life`.

@@ -5,7 +5,7 @@ By reading, a home whose table was full would do so too.
 
 **The cause.** A home dropped records and went on granting. It kept an ID's latest four holders, and forgot the ID when those had gone. A claim that was turned away removed its gateway from the holders, even if that one had served the ID before. A full table took no new ID, and said nothing.
 
-**The fix** is in [`home.rs`](../crates/registry/src/home.rs). A home forgets no holder, and a claim that is turned away undoes only itself. A home with no room for an ID does not grant it.
+**The fix** is in `home.rs`. A home forgets no holder, and a claim that is turned away undoes only itself. A home with no room for an ID does not grant it.
 A request with no ID must be served all the same, so it is recorded while it runs. When a home has had to drop such a record, or one that was handed over, it grants none of that tenant's own IDs until the record would have expired.
 Its handovers lack that record too, so they say so, and whoever catches up from it refuses likewise.
 

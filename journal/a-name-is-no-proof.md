@@ -7,7 +7,7 @@ Its author found two siblings by reading: the gateways are replaced, or retired,
 
 **A failed attempt.** We asked for a worker's vote where its end had been enough. Then every stream whose workers all restart together failed, so it was undone.
 
-**The fix.** An end needs proof: the process's own goodbye, or a successor in its *seat* ([`terms.rs`](../crates/protocol/src/terms.rs)). A seat is a hash of the kernel's boot ID, the network namespace, and the bound and advertised addresses.
+**The fix.** An end needs proof: the process's own goodbye, or a successor in its *seat* (`terms.rs`). A seat is a hash of the kernel's boot ID, the network namespace, and the bound and advertised addresses.
 A node listens there for as long as it votes, without `SO_REUSEPORT`, so the kernel gives a seat to one process at a time.
 
 | Two processes | Their seats |

@@ -8,7 +8,7 @@
 about the ID. With more than three gateways, it was not enough to look at the gateway's own cancels either, since only an ID's homes hear of one.
 
 **Fix.** Every `busy` or `unavailable` for a client's own ID passes one place in `routes.rs`, which looks the ID up before the status line is written
-([`lookups.rs`](../crates/registry/src/lookups.rs)). The gateway answers from its own cancels, or else asks the homes, and believes two that have caught up.
+(`lookups.rs`). The gateway answers from its own cancels, or else asks the homes, and believes two that have caught up.
 A claim with no body would have done, but it opens and closes a record at each home, and a flood at one gateway should cost the others next to nothing.
 
 The lookup ends 110 ms after the body was read, as a claim does, since a cancel that has missed the request must still see it end within 200 ms.

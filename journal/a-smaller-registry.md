@@ -1,6 +1,6 @@
 # A smaller registry
 
-The registry was a module of the gateway, with 24 named numbers. It is now [a crate](../crates/registry/src/lib.rs) that knows no request, token or worker. Its errors are an enum
+The registry was a module of the gateway, with 24 named numbers. It is now a crate that knows no request, token or worker. Its errors are an enum
 of six, and the gateway words them. `links.rs` went to `cluster`, since the router dials too. Then we asked of each mechanism what needs it.
 
 ## Removed

@@ -6,7 +6,7 @@ at one place. Tokens went out before their mark had arrived. And every gateway t
 **The cause.** Only gateways were asked, they were asked before a stream began, and timers bridged the time from there to its first token. The argument that the fourth way could not be mended forgot that the workers had seen the move.
 
 **The fix.** A *term* is one gateway's hold on one stream, and names up to 7 gateways and 15 workers as its witnesses, each by its life. The next term's tokens wait until a quorum of those has voted for it
-([`terms.rs`](../crates/protocol/src/terms.rs), [`election.rs`](../crates/gateway/src/request/election.rs)). A witness votes once on a term, and one that has restarted is no witness. The gateway that has the stream needs the workers *or* the
+(`terms.rs`, `election.rs`). A witness votes once on a term, and one that has restarted is no witness. The gateway that has the stream needs the workers *or* the
 gateways, and any other needs both. A decode shows only a log whose term its gateway has recorded there, and a running stream takes a new term when a node starts. Marks, loans, `Forget`, the turn's timer and the rule of the majority are gone,
 and a stream that loses its decode no longer inquires.
 

@@ -7,7 +7,7 @@ And if the client left before the second gateway had the log, nobody renewed it,
 
 **The cause.** Whoever had asked for a log last was to renew it. Its new term ended the first gateway's, and was lost with it.
 
-**The fix.** A request that ends with no term of its own gives the turn back ([`inquiry.rs`](../crates/gateway/src/request/inquiry.rs)). That only says who renews a log. Every term still needs its quorum.
+**The fix.** A request that ends with no term of its own gives the turn back (`inquiry.rs`). That only says who renews a log. Every term still needs its quorum.
 Another tester found that a turn which was lent on, from a second gateway to a third, came back to the second. It now comes back to the first.
 
 **The tests.** `cargo test -p baton-sim --test sampling -- got_no_token had_the_log waited_at_once`.

@@ -7,7 +7,7 @@ Before [a name was no proof](a-name-is-no-proof.md), restarts had counted as end
 
 **The cause.** Only a running stream took a new term when nodes came or went. Any other log lost its witnesses one at a time.
 
-**The fix.** Every log is renewed while its witnesses are still a quorum ([`renewal.rs`](../crates/gateway/src/request/renewal.rs)). No quorum has changed.
+**The fix.** Every log is renewed while its witnesses are still a quorum (`renewal.rs`). No quorum has changed.
 
 - The gateway that had the turn last elects a term with no token, and tells the decode.
 - If a term's gateway has gone, any other elects its *remnant*: a term whose one witness is its decode, which has the only log. Gateways ask the decodes for such logs.

@@ -7,7 +7,7 @@
 
 **The cause.** An ID with no holder was taken for new. Only a gateway that had itself just started asked the decodes first.
 
-**The fix.** For a minute after it learns that any gateway has ended with no goodbye, a gateway asks the decodes before it samples a client's ID ([`inquiry.rs`](../crates/gateway/src/request/inquiry.rs)).
+**The fix.** For a minute after it learns that any gateway has ended with no goodbye, a gateway asks the decodes before it samples a client's ID (`inquiry.rs`).
 An ID that was made up names its maker, so it is never new: unless that very process can be asked, it gets the answer that is found, or `unavailable`.
 
 **The tests.** `cargo test -p baton-sim --test sampling -- looked_for_at never_sampled_afresh`. Each fails without the fix. `whichever_gateways_restart_…` restarts and splits gateways at random, while clients retry from the start.

@@ -4,7 +4,7 @@
 
 **The cause.** A home voted with an empty memory. Where it did wait, it waited 61 s, and streams last longer. A hello wiped what a home knew of that gateway's claims, whether or not they followed. And nobody passed on what it knew only as a home.
 
-**The fix** is in [`view.rs`](../crates/registry/src/view.rs).
+**The fix** is in `view.rs`.
 
 - A home votes on a shard only once *every* other gateway has handed over its claims there, and every ended ID and cancel that it knows of. It loses the vote while any takes the shard back. A claim needs two votes, or every gateway's answer.
 - The handovers must be of one *epoch*: the same gateways, in the same lives. Otherwise a gateway could hand over, then take a cancel, and the canceller could die with the only other copy.

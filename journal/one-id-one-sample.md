@@ -6,7 +6,7 @@
 A holder that had dropped its log, or was short of time, answered as if there had been none. A duplicate began to sample before it knew of the original, and a gateway that had been cut off went on with
 a stream that another had taken. As for the seed, each new stream began again at its first random number.
 
-**The fix.** A gateway starts a sampled stream only in its turn ([`inquiry.rs`](../crates/gateway/src/request/inquiry.rs)). For a known ID, and again after each lost stream, it asks every gateway
+**The fix.** A gateway starts a sampled stream only in its turn (`inquiry.rs`). For a known ID, and again after each lost stream, it asks every gateway
 for its log and whether it is going on. A running stream can only be adopted, and of two that ask at once the lower id goes first. For a holder that is silent or has lost its log, the decode workers
 must show one that has all that the client has read. If none can, or two differ, the retry gets an error. A gateway in its first 65 s asks them about every ID that it is brought, since its last life may have had it.
 

@@ -73,7 +73,7 @@ its end, with the next batch. (The batches have [since gone](a-smaller-registry.
 
 ## The model check
 
-[`model_check/`](../crates/registry/src/model_check/mod.rs) runs the real directories under stateright, with one ID, a holder and a
+`model_check/` runs the real directories under stateright, with one ID, a holder and a
 canceller. Any of the holder's messages, and any cancel, may be delayed for ever. A fault is a broken link, a restart, a join or a
 departure. No request that came before its cancel may be served after a 200. Nor may a later one, unless a gateway has died since.
 

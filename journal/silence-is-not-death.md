@@ -5,7 +5,7 @@ and served IDs whose cancels it had confirmed. With a file of workers only, two 
 
 **The cause.** Three guesses stood in for proof that a gateway had stopped: a lease that ran out, a minute's silence, and a refused dial. A rule that only a majority may serve was meant to make the first two safe, and did not when a partition healed one link at a time.
 
-**The fix.** A gateway is a member until it says goodbye, or a record says that its life is over ([`peers.rs`](../crates/registry/src/peers.rs)). No record removes one that still answers.
+**The fix.** A gateway is a member until it says goodbye, or a record says that its life is over (`peers.rs`). No record removes one that still answers.
 Gateways tell each other of every arrival and departure, so that a list is not needed to learn of either. The timers, the meaning of a refused dial and the majority rule are gone. So is the early failure of a request that waited for workers at a gateway that the list had lost.
 
 A gateway remembers the latest 1,024 names that have ended. To forget one is safe: at worst it is waited for.

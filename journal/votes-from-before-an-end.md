@@ -9,7 +9,7 @@ All of it had to happen within a second, and no random seed had found it.
 **The cause.** Two quorums may share no witness: most gateways with a worker that has ended, and every worker with a gateway that has ended. They exclude each other only because two processes cannot each outlive the other.
 But an election added up votes and ends from different moments, so a vote proved nothing about who had outlived whom. `no_two_successors_are_elected` missed it, since each of its elections takes no time.
 
-**The fix.** An end counts only with votes that were asked for after it was known. An election that needs one drops its ballots and asks again ([`election.rs`](../crates/gateway/src/request/election.rs)).
+**The fix.** An end counts only with votes that were asked for after it was known. An election that needs one drops its ballots and asks again (`election.rs`).
 A gateway that has said goodbye counts as ended, so it votes no more.
 
 **The tests.** `cargo test -p baton-sim --test sampling -- a_later_end votes_no_more`: one for each of the two quorums, and one for the goodbye. Each fails without its part of the fix.

@@ -5,7 +5,11 @@ use std::sync::Arc;
 use baton_cluster::links::{self, LinkId};
 use baton_protocol::{Call, peer};
 
-use crate::{ClientId, Error, PeerLink};
+use crate::{ClientId, Error};
+
+/// One connection to another gateway. Never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PeerLink(pub(crate) u64);
 
 #[derive(Debug)]
 pub enum Action {

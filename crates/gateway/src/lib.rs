@@ -34,7 +34,7 @@ mod suspects;
 mod takeover;
 mod telemetry;
 
-pub use action::Action;
+pub use action::{Action, PeerLink};
 use baton_cluster::links;
 pub use baton_ids::Maker;
 pub use chat::{Chat, ClientId, ConnectionId, Early, Ending, Prompt, Update};
@@ -42,7 +42,6 @@ pub use error::{Code, Error};
 pub use event_id::{Cursor, EventId};
 pub use gateway::Gateway;
 pub use links::LinkId;
-pub use peers::PeerLink;
 pub use stop::{StopMatcher, Tail};
 pub use suspects::Suspects;
 pub use telemetry::Counters;

@@ -7,17 +7,13 @@ use std::time::Duration;
 
 use baton_protocol::{AttemptId, peer};
 
-use crate::Action;
+use crate::{Action, PeerLink};
 
 /// A draining gateway's clients come over some seconds, and should find the link still there.
 const IDLE_LIFETIME: Duration = Duration::from_secs(5);
 
 /// No request waits longer for a log. After that, a new connection is quicker.
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(1);
-
-/// One connection to another gateway. Never reused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct PeerLink(u64);
 
 #[derive(Default)]
 pub(crate) struct Peers {
