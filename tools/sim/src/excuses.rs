@@ -134,7 +134,6 @@ impl<'a> Excuses<'a> {
         };
         (is_draining && self.history.faults.iter().any(stops_it))
             || self.history.tenure(gateway, ended).is_some_and(|it| it.lapsed_at <= ended)
-            || self.reach.refusing_ids().meet(&(ended..ended)) // TEMP
             || ended.checked_sub(PATIENCE).is_some_and(has_starved)
     }
 

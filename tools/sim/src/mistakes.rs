@@ -7,6 +7,7 @@ use baton_ids::replica::Replica;
 use baton_ids::testing;
 use baton_protocol::table::{Call, Proposal, Reply};
 
+use crate::faults::Fault;
 use crate::{SAMPLING_SEEDS_FROM, Scenario, TABLE_SEEDS_FROM};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,11 +48,12 @@ pub(crate) fn before_call(call: &Call, mistake: Option<Mistake>) -> Option<Call>
     (mistake == Some(Mistake::NoRestrictions)).then(|| testing::lift_restrictions(table))
 }
 
-/// The first of those seeds must pass as it is, and then have a problem with those words.
+/// Some seed must have a problem with those words, and none without the mistake. To save time, only
+/// seeds with a fault that `may_show` it are run.
 #[track_caller]
-fn assert_is_caught(mistake: Mistake, first_seed: u64, words: &str) {
-    let is_caught = |&seed: &u64| {
-        let mut scenario = Scenario::from_seed(seed);
+fn assert_is_caught(mistake: Mistake, first_seed: u64, may_show: fn(&Scenario, &Fault) -> bool, words: &str) {
+    let is_caught = |scenario: &Scenario| {
+        let mut scenario = scenario.clone();
         scenario.setup.table.mistake = Some(mistake);
         let problems = match panic::catch_unwind(|| scenario.run(false)) {
             Ok(run) => run.problems,
@@ -59,27 +61,33 @@ fn assert_is_caught(mistake: Mistake, first_seed: u64, words: &str) {
         };
         problems.iter().any(|it| it.contains(words))
     };
-    let seed = (first_seed..first_seed + 3000).find(is_caught).expect("no seed caught it");
-    println!("{mistake:?} is caught by seed {seed}");
-    Scenario::from_seed(seed).must_pass();
+    let scenarios = (first_seed..).map(Scenario::from_seed);
+    let chosen = scenarios.filter(|it| it.faults.iter().any(|fault| may_show(it, fault)));
+    let scenario = chosen.take(200).find(is_caught).expect("no seed caught it");
+    println!("{mistake:?} is caught by seed {}", scenario.seed);
+    scenario.must_pass();
 }
 
 #[test]
 fn with_no_lease_check_a_stream_goes_on_after_its_cancel() {
-    assert_is_caught(Mistake::NoLeaseCheck, TABLE_SEEDS_FROM, "outlasted its cancel");
+    let outlasts_a_lease = |scenario: &Scenario, fault: &Fault| {
+        let lapsed = fault.during.start + scenario.setup.table.lease..fault.during.end;
+        scenario.scripts.iter().any(|it| lapsed.contains(&it.plan.due))
+    };
+    assert_is_caught(Mistake::NoLeaseCheck, TABLE_SEEDS_FROM, outlasts_a_lease, "outlasted its cancel");
 }
 
 #[test]
 fn with_votes_before_catching_up_a_committed_entry_is_lost() {
-    assert_is_caught(Mistake::EarlyVote, TABLE_SEEDS_FROM, "committed");
+    assert_is_caught(Mistake::EarlyVote, TABLE_SEEDS_FROM, |_, _| true, "committed");
 }
 
 #[test]
 fn with_no_restrictions_a_new_table_confirms_a_cancel_falsely() {
-    assert_is_caught(Mistake::NoRestrictions, TABLE_SEEDS_FROM, "outlasted its cancel");
+    assert_is_caught(Mistake::NoRestrictions, TABLE_SEEDS_FROM, |_, _| true, "outlasted its cancel");
 }
 
 #[test]
 fn with_no_swap_one_id_has_two_answers() {
-    assert_is_caught(Mistake::NoSwap, SAMPLING_SEEDS_FROM, "two answers");
+    assert_is_caught(Mistake::NoSwap, SAMPLING_SEEDS_FROM, |_, _| true, "two answers");
 }

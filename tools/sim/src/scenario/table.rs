@@ -14,6 +14,9 @@ use crate::faults::{Fault, Harm};
 use crate::ids::ProcessId;
 use crate::setup::{Engine, Setup, TableSetup};
 
+/// To outlast a longer one would take too long to simulate.
+const LEASE_LAPSING_MAX: Duration = Duration::from_secs(30);
+
 #[derive(Clone, Copy)]
 enum Trouble {
     /// One replica is killed, lost, frozen, or has bad links.
@@ -22,23 +25,29 @@ enum Trouble {
     Majority,
     /// They restart in turn, perhaps faster than each can catch up.
     RollingRestart,
+    /// Some followers fall behind, the others restart, and the leader stops just as the first are back.
+    Amnesia,
     /// Some replicas are parted from the others, perhaps with some nodes.
     Split,
     /// A gateway is parted from some replicas, or from all.
     GatewayCutOff,
     /// A gateway is frozen, killed, or has a successor under a new name.
     GatewayAway,
+    /// A gateway is frozen or cut off for about as long as its lease.
+    Lapse,
     /// A gateway and a decode node go together, so that both logs of an answer may be lost.
     GatewayAndDecode,
 }
 
-const TROUBLES: [Trouble; 7] = [
+const TROUBLES: [Trouble; 9] = [
     Trouble::Replica,
     Trouble::Majority,
     Trouble::RollingRestart,
+    Trouble::Amnesia,
     Trouble::Split,
     Trouble::GatewayCutOff,
     Trouble::GatewayAway,
+    Trouble::Lapse,
     Trouble::GatewayAndDecode,
 ];
 
@@ -83,7 +92,7 @@ impl Dice {
         setup.with_role(Role::Gateway).skip(1).map(fault).collect()
     }
 
-    fn unfold(&mut self, trouble: Trouble, during: Range<Duration>, setup: &Setup) -> Vec<Fault> {
+    fn unfold(&mut self, trouble: Trouble, mut during: Range<Duration>, setup: &Setup) -> Vec<Fault> {
         let gateway = self.process(setup.with_role(Role::Gateway));
         let replicas = BTreeSet::from_iter(setup.replicas());
         let harms = match trouble {
@@ -93,6 +102,13 @@ impl Dice {
             }
             Trouble::Majority => return self.loss_of_a_majority(during, setup),
             Trouble::RollingRestart => return self.rolling_restart(during.start, setup),
+            Trouble::Amnesia => return self.amnesia(during.start, setup),
+            Trouble::Lapse => {
+                let lease = setup.table.lease.min(LEASE_LAPSING_MAX);
+                during.end = during.start + lease * 8 / 10 + self.time(lease);
+                let cut = self.parting([gateway].into(), replicas);
+                vec![if self.one_in(2) { Harm::Freeze(gateway) } else { cut }]
+            }
             Trouble::Split => {
                 let mut one = self.some(setup.replicas());
                 one.extend(self.some(setup.nodes()).into_iter().filter(|_| self.one_in(3)));
@@ -143,6 +159,22 @@ impl Dice {
             Fault { during: start..end, harm }
         };
         victims.into_iter().map(fault).collect()
+    }
+
+    /// Only the leader is left with the last entries.
+    fn amnesia(&mut self, start: Duration, setup: &Setup) -> Vec<Fault> {
+        let replicas = Vec::from_iter(setup.replicas());
+        let (ahead, behind) = replicas.split_at(replicas.len() / 2 + 1);
+        let restart_at = start + milliseconds(100) + self.short_time(200);
+        let back_at = restart_at + self.short_time(200);
+        let [one, other] = [ahead, behind].map(|it| it.iter().copied().collect());
+        let mut faults = vec![
+            (start..back_at, Harm::Reject { one, other }),
+            (back_at..back_at + self.short_time(1000), Harm::Freeze(ahead[0])),
+        ];
+        faults.extend(ahead[1..].iter().map(|&it| (restart_at..restart_at, Harm::Kill(it))));
+        let aimed = |(during, harm)| Fault { during, harm: Harm::AtLeader(Box::new(harm)) };
+        faults.into_iter().map(aimed).collect()
     }
 
     fn rolling_restart(&mut self, mut at: Duration, setup: &Setup) -> Vec<Fault> {
