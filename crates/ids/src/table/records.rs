@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use baton_protocol::table::{Id, Owner};
 use baton_protocol::{RequestKey, Tenant};
-use rustc_hash::{FxHashMap, FxHashSet};
+use indexmap::IndexMap;
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use super::entry::Limits;
 use super::record::Record;
@@ -18,10 +19,13 @@ const SHARD_BITS: u32 = 12;
 /// One shard is swept in each such step of table time, so all are in about 8 s.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(2);
 
+/// Its records lie side by side. A plain hash map under steady churn takes twice the memory.
+type Shard = IndexMap<RequestKey, Record, FxBuildHasher>;
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Records {
     /// By the first bits of their keys.
-    shards: FxHashMap<u16, FxHashMap<RequestKey, Record>>,
+    shards: FxHashMap<u16, Shard>,
     records: Counts,
     cancels: Counts,
     /// A few thousand addresses are shared by millions of owners.
@@ -77,7 +81,9 @@ impl Records {
     }
 
     pub(super) fn has_room_for_cancel(&self, limits: Limits, tenant: Tenant) -> bool {
-        self.cancels.total < limits.cancels_max && self.cancels.of(tenant) < limits.tenant_quota
+        self.len() < limits.records_max
+            && self.cancels.total < limits.cancels_max
+            && self.cancels.of(tenant) < limits.tenant_quota
     }
 
     /// Changes a record, which begins empty if there is none.
@@ -87,13 +93,14 @@ impl Records {
         id: Id,
         change: impl FnOnce(&mut Record) -> T,
     ) -> T {
-        let mut record = self.take(now, id.key).unwrap_or_else(|| Record::new(id.tenant));
-        let result = change(&mut record);
-        self.put_back(now, id.key, record);
-        result
+        self.shards.entry(shard_of(id.key)).or_default().entry(id.key).or_insert_with(|| {
+            self.records.add(id.tenant);
+            Record::new(id.tenant)
+        });
+        self.update(now, id.key, change).expect("it has just been found or added")
     }
 
-    /// Changes a record, if there is one.
+    /// Changes a record, if there is one. It is empty if it has expired, and is dropped if it is left so.
     pub(super) fn update<T>(
         &mut self,
         now: Duration,
@@ -102,35 +109,27 @@ impl Records {
     ) -> Option<T> {
         let shard = self.shards.get_mut(&shard_of(key))?;
         let record = shard.get_mut(&key)?;
-        uncount(&mut self.records, &mut self.cancels, record);
-        record.expire(now);
-        let result = record.is_live(now).then(|| change(record));
-        if record.is_live(now) {
-            count(&mut self.records, &mut self.cancels, record);
-        } else if let Some(record) = shard.remove(&key).filter(|_| result.is_some()) {
-            self.put_back(now, key, record);
+        if record.is_cancelled {
+            self.cancels.remove(record.tenant);
         }
-        result
-    }
-
-    fn take(&mut self, now: Duration, key: RequestKey) -> Option<Record> {
-        let mut record = self.shards.get_mut(&shard_of(key))?.remove(&key)?;
-        uncount(&mut self.records, &mut self.cancels, &record);
         record.expire(now);
-        record.is_live(now).then_some(record)
-    }
-
-    fn put_back(&mut self, now: Duration, key: RequestKey, record: Record) {
-        if record.is_live(now) {
-            self.insert(key, record);
-        } else {
+        let result = change(record);
+        if !record.is_live(now) {
             self.overflows_until = self.overflows_until.max(record.expires_at);
+            self.records.remove(record.tenant);
+            shard.swap_remove(&key);
+        } else if record.is_cancelled {
+            self.cancels.add(record.tenant);
         }
+        Some(result)
     }
 
     /// Adds a record whose key has none.
     pub(super) fn insert(&mut self, key: RequestKey, record: Record) {
-        count(&mut self.records, &mut self.cancels, &record);
+        self.records.add(record.tenant);
+        if record.is_cancelled {
+            self.cancels.add(record.tenant);
+        }
         self.shards.entry(shard_of(key)).or_default().insert(key, record);
     }
 
@@ -153,8 +152,15 @@ impl Records {
                 self.addresses.retain(|it| Arc::strong_count(it) > 1);
             }
             let Some(shard) = self.shards.get_mut(&number) else { continue };
-            for (_, record) in shard.extract_if(|_, it| !it.is_live(now)) {
-                uncount(&mut self.records, &mut self.cancels, &record);
+            for index in (0..shard.len()).rev() {
+                if shard[index].is_live(now) {
+                    continue;
+                }
+                let (_, record) = shard.swap_remove_index(index).expect("it has just been read");
+                self.records.remove(record.tenant);
+                if record.is_cancelled {
+                    self.cancels.remove(record.tenant);
+                }
             }
             if shard.is_empty() {
                 self.shards.remove(&number);
@@ -176,19 +182,5 @@ impl Records {
             rest.sort_unstable_by_key(|&(key, _)| key);
             rest
         })
-    }
-}
-
-fn count(records: &mut Counts, cancels: &mut Counts, record: &Record) {
-    records.add(record.tenant);
-    if record.is_cancelled {
-        cancels.add(record.tenant);
-    }
-}
-
-fn uncount(records: &mut Counts, cancels: &mut Counts, record: &Record) {
-    records.remove(record.tenant);
-    if record.is_cancelled {
-        cancels.remove(record.tenant);
     }
 }
