@@ -256,10 +256,11 @@ impl Scenario {
                     it.sent <= connection.ended
                         && connection.sent <= it.ended.max(self.read_at(it)) + CANCEL_LIMIT
                 };
-                // Of simultaneous duplicates, one must complete.
-                record.fate() != Fate::Busy
-                    && (record.connections.len() > READERS_MAX
-                        || record.connections.iter().filter(is_beside).any(is_elsewhere))
+                // A sampled answer can go on at only one gateway. But there it must.
+                let is_taken = self.setup.engine == Engine::Sampling
+                    && record.fate() != Fate::Busy
+                    && record.connections.iter().filter(is_beside).any(is_elsewhere);
+                record.connections.len() > READERS_MAX || is_taken
             }
             ErrorCode::TooLarge => {
                 let tokens = record.prompt_tokens + self.script(record).plan.max_tokens - 1;

@@ -51,7 +51,12 @@ pub(crate) fn before_call(call: &Call, mistake: Option<Mistake>) -> Option<Call>
 /// Some seed must have a problem with those words, and none without the mistake. To save time, only
 /// seeds with a fault that `may_show` it are run.
 #[track_caller]
-fn assert_is_caught(mistake: Mistake, first_seed: u64, may_show: fn(&Scenario, &Fault) -> bool, words: &str) {
+fn assert_is_caught(
+    mistake: Mistake,
+    first_seed: u64,
+    may_show: fn(&Scenario, &Fault) -> bool,
+    words: &str,
+) {
     let is_caught = |scenario: &Scenario| {
         let mut scenario = scenario.clone();
         scenario.setup.table.mistake = Some(mistake);
@@ -74,7 +79,12 @@ fn with_no_lease_check_a_stream_goes_on_after_its_cancel() {
         let lapsed = fault.during.start + scenario.setup.table.lease..fault.during.end;
         scenario.scripts.iter().any(|it| lapsed.contains(&it.plan.due))
     };
-    assert_is_caught(Mistake::NoLeaseCheck, TABLE_SEEDS_FROM, outlasts_a_lease, "outlasted its cancel");
+    assert_is_caught(
+        Mistake::NoLeaseCheck,
+        TABLE_SEEDS_FROM,
+        outlasts_a_lease,
+        "outlasted its cancel",
+    );
 }
 
 #[test]
@@ -84,7 +94,12 @@ fn with_votes_before_catching_up_a_committed_entry_is_lost() {
 
 #[test]
 fn with_no_restrictions_a_new_table_confirms_a_cancel_falsely() {
-    assert_is_caught(Mistake::NoRestrictions, TABLE_SEEDS_FROM, |_, _| true, "outlasted its cancel");
+    assert_is_caught(
+        Mistake::NoRestrictions,
+        TABLE_SEEDS_FROM,
+        |_, _| true,
+        "outlasted its cancel",
+    );
 }
 
 #[test]

@@ -92,7 +92,12 @@ impl Dice {
         setup.with_role(Role::Gateway).skip(1).map(fault).collect()
     }
 
-    fn unfold(&mut self, trouble: Trouble, mut during: Range<Duration>, setup: &Setup) -> Vec<Fault> {
+    fn unfold(
+        &mut self,
+        trouble: Trouble,
+        mut during: Range<Duration>,
+        setup: &Setup,
+    ) -> Vec<Fault> {
         let gateway = self.process(setup.with_role(Role::Gateway));
         let replicas = BTreeSet::from_iter(setup.replicas());
         let harms = match trouble {
