@@ -87,8 +87,6 @@ impl<'a> Excuses<'a> {
             retry.ended.saturating_sub(since) > RESUMABLE
                 || self.faults_in(since..retry.ended).any(|it| self.concerns_streams(it, gateway))
         };
-        let is_its_start = |it: &&Connection| it.tokens > 0 && it.position() == retry.resumed_at;
-        let before = record.connections.iter().find(is_its_start);
         // A table's time may run slow, so it may know an ID for longer than its log is kept.
         let mut served =
             record.connections.iter().filter(|it| it.tokens > 0 && it.sent < retry.sent).peekable();
@@ -97,7 +95,7 @@ impl<'a> Excuses<'a> {
         match setup.engine {
             Engine::Fake => {
                 setup.profile.step(1, 0) * retry.resumed_at > FIRST_TOKEN_LIMIT / 2
-                    && before.is_some_and(|it| is_lost_since(it.last_token))
+                    && resumed_from(record, retry).is_some_and(|it| is_lost_since(it.last_token))
             }
             // A gateway that has had the answer keeps its log, so that one must be lost too.
             Engine::Sampling => {
@@ -117,6 +115,16 @@ impl<'a> Excuses<'a> {
                     })
             }
         }
+    }
+
+    /// Whether the sample that a resume has the start of may have been forgotten, and so another drawn.
+    pub(crate) fn may_resume_a_forgotten_sample(
+        &self,
+        record: &Record,
+        resume: &Connection,
+    ) -> bool {
+        self.scenario.setup.engine == Engine::Sampling
+            && resumed_from(record, resume).is_some_and(|it| !self.is_known(it, resume.ended))
     }
 
     /// Whether a stream that has begun may end with `unavailable`.
@@ -224,4 +232,9 @@ impl<'a> Excuses<'a> {
             _ => !fault.victim().is_some_and(is_a_bystander),
         }
     }
+}
+
+/// The connection that had the last token before that one.
+fn resumed_from<'a>(record: &'a Record, resume: &Connection) -> Option<&'a Connection> {
+    record.connections.iter().find(|it| it.tokens > 0 && it.position() == resume.resumed_at)
 }

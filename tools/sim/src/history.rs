@@ -35,9 +35,18 @@ pub(crate) struct Tenure {
     pub(crate) retired_at: Duration,
 }
 
-#[derive(Debug)]
-pub(crate) struct Founding {
+/// What a replica that leads says of its log.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Lead {
     pub(crate) table: TableId,
+    pub(crate) term: u64,
+    pub(crate) last: u64,
+    pub(crate) committed: u64,
+}
+
+pub(crate) struct Founding {
+    /// Of the table's latest leader, with all that any leader has committed.
+    pub(crate) latest: Lead,
     /// When it first had a leader.
     pub(crate) at: Duration,
     /// When the operator first said that every running gateway has restored.
@@ -70,24 +79,32 @@ impl History {
         self.tenures.iter_mut().rfind(|it| it.gateway == gateway).expect("it has started")
     }
 
-    /// `table` is the one that it leads from now on, if any.
-    pub(crate) fn note_leader(&mut self, replica: ProcessId, table: Option<TableId>, at: Duration) {
+    /// `lead` is None unless it leads. Panics if a new leader lacks what an earlier one committed.
+    pub(crate) fn note_leader(&mut self, replica: ProcessId, lead: Option<Lead>, at: Duration) {
         let is_its_term = |it: &&mut (_, Range<_>)| it.0 == replica && it.1.end == Duration::MAX;
-        match (self.leaders.iter_mut().rfind(is_its_term), table) {
+        match (self.leaders.iter_mut().rfind(is_its_term), lead) {
             (Some((_, term)), None) => term.end = at,
-            (None, Some(table)) => {
-                self.leaders.push((replica, at..Duration::MAX));
-                if self.tables.iter().all(|it| it.table != table) {
-                    let never = Duration::MAX;
-                    self.tables.push(Founding {
-                        table,
-                        at,
-                        confirmed_at: never,
-                        none_lost_at: never,
-                    });
-                }
-            }
+            (None, Some(_)) => self.leaders.push((replica, at..Duration::MAX)),
             _ => {}
+        }
+        let Some(lead) = lead else { return };
+        match self.tables.iter_mut().rfind(|it| it.latest.table == lead.table) {
+            Some(Founding { latest, .. }) if lead.term >= latest.term => {
+                // A leader begins by adding an entry of its own.
+                let is_complete = lead.term == latest.term || lead.last > latest.committed;
+                assert!(is_complete, "a leader lacks committed entries: {lead:?} after {latest:?}");
+                *latest = Lead { committed: lead.committed.max(latest.committed), ..lead };
+            }
+            Some(_) => {}
+            None => {
+                let never = Duration::MAX;
+                self.tables.push(Founding {
+                    latest: lead,
+                    at,
+                    confirmed_at: never,
+                    none_lost_at: never,
+                });
+            }
         }
     }
 

@@ -127,7 +127,10 @@ impl Scenario {
             if bound.connections.iter().any(|it| self.outlasts_its_end(&bound, it)) {
                 problems.push(format!("a stream outlasted its cancel or its deadline: {record:?}"));
             }
-            let mut whole = without_clashes(record, !rivals.is_empty());
+            let mut whole = without_clashes(
+                record,
+                !rivals.is_empty() || self.setup.engine == Engine::Sampling,
+            );
             if bound.connections.len() < whole.connections.len() {
                 whole.cancel.iter_mut().for_each(|cancel| cancel.status = None);
                 cancels.add(&bound);
@@ -191,25 +194,26 @@ impl Scenario {
         excuses: &Excuses,
     ) -> Option<String> {
         let plan = &self.script(record).plan;
-        let mut readings = Vec::from_iter(readings.iter().filter(|it| !it.tokens.is_empty()));
-        readings.sort_by_key(|it| it.began_at);
-        let mut known = Vec::<&Reading>::new();
-        for reading in readings {
-            if !record.connections.iter().any(|it| excuses.is_known(it, reading.began_at))
-                && known.last().is_some_and(|it| it.began_at < reading.began_at)
-            {
-                known.clear();
-            }
+        let is_known = |(position, time): &(usize, Range<Duration>)| {
+            let had_it = |it: &&Connection| {
+                (it.resumed_at..it.position()).contains(&(*position as u32))
+                    && (it.sent..=it.last_token).contains(&time.start)
+            };
+            time.is_empty()
+                || record.connections.iter().filter(had_it).any(|it| excuses.is_known(it, time.end))
+        };
+        for (index, reading) in readings.iter().enumerate() {
             if let Some(position) = reading.splice(&plan.tokens()) {
                 return Some(format!("an answer was spliced at token {position}: {record:?}"));
             }
-            if let Some(position) = known.iter().find_map(|it| it.fork(reading)) {
-                return Some(format!("one ID had two answers from token {position}: {record:?}"));
+            if let Some(fork) =
+                readings[..index].iter().filter_map(|it| it.fork(reading)).find(is_known)
+            {
+                return Some(format!("one ID had two answers from token {fork:?}: {record:?}"));
             }
             if reading.is_finished && reading.tokens.len() != plan.max_tokens as usize {
                 return Some(format!("an answer ended too soon or too late: {record:?}"));
             }
-            known.push(reading);
         }
         None
     }
@@ -248,7 +252,9 @@ impl Scenario {
                 cancels.any(|it| it.sent <= connection.ended)
             }
             ErrorCode::Conflict => {
-                connection.tokens == 0 && rivals.iter().any(|it| it.due <= connection.ended)
+                connection.tokens == 0
+                    && (rivals.iter().any(|it| it.due <= connection.ended)
+                        || excuses.may_resume_a_forgotten_sample(record, connection))
             }
             ErrorCode::Superseded => {
                 let is_elsewhere = |it: &Connection| it.gateway != connection.gateway;
@@ -256,8 +262,12 @@ impl Scenario {
                     it.sent <= connection.ended
                         && connection.sent <= it.ended.max(self.read_at(it)) + CANCEL_LIMIT
                 };
-                // A sampled answer can go on at only one gateway. But there it must.
-                let is_taken = self.setup.engine == Engine::Sampling
+                // A sampled answer can go on at only one gateway, and so can one that is restored.
+                let is_restored = excuses
+                    .reach
+                    .new_tables()
+                    .any(|it| (connection.sent..connection.ended).contains(&it.at));
+                let is_taken = (self.setup.engine == Engine::Sampling || is_restored)
                     && record.fate() != Fate::Busy
                     && record.connections.iter().filter(is_beside).any(is_elsewhere);
                 record.connections.len() > READERS_MAX || is_taken
@@ -376,11 +386,11 @@ fn pauses(connection: &Connection) -> impl Iterator<Item = Range<Duration>> {
     pauses.into_iter().flatten()
 }
 
-/// The checker takes a conflict for a refused retry, as it cannot know of another body.
-fn without_clashes(record: &Record, has_rivals: bool) -> Record {
+/// The checker takes a conflict for a refused retry, as it cannot know of another body or sample.
+fn without_clashes(record: &Record, may_clash: bool) -> Record {
     let mut record = record.clone();
     for connection in &mut record.connections {
-        if has_rivals && connection.outcome == Outcome::Error(ErrorCode::Conflict) {
+        if may_clash && connection.outcome == Outcome::Error(ErrorCode::Conflict) {
             connection.outcome = Outcome::Error(ErrorCode::Other);
         }
     }

@@ -89,7 +89,7 @@ fn with_no_lease_check_a_stream_goes_on_after_its_cancel() {
 
 #[test]
 fn with_votes_before_catching_up_a_committed_entry_is_lost() {
-    assert_is_caught(Mistake::EarlyVote, TABLE_SEEDS_FROM, |_, _| true, "committed");
+    assert_is_caught(Mistake::EarlyVote, TABLE_SEEDS_FROM, |_, _| true, "lacks committed entries");
 }
 
 #[test]

@@ -61,7 +61,7 @@ impl Context {
         self.draw(token.0) == token
     }
 
-    fn draw(self, chance: u32) -> TokenId {
+    pub(crate) fn draw(self, chance: u32) -> TokenId {
         TokenId(self.0 as u32 & !DRAWN_BITS | chance & DRAWN_BITS)
     }
 }

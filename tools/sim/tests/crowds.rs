@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use baton_gateway::{Action, Chat, ClientId, Code, LinkId, Update};
 use baton_protocol::{
-    AttemptId, Call, Capabilities, Failure, Finish, ParkedLog, Priority, Reply, Reserve, Role, Run,
-    Step, Tenant, TokenId, WorkerInfo,
+    AttemptId, Call, Capabilities, Failure, Finish, ParkedLog, Priority, Refusal, Reply, Reserve,
+    Role, Run, Step, Tenant, TokenId, WorkerInfo,
 };
 use baton_sim::rig::{Lone, chat, destination, id_of, member};
 
@@ -200,21 +200,47 @@ fn a_worker_that_ran_one_attempts_passes_may_run_the_next_ones_steps() {
 }
 
 #[test]
-fn a_stream_that_another_gateway_takes_is_superseded_and_keeps_nobody_out() {
-    for has_begun in [false, true] {
-        let mut gateway = gateway_among(&[("prefill", Role::Prefill), ("decode", Role::Decode)]);
-        assert!(!is_refused(&mut gateway, Duration::ZERO, 0));
-        let (decode, first) = reservation(&mut gateway).unwrap();
-        let taken = Reply::Failed { attempt: first.attempt, failure: Failure::Detached };
-        if has_begun {
-            begin_stream(&mut gateway, decode, first);
+fn a_stream_that_another_gateway_adopts_keeps_nobody_out_and_asks_again_as_new() {
+    let mut gateway = gateway_among(&[("prefill", Role::Prefill), ("decode", Role::Decode)]);
+    assert!(!is_refused(&mut gateway, Duration::ZERO, 0));
+    let (decode, first) = reservation(&mut gateway).unwrap();
+    let adopted = Reply::Failed { attempt: first.attempt, failure: Failure::Detached };
+    gateway.handle_reply(Duration::ZERO, decode, adopted);
+    assert_eq!(reservation(&mut gateway).unwrap().1.priority, Priority::New);
+    assert!(!is_refused(&mut gateway, Duration::ZERO, 1));
+    assert!(reservation(&mut gateway).is_some());
+}
+
+#[test]
+fn if_it_finds_no_room_it_asks_again_with_a_new_deadline() {
+    let mut gateway = gateway_among(&[("prefill", Role::Prefill), ("decode", Role::Decode)]);
+    assert!(!is_refused(&mut gateway, Duration::ZERO, 0));
+    let (decode, first) = reservation(&mut gateway).unwrap();
+    let adopted = Reply::Failed { attempt: first.attempt, failure: Failure::Detached };
+    begin_stream(&mut gateway, decode, first);
+    gateway.handle_reply(Duration::ZERO, decode, adopted);
+    for now in (0..11_000).step_by(20).map(Duration::from_millis) {
+        tick(&mut gateway, now);
+        assert!(!gateway.poll_updates().any(|(_, update)| matches!(update, Update::Failed(_))));
+        for action in Vec::from_iter(gateway.poll_actions()) {
+            let Action::Call(link, call) = action else { continue };
+            let reply = match call {
+                Call::Reserve(Reserve { attempt, .. }) if now < Duration::from_secs(10) => {
+                    Reply::Refused { attempt, refusal: Refusal::Busy }
+                }
+                Call::Reserve(Reserve { attempt, tokens, .. }) => {
+                    Reply::Granted { attempt, destination: destination(tokens as usize) }
+                }
+                Call::Prefill(order) => {
+                    assert_eq!(order.priority, Priority::New);
+                    return assert!(order.due_in > Duration::from_millis(200), "{order:?}");
+                }
+                _ => Reply::Load(Default::default()),
+            };
+            gateway.handle_reply(now, link, reply);
         }
-        gateway.handle_reply(Duration::ZERO, decode, taken);
-        assert_eq!(told(&mut gateway, Code::Superseded), [0]);
-        assert!(reservation(&mut gateway).is_none());
-        assert!(!is_refused(&mut gateway, Duration::ZERO, 1));
-        assert_eq!(reservation(&mut gateway).unwrap().1.priority, Priority::New);
     }
+    panic!("it never asked again");
 }
 
 /// A gateway with one request open, which has just been sent 100 steps of 256 tokens.

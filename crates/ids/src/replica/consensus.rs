@@ -77,6 +77,10 @@ impl Consensus {
         self.node.raft.raft_log.first_index()
     }
 
+    pub fn last_index(&self) -> u64 {
+        self.node.raft.raft_log.last_index()
+    }
+
     pub fn committed(&self) -> u64 {
         self.position.index
     }

@@ -263,6 +263,11 @@ impl Replica {
         matches!(self.state, State::Stuck)
     }
 
+    /// The last entry of its log, and the last that it knows to be committed.
+    pub fn log_ends(&self) -> Option<(u64, u64)> {
+        self.state.member().map(|it| (it.consensus.last_index(), it.consensus.committed()))
+    }
+
     pub fn overview(&self) -> Option<Overview> {
         let member = self.state.member()?;
         let running = self.peers.of(member.table.id()).map(|(id, _)| id).chain([self.id]);

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use baton_ids::replica::{Action, Replica, Settings};
 use baton_protocol::CallerId;
-use baton_protocol::table::{Standing, Status, TableId};
+use baton_protocol::table::{Leader, Standing, Status};
 use rand::Rng;
 
 use super::{LinkEvent, ReplicaLinks};
 use crate::events::{Frame, Input};
+use crate::history::Lead;
 use crate::ids::{ProcessId, Socket};
 use crate::network::Network;
 use crate::setup::Setup;
@@ -96,9 +97,12 @@ impl ReplicaShell {
         Some(self.replica.wake_at())
     }
 
-    /// The table, if it leads it.
-    pub(crate) fn leads(&self) -> Option<TableId> {
-        self.replica.table_id().filter(|_| self.replica.is_leader())
+    /// None unless it leads.
+    pub(crate) fn lead(&self) -> Option<Lead> {
+        let Standing { table, term, .. } =
+            self.replica.standing().filter(|it| it.leader == Leader::Me)?;
+        let (last, committed) = self.replica.log_ends()?;
+        Some(Lead { table, term, last, committed })
     }
 
     /// Its place in its table, if that has changed since the last call.

@@ -90,7 +90,7 @@ impl World {
         if !(self.setup.table.is_attended && would_help && tenures.iter().all(is_accounted_for)) {
             return None;
         }
-        let founding = self.history.tables.iter_mut().find(|it| it.table == status.table)?;
+        let founding = self.history.tables.iter_mut().find(|it| it.latest.table == status.table)?;
         founding.confirmed_at = founding.confirmed_at.min(now);
         if none_lost {
             founding.none_lost_at = founding.none_lost_at.min(now);
