@@ -99,3 +99,8 @@ The audit's `lost-leaders` kills or freezes the leader 20 times under load, and 
 - **A link to a replica that a flipped bit had broken was dialled again only after a second.** `baton chaos bit-flips` refused 177 and 222 of 1,102 requests, where 11 are allowed. It now waits 5 ms
   after a link that worked, and two runs refused 0 and 4.
 - **A gateway's repeated warning that it refuses IDs displaced the real cause** from its health check, while it served nothing anyway.
+
+## Seen to fail
+
+Five mistakes were planted, and each failed its test: `baton up` says `--none-lost` after a gateway's exit, or confirms without a frozen gateway, which gave a false 200. `baton retire` ends a lease
+that was renewed since its look, or that of a gateway which answers. A gateway hides a worker of the same name.

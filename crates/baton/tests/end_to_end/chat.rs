@@ -165,8 +165,8 @@ fn calls_under_one_propagated_id_do_not_conflict_if_another_header_is_chosen() {
             }
         }
         let id = first.id();
-        assert_eq!(send(&first, "x-call-id", &id).header("x-request-id"), Some(&*id));
-        assert_eq!(send(&second, "x-call-id", &id).status, 409);
+        assert_eq!(send(&first, "x-call-id", id).header("x-request-id"), Some(id));
+        assert_eq!(send(&second, "x-call-id", id).status, 409);
     }
 }
 
