@@ -53,7 +53,11 @@ What went with it:
 `cargo test -p baton-gateway takeover::search -- --include-ignored --nocapture` runs the real `Takeover` in every order of events, for an answer of two tokens and three swaps.
 Beyond the four steps it has swaps that are chained or postponed, a first stream that begins before the owner is read, a retry that finds a cached log, and reconnections.
 
-STATES
+| Gateways | Streams | States, each with one answer | |
+|---|---|---|---|
+| 2 | 2 | 634,522 | in every run of the tests |
+| 2 | 3 | 3,393,416 | ignored by default |
+| 3 | 2 | 9,035,616, before swaps could be postponed | ignored by default |
 
 Each of five planted mistakes gives a second answer: no swap, a reconnection with no swap, an old log kept, a decode that goes on sending, and a gateway that goes on taking tokens.
 The search does not run `recovery.rs`. The simulator does, and `Gateway::with_no_swap` plants the first mistake there.

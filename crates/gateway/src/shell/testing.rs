@@ -36,6 +36,8 @@ impl LoneGateway {
         let table = lone.table.clone();
         let send = move |call| {
             let mut table = table.lock();
+            // Its time must catch up first, as a real table's would have run on.
+            table.tick(driver.now());
             table.handle_call(driver.now(), GATEWAY, call);
             for (_, reply) in table.poll_replies() {
                 driver.post(move |shell, now| shell.gateway.handle_table_reply(now, 0, reply));
