@@ -1,0 +1,70 @@
+//! A call that has started and not yet ended: its arguments so far, as JSON.
+
+use crate::json::{self, Json};
+use crate::pieces::{Error, Piece, Pieces};
+use crate::schema::{self, Budget};
+use crate::tools::Tools;
+
+#[derive(Default)]
+pub(crate) struct Call {
+    pub(crate) name: String,
+    arguments: Json,
+}
+
+impl Call {
+    pub(crate) fn new(name: &str) -> Self {
+        Self { name: name.to_owned(), arguments: Json::default() }
+    }
+
+    /// How many objects and arrays are open. Within the arguments' own object, it is 1.
+    pub(crate) fn depth(&self) -> usize {
+        self.arguments.depth()
+    }
+
+    pub(crate) fn has_arguments(&self) -> bool {
+        self.arguments.text().len() > "{".len()
+    }
+
+    /// Adds `json` up to the bracket that returns to `depth`, and says how much that was.
+    ///
+    /// The last brace is held back, since a client may run a call as soon as its arguments parse.
+    pub(crate) fn write_until(
+        &mut self,
+        depth: usize,
+        json: &str,
+        pieces: &mut Pieces,
+    ) -> Result<usize, Error> {
+        let taken = self.arguments.take(json, depth)?;
+        let held = if self.depth() == 0 { "}".len() } else { 0 };
+        pieces.push(Piece::Arguments(taken[..taken.len() - held].to_owned()));
+        Ok(taken.len())
+    }
+
+    pub(crate) fn write(&mut self, json: &str, pieces: &mut Pieces) -> Result<(), Error> {
+        self.write_until(0, json, pieces).map(drop)
+    }
+
+    /// Checks the whole arguments.
+    pub(crate) fn check(&self, tools: &Tools, budget: &mut Budget) -> Result<(), Error> {
+        let (text, namesakes) = (self.arguments.text(), tools.named(&self.name));
+        if !json::is_valid(text) {
+            return Err(json::malformed());
+        }
+        let mut verdict = Ok(());
+        if namesakes.iter().all(|it| it.is_strict) {
+            for tool in namesakes {
+                verdict = schema::check(tool.schema()?, text, budget);
+                if verdict.is_ok() {
+                    break;
+                }
+            }
+        }
+        verdict.map_err(|why| Error::new(format!("the call of `{:.64}` {why}", self.name)))
+    }
+
+    /// Ends a call that has passed its check.
+    pub(crate) fn end(pieces: &mut Pieces) {
+        pieces.push(Piece::Arguments("}".to_owned()));
+        pieces.push(Piece::CallEnd);
+    }
+}

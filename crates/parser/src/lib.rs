@@ -1,0 +1,28 @@
+//! Reads a model's answer as reasoning, content and tool calls while it is written.
+//!
+//! Text goes in, in chunks of any size, and [`Piece`]s come out. There is no I/O and no clock.
+//!
+//! - Every byte is in a piece or is the format's markup, or else the answer is an [`Error`].
+//! - A text with two readings is an error too.
+//! - What the pieces add up to does not depend on where the chunks were cut.
+//! - A call's arguments are not whole JSON, and the call does not end, until its checks have passed.
+//! - The time is linear in the answer's length.
+//!
+//! The [`Parser`] takes off the reasoning, and `body` finds the calls in the rest, by a row of
+//! `formats`. `tests/round_trip.rs` holds each of those rows to the rules above.
+
+mod body;
+mod call;
+mod formats;
+mod json;
+mod parser;
+mod pattern;
+mod pieces;
+mod schema;
+mod tools;
+mod value;
+
+pub use self::formats::{CALL_FORMATS, CallFormat, REASONING_FORMATS, ReasoningFormat};
+pub use self::parser::{Parser, Reasoning, Setup};
+pub use self::pieces::{End, Error, Piece};
+pub use self::tools::{Choice, Tool, Tools};

@@ -1,0 +1,62 @@
+//! What a parser gives out.
+
+use std::fmt;
+
+/// A part of an answer. No text is empty.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Piece {
+    Reasoning(String),
+    Content(String),
+    /// `id` is the one that the model wrote, if its format has any.
+    CallStart {
+        id: Option<String>,
+        name: String,
+    },
+    /// The next text of the open call's JSON object.
+    Arguments(String),
+    /// The open call has passed its checks. One that the answer's limit cuts off has no end.
+    CallEnd,
+}
+
+/// Why an answer has no more text.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum End {
+    /// The model ended its turn, or wrote a stop string.
+    Stop,
+    /// It was cut off at its limit. Text whose meaning is still open then comes as content.
+    Length,
+}
+
+/// Why an answer cannot be given to its client.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Error(String);
+
+/// The caller's list of pieces. Text joins the last one, if that is of its kind.
+pub(crate) struct Pieces<'a>(pub(crate) &'a mut Vec<Piece>);
+
+impl Error {
+    pub(crate) fn new(why: impl Into<String>) -> Self {
+        Self(why.into())
+    }
+}
+
+impl fmt::Display for Error {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for Error {}
+
+impl Pieces<'_> {
+    pub(crate) fn push(&mut self, piece: Piece) {
+        use Piece::{Arguments, Content, Reasoning};
+        match (self.0.last_mut(), piece) {
+            (_, Reasoning(text) | Content(text) | Arguments(text)) if text.is_empty() => {}
+            (Some(Reasoning(last)), Reasoning(text))
+            | (Some(Content(last)), Content(text))
+            | (Some(Arguments(last)), Arguments(text)) => last.push_str(&text),
+            (_, piece) => self.0.push(piece),
+        }
+    }
+}
