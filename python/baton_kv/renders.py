@@ -1,7 +1,4 @@
-"""A render for a gateway. No grammar gets to vLLM's own code, or to a decode, without a trial.
-
-Nor does a call, or a grammar's text, get from a derender to a client without a check.
-"""
+"""A render for a gateway. No grammar gets to vLLM's own code, or to a decode, without a trial."""
 
 import json
 from collections.abc import Iterator
@@ -12,8 +9,6 @@ from starlette.requests import Request
 from starlette.responses import JSONResponse, Response
 from starlette.types import ASGIApp, Message, Receive, Scope
 
-from . import parses
-from .answers import Answer, with_prompt
 from .grammars import names_a_special_token, special_ids
 from .trials import Grammar, Trials, Unfit, Untried
 
@@ -23,8 +18,6 @@ FIELDS += [b'"tools":', b'"allowed_token_ids":']
 # A grammar may end before the first, run on under the second, or need a token that the rest forbid.
 RIVALS = ["min_tokens", "ignore_eos", "allowed_token_ids", "bad_words"]
 BAD_WORDS_LETTERS_MAX = 16 << 10
-# A gateway waits longer for a derender than for a render.
-CALLS_WAIT_SECONDS = 25
 
 
 async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -> Response:
@@ -55,8 +48,8 @@ async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -
             is_tag = grammar[0] == "structural_tag"
             if is_tag and names_a_special_token(grammar[1], renderer.renderer.get_tokenizer()):
                 raise Unfit("it names a special token, which an answer's text leaves out")
-        if (tools := request.get(field := "tools")) and _converts_tools(renderer.parser):
-            await trials.run(tenant, _as_converted(tools))
+        # Any grammar that vLLM adds is theirs.
+        field = "tools"
         answer = await call(app, scope, body, receive)
         if answer.status_code == 200 and b'"structured_outputs":{' in (text := bytes(answer.body)):
             rendered = json.loads(text)
@@ -75,61 +68,6 @@ async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -
     except Untried:
         return JSONResponse({"error": {"message": "The grammar could not be tried."}}, 429)
     return answer
-
-
-async def derender(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -> Response:
-    body = await Request(scope, receive).body()
-    parses.tenant.set(_query(scope, "tenant"))
-    answer = await call(app, scope, with_prompt(body), receive)
-    if answer.status_code != 200 or not any(it in body for it in FIELDS):
-        return answer
-    asked, parsed = json.loads(body), json.loads(bytes(answer.body))
-    [choice], field = parsed["choices"], None
-    try:
-        await _check_parse(trials, scope, body, choice["message"])
-        made = [it["function"] for it in choice["message"].get("tool_calls") or []]
-        parser, field = scope["app"].state.online_renderer.parser, "tools"
-        # An answer that was cut off may end anywhere.
-        is_checked = made and _query(scope, "finish") == "stop"
-        schemas = _strict_schemas(asked["chat_request"], parser) if is_checked else {}
-        if calls := [it for it in made if it["name"] in schemas]:
-            trial = "calls", json.dumps([{it["name"]: schemas[it["name"]] for it in calls}, calls])
-            await trials.run(_query(scope, "tenant"), trial, CALLS_WAIT_SECONDS)
-    except Unfit as error:
-        what = "did not pass the check against `tools`" if field else "could not be parsed whole"
-        why = f"The answer {what}: {error}."
-        return JSONResponse({"error": {"message": why, "param": field}}, 400)
-    except Untried:
-        return JSONResponse({"error": {"message": "The answer could not be checked."}}, 429)
-    return Response(json.dumps(parsed), media_type="application/json")
-
-
-async def _check_parse(trials: Trials, scope: Scope, body: bytes, message: dict[str, Any]) -> None:
-    """It may correct `message`."""
-    renderer, is_whole = scope["app"].state.online_renderer, _query(scope, "finish") == "stop"
-
-    def check() -> dict[str, Any] | None:
-        return Answer(renderer, scope["vocabulary"], json.loads(body), message, is_whole).check()
-
-    try:
-        outputs = await parses.run(check) if renderer.parser else None
-    except ValueError as error:
-        raise Unfit(error) from None
-    if outputs:
-        trial = "content", json.dumps([_grammar(outputs), message["content"]])
-        await trials.run(_query(scope, "tenant"), trial, CALLS_WAIT_SECONDS)
-
-
-def _strict_schemas(request: dict[str, Any], parser: type | None) -> dict[str, Any]:
-    """By name. Of two tools with one name, a call may be either's."""
-    from vllm.tool_parsers.tool_strict_level import ToolStrictLevel
-
-    are_all_strict = getattr(parser, "tool_strict_level", None) == ToolStrictLevel.PARAMETER
-    schemas: dict[str, list[Any]] = {}
-    for tool in (it["function"] for it in request.get("tools", [])):
-        is_strict = are_all_strict or tool.get("strict")
-        schemas.setdefault(tool["name"], []).append(is_strict and tool.get("parameters"))
-    return {name: it for name, it in schemas.items() if all(it)}
 
 
 def _query(scope: Scope, name: str) -> str:
@@ -181,24 +119,6 @@ def _grammar(outputs: dict[str, Any]) -> Grammar:
         case [(kind, text)]:
             return kind, text
     raise Unfit("it must have exactly one kind of constraint")
-
-
-def _converts_tools(parser: type | None) -> bool:
-    """Cohere's has xgrammar convert their schemas while vLLM renders, and leaves only the result."""
-    return any(it.__name__ == "CohereCommandParser" for it in getattr(parser, "__mro__", ()))
-
-
-def _as_converted(tools: list[Any]) -> Grammar:
-    """All in one trial, since they are converted in one go."""
-    calls = []
-    for tool in tools:
-        schema = dict(tool["function"].get("parameters", {}))
-        definitions = {key: schema.pop(key) for key in ("$defs", "definitions") if key in schema}
-        call = {"type": "object", "properties": {"parameters": schema}} | definitions
-        calls.append({"type": "json_schema", "json_schema": call})
-    text = json.dumps({"type": "structural_tag", "format": {"type": "or", "elements": calls}})
-    _check_nestable(text)
-    return "structural_tag", text
 
 
 def _check_nestable(schemas: str) -> None:

@@ -114,6 +114,7 @@ class Stream:
     # The error's code, or `closed` if the client hung up, or `broken` if the connection did.
     error: str = ""
     text: str = ""
+    reasoning: str = ""
     tool_calls: list[Json] = field(default_factory=list)
     event_ids: list[str] = field(default_factory=list)
     finish_reason: str | None = None
@@ -174,11 +175,18 @@ class Stream:
             if math.isnan(self.first_token_at):
                 self.first_token_at = time.time()
             self.text += choice["delta"].get("content") or ""
-            self.tool_calls += [call["function"] for call in choice["delta"].get("tool_calls", [])]
+            self.reasoning += choice["delta"].get("reasoning") or ""
+            for call in choice["delta"].get("tool_calls", []):
+                if call["index"] == len(self.tool_calls):
+                    self.tool_calls.append({"name": call["function"]["name"], "arguments": ""})
+                else:
+                    assert call.keys() == {"index", "function"}, "a call began twice"
+                self.tool_calls[call["index"]]["arguments"] += call["function"]["arguments"]
             self.finish_reason = choice["finish_reason"]
 
-    def positions(self) -> list[int]:
-        return [int(id.split("-")[0]) for id in self.event_ids]
+    def positions(self) -> list[tuple[int, int]]:
+        """Each event's token, and which of that token's events it is."""
+        return [(int(id.split("-")[0]), int(id.partition(".")[2] or 1)) for id in self.event_ids]
 
 
 class Control:

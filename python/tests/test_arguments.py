@@ -1,16 +1,15 @@
-"""What vLLM's parsers read from a call that is written as XML satisfies the tool's schema."""
+"""What the gateway reads from a call that vLLM's grammar has held satisfies the tool's schema."""
 
 import json
 import random
-from typing import Any
+import subprocess
+from pathlib import Path
 
 import pytest
 import xgrammar
 from clients import Json
-from fleet import MODEL
 from jsonschema import Draft202012Validator, FormatChecker
 from test_grammars import COMPILER, INTEGER, STRING, allows
-from transformers import AutoTokenizer
 from vllm.entrypoints.openai.chat_completion.protocol import ChatCompletionRequest
 from vllm.tool_parsers import ToolParserManager
 from vllm.tool_parsers.structural_tag_registry import get_model_structural_tag
@@ -18,7 +17,8 @@ from vllm.tool_parsers.structural_tag_registry import get_model_structural_tag
 from baton_kv import schemas
 from baton_kv.grammars import narrowed
 
-PARSERS = "qwen3_coder mimo minimax_m2 glm47 deepseek_v32 deepseek_v4 deepseek_v41".split()
+PARSERS = "qwen3_coder step3p5 mimo minimax_m2 glm47 deepseek_v32 deepseek_v4 deepseek_v41".split()
+PARSERS += "hermes longcat kimi_k2 deepseek_v3 deepseek_v31".split()
 NULL = {"type": "null"}
 DEFINITIONS = {"colour": {"enum": ["red"]}, "count": INTEGER, "box": {"type": "object"}}
 KEPT = [
@@ -58,20 +58,22 @@ def written_as(style: str, rules: Json) -> xgrammar.Grammar:
     return xgrammar.Grammar.from_structural_tag({"type": "structural_tag", "format": call})
 
 
-def forced_call(name: str, rules: Json) -> tuple[xgrammar.Grammar, Any]:
-    """Its grammar, and a function from its text to its arguments."""
+def forced_call(name: str, rules: Json) -> xgrammar.Grammar:
     tool = {"type": "function", "function": {"name": "w", "parameters": rules, "strict": True}}
     chosen = {"type": "function", "function": {"name": "w"}}
     request = ChatCompletionRequest(messages=[], tools=[tool], tool_choice=chosen)
-    kind = ToolParserManager.get_tool_parser(name)
-    parser = kind(AutoTokenizer.from_pretrained(MODEL), request.tools)
-    model = kind.structural_tag_model
+    model = ToolParserManager.get_tool_parser(name).structural_tag_model
     tag = get_model_structural_tag(model, request.tools, request.tool_choice, reasoning=False)
+    return xgrammar.Grammar.from_structural_tag(tag)
 
-    def read(text: str) -> Any:
-        return json.loads(parser.extract_tool_calls(text, request).tool_calls[0].function.arguments)
 
-    return xgrammar.Grammar.from_structural_tag(tag), read
+def parsed(name: str, rules: Json, texts: list[str]) -> list[Json]:
+    """By the gateway's parser, which is not told that the tool is strict."""
+    tools = [{"name": "w", "parameters": rules}]
+    lines = "".join(json.dumps({"calls": name, "tools": tools, "text": it}) + "\n" for it in texts)
+    command = "cargo run --quiet --profile test --package baton-parser --example parse".split()
+    output = subprocess.check_output(command, input=lines.encode(), cwd=Path(__file__).parent)
+    return [json.loads(it) for it in output.splitlines()]
 
 
 def random_call(rng: random.Random, grammar: xgrammar.CompiledGrammar) -> str | None:
@@ -79,7 +81,7 @@ def random_call(rng: random.Random, grammar: xgrammar.CompiledGrammar) -> str | 
     for _ in range(400):
         if matcher.accept_token(0):
             return text
-        letters = [*map(chr, range(32, 127)), "｜", *" \n\t<" * 20]
+        letters = [*map(chr, range(32, 127)), *"｜▁", *" \n\t<" * 20]
         rng.shuffle(letters)
         text += next(filter(matcher.accept_string, letters))
     return None
@@ -90,13 +92,14 @@ def test_random_calls_satisfy_their_schemas_once_parsed(name: str) -> None:
     rng = random.Random(0)
     for rules in map(taking, KEPT):
         schemas.check(rules, "qwen_xml")
-        grammar, read = forced_call(name, rules)
-        compiled = COMPILER.compile_grammar(narrowed(grammar))
+        compiled = COMPILER.compile_grammar(narrowed(forced_call(name, rules)))
         texts = list(filter(None, (random_call(rng, compiled) for _ in range(20))))
         assert texts, rules
         validator = Draft202012Validator(rules, format_checker=FormatChecker())
-        for text in texts:
-            assert validator.is_valid(read(text)), (rules, text)
+        for text, answer in zip(texts, parsed(name, rules, texts), strict=True):
+            assert not answer["error"], (rules, text)
+            [call] = answer["calls"]
+            assert validator.is_valid(json.loads(call["arguments"])), (rules, text)
 
 
 @pytest.mark.parametrize("style", TAGS)

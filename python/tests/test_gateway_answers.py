@@ -123,15 +123,13 @@ def test_a_tool_call(up: Up, judge: Judge, choice: object) -> None:
     assert json.loads(answers[1].tool_calls[0]["arguments"]) == {"city": "Paris"}
 
 
-def test_a_strict_call_is_checked_unless_it_was_cut_off(up: Up) -> None:
-    # An automaton takes no time over this. The check backtracks for ever.
+def test_a_pattern_that_would_backtrack_for_ever_is_checked(up: Up) -> None:
     city = {"type": "string", "pattern": "^((a|a){40}~|a{40})$"}
     function = {"name": "weather", "parameters": CITY | {"properties": {"city": city}}}
     tool = {"type": "function", "function": function | {"strict": True}}
     options = {"tools": [tool], "tool_choice": "required", "parallel_tool_calls": False}
-    with pytest.raises(openai.BadRequestError, match="did not pass the check"):
-        answer_to(up, chat("What is the weather in Paris?", max_tokens=100, **options))
-    answer_to(up, chat("What is the weather in Paris?", max_tokens=20, **options))
+    answer = answer_to(up, chat("What is the weather in Paris?", max_tokens=100, **options))
+    assert json.loads(answer.tool_calls[0]["arguments"])["city"].startswith("a" * 40)
 
 
 def test_a_tools_result_and_an_answer_that_calls_none(up: Up, judge: Judge) -> None:

@@ -126,12 +126,16 @@ def test_a_grammar_that_holds_from_the_first_token_is_all_content(
 
 
 @pytest.mark.parametrize("fields", [HIDDEN, REASONED], ids=min)
-def test_an_answer_that_is_taken_for_reasoning_is_an_error(fleet: Fleet, fields: Json) -> None:
-    url, body = fleet.gateways[0].api, QUESTION | fields
-    body |= {"structured_outputs": {"grammar": 'root ::= "yes"'}}
-    with pytest.raises(AssertionError, match="Leave out `include_reasoning`"):
-        choice(url, "chat/completions", body)
-    assert choice(url, "chat/completions", body | UNTHINKING)["message"]["content"] == "yes"
+def test_a_grammar_of_a_clients_own_is_not_taken_for_reasoning(fleet: Fleet, fields: Json) -> None:
+    body = QUESTION | fields | {"structured_outputs": {"grammar": 'root ::= "yes"'}}
+    assert choice(fleet.gateways[0].api, "chat/completions", body)["message"]["content"] == "yes"
+
+
+def test_a_grammar_may_spell_out_its_own_reasoning(fleet: Fleet) -> None:
+    grammar = {"grammar": 'root ::= "<think>hm</think>yes"'}
+    body = QUESTION | HIDDEN | {"structured_outputs": grammar, "max_tokens": 40}
+    message = choice(fleet.gateways[0].api, "chat/completions", body)["message"]
+    assert message == {"role": "assistant", "content": "yes"}
 
 
 def test_a_parsed_answer_keeps_a_tag_that_its_grammar_spells(fleet: Fleet) -> None:

@@ -1,14 +1,10 @@
 """Open bugs. Each has a line in docs/known-issues.md."""
 
-# `ask` is a fixture.
-# ruff: noqa: F811
-
 import time
 from collections.abc import Iterator
 from contextlib import closing, suppress
 
 import pytest
-from test_parsing import Ask, ask, call  # noqa: F401
 from trier import Trier, schema
 
 from baton_kv.trials import Unfit
@@ -31,9 +27,3 @@ def test_a_grammar_that_passes_its_trial_is_cheap_for_a_decode(trier: Trier) -> 
         began = time.process_time()
         GrammarCompiler(trier.tokenizer, max_threads=1).compile_json_schema(grammar[1])
         assert time.process_time() - began < 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_a_string_of_functiongemmas_is_not_read_as_json(ask: Ask) -> None:
-    answer = ask(call("functiongemma", x="1.10"), "functiongemma")
-    assert answer is None or answer[2] == [{"x": "1.10"}]

@@ -17,15 +17,12 @@ from clients import Json
 from fleet import MODEL
 from starlette.responses import JSONResponse
 from starlette.types import Message, Receive, Scope, Send
-from test_arguments import forced_call, taking
-from test_grammars import INTEGER, STRING, allows
 from tokenizers import Tokenizer, decoders, models
 from transformers import AutoTokenizer, TokenizersBackend
 from trier import Trier
 from vllm.entrypoints.openai.chat_completion.protocol import ChatCompletionToolsParam
 from vllm.parser.parser_manager import ParserManager
 from vllm.renderers.online_derenderer import OnlineDerenderer, _seed_stream_state
-from vllm.tool_parsers.tool_strict_level import ToolStrictLevel
 from vllm.tool_parsers.utils import get_json_schema_from_tools
 from vllm.v1.engine.detokenizer import IncrementalDetokenizer
 from xgrammar import TokenizerInfo
@@ -49,19 +46,13 @@ NAMED_TREE = NODE | {"$defs": {"node": NODE}}
 A, B, SPECIAL = 256, 257, 258
 
 
-class CohereCommandParser:
-    """vLLM's own needs a package that is not installed."""
-
-
 @pytest.fixture(scope="module")
 def trier() -> Iterator[Trier]:
     with closing(Trier()) as trier:
         yield trier
 
 
-def refusal(
-    trier: Trier, parser: type | None, parameters: Json, choice: Any = "auto", **fields: Any
-) -> str:
+def refusal(trier: Trier, parameters: Json, choice: Any = "auto", **fields: Any) -> str:
     """Empty if vLLM rendered it. It makes a grammar as it does for a parser with no tags."""
     tools: list[Json] = [{"type": "function", "function": {"name": "f", "parameters": parameters}}]
     body = json.dumps({"tools": tools, "tool_choice": choice} | fields).encode()
@@ -75,51 +66,32 @@ def refusal(
         return {"type": "http.request", "body": body}
 
     renderer = SimpleNamespace(get_tokenizer=lambda: AutoTokenizer.from_pretrained(MODEL))
-    state = SimpleNamespace(online_renderer=SimpleNamespace(parser=parser, renderer=renderer))
+    state = SimpleNamespace(online_renderer=SimpleNamespace(renderer=renderer))
     scope = {"type": "http", "query_string": b"", "app": SimpleNamespace(state=state)}
     answer = trier.loop.run_until_complete(render(app, trier.trials, scope, receive))
     return "" if answer.status_code == 200 else json.loads(bytes(answer.body))["error"]["message"]
 
 
-@pytest.mark.parametrize(
-    "rules",
-    [
-        {"type": "string", "pattern": "(" * 100_000 + "a" + ")" * 100_000},
-        {"type": "integer", "multipleOf": 7},
-        {"$ref": "#"},
-    ],
-    ids=["deadly", "unenforced", "root"],
-)
-def test_a_tools_schema_is_tried_before_coheres_parser_converts_it(
-    trier: Trier, rules: Json
-) -> None:
-    schema = {"type": "object", "properties": {"a": rules}}
-    assert refusal(trier, CohereCommandParser, schema).startswith("`tools` cannot be used")
-    assert not refusal(trier, None, schema)
-
-
-def test_no_other_parser_converts_a_schema() -> None:
+def test_no_listed_parser_converts_a_schema_before_its_trial() -> None:
     folders = [Path(vllm.__file__).parent / it for it in ("parser", "reasoning", "tool_parsers")]
-    codes = [file.read_text() for it in folders for file in it.rglob("*.py")]
-    [code] = [it for it in codes if "from_json_schema(" in it]
-    assert f"class {CohereCommandParser.__name__}(" in code
+    files = [file for it in folders for file in it.rglob("*.py")]
+    assert [it.stem for it in files if "from_json_schema(" in it.read_text()] == ["cohere_command"]
 
 
 def test_a_tools_schema_is_not_taken_for_the_list_of_calls(trier: Trier) -> None:
-    assert "a `$ref` to `#`" in refusal(trier, None, TREE, "required")
+    assert "a `$ref` to `#`" in refusal(trier, TREE, "required")
 
 
 def test_bad_words_are_refused_only_beside_a_grammar(trier: Trier) -> None:
-    why = refusal(trier, None, {}, "required", bad_words=["name"])
+    why = refusal(trier, {}, "required", bad_words=["name"])
     assert why.startswith("`bad_words` cannot be used")
-    assert not refusal(trier, None, {}, "required", bad_words=[])
-    assert not refusal(trier, None, {}, bad_words=["name"])
+    assert not refusal(trier, {}, "required", bad_words=[])
+    assert not refusal(trier, {}, bad_words=["name"])
 
 
-@pytest.mark.parametrize("parser", [None, CohereCommandParser])
 @pytest.mark.parametrize("parameters", [NAMED_TREE, {}])
-def test_an_ordinary_tool_passes(trier: Trier, parser: type | None, parameters: Json) -> None:
-    assert not refusal(trier, parser, parameters, "required")
+def test_an_ordinary_tool_passes(trier: Trier, parameters: Json) -> None:
+    assert not refusal(trier, parameters, "required")
 
 
 @pytest.mark.parametrize(
@@ -134,6 +106,8 @@ def test_an_ordinary_tool_passes(trier: Trier, parser: type | None, parameters: 
 def test_a_renderer_that_reads_or_parses_otherwise_has_other_routes(setting: Json) -> None:
     def prefix(settings: Json) -> str:
         app = mock.Mock()
+        app.state.args = SimpleNamespace(tool_call_parser="hermes", reasoning_parser="")
+        app.state.args.structured_outputs_config = SimpleNamespace(reasoning_parser="")
         app.state.openai_serving_models.model_name.return_value = "model"
         app.state.online_renderer.configure_mock(chat_template=None, **settings)
         app.state.online_renderer.renderer.get_tokenizer.return_value = tokenizer
@@ -188,73 +162,7 @@ def test_vllm_has_one_text_for_a_run_of_bytes_only_if_it_begins_with_the_stray_o
     assert texts_from_vllm(0xC3, 0xA9, 0xF0, B) == {"éb", "é\ufffd\ufffd b", "\ufffd\ufffd\ufffd b"}
 
 
-def objection(
-    trier: Trier,
-    rules: Json,
-    arguments: Any,
-    finish: str = "stop",
-    strict: bool = True,
-    **parser: Any,
-) -> str:
-    """Empty if the call that a parser has read gets to the gateway."""
-    tool = {"function": {"name": "w", "parameters": rules, "strict": strict}}
-    call = {"function": {"name": "w", "arguments": json.dumps(arguments)}}
-
-    async def app(scope: Scope, receive: Receive, send: Send) -> None:
-        await JSONResponse({"choices": [{"message": {"tool_calls": [call]}}]})(scope, receive, send)
-
-    async def receive() -> Message:
-        body = json.dumps({"chat_request": {"tools": [tool]}}).encode()
-        return {"type": "http.request", "body": body}
-
-    state = mock.Mock()
-    state.online_renderer.parser = SimpleNamespace(**parser)
-    scope = {"type": "http", "path": "/derender", "query_string": f"finish={finish}".encode()}
-    serve = serve_gateway(app, trier.trials, scope | {"app": SimpleNamespace(state=state)}, receive)
-    # There are no tokens to set the call beside.
-    with mock.patch("baton_kv.renders._check_parse"):
-        answer = trier.loop.run_until_complete(serve)
-    return "" if answer.status_code == 200 else json.loads(bytes(answer.body))["error"]["message"]
-
-
-def test_a_call_that_a_tag_within_a_string_has_broken_is_an_error(trier: Trier) -> None:
-    grammar, read = forced_call("qwen3_coder", rules := taking({"type": "array", "items": STRING}))
-    argument = '<parameter=x>\n["</parameter>"]\n</parameter>'
-    assert allows(
-        grammar, text := f"<tool_call>\n<function=w>\n{argument}\n</function>\n</tool_call>"
-    )
-    assert "breaks `type` at `$.x`" in objection(trier, rules, read(text))
-    assert not objection(trier, rules, {"x": ["</parameter>"]})
-
-
-def test_only_a_strict_call_of_a_whole_answer_is_checked(trier: Trier) -> None:
-    rules, level = taking(INTEGER), ToolStrictLevel.PARAMETER
-    assert not objection(trier, rules, {}, finish="length")
-    assert not objection(trier, rules, {}, strict=False)
-    assert "breaks `required`" in objection(trier, rules, {}, strict=False, tool_strict_level=level)
-
-
-@pytest.mark.parametrize(
-    ("rules", "value", "why"),
-    [
-        ({"pattern": "^(a+)+$"}, "a" * 100 + "!", "too complex"),
-        ({"$ref": f"file://{MODEL}/config.json"}, "a", "Unresolvable"),
-        ({"pattern": "^a$"}, "b", "breaks `pattern`"),
-        ({"pattern": r"^\W$"}, "é", ""),
-        ({"pattern": r"^\s$"}, "\xa0", ""),
-        ({"pattern": r"^(?<name>a)$"}, "a", ""),
-        ({"pattern": "^[a||]$"}, "a", ""),
-    ],
-    ids=["endless", "elsewhere", "broken", "ascii", "wide", "unread", "warned"],
-)
-def test_a_check_is_bounded_and_takes_a_pattern_as_a_grammar_may(
-    trier: Trier, rules: Json, value: str, why: str
-) -> None:
-    said = objection(trier, taking(rules), {"x": value})
-    assert why in said if why else not said
-
-
-@pytest.mark.parametrize("path", ["", "/render", "/derender"])
+@pytest.mark.parametrize("path", ["", "/render"])
 def test_a_vllm_that_is_stopping_says_so(trier: Trier, path: str) -> None:
     state = mock.Mock()
     state.online_renderer.renderer._executor = threads = ThreadPoolExecutor(1)

@@ -32,7 +32,7 @@ pub struct Chat {
     pub max_tokens: u32,
     pub sampling: Sampling,
     pub stop: Option<Box<StopMatcher>>,
-    /// Its [`Ending`] is to have the whole answer, even if it resumes in the middle.
+    /// Its [`Ending`] is to have the whole answer, and if it resumes it is told what it skips.
     pub wants_transcript: bool,
     pub resume_after: Option<EventId>,
     /// How long it took to be turned into tokens. That counts towards its first token.
@@ -97,6 +97,8 @@ impl Prompt {
 /// after those, and overtakes whatever is still unread.
 #[derive(Clone, Debug)]
 pub enum Update {
+    /// The tokens before `Start`, for a client that resumes and wants a transcript.
+    Skipped(Box<[TokenId]>),
     /// The tokens that follow come after this place in the answer.
     Start(Cursor),
     Tokens(SmallVec<[TokenId; 4]>),

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use baton_gateway::Error;
 use baton_gateway::shell::traces::Parent;
-use baton_gateway::{Error, EventId};
 use http::{HeaderMap, HeaderName, header::ACCEPT};
+
+use crate::dialect::Place;
 
 /// `only` is the header that an operator has chosen. With none, `Idempotency-Key` comes first,
 /// because proxies add an `X-Request-Id` of their own.
@@ -38,7 +40,7 @@ pub(crate) fn allowed_time(headers: &HeaderMap) -> Result<Option<Duration>, Erro
     }
 }
 
-pub(crate) fn last_event_id(headers: &HeaderMap) -> Result<Option<EventId>, Error> {
+pub(crate) fn last_event_id(headers: &HeaderMap) -> Result<Option<Place>, Error> {
     let Some(value) = headers.get("last-event-id").filter(|value| !value.is_empty()) else {
         return Ok(None);
     };

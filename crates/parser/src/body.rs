@@ -237,7 +237,8 @@ impl Body {
         let written = written.trim_matches(WHITESPACE);
         match (&self.format().naming, &self.tools.choice) {
             (Naming::Id, _) => {
-                let is_number = |it: &str| !it.is_empty() && it.bytes().all(|it| it.is_ascii_digit());
+                let is_number =
+                    |it: &str| !it.is_empty() && it.bytes().all(|it| it.is_ascii_digit());
                 let Some((name, _)) = written.rsplit_once(':').filter(|it| is_number(it.1)) else {
                     return Err(Error::new(format!("the call `{written:.64}` names no tool")));
                 };
@@ -357,11 +358,12 @@ impl Body {
         pieces: &mut Pieces,
     ) -> Result<(Option<Part>, Option<usize>), Error> {
         let starts = tags.starts.iter().map(|it| it.0);
-        let (index, length, name) = match text.begins_with_any(starts.chain([self.format().call_end])) {
-            (index, Match::Yes { length, name }) => (index, length, name),
-            (_, Match::Maybe) => return Ok((Some(Part::Arguments), None)),
-            (_, Match::No) => return Err(misshapen()),
-        };
+        let (index, length, name) =
+            match text.begins_with_any(starts.chain([self.format().call_end])) {
+                (index, Match::Yes { length, name }) => (index, length, name),
+                (_, Match::Maybe) => return Ok((Some(Part::Arguments), None)),
+                (_, Match::No) => return Err(misshapen()),
+            };
         let Some(&(_, marked)) = tags.starts.get(index) else {
             self.call.write("}", pieces)?;
             return Ok((None, Some(length)));

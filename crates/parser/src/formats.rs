@@ -82,7 +82,10 @@ macro_rules! hermes {
         CallFormat {
             names: $names,
             openers: &[concat!("<", $tag, ">~{")],
-            section: Some(Section { start: concat!("<", $tag, ">"), end: concat!("</", $tag, ">") }),
+            section: Some(Section {
+                start: concat!("<", $tag, ">"),
+                end: concat!("</", $tag, ">"),
+            }),
             call_start: r#"{~"name"~:~"@"~,~"arguments"~:"#,
             naming: Naming::Field,
             tags: None,
@@ -97,7 +100,10 @@ macro_rules! qwen {
         CallFormat {
             names: $names,
             openers: &[concat!("<", $tag, ">~<function="), "<function="],
-            section: Some(Section { start: concat!("<", $tag, ">"), end: concat!("</", $tag, ">") }),
+            section: Some(Section {
+                start: concat!("<", $tag, ">"),
+                end: concat!("</", $tag, ">"),
+            }),
             call_start: "<function=@>",
             naming: Naming::Plain,
             tags: Some(Tags {
@@ -138,7 +144,9 @@ macro_rules! dsml {
 const DEEPSEEK_V31: CallFormat = CallFormat {
     names: &["deepseek_v31"],
     openers: &["<｜tool▁calls▁begin｜>", "<｜tool▁call▁begin｜>"],
-    section: Some(Section { start: "<｜tool▁calls▁begin｜>", end: "<｜tool▁calls▁end｜>" }),
+    section: Some(Section {
+        start: "<｜tool▁calls▁begin｜>", end: "<｜tool▁calls▁end｜>"
+    }),
     call_start: "<｜tool▁call▁begin｜>@<｜tool▁sep｜>",
     naming: Naming::Plain,
     tags: None,

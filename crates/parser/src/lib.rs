@@ -23,6 +23,6 @@ mod tools;
 mod value;
 
 pub use self::formats::{CALL_FORMATS, CallFormat, REASONING_FORMATS, ReasoningFormat};
-pub use self::parser::{Parser, Reasoning, Setup};
+pub use self::parser::{BeginsIn, Parser, Reasoning, Setup};
 pub use self::pieces::{End, Error, Piece};
 pub use self::tools::{Choice, Tool, Tools};

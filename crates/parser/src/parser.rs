@@ -27,10 +27,18 @@ pub struct Setup {
 #[derive(Clone, Copy)]
 pub struct Reasoning {
     pub format: &'static ReasoningFormat,
-    /// The answer begins in its reasoning, even if it does not write the tag for that.
-    pub is_open: bool,
+    /// For an answer that does not begin with the tag that starts reasoning.
+    pub begins_in: BeginsIn,
     /// The vocabulary has a token for the end, and only [that](Parser::push_reasoning_end) counts.
     pub ends_at_token: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum BeginsIn {
+    Reasoning,
+    Body,
+    /// In its reasoning only if the end of that follows.
+    Either,
 }
 
 pub struct Parser {
@@ -45,10 +53,12 @@ pub struct Parser {
 enum Phase {
     Start,
     Reasoning,
-    /// All that has come since a call's opener in the reasoning.
+    /// Text that is reasoning only if the end of that follows, such as a call's opener and the rest.
     Draft(String),
     /// `is_in_doubt`: another end of the reasoning would give the answer a second reading.
-    Body { is_in_doubt: bool },
+    Body {
+        is_in_doubt: bool,
+    },
 }
 
 impl Parser {
@@ -56,7 +66,11 @@ impl Parser {
         Self {
             reasoning,
             has_grammar,
-            phase: if reasoning.is_some() { Phase::Start } else { Phase::Body { is_in_doubt: false } },
+            phase: if reasoning.is_some() {
+                Phase::Start
+            } else {
+                Phase::Body { is_in_doubt: false }
+            },
             body: tools.map(|tools| Body::new(tools, is_exclusive)),
             unread: String::new(),
         }
@@ -73,7 +87,7 @@ impl Parser {
     pub fn push_special(&mut self, name: &str, pieces: &mut Vec<Piece>) -> Result<(), Error> {
         let is_for_call = |body: &Body| body.is_in_call() || body.format().uses(name);
         let counts = self.body.as_ref().is_some_and(is_for_call)
-            || self.reasoning.is_some_and(|it| it.format.start == name)
+            || self.reasoning.is_some_and(|it| [it.format.start, it.format.end].contains(&name))
             || matches!(self.phase, Phase::Draft(_));
         if counts { self.push(name, pieces) } else { Ok(()) }
     }
@@ -154,7 +168,7 @@ impl Parser {
     }
 
     fn read_start(&mut self, text: Text) -> Option<usize> {
-        let Reasoning { format, is_open, .. } = self.reasoning?;
+        let Reasoning { format, begins_in, .. } = self.reasoning?;
         let mut tags = [format.start].into_iter().chain(self.openers()).enumerate();
         let verdict = tags.find_map(|(index, it)| {
             Some((index, text.begins_with_all(&["~", it]))).filter(|it| it.1 != Match::No)
@@ -163,13 +177,19 @@ impl Parser {
         (self.phase, length) = match verdict {
             Some((_, Match::Maybe)) => return None,
             Some((0, Match::Yes { length, .. })) => (Phase::Reasoning, length),
-            None if is_open => (Phase::Reasoning, 0),
-            _ => (Phase::Body { is_in_doubt: is_open }, 0),
+            None if begins_in == BeginsIn::Reasoning => (Phase::Reasoning, 0),
+            None if begins_in == BeginsIn::Either => (Phase::Draft(String::new()), 0),
+            _ => (Phase::Body { is_in_doubt: begins_in != BeginsIn::Body }, 0),
         };
         Some(length)
     }
 
-    fn read_reasoning(&mut self, text: Text, end: Option<&'static str>, pieces: &mut Pieces) -> Option<usize> {
+    fn read_reasoning(
+        &mut self,
+        text: Text,
+        end: Option<&'static str>,
+        pieces: &mut Pieces,
+    ) -> Option<usize> {
         let is_draft = matches!(self.phase, Phase::Draft(_));
         let openers = self.openers().filter(|_| !is_draft);
         let length = text.plain_length(end.into_iter().chain(openers.clone()));
@@ -192,9 +212,8 @@ impl Parser {
 
     fn end_reasoning(&mut self, pieces: &mut Pieces) {
         let next = Phase::Body { is_in_doubt: !self.has_grammar };
-        if let (Phase::Draft(draft), Some(body)) = (mem::replace(&mut self.phase, next), &mut self.body)
-        {
-            body.has_opened = true;
+        if let Phase::Draft(draft) = mem::replace(&mut self.phase, next) {
+            self.body.iter_mut().for_each(|body| body.has_opened = true);
             pieces.push(Piece::Reasoning(draft));
         }
     }

@@ -53,7 +53,8 @@ impl<'a> Text<'a> {
                 rest = rest.trim_start_matches(WHITESPACE);
             } else if character == '@' {
                 let next = wanted.clone().next();
-                let is_end = |it| it == '<' || it == '\n' || Some(it) == next.filter(|&it| it != '~');
+                let is_end =
+                    |it| it == '<' || it == '\n' || Some(it) == next.filter(|&it| it != '~');
                 let Some(length) = rest.find(is_end) else { return too_short };
                 (name, rest) = rest.split_at(length);
             } else if rest.is_empty() {

@@ -1,7 +1,7 @@
 //! The tools that a request offers, and what it demands of the calls.
 
-use std::cell::OnceCell;
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 
 use serde_json::Value;
 use serde_json::value::RawValue;
@@ -32,12 +32,12 @@ pub struct Tool {
     parameters: Option<Box<RawValue>>,
     pub(crate) is_strict: bool,
     /// Few of a request's tools are called, so each is read only then.
-    schema: OnceCell<Option<Value>>,
+    schema: OnceLock<Option<Value>>,
 }
 
 impl Tool {
     pub fn new(parameters: Option<Box<RawValue>>, is_strict: bool) -> Self {
-        Self { parameters, is_strict, schema: OnceCell::new() }
+        Self { parameters, is_strict, schema: OnceLock::new() }
     }
 
     pub(crate) fn schema(&self) -> Result<&Value, Error> {

@@ -37,7 +37,13 @@ impl Value {
             (Some(types), Marked::String) if types.has(Types::STRING) => Types::STRING,
             (types, _) => types.unwrap_or(Types::STRING),
         };
-        Self { name: name.to_owned(), types, listed, marked, state: State::Undecided(String::new()) }
+        Self {
+            name: name.to_owned(),
+            types,
+            listed,
+            marked,
+            state: State::Undecided(String::new()),
+        }
     }
 
     /// The text that has not gone out.

@@ -69,10 +69,13 @@ impl Case {
             format: CallFormat::named(self.name).unwrap(),
             choice: Choice::Auto,
             allows_parallel_calls: true,
-            offered: TOOLS.map(|it| (it.into(), vec![Tool::new(Some(schema.clone()), false)])).into(),
+            offered: TOOLS
+                .map(|it| (it.into(), vec![Tool::new(Some(schema.clone()), false)]))
+                .into(),
         };
         let format = ReasoningFormat::named(self.reasoning_name).unwrap();
-        let reasoning = Some(Reasoning { format, is_open: true, ends_at_token: false });
+        let reasoning =
+            Some(Reasoning { format, begins_in: BeginsIn::Reasoning, ends_at_token: false });
         let mut parser = Parser::new(Setup { reasoning, tools: Some(tools), ..Setup::default() });
         let mut pieces = Vec::new();
         while !text.is_empty() {
@@ -92,7 +95,8 @@ impl Case {
     fn is_twin(&self, other: &Answer) -> bool {
         let [start, end] = self.template.call;
         let wrappers = start.split_inclusive('>').chain(end.split_inclusive('>'));
-        let optional = wrappers.filter(|it| it.ends_with("tool_call>")).chain(self.template.section);
+        let optional =
+            wrappers.filter(|it| it.ends_with("tool_call>")).chain(self.template.section);
         let outline = |answer: &Answer| {
             let text = format!("{}\0{}", answer.reasoning, self.template.write(&answer.parts));
             let text = optional.clone().fold(text, |text, tag| text.replace(tag.trim(), ""));
@@ -119,7 +123,11 @@ fn assemble(pieces: &[Piece]) -> Answer {
                 let mut reader = serde_json::Deserializer::from_str(json);
                 let arguments = reader.deserialize_map(InOrder).unwrap();
                 reader.end().unwrap();
-                answer.parts.push(Part::Call(Call { id: id.clone(), name: name.clone(), arguments }));
+                answer.parts.push(Part::Call(Call {
+                    id: id.clone(),
+                    name: name.clone(),
+                    arguments,
+                }));
             }
             _ => {}
         }
@@ -184,7 +192,10 @@ fn an_answer_that_is_cut_off_has_only_true_calls_and_no_other_that_could_be_run(
         let mut cut = Vec::from_iter(cut.iter().filter(of_calls));
         let whole = Vec::from_iter(whole.iter().filter(of_calls));
         if let Some(Piece::Arguments(start)) = cut.pop_if(|it| matches!(it, Piece::Arguments(_))) {
-            assert!(matches!(whole[cut.len()], Piece::Arguments(it) if it.starts_with(start)), "{case}");
+            assert!(
+                matches!(whole[cut.len()], Piece::Arguments(it) if it.starts_with(start)),
+                "{case}"
+            );
             assert!(serde_json::from_str::<&RawValue>(start).is_err(), "{case}");
         }
         assert!(whole.starts_with(&cut), "{case}");
@@ -202,7 +213,9 @@ fn no_word_vanishes_from_an_answer_that_is_damaged_anywhere() {
         if to < place && case.random.random() {
             text.replace_range(from..to, "");
         }
-        for (end, length) in [(End::Stop, text.len()), (End::Length, text.find("walnut").unwrap() + 6)] {
+        for (end, length) in
+            [(End::Stop, text.len()), (End::Length, text.find("walnut").unwrap() + 6)]
+        {
             let Ok(pieces) = case.parse(&text[..length], end) else { continue };
             assert!(format!("{pieces:?}").contains("walnut"), "{case}\n{text:?}\n{pieces:?}");
             assemble(&pieces);

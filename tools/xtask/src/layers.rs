@@ -28,7 +28,7 @@ fn may_depend(user: &str, used: &str) -> Result<bool> {
     let is_below_nodes =
         matches!(used, "model" | "pool" | "runtime" | "transport" | "protocol" | "cluster");
     Ok(match user {
-        "admin" | "pool" | "runtime" | "xtask" => false,
+        "admin" | "parser" | "pool" | "runtime" | "xtask" => false,
         "model" => used == "protocol",
         "transport" => matches!(used, "pool" | "runtime"),
         // Nodes know each other only by their messages, and no crate below them knows any.
@@ -39,7 +39,7 @@ fn may_depend(user: &str, used: &str) -> Result<bool> {
         // Of a model, they know only a tokenizer.
         "gateway" => (is_below_nodes && used != "model") || used == "registry",
         "registry" => matches!(used, "cluster" | "protocol"),
-        "openai" => matches!(used, "gateway" | "protocol" | "runtime"),
+        "openai" => matches!(used, "gateway" | "parser" | "protocol" | "runtime"),
         // It judges a fleet from outside, so it must not share the fleet's mistakes.
         "lab" => matches!(used, "admin" | "model"),
         // The compiler keeps from these what is private to a node.

@@ -31,6 +31,8 @@ const TASK_BYTES: usize = 1 << 10;
 /// What a client has been told, and has not taken yet.
 #[derive(Default)]
 pub struct Unread {
+    /// The tokens before `start`, if it asked for them.
+    pub skipped: Box<[TokenId]>,
     /// The place just before the first token.
     pub start: Option<Box<Cursor>>,
     pub moved_to: Option<WorkerHint>,
@@ -90,6 +92,7 @@ impl Mailboxes {
             *tokens_delivered += tokens.len() as u32;
         }
         match update {
+            Update::Skipped(tokens) => return unread.skipped = tokens,
             Update::Start(cursor) => return unread.start = Some(Box::new(cursor)),
             Update::Moved(worker) => return unread.moved_to = Some(worker),
             Update::Tokens(tokens) if unread.tokens.is_empty() => unread.tokens = tokens,

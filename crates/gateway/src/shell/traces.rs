@@ -91,7 +91,7 @@ impl Outcome {
                 Some(Self::Answered { prompt_tokens, completion_tokens })
             }
             Update::Failed(Error { code, .. }) => Some(Self::Failed(code)),
-            Update::Start(_) | Update::Tokens(_) | Update::Moved(_) => None,
+            Update::Skipped(_) | Update::Start(_) | Update::Tokens(_) | Update::Moved(_) => None,
         }
     }
 }

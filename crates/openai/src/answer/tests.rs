@@ -13,7 +13,7 @@ use crate::dialect::Usage;
 const MODEL: &str = "a \"quoted\" model";
 
 /// Token `n` is the `n`th of these.
-struct Pieces(Vec<Vec<u8>>);
+pub(super) struct Pieces(pub(super) Vec<Vec<u8>>);
 
 impl Tokenizer for Pieces {
     fn context_tokens_max(&self) -> usize {
@@ -160,7 +160,7 @@ impl Case {
     }
 }
 
-fn ending(log: &[TokenId]) -> Ending {
+pub(super) fn ending(log: &[TokenId]) -> Ending {
     let (prompt_tokens, completion_tokens, cached_tokens, transcript) = (1, 1, 0, log.into());
     Ending { finish: Finish::Stop, prompt_tokens, completion_tokens, cached_tokens, transcript }
 }

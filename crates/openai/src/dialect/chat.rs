@@ -3,19 +3,18 @@
 use std::io::Write;
 
 use baton_gateway::{Ending, Error, EventId};
-use baton_protocol::{RequestName, Tokenizer};
+use baton_parser::{Choice, Setup};
+use baton_protocol::Tokenizer;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 
-use super::choices::{Object, usage};
+use super::chat_message::{ChatMessage, WHOLE, begin_delta, end_stream};
+use super::choices::usage;
 use super::messages::Messages;
 use super::options::{self, forces_a_call, has_items, parsed, refuse};
-use super::{Ask, Dialect, Envelope, Framing, Recap, escape};
+use super::{Ask, Dialect, Envelope, Framing, MessageWriter, Recap, escape};
 use crate::Model;
-
-const WHOLE: Object = Object(RequestName::CHAT_PREFIX, "chat.completion");
-const CHUNK: Object = Object(RequestName::CHAT_PREFIX, "chat.completion.chunk");
 
 pub(super) struct ChatCompletions;
 
@@ -100,55 +99,16 @@ impl Dialect for ChatCompletions {
             _ = write!(bytes, r#""}},"finish_reason":"{reason}"}}]"#);
             usage(ending, bytes);
         } else {
-            begin_delta(model, envelope, bytes);
-            let role = if envelope.has_begun { "" } else { r#""role":"assistant""# };
-            _ = write!(bytes, r#"{role}}},"finish_reason":"{reason}"}}]"#);
-            CHUNK.end_stream(model, envelope, ending, bytes);
+            end_stream(model, envelope, reason, ending, bytes);
         }
         Vec::new()
     }
-}
 
-/// An answer as vLLM's parser has read it.
-pub(crate) struct Message {
-    pub(crate) fields: serde_json::Value,
-    pub(crate) finish_reason: &'static str,
-}
-
-/// The first event of a stream whose message comes all at once.
-pub(crate) fn begin_parsed(model: &Model, envelope: &Envelope, bytes: &mut Vec<u8>) {
-    begin_delta(model, envelope, bytes);
-    bytes.extend_from_slice(br#""role":"assistant","content":""},"finish_reason":null}]"#);
-    envelope.usage_so_far(envelope.skipped, bytes);
-    bytes.extend_from_slice(b"}\n\n");
-}
-
-/// The rest of it, or a whole answer. `id` is `None` if the client has had the message.
-pub(crate) fn end_parsed(
-    model: &Model,
-    envelope: &Envelope,
-    id: Option<EventId>,
-    Message { fields, finish_reason }: &Message,
-    ending: &Ending,
-    bytes: &mut Vec<u8>,
-) {
-    if envelope.framing == Framing::Whole {
-        WHOLE.begin(model, envelope, bytes);
-        let mut fields = fields.clone();
-        fields["role"] = "assistant".into();
-        _ = write!(bytes, r#"{{"index":0,"message":{fields},"finish_reason":"{finish_reason}"}}]"#);
-        return usage(ending, bytes);
+    fn message_writer(&self, setup: &Setup) -> Option<Box<dyn MessageWriter>> {
+        let names_a_tool =
+            setup.tools.as_ref().is_some_and(|it| matches!(it.choice, Choice::Named(_)));
+        Some(Box::new(ChatMessage::new(names_a_tool)))
     }
-    if let Some(id) = id {
-        envelope.id_line(id, bytes);
-        CHUNK.begin_event(model, envelope, bytes);
-        _ = write!(bytes, r#"{{"index":0,"delta":{fields},"finish_reason":null}}]"#);
-        envelope.usage_so_far(id.tokens, bytes);
-        envelope.id_field(id, bytes);
-    }
-    begin_delta(model, envelope, bytes);
-    _ = write!(bytes, r#"}},"finish_reason":"{finish_reason}"}}]"#);
-    CHUNK.end_stream(model, envelope, ending, bytes);
 }
 
 /// Up to the opening quote of a whole answer's text, unless that has been written.
@@ -157,9 +117,4 @@ fn begin_message(model: &Model, envelope: &Envelope, bytes: &mut Vec<u8>) {
         WHOLE.begin(model, envelope, bytes);
         bytes.extend_from_slice(br#"{"index":0,"message":{"role":"assistant","content":""#);
     }
-}
-
-fn begin_delta(model: &Model, envelope: &Envelope, bytes: &mut Vec<u8>) {
-    CHUNK.begin_event(model, envelope, bytes);
-    bytes.extend_from_slice(br#"{"index":0,"delta":{"#);
 }

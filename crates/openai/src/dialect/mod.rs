@@ -1,8 +1,10 @@
 //! What differs between the routes that generate text: the JSON that comes in, and the JSON that goes out.
 
 mod chat;
+mod chat_message;
 mod choices;
 mod completions;
+mod events;
 mod messages;
 pub(crate) mod options;
 mod responses;
@@ -11,11 +13,12 @@ use std::io::Write;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use baton_gateway::{Code, Ending, Error, EventId, StopMatcher};
+use baton_parser::Setup;
 use baton_protocol::{RequestName, Sampling, TokenId, Tokenizer};
 
 use self::chat::ChatCompletions;
-pub(crate) use self::chat::{Message, begin_parsed, end_parsed};
 use self::completions::Completions;
+pub(crate) use self::events::{Events, MessageWriter, Place};
 use self::responses::Responses;
 use crate::detokenizer::Spelling;
 use crate::{Model, error};
@@ -45,6 +48,11 @@ pub trait Dialect: Sync {
         ending: &Ending,
         bytes: &mut Vec<u8>,
     ) -> Vec<Recap>;
+
+    /// The writer for an answer that may have reasoning or calls, if this route serves those.
+    fn message_writer(&self, _: &Setup) -> Option<Box<dyn MessageWriter>> {
+        None
+    }
 
     /// Whether a stream's ending has any [`Recap`].
     fn has_recaps(&self) -> bool {
@@ -131,12 +139,17 @@ impl Envelope {
         }
     }
 
+    /// For a call that the model gave none. A retry gets the same.
+    pub(crate) fn call_id(&self, index: usize) -> String {
+        format!("call_{}{index}", self.name.escape_ascii())
+    }
+
     /// Comes before an event with text.
     #[inline]
-    fn id_line(&self, id: EventId, bytes: &mut Vec<u8>) {
+    fn id_line(&self, id: impl Into<Place>, bytes: &mut Vec<u8>) {
         if self.framing == Framing::IdLines {
             bytes.extend_from_slice(b"id: ");
-            id.write(bytes);
+            id.into().write(bytes);
             bytes.push(b'\n');
         }
     }
@@ -155,10 +168,10 @@ impl Envelope {
 
     /// Ends an event with text.
     #[inline]
-    fn id_field(&self, id: EventId, bytes: &mut Vec<u8>) {
+    fn id_field(&self, id: impl Into<Place>, bytes: &mut Vec<u8>) {
         if self.framing == Framing::IdFields {
             bytes.extend_from_slice(br#","event_id":""#);
-            id.write(bytes);
+            id.into().write(bytes);
             bytes.push(b'"');
         }
         bytes.extend_from_slice(b"}\n\n");

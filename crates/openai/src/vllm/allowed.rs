@@ -8,6 +8,7 @@ use super::shape::Shape::*;
 use super::shape::{ANY, Field, NEVER, Shape};
 
 pub(super) const CHAT: &str = "/v1/chat/completions";
+pub(super) const COMPLETIONS: &str = "/v1/completions";
 
 pub(super) struct Route {
     pub(super) path: &'static str,
@@ -36,7 +37,7 @@ pub(super) const ROUTES: [Route; 3] = [
         objects_max: 4096,
     },
     Route {
-        path: "/v1/completions",
+        path: COMPLETIONS,
         prompt: &[("prompt", Must(Either(&[Text, TOKENS, BATCH_OF_ONE])))],
         limits: MAX_TOKENS,
         limit: "max_tokens",
@@ -137,7 +138,7 @@ const REFUSED: &[Field] = &[
 pub(super) const CONTINUOUS_USAGE: Field = ("continuous_usage_stats", May(Bool));
 
 /// These are checked, and then vLLM has no use for them.
-pub(super) const UNTOLD: [&str; 2] = ["stream_options", "include"];
+pub(super) const UNTOLD: [&str; 3] = ["stream_options", "include", "include_reasoning"];
 
 const EFFORT: Shape = Word(&["none", "minimal", "low", "medium", "high", "xhigh", "max"]);
 

@@ -168,6 +168,7 @@ fn either(one: Option<Types>, other: Option<Types>) -> Option<Types> {
 
 /// If two parts of a schema contradict each other, the first counts.
 fn both(one: Option<Types>, other: Option<Types>) -> Option<Types> {
-    let common = |one: Types, other: Types| if one.has(other) { Types(one.0 & other.0) } else { one };
+    let common =
+        |one: Types, other: Types| if one.has(other) { Types(one.0 & other.0) } else { one };
     one.into_iter().chain(other).reduce(common)
 }

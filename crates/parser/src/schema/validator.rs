@@ -16,10 +16,13 @@ enum Failure {
 
 /// An error ends the sentence "the call ...".
 pub(crate) fn check(schema: &Value, arguments: &str, budget: &mut Budget) -> Result<(), String> {
-    let value = serde_json::from_str(arguments).map_err(|why| format!("cannot be checked: {why}"))?;
+    let value =
+        serde_json::from_str(arguments).map_err(|why| format!("cannot be checked: {why}"))?;
     match (Walk { root: schema, budget, depth: 0 }).validate(schema, &value) {
         Ok(()) => Ok(()),
-        Err(Failure::Broken { keyword, path }) => Err(format!("breaks `{keyword}` at `${path:.200}`")),
+        Err(Failure::Broken { keyword, path }) => {
+            Err(format!("breaks `{keyword}` at `${path:.200}`"))
+        }
         Err(Failure::TooCostly) => Err("is too costly to check against its schema".to_owned()),
     }
 }
@@ -41,7 +44,8 @@ impl Failure {
 
 impl<'a> Walk<'a> {
     fn validate(&mut self, schema: &'a Value, value: &Value) -> Result<(), Failure> {
-        let broken = |keyword: &str| Failure::Broken { keyword: keyword.into(), path: String::new() };
+        let broken =
+            |keyword: &str| Failure::Broken { keyword: keyword.into(), path: String::new() };
         self.descend(|walk| {
             if schema == false {
                 return Err(broken("false"));
@@ -90,7 +94,9 @@ impl<'a> Walk<'a> {
                 Some(target) => self.validate(target, value).map(|()| true)?,
                 None => false,
             },
-            ("allOf", _) => list.iter().try_for_each(|it| self.validate(it, value)).map(|()| true)?,
+            ("allOf", _) => {
+                list.iter().try_for_each(|it| self.validate(it, value)).map(|()| true)?
+            }
             ("anyOf", _) => {
                 let mut verdicts = list.iter().map(|it| self.passes(it, value));
                 verdicts.find(|it| !matches!(it, Ok(false))).unwrap_or(Ok(false))?

@@ -62,7 +62,8 @@ pub fn quotes(template: &Template, reasoning_tags: [&str; 2]) -> Vec<String> {
     let text = template.write(&[call.clone(), call]);
     let starts = text.match_indices('<').map(|it| it.0);
     let ends = || text.match_indices('>').map(|it| it.0 + 1);
-    let runs = starts.flat_map(|start| ends().filter(move |&it| it > start).map(move |it| start..it));
+    let runs =
+        starts.flat_map(|start| ends().filter(move |&it| it > start).map(move |it| start..it));
     let short = runs.clone().filter(|it| text[it.clone()].matches('<').count() <= 3);
     let runs = runs.chain(short.clone()).chain(short).map(|it| &text[it]);
     runs.chain(reasoning_tags.repeat(8)).map(str::to_owned).collect()

@@ -75,7 +75,10 @@ pub const TEMPLATES: &[Template] = &[
     },
     Template {
         names: &["longcat"],
-        call: ["<longcat_tool_call>\n{\"name\": \"$NAME\", \"arguments\": ", "}\n</longcat_tool_call>"],
+        call: [
+            "<longcat_tool_call>\n{\"name\": \"$NAME\", \"arguments\": ",
+            "}\n</longcat_tool_call>",
+        ],
         ..HERMES
     },
     QWEN,
@@ -112,7 +115,10 @@ pub const TEMPLATES: &[Template] = &[
     },
     Template {
         names: &["deepseek_v3"],
-        call: ["<｜tool▁call▁begin｜>function<｜tool▁sep｜>$NAME\n```json\n", "\n```<｜tool▁call▁end｜>"],
+        call: [
+            "<｜tool▁call▁begin｜>function<｜tool▁sep｜>$NAME\n```json\n",
+            "\n```<｜tool▁call▁end｜>",
+        ],
         between_calls: "\n",
         ..DEEPSEEK_V31
     },
@@ -153,7 +159,8 @@ impl Template {
     }
 
     pub fn write(&self, parts: &[Part]) -> String {
-        let are_calls = |one: &Part, other: &Part| matches!((one, other), (Part::Call(_), Part::Call(_)));
+        let are_calls =
+            |one: &Part, other: &Part| matches!((one, other), (Part::Call(_), Part::Call(_)));
         let write_run = |run: &[Part]| {
             let texts = run.iter().map(|part| match part {
                 Part::Content(text) => text.clone(),

@@ -49,6 +49,7 @@ impl Answer {
         let cuts_short = self.is_unread && self.succeeded() && matches!(update, Update::Failed(_));
         assert!(self.ending.is_none() || cuts_short, "{update:?} came after the end");
         match update {
+            Update::Skipped(_) => unreachable!("it wants no transcript"),
             Update::Start(cursor) => assert!(self.cursor.replace(cursor).is_none()),
             Update::Moved(worker) => self.cursor.as_mut().expect("it has started").move_to(worker),
             Update::Tokens(words) => {

@@ -1,0 +1,168 @@
+//! Reads an answer's tokens as reasoning, content and calls, for its dialect to write.
+//!
+//! Tokens are parsed one at a time, so that an answer has the same events however its tokens
+//! arrive. To resume, it reads the tokens that the client has had once more, and sends nothing.
+
+use std::mem;
+
+use baton_gateway::{Cursor, Ending, Error};
+use baton_parser::{End, Parser, Piece};
+use baton_protocol::{Finish, TokenId};
+
+use crate::Model;
+use crate::detokenizer::Detokenizer;
+use crate::dialect::{Envelope, Events, MessageWriter, Place};
+use crate::vllm::{Mark, Marks, Plan};
+
+/// One turn reads no more, whether or not they make events. That takes under a millisecond.
+const TURN_TOKENS_MAX: usize = 1024;
+
+pub(super) struct Parsing {
+    parser: Parser,
+    marks: Marks,
+    hides_reasoning: bool,
+    writer: Box<dyn MessageWriter>,
+    calls: usize,
+    /// The tokens that the client has had, but for those that have been read again.
+    skipped: std::vec::IntoIter<TokenId>,
+    /// How many events the latest token has made, and how many of those the client has had.
+    events: u32,
+    events_had: u32,
+    /// How many the client has had of the last skipped token's.
+    resumes_after: u32,
+}
+
+/// What it borrows of its renderer.
+pub(super) struct Output<'a> {
+    pub(super) model: &'a Model,
+    pub(super) envelope: &'a mut Envelope,
+    pub(super) detokenizer: &'a mut Detokenizer,
+    pub(super) cursor: &'a mut Cursor,
+    pub(super) bytes: &'a mut Vec<u8>,
+}
+
+impl Parsing {
+    pub(super) fn new(plan: Plan, writer: Box<dyn MessageWriter>, after: Option<Place>) -> Self {
+        Self {
+            parser: Parser::new(plan.setup),
+            marks: plan.marks,
+            hides_reasoning: plan.hides_reasoning,
+            writer,
+            calls: 0,
+            skipped: Vec::new().into_iter(),
+            events: 0,
+            events_had: 0,
+            resumes_after: after.map_or(0, |it| it.event),
+        }
+    }
+
+    pub(super) fn skip(&mut self, tokens: Box<[TokenId]>) {
+        self.skipped = tokens.into_vec().into_iter();
+    }
+
+    pub(super) fn is_catching_up(&self) -> bool {
+        self.skipped.len() > 0
+    }
+
+    /// Reads until it has written about `bytes_max`. Returns how many of `tokens` that took.
+    pub(super) fn read(
+        &mut self,
+        tokens: &[TokenId],
+        bytes_max: usize,
+        output: &mut Output,
+    ) -> Result<usize, Error> {
+        let (enough, mut taken) = (output.bytes.len() + bytes_max, 0);
+        for _ in 0..TURN_TOKENS_MAX {
+            let token = if let Some(token) = self.skipped.next() {
+                self.events_had = if self.is_catching_up() { u32::MAX } else { self.resumes_after };
+                token
+            } else if let Some(&token) = tokens.get(taken).filter(|_| output.bytes.len() < enough) {
+                output.cursor.advance(&[token]);
+                (self.events_had, taken) = (0, taken + 1);
+                token
+            } else {
+                break;
+            };
+            self.events = 0;
+            self.parse(&[token], None, output)?;
+        }
+        Ok(taken)
+    }
+
+    /// What the end makes certain counts among the last token's events.
+    pub(super) fn finish(&mut self, ending: &Ending, output: &mut Output) -> Result<(), Error> {
+        let end = match ending.finish {
+            Finish::Stop => End::Stop,
+            Finish::Length => End::Length,
+        };
+        self.parse(&[], Some(end), output)?;
+        let mut events = self.events(output);
+        self.writer.ending(ending, &mut events);
+        Ok(())
+    }
+
+    fn parse(
+        &mut self,
+        tokens: &[TokenId],
+        end: Option<End>,
+        output: &mut Output,
+    ) -> Result<(), Error> {
+        let (mut pieces, mut parsed) = (Vec::new(), Ok(()));
+        let vocabulary = &*output.model.vocabulary;
+        output.detokenizer.decode(vocabulary, tokens, end.is_some(), 1 << 20, |passed, text| {
+            parsed = self.push(output.model, passed, text.unwrap_or_default(), &mut pieces);
+        });
+        if let (Ok(()), Some(end)) = (&parsed, end) {
+            parsed = self.parser.finish(end, &mut pieces);
+        }
+        let mut events = self.events(output);
+        for mut piece in pieces {
+            match &mut piece {
+                Piece::Reasoning(_) if self.hides_reasoning => continue,
+                Piece::CallStart { id, .. } => {
+                    id.get_or_insert_with(|| events.envelope.call_id(self.calls));
+                    self.calls += 1;
+                }
+                _ => {}
+            }
+            self.writer.piece(piece, &mut events);
+        }
+        self.events = events.place.event;
+        parsed
+            .map_err(|why| Error::invalid(None, format!("The model's answer is of no use: {why}.")))
+    }
+
+    /// `text` is that of `tokens`. There are several only if some had to wait for a `stop` string.
+    fn push(
+        &mut self,
+        model: &Model,
+        tokens: &[TokenId],
+        mut text: &str,
+        pieces: &mut Vec<Piece>,
+    ) -> Result<(), baton_parser::Error> {
+        let mut before = Vec::new();
+        for &token in tokens {
+            let start = before.len();
+            model.vocabulary.decode(token, &mut before);
+            let Some(mark) = self.marks.of(token) else { continue };
+            let own = mem::take(&mut before).split_off(start);
+            let (plain, rest) = text.split_at(text.floor_char_boundary(start));
+            self.parser.push(plain, pieces)?;
+            // A stop string may have cut it.
+            let is_whole = rest.as_bytes().starts_with(&own);
+            text = if is_whole { &rest[own.len()..] } else { rest };
+            match mark {
+                Mark::ReasoningEnd if is_whole => self.parser.push_reasoning_end(pieces)?,
+                Mark::Special(name) => self.parser.push_special(name, pieces)?,
+                Mark::ReasoningEnd => {}
+            }
+        }
+        self.parser.push(text, pieces)
+    }
+
+    fn events<'a>(&self, output: &'a mut Output) -> Events<'a> {
+        let place = Place { id: output.cursor.id(), event: self.events };
+        let Output { model, envelope, bytes, .. } = output;
+        Events { model, envelope, bytes, place, had: self.events_had }
+    }
+}

@@ -1,0 +1,187 @@
+//! Chats with reasoning and calls, from tokens that are cut anywhere.
+
+use baton_parser::{BeginsIn, CallFormat, Choice, Reasoning, ReasoningFormat, Setup, Tools};
+use baton_protocol::{BodyDigest, Finish, RequestKey, RequestName};
+use proptest::prelude::*;
+use serde_json::{Value, json};
+
+use super::tests::Pieces;
+use super::*;
+use crate::DIALECTS;
+use crate::dialect::Usage;
+use crate::vllm::Marks;
+
+/// Each of these is one token. All but the first are special, and have no text.
+const MARKED: [&str; 3] = ["</think>", "<tool_call>", "<|end|>"];
+
+const CALL: &str = "<tool_call>\n<function=w>\n<parameter=x>\n  é\"🦀<|end|>\n</parameter>\n</function>\n</tool_call>";
+const ARGUMENTS: &str = r#"{"x": "  é\"🦀<|end|>"}"#;
+
+#[derive(Clone, Debug)]
+struct Case {
+    vocabulary: Vec<Vec<u8>>,
+    log: Vec<TokenId>,
+    stop: Vec<String>,
+    finish: Finish,
+    hides_reasoning: bool,
+}
+
+impl Case {
+    fn new(text: &str, lengths: &[usize]) -> Self {
+        let mut vocabulary = vec![MARKED[0].into(), Vec::new(), Vec::new()];
+        let (mut log, mut rest, mut lengths) =
+            (Vec::new(), text.as_bytes(), lengths.iter().cycle());
+        let marked = |text: &[u8]| MARKED.iter().position(|it| text.starts_with(it.as_bytes()));
+        while !rest.is_empty() {
+            let (token, length) =
+                marked(rest).map(|it| (it, MARKED[it].len())).unwrap_or_else(|| {
+                    let most = rest.len().min(*lengths.next().unwrap());
+                    let length =
+                        (1..most).find(|&at| marked(&rest[at..]).is_some()).unwrap_or(most);
+                    vocabulary.push(rest[..length].into());
+                    (vocabulary.len() - 1, length)
+                });
+            log.push(TokenId(token as u32));
+            rest = &rest[length..];
+        }
+        Self { vocabulary, log, stop: Vec::new(), finish: Finish::Stop, hides_reasoning: false }
+    }
+
+    fn plan(&self) -> Plan {
+        let format = ReasoningFormat::named("qwen3").unwrap();
+        let reasoning =
+            Some(Reasoning { format, begins_in: BeginsIn::Reasoning, ends_at_token: true });
+        let format = CallFormat::named("qwen3_coder").unwrap();
+        let tools = Some(Tools {
+            format,
+            choice: Choice::Auto,
+            allows_parallel_calls: true,
+            offered: [].into(),
+        });
+        let special_tokens = Arc::new([1, 2].map(|id| (id, MARKED[id as usize].into())).into());
+        Plan {
+            setup: Setup { reasoning, tools, ..Setup::default() },
+            marks: Marks { special_tokens, reasoning_end: Some(TokenId(0)) },
+            hides_reasoning: self.hides_reasoning,
+        }
+    }
+
+    /// The body of a response, when tokens come `batch` at a time.
+    fn respond(&self, framing: Framing, after: Option<Place>, batch: usize) -> String {
+        let model = Arc::new(Model::new("m", Arc::new(Pieces(self.vocabulary.clone()))));
+        let stop =
+            (!self.stop.is_empty()).then(|| StopMatcher::new(model.vocabulary.clone(), &self.stop));
+        let (skipped, rest) = self.log.split_at(after.map_or(0, |it| it.id.tokens as usize));
+        let envelope =
+            Envelope::new(RequestName::of("id"), skipped.len() as u32, framing, Usage::Omitted);
+        let mut renderer = Renderer::new(model, DIALECTS[0], envelope, stop);
+        renderer.parse(self.plan(), after).unwrap();
+        let mut cursor = Cursor::start(RequestKey([0; 16]), BodyDigest::of("", b""));
+        cursor.advance(skipped);
+        let mut unread =
+            Unread { skipped: skipped.into(), start: Some(Box::new(cursor)), ..Unread::default() };
+        let (mut batches, mut bytes) = (rest.chunks(batch), Vec::new());
+        while !renderer.has_ended {
+            if renderer.take(&mut unread) {
+                renderer.render(EVENT_BYTES, &mut bytes);
+            } else if let Some(batch) = batches.next() {
+                unread.tokens.extend_from_slice(batch);
+            } else {
+                let ending = Ending { finish: self.finish, ..super::tests::ending(&self.log) };
+                unread.end = Some(Box::new(Ok(ending)));
+            }
+        }
+        String::from_utf8(bytes).unwrap()
+    }
+
+    /// Each event's JSON, without what differs between connections.
+    fn events(&self, after: Option<Place>, batch: usize) -> Vec<Value> {
+        let body = self.respond(Framing::IdFields, after, batch);
+        let data =
+            body.lines().filter_map(|it| it.strip_prefix("data: ")).filter(|&it| it != "[DONE]");
+        let mut events = Vec::from_iter(data.map(|it| serde_json::from_str::<Value>(it).unwrap()));
+        for (index, event) in events.iter_mut().enumerate() {
+            event.as_object_mut().unwrap().remove("created");
+            if let Some(Value::Object(delta)) = event.pointer_mut("/choices/0/delta") {
+                assert_eq!(delta.remove("role").is_some(), index == 0);
+            }
+        }
+        events
+    }
+}
+
+fn joined(events: &[Value], field: &str) -> String {
+    let pointer = format!("/choices/0/delta/{field}");
+    events.iter().filter_map(|it| it.pointer(&pointer)?.as_str()).collect()
+}
+
+proptest! {
+    #[test]
+    fn a_resume_after_any_event_gives_exactly_the_rest(
+        lengths in prop::collection::vec(1..40_usize, 1..9),
+        batch in 1..9_usize,
+        has_stop: bool,
+    ) {
+        let mut case = Case::new(&format!("Hm é</think>So<|end|>:{CALL}\n{CALL}Done <"), &lengths);
+        // These hold tokens back, marked ones too, and never match.
+        case.stop.extend(["é</think>S!", "o:\n!", "🦀\n!"].map(String::from).into_iter().filter(|_| has_stop));
+        let events = case.events(None, batch);
+        prop_assert_eq!(joined(&events, "reasoning"), "Hm é");
+        prop_assert_eq!(joined(&events, "content"), "So:Done <");
+        prop_assert_eq!(joined(&events, "tool_calls/0/function/arguments"), ARGUMENTS.repeat(2));
+        prop_assert_eq!(&events[events.len() - 1]["choices"][0]["finish_reason"], "tool_calls");
+        for (index, event) in events[..events.len() - 1].iter().enumerate() {
+            let place = event["event_id"].as_str().unwrap().parse().unwrap();
+            prop_assert_eq!(&case.events(Some(place), 3), &events[index + 1..]);
+        }
+    }
+}
+
+#[test]
+fn a_resume_far_into_an_answer_takes_several_turns_and_repeats_nothing() {
+    let case = Case::new(&format!("{}</think>{CALL}", "a".repeat(5000)), &[1]);
+    let events = case.events(None, 10_000);
+    let place = events[5003]["event_id"].as_str().unwrap().parse().unwrap();
+    assert_eq!(case.events(Some(place), 10_000), events[5004..]);
+}
+
+#[test]
+fn a_whole_answer_has_the_same_message() {
+    let mut case = Case::new(&format!("Hm</think>{CALL}"), &[3]);
+    let id = joined(&case.events(None, 1), "tool_calls/0/id");
+    let call =
+        json!({"id": id, "type": "function", "function": {"name": "w", "arguments": ARGUMENTS}});
+    let mut message = json!({"role": "assistant", "content": null, "tool_calls": [call]});
+    for hides_reasoning in [true, false] {
+        case.hides_reasoning = hides_reasoning;
+        let body: Value = serde_json::from_str(&case.respond(Framing::Whole, None, 100)).unwrap();
+        assert_eq!(body["choices"][0]["message"], message);
+        message["reasoning"] = "Hm".into();
+    }
+}
+
+#[test]
+fn a_call_that_fails_ends_its_stream_with_an_error_and_cannot_be_run() {
+    let case = Case::new(&format!("</think>{CALL}b</parameter>"), &[3]);
+    let events = case.events(None, 1);
+    assert_eq!(joined(&events, "tool_calls/0/function/arguments") + "}", ARGUMENTS);
+    assert_eq!(events[events.len() - 1]["error"]["code"], "invalid_request");
+    assert!(events.iter().all(|it| it["choices"][0]["finish_reason"].is_null()));
+    assert!(!case.respond(Framing::IdLines, None, 1).contains("[DONE]"));
+}
+
+#[test]
+fn a_call_that_is_cut_off_finishes_with_length() {
+    let case = Case::new(&format!("</think>{}", &CALL[..CALL.find('é').unwrap()]), &[3]);
+    let events = Case { finish: Finish::Length, ..case }.events(None, 1);
+    assert_eq!(joined(&events, "tool_calls/0/function/arguments"), r#"{"x": "  "#);
+    assert_eq!(events[events.len() - 1]["choices"][0]["finish_reason"], "length");
+}
+
+#[test]
+fn a_stop_string_ends_an_answer_after_its_call() {
+    let case = Case::new(&format!("</think>{CALL}Observation:"), &[5]);
+    let events = Case { stop: vec!["Observation:".into()], ..case }.events(None, 1);
+    assert_eq!(joined(&events, "tool_calls/0/function/arguments"), ARGUMENTS);
+    assert_eq!(joined(&events, "content"), "");
+}

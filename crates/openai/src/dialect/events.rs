@@ -1,0 +1,88 @@
+//! How a dialect writes an answer that may have reasoning and calls.
+//!
+//! Its [`MessageWriter`] is given every piece of the answer, a token's at a time, even if the client
+//! resumes in the middle. [`Events`] numbers what it sends, and leaves out what that client has had.
+//! So a writer needs no code for resuming, as long as its events depend on nothing but the pieces.
+
+use std::io::Write;
+use std::str::FromStr;
+
+use baton_gateway::{Ending, EventId};
+use baton_parser::Piece;
+
+use super::{Envelope, Framing};
+use crate::Model;
+
+pub trait MessageWriter: Send + Sync {
+    /// Each call has an id by now. A whole answer writes nothing yet, since it may still fail.
+    fn piece(&mut self, piece: Piece, events: &mut Events);
+
+    /// A call that is open here was cut off at the answer's limit.
+    fn ending(&mut self, ending: &Ending, events: &mut Events);
+}
+
+/// An event's id: the place after a token, and which of that token's events it is.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Place {
+    pub(crate) id: EventId,
+    /// From 1, which is not written.
+    pub(crate) event: u32,
+}
+
+/// Takes the events of one token, or of the ending.
+pub struct Events<'a> {
+    pub(crate) model: &'a Model,
+    pub(crate) envelope: &'a mut Envelope,
+    /// What is written straight to these has no id, so a client that resumes gets it again.
+    pub(crate) bytes: &'a mut Vec<u8>,
+    /// That of the token's latest event, or with 0 before its first.
+    pub(crate) place: Place,
+    /// The client has had so many of this token's events.
+    pub(crate) had: u32,
+}
+
+impl Events<'_> {
+    pub(crate) fn is_whole(&self) -> bool {
+        self.envelope.framing == Framing::Whole
+    }
+
+    /// Sends an event with an id. `write` writes its lines, up to its JSON's closing brace, and is
+    /// not called if the client has had it.
+    pub(crate) fn send(&mut self, write: impl FnOnce(&Model, &Envelope, &mut Vec<u8>)) {
+        self.place.event += 1;
+        if self.place.event > self.had {
+            self.envelope.id_line(self.place, self.bytes);
+            write(self.model, self.envelope, self.bytes);
+            self.envelope.id_field(self.place, self.bytes);
+            self.envelope.has_begun = true;
+        }
+    }
+}
+
+impl Place {
+    #[inline]
+    pub(super) fn write(self, bytes: &mut Vec<u8>) {
+        self.id.write(bytes);
+        if self.event > 1 {
+            _ = write!(bytes, ".{}", self.event);
+        }
+    }
+}
+
+impl From<EventId> for Place {
+    #[inline]
+    fn from(id: EventId) -> Self {
+        Self { id, event: 1 }
+    }
+}
+
+impl FromStr for Place {
+    type Err = ();
+
+    fn from_str(text: &str) -> Result<Self, ()> {
+        let Some((id, event)) = text.split_once('.') else {
+            return text.parse::<EventId>().map(Self::from);
+        };
+        Ok(Self { id: id.parse()?, event: event.parse().ok().filter(|&it| it > 1).ok_or(())? })
+    }
+}

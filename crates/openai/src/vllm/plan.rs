@@ -1,0 +1,261 @@
+//! Decides how an answer is parsed, from its request and from the parsers that vLLM was given.
+//!
+//! Those parsers still make the grammars, and tell where a prompt leaves the reasoning. They read
+//! no answer.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use baton_gateway::Error;
+use baton_parser::{
+    BeginsIn, CALL_FORMATS, CallFormat, Choice, REASONING_FORMATS, Reasoning, ReasoningFormat,
+    Setup, Tool, Tools,
+};
+use baton_protocol::{TokenId, Vocabulary};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+/// A prompt's last tag, and the whitespace after it, are within so many tokens.
+const PROMPT_END_TOKENS: usize = 32;
+
+/// What a renderer says of its parsers.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub(super) struct Parsers {
+    /// Its `--tool-call-parser`.
+    tools: Option<String>,
+    /// Its `--reasoning-parser`.
+    reasoning: Option<String>,
+    /// The grammar of a forced call is plain JSON, and not the model's own format.
+    forces_json: bool,
+    are_all_tools_strict: bool,
+    /// Their names, by their ids. They have no text in the vocabulary.
+    special_tokens: Arc<BTreeMap<u32, String>>,
+    #[serde(skip)]
+    reasoning_end: Option<TokenId>,
+}
+
+/// What a request asks of its answer's form.
+#[derive(Default)]
+pub(super) struct Demands {
+    pub(super) has_tools: bool,
+    /// `None` if it may call none.
+    pub(super) calls: Option<Calls>,
+    pub(super) grammar: Option<Grammar>,
+    pub(super) hides_reasoning: bool,
+}
+
+pub(super) struct Calls {
+    pub(super) functions: Vec<Function>,
+    pub(super) choice: Choice,
+    pub(super) may_be_parallel: bool,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Function {
+    pub(super) name: String,
+    parameters: Option<Box<RawValue>>,
+    strict: Option<bool>,
+}
+
+/// The kind of a client's own grammar.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Grammar {
+    /// A schema, a pattern or a choice.
+    Content,
+    /// A `grammar` or a structural tag, which may have the model's markup in it.
+    Markup,
+}
+
+/// What vLLM has made of a request.
+pub(super) struct Prompt<'a> {
+    pub(super) tokens: &'a [TokenId],
+    pub(super) has_reasoning_parser: bool,
+    /// Whether the engine holds the answer to its grammar from the first token.
+    pub(super) has_reasoned: &'a mut Option<bool>,
+    /// Whether it has a grammar, and that is a structural tag.
+    pub(super) is_tagged: Option<bool>,
+}
+
+/// How one answer is parsed.
+pub(crate) struct Plan {
+    pub(crate) setup: Setup,
+    pub(crate) marks: Marks,
+    pub(crate) hides_reasoning: bool,
+}
+
+/// The tokens that mean more to a parser than their text.
+#[derive(Default)]
+pub(crate) struct Marks {
+    pub(crate) special_tokens: Arc<BTreeMap<u32, String>>,
+    pub(crate) reasoning_end: Option<TokenId>,
+}
+
+pub(crate) enum Mark<'a> {
+    ReasoningEnd,
+    Special(&'a str),
+}
+
+impl Parsers {
+    /// Looks for the token that ends reasoning among those with these texts, and the special ones.
+    pub(super) fn knowing(self, tokens: &[Box<[u8]>]) -> Self {
+        let find = |&ReasoningFormat { end, .. }: &ReasoningFormat| {
+            let plain = tokens.iter().position(|it| **it == *end.as_bytes()).map(|it| it as u32);
+            plain.or_else(|| self.special_tokens.iter().find(|it| it.1 == end).map(|it| *it.0))
+        };
+        Self { reasoning_end: self.reasoning_format().ok().and_then(find).map(TokenId), ..self }
+    }
+
+    /// Refuses a request that would meet a parser that is not listed, before vLLM sees it.
+    pub(super) fn admit(&self, demands: &Demands, has_template: bool) -> Result<(), Error> {
+        if demands.calls.is_some() || (demands.has_tools && self.tools.is_some()) {
+            self.call_format()?;
+        }
+        if has_template && self.reasoning.is_some() {
+            self.reasoning_format()?;
+        }
+        Ok(())
+    }
+
+    fn call_format(&self) -> Result<&'static CallFormat, Error> {
+        self.tools.as_deref().and_then(CallFormat::named).ok_or_else(|| {
+            let names = CALL_FORMATS.iter().flat_map(|it| it.names);
+            let flags = "--enable-auto-tool-choice and a --tool-call-parser";
+            let why = unlisted("Tools are", flags, names, self.tools.as_deref());
+            Error::invalid(Some("tools"), why)
+        })
+    }
+
+    fn reasoning_format(&self) -> Result<&'static ReasoningFormat, Error> {
+        self.reasoning.as_deref().and_then(ReasoningFormat::named).ok_or_else(|| {
+            let names = REASONING_FORMATS.iter().flat_map(|it| it.names);
+            let why =
+                unlisted("Reasoning is", "a --reasoning-parser", names, self.reasoning.as_deref());
+            Error::invalid(Some("model"), why)
+        })
+    }
+
+    /// `None` if the answer is all content. It may also make the grammar hold from the first token.
+    pub(super) fn plan(
+        &self,
+        vocabulary: &dyn Vocabulary,
+        demands: Demands,
+        mut prompt: Prompt,
+    ) -> Result<Option<Plan>, Error> {
+        let is_forced = demands.calls.as_ref().is_some_and(|it| it.choice != Choice::Auto);
+        // A grammar for calls that the model may or may not make leaves it free to reason.
+        let has_grammar = prompt.is_tagged.is_some() && (is_forced || demands.grammar.is_some());
+        let reasoning = if prompt.has_reasoning_parser {
+            self.reasoning(vocabulary, &demands, has_grammar, &mut prompt)?
+        } else {
+            // An engine with a reasoning parser would hold a grammar back until the reasoning had ended.
+            *prompt.has_reasoned = Some(true);
+            None
+        };
+
+        // vLLM allows calls beside such a grammar only if it has put both in a structural tag.
+        let is_exclusive = demands.grammar == Some(Grammar::Content) && !is_forced;
+        let calls = demands.calls.filter(|_| !is_exclusive || prompt.is_tagged == Some(true));
+        let tools = calls.map(|it| self.tools(it, prompt.is_tagged == Some(false))).transpose()?;
+        let has_grammar = has_grammar && *prompt.has_reasoned != Some(true);
+        let marks = Marks {
+            special_tokens: self.special_tokens.clone(),
+            reasoning_end: self
+                .reasoning_end
+                .filter(|_| reasoning.is_some_and(|it| it.ends_at_token)),
+        };
+        Ok((reasoning.is_some() || tools.is_some()).then_some(Plan {
+            setup: Setup { reasoning, tools, has_grammar, is_exclusive },
+            marks,
+            hides_reasoning: demands.hides_reasoning,
+        }))
+    }
+
+    fn reasoning(
+        &self,
+        vocabulary: &dyn Vocabulary,
+        demands: &Demands,
+        has_grammar: bool,
+        prompt: &mut Prompt,
+    ) -> Result<Option<Reasoning>, Error> {
+        let format = self.reasoning_format()?;
+        let end = self.end_of(vocabulary, prompt.tokens);
+        let is_opened = end.ends_with(format.start);
+        let has_reasoned = *prompt.has_reasoned == Some(true) || end.ends_with(format.end);
+        if has_reasoned || (has_grammar && demands.hides_reasoning) {
+            *prompt.has_reasoned = Some(true);
+        }
+        Ok(match (has_grammar, has_reasoned, demands.hides_reasoning) {
+            (false, ..) | (true, false, false) => {
+                let begins_in =
+                    if is_opened || !has_reasoned { BeginsIn::Reasoning } else { BeginsIn::Body };
+                Some(Reasoning { format, begins_in, ends_at_token: self.reasoning_end.is_some() })
+            }
+            // Such a grammar holds from the first token, and may spell out reasoning of its own.
+            (true, false, true) if demands.grammar == Some(Grammar::Markup) => {
+                let begins_in = if is_opened { BeginsIn::Either } else { BeginsIn::Body };
+                Some(Reasoning { format, begins_in, ends_at_token: false })
+            }
+            _ => None,
+        })
+    }
+
+    fn tools(&self, calls: Calls, has_plain_grammar: bool) -> Result<Tools, Error> {
+        let format = match (&calls.choice, self.forces_json && has_plain_grammar) {
+            (Choice::Required, true) => &CallFormat::JSON_LIST,
+            (Choice::Named(_), true) => &CallFormat::JSON_ARGUMENTS,
+            _ => self.call_format()?,
+        };
+        let mut offered = BTreeMap::<_, Vec<_>>::new();
+        for Function { name, parameters, strict } in calls.functions {
+            let is_strict = self.are_all_tools_strict || strict == Some(true);
+            offered.entry(name).or_default().push(Tool::new(parameters, is_strict));
+        }
+        Ok(Tools {
+            format,
+            choice: calls.choice,
+            allows_parallel_calls: calls.may_be_parallel,
+            offered,
+        })
+    }
+
+    /// The last of a prompt's text, with its special tokens and without its padding.
+    fn end_of(&self, vocabulary: &dyn Vocabulary, prompt: &[TokenId]) -> String {
+        let mut text = Vec::new();
+        for &token in &prompt[prompt.len().saturating_sub(PROMPT_END_TOKENS)..] {
+            vocabulary.decode(token, &mut text);
+            text.extend(self.special_tokens.get(&token.0).into_iter().flat_map(|it| it.bytes()));
+        }
+        String::from_utf8_lossy(&text).trim_end().to_owned()
+    }
+}
+
+impl Plan {
+    pub(crate) fn bytes_held(&self) -> usize {
+        self.setup.tools.as_ref().map_or(0, Tools::bytes_held)
+    }
+}
+
+impl Marks {
+    pub(crate) fn of(&self, token: TokenId) -> Option<Mark<'_>> {
+        if self.reasoning_end == Some(token) {
+            return Some(Mark::ReasoningEnd);
+        }
+        self.special_tokens.get(&token.0).map(|name| Mark::Special(name))
+    }
+}
+
+fn unlisted<'a>(
+    subject: &str,
+    flags: &str,
+    names: impl Iterator<Item = &'a &'a str>,
+    actual: Option<&str>,
+) -> String {
+    let mut names = Vec::from_iter(names.copied());
+    names.sort_unstable();
+    let actual = actual.map_or("none".to_owned(), |it| format!("`{it}`"));
+    format!(
+        "{subject} served only if vLLM has {flags} from this list, and it has {actual}: {}.",
+        names.join(", ")
+    )
+}

@@ -1,0 +1,294 @@
+//! Particular texts, each with its one right reading.
+
+use baton_parser::*;
+use serde_json::value::to_raw_value;
+use serde_json::{Value, json};
+
+const QWEN: &str = "qwen3_coder";
+const QWEN_END: &str = "\n</parameter>\n</function>\n</tool_call>";
+
+fn tools(format: &str, parameters: Value, is_strict: bool) -> Tools {
+    let tool = Tool::new(Some(to_raw_value(&parameters).unwrap()), is_strict);
+    Tools {
+        format: CallFormat::named(format).unwrap(),
+        choice: Choice::Auto,
+        allows_parallel_calls: true,
+        offered: [("w".into(), vec![tool])].into(),
+    }
+}
+
+fn calling(format: &str) -> Setup {
+    Setup { tools: Some(tools(format, json!({}), false)), ..Setup::default() }
+}
+
+fn reasoning(begins_in: BeginsIn, setup: Setup) -> Setup {
+    let format = ReasoningFormat::named("qwen3").unwrap();
+    Setup { reasoning: Some(Reasoning { format, begins_in, ends_at_token: false }), ..setup }
+}
+
+/// `(reasoning)`, content, `[name arguments]` with its `]` only if it has ended, and `!` for an error.
+fn show(pieces: &[Piece], result: &Result<(), Error>) -> String {
+    let shown = pieces.iter().map(|piece| match piece {
+        Piece::Reasoning(text) => format!("({text})"),
+        Piece::Content(text) | Piece::Arguments(text) => text.clone(),
+        Piece::CallStart { id, name } => format!("[{} ", id.as_ref().unwrap_or(name)),
+        Piece::CallEnd => "]".into(),
+    });
+    shown.chain(result.is_err().then(|| "!".into())).collect()
+}
+
+/// A character at a time.
+fn parse(setup: Setup, text: &str, end: End) -> (Vec<Piece>, Result<(), Error>) {
+    let (mut parser, mut pieces) = (Parser::new(setup), Vec::new());
+    let result = text.split_inclusive(|_| true).try_for_each(|it| parser.push(it, &mut pieces));
+    let result = result.and_then(|()| parser.finish(end, &mut pieces));
+    (pieces, result)
+}
+
+fn read(setup: Setup, text: &str) -> String {
+    let (pieces, result) = parse(setup, text, End::Stop);
+    show(&pieces, &result)
+}
+
+fn hermes(arguments: &str) -> String {
+    format!("<tool_call>\n{{\"name\": \"w\", \"arguments\": {arguments}}}\n</tool_call>")
+}
+
+fn qwen(value: &str) -> String {
+    format!("<tool_call>\n<function=w>\n<parameter=x>\n{value}{QWEN_END}")
+}
+
+#[test]
+fn a_value_has_the_type_that_its_schema_gives_it() {
+    let optional = json!({"anyOf": [{"type": "string"}, {"type": "null"}]});
+    let either = json!({"type": ["string", "number", "array"]});
+    for (schema, text, json) in [
+        (json!({"type": "string"}), "1.10", r#""1.10""#),
+        (json!({"type": "string"}), "null", r#""null""#),
+        (json!({"type": "number"}), " 1.10 ", "1.10"),
+        (json!({"type": "integer"}), "null", "null"),
+        (json!({"type": "integer"}), "007", "!"),
+        (json!({"type": "boolean"}), "True", "true"),
+        (json!({"type": "array"}), "['a']", "!"),
+        (json!({"type": "array"}), "[1], \"y\": [2]", "!"),
+        (json!({"enum": [1, 2]}), "2", "2"),
+        (json!({"enum": [1, "2"]}), "2", r#""2""#),
+        (json!({}), "5", r#""5""#),
+        (optional.clone(), "null", "null"),
+        (optional, "nullable", r#""nullable""#),
+        (either.clone(), "1.5", "1.5"),
+        (either.clone(), "1.10", r#""1.10""#),
+        (either.clone(), "[1]", "[1]"),
+        (either, "[a]", r#""[a]""#),
+    ] {
+        let tools = Some(tools(QWEN, json!({"properties": {"x": schema}}), false));
+        let read = read(Setup { tools, ..Setup::default() }, &qwen(text));
+        let wanted = if json == "!" { json.into() } else { format!("[w {{\"x\": {json}}}]") };
+        assert!(read.ends_with(&wanted), "{schema} {text}: {read}");
+    }
+}
+
+#[test]
+fn a_value_may_be_xml_with_the_formats_closing_tags() {
+    for value in ["a</parameter >b", "<function><parameter>a</parameter>\n</function>", "</think>"]
+    {
+        let setup = reasoning(BeginsIn::Reasoning, calling(QWEN));
+        let wanted = format!("(hm)[w {{\"x\": {}}}]", json!(value));
+        assert_eq!(read(setup, &format!("hm</think>{}", qwen(value))), wanted);
+    }
+}
+
+#[test]
+fn a_call_whose_value_quotes_its_whole_ending_is_never_ended() {
+    assert_eq!(read(calling(QWEN), &qwen(&format!("a{QWEN_END}b"))), r#"[w {"x": "a"!"#);
+    let glm = "<tool_call>w<arg_key>x</arg_key><arg_value>a</arg_value></tool_call>";
+    assert_eq!(
+        read(calling("glm47"), &format!("{glm}b</arg_value></tool_call>")),
+        r#"[w {"x": "a"!"#
+    );
+}
+
+#[test]
+fn a_name_that_its_tag_would_cut_is_an_error() {
+    let tools = Some(tools(QWEN, json!({"properties": {"x>y": {}}}), false));
+    assert_eq!(
+        read(Setup { tools, ..Setup::default() }, &qwen("a").replace("=x", "=x>y")),
+        "[w {!"
+    );
+}
+
+#[test]
+fn text_and_arguments_come_as_they_are_written() {
+    let code = "if a < b {";
+    for (format, text, shown) in [
+        ("hermes", "Let me look. <tool_c".into(), "Let me look. ".into()),
+        ("hermes", hermes("{}") + " Done", "[w {}] Done".into()),
+        ("hermes", hermes(r#"{"x": "a"}"#).replace("</tool_call>", ""), r#"[w {"x": "a""#.into()),
+        (QWEN, qwen(code).replace(QWEN_END, ""), format!(r#"[w {{"x": "{code}"#)),
+    ] {
+        let (mut parser, mut pieces) = (Parser::new(calling(format)), Vec::new());
+        let result = parser.push(&text, &mut pieces);
+        assert_eq!(show(&pieces, &result), shown);
+    }
+}
+
+#[test]
+fn what_is_not_quite_a_call_is_content_or_an_error() {
+    let kimi = |id: &str| {
+        let call =
+            format!("<|tool_call_begin|>{id}<|tool_call_argument_begin|>{{}}<|tool_call_end|>");
+        format!("<|tool_calls_section_begin|>{call}<|tool_calls_section_end|>")
+    };
+    for (format, text, shown) in [
+        ("hermes", "Use <tool_call> and </tool_call>.".into(), "Use <tool_call> and </tool_call>."),
+        ("hermes", hermes("{}").replace("\n</tool_call>", ""), "[w {}]"),
+        ("hermes", hermes(r#"{"x": NaN}"#), r#"[w {"x": NaN!"#),
+        ("hermes", hermes(r#"{"x": {"a": 1, "\u0061": 2}}"#), r#"[w {"x": {"a": 1, "\u0061"!"#),
+        ("hermes", hermes(r#"{}, "note": 1"#), "[w {!"),
+        ("hermes", hermes("{}").replace("\"w\"", "\"files.get-all\""), "[files.get-all {}]"),
+        ("hermes", hermes("{}").replace("\"w\"", "\"a, b\""), "!"),
+        ("hermes", r#"<tool_call>{"id": "7", "name": "w"}</tool_call>"#.into(), "[7 {}]"),
+        ("kimi_k2", kimi("functions.w:3"), "[functions.w:3 {}]"),
+        ("kimi_k2", kimi("call_5f0c"), "!"),
+        (QWEN, qwen("a").replace("<tool_call>", ""), r#"[w {"x": "a"}]"#),
+        (
+            QWEN,
+            qwen("a").replace("</parameter>", ""),
+            r#"[w {"x": "a\n\n</function>\n</tool_call>!"#,
+        ),
+        (QWEN, "Write <function=w></function>".into(), "Write [w {!"),
+    ] {
+        assert_eq!(read(calling(format), &text), shown, "{text}");
+    }
+}
+
+#[test]
+fn tool_choice_and_parallel_tool_calls_are_enforced() {
+    let (call, named) = (hermes("{}"), |name: &str| Choice::Named(name.into()));
+    let list = r#"[{"name": "w", "parameters": {"x": 1}}, {"parameters": {}, "name": "w"}]"#;
+    let own = CallFormat::named("hermes").unwrap();
+    for (format, choice, allows_parallel_calls, text, shown) in [
+        (own, Choice::Required, true, "Hi", "Hi!"),
+        (own, named("v"), true, &call, "!"),
+        (own, named("w"), true, &call, "[w {}]"),
+        (own, Choice::Auto, false, &call.repeat(2), "[w {}]!"),
+        (&CallFormat::JSON_LIST, Choice::Required, true, list, r#"[w {"x": 1}][w {}]"#),
+        (&CallFormat::JSON_ARGUMENTS, named("w"), true, r#" {"x": "}"}"#, r#"[w {"x": "}"}]"#),
+    ] {
+        let tools =
+            Tools { format, choice, allows_parallel_calls, ..tools("hermes", json!({}), false) };
+        assert_eq!(read(Setup { tools: Some(tools), ..Setup::default() }, text), shown);
+    }
+}
+
+#[test]
+fn reasoning_has_one_reading_or_is_an_error() {
+    let call = hermes("{}");
+    for (begins_in, text, shown) in [
+        (BeginsIn::Reasoning, "a</think>b".into(), "(a)b".into()),
+        (BeginsIn::Reasoning, "<think>a<think>b".into(), "(a<think>b)".into()),
+        (BeginsIn::Reasoning, "a</think>b</think>c".into(), "(a)b!".into()),
+        (BeginsIn::Reasoning, format!("a{call}b</think>c"), format!("(a{call}b)c")),
+        (BeginsIn::Reasoning, format!("a{call}"), "(a)[w {}]".into()),
+        (BeginsIn::Body, "a</think>b".into(), "a</think>b".into()),
+        (BeginsIn::Body, "\n<think>a</think>b".into(), "(a)b".into()),
+        (BeginsIn::Either, "a</think>b".into(), "(a)b".into()),
+        (BeginsIn::Either, "a".into(), "a".into()),
+    ] {
+        assert_eq!(read(reasoning(begins_in, calling("hermes")), &text), shown);
+    }
+    let unended = format!("a{}", hermes(r#"{"x": "</think>"}"#));
+    assert!(read(reasoning(BeginsIn::Reasoning, calling("hermes")), &unended).ends_with('!'));
+}
+
+#[test]
+fn the_content_is_all_that_a_grammar_held() {
+    let setup = || Setup { has_grammar: true, is_exclusive: true, ..calling(QWEN) };
+    let setup = || reasoning(BeginsIn::Reasoning, setup());
+    let content = " {\"a\": \"</think><function=w></function>\"}\n";
+    assert_eq!(read(setup(), &format!("hm</think>{content}")), format!("(hm){content}"));
+    assert_eq!(read(setup(), &format!("hm</think>{}", qwen("a"))), r#"(hm)[w {"x": "a"}]"#);
+}
+
+#[test]
+fn a_tokens_name_does_not_end_reasoning_and_only_a_call_keeps_a_special_one() {
+    let mut setup = reasoning(BeginsIn::Reasoning, calling("hermes"));
+    setup.reasoning.as_mut().unwrap().ends_at_token = true;
+    let (mut parser, pieces) = (Parser::new(setup), &mut Vec::new());
+    parser.push("a</think>b", pieces).unwrap();
+    parser.push_reasoning_end(pieces).unwrap();
+    parser.push_special("<|im_start|>", pieces).unwrap();
+    parser.push_special("<tool_call>", pieces).unwrap();
+    parser.push(r#"{"name": "w", "arguments": {"x": ""#, pieces).unwrap();
+    parser.push_special("<|im_start|>", pieces).unwrap();
+    parser.push_reasoning_end(pieces).unwrap();
+    parser.push(r#""}}</tool_call>"#, pieces).unwrap();
+    let result = parser.push_reasoning_end(pieces);
+    assert_eq!(show(pieces, &result), r#"(a</think>b)[w {"x": "<|im_start|></think>"}]!"#);
+}
+
+/// Why a strict call with that value fails, or nothing.
+fn objection(schema: &Value, value: &Value, definitions: Value) -> String {
+    let parameters = json!({"properties": {"x": schema}, "$defs": definitions});
+    let setup = Setup { tools: Some(tools("hermes", parameters, true)), ..Setup::default() };
+    let (pieces, result) = parse(setup, &hermes(&json!({"x": value}).to_string()), End::Stop);
+    assert_eq!(pieces.contains(&Piece::CallEnd), result.is_ok());
+    result.err().map(|it| it.to_string()).unwrap_or_default()
+}
+
+#[test]
+fn a_strict_call_ends_only_if_it_keeps_to_its_schema() {
+    let cases = json!([
+        [{"type": "integer"}, 1.0, 1.5], [{"type": ["string", "null"]}, null, 1],
+        [{"const": [1, {"a": 2}]}, [1.0, {"a": 2}], [1, {"b": 2}]], [{"enum": ["a", 1]}, 1, "1"],
+        [{"minimum": 2}, 2, 1.9], [{"maximum": 9007199254740992_u64}, 1, 9007199254740993_u64],
+        [{"exclusiveMinimum": 2}, 3, 2], [{"exclusiveMaximum": 2}, 1, 2], [{"multipleOf": 7}, 14, 15],
+        [{"minLength": 2}, "ab", "é"], [{"maxLength": 1}, "é", "ab"], [{"pattern": "^\\W$"}, "é", "a"],
+        [{"pattern": "^(a+)+$"}, "aa", "a".repeat(100) + "!"],
+        [{"minItems": 1}, [1], []], [{"maxItems": 1}, [1], [1, 2]], [{"uniqueItems": true}, [1, 2], [1, 1.0]],
+        [{"prefixItems": [{"const": 1}], "items": {"const": 2}}, [1, 2], [1, 1]],
+        [{"contains": {"const": 1}}, [2, 1], [2]], [{"required": ["a"]}, {"a": 1}, {}],
+        [{"properties": {"a": {}}, "additionalProperties": false}, {"a": 1}, {"b": 1}],
+        [{"patternProperties": {"^a": {"const": 1}}}, {"b": 2}, {"ab": 2}],
+        [{"propertyNames": {"maxLength": 1}}, {"a": 1}, {"ab": 1}], [{"minProperties": 1}, {"a": 1}, {}],
+        [{"dependentRequired": {"a": ["b"]}}, {"b": 1}, {"a": 1}],
+        [{"anyOf": [{"const": 1}, {"const": 2}]}, 2, 3], [{"oneOf": [{"minimum": 1}, {"maximum": 2}]}, 3, 1],
+        [{"allOf": [{"minimum": 1}, {"maximum": 2}]}, 1, 3], [{"not": {"const": 1}}, 2, 1],
+        [{"if": {"const": 1}, "else": {"const": 2}}, 1, 3], [{"$ref": "#/$defs/one"}, 1, 2],
+        [{"properties": {"a": {"$ref": "file:///a.json"}}}, {}, {"a": 1}],
+    ]);
+    for case in cases.as_array().unwrap() {
+        let objection = |value| objection(&case[0], value, json!({"one": {"const": 1}}));
+        assert_eq!(objection(&case[1]), "", "{case}");
+        assert!(objection(&case[2]).contains("breaks"), "{case}");
+    }
+    let why = objection(&json!({"items": {"type": "string"}}), &json!(["a", 1]), json!({}));
+    assert_eq!(why, "the call of `w` breaks `type` at `$.x[1]`");
+}
+
+#[test]
+fn a_schema_that_would_take_for_ever_is_an_error() {
+    let link = |index: usize| json!({"$ref": format!("#/$defs/{index}")});
+    let fork =
+        |index: usize| (index.to_string(), json!({"allOf": [link(index + 1), link(index + 1)]}));
+    let forks = Value::from_iter((0..60).map(fork).chain([("60".into(), json!({}))]));
+    for definitions in [forks, json!({"0": link(0)})] {
+        assert!(objection(&link(0), &json!(1), definitions.clone()).contains("too costly"));
+        let parameters = json!({"properties": {"x": link(0)}, "$defs": definitions});
+        let tools = Some(tools(QWEN, parameters, false));
+        assert_eq!(read(Setup { tools, ..Setup::default() }, &qwen("1")), "[w {!");
+    }
+}
+
+/// A parser that read its text again for each character would take hours over these.
+#[test]
+fn long_runs_of_near_markup_are_read_once() {
+    for run in [" ", "\n", "<", "\n</parameter>", "<tool_call>", "1", "\"", "\\"] {
+        let run = run.repeat((1 << 20) / run.len());
+        let either = json!({"properties": {"x": {"type": ["string", "integer"]}}});
+        let setup = Setup { tools: Some(tools(QWEN, either, false)), ..Setup::default() };
+        let text = format!("{run}.</think>{run}.{}{run}", qwen(&format!("{run}.")));
+        let (pieces, _) = parse(reasoning(BeginsIn::Reasoning, setup), &text, End::Stop);
+        assert!(show(&pieces, &Ok(())).len() >= 3 * run.len());
+    }
+}
