@@ -74,6 +74,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 
 - [Testing the connector, and setting it beside NIXL](testing-the-connector.md)
 - [A real model behind the gateway](a-real-model-behind-the-gateway.md)
+- [Parsing calls and reasoning in the gateway](parsing-in-the-gateway.md)
 
 ### Operating
 

@@ -6,7 +6,7 @@
 
 **The cause.** A grammar binds the model's text, and the client gets what a parser makes of that. We took the one for proof of the other.
 
-**The fix.** The renderer [checks each parsed call](../python/baton_kv/calls.py) of a strict tool against its schema, whatever the parser, and gives an error in place of one that breaks it.
+**The fix.** The renderer checks each parsed call of a strict tool against its schema, whatever the parser, and gives an error in place of one that breaks it.
 A client's `pattern` can backtrack for ever, so the check runs in a trial's process, with a second of CPU. It fetches no `$ref`. The gateway says how the answer ended, and one that was cut off is left alone.
 
 **The tests.** `test_a_call_that_a_tag_within…` and the two after it in `test_renders.py`. `test_a_strict_call_is_checked…` goes through a gateway.

@@ -6,7 +6,7 @@
 
 **The cause.** Every finished call's name and JSON were checked, though the gateway drops all but the first.
 
-**The fix.** [Only the first is](../python/baton_kv/answers.py). A call that was cut at a quoted marker is still caught, since it is the first that is left open.
+**The fix.** Only the first is. A call that was cut at a quoted marker is still caught, since it is the first that is left open.
 
 **The test.** `test_a_call_that_the_client_does_not_get_is_not_checked`.
 

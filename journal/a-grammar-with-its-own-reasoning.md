@@ -6,7 +6,7 @@
 
 **The cause.** The content, without its reasoning, was matched against the whole grammar. That passes only if the reasoning is optional.
 
-**The fix.** There is [no such trial](../python/baton_kv/answers.py) if the answer begins with the reasoning's opening tag, or the prompt ends with it, and the content is all that follows the closing tag.
+**The fix.** There is no such trial if the answer begins with the reasoning's opening tag, or the prompt ends with it, and the content is all that follows the closing tag.
 
 **The test.** `test_a_grammar_may_spell_out_its_own_reasoning`, in `test_parsing.py`.
 

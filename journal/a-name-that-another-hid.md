@@ -6,7 +6,7 @@
 
 **The cause.** vLLM's parser drops an argument with no quotes. We checked that each name had reached the client by looking for it anywhere in all the calls, where the end of a longer name would do.
 
-**The fix.** [Names are counted](../python/baton_kv/tags.py): each must reach the client as often as it was written. Another tester found that one which ends in a bracket was left out, and it is counted now.
+**The fix.** Names are counted: each must reach the client as often as it was written. Another tester found that one which ends in a bracket was left out, and it is counted now.
 
 **The test.** `test_one_name_does_not_stand_for_another_that_was_lost`.
 

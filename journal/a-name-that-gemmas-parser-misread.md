@@ -6,7 +6,7 @@
 
 **The cause.** The parser ends a name at its first colon, even between quotes. FunctionGemma's keeps only a name's last word, and drops an argument that has no quotes. We accounted for values, but not for names.
 
-**The fix.** [Each name in the text of a call](../python/baton_kv/tags.py) must reach the client, and the format's quote must not. Otherwise the answer is an error.
+**The fix.** Each name in the text of a call must reach the client, and the format's quote must not. Otherwise the answer is an error.
 
 **The tests.** `test_a_name_that_gemmas_parser_misreads_is_an_error` and the one after it, in `test_parsing.py`.
 

@@ -6,7 +6,7 @@
 
 **The cause.** vLLM parses on the one thread that every render needs, with no limit and no turns. Its parsers also convert all of a call's arguments again at each `<`, for a stream that a whole parse discards. So that text cost the cube of its length, and even 9 KB of ordinary code took 2 s.
 
-**The fix** is in [`parses.py`](../python/baton_kv/parses.py).
+**The fix** is in `parses.py`.
 
 - Each tenant's parses, and the checks that follow them, run in a thread of its own, for eight tenants at once. Tokens still become text on vLLM's thread, in linear time.
 - A parse is an error after 30 s of CPU, or if it has waited that long. No gateway is waiting by then. A lower limit would refuse ordinary answers: vLLM's lexer needs about 10 s for 240,000 tokens of code.

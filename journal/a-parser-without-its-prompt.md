@@ -6,7 +6,7 @@
 
 **The cause.** That parser reads the prompt to learn where the answer begins. The gateway sends the prompt beside the answer, but vLLM's derender route gives its parser only one that is within the answer.
 
-**The fix.** The renderer [copies it there](../python/baton_kv/answers.py), and gives it to each parse of its own.
+**The fix.** The renderer copies it there, and gives it to each parse of its own.
 
 **The test.** `test_the_hf_parser_knows_that_the_prompt_began_the_reasoning`, in `test_parsing.py`.
 

@@ -7,7 +7,7 @@
 **The cause.** The engine begins a grammar at a token. The parser sees only text, and takes every tag in it for its own. So it also dropped a `<think>`, a `<tool_call>` or the name of a special token.
 And a `</think>` that the reasoning had spelled in pieces ended it for the parser, but not for the engine.
 
-**The fix.** The renderer [finds that token as the engine does](../python/baton_kv/answers.py), and the content is the bytes from there on. Two cases are less plain.
+**The fix.** The renderer finds that token as the engine does, and the content is the bytes from there on. Two cases are less plain.
 
 - A `grammar` or a structural tag that holds from the first token may leave room to reason. The parser may then take only a beginning away, and a trial must find that the rest matches the grammar.
 - Where a tool may be called, the text may be a call that the parser missed. So content that was corrected, or that begins with a tag, gets that trial too. A call in the middle of a schema's, a regex's or a choice's text is an error.

@@ -6,7 +6,7 @@
 
 **The cause.** vLLM gives a pattern one second, and takes the text for content if that runs out. The second is of the whole process's CPU, and parses had just begun to run side by side.
 
-**The fix.** [That timeout is now a parse's own limit](../python/baton_kv/parses.py), and a parse during which the process has used so much is an error. So it cannot run out unseen.
+**The fix.** That timeout is now a parse's own limit, and a parse during which the process has used so much is an error. So it cannot run out unseen.
 
 **The test.** `test_another_threads_cpu_does_not_turn_a_call_into_content`.
 

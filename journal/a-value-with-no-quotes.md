@@ -6,7 +6,7 @@
 
 **The cause.** vLLM's parser ends a bare value at any comma, and counts the parentheses in strings. [Our check](an-argument-that-was-cut.md) accounted only for quoted values, and only in whole answers.
 
-**The fix.** [Each of those is an error](../python/baton_kv/tags.py), in every call that was finished.
+**The fix.** Each of those is an error, in every call that was finished.
 Another tester found more: a value cut at a bracket, or at a comma before the next name, a value with no name, stray brackets, and JSON's quotes. Those are errors too.
 A third found more again, so a call must now be well formed as a whole, to a depth of 64. A word before a name, as in `{Paris,n:1}`, is the same text as a name with a comma, and is read so.
 

@@ -6,11 +6,11 @@
 
 **The cause.** Such a format has no escapes, so its parser ends a value at any tag that it quotes, and drops the rest. We checked only what was left.
 
-**The fix.** The renderer [accounts for the text of the calls](../python/baton_kv/tags.py), strict or not. Each value must be closed, and followed by the next or by its call's end.
+**The fix.** The renderer accounts for the text of the calls, strict or not. Each value must be closed, and followed by the next or by its call's end.
 No closing tag may be left over, and no name may have two values. Every `<` in a value must reach the client. Otherwise the answer is an error.
 It knows the tags of 22 of vLLM's parsers, and finds those of `hf` in the tokenizer's template.
 
-**Its siblings**, in [`answers.py`](../python/baton_kv/answers.py). In any format, JSON too, an argument lost a `</think>`, or the name of a special token. Such an answer is parsed again with plain words in their places, and the argument gets them back.
+**Its siblings**, in `answers.py`. In any format, JSON too, an argument lost a `</think>`, or the name of a special token. Such an answer is parsed again with plain words in their places, and the argument gets them back.
 A forced call that its parser could not read came as content, or with arguments that were not JSON. That is now an error.
 
 **The tests.** `test_parsing.py` gives each of those parsers ordinary calls, and calls that quote each of its tags.

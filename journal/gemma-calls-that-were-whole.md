@@ -6,7 +6,7 @@
 
 **The cause.** After a quoted name, a value seemed to have an empty name, so two such looked like one name with two values. And only a brace could end a call.
 
-**The fix.** [The string before the colon](../python/baton_kv/tags.py) is the name, and a parenthesis may end a call.
+**The fix.** The string before the colon is the name, and a parenthesis may end a call.
 
 **The test.** `test_gemma_may_quote_its_names_or_use_parentheses`, in `test_parsing.py`.
 

@@ -7,7 +7,7 @@
 
 **The cause.** These parsers split the text at a marker, and pass on the pieces unread. We asked only of a forced call whether it was JSON.
 
-**The fix.** Such a cut leaves a string open. So [every finished call](../python/baton_kv/answers.py) must have arguments that are JSON, and a name that the request offered or that is plain. Otherwise the answer is an error.
+**The fix.** Such a cut leaves a string open. So every finished call must have arguments that are JSON, and a name that the request offered or that is plain. Otherwise the answer is an error.
 In an answer that ends with `length`, the last call does not count as finished.
 
 **The tests.** `test_json_that_was_split_at_a_quoted_marker_is_an_error` and the one after it, in `test_parsing.py`.

@@ -259,3 +259,117 @@ fn unlisted<'a>(
         names.join(", ")
     )
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::super::allowed::CHAT;
+    use super::super::fields::{Draft, Template};
+    use super::*;
+
+    /// A token is a byte.
+    struct Bytes;
+
+    impl Vocabulary for Bytes {
+        fn decode(&self, token: TokenId, bytes: &mut Vec<u8>) {
+            bytes.push(token.0 as u8);
+        }
+    }
+
+    fn demands(mut body: Value) -> Demands {
+        body["messages"] = json!([{"role": "user", "content": "Hi"}]);
+        Draft::of(CHAT, body.to_string().as_bytes(), "m", &Template::default()).unwrap().demands
+    }
+
+    fn with_tools(mut body: Value) -> Value {
+        body["tools"] = json!([{"function": {"name": "f"}}]);
+        body
+    }
+
+    /// Also returns whether the engine is told that the reasoning has ended.
+    fn plan(parsers: Value, body: Value, prompt: &str, is_tagged: Option<bool>) -> (Setup, bool) {
+        let parsers: Parsers = serde_json::from_value(parsers).unwrap();
+        let tokens = &Vec::from_iter(prompt.bytes().map(|it| TokenId(it.into())));
+        let (has_reasoning_parser, has_reasoned) = (parsers.reasoning.is_some(), &mut Some(false));
+        let prompt = Prompt { tokens, has_reasoning_parser, has_reasoned, is_tagged };
+        let plan = parsers.plan(&Bytes, demands(body), prompt).unwrap();
+        (plan.map(|it| it.setup).unwrap_or_default(), *has_reasoned == Some(true))
+    }
+
+    #[test]
+    fn a_parser_that_is_not_listed_is_refused_with_the_list() {
+        let admit = |parsers, body| {
+            let parsers: Parsers = serde_json::from_value(parsers).unwrap();
+            parsers.admit(&demands(body), true).map_err(|it| it.message)
+        };
+        assert_eq!(admit(json!({"tools": "step3"}), json!({})), Ok(()));
+        assert_eq!(
+            admit(json!({"tools": "hermes", "reasoning": "qwen3"}), with_tools(json!({}))),
+            Ok(())
+        );
+        for choice in ["auto", "none"] {
+            let why = admit(json!({"tools": "step3"}), with_tools(json!({"tool_choice": choice})));
+            assert!(why.is_err_and(|it| it.contains("`step3`") && it.contains("hermes, kimi_k2")));
+        }
+        let why = admit(json!({"reasoning": "granite"}), json!({}));
+        assert!(why.is_err_and(|it| it.contains("`granite`") && it.contains("qwen3")));
+    }
+
+    #[test]
+    fn the_parser_and_the_engine_agree_on_where_a_grammar_begins() {
+        let json_object = json!({"response_format": {"type": "json_object"}});
+        let markup = json!({"structured_outputs": {"grammar": ""}});
+        let hidden = |mut body: Value| {
+            body["include_reasoning"] = false.into();
+            body
+        };
+        for (body, prompt, is_tagged, begins_in, has_reasoned) in [
+            (json!({}), "", None, Some(BeginsIn::Reasoning), false),
+            (json!({}), "</think>\n\n", None, Some(BeginsIn::Body), true),
+            (
+                hidden(with_tools(json!({}))),
+                "<think>",
+                Some(true),
+                Some(BeginsIn::Reasoning),
+                false,
+            ),
+            (json_object.clone(), "", Some(false), Some(BeginsIn::Reasoning), false),
+            (json_object.clone(), "</think>", Some(false), None, true),
+            (hidden(json_object), "<think>", Some(false), None, true),
+            (hidden(markup), "<think>\n", Some(false), Some(BeginsIn::Either), true),
+        ] {
+            let parsers = json!({"tools": "hermes", "reasoning": "qwen3"});
+            let (setup, is_told) = plan(parsers, body.clone(), prompt, is_tagged);
+            assert_eq!(
+                (setup.reasoning.map(|it| it.begins_in), is_told),
+                (begins_in, has_reasoned),
+                "{body}"
+            );
+        }
+    }
+
+    #[test]
+    fn calls_are_read_in_the_format_that_their_grammar_has() {
+        let (own, json_object) = (CallFormat::named("seed_oss"), json!({"type": "json_object"}));
+        for (body, is_tagged, format) in [
+            (json!({}), None, own),
+            (json!({"tool_choice": "none"}), None, None),
+            (json!({"tool_choice": "required"}), Some(true), own),
+            (json!({"tool_choice": "required"}), Some(false), Some(&CallFormat::JSON_LIST)),
+            (
+                json!({"tool_choice": {"function": {"name": "f"}}}),
+                Some(false),
+                Some(&CallFormat::JSON_ARGUMENTS),
+            ),
+            (json!({"response_format": json_object}), Some(false), None),
+            (json!({"response_format": json_object}), Some(true), own),
+        ] {
+            let parsers = json!({"tools": "seed_oss", "forces_json": true});
+            assert_eq!(
+                plan(parsers, with_tools(body), "", is_tagged).0.tools.map(|it| it.format),
+                format
+            );
+        }
+    }
+}

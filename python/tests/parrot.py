@@ -1,0 +1,48 @@
+"""A logits processor that makes the small model write what a larger one would.
+
+A prompt names one of the scripts, and the answer is that script.
+"""
+
+from collections.abc import Callable
+from typing import Any
+
+from transformers import AutoTokenizer
+from vllm.v1.sample.logits_processor import AdapterLogitsProcessor
+
+THOUGHT = "I count " + ", ".join(map(str, range(8))) + "."
+CODE = "".join(f'    x{it} = "é<{it}>"\n' for it in range(6))
+
+
+def call(code: str, line: str = "7") -> str:
+    arguments = f"<parameter=code>\n{code}\n</parameter>\n<parameter=line>\n{line}\n</parameter>"
+    return f"<tool_call>\n<function=edit>\n{arguments}\n</function>\n</tool_call>"
+
+
+SCRIPTS = {
+    "edits": f"<think>{THOUGHT}</think>Here.{call(CODE)}\n{call('1.10')}Done. Observation: none",
+    "mistake": f"</think>{call('a', line='seven')}",
+}
+
+
+class Parrot(AdapterLogitsProcessor):
+    def __init__(self, config: Any, *rest: Any) -> None:
+        super().__init__(config, *rest)
+        self.words = AutoTokenizer.from_pretrained(config.model_config.tokenizer)
+
+    def is_argmax_invariant(self) -> bool:
+        return False
+
+    def new_req_logits_processor(self, params: Any) -> Callable[..., Any]:
+        def force(prompt: list[int], written: list[int], logits: Any) -> Any:
+            # An answer that has moved to another decode has its start in its prompt.
+            for name, script in SCRIPTS.items():
+                question = self.words.encode(f"{name}<|im_end|>\n<|im_start|>assistant\n")
+                for start in range(len(prompt)):
+                    if prompt[start : start + len(question)] == question:
+                        count = len(prompt) - start - len(question) + len(written)
+                        rest = [*self.words.encode(script)[count:], self.words.eos_token_id]
+                        logits[:] = float("-inf")
+                        logits[rest[0]] = 0
+            return logits
+
+        return force
