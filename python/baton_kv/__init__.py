@@ -5,11 +5,19 @@ names       what a page is called
 layout      what two ranks must agree on
 weights     a name for the weights, which is part of that
 support     what the connector refuses to start with
+versions    the versions of vLLM that it works with
+params      what counts of a client's `kv_transfer_params`
 hooks       the functions of vLLM's that it wraps
 rank        one worker's saves and loads
 agent       the process that owns the pool, and keeping one running
 copy        blocks to pages and back, with nothing but torch
 metrics     the agents' metrics on vLLM's /metrics
+
+Only for Baton's own gateway and worker:
+
+engine      how vLLM's engine refuses, ends and pauses their requests
+pauses      which requests those are
+masks       how it holds an answer to its grammar
 routes      what Baton's own gateway and worker ask of a vLLM
 renders     a client's body as tokens, with each of its grammars tried first
 trials      the processes that try them, and may die
@@ -28,4 +36,9 @@ def register() -> None:
     """vLLM calls this in each of its processes. It imports the connector only if that is used."""
     from vllm.distributed.kv_transfer.kv_connector.factory import KVConnectorFactory
 
+    from . import hooks, versions
+
     KVConnectorFactory.register_connector("BatonConnector", "baton_kv.connector", "BatonConnector")
+    # Any other version is refused when it asks for the connector, and otherwise left alone.
+    if versions.is_accepted():
+        hooks.render_every_prompt()

@@ -141,16 +141,25 @@ def _read(rules: str) -> Rules:
 
 
 @cache
-def _format_rules(format: str) -> tuple[Rules, str]:
-    """With the name of the one for what is between the quotes."""
-    rules = _read(str(format_grammar(format)))
-    [name] = filter(None, WORD.findall(rules["root"]))
-    return rules, name
+def _format_rules(format: str) -> list[tuple[Rules, str]]:
+    """In JSON and in a call that is written as XML, each with the name of the string's rule."""
+    schema = {"type": "object", "properties": {"a": {"type": "string", "format": format}}}
+    call = {"type": "json_schema", "style": "qwen_xml", "json_schema": schema}
+    in_xml = xgrammar.Grammar.from_structural_tag({"type": "structural_tag", "format": call})
+    forms = []
+    for grammar, root in [(format_grammar(format), "root"), (in_xml, "root_prop_0")]:
+        rules = _read(str(grammar))
+        [name] = filter(None, WORD.findall(rules[root]))
+        forms.append((rules, name))
+    return forms
 
 
 def _is_format(rules: Rules, name: str, format: str) -> bool:
-    """Whether that rule and those that it uses are the format's, under other names."""
-    model, start = _format_rules(format)
+    return any(_is_same(rules, name, *form) for form in _format_rules(format))
+
+
+def _is_same(rules: Rules, name: str, model: Rules, start: str) -> bool:
+    """Whether that rule and those that it uses are the model's, under other names."""
     pairs = [(name, start)]
     for ours, theirs in pairs:
         bodies = rules.get(ours, ""), model[theirs]

@@ -30,6 +30,7 @@ FREE_TO_DIFFER = [
     "model.model model.model_weights model.revision model.hf_config_path model.hf_token",
     "model.served_model_name load.download_dir device.device instance_id",
     "CUDA_HOME VLLM_*_SO_PATH VLLM_GPU_NIC_PCIE_MAPPING VLLM_NIC_SELECTION_VARS *MOONCAKE_*",
+    "model_share AZURE_STORAGE_*",
     # These are applied to settings that count, or made from them.
     "model.hf_overrides model.config_format quant cache.user_specified_block_size",
     "cache._block_size_resolved VLLM_KV_CACHE_LAYOUT",
@@ -39,26 +40,30 @@ FREE_TO_DIFFER = [
     "model.return_sampling_mask model.enable_trace_replay structured_outputs reasoning watermark",
     "VLLM_USE_FASTOKENS VLLM_*_SAMPLER* VLLM_XGRAMMAR_* VLLM_*TOOL* VLLM_MAX_N_SEQUENCES",
     "VLLM_MAX_*BAD_WORDS* VLLM_MAX_STOP_STRINGS VLLM_MAX_COMPLETION_PROMPTS VLLM_ENABLE_*_API*",
+    "model.masked_token_ids VLLM_MAX_STOP_TOKEN_IDS VLLM_MAX_TOKENIZE_TOKENS VLLM_HTTP_MAX_*",
+    "VLLM_CHAT_TEMPLATE_FUEL",
     # Prompts with an adapter, an image or embeddings have no pages.
     "lora model.multimodal_config model.allowed_*media* model.enable_prompt_embeds ec_transfer",
-    "ec_manager VLLM_*LORA*",
+    "ec_manager ec_events VLLM_*LORA* VLLM_MAX_MEDIA_*",
     # The model checks each token of a draft. The draft's own layers are in a page's shape.
     "speculative",
     # How much memory there is, and what is kept in it.
     "cache.gpu_memory_utilization cache.num_*_blocks* cache.kv_cache_memory_bytes offload",
     "cache.kv_cache_size_tokens cache.kv_cache_max_concurrency cache.*prefix_cach*",
     "cache.hash_block_size cache.cache_hit_alignment_tokens VLLM_MEMORY_PROFILER_*",
+    "cache.*extensible_kv_cache* load.release_weight_page_cache",
     # How work is batched, compiled and spread. `rank` covers how a page is split.
     "scheduler compilation parallel optimization_level performance_mode model.enforce_eager",
     "model.disable_cascade_attn kernel.ir_op_priority kernel.enable_*_warmup kernel.*_autotune",
     "load.safetensors_* load.use_tqdm_on_load VLLM_*_COMPILE* VLLM_*CUDAGRAPH* VLLM_*RAY_*",
     "VLLM_CPU_OMP_* VLLM_CPU_NUM_OF_RESERVED_CPU VLLM_DP_* VLLM_DEEPEP_* VLLM_*NCCL*",
-    "RAY_* NVCC_THREADS VLLM_DEEP_GEMM_WARMUP",
+    "RAY_* NVCC_THREADS VLLM_DEEP_GEMM_WARMUP load.shuffle_safetensors_files",
     # What is reported, and to whom.
     "observability logging profiler aux_output kv_events kv_transfer shutdown_timeout",
     "VLLM_*_HOST VLLM_*_PORT VLLM_*_IP VLLM_*TIMEOUT* VLLM_LOG* VLLM_*_LOGGING VLLM_*_LOGO",
     "VLLM_DEBUG_* VLLM_USAGE_* VLLM_BUILD_* VLLM_IMAGE_TAG VLLM_ALLOW_INSECURE_SERIALIZATION",
     "VLLM_PROCESS_NAME_PREFIX VLLM_*_FOR_PROFILING VLLM_GC_DEBUG VLLM_KV_EVENTS_* VERBOSE",
+    "watchdog VLLM_*_LOG_LEVEL",
 ]
 
 # A value that is not like this is given as a digest.

@@ -1,19 +1,24 @@
 """What the connector refuses to start with, since a page's name and layout would not cover it."""
 
+from typing import Any
+
 import torch
 from vllm import envs
 from vllm.config import VllmConfig
+from vllm.model_executor.layers.attention import PrefillPrefixLMAttention
 from vllm.transformers_utils.config import iter_rope_parameters
+from vllm.v1 import kv_cache_interface
+from vllm.v1.core.single_type_kv_cache_manager import FullAttentionManager
 from vllm.v1.kv_cache_interface import (
     AttentionSpec,
-    FullAttentionSpec,
     KVCacheConfig,
     KVCacheSpec,
     KVQuantMode,
     MLAAttentionSpec,
-    UniformTypeKVCacheSpecs,
 )
 
+# From 0.35 on, a group's manager says which tokens it keeps, and a layer's spec does not.
+FULL_ATTENTION = getattr(kv_cache_interface, "FullAttentionSpec", AttentionSpec), MLAAttentionSpec
 UNQUANTIZED = torch.float32, torch.float16, torch.bfloat16
 
 
@@ -25,8 +30,9 @@ class Unsupported(ValueError):
 def check_support(config: VllmConfig, cache: KVCacheConfig) -> int:
     """A block must depend on nothing but the prompt up to its end. Returns its size in tokens."""
     model, parallel = config.model_config, config.parallel_config
-    specs = [it for group in cache.kv_cache_groups for it in _layers(group.kv_cache_spec)]
+    specs = [it for group in cache.kv_cache_groups for it in _layers(group)]
     attention = [it for it in specs if isinstance(it, AttentionSpec)]
+    layers = config.compilation_config.static_forward_context.values()
     ropes = {it.get("rope_type", "") for it in iter_rope_parameters(model.hf_text_config)}
     unsupported = {
         "pipeline parallelism": parallel.pipeline_parallel_size > 1,
@@ -39,6 +45,8 @@ def check_support(config: VllmConfig, cache: KVCacheConfig) -> int:
             or model.is_encoder_decoder
             or not getattr(model.hf_text_config, "is_causal", True)
             or any(getattr(it, "non_causal", False) for it in specs)
+            # From 0.35 on, its spec does not say so. Only a worker has the layers.
+            or any(isinstance(it, PrefillPrefixLMAttention) for it in layers)
         ),
         # Transformers picks them anew in each step, by the longest sequence in the batch.
         "rotary factors that change as it runs": (
@@ -47,7 +55,8 @@ def check_support(config: VllmConfig, cache: KVCacheConfig) -> int:
         ),
         "a KV cache that is not of full attention": (
             len(cache.kv_cache_groups) != 1
-            or any(type(it) not in (FullAttentionSpec, MLAAttentionSpec) for it in specs)
+            or not _keeps_every_token(cache.kv_cache_groups[0])
+            or any(type(it) not in FULL_ATTENTION for it in specs)
             or any(it.tokens_per_state != 1 for it in attention)
         ),
         # Its scales may lie outside the blocks, or be set after a load.
@@ -62,6 +71,12 @@ def check_support(config: VllmConfig, cache: KVCacheConfig) -> int:
         "weights that are sent to it while it runs": config.weight_transfer_config is not None,
         "sleep mode, which can discard the weights": model.enable_sleep_mode,
         "an engine in its caller's process": not envs.VLLM_ENABLE_V1_MULTIPROCESSING,
+        # Nothing would keep a client's `kv_transfer_params` from either of these API servers.
+        "the Rust frontend": envs.VLLM_USE_RUST_FRONTEND,
+        "a `VLLM_PLUGINS` without `baton`": "baton" not in (envs.VLLM_PLUGINS or ["baton"]),
+        "`enable_kv_checksum`, as Baton checks each page itself": getattr(
+            config.kv_transfer_config, "enable_kv_checksum", False
+        ),
     }
     for what, is_used in unsupported.items():
         if is_used:
@@ -69,7 +84,11 @@ def check_support(config: VllmConfig, cache: KVCacheConfig) -> int:
     return specs[0].block_size
 
 
-def _layers(spec: KVCacheSpec) -> list[KVCacheSpec]:
-    if isinstance(spec, UniformTypeKVCacheSpecs):
-        return list(spec.kv_cache_specs.values())
-    return [spec]
+def _layers(group: Any) -> list[KVCacheSpec]:
+    """Until 0.34, a group has one spec, which holds those of its layers if they differ."""
+    holder = getattr(group, "kv_cache_spec", group)
+    return list(holder.kv_cache_specs.values()) if hasattr(holder, "kv_cache_specs") else [holder]
+
+
+def _keeps_every_token(group: Any) -> bool:
+    return getattr(group, "manager_cls", FullAttentionManager) is FullAttentionManager

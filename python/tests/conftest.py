@@ -9,7 +9,7 @@ from pathlib import Path
 import psutil
 import pytest
 from clients import Judge
-from fleet import MODEL, TARGET, Vllm, running
+from fleet import LOGS, MODEL, Vllm, running
 from safetensors.torch import load_file, save_file
 
 
@@ -24,7 +24,7 @@ def pytest_xdist_auto_num_workers() -> int:
 @pytest.fixture(scope="module")
 def logs(request: pytest.FixtureRequest) -> Path:
     """Where each process's log goes, and the record of what clients sent and got."""
-    folder = TARGET / "logs" / request.path.stem
+    folder = LOGS / request.path.stem
     shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir(parents=True)
     return folder
@@ -32,7 +32,7 @@ def logs(request: pytest.FixtureRequest) -> Path:
 
 @pytest.fixture(scope="session")
 def plain(worker_id: str) -> Iterator[Vllm]:
-    with running(plain := Vllm(f"plain-{worker_id}", TARGET / "logs")):
+    with running(plain := Vllm(f"plain-{worker_id}", LOGS)):
         yield plain
 
 

@@ -26,6 +26,10 @@ PROGRAMS = Path(sys.prefix) / "bin"
 MODEL = Path(sys.prefix).parent / "model"
 TARGET = Path(__file__).resolve().parents[2] / "target" / "vllm"
 WHEEL, SABOTAGED_WHEEL = TARGET / "wheel", TARGET / "sabotaged-wheel"
+# The only version with a build for CPU, and the one under test. See `later_vllms.py`.
+BUILT_VERSION = "0.32.0"
+VERSION, VERSIONS_FOLDER = os.environ.get("BATON_VLLM_VERSION", BUILT_VERSION), TARGET / "versions"
+LOGS = TARGET / ("logs" if VERSION == BUILT_VERSION else f"logs-{VERSION}")
 SECRET = secrets.token_hex(32)
 BLOCK_TOKENS = 32
 # How long anything may take that has no limit of its own. Only a hang should reach it.
@@ -41,6 +45,10 @@ def wait_until(look: Callable[[], T | None], what: str, within_s: float = PATIEN
         assert time.monotonic() < deadline, f"waited {within_s} s until {what}"
         time.sleep(0.2)
     return found
+
+
+def python_path(wheel: Path, version: str = VERSION) -> str:
+    return f"{wheel}:{VERSIONS_FOLDER / version}"
 
 
 def free_port(host: str) -> int:
@@ -174,7 +182,7 @@ class Vllm(Server):
             "VLLM_NIXL_SIDE_CHANNEL_PORT": str(free_port(self.host)),
             "UCX_TLS": "tcp",
             "UCX_NET_DEVICES": "lo",
-            "PYTHONPATH": str(wheel),
+            "PYTHONPATH": python_path(wheel),
             "PATH": f"{wheel}/bin:{os.environ['PATH']}",
         }
         if role:

@@ -87,9 +87,11 @@ def models() -> Iterator[tuple[str, Any, Any, set[str]]]:
     from vllm.entrypoints.openai.chat_completion import protocol as chats
     from vllm.entrypoints.openai.completion.protocol import CompletionRequest
     from vllm.entrypoints.openai.responses.protocol import ResponsesRequest
-    from vllm.renderers.chat_utils import CustomChatCompletionMessageParam
+    from vllm.renderers import chat_utils
     from vllm.sampling_params import StructuredOutputsParams
 
+    # From 0.33 on, that is a package.
+    message = getattr(chat_utils, "types", chat_utils).CustomChatCompletionMessageParam
     own = {"model", "stream", "stop", "cache_salt", "user"}
     idle = {"metadata", "store", "service_tier", "prompt_cache_key"}
     idle |= {"max_tool_calls", "parallel_tool_calls"}
@@ -97,7 +99,7 @@ def models() -> Iterator[tuple[str, Any, Any, set[str]]]:
     yield COMPLETIONS, CompletionRequest, lambda it: it, own
     yield RESPONSES, ResponsesRequest, lambda it: it, own | idle
     yield CHAT, base.StreamOptions, lambda it: {"stream_options": it}, {"include_usage"}
-    yield CHAT, CustomChatCompletionMessageParam, lambda it: {"messages": [HI[0] | it]}, set()
+    yield CHAT, message, lambda it: {"messages": [HI[0] | it]}, set()
     yield CHAT, StructuredOutputsParams, lambda it: {"structured_outputs": it}, set()
     yield CHAT, chats.ChatCompletionToolsParam, lambda it: {"tools": [it]}, set()
     yield CHAT, base.FunctionDefinition, lambda it: {"tools": [{"function": it}]}, set()

@@ -9,13 +9,14 @@ import random
 import time
 from concurrent.futures import Future
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 from unittest import mock
 
 import pytest
 import torch
 from clients import Json
-from fleet import BLOCK_TOKENS, MODEL, SECRET
+from fleet import BLOCK_TOKENS, MODEL, SECRET, VERSION
 from safetensors.torch import save_file
 from transformers import AutoTokenizer
 from vllm import SamplingParams
@@ -29,28 +30,39 @@ from vllm.config import (
 from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm.engine.arg_utils import EngineArgs
 from vllm.lora.request import LoRARequest
+from vllm.model_executor.layers.attention import PrefillPrefixLMAttention
 from vllm.multimodal.inputs import MultiModalFeatureSpec, PlaceholderRange
+from vllm.renderers import online_renderer
 from vllm.sampling_params import StructuredOutputsParams
+from vllm.v1 import kv_cache_interface
+from vllm.v1.core import single_type_kv_cache_manager as managers
 from vllm.v1.core.sched.scheduler import Scheduler
 from vllm.v1.engine.core import EngineCoreProc
-from vllm.v1.kv_cache_interface import (
-    FullAttentionSpec,
-    KVCacheConfig,
-    KVCacheGroupSpec,
-    KVQuantMode,
-)
+from vllm.v1.kv_cache_interface import AttentionSpec, KVCacheConfig, KVQuantMode
 from vllm.v1.request import Request, RequestStatus
+from vllm.v1.structured_output import StructuredOutputManager
 from vllm.v1.structured_output.backend_types import StructuredOutputOptions
 from vllm.v1.structured_output.backend_xgrammar import XgrammarBackend
-from xgrammar import GrammarCompiler
+from xgrammar import GrammarCompiler, allocate_token_bitmask
 
-from baton_kv import hooks
+from baton_kv import engine, hooks
 from baton_kv.connector import BatonConnector
 from baton_kv.layout import layout
 from baton_kv.pauses import Pauses
+from baton_kv.support import FULL_ATTENTION
 from baton_kv.weights import UnknownWeights, Weights
 
-SPEC = FullAttentionSpec(block_size=BLOCK_TOKENS, num_kv_heads=3, head_size=64, dtype=torch.float32)
+SPEC = FULL_ATTENTION[0](block_size=BLOCK_TOKENS, num_kv_heads=3, head_size=64, dtype=torch.float32)
+# From 0.35 on, a group's manager says which tokens it keeps.
+HAS_MANAGERS = hasattr(kv_cache_interface, "KVCacheGroup")
+GRAMMAR_FUNCTIONS = [
+    *(
+        (GrammarCompiler, it)
+        for it in ("__init__", "compile_json_schema", "compile_structural_tag")
+    ),
+    (XgrammarBackend, "compile_grammar"),
+    (StructuredOutputManager, "_fill_bitmasks"),
+]
 
 
 @functools.cache
@@ -76,17 +88,35 @@ def changed(**settings: object) -> VllmConfig:
 def unwrapped(monkeypatch: pytest.MonkeyPatch) -> None:
     """Puts back what a connector wraps."""
     monkeypatch.setenv("BATON_SECRET", SECRET)
-    for name in ("add_request", "collective_rpc"):
-        monkeypatch.setattr(EngineCoreProc, name, getattr(EngineCoreProc, name))
-    monkeypatch.setattr(Scheduler, "schedule", Scheduler.schedule)
-    for name in ("__init__", "compile_json_schema", "compile_structural_tag"):
-        monkeypatch.setattr(GrammarCompiler, name, getattr(GrammarCompiler, name))
-    monkeypatch.setattr(XgrammarBackend, "compile_grammar", XgrammarBackend.compile_grammar)
+    for owner, name in [(EngineCoreProc, "collective_rpc"), *GRAMMAR_FUNCTIONS]:
+        monkeypatch.setattr(owner, name, getattr(owner, name))
 
 
-def connector(config: VllmConfig, spec: FullAttentionSpec = SPEC) -> BatonConnector:
-    cache = KVCacheConfig(100, [], [KVCacheGroupSpec(["layer"], spec)])
+def group(spec: AttentionSpec, sliding_window: int | None = None) -> Any:
+    if not HAS_MANAGERS:
+        if sliding_window:
+            sizes = {it: getattr(spec, it) for it in ("block_size", "num_kv_heads", "head_size")}
+            kind = kv_cache_interface.SlidingWindowSpec
+            spec = kind(**sizes, dtype=spec.dtype, sliding_window=sliding_window)
+        return kv_cache_interface.KVCacheGroupSpec(["layer"], spec)
+    manager = managers.FullAttentionManager.config()
+    if sliding_window:
+        manager = managers.SlidingWindowManager.config(sliding_window=sliding_window)
+    return kv_cache_interface.KVCacheGroup({"layer": spec}, manager, spec.block_size)
+
+
+def connector(config: VllmConfig, layers: Any = None) -> BatonConnector:
+    cache = KVCacheConfig(100, [], [layers or group(SPEC)])
     return BatonConnector(config, KVConnectorRole.SCHEDULER, cache)
+
+
+def attached(config: VllmConfig) -> BatonConnector:
+    """As in a vLLM that serves Baton's own worker."""
+    it, core = connector(config), mock.create_autospec(EngineCoreProc, instance=True)
+    core.scheduler = mock.create_autospec(Scheduler, instance=True)
+    core.model_executor = mock.Mock()
+    EngineCoreProc.collective_rpc(core, hooks.ATTACH)
+    return it
 
 
 def words(config: VllmConfig) -> set[str]:
@@ -190,27 +220,55 @@ def test_the_stages_may_differ_in_place_memory_and_batching(
         ({"attention_config.use_non_causal": True}, {}, "not causal"),
         ({"model_config.is_diffusion": True}, {}, "not causal"),
         ({"model_config.hf_text_config.is_causal": False}, {}, "not causal"),
-        ({}, {"non_causal": True}, "not causal"),
+        (
+            {
+                "compilation_config.static_forward_context": {
+                    "0": mock.Mock(PrefillPrefixLMAttention)
+                }
+            },
+            {},
+            "not causal",
+        ),
+        *([] if HAS_MANAGERS else [({}, {"non_causal": True}, "not causal")]),
         ({}, {"tokens_per_state": 4}, "not of full attention"),
         ({"weight_transfer_config": WeightTransferConfig()}, {}, "sent to it while it runs"),
         ({"parallel_config.pipeline_parallel_size": 2}, {}, "pipeline"),
         ({"parallel_config.decode_context_parallel_size": 2}, {}, "context"),
         ({"model_config.enable_sleep_mode": True}, {}, "sleep mode"),
+        ({"kv_transfer_config.enable_kv_checksum": True}, {}, "checks each page itself"),
     ],
 )
 def test_the_connector_refuses_what_no_layout_covers(
     settings: dict[str, object], spec: dict[str, Any], why: str
 ) -> None:
     with pytest.raises(ValueError, match=why):
-        connector(changed(**settings), dataclasses.replace(SPEC, **spec))
+        connector(changed(**settings), group(dataclasses.replace(SPEC, **spec)))
+
+
+def test_the_connector_refuses_a_cache_that_drops_old_tokens() -> None:
+    with pytest.raises(ValueError, match="not of full attention"):
+        connector(changed(), group(SPEC, sliding_window=64))
+
+
+@pytest.mark.parametrize(
+    ("name", "why"), [("VLLM_USE_RUST_FRONTEND", "Rust frontend"), ("VLLM_PLUGINS", "without")]
+)
+def test_the_connector_refuses_an_api_server_that_it_cannot_guard(
+    name: str, why: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    config = changed()
+    monkeypatch.setenv(name, "1")
+    with pytest.raises(ValueError, match=why):
+        connector(config)
 
 
 @pytest.mark.parametrize("kind", ["dynamic", "longrope"])
 def test_the_connector_refuses_rotary_factors_that_follow_the_batch(kind: str) -> None:
     config = changed(**{"model_config.hf_text_config.rope_parameters": {"rope_type": kind}})
-    connector(config)
-    is_used = mock.patch.object(type(config.model_config), "using_transformers_backend")
-    with is_used, pytest.raises(ValueError, match="rotary factors"):
+    with mock.patch.object(type(config.model_config), "using_transformers_backend") as is_used:
+        with pytest.raises(ValueError, match="rotary factors"):
+            connector(config)
+        is_used.return_value = False
         connector(config)
 
 
@@ -220,9 +278,35 @@ def test_the_connector_refuses_rotary_factors_that_follow_the_batch(kind: str) -
 def test_the_connector_refuses_a_vllm_that_lacks_a_function_that_it_wraps(
     owner: type, name: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(owner, name, None)
+    monkeypatch.setattr(owner, name, lambda self: None)
     with pytest.raises(ValueError, match=f"has no `{name}"):
-        connector(changed())
+        attached(changed())
+
+
+def test_the_connector_alone_leaves_grammars_and_the_schedule_as_they_are() -> None:
+    functions = [*GRAMMAR_FUNCTIONS, (EngineCoreProc, "add_request"), (Scheduler, "schedule")]
+    before = [getattr(*it) for it in functions]
+    connector(changed())
+    assert [getattr(*it) for it in functions] == before
+
+
+@pytest.mark.parametrize("parts", [{}, {"lora_request": LoRARequest("tuned", 1, "folder")}])
+def test_the_engine_sees_only_the_parameters_that_say_whom_to_ask(parts: dict[str, Any]) -> None:
+    """From 0.35 on, a worker would shift the prompt's positions by `mrope_position_delta`."""
+    asked = {"do_remote_prefill": True, "baton_agents": [], "baton_salt": "00"}
+    others = {"mrope_position_delta": 7, "of_a_later_vllm": 1, "baton_pauses": ["a"]}
+    sampling = SamplingParams(extra_args={"kv_transfer_params": asked | others})
+    connector(changed()).on_new_request(request := Request("id", [1], sampling, None, **parts))
+    assert sampling.extra_args == {"kv_transfer_params": asked}
+    assert request.kv_transfer_params == asked
+
+
+@pytest.mark.parametrize(("name", "ids"), [("BatonConnector", None), ("NixlConnector", [5, 6])])
+def test_only_with_this_connector_is_a_forwarded_prompt_ignored(name: str, ids: object) -> None:
+    renderer = mock.Mock(config=changed(**{"kv_transfer_config.kv_connector": name}))
+    renderer.vllm_config = renderer.config
+    request = SimpleNamespace(kv_transfer_params={"prompt_token_ids": [5, 6]})
+    assert online_renderer._reused_prompt_token_ids(request, renderer) == ids
 
 
 @pytest.mark.parametrize(
@@ -305,7 +389,7 @@ def test_a_stream_waits_for_as_long_as_one_that_pauses_it_lasts() -> None:
     def is_waiting(it: Request) -> bool:
         return decode.get_num_new_matched_tokens(it, 0)[0] is None
 
-    decode = connector(changed())
+    decode = attached(changed())
     large, unnamed = request("large", baton_stream="1"), request("unnamed")
     modest = request("modest", baton_stream="2", baton_pauses=["1", None, False])
     assert [is_waiting(it) for it in (large, unnamed, modest)] == [True, False, False]
@@ -321,7 +405,7 @@ def test_a_stream_is_paused_only_once_it_has_a_token(order: tuple[str, str]) -> 
     def waiting() -> list[str]:
         return [id for id in order if decode.get_num_new_matched_tokens(requests[id], 0)[0] is None]
 
-    decode, requests = connector(changed()), {}
+    decode, requests = attached(changed()), {}
     names = {"large": {"baton_yields_to": ["modest"]}, "modest": {"baton_pauses": ["large"]}}
     for id in order:
         params = names[id] | {"baton_stream": id}
@@ -362,14 +446,13 @@ def test_streams_never_pause_each_other_for_good() -> None:
                 requests.remove(it)
 
 
-def test_a_pause_keeps_the_token_that_is_on_its_way(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(Scheduler, "schedule", lambda scheduler: None)
+def test_a_pause_keeps_the_token_that_is_on_its_way() -> None:
     request = Request("id", [1] * 64, SamplingParams(seed=1), None)
     request.status, request.num_in_flight_tokens = RequestStatus.RUNNING, 1
-    scheduler = mock.Mock(running=[request])
+    scheduler = mock.MagicMock(running=[request])
     scheduler._preempt_request = functools.partial(Scheduler._preempt_request, scheduler)
-    hooks.preempt_requests(lambda it: True)
-    Scheduler.schedule(scheduler)
+    engine.preempt_requests(scheduler, lambda it: True)
+    scheduler.schedule()
     assert request.num_stale_output_tokens == 1 and not request.drop_stale_output
 
 
@@ -384,19 +467,40 @@ def tag(format: Json) -> tuple[StructuredOutputOptions, str]:
         ((StructuredOutputOptions.GRAMMAR, 'root ::= "<|im_start|>"'), False),
         ((StructuredOutputOptions.GRAMMAR, "start: /.{12}/"), False),
         (tag({"type": "regex", "pattern": ".{12}"}), False),
-        ((StructuredOutputOptions.GRAMMAR, "root ::= Token(1, 500)"), True),
+        # From 0.33 on, vLLM itself takes special tokens out of such a grammar.
+        ((StructuredOutputOptions.GRAMMAR, "root ::= Token(1, 500)"), VERSION == "0.32.0"),
         (tag({"type": "const_string", "value": "<|im_start|>"}), True),
     ],
 )
 def test_a_special_token_passes_for_its_name_only_in_the_format_of_a_call(
     grammar: tuple[StructuredOutputOptions, str], is_allowed: bool
 ) -> None:
-    connector(config := changed())
+    attached(config := changed())
     tokenizer: Any = AutoTokenizer.from_pretrained(MODEL)
     backend = XgrammarBackend(config, tokenizer, config.model_config.get_vocab_size())
-    masks = backend.allocate_token_bitmask(1)
+    masks = allocate_token_bitmask(1, backend.vocab_size)
     backend.compile_grammar(*grammar).fill_bitmask(masks, 0)
     assert bool(masks[0, 0] >> tokenizer.convert_tokens_to_ids("<|im_start|>") & 1) == is_allowed
+
+
+@pytest.mark.parametrize(("pattern", "may_end"), [("a+", False), ("a*", True)])
+def test_while_it_reasons_a_turn_may_end_only_if_its_grammar_may(
+    pattern: str, may_end: bool
+) -> None:
+    def is_allowed(token: int) -> bool:
+        return bool(manager._grammar_bitmask[0, token // 32] >> token % 32 & 1)
+
+    attached(config := changed())
+    tokenizer: Any = AutoTokenizer.from_pretrained(MODEL)
+    backend = XgrammarBackend(config, tokenizer, config.model_config.get_vocab_size())
+    masks = allocate_token_bitmask(1, backend.vocab_size)
+    manager = SimpleNamespace(_grammar_bitmask=masks, _full_mask=-1)
+    row = backend.compile_grammar(StructuredOutputOptions.REGEX, pattern), 0, False
+    # From 0.33 on, a row also has tokens that vLLM itself bans during the reasoning.
+    has_bans = hasattr(StructuredOutputManager, "_masked_reasoning_ends")
+    StructuredOutputManager._fill_bitmasks(manager, [(*row, (501,)) if has_bans else row])
+    assert is_allowed(tokenizer.eos_token_id) == may_end
+    assert is_allowed(500) and is_allowed(501) != has_bans
 
 
 def test_a_grammar_costs_as_much_when_somebody_has_just_used_it() -> None:
@@ -405,7 +509,7 @@ def test_a_grammar_costs_as_much_when_somebody_has_just_used_it() -> None:
         backend.compile_grammar(StructuredOutputOptions.REGEX, project + "-[a-zA-Z0-9 ]{1,60}")
         return time.process_time() - began
 
-    connector(config := changed())
+    attached(config := changed())
     tokenizer: Any = AutoTokenizer.from_pretrained(MODEL)
     backend = XgrammarBackend(config, tokenizer, config.model_config.get_vocab_size())
     # In processor time, which other work leaves alone. A hit would take under a hundredth.

@@ -354,7 +354,7 @@ async def intruder(record, fleet, v, seed):
     await p.idle("the intruder's death")
     for role in "gateway", "prefill", "decode":
         command = ["timeout", "3", fleet.binary, role, "--listen", "0.0.0.0:0", "--advertise", "localhost"]
-        said = subprocess.run(command, env={}, capture_output=True, text=True).stderr
+        said = subprocess.run(command, env={}, capture_output=True, text=True, check=False).stderr
         v.check("attacks", "no cluster secret" in said, f"a {role} with no secret, beyond loopback: {said}")
 
 

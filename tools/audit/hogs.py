@@ -119,7 +119,7 @@ async def crowded_prefill(record, fleet, v, seed):
     p = Probe(record, fleet, v)
     for words, shared, count in (1000, 0, 150), (120_000, 0, 6), (4000, 0, 200), (3000, 20_000, 200):
         what = f"prompts of {shared} old and {words} new words"
-        async with flood(p, what, count, lambda: rogue(prompt(words, 1, shared)), 0, 0.1):
+        async with flood(p, what, count, lambda: rogue(prompt(words, 1, shared)), 0, 0.1):  # noqa: B023 - it ends with this block
             await asyncio.sleep(4)
             await bystander(p, 12, what, words=7000)
 

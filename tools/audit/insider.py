@@ -12,12 +12,11 @@ import socket
 import struct
 
 import blake3
-from noise.connection import NoiseConnection
-
 import load
 import wire
 from client import now
 from fleet import metrics
+from noise.connection import NoiseConnection
 
 Header = collections.namedtuple("Header", "key incarnation epoch generation page position length")
 LAYOUT = struct.Struct("<16sQQQIII")

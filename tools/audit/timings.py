@@ -20,9 +20,8 @@ import time
 import traceback
 from urllib.parse import urlsplit
 
-import trustme
-
 import corners
+import trustme
 import wire
 from client import Call, Record, now, prompt, serial
 from fleet import Fleet, metrics
@@ -327,7 +326,7 @@ def main(description, trials, may_be_late):
     options = parser.parse_args()
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     with concurrent.futures.ProcessPoolExecutor(1, max_tasks_per_child=1) as pool:
-        sys.exit(not all([pool.submit(run, trials[name], options, may_be_late).result() for name in options.trials or trials]))
+        sys.exit(not all([pool.submit(run, trials[name], options, may_be_late).result() for name in options.trials or trials]))  # noqa: C419 - every trial must run
 
 
 if __name__ == "__main__":

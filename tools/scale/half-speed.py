@@ -16,4 +16,4 @@ for core in cores:
                 pass
             time.sleep(max(0.0001, began + 0.002 - time.monotonic()))
         os._exit(0)
-sys.exit(any([os.wait()[1] for _ in cores]))
+sys.exit(any([os.wait()[1] for _ in cores]))  # noqa: C419 - it waits for every child

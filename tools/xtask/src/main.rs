@@ -21,8 +21,11 @@ usage: cargo xtask TASK
   install           put the Python packages that tests use in target/venv
 
   up-vllm           serve a small real model on CPU; arguments go to `baton up`
+  lint-python       `ruff check` on all Python, and `mypy` on the connector, with vLLM's types
   test-vllm         test the connector and the gateway on real vLLM processes; arguments go to pytest
   compare-vllm      show what clients get from NIXL and from Baton, under three faults
+  compare-vllm-versions
+                    show what differs between them in the code that Baton relies on, and record it
   measure-vllm      time NIXL and Baton on the same cores
   measure-gateway   time vllm-router with NIXL, and Baton's gateway
   install-vllm      put vLLM and a small model in ~/.cache/baton, or in $BATON_VLLM_HOME";
@@ -45,9 +48,11 @@ fn perform(task: &[&str]) -> Result<()> {
         ["known-issues"] => known_issues::test(),
         ["layers"] => layers::check(),
         ["install"] => install(),
+        ["lint-python"] => vllm::lint(),
         ["up-vllm", arguments @ ..] => vllm::up(arguments),
         ["test-vllm", arguments @ ..] => vllm::test(arguments),
         ["compare-vllm", arguments @ ..] => vllm::script("compare.py", arguments),
+        ["compare-vllm-versions"] => vllm::compare_versions(),
         ["measure-vllm", arguments @ ..] => vllm::script("measure.py", arguments),
         ["measure-gateway", arguments @ ..] => vllm::script("measure_gateway.py", arguments),
         ["install-vllm"] => vllm::install().map(|home| println!("{}", home.display())),

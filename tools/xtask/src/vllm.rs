@@ -17,6 +17,7 @@ pub fn test(arguments: &[&str]) -> Result<()> {
     let home = install()?;
     build_wheel(&home, "wheel", &[])?;
     build_wheel(&home, "sabotaged-wheel", &["--features", "sabotage"])?;
+    install_later_versions(&home)?;
     let pytest = "-m pytest --numprocesses=auto --dist=loadfile --verbose -p no:cacheprovider";
     run_command(python(&home)?.args(pytest.split(' ')).args(arguments))
 }
@@ -37,6 +38,27 @@ pub fn script(name: &str, arguments: &[&str]) -> Result<()> {
     let home = install()?;
     build_wheel(&home, "wheel", &[])?;
     run_command(python(&home)?.arg(format!("tests/{name}")).args(arguments))
+}
+
+/// `ruff` on all Python, and `mypy` on the package. Both are pinned in vLLM's install, since `mypy`
+/// reads vLLM's types.
+pub fn lint() -> Result<()> {
+    let home = install()?;
+    run_command(python(&home)?.args("-m ruff check --no-cache ..".split(' ')))?;
+    let mypy = "-m mypy --cache-dir ../target/vllm/mypy baton_kv";
+    run_command(python(&home)?.args(mypy.split(' ')).env_remove("PYTHONPATH"))
+}
+
+/// Shows what has changed in the code of vLLM's that Baton relies on, and records it as read.
+pub fn compare_versions() -> Result<()> {
+    let home = install()?;
+    install_later_versions(&home)?;
+    run_command(python(&home)?.arg("tests/relied_on.py").env("PYTHONPATH", "."))
+}
+
+/// Puts the Python of each later version in `target/vllm/versions`.
+fn install_later_versions(home: &Path) -> Result<()> {
+    run_command(python(home)?.arg("tests/later_vllms.py"))
 }
 
 /// vLLM and a small model take 7 GB, so every checkout shares one copy.
@@ -103,15 +125,19 @@ fn python(home: &Path) -> Result<Command> {
     Ok(python)
 }
 
-/// A program that finds the install's programs, and the wheel.
+/// A program that finds the install's programs, the wheel, and any later version that is asked for.
 fn in_install(home: &Path, program: &Path) -> Result<Command> {
     let programs = home.join("venv/bin");
     let inherited = env::var_os("PATH").unwrap_or_default();
     let search = iter::once(programs.clone()).chain(env::split_paths(&inherited));
+    let mut packages = vec![path::absolute("target/vllm/wheel")?];
+    if let Some(version) = env::var_os("BATON_VLLM_VERSION") {
+        packages.push(path::absolute("target/vllm/versions")?.join(version));
+    }
     let mut command = Command::new(program);
     command
         .env("PATH", env::join_paths(search)?)
-        .env("PYTHONPATH", path::absolute("target/vllm/wheel")?)
+        .env("PYTHONPATH", env::join_paths(packages)?)
         .env("HF_HUB_OFFLINE", "1");
     Ok(command)
 }

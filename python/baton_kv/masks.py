@@ -1,0 +1,89 @@
+"""Makes vLLM's engine hold an answer to its grammar, as Baton's gateway promises.
+
+The connector alone does not load this.
+"""
+
+from typing import Any
+
+import xgrammar
+from vllm.v1.structured_output import StructuredOutputManager
+from vllm.v1.structured_output.backend_types import StructuredOutputOptions
+from vllm.v1.structured_output.backend_xgrammar import XgrammarBackend, XgrammarGrammar
+
+from .grammars import mask_without, named_ids, names_a_special_token, narrowed, special_ids
+from .hooks import find
+
+
+def enforce_grammars() -> None:
+    cache_no_grammars()
+    narrow_grammars()
+    mask_special_tokens()
+    end_only_where_grammars_do()
+
+
+def cache_no_grammars() -> None:
+    """That cache knows no `cache_salt`, and a hit can be timed. At a size of 0 it still keeps one."""
+    init = find(xgrammar.GrammarCompiler, "__init__", "cache_enabled")
+
+    def uncached(*arguments: Any, **named: Any) -> None:
+        init(*arguments, **named | {"cache_enabled": False})
+
+    xgrammar.GrammarCompiler.__init__ = uncached  # type: ignore[method-assign]
+
+
+def narrow_grammars() -> None:
+    def converting(kind: str) -> None:
+        find(xgrammar.GrammarCompiler, f"compile_{kind}")
+        convert = find(xgrammar.Grammar, f"from_{kind}")
+
+        def compile(compiler: Any, *arguments: Any, **named: Any) -> Any:
+            return compiler.compile_grammar(narrowed(convert(*arguments, **named)))
+
+        setattr(xgrammar.GrammarCompiler, f"compile_{kind}", compile)
+
+    converting("json_schema")
+    converting("structural_tag")
+
+
+def mask_special_tokens() -> None:
+    """xgrammar would count one as its name, such as `<|im_start|>`, but an answer leaves it out."""
+    compile = find(XgrammarBackend, "compile_grammar", "stop_token_ids")
+
+    def compile_grammar(backend: Any, kind: Any, text: str, stop_token_ids: Any = None) -> Any:
+        grammar = compile(backend, kind, text, stop_token_ids)
+        # The format of a tool call may name one, for its parser. A client's own tag may not.
+        is_tag = kind == StructuredOutputOptions.STRUCTURAL_TAG
+        if not (is_tag and names_a_special_token(text, backend.tokenizer)):
+            matcher = grammar.matcher
+            banned = special_ids(backend.tokenizer) - set(matcher.stop_token_ids)
+            if is_tag or kind == StructuredOutputOptions.GRAMMAR:
+                banned -= named_ids(grammar.ctx.grammar)
+            allowed = mask_without(banned, backend.vocab_size)
+
+            def fill_bitmask(masks: Any, index: int) -> None:
+                matcher.fill_next_token_bitmask(masks, index)
+                masks[index] &= allowed
+
+            grammar.fill_bitmask = fill_bitmask
+        return grammar
+
+    XgrammarBackend.compile_grammar = compile_grammar  # type: ignore[assignment, method-assign]
+
+
+def end_only_where_grammars_do() -> None:
+    """A grammar waits for the end of the reasoning, and vLLM would let the turn end before that."""
+    fill = find(StructuredOutputManager, "_fill_bitmasks", "batch")
+
+    def fill_bitmasks(manager: Any, batch: Any) -> None:
+        for row in batch:
+            fill(manager, [row])
+            grammar, index, has_begun, *_ = row
+            if has_begun or not isinstance(grammar, XgrammarGrammar) or grammar.is_terminated():
+                continue
+            # The turn may end only if the grammar allows an empty answer.
+            allowed = xgrammar.allocate_token_bitmask(1, grammar.vocab_size)
+            grammar.fill_bitmask(allowed, 0)
+            others = mask_without(set(grammar.matcher.stop_token_ids), grammar.vocab_size)
+            manager._grammar_bitmask[index] &= allowed[0] | others
+
+    StructuredOutputManager._fill_bitmasks = fill_bitmasks  # type: ignore[assignment, method-assign]

@@ -1,0 +1,49 @@
+"""What counts of `kv_transfer_params`, which are a client's word.
+
+vLLM itself would take a prompt from `prompt_token_ids`, and the positions of its tokens from
+`mrope_position_delta`. So every key that is not listed here is dropped before vLLM can read it.
+"""
+
+import re
+from collections.abc import Collection
+from dataclasses import dataclass
+from typing import Any
+
+# Which half of the work to do, whom to ask, and the figure that prefill has for the answer's usage.
+ROUTERS_KEYS = {"do_remote_decode", "do_remote_prefill", "baton_agents", "baton_salt"}
+ROUTERS_KEYS |= {"remote_prefill_cached_tokens"}
+# Baton's own worker sends these too.
+WORKERS_KEYS = ROUTERS_KEYS | {"baton_layout", "baton_sample"}
+WORKERS_KEYS |= {"baton_stream", "baton_pauses", "baton_yields_to"}
+
+# The agent parses the address.
+ADDRESS = re.compile(r"[0-9a-f.:\[\]]{1,64}")
+SALT = re.compile(r"[0-9a-f]{0,64}")
+
+
+@dataclass
+class Wanted:
+    """Where a prompt's pages are to be found."""
+
+    sources: list[str]
+    salt: str
+    # What vLLM's own cache has, in whole blocks.
+    cached_tokens: int = 0
+
+
+def keep_only(keys: Collection[str], params: object) -> None:
+    """Drops the others in place, since vLLM has several references to one request's parameters."""
+    if isinstance(params, dict):
+        for key in params.keys() - keys:
+            del params[key]
+
+
+def read_wanted(params: dict[str, Any], ranks: int) -> Wanted:
+    def fits(pattern: re.Pattern[str], value: object) -> bool:
+        return isinstance(value, str) and pattern.fullmatch(value) is not None
+
+    sources, salt = params.get("baton_agents", []), params.get("baton_salt", "")
+    is_complete = isinstance(sources, list) and len(sources) == ranks and fits(SALT, salt)
+    if is_complete and all(fits(ADDRESS, source) for source in sources):
+        return Wanted(sources, salt)
+    return Wanted([], "")
