@@ -458,6 +458,7 @@ impl Client {
     fn hear(&mut self, update: Update) {
         match (update, &mut self.cursor) {
             (Update::Start(start), cursor) => *cursor = Some(start),
+            (Update::Skipped(_), _) => unreachable!("it wants no transcript"),
             (Update::Moved(worker), Some(cursor)) => cursor.move_to(worker),
             (Update::Tokens(tokens), Some(cursor)) => {
                 cursor.advance(&tokens);
