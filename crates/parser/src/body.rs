@@ -234,7 +234,8 @@ impl Body {
     }
 
     fn id_and_name(&self, written: &str) -> Result<(Option<String>, String), Error> {
-        let written = written.trim_matches(WHITESPACE);
+        let is_quoted = self.format().naming == Naming::Field;
+        let written = if is_quoted { written } else { written.trim_matches(WHITESPACE) };
         match (&self.format().naming, &self.tools.choice) {
             (Naming::Id, _) => {
                 let is_number =

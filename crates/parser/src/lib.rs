@@ -18,6 +18,7 @@ mod json;
 mod parser;
 mod pattern;
 mod pieces;
+mod python;
 mod schema;
 mod tools;
 mod value;

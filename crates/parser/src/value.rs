@@ -8,6 +8,7 @@ use crate::formats::Marked;
 use crate::json;
 use crate::pattern::WHITESPACE;
 use crate::pieces::{Error, Pieces};
+use crate::python::Python;
 use crate::schema::{Allowed, Types};
 
 pub(crate) struct Value {
@@ -24,7 +25,7 @@ enum State {
     Undecided(String),
     String,
     /// An object or an array, which goes out as it is written.
-    Container,
+    Container(Python),
 }
 
 impl Value {
@@ -48,7 +49,11 @@ impl Value {
 
     /// The text that has not gone out.
     pub(crate) fn held(&self) -> &str {
-        if let State::Undecided(text) = &self.state { text } else { "" }
+        match &self.state {
+            State::Undecided(text) => text,
+            State::String => "",
+            State::Container(python) => python.held(),
+        }
     }
 
     pub(crate) fn push(
@@ -59,7 +64,8 @@ impl Value {
     ) -> Result<(), Error> {
         match &mut self.state {
             State::String => call.write(&json::escaped(text), pieces),
-            State::Container => {
+            State::Container(python) => {
+                let text = &python.rewrite(text);
                 let taken = if call.depth() > 1 { call.write_until(1, text, pieces)? } else { 0 };
                 let is_padding = text[taken..].trim_start_matches(WHITESPACE).is_empty();
                 if is_padding { Ok(()) } else { Err(self.mistyped()) }
@@ -71,7 +77,7 @@ impl Value {
             State::Undecided(held) => {
                 let text = if held.is_empty() { text.trim_start_matches(WHITESPACE) } else { text };
                 if held.is_empty() && text.starts_with(['{', '[']) {
-                    self.state = State::Container;
+                    self.state = State::Container(Python::default());
                     call.write(&text[..1], pieces)?;
                     return self.push(&text[1..], call, pieces);
                 }
@@ -84,8 +90,8 @@ impl Value {
     pub(crate) fn end(&mut self, call: &mut Call, pieces: &mut Pieces) -> Result<(), Error> {
         match &self.state {
             State::String => call.write("\"", pieces),
-            State::Container if call.depth() == 1 => Ok(()),
-            State::Container => Err(self.mistyped()),
+            State::Container(python) if call.depth() == 1 && python.held().is_empty() => Ok(()),
+            State::Container(_) => Err(self.mistyped()),
             State::Undecided(text) if self.types.has(Types::STRING) => {
                 if self.is_no_string(text) {
                     return call.write(text, pieces);
@@ -93,14 +99,11 @@ impl Value {
                 self.begin_string(call, pieces)?;
                 call.write("\"", pieces)
             }
-            // Some templates write these three as Python does.
-            State::Undecided(text) => match text.trim_end_matches(WHITESPACE) {
-                "True" => call.write("true", pieces),
-                "False" => call.write("false", pieces),
-                "None" => call.write("null", pieces),
-                text if json::is_valid(text) => call.write(text, pieces),
-                _ => Err(self.mistyped()),
-            },
+            State::Undecided(text) => {
+                let mut python = Python::default();
+                let json = python.rewrite(text.trim_end_matches(WHITESPACE)) + python.held();
+                if json::is_valid(&json) { call.write(&json, pieces) } else { Err(self.mistyped()) }
+            }
         }
     }
 

@@ -1,0 +1,65 @@
+//! Rewrites a value as JSON if it is written as Python prints it, as some templates do.
+//!
+//! JSON comes through unchanged, and so does whatever is neither, which the call's check then finds.
+
+use crate::json;
+
+const WORDS: [(&str, &str); 3] = [("True", "true"), ("False", "false"), ("None", "null")];
+
+#[derive(Default)]
+pub(crate) struct Python {
+    /// That of the string that is open.
+    quote: Option<char>,
+    /// The start of a word or of an escape.
+    held: String,
+}
+
+impl Python {
+    pub(crate) fn held(&self) -> &str {
+        &self.held
+    }
+
+    pub(crate) fn rewrite(&mut self, text: &str) -> String {
+        let mut json = String::new();
+        for character in text.chars() {
+            self.held.push(character);
+            if let Some(rewritten) = self.rewrite_held() {
+                json += &rewritten;
+                self.held.clear();
+            }
+        }
+        json
+    }
+
+    /// `None` if more must come first.
+    fn rewrite_held(&mut self) -> Option<String> {
+        let held = self.held.as_str();
+        let rewritten = match (self.quote, held) {
+            (None, "'" | "\"") => {
+                self.quote = held.chars().next();
+                "\""
+            }
+            (None, _) => match WORDS.iter().find(|it| it.0.starts_with(held)) {
+                Some(&(word, json)) => (word == held).then_some(json)?,
+                None => held,
+            },
+            (Some('\''), "'") | (Some('"'), "\"") => {
+                self.quote = None;
+                "\""
+            }
+            (_, "\"") => "\\\"",
+            (_, "\\") => return None,
+            (_, "\\'") => "'",
+            _ if held.starts_with("\\x") => return code_point(held, 2),
+            _ if held.starts_with("\\U") => return code_point(held, 8),
+            _ => held,
+        };
+        Some(rewritten.to_owned())
+    }
+}
+
+fn code_point(escape: &str, digits: usize) -> Option<String> {
+    let hex = Some(&escape["\\x".len()..]).filter(|it| it.len() >= digits)?;
+    let character = u32::from_str_radix(hex, 16).ok().and_then(char::from_u32);
+    Some(character.map_or(escape.to_owned(), |it| json::escaped(&it.to_string())))
+}
