@@ -58,4 +58,4 @@ markup, even in reasoning. To find those losses would have needed a second parse
 | `test_arguments.py` | It reads the grammars' random calls with our parser, for 13 formats where it had 7 | Itself |
 | `test_a_strict_call_is_checked_unless_it_was_cut_off` | It demanded an error for a valid call, on which Python's `re` backtracked. That call is now served | The strict check's test above, and `a_call_that_is_cut_off_finishes_with_length` |
 | `test_an_answer_that_is_taken_for_reasoning_is_an_error` | It demanded an error where the right answer is now given | `test_a_grammar_of_a_clients_own_is_not_taken_for_reasoning` |
-| `Stream` in `gateway.py` | It joins a call's pieces, and orders ids by their events too | |
+| `Stream` and the judge in `gateway.py` | A stream joins a call's pieces, and orders ids by their events too. The judge respaces both sides' JSON, since vLLM rewrites it and Baton no longer does | Themselves |

@@ -293,10 +293,16 @@ def verdict(stream: Stream, truth: Answer | None) -> str:
         return stream.error or "no ending"
     if not truth:
         return "sampled"
-    got = stream.text, stream.tool_calls, stream.finish_reason, stream.usage["completion_tokens"]
-    if got == (truth.text, truth.tool_calls, truth.finish_reason, len(truth.tokens)):
+    calls, true_calls = (list(map(respaced, it.tool_calls)) for it in (stream, truth))
+    got = stream.text, calls, stream.finish_reason, stream.usage["completion_tokens"]
+    if got == (truth.text, true_calls, truth.finish_reason, len(truth.tokens)):
         return "right" if stream.usage["prompt_tokens"] == truth.prompt_tokens else "wrong prompt"
     return "near tie" if parts_at_a_tie(stream.text, truth) else "wrong text"
+
+
+def respaced(call: Json) -> tuple[str, str]:
+    """Plain vLLM writes a call's JSON anew, where Baton passes on the model's own spacing."""
+    return call["name"], json.dumps(json.loads(call["arguments"]))
 
 
 def parts_at_a_tie(text: str, truth: Answer) -> bool:

@@ -52,7 +52,7 @@ def test_a_stream_resumes_after_each_of_its_events_at_either_gateway(fleet: Flee
         api = fleet.gateways[len(stream.event_ids) // 40 % 2].api
         stream.read(api, events_max=len(stream.event_ids) + 1)
     assert_edits(stream)
-    assert stream.connections > 100
+    assert stream.connections > len(stream.event_ids) > 50
 
 
 def test_a_whole_answer_has_the_same_message(fleet: Fleet) -> None:
