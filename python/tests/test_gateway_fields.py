@@ -91,10 +91,12 @@ def models() -> Iterator[tuple[str, Any, Any, set[str]]]:
     from vllm.sampling_params import StructuredOutputsParams
 
     # From 0.33 on, that is a package.
-    message = getattr(chat_utils, "types", chat_utils).CustomChatCompletionMessageParam
+    messages = chat_utils.types if hasattr(chat_utils, "__path__") else chat_utils
+    message = messages.CustomChatCompletionMessageParam
     own = {"model", "stream", "stop", "cache_salt", "user"}
     idle = {"metadata", "store", "service_tier", "prompt_cache_key"}
     idle |= {"max_tool_calls", "parallel_tool_calls"}
+    idle |= {"prompt_cache_options", "prompt_cache_retention", "safety_identifier"}
     yield CHAT, chats.ChatCompletionRequest, lambda it: it, own
     yield COMPLETIONS, CompletionRequest, lambda it: it, own
     yield RESPONSES, ResponsesRequest, lambda it: it, own | idle

@@ -130,7 +130,7 @@ const REFUSED: &[Field] = &[
     ("tool_choice", May(Word(&["none", "auto"]))), ("function_call", Only("\"none\"")),
     ("modalities", Only("[\"text\"]")), ("audio", NEVER), ("web_search_options", NEVER),
     ("previous_response_id", NEVER), ("previous_input_messages", NEVER), ("conversation", NEVER),
-    ("background", Only("false")),
+    ("background", Only("false")), ("return_weight_versions", Only("false")),
     ("stream_options", May(Object(&[&[CONTINUOUS_USAGE]]))),
 ];
 
