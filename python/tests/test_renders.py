@@ -110,6 +110,8 @@ def test_a_renderer_that_reads_or_parses_otherwise_has_other_routes(setting: Jso
         app.state.args.structured_outputs_config = SimpleNamespace(reasoning_parser="")
         app.state.openai_serving_models.model_name.return_value = "model"
         app.state.online_renderer.configure_mock(chat_template=None, **settings)
+        del app.state.online_renderer.chat_template_config
+        del app.state.online_renderer.reasoning_effort_map
         app.state.online_renderer.renderer.get_tokenizer.return_value = tokenizer
         with mock.patch("vllm.renderers.hf.resolve_chat_template", return_value="template"):
             return _model(app).prefix
