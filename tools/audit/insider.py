@@ -20,7 +20,12 @@ from noise.connection import NoiseConnection
 
 Header = collections.namedtuple("Header", "key incarnation epoch generation page position length")
 LAYOUT = struct.Struct("<16sQQQIII")
-GREETING_BYTES, TAG_BYTES, TERMS_BYTES, PAGE_BYTES = 55, 16, 21, 256
+GREETING_BYTES, TAG_BYTES, PAGE_BYTES = 55, 16, 256
+
+
+async def read_terms(reader):
+    length = await reader.readexactly(1)
+    return length + await reader.readexactly(length[0] + TAG_BYTES)
 
 
 def spare_address():
@@ -101,7 +106,8 @@ class Forger:
         noise.read_message(greeting[7:])
         writer.write(greeting[:7] + noise.write_message())
         assert len(noise.decrypt(await reader.readexactly(8 + TAG_BYTES))) == 8, "the handshake has changed"
-        writer.write(noise.encrypt(noise.decrypt(await reader.readexactly(TERMS_BYTES))))  # Whatever the NIC proposes.
+        terms = await read_terms(reader)
+        writer.write(terms[:1] + noise.encrypt(noise.decrypt(terms[1:])))  # Whatever the NIC proposes.
         return writer
 
     def send(self, kind, header):
@@ -130,8 +136,8 @@ class Forger:
         far_reader, far_writer = await wire.connect(self.address)
         answering, last = asyncio.create_task(answer()), None
         with contextlib.suppress(*wire.BROKEN, asyncio.CancelledError):
-            for size in GREETING_BYTES, TERMS_BYTES:
-                far_writer.write(await reader.readexactly(size))
+            far_writer.write(await reader.readexactly(GREETING_BYTES))
+            far_writer.write(await read_terms(reader))
             while True:
                 real = Header(*LAYOUT.unpack(head := await reader.readexactly(LAYOUT.size)))
                 page = await reader.readexactly(real.length)

@@ -1,13 +1,15 @@
 //! What carries out a pool's [`Action`]s on a real machine: threads, a sender, and a NIC process.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use baton_protocol::{CallerId, Reply};
 use baton_runtime::{Driver, Shell};
 use baton_transport::process::Setup;
 use baton_transport::{
-    NicKeeper, NicLink, NicReport, PageSender, PageThreads, SharedMemory, send, verbs,
+    Fault, FaultKind, NicKeeper, NicLink, NicReport, PageSender, PageThreads, SharedMemory, send,
+    verbs,
 };
 use tokio::{net::TcpListener, process::Command};
 
@@ -18,6 +20,7 @@ pub struct Devices {
     sender: PageSender,
     /// Dropping it has the NIC killed.
     nic: Option<NicLink>,
+    is_rdma: bool,
 }
 
 /// What the devices have to say.
@@ -47,9 +50,13 @@ impl Devices {
         listener: TcpListener,
     ) -> io::Result<(Self, Keeper)> {
         let threads = PageThreads::new(memory.clone());
-        let sender = PageSender::start(memory.clone(), setup.secret.clone(), setup.encryption)?;
+        let (secret, is_rdma) = (setup.secret.clone(), setup.rdma.is_some());
+        let sender = match &setup.rdma {
+            Some(settings) => PageSender::start_rdma(memory.clone(), secret, settings),
+            None => PageSender::start(memory.clone(), secret, setup.encryption),
+        }?;
         let (nic, keeper) = NicKeeper::new(setup, memory, listener.into_std()?)?;
-        Ok((Self { threads, sender, nic: Some(nic) }, Keeper(keeper)))
+        Ok((Self { threads, sender, nic: Some(nic), is_rdma }, Keeper(keeper)))
     }
 
     /// Binds and small jobs complete at once. A reply is for the host to send.
@@ -81,9 +88,19 @@ impl Devices {
 
     /// Starts the fault that `json` describes.
     pub fn inject(&mut self, json: &[u8]) -> serde_json::Result<()> {
-        let fault = verbs::Command::Inject(serde_json::from_slice(json)?);
-        self.nic.as_mut().map(|nic| nic.command(fault));
+        let fault: Fault = serde_json::from_slice(json)?;
+        if self.is_rdma && fault.kind != FaultKind::DelayFences {
+            let reason =
+                "over RDMA no write passes through the NIC's process: only delay-fences works";
+            return Err(serde_json::Error::io(io::Error::other(reason)));
+        }
+        self.nic.as_mut().map(|nic| nic.command(verbs::Command::Inject(fault)));
         Ok(())
+    }
+
+    /// See [`PageSender::greet`].
+    pub fn greet(&self, nic: Arc<str>) -> impl Future<Output = ()> + use<> {
+        self.sender.greet(nic)
     }
 
     /// How many the sender has open.

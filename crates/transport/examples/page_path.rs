@@ -123,6 +123,7 @@ async fn page_path(args: &Args, encryption: Encryption) -> Result<Cost> {
         fence: FenceKind::Revoke,
         secret,
         encryption,
+        rdma: None,
     };
     let (nic, keeper) = NicKeeper::new(setup, &target, listener)?;
     let (nic, nic_pid, rung) = (RefCell::new(nic), Cell::new(0), Notify::new());

@@ -118,6 +118,17 @@ impl SharedMemory {
         }
     }
 
+    pub(crate) fn all_pages(&self) -> Range<u32> {
+        0..self.pages() as u32
+    }
+
+    /// Where a run of pages starts and how many bytes it has, for a device to register.
+    pub(crate) fn span(&self, run: Range<u32>) -> (*mut u8, usize) {
+        assert!(run.start < run.end && run.end as usize <= self.pages(), "no such pages");
+        let start = self.map.as_mut_ptr().wrapping_add(run.start as usize * self.page_bytes);
+        (start, run.len() * self.page_bytes)
+    }
+
     fn rest_of(&self, page: Page, offset: usize) -> libc::iovec {
         iovec(self.address(page, offset, 0), self.page_bytes - offset)
     }

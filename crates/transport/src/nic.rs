@@ -6,6 +6,9 @@
 //!
 //! A large page comes in pieces, and each is checked by itself. No [`Permit`] is held while waiting
 //! for the network, so a sender that stalls in mid-page cannot keep its ticket open.
+//!
+//! Over RDMA the device checks and copies by itself. So a ticket's whole lane holds one
+//! [`LanePermit`], which is recalled when the key is barred.
 
 use std::time::Duration;
 
@@ -23,6 +26,7 @@ pub struct Nic<M> {
     memory: M,
     fence: Box<dyn Fence>,
     bindings: FxHashMap<Key, Binding>,
+    recalled: Vec<LaneId>,
     refused: u64,
     outdated: u64,
     pub(crate) events: Vec<Event>,
@@ -35,6 +39,8 @@ struct Binding {
     missing: usize,
     copies_under_way: usize,
     barred: bool,
+    /// It gets no second one, even after this has ended.
+    lane: Option<LaneId>,
 }
 
 /// A write that has passed its check, and holds its ticket open until [`Nic::finish`] or
@@ -43,6 +49,18 @@ struct Binding {
 #[must_use]
 pub struct Permit(Write);
 
+/// Lets a device write a ticket's pages, and holds the ticket open until [`Nic::release_lane`].
+#[derive(Debug, Hash)]
+#[must_use]
+pub(crate) struct LanePermit(Key);
+
+/// A sender's connection to this NIC, and its own number for a lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LaneId {
+    pub connection: u64,
+    pub number: u64,
+}
+
 impl<M: Memory> Nic<M> {
     pub fn new(incarnation: Incarnation, memory: M, fence: FenceKind) -> Self {
         Self {
@@ -50,6 +68,7 @@ impl<M: Memory> Nic<M> {
             memory,
             fence: fence.build(),
             bindings: FxHashMap::default(),
+            recalled: Vec::new(),
             refused: 0,
             outdated: 0,
             events: Vec::new(),
@@ -63,6 +82,7 @@ impl<M: Memory> Nic<M> {
             pages,
             copies_under_way: 0,
             barred: false,
+            lane: None,
         };
         assert!(self.bindings.insert(key, binding).is_none(), "a key was bound twice");
         self.events.push(Event::Bound { key, epoch: self.fence.bind(key, sender) });
@@ -75,8 +95,7 @@ impl<M: Memory> Nic<M> {
         let ours = write.incarnation == self.incarnation
             && (write.page.id.0 as usize) < self.memory.pages();
         if !(ours && self.fence.admits(&write, bound.copied())) {
-            self.refused += 1;
-            self.outdated += u64::from(write.incarnation != self.incarnation);
+            self.refuse(write.incarnation);
             return None;
         }
         if let Some(binding) = binding {
@@ -92,17 +111,7 @@ impl<M: Memory> Nic<M> {
 
     /// The whole page has been copied.
     pub fn finish(&mut self, now: Duration, permit: Permit) {
-        let Permit(Write { key, position, .. }) = permit;
-        if let Some(binding) = self.bindings.get_mut(&key)
-            && let Some(arrived @ false) = binding.arrived.get_mut(position)
-        {
-            *arrived = true;
-            binding.missing -= 1;
-            let pages_arrived = binding.pages.len() - binding.missing;
-            if pages_arrived.is_multiple_of(PROGRESS_BYTES.div_ceil(self.memory.page_bytes())) {
-                self.events.push(Event::Progress { key, pages_arrived });
-            }
-        }
+        self.note_arrival(permit.0.key, permit.0.position);
         self.release(now, permit);
     }
 
@@ -115,6 +124,56 @@ impl<M: Memory> Nic<M> {
         } else if binding.missing == 0 {
             self.close(now, write.key);
         }
+    }
+
+    /// The check of a lane, which gives the pages that it may write.
+    pub(crate) fn admit_lane(
+        &mut self,
+        id: LaneId,
+        incarnation: Incarnation,
+        key: Key,
+    ) -> Option<(LanePermit, Vec<Page>)> {
+        let binding = self.bindings.get_mut(&key).filter(|it| !it.barred && it.lane.is_none());
+        let Some(binding) = binding.filter(|_| incarnation == self.incarnation) else {
+            self.refuse(incarnation);
+            return None;
+        };
+        binding.lane = Some(id);
+        binding.copies_under_way += 1;
+        Some((LanePermit(key), binding.pages.clone()))
+    }
+
+    /// The ticket's first so many pages have landed. A lane keeps its writes in order.
+    pub(crate) fn count_arrivals(
+        &mut self,
+        now: Duration,
+        &LanePermit(key): &LanePermit,
+        count: usize,
+    ) {
+        let Binding { pages, missing, .. } = &self.bindings[&key];
+        let positions = pages.len() - missing..count.min(pages.len());
+        positions.for_each(|position| self.note_arrival(key, position));
+        if self.bindings[&key].missing == 0 {
+            self.close(now, key);
+        }
+    }
+
+    /// The lanes whose keys have been barred since the last call.
+    pub(crate) fn recalled_lanes(&mut self) -> impl Iterator<Item = LaneId> {
+        self.recalled.drain(..)
+    }
+
+    pub(crate) fn is_recalled(&self, LanePermit(key): &LanePermit) -> bool {
+        self.bindings[key].barred
+    }
+
+    /// The device writes nothing more on the lane. True if every page has arrived.
+    pub(crate) fn release_lane(&mut self, LanePermit(key): LanePermit) -> bool {
+        let binding = self.bindings.get_mut(&key).expect("its permit has kept it");
+        binding.copies_under_way -= 1;
+        let complete = binding.missing == 0;
+        self.report_if_closed(key);
+        complete
     }
 
     pub fn close(&mut self, now: Duration, key: Key) {
@@ -164,8 +223,27 @@ impl<M: Memory> Nic<M> {
         &self.memory
     }
 
+    fn refuse(&mut self, incarnation: Incarnation) {
+        self.refused += 1;
+        self.outdated += u64::from(incarnation != self.incarnation);
+    }
+
+    fn note_arrival(&mut self, key: Key, position: usize) {
+        if let Some(binding) = self.bindings.get_mut(&key)
+            && let Some(arrived @ false) = binding.arrived.get_mut(position)
+        {
+            *arrived = true;
+            binding.missing -= 1;
+            let pages_arrived = binding.pages.len() - binding.missing;
+            if pages_arrived.is_multiple_of(PROGRESS_BYTES.div_ceil(self.memory.page_bytes())) {
+                self.events.push(Event::Progress { key, pages_arrived });
+            }
+        }
+    }
+
     fn bar(&mut self, key: Key) {
         if let Some(binding) = self.bindings.get_mut(&key) {
+            self.recalled.extend(binding.lane);
             binding.barred = true;
             self.report_if_closed(key);
         }

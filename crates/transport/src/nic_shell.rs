@@ -1,16 +1,18 @@
 //! What the threads of a NIC's process share: the NIC, and its queues to its owner.
 
 use std::time::Duration;
+use std::{io, mem};
 
 use baton_runtime::{Driver, Shell};
 use minicbor::{Decode, Encode};
 use rustc_hash::FxHashMap;
 use rustix::time::{ClockId, clock_gettime};
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 
+use crate::lanes::{Action, Lanes};
 use crate::queue_pair::QueuePair;
 use crate::verbs::{Epoch, Event};
-use crate::{FaultyNic, SharedMemory};
+use crate::{FaultyNic, LaneId, SharedMemory};
 
 /// What the NIC posts to its owner.
 #[derive(Encode, Decode)]
@@ -34,9 +36,56 @@ pub(crate) struct NicShell {
     /// Dropping an entry breaks its connection.
     pub(crate) connections: FxHashMap<u64, oneshot::Sender<()>>,
     pub(crate) connections_opened: u64,
+    /// Over TCP there are none.
+    pub(crate) lanes: Lanes,
+    pub(crate) lane_tasks: FxHashMap<LaneId, mpsc::Sender<Action>>,
+    is_reached: bool,
+    failure: Option<oneshot::Sender<io::Error>>,
 }
 
 impl NicShell {
+    /// The process must end when `failure` is sent.
+    pub(crate) fn new(
+        nic: FaultyNic<SharedMemory>,
+        queues: QueuePair,
+        failure: oneshot::Sender<io::Error>,
+    ) -> Self {
+        Self {
+            nic,
+            queues,
+            connections: FxHashMap::default(),
+            connections_opened: 0,
+            lanes: Lanes::default(),
+            lane_tasks: FxHashMap::default(),
+            is_reached: false,
+            failure: Some(failure),
+        }
+    }
+
+    /// A sender has connected or, over RDMA, one of its writes has arrived.
+    pub(crate) fn note_reached(&mut self) {
+        if !mem::replace(&mut self.is_reached, true) {
+            self.queues.post(&Completion::Event(machine_time(), Event::Reached));
+            self.queues.notify();
+        }
+    }
+
+    /// The device cannot give a proof, so this process's exit must.
+    pub(crate) fn give_up(&mut self, error: io::Error) {
+        _ = self.failure.take().map(|failure| failure.send(error));
+    }
+
+    fn settle_lanes(&mut self, now: Duration) {
+        self.lanes.recall(now, &mut self.nic.nic);
+        for (id, action) in self.lanes.actions() {
+            // A task ends early only when the process is about to.
+            _ = self.lane_tasks[&id].try_send(action);
+            if let Action::Destroy { .. } = action {
+                self.lane_tasks.remove(&id);
+            }
+        }
+    }
+
     /// Call this before checking a write, because its bind may have rung no doorbell.
     pub(crate) fn take_commands(&mut self, now: Duration) {
         for command in self.queues.poll(false) {
@@ -48,9 +97,14 @@ impl NicShell {
 impl Shell for NicShell {
     fn tick(&mut self, now: Duration) {
         self.nic.tick(now);
+        self.lanes.tick(now);
+        if self.lanes.is_stuck(now) {
+            self.give_up(io::Error::other("the RDMA device has not flushed a queue pair"));
+        }
     }
 
-    fn settle(&mut self, _: Duration, _: &Driver<Self>) -> Option<Duration> {
+    fn settle(&mut self, now: Duration, _: &Driver<Self>) -> Option<Duration> {
+        self.settle_lanes(now);
         // The owner has not waited for these.
         let is_known = |event: &Event| matches!(event, Event::Bound { epoch: Epoch::NONE, .. });
         let mut has_posted = false;
@@ -62,6 +116,6 @@ impl Shell for NicShell {
             self.queues.notify();
         }
         self.nic.connections_to_break().for_each(|number| _ = self.connections.remove(&number));
-        self.nic.wake_at()
+        self.nic.wake_at().into_iter().chain(self.lanes.wake_at()).min()
     }
 }

@@ -1,10 +1,9 @@
 //! The NIC as a process of its own.
 //!
 //! It inherits what it needs from its owner: a socket as standard input, and over that socket the
-//! pool's memory, the port on which writes arrive, and the queues for the verbs.
+//! pool's memory, the port on which writes arrive, a watch on its device, and the queues for the verbs.
 
-use std::io::{self, IoSliceMut, Read, Write};
-use std::mem::MaybeUninit;
+use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
@@ -12,19 +11,21 @@ use std::thread;
 
 use baton_pool::Incarnation;
 use baton_runtime::{Connection, Driver, Purpose, Secret, net};
-use rustc_hash::FxHashMap;
-use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
-use crate::nic_shell::{Completion, NicShell, machine_time};
+use crate::nic_shell::{Completion, NicShell};
 use crate::queue_pair::{QueuePair, Side};
+use crate::rdma::incoming::Inbound;
 use crate::receive::Receiver;
 use crate::threads::socket_thread;
-use crate::verbs::Event;
 use crate::wire::Terms;
-use crate::{Encryption, FaultyNic, FenceKind, Nic, SharedMemory, reload};
+use crate::{
+    Encryption, FaultyNic, FenceKind, Nic, SharedMemory, device_watch, files, lane_shell, rdma,
+    reload,
+};
 
 /// What a NIC process is started with.
 #[derive(Serialize, Deserialize)]
@@ -36,32 +37,48 @@ pub struct Setup {
     pub fence: FenceKind,
     pub secret: Secret,
     pub encryption: Encryption,
+    /// Without it, pages go over TCP.
+    pub rdma: Option<rdma::Settings>,
 }
 
 /// Plays the NIC until its owner goes away.
 pub async fn run() -> io::Result<()> {
     let owner = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
-    let (setup, [memory, listener, queue_files @ ..]) = inherit(&owner)
+    let (setup, [memory, listener, watch, queue_files @ ..]) = inherit(&owner)
         .ok_or_else(|| io::Error::other("a NIC is started by its worker, not by hand"))?;
-    let Setup { address, incarnation, page_bytes, fence, secret, encryption } = setup;
+    let Setup { address, incarnation, page_bytes, fence, secret, encryption, rdma } = setup;
     let (hang_up, mut hung_up) = oneshot::channel();
     thread::Builder::new().name("baton-pings".into()).spawn(|| hang_up.send(echo(owner)))?;
 
     let memory = SharedMemory::map(memory, page_bytes)?;
+    let inbound = rdma.map(|settings| Inbound::open(settings, memory.clone())).transpose()?;
+    if let Some(inbound) = &inbound {
+        device_watch::hand_over(watch, inbound.channel())?;
+    }
+    let terms = if inbound.is_some() {
+        Terms::rdma(page_bytes)
+    } else {
+        Terms::tcp(page_bytes, encryption)
+    };
     let nic = FaultyNic::new(Nic::new(incarnation, memory, fence), rand::random());
     let (queues, doorbell) = QueuePair::open(queue_files, Side::Nic)?;
-    let connections = FxHashMap::default();
-    let driver = Driver::start(NicShell { nic, queues, connections, connections_opened: 0 })?;
+    let (failure, mut failed) = oneshot::channel();
+    let driver = Driver::start(NicShell::new(nic, queues, failure))?;
 
     let (listener, table) = (TcpListener::from_std(listener.into())?, driver.clone());
     reload::follow_secret(secret.clone())?;
     let purpose = Purpose::writes_to(&address);
     tokio::spawn(net::serve(listener, secret, purpose, move |connection| async move {
-        serve_sender(connection, Terms { page_bytes, encryption }, table).await
+        serve_sender(connection, terms, inbound, table).await
     }));
     loop {
         tokio::select! {
             _ = &mut hung_up => return Ok(()),
+            Ok(error) = &mut failed => {
+                // Returning would wait for threads that are stuck in the device's calls.
+                tracing::error!(%error, "ending the NIC");
+                std::process::exit(1);
+            }
             rung = doorbell.rung() => rung?,
         }
         driver.with(NicShell::take_commands);
@@ -69,14 +86,10 @@ pub async fn run() -> io::Result<()> {
 }
 
 /// What [`crate::NicKeeper`] has sent.
-fn inherit(owner: &UnixStream) -> Option<(Setup, [OwnedFd; 5])> {
+fn inherit(owner: &UnixStream) -> Option<(Setup, [OwnedFd; 6])> {
     let mut setup = [0; 16 << 10];
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(5))];
-    let mut control = RecvAncillaryBuffer::new(&mut space);
-    let buffers = &mut [IoSliceMut::new(&mut setup)];
-    let length = rustix::net::recvmsg(owner, buffers, &mut control, RecvFlags::empty()).ok()?.bytes;
-    let RecvAncillaryMessage::ScmRights(files) = control.drain().next()? else { return None };
-    Some((serde_json::from_slice(&setup[..length]).ok()?, Vec::from_iter(files).try_into().ok()?))
+    let (length, files) = files::receive(owner, &mut setup).ok()?;
+    Some((serde_json::from_slice(&setup[..length]).ok()?, files))
 }
 
 /// Answers pings. It takes no lock and moves no page, so a busy NIC never looks like a dead one.
@@ -88,12 +101,16 @@ fn echo(mut owner: UnixStream) -> io::Result<()> {
     }
 }
 
-async fn serve_sender(connection: Connection, terms: Terms, table: Driver<NicShell>) -> io::Error {
+async fn serve_sender(
+    connection: Connection,
+    terms: Terms,
+    inbound: Option<Arc<Inbound>>,
+    table: Driver<NicShell>,
+) -> io::Error {
     let (breaker, broken) = oneshot::channel();
     let number = table.with(|shell, _| {
-        if shell.connections_opened == 0 {
-            shell.queues.post(&Completion::Event(machine_time(), Event::Reached));
-            shell.queues.notify();
+        if inbound.is_none() {
+            shell.note_reached();
         }
         shell.connections_opened += 1;
         shell.connections.insert(shell.connections_opened, breaker);
@@ -101,11 +118,19 @@ async fn serve_sender(connection: Connection, terms: Terms, table: Driver<NicShe
     });
     let (stream, session, receivers) =
         (connection.stream.into_std(), connection.session, table.clone());
-    let task = socket_thread(terms.page_bytes).spawn(async move {
+    // Over RDMA no thread of ours moves a byte.
+    let thread =
+        if inbound.is_some() { Handle::current() } else { socket_thread(terms.page_bytes) };
+    let task = thread.spawn(async move {
         let receive = async {
             let mut connection = Connection { stream: TcpStream::from_std(stream?)?, session };
             terms.agree(&mut connection).await?;
-            Receiver::new(connection, number, terms, receivers).run().await
+            match inbound {
+                Some(inbound) => {
+                    Err(lane_shell::serve(connection, number, inbound, receivers).await)
+                }
+                None => Receiver::new(connection, number, terms, receivers).run().await,
+            }
         };
         tokio::select! {
             _ = broken => io::ErrorKind::ConnectionAborted.into(),
@@ -113,8 +138,9 @@ async fn serve_sender(connection: Connection, terms: Terms, table: Driver<NicShe
         }
     });
     let error = task.await.unwrap_or_else(io::Error::from);
-    table.with(|shell, _| {
+    table.with(|shell, now| {
         shell.connections.remove(&number);
+        shell.lanes.hung_up(now, number);
         if error.kind() == io::ErrorKind::InvalidData {
             shell.queues.post(&Completion::BadFrame);
             shell.queues.notify();

@@ -2,12 +2,13 @@
 //!
 //! After the handshake each end states its [`Terms`]. Then packets follow, in the same encrypted
 //! records as a link's messages or, with [`Encryption::Off`], bare. The NIC answers with
-//! [`Acknowledgement`]s.
+//! [`Acknowledgement`]s. Over [RDMA](crate::rdma), the connection carries no page after the terms.
 
-use std::io;
+use std::{fmt, io, str::FromStr};
 
 use baton_pool::{Generation, Incarnation, Key, Page, PageId, Ticket};
-use baton_runtime::{Cipher, Connection, Session, Tag};
+use baton_runtime::{Cipher, Connection, Purpose, Secret, Session, Tag, net};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use zerocopy::little_endian::{U32, U64};
@@ -137,47 +138,111 @@ impl Acknowledgement {
 }
 
 /// Whether pages are encrypted on their way. The handshake is the same either way.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(index_only)]
 pub enum Encryption {
     #[default]
+    #[n(0)]
     On,
+    #[n(1)]
     Off,
 }
 
+/// What carries pages.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Transport {
+    #[default]
+    #[n(0)]
+    Tcp,
+    #[n(1)]
+    Rdma,
+}
+
 /// What both ends of a connection must agree on.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Encode, Decode)]
 pub struct Terms {
+    #[n(0)]
     pub page_bytes: usize,
+    #[n(1)]
     pub encryption: Encryption,
+    #[n(2)]
+    pub transport: Transport,
 }
 
 impl Terms {
-    /// Terms are always encrypted, so that nobody on the path can switch encryption off.
+    pub fn tcp(page_bytes: usize, encryption: Encryption) -> Self {
+        Self { page_bytes, encryption, transport: Transport::Tcp }
+    }
+
+    pub fn rdma(page_bytes: usize) -> Self {
+        Self { page_bytes, encryption: Encryption::Off, transport: Transport::Rdma }
+    }
+
+    /// Connects to the NIC that is advertised at `address`, if it has the same terms.
+    pub(crate) async fn dial(self, address: &str, secret: &Secret) -> io::Result<Connection> {
+        let mut connection = net::dial(address, secret, Purpose::writes_to(address)).await?;
+        let agreed = self.agree(&mut connection).await;
+        agreed.inspect_err(|error| net::report(address, error)).map(|()| connection)
+    }
+
+    /// Each end sends a byte of length, and its terms in CBOR. They are always encrypted, so that
+    /// nobody on the path can switch encryption off.
     pub async fn agree(self, connection: &mut Connection) -> io::Result<()> {
         let Connection { stream, session: Session { sending, receiving } } = connection;
-        let [a, b, c, d] = (self.page_bytes as u32).to_le_bytes();
-        let mut ours = [a, b, c, d, self.encryption as u8];
-        let tag = sending.encrypt(&mut ours);
-        stream.write_all(&[&ours[..], &tag].concat()).await?;
+        let mut ours = minicbor::to_vec(self).expect("they are plain data");
+        let (length, tag) =
+            (u8::try_from(ours.len()).expect("they are short"), sending.encrypt(&mut ours));
+        stream.write_all(&[&[length], &ours[..], &tag].concat()).await?;
 
-        let (mut theirs, mut tag) = ([0; 5], Tag::default());
+        let (mut theirs, mut tag) = (vec![0; stream.read_u8().await?.into()], Tag::default());
         stream.read_exact(&mut theirs).await?;
         stream.read_exact(&mut tag).await?;
         receiving.decrypt(&mut theirs, tag)?;
-        let [page_bytes @ .., encryption] = theirs;
-        let page_bytes = u32::from_le_bytes(page_bytes) as usize;
-        if page_bytes != self.page_bytes {
-            return Err(invalid(format!(
-                "the peer's sealed pages are {page_bytes} bytes and this node's {}: give every node the same --page-bytes",
-                self.page_bytes
-            )));
-        }
-        if encryption != self.encryption as u8 {
-            return Err(invalid(
-                "only one end encrypts pages: give --insecure-plaintext-pages to every worker, or to none".into(),
+        let theirs = minicbor::decode(&theirs).map_err(|error| format!("unknown terms: {error}"));
+        theirs.and_then(|theirs| self.compare(theirs)).map_err(invalid)
+    }
+
+    fn compare(self, theirs: Self) -> Result<(), String> {
+        if theirs.page_bytes != self.page_bytes {
+            return Err(format!(
+                "the peer's sealed pages are {} bytes and this node's {}: give every node the same --page-bytes",
+                theirs.page_bytes, self.page_bytes
             ));
         }
+        if theirs.transport != self.transport {
+            return Err(format!(
+                "the peer moves pages over {} and this node over {}: give every worker the same --transport",
+                theirs.transport, self.transport
+            ));
+        }
+        if theirs.encryption != self.encryption {
+            return Err(
+                "only one end encrypts pages: give --insecure-plaintext-pages to every worker, or to none".into(),
+            );
+        }
         Ok(())
+    }
+}
+
+impl FromStr for Transport {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "tcp" => Ok(Self::Tcp),
+            "rdma" => Ok(Self::Rdma),
+            _ => Err("must be `tcp` or `rdma`"),
+        }
+    }
+}
+
+impl fmt::Display for Transport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Tcp => "tcp",
+            Self::Rdma => "rdma",
+        })
     }
 }
 

@@ -62,9 +62,10 @@ async fn with_nic(
         fence,
         secret,
         encryption,
+        rdma: None,
     };
     let (nic, keeper) = NicKeeper::new(setup, &pool, listener).unwrap();
-    let terms = Terms { page_bytes, encryption };
+    let terms = Terms::tcp(page_bytes, encryption);
     let bench = Bench { pool, nic: nic.into(), rung: Notify::new(), address, terms };
     let command = || {
         let mut command = tokio::process::Command::new(env::current_exe().unwrap());
@@ -112,6 +113,12 @@ impl Bench {
             .await
     }
 
+    async fn refusal_of(&self, terms: Terms) -> String {
+        let (secret, purpose) = (Secret::new(""), Purpose::writes_to(&self.address));
+        let mut connection = net::dial(&self.address, &secret, purpose).await.unwrap();
+        terms.agree(&mut connection).await.unwrap_err().to_string()
+    }
+
     async fn send(&self, terms: Terms) -> (Outcome, Vec<u8>) {
         self.send_to(self.address.clone(), terms).await
     }
@@ -120,7 +127,7 @@ impl Bench {
     async fn send_to(
         &self,
         nic: Arc<str>,
-        Terms { page_bytes, encryption }: Terms,
+        Terms { page_bytes, encryption, .. }: Terms,
     ) -> (Outcome, Vec<u8>) {
         let mut source = SharedMemory::create(PAGES, page_bytes).unwrap();
         let mut bytes = vec![0; PAGES as usize * page_bytes];
@@ -267,12 +274,9 @@ async fn ends_that_disagree_on_their_terms_move_no_page() {
             (Terms { page_bytes: LARGE, ..bench.terms }, "--page-bytes"),
         ] {
             assert_eq!(bench.send(terms).await.0, Outcome::Broken);
-            let mut connection =
-                net::dial(&bench.address, &Secret::new(""), Purpose::writes_to(&bench.address))
-                    .await
-                    .unwrap();
-            assert!(terms.agree(&mut connection).await.unwrap_err().to_string().contains(flag));
+            assert!(bench.refusal_of(terms).await.contains(flag));
         }
+        assert!(bench.refusal_of(Terms::rdma(SMALL)).await.contains("the same --transport"));
     };
     with_nic(SMALL, Encryption::On, FenceKind::Revoke, test).await;
 }

@@ -12,7 +12,7 @@ use baton_protocol::{Call, CallerId, Member, Reply};
 use baton_runtime::{Driver, Link, Metrics, Purpose, Secret, Shell, admin::Admin, net};
 use baton_transfer::devices::{Devices, Event, Host, Keeper};
 use baton_transport::process::Setup;
-use baton_transport::{Encryption, FenceKind, SharedMemory};
+use baton_transport::{Encryption, FenceKind, SharedMemory, rdma};
 use rustc_hash::FxHashMap;
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
@@ -34,6 +34,8 @@ pub struct Options {
     pub settings: Settings,
     pub pages: u32,
     pub block_bytes: usize,
+    pub encryption: Encryption,
+    pub rdma: Option<rdma::Settings>,
     pub allow_faults: bool,
     /// How many agents this engine has had before.
     pub restarts: u64,
@@ -79,7 +81,8 @@ pub fn start(
         page_bytes,
         fence: FenceKind::Revoke,
         secret: secret.clone(),
-        encryption: Encryption::On,
+        encryption: options.encryption,
+        rdma: options.rdma,
     };
     let (devices, keeper) = Devices::start(&memory, setup, options.nic_listener)?;
     greet(&engine, &Hello { address, admin, stride: page_bytes }, &memory)?;

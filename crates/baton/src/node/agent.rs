@@ -6,10 +6,12 @@ use std::os::fd::AsFd;
 
 use anyhow::{Context, Result};
 use baton_protocol::Role;
+use baton_transport::FenceKind;
 use baton_vllm::{Settings, shell};
 
 use super::args::Common;
 use super::nic;
+use super::page_path::PagePath;
 use super::process::{Node, run};
 
 #[derive(clap::Args)]
@@ -28,6 +30,8 @@ pub struct AgentArgs {
     /// Everything but the prompt that decides a block's bytes.
     #[arg(long, value_name = "KEY=VALUE …")]
     layout: String,
+    #[command(flatten)]
+    path: PagePath,
     /// How many agents the engine has had before this one.
     #[arg(long, value_name = "N", default_value_t = 0)]
     restarts: u64,
@@ -63,6 +67,8 @@ pub fn agent(args: AgentArgs) -> Result<()> {
             settings,
             pages: args.pages,
             block_bytes: args.block_bytes as usize,
+            encryption: args.path.encryption(),
+            rdma: args.path.rdma(FenceKind::Revoke)?,
             allow_faults: args.faults,
             restarts: args.restarts,
             secret: node.secret.clone(),

@@ -21,13 +21,13 @@ use tracing_subscriber::util::SubscriberInitExt;
 const LINES_A_SECOND_MAX: u32 = 10;
 
 #[derive(Clone, Copy, Default, clap::ValueEnum)]
-pub(super) enum Format {
+pub enum Format {
     #[default]
     Text,
     Json,
 }
 
-pub(super) fn start(node: &str, format: Format) {
+pub fn start(node: &str, format: Format) {
     subscriber(node, format).init();
 }
 

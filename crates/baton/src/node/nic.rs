@@ -23,7 +23,7 @@ pub fn nic() -> Result<()> {
 }
 
 /// Runs [`nic`], which will log under this name and in this format.
-pub(super) fn command(name: &str, log_format: log::Format) -> Command {
+pub fn command(name: &str, log_format: log::Format) -> Command {
     // This very program, even if an upgrade has replaced its file since.
     let mut command = Command::new("/proc/self/exe");
     command.arg0("baton").arg("nic").stdout(Stdio::null());

@@ -9,7 +9,7 @@ use std::{fs, thread};
 use baton_lab::fleet::{Signal, signal};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
-use crate::support::{Engine, SECRET, wait_until};
+use crate::support::{Engine, SECRET, wait_for, wait_until};
 
 const ALICE: &[u64] = &[1, 2, 3];
 const BOB: &[u64] = &[4, 5, 6];
@@ -236,4 +236,26 @@ mod sabotage {
     fn without_the_fence_a_late_write_lands() {
         assert!(!write_late(&[("BATON_SABOTAGE", "no-fence,no-seals")]));
     }
+}
+
+#[test]
+#[ignore = "it needs an RDMA device, which `cargo xtask test-rdma` gives it"]
+fn pages_cross_over_rdma_between_cancels_and_after_a_nic_has_died() {
+    let flags = "--layout model=a --transport rdma --insecure-plaintext-pages";
+    let [mut prefill, mut decode] = [8, 3].map(|pages| Engine::with_flags(pages, flags, &[]));
+    prefill.stage(&[ALICE, BOB].concat());
+    for delay_ms in 0..20 {
+        if delay_ms == 10 {
+            signal(decode.nic_pid(), Signal::KILL).unwrap();
+        }
+        let alice = decode.begin(ALICE, &prefill.address);
+        thread::sleep(Duration::from_millis(delay_ms));
+        decode.release(alice);
+        // A fetch gives up after a few seconds, which an emulator on a busy machine may need.
+        let fetch = || decode.fetch(BOB, &prefill.address).ok();
+        assert!(wait_for("Bob's pages", fetch), "his pages hold another's bytes");
+    }
+    assert!(decode.metric("baton_nic_restarts_total") > 0);
+    assert_eq!(decode.metric("baton_seal_failures_total"), 0);
+    [prefill, decode].iter().for_each(Engine::wait_until_idle);
 }

@@ -57,3 +57,22 @@ fn a_bad_setting_is_named_and_a_misplaced_secret_is_not_repeated() {
     let said = complaint(&mut baton("gateway --listen 127.0.0.1:0 --http 127.0.0.1:0"));
     assert!(said.contains("--etcd or --members"), "{said}");
 }
+
+#[test]
+fn rdma_is_refused_with_a_reason_where_it_cannot_work() {
+    let rdma = "--transport rdma --insecure-plaintext-pages";
+    for (flags, reason) in [
+        ("--transport rdma".into(), "add --insecure-plaintext-pages"),
+        ("--rdma-device mlx5_0".into(), "add --transport rdma"),
+        (format!("{rdma} --fence drain"), "--fence drain"),
+        (format!("{rdma} --rdma-device mlx5_0:one"), "`mlx5_0:1`"),
+    ] {
+        for command in ["up --port 0", "decode --listen 127.0.0.1:0"] {
+            let said = complaint(&mut baton(&format!("{command} {flags}")));
+            assert!(said.contains(reason), "{command} {flags}: {said}");
+        }
+    }
+    let said =
+        complaint(&mut baton(&format!("decode --listen 127.0.0.1:0 {rdma} --rdma-device none")));
+    assert!(said.contains("no such port is up") || said.contains("install rdma-core"), "{said}");
+}

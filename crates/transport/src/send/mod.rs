@@ -1,9 +1,10 @@
 //! Sending pages of our pool to another's, under its ticket.
 //!
 //! [`SendQueue`] decides what leaves through which connection, and does no I/O. [`PageSender`] gives
-//! it sockets and threads.
+//! it sockets and threads, or RDMA lanes.
 
 mod batch;
+mod lane;
 mod pacing;
 mod queue;
 mod sender;

@@ -3,13 +3,15 @@
 //! The connection pulls: pages stay in the pool until it has room for them, so a slow NIC costs no
 //! memory, and a cancelled transfer's pages never leave. [`Pacing`] says how much room there is.
 //! It goes to the earliest deadline, and transfers with the same one take turns, a batch each.
+//!
+//! Over RDMA a connection is a lane, which carries one transfer and ends with it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use baton_pool::{Incarnation, Page, Ticket};
+use baton_pool::{Incarnation, Key, Page, Ticket};
 use rustc_hash::FxHashMap;
 
 use super::batch::Batch;
@@ -46,6 +48,8 @@ pub enum Action {
 /// Feed it commands and the time, and then carry out its actions and pass on its events.
 pub struct SendQueue {
     page_bytes: usize,
+    batch_bytes: usize,
+    has_lanes: bool,
     transfers: BTreeMap<TransferId, Transfer>,
     connections: BTreeMap<ConnectionId, Connection>,
     /// Those that take new transfers.
@@ -66,6 +70,8 @@ pub struct SendQueue {
 struct Target {
     nic: Arc<str>,
     incarnation: Incarnation,
+    /// What a lane carries.
+    lane: Option<(TransferId, Key)>,
 }
 
 /// It keeps to one connection, so that its `End` stays behind all of its writes.
@@ -123,6 +129,8 @@ impl SendQueue {
     pub fn new(page_bytes: usize) -> Self {
         Self {
             page_bytes,
+            batch_bytes: BATCH_BYTES,
+            has_lanes: false,
             transfers: BTreeMap::new(),
             connections: BTreeMap::new(),
             by_target: FxHashMap::default(),
@@ -134,6 +142,18 @@ impl SendQueue {
             actions: Vec::new(),
             events: Vec::new(),
         }
+    }
+
+    /// Each transfer gets a lane, which can have that many writes under way.
+    pub(super) fn with_lanes(page_bytes: usize, writes_max: usize) -> Self {
+        let batch_bytes = PROGRESS_BYTES.min(writes_max * page_bytes);
+        Self { batch_bytes, has_lanes: true, ..Self::new(page_bytes) }
+    }
+
+    /// The ticket of a lane that has not been closed.
+    pub(super) fn ticket_of(&self, lane: ConnectionId) -> (Incarnation, Key) {
+        let Target { incarnation, lane, .. } = self.connections[&lane].target;
+        (incarnation, lane.expect("it is a lane").1)
     }
 
     pub fn command(&mut self, now: Duration, command: Command) {
@@ -308,7 +328,9 @@ impl SendQueue {
     }
 
     fn open(&mut self, now: Duration, id: TransferId, nic: Arc<str>, ticket: Ticket, epoch: Epoch) {
-        let connection = self.connection_to(now, Target { nic, incarnation: ticket.incarnation });
+        let lane = self.has_lanes.then_some((id, ticket.key));
+        let connection =
+            self.connection_to(now, Target { nic, incarnation: ticket.incarnation, lane });
         self.connection(connection).load += ticket.pages.len();
         let transfer = Transfer {
             connection,
@@ -374,6 +396,9 @@ impl SendQueue {
         let transfer = self.transfers.remove(&id).expect("it ends only once");
         self.connection(transfer.connection).load -= transfer.ticket.pages.len();
         self.events.push(Event::Ended { id, outcome });
+        if self.has_lanes && self.retire(transfer.connection) {
+            self.actions.push(Action::Disconnect(transfer.connection));
+        }
     }
 
     /// The least loaded, or a new one if all are in use and there may be more.
@@ -448,7 +473,7 @@ impl SendQueue {
         heads.sort_unstable();
         let mut link_room = self.pacing.link_room();
         let rooms = heads.into_iter().filter_map(|(_, id)| {
-            let room = self.pacing.room(id).min(link_room).min(BATCH_BYTES);
+            let room = self.pacing.room(id).min(link_room).min(self.batch_bytes);
             link_room -= room;
             (room > 0).then_some((id, room))
         });

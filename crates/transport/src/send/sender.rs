@@ -1,4 +1,4 @@
-//! The send queue on real sockets: a task for each connection.
+//! The send queue on real sockets or lanes: a task for each connection.
 
 use std::io;
 use std::sync::Arc;
@@ -17,11 +17,13 @@ use tokio::task::yield_now;
 use zerocopy::IntoBytes;
 
 use super::batch::Batch;
+use super::lane::Carrier;
 use super::queue::BATCH_BYTES;
 use super::{Action, Command, ConnectionId, Event, SendQueue};
+use crate::rdma::outgoing::{Outbound, WRITES_MAX};
 use crate::threads::{Mailbox, queue_thread, socket_thread};
 use crate::wire::{Acknowledgement, Terms};
-use crate::{Encryption, Memory, SharedMemory, is_large};
+use crate::{Encryption, Memory, SharedMemory, is_large, rdma};
 
 /// What is copied for the socket at a time. It should stay in the processor's cache.
 const STAGING_BYTES: usize = 384 << 10;
@@ -34,6 +36,7 @@ const UNSENT_BYTES_MAX: u32 = 256 << 10;
 #[derive(Clone)]
 pub struct PageSender {
     driver: Driver<SenderShell>,
+    way: Way,
     has_threads: bool,
     events: Arc<Mailbox<Event>>,
     connections: Arc<AtomicUsize>,
@@ -42,11 +45,16 @@ pub struct PageSender {
 struct SenderShell {
     queue: SendQueue,
     memory: SharedMemory,
-    secret: Secret,
-    terms: Terms,
+    way: Way,
     tasks: FxHashMap<ConnectionId, Task>,
     events: Arc<Mailbox<Event>>,
     connections: Arc<AtomicUsize>,
+}
+
+#[derive(Clone)]
+enum Way {
+    Tcp(Secret, Terms),
+    Rdma(Arc<Outbound>),
 }
 
 /// Dropping it ends the task, which then reports its connection closed.
@@ -57,24 +65,56 @@ struct Task {
 
 impl PageSender {
     pub fn start(memory: SharedMemory, secret: Secret, encryption: Encryption) -> io::Result<Self> {
+        let (queue, terms) =
+            (SendQueue::new(memory.page_bytes()), Terms::tcp(memory.page_bytes(), encryption));
+        Self::with_queue(queue, memory, Way::Tcp(secret, terms))
+    }
+
+    /// This opens the device, and locks the whole pool in memory.
+    pub fn start_rdma(
+        memory: SharedMemory,
+        secret: Secret,
+        settings: &rdma::Settings,
+    ) -> io::Result<Self> {
+        let outbound = Outbound::open(settings, &memory, secret)?;
+        tracing::info!(port = outbound.name, "pages go over RDMA");
+        let queue = SendQueue::with_lanes(memory.page_bytes(), WRITES_MAX);
+        Self::with_queue(queue, memory, Way::Rdma(outbound))
+    }
+
+    fn with_queue(queue: SendQueue, memory: SharedMemory, way: Way) -> io::Result<Self> {
         let (page_bytes, events) = (memory.page_bytes(), Arc::<Mailbox<_>>::default());
         let (connections, thread) = (Arc::<AtomicUsize>::default(), queue_thread(page_bytes)?);
         let _entered = thread.enter();
         let driver = Driver::start(SenderShell {
-            queue: SendQueue::new(page_bytes),
+            queue,
             memory,
-            secret,
-            terms: Terms { page_bytes, encryption },
+            way: way.clone(),
             tasks: FxHashMap::default(),
             events: events.clone(),
             connections: connections.clone(),
         })?;
-        Ok(Self { driver, has_threads: is_large(page_bytes), events, connections })
+        Ok(Self { driver, way, has_threads: is_large(page_bytes), events, connections })
     }
 
     pub fn command(&self, command: Command) {
         let event = |shell: &mut SenderShell, now| shell.queue.command(now, command);
         if self.has_threads { self.driver.post(event) } else { self.driver.with(event) }
+    }
+
+    /// Reaches a NIC by the way that pages would take. Only that NIC learns whether this worked.
+    pub fn greet(&self, nic: Arc<str>) -> impl Future<Output = ()> + use<> {
+        let way = self.way.clone();
+        async move {
+            match way {
+                Way::Tcp(secret, _) => _ = net::dial(&nic, &secret, Purpose::writes_to(&nic)).await,
+                Way::Rdma(outbound) => {
+                    if let Err(error) = outbound.greet(nic.clone()).await {
+                        tracing::warn!(peer = &*nic, %error, "no write reaches that NIC over RDMA");
+                    }
+                }
+            }
+        }
     }
 
     /// For one task to call, again and again.
@@ -106,21 +146,40 @@ impl Shell for SenderShell {
     }
 }
 
+impl AsMut<SendQueue> for SenderShell {
+    fn as_mut(&mut self) -> &mut SendQueue {
+        &mut self.queue
+    }
+}
+
 impl SenderShell {
     fn connect(&mut self, id: ConnectionId, address: Arc<str>, driver: Driver<Self>) {
         let (has_work, (stop, mut stopped)) = (Arc::new(Notify::new()), oneshot::channel());
         self.tasks.insert(id, Task { has_work: has_work.clone(), _stop: stop });
-        let (memory, secret, terms) = (self.memory.clone(), self.secret.clone(), self.terms);
-        socket_thread(terms.page_bytes).spawn(async move {
+        let (memory, page_bytes) = (self.memory.clone(), self.memory.page_bytes());
+        let closed = move |shell: &mut Self, _| {
+            shell.tasks.remove(&id);
+            shell.queue.closed(id);
+        };
+        let (secret, terms) = match &self.way {
+            Way::Tcp(secret, terms) => (secret.clone(), *terms),
+            Way::Rdma(outbound) => {
+                let (incarnation, key) = self.queue.ticket_of(id);
+                let asked = outbound.clone().ask(address.clone(), incarnation, key);
+                tokio::spawn(async move {
+                    let carrier = Carrier { id, page_bytes, has_work, driver: &driver };
+                    if let Err(error) = async { carrier.run(asked.await?, stopped).await }.await {
+                        tracing::warn!(peer = &*address, %error, "a lane broke");
+                    }
+                    driver.with(closed);
+                });
+                return;
+            }
+        };
+        socket_thread(page_bytes).spawn(async move {
             let write = async {
-                let dial = async {
-                    let mut connection =
-                        net::dial(&address, &secret, Purpose::writes_to(&address)).await?;
-                    let agreed = terms.agree(&mut connection).await;
-                    agreed.inspect_err(|error| net::report(&address, error)).map(|()| connection)
-                };
                 let Connection { mut stream, session } = tokio::select! {
-                    connection = dial => connection?,
+                    connection = terms.dial(&address, &secret) => connection?,
                     _ = &mut stopped => return Ok(()),
                 };
                 SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
@@ -136,10 +195,7 @@ impl SenderShell {
             };
             _ = write.await;
             // The writer has been dropped, and with it every use of the pool.
-            driver.with(|shell, _| {
-                shell.tasks.remove(&id);
-                shell.queue.closed(id);
-            });
+            driver.with(closed);
         });
     }
 }

@@ -4,7 +4,10 @@
 //! times or never, which covers delay, reordering, duplicates and loss. A write that has passed its
 //! check may wait for ever for its copy. Commands, events and jobs wait in queues. A request may be
 //! cancelled, and the NIC killed, at any point. [`source`] does the same for the sender.
+//!
+//! Over RDMA, a [`device`] checks and copies in place of the NIC.
 
+mod device;
 mod model;
 mod replay;
 mod source;
@@ -16,6 +19,7 @@ use baton_sim::rig::{blocks_of, reservation, sealed_pages};
 use baton_transport::FenceKind;
 use stateright::{Checker, HasDiscoveries, Model};
 
+use device::Step;
 use model::NO_STRAY;
 use world::Move;
 
@@ -28,11 +32,13 @@ enum Mistake {
     FreeAtCancel,
     CheckButDoNotWaitForCopies,
     WithdrawWhatWasPassedOn,
+    FailButDoNotWaitForTheFlush,
 }
 
 /// What stays the same in every order of events.
 struct Tiny {
     fence: FenceKind,
+    is_rdma: bool,
     pages: u32,
     prompts: Vec<Prompt>,
     mistake: Option<Mistake>,
@@ -58,7 +64,7 @@ impl Tiny {
             reserve: reservation(attempt, Priority::Running, tokens.len(), blocks_of(&tokens)),
             sealed: sealed_pages(&tokens),
         });
-        Self { fence, pages, prompts: prompts.collect(), mistake: None }
+        Self { fence, is_rdma: false, pages, prompts: prompts.collect(), mistake: None }
     }
 
     fn check(self) -> impl Checker<Self> {
@@ -81,7 +87,8 @@ fn holds_in(tiny: Tiny, name: &str) {
 }
 
 fn counterexample(fence: FenceKind, mistake: Mistake) -> Vec<Move> {
-    let tiny = Tiny { mistake: Some(mistake), ..Tiny::new(fence, 2, &[2, 2]) };
+    let is_rdma = mistake == Mistake::FailButDoNotWaitForTheFlush;
+    let tiny = Tiny { mistake: Some(mistake), is_rdma, ..Tiny::new(fence, 2, &[2, 2]) };
     let checker = tiny.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
     checker.assert_any_discovery(NO_STRAY).into_actions()
 }
@@ -96,6 +103,14 @@ fn no_order_of_events_gets_a_write_past_the_revoke_fence() {
 fn no_order_of_events_gets_a_write_past_the_drain_fence() {
     holds(FenceKind::Drain, 2, &[2, 1, 1]);
     holds(FenceKind::Drain, 3, &[2, 1, 3]);
+}
+
+#[test]
+fn no_order_of_events_gets_a_write_past_a_lanes_flush() {
+    for (pages, prompt_pages) in [(2, [2, 2]), (2, [1, 1])] {
+        let tiny = Tiny { is_rdma: true, ..Tiny::new(FenceKind::Revoke, pages, &prompt_pages) };
+        holds_in(tiny, &format!("{prompt_pages:?} over RDMA"));
+    }
 }
 
 /// The first two have their first page in common, and the third needs the room.
@@ -118,6 +133,12 @@ fn checking_writes_without_waiting_for_their_copies_is_found_out() {
     let moves = counterexample(FenceKind::Revoke, Mistake::CheckButDoNotWaitForCopies);
     println!("{moves:?}");
     assert!(matches!(moves[..], [.., Move::Copy(_)]));
+}
+
+#[test]
+fn failing_a_queue_pair_without_waiting_for_its_flush_is_found_out() {
+    let moves = counterexample(FenceKind::Revoke, Mistake::FailButDoNotWaitForTheFlush);
+    assert!(matches!(moves[..], [.., Move::Lane(_, Step::Copy)]), "{moves:?}");
 }
 
 #[test]

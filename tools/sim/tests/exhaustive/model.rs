@@ -4,6 +4,7 @@ use baton_pool::Counts;
 use stateright::{Model, Property};
 
 use crate::Tiny;
+use crate::device::Step;
 use crate::world::{Move, World};
 
 pub(crate) const NO_STRAY: &str =
@@ -37,14 +38,21 @@ impl Model for Tiny {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        vec![
+        let mut properties = vec![
             Property::always(NO_STRAY, no_copy_strays),
             Property::always(
                 "pages add up, pass their seals and can all come back",
                 pages_are_sound,
             ),
             Property::sometimes("a late write is refused beside a live stranger", the_race_happens),
-        ]
+        ];
+        if self.is_rdma {
+            let name = "a write is copied after its queue pair has failed";
+            properties.push(Property::sometimes(name, |tiny, state: &State| {
+                World::after(tiny, &state.moves).has_late_copy()
+            }));
+        }
+        properties
     }
 }
 
@@ -63,7 +71,11 @@ fn pages_are_sound(tiny: &Tiny, state: &State) -> bool {
 /// Without this, a world in which nothing happens would pass.
 fn the_race_happens(tiny: &Tiny, state: &State) -> bool {
     let mut world = World::after(tiny, &state.moves);
-    let late = Move::Check { request: 0, position: 0 };
+    let late = if tiny.is_rdma {
+        Move::Lane(0, Step::Connect)
+    } else {
+        Move::Check { request: 0, position: 0 }
+    };
     if !world.moves().contains(&late) || world.is_wanted(0) {
         return false;
     }

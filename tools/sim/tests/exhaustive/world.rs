@@ -10,9 +10,10 @@ use baton_pool::{Counts, Key, Ticket};
 use baton_protocol::{AttemptId, Call, CallerId, Reply, Role};
 use baton_sim::rig::{CheckedMemory, Machine};
 use baton_transport::verbs::{Command, Epoch, Event};
-use baton_transport::{FenceKind, Nic, Permit, wire::Write};
+use baton_transport::{FenceKind, Memory, Nic, Permit, wire::Write};
 use baton_worker::{Action, Sabotage};
 
+use crate::device::{Device, Step};
 use crate::{COPIES_UNDER_WAY_MAX, Mistake, Prompt, Tiny};
 
 const GATEWAY: CallerId = CallerId(1);
@@ -40,6 +41,8 @@ pub(crate) enum Move {
     End(usize),
     /// Drain only: the NIC stops waiting for that word.
     LosePatience,
+    /// RDMA only, in place of `Check` and `Copy`.
+    Lane(usize, Step),
     /// A thread checks the pages of that one of the jobs.
     RunJob(usize),
     Step,
@@ -61,6 +64,7 @@ struct Seen {
     commands: VecDeque<Command>,
     events: VecDeque<Event>,
     open_epoch: Option<Epoch>,
+    device: Device,
     nic_was_killed: bool,
     stray_copies: usize,
 }
@@ -122,7 +126,12 @@ impl<'a> World<'a> {
         moves.extend((0..self.permits.len()).map(|permit| (Move::Copy(permit), true)));
         for (index, request) in requests.iter().enumerate() {
             let may_write = request.may_write.is_some();
-            let may_check = may_write && self.permits.len() < COPIES_UNDER_WAY_MAX;
+            let may_check =
+                may_write && !self.tiny.is_rdma && self.permits.len() < COPIES_UNDER_WAY_MAX;
+            if may_write && self.tiny.is_rdma {
+                let steps = self.seen.device.steps(index).into_iter();
+                moves.extend(steps.map(|step| (Move::Lane(index, step), true)));
+            }
             moves.push((Move::Cancel(index), request.is_wanted));
             moves.push((Move::End(index), may_write && is_drain));
             for position in 0..request.ticket.as_ref().map_or(0, |ticket| ticket.pages.len()) {
@@ -160,10 +169,7 @@ impl<'a> World<'a> {
             }
             Move::Copy(permit) => {
                 let (Write { key, position, .. }, permit) = self.permits.remove(permit);
-                let (sealed, request) =
-                    (&self.tiny.prompts[self.index(key)].sealed, self.request(key));
-                let held = sealed.len() - request.ticket.as_ref().unwrap().pages.len();
-                self.nic.copy(&permit, 0, &sealed[held + position]);
+                self.nic.copy(&permit, 0, self.page_for(self.index(key), position));
                 self.nic.finish(NOW, permit);
                 self.seen.stray_copies += self.decode.audit_nic();
                 self.note(key, |at_nic| at_nic.copied |= 1 << position);
@@ -179,6 +185,17 @@ impl<'a> World<'a> {
                 bound.for_each(|at_nic| at_nic.patience_lost = true);
                 self.seen.open_epoch = None;
                 self.nic.tick(Duration::MAX);
+            }
+            Move::Lane(index, step) => {
+                let ticket = requests[index].ticket.clone().unwrap();
+                let is_hasty = self.tiny.mistake == Some(Mistake::FailButDoNotWaitForTheFlush);
+                let device = &mut self.seen.device;
+                if let Some(position) = device.play((index, step), &ticket, &mut self.nic, is_hasty)
+                {
+                    let bytes = self.page_for(index, position);
+                    self.decode.memory.for_nic().write(ticket.pages[position], 0, bytes);
+                    self.seen.stray_copies += self.decode.audit_nic();
+                }
             }
             Move::RunJob(place) => {
                 self.decode.run_job(NOW, place);
@@ -216,12 +233,14 @@ impl<'a> World<'a> {
         self.seen.commands.clear();
         self.seen.events.clear();
         self.permits.clear();
+        self.seen.device = Device::default();
         self.nic = self.decode.nic(self.tiny.fence);
         self.decode.worker.nic_replaced(NOW);
     }
 
     /// Queues what the nodes have said, and notes what it means for each request.
     fn collect(&mut self) {
+        self.seen.device.settle(&mut self.nic);
         for event in self.nic.events().collect::<Vec<_>>() {
             match event {
                 Event::Bound { epoch, .. } => self.seen.open_epoch = Some(epoch),
@@ -268,7 +287,7 @@ impl<'a> World<'a> {
     }
 
     /// Cancels everything and lets the queues empty, with no help from a sender and no kill.
-    /// True if every page is back by then.
+    /// True if every page and queue pair is back by then.
     pub(crate) fn wind_down(mut self) -> bool {
         let helps = |next: &Move| {
             !matches!(
@@ -277,6 +296,7 @@ impl<'a> World<'a> {
                     | Move::ReserveInVain
                     | Move::Check { .. }
                     | Move::End(_)
+                    | Move::Lane(_, Step::Connect | Step::Check | Step::SenderGone | Step::HangUp)
                     | Move::KillNic
             )
         };
@@ -284,7 +304,11 @@ impl<'a> World<'a> {
             let Some(next) = self.moves().into_iter().find(helps) else { break };
             self.play(next);
         }
-        self.decode.is_idle()
+        self.decode.is_idle() && self.seen.device.has_no_queue_pair()
+    }
+
+    pub(crate) fn has_late_copy(&self) -> bool {
+        self.seen.device.has_late_copy()
     }
 
     pub(crate) fn counts(&self) -> Counts {
@@ -305,6 +329,13 @@ impl<'a> World<'a> {
 
     pub(crate) fn is_wanted(&self, request: usize) -> bool {
         self.seen.requests[request].is_wanted
+    }
+
+    /// The bytes that belong at that position of a request's ticket.
+    fn page_for(&self, request: usize, position: usize) -> &'a [u8] {
+        let (sealed, ticket) =
+            (&self.tiny.prompts[request].sealed, &self.seen.requests[request].ticket);
+        &sealed[sealed.len() - ticket.as_ref().unwrap().pages.len() + position]
     }
 
     fn index(&self, key: Key) -> usize {

@@ -33,10 +33,14 @@ impl Engine {
     }
 
     pub fn with(pages: u32, layout: &str, environment: &[(&str, &str)]) -> Self {
+        Self::with_flags(pages, &format!("--layout {layout}"), environment)
+    }
+
+    pub fn with_flags(pages: u32, flags: &str, environment: &[(&str, &str)]) -> Self {
         let (socket, theirs) = UnixStream::pair().unwrap();
         let agent = baton(&format!(
             "agent --listen 127.0.0.1:0 --nic-listen 127.0.0.1:0 --faults --pages {pages} \
-             --block-bytes {BLOCK_BYTES} --layout {layout}"
+             --block-bytes {BLOCK_BYTES} {flags}"
         ))
         .env("BATON_LOG", "error")
         .envs(environment.iter().copied())

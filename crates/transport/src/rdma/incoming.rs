@@ -1,0 +1,168 @@
+//! The receiving end of a lane: the pages that it can reach, and its fence.
+
+use std::io;
+use std::ops::Range;
+use std::os::fd::BorrowedFd;
+use std::sync::Arc;
+
+use baton_pool::Page;
+use parking_lot::Mutex;
+
+use super::control::{Endpoint, Region};
+use super::device::{Completion, Device, Domain, Failure, QueuePair};
+use super::off_thread;
+use super::settings::{Reach, Settings};
+use crate::SharedMemory;
+
+/// A sender has one count on its way at a time. With this many, it need not wait for the NIC.
+const COUNT_RECEIVES: usize = 8;
+
+/// The numbers of receives.
+const COUNT: u64 = 0;
+const FENCE: u64 = 1;
+
+/// A pool that takes writes through a device.
+pub(crate) struct Inbound {
+    device: &'static Device,
+    memory: SharedMemory,
+    settings: Settings,
+    /// With [`Reach::Pool`], the domain that new lanes join.
+    shared: Mutex<Option<Arc<Domain>>>,
+}
+
+pub(crate) struct IncomingLane {
+    inbound: Arc<Inbound>,
+    queue_pair: Arc<QueuePair>,
+}
+
+pub(crate) enum News {
+    /// The ticket's first so many pages have landed.
+    Count(usize),
+    /// The device has refused a write, or failed. That is no proof.
+    Broken,
+    /// The proof: no write of this lane is under way, and none will begin.
+    Flushed,
+}
+
+impl Inbound {
+    pub(crate) fn open(settings: Settings, memory: SharedMemory) -> io::Result<Arc<Self>> {
+        let inbound =
+            Self { device: Device::open(&settings)?, memory, settings, shared: None.into() };
+        if inbound.settings.reach == Reach::Pool {
+            *inbound.shared.lock() = Some(inbound.whole_pool()?);
+        }
+        Ok(Arc::new(inbound))
+    }
+
+    pub(crate) fn channel(&self) -> BorrowedFd<'_> {
+        self.device.channel()
+    }
+
+    /// The sender's writes may land from now on. After an error, nothing is left that could take one.
+    pub(crate) async fn connect(
+        self: Arc<Self>,
+        pages: Vec<Page>,
+        sender: Endpoint,
+    ) -> io::Result<IncomingLane> {
+        off_thread(move || {
+            let queue_pair = self.queue_pair(&pages)?;
+            (0..COUNT_RECEIVES).try_for_each(|_| queue_pair.receive(COUNT))?;
+            queue_pair.connect(&sender)?;
+            Ok(IncomingLane { inbound: self, queue_pair: Arc::new(queue_pair) })
+        })
+        .await
+    }
+
+    fn queue_pair(&self, pages: &[Page]) -> io::Result<QueuePair> {
+        let create = |domain| QueuePair::new(domain, 0, COUNT_RECEIVES + 1);
+        if self.settings.reach == Reach::Ticket || pages.is_empty() {
+            return create(Domain::for_receiving(self.device, &self.memory, runs(pages))?);
+        }
+        // Locked until it has its number, so that it cannot join a domain that `retire` has given up.
+        let mut shared = self.shared.lock();
+        let domain = shared.clone().map_or_else(|| self.whole_pool(), Ok)?;
+        create(shared.insert(domain).clone())
+    }
+
+    /// No later queue pair joins the domain, so its key is of no use on a number that is reused.
+    fn retire(&self, domain: &Arc<Domain>) {
+        let mut shared = self.shared.lock();
+        if shared.as_ref().is_some_and(|it| Arc::ptr_eq(it, domain)) {
+            // If this fails, the next lane tries again.
+            *shared = self.whole_pool().ok();
+        }
+    }
+
+    fn whole_pool(&self) -> io::Result<Arc<Domain>> {
+        Domain::for_receiving(self.device, &self.memory, [self.memory.all_pages()])
+    }
+}
+
+impl IncomingLane {
+    /// What the sender must be told.
+    pub(crate) fn directions(&self) -> (Endpoint, Vec<Region>) {
+        (self.queue_pair.endpoint(), self.queue_pair.domain().regions().to_vec())
+    }
+
+    /// Starts the fence, which ends in [`News::Flushed`]. This is Linux's `ib_drain_rq`.
+    pub(crate) async fn fence(&self) -> io::Result<Option<News>> {
+        let (queue_pair, skips_flush) =
+            (self.queue_pair.clone(), self.inbound.settings.skips_flush);
+        off_thread(move || {
+            queue_pair.fail()?;
+            if skips_flush {
+                return Ok(Some(News::Flushed));
+            }
+            queue_pair.receive(FENCE)?;
+            // Soft-RoCE looks for receives to flush only when the state is set.
+            queue_pair.fail().map(|()| None)
+        })
+        .await
+    }
+
+    pub(crate) async fn news(&self) -> io::Result<News> {
+        Ok(match self.queue_pair.completion().await? {
+            Completion { receive: FENCE, outcome: Err(Failure::Flushed) } => News::Flushed,
+            Completion { outcome: Ok(count), .. } => {
+                // A queue pair in the error state may refuse it, and then needs none.
+                _ = self.queue_pair.receive(COUNT);
+                News::Count(count as usize)
+            }
+            Completion { outcome: Err(_), .. } => News::Broken,
+        })
+    }
+
+    /// Frees the queue pair's number, to which an `abandoned` lane's sender may still be writing.
+    pub(crate) async fn destroy(self, is_abandoned: bool) {
+        off_thread(move || {
+            if is_abandoned {
+                self.inbound.retire(self.queue_pair.domain());
+            }
+            drop(self);
+        })
+        .await;
+    }
+}
+
+/// The fewest runs that hold those pages and no others, in order.
+fn runs(pages: &[Page]) -> Vec<Range<u32>> {
+    let mut ids = Vec::from_iter(pages.iter().map(|page| page.id.0));
+    ids.sort_unstable();
+    ids.chunk_by(|one, next| one + 1 == *next)
+        .map(|run| run[0]..run[0] + run.len() as u32)
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use baton_pool::{Generation, PageId};
+
+    use super::*;
+
+    #[test]
+    fn neighbouring_pages_share_a_region_and_no_other_page_is_in_one() {
+        let pages =
+            [9, 3, 2, 7, 4, 10].map(|id| Page { id: PageId(id), generation: Generation(0) });
+        assert_eq!(runs(&pages), [2..5, 7..8, 9..11]);
+    }
+}

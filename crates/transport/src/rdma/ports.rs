@@ -1,0 +1,122 @@
+//! Which port and which of its addresses to use. Where that is in doubt, the operator must say.
+
+use std::net::Ipv6Addr;
+use std::{fmt, io};
+
+use super::settings::Settings;
+
+/// A port that is up.
+#[derive(Clone, Debug)]
+pub(crate) struct Port {
+    pub(crate) device: String,
+    pub(crate) number: u8,
+    pub(crate) lid: u16,
+    /// As verbs count it: 1 is 256 bytes, and 5 is 4,096.
+    pub(crate) mtu: u32,
+    pub(crate) gids: Vec<Gid>,
+}
+
+/// One of a port's addresses.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Gid {
+    pub(crate) index: u8,
+    pub(crate) kind: GidKind,
+    pub(crate) address: Ipv6Addr,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum GidKind {
+    RoceV1,
+    RoceV2,
+    InfiniBand,
+}
+
+impl Gid {
+    /// Routable ones are better, and IPv4 best. On InfiniBand, the first is the port's own.
+    fn rank(&self) -> impl Ord + use<> {
+        let is_own = self.kind == GidKind::InfiniBand && self.index == 0;
+        let is_ipv4 = self.address.to_ipv4_mapped().is_some();
+        (self.kind, is_own, is_ipv4, !self.address.is_unicast_link_local())
+    }
+}
+
+pub(super) fn choose(mut ports: Vec<Port>, settings: &Settings) -> io::Result<(Port, Gid)> {
+    let number = settings.device.as_ref().and_then(|device| device.port);
+    ports.retain(|port| number.is_none_or(|number| number == port.number));
+    let none = match &settings.device {
+        Some(device) => format!("--rdma-device {device}: no such port is up: see `rdma link`"),
+        None => "this machine has no RDMA port that is up: see `rdma link`".into(),
+    };
+    let port = only(ports, none, "RDMA ports are up: choose one with --rdma-device")?;
+
+    let (mut gids, best) = (port.gids.clone(), port.gids.iter().map(Gid::rank).max());
+    gids.retain(|gid| settings.gid_index.map_or(Some(gid.rank()) == best, |it| it == gid.index));
+    let none = match settings.gid_index {
+        Some(index) => format!("--rdma-gid-index {index}: {port} has none: see `ibv_devinfo -v`"),
+        None => format!("{port} has no address: give its network interface one"),
+    };
+    let gid = only(
+        gids,
+        none,
+        &format!("addresses of {port} would do: choose one with --rdma-gid-index"),
+    )?;
+    Ok((port, gid))
+}
+
+fn only<T: fmt::Display>(mut all: Vec<T>, none: String, several: &str) -> io::Result<T> {
+    if all.len() > 1 {
+        let names = Vec::from_iter(all.iter().map(T::to_string)).join(", ");
+        return Err(io::Error::other(format!("{} {several}, from {names}", all.len())));
+    }
+    all.pop().ok_or_else(|| io::Error::other(none))
+}
+
+impl fmt::Display for Port {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}:{}", self.device, self.number)
+    }
+}
+
+impl fmt::Display for Gid {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} ({})", self.index, self.address.to_canonical())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// As mlx5 lists them: each address for both versions of RoCE.
+    fn port(number: u8, addresses: &[&str]) -> Port {
+        let gids = addresses.iter().flat_map(|it| [(GidKind::RoceV1, it), (GidKind::RoceV2, it)]);
+        let gids = gids.zip(0..).map(|((kind, it), index)| Gid {
+            index,
+            kind,
+            address: it.parse().unwrap(),
+        });
+        Port { device: "mlx5_0".into(), number, lid: 0, mtu: 5, gids: gids.collect() }
+    }
+
+    #[test]
+    fn the_one_routable_address_is_chosen_and_any_doubt_is_an_error() {
+        let (local, one, other) = ("fe80::1", "::ffff:192.0.2.1", "::ffff:192.0.2.2");
+        let two_ports = || vec![port(1, &[local]), port(2, &[local, "2001:db8::1"])];
+        for (ports, device, gid_index, expected) in [
+            (vec![port(1, &[local, one])], None, None, "mlx5_0:1 3 (192.0.2.1)"),
+            (vec![port(1, &[local, one])], None, Some(0), "mlx5_0:1 0 (fe80::1)"),
+            (two_ports(), Some("mlx5_0:2"), None, "mlx5_0:2 3 (2001:db8::1)"),
+            (two_ports(), None, None, "--rdma-device, from mlx5_0:1, mlx5_0:2"),
+            (two_ports(), Some("mlx5_0:3"), None, "mlx5_0:3: no such port is up"),
+            (vec![port(1, &[one, other])], None, None, "from 1 (192.0.2.1), 3 (192.0.2.2)"),
+            (vec![port(1, &[one])], None, Some(7), "--rdma-gid-index 7: mlx5_0:1 has none"),
+            (vec![], None, None, "no RDMA port"),
+        ] {
+            let device = device.map(|it| it.parse().unwrap());
+            let chosen = choose(ports, &Settings { device, gid_index, ..Settings::default() });
+            let said =
+                chosen.map_or_else(|it| it.to_string(), |(port, gid)| format!("{port} {gid}"));
+            assert!(said.contains(expected), "{said}");
+        }
+    }
+}
