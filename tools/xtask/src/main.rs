@@ -3,6 +3,7 @@
 mod circles;
 mod known_issues;
 mod layers;
+mod rdma;
 mod tally;
 mod vllm;
 
@@ -15,7 +16,8 @@ use anyhow::{Context, Result, bail, ensure};
 
 const USAGE: &str = "\
 usage: cargo xtask TASK
-  test              `layers` and `install`, then every test that needs no vLLM
+  test              `layers` and `install`, then every test that needs no vLLM and no guest
+  test-rdma         test --transport rdma on Soft-RoCE, in guests under QEMU; an argument picks tests
   known-issues      the tests of open bugs, which are expected to fail
   layers            check what each crate knows, where `unsafe` is, and that no modules form a circle
   install           put the Python packages that tests use in target/venv
@@ -46,6 +48,7 @@ fn perform(task: &[&str]) -> Result<()> {
     match task {
         ["test"] => test(),
         ["known-issues"] => known_issues::test(),
+        ["test-rdma", arguments @ ..] => rdma::test(arguments),
         ["layers"] => layers::check(),
         ["install"] => install(),
         ["lint-python"] => vllm::lint(),

@@ -1,0 +1,178 @@
+"""A prefill and a decode in a guest each. Their gateway and its clients run on this machine."""
+
+from __future__ import annotations
+
+import json
+import subprocess
+import threading
+import time
+import urllib.error
+import urllib.request
+from collections import Counter
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+from typing import Self, TypeVar
+
+from guests import PATIENCE_SECONDS, PORT, Failure, Guest, spare_address, spawn
+
+SECRET = "only these guests can be reached with it"
+RDMA = "--transport rdma --insecure-plaintext-pages"
+
+# Room for about three prompts, so that a page is reused as soon as it is freed.
+MODEL = "--pages 96 --page-bytes 65536 --profile instant --roles fixed"
+
+# Requests that are all cancelled as their pages are sent, beside some that are read to the end.
+TRAFFIC = (
+    "--mix doomed --rate 12",
+    "--mix fixed --input-tokens 400 --output-tokens 16 --concurrency 2",
+)
+
+# Succeeds in a guest that has a queue pair which is connected.
+HAS_LANE = "rdma resource show qp | grep -q 'type RC state RTS'"
+
+T = TypeVar("T")
+
+DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def until(what: str, look: Callable[[], T | None]) -> T:
+    """Returns the first thing seen that is not empty or false."""
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while not (seen := look()):
+        if time.monotonic() > deadline:
+            raise Failure(f"waited in vain until {what}")
+        time.sleep(0.2)
+    return seen
+
+
+def get(url: str) -> str:
+    """The body, whatever the status. It is empty if nobody answers."""
+    try:
+        with DIRECT.open(url, timeout=10) as response:
+            return str(response.read().decode())
+    except urllib.error.HTTPError as error:
+        return error.read().decode()
+    except OSError:
+        return ""
+
+
+class Worker:
+    def __init__(self, role: str, guest: Guest) -> None:
+        self.role, self.guest, self.pid, self.flags = role, guest, "", ""
+        self.admin = f"http://{guest.admin}"
+
+    def start(self, flags: str = RDMA) -> None:
+        self.flags = flags
+        addresses = f"--listen 0.0.0.0:{PORT} --advertise {self.guest.address}"
+        line = f"/baton {self.role} --name {self.role} {addresses} {MODEL} {flags}"
+        self.pid = self.guest.run(f"BATON_SECRET='{SECRET}' {line} >>/tmp/log 2>&1 & echo $!")
+        self.metrics()
+
+    def kill(self) -> None:
+        self.guest.run(f"kill -KILL {self.pid}")
+        until(f"{self.role} has gone", lambda: self.guest.attempt("pidof baton")[0])
+
+    @property
+    def list_nic(self) -> str:
+        """A line of shell that prints its NIC's process id."""
+        return f"cat /proc/{self.pid}/task/{self.pid}/children"
+
+    def freeze_in_mid_transfer(self) -> None:
+        """Stops a prefill at a moment when it has a lane open."""
+        stop, go_on = f"kill -STOP {self.pid}", f"kill -CONT {self.pid}"
+        self.guest.run(f"until {HAS_LANE} && {stop} && {HAS_LANE}; do {go_on} || exit; done")
+
+    def metrics(self) -> dict[str, float]:
+        lines = until(f"{self.role} answers", lambda: get(f"{self.admin}/metrics")).splitlines()
+        pairs = (line.rpartition(" ") for line in lines if not line.startswith("#"))
+        return {name.removeprefix("baton_"): float(value) for name, _, value in pairs}
+
+    def held(self) -> dict[str, float]:
+        """What it has not given back. Lanes and regions are counted by the guest's kernel."""
+        metrics = self.metrics()
+        names = [f'pages{{state="{state}"}}' for state in ("receiving", "live", "quarantined")]
+        held = {name: metrics[name] for name in [*names, "transfers_outgoing"]}
+        words = self.guest.run("rdma resource").split()
+        # The kernel has one of the first three. The sender has a region, as may the NIC.
+        regions = 2 if "--rdma-reach pool" in self.flags else 1
+        idle = {"qp": 1, "cq": 1, "pd": 1 + regions, "mr": regions}
+        held |= {kind: int(words[words.index(kind) + 1]) - count for kind, count in idle.items()}
+        return {name: count for name, count in held.items() if count}
+
+
+class Gateway:
+    def __init__(self, baton: Path, workers: list[Worker], scratch: Path) -> None:
+        members, self.log = scratch / "members.json", scratch / "gateway.log"
+        entries = [{"name": it.role, "role": it.role, "address": it.guest.calls} for it in workers]
+        members.write_text(json.dumps(entries))
+        http, listen, admin = (spare_address() for _ in range(3))
+        self.url = f"http://{http}"
+        flags = f"--http {http} --listen {listen} --admin {admin} --threads 1".split()
+        with self.log.open("w") as log:
+            line = [baton, "gateway", "--members", members, *flags]
+            self.process = spawn(line, env={"BATON_SECRET": SECRET}, stderr=log)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.process.kill()
+        self.process.wait()
+
+
+class Load:
+    """Runs `baton bench` for a few seconds at a time, and fails if any token or ending is wrong.
+
+    Times are not judged, since they are an emulator's.
+    """
+
+    def __init__(self, baton: Path, url: str) -> None:
+        self.counts: Counter[str] = Counter()
+        self._baton, self._url = baton, url
+        self._since, self._answers = 0.0, 0
+        self._lock, self._is_over = threading.Lock(), threading.Event()
+        self._threads = ThreadPoolExecutor()
+        self._runs: list[Future[None]] = [self._threads.submit(self._run, it) for it in TRAFFIC]
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._is_over.set()
+        self._threads.shutdown()
+        self._check()
+
+    def serves(self) -> None:
+        """Waits until requests that are sent from now on have been answered in full."""
+        with self._lock:
+            self._since, self._answers = time.monotonic(), 0
+        until("requests are answered", self._has_answers)
+
+    def _has_answers(self) -> bool:
+        self._check()
+        return self._answers >= 3
+
+    def _check(self) -> None:
+        for run in self._runs:
+            if run.done():
+                run.result()
+
+    def _run(self, traffic: str) -> None:
+        line = f"bench --url {self._url} {traffic} --duration 2s --warmup 0s --threads 1 --json"
+        while not self._is_over.is_set():
+            began = time.monotonic()
+            bench = spawn(
+                [self._baton, *line.split()], stdout=subprocess.PIPE, stderr=subprocess.PIPE
+            )
+            output, errors = bench.communicate()
+            if not output:
+                raise Failure(f"`baton {line}` failed: {errors}")
+            report = json.loads(output.splitlines()[0])
+            verdicts = {it["name"]: it["status"] for it in report["promises"]}
+            if report["wrong"] or "broken" in (verdicts["P1"], verdicts["P4"]):
+                raise Failure(f"a wrong answer: {report['promises']} {report['violations']}")
+            with self._lock:
+                self.counts.update({it: report[it] for it in ("complete", "ended_early", "busy")})
+                self.counts.update(report["failed"])
+                self._answers += report["complete"] if began >= self._since else 0

@@ -1,0 +1,154 @@
+"""Guests with Soft-RoCE under QEMU. They need no KVM, and can reach nothing but each other."""
+
+from __future__ import annotations
+
+import os
+import queue
+import random
+import socket
+import subprocess
+import threading
+from pathlib import Path
+from typing import IO, Any, Self
+
+# How long anything may take. Only what is broken waits for it, so it suits a very busy machine.
+PATIENCE_SECONDS = 300
+
+# Where a worker takes calls. Its admin port is the next.
+PORT = 7200
+
+# With full preemption, a process of higher priority can stop Soft-RoCE in the middle of a copy.
+KERNEL_FLAGS = "console=ttyS0 loglevel=1 mitigations=off preempt=full"
+
+# An emulator on a busy machine keeps no time.
+CLOCK_FLAGS = "no_timer_check tsc=reliable nowatchdog"
+
+
+class Failure(Exception):
+    """Its text says what was seen."""
+
+
+def spawn(words: list[Any], **options: Any) -> subprocess.Popen[str]:
+    """Starts a process that ends with this one."""
+    line = ["setpriv", "--pdeathsig", "KILL", *map(str, words)]
+    return subprocess.Popen(line, text=True, errors="replace", **options)
+
+
+def spare_address() -> str:
+    """On a loopback address of its own, so that nobody takes the port before its process starts."""
+    host = "127.{}.{}.{}".format(*(random.randrange(2, 250) for _ in range(3)))
+    with socket.create_server((host, 0)) as spare:
+        return f"{host}:{spare.getsockname()[1]}"
+
+
+class Image:
+    """What `image.sh` has made, and more programs. Each of those is at `/` under its new name."""
+
+    def __init__(self, home: Path, programs: dict[str, Path], scratch: Path) -> None:
+        self.home, self.scratch = home, scratch
+        self.initramfs = scratch / "initramfs"
+        for name, program in programs.items():
+            subprocess.run(["strip", "--strip-debug", "-o", scratch / name, program], check=True)
+        archive = subprocess.run(
+            [home / "busybox", "cpio", "-o", "-H", "newc"],
+            input="\n".join([*programs, ""]).encode(),
+            cwd=scratch,
+            capture_output=True,
+            check=True,
+        )
+        # The kernel unpacks one archive after another, if each starts at a multiple of four bytes.
+        base = (home / "initramfs").read_bytes()
+        self.initramfs.write_bytes(base + bytes(-len(base) % 4) + archive.stdout)
+
+
+class Guest:
+    """Guest 1 must be started before guest 2, which shares its link.
+
+    Each has one processor, so that what runs when is its own kernel's choice, and not this machine's.
+    """
+
+    def __init__(self, image: Image, number: int) -> None:
+        self.address = f"192.0.2.{number}"
+        # Where this machine reaches a worker's two ports.
+        self.calls, self.admin = spare_address(), spare_address()
+        tools = image.home / "tools"
+        libraries = [tools / "usr/lib/x86_64-linux-gnu", tools / "lib/x86_64-linux-gnu"]
+        link = f"addr.type=unix,addr.path=link,server={'on' if number == 1 else 'off'}"
+        forwards = f"hostfwd=tcp:{self.calls}-:{PORT},hostfwd=tcp:{self.admin}-:{PORT + 1}"
+        options = [
+            ("-L", tools / "usr/share/qemu"),
+            ("-L", tools / "usr/share/seabios"),
+            ("-accel", "tcg"),
+            ("-cpu", "Nehalem"),
+            ("-m", "2G"),
+            ("-display", "none"),
+            ("-serial", "stdio"),
+            ("-netdev", f"stream,id=pages,{link}"),
+            ("-device", f"virtio-net-pci,netdev=pages,mac=52:54:00:00:00:0{number},romfile="),
+            ("-netdev", f"user,id=calls,restrict=on,{forwards}"),
+            ("-device", "virtio-net-pci,netdev=calls,romfile="),
+            ("-kernel", image.home / "vmlinuz"),
+            ("-initrd", image.initramfs),
+            ("-append", f"{KERNEL_FLAGS} {CLOCK_FLAGS} address={self.address}"),
+        ]
+        self.qemu = spawn(
+            [tools / "usr/bin/qemu-system-x86_64", "-nodefaults"]
+            + [word for option in options for word in option],
+            cwd=image.scratch,
+            env={
+                "LD_LIBRARY_PATH": os.pathsep.join(map(str, libraries)),
+                "QEMU_MODULE_DIR": str(libraries[0] / "qemu"),
+            },
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+        )
+        self._lines: queue.Queue[str | None] = queue.Queue()
+        threading.Thread(target=self._listen, args=[self.qemu.stdout], daemon=True).start()
+        self._until_exit("booting")
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.qemu.kill()
+        self.qemu.wait()
+
+    def attempt(self, line: str) -> tuple[int, str]:
+        """Runs one line of shell, and returns its exit status and its output."""
+        print(line, file=self.qemu.stdin, flush=True)
+        return self._until_exit(line)
+
+    def run(self, line: str) -> str:
+        status, output = self.attempt(line)
+        if status != 0:
+            raise Failure(f"`{line}` failed in {self.address}:\n{output}")
+        return output
+
+    def lose_packets_to(self, address: str) -> None:
+        """They go to a hardware address that nobody has. Soft-RoCE would ignore a blackhole route."""
+        self.run(f"/bin/ip neighbour replace {address} lladdr 02:00:00:00:00:00 dev eth0")
+
+    def reset(self) -> None:
+        """Boots again at once. No connection is closed, and no queue pair destroyed."""
+        self.run("echo b >/proc/sysrq-trigger")
+
+    def _listen(self, console: IO[str]) -> None:
+        for line in console:
+            self._lines.put(line.rstrip())
+        self._lines.put(None)
+
+    def _until_exit(self, doing: str) -> tuple[int, str]:
+        lines: list[str] = []
+        while True:
+            try:
+                line = self._lines.get(timeout=PATIENCE_SECONDS)
+            except queue.Empty:
+                line = None
+            if line is None:
+                raise Failure("\n".join([f"{self.address} has stopped, in `{doing}`:", *lines]))
+            _, is_last, status = line.partition("guest: exit ")
+            if is_last:
+                return int(status), "\n".join(lines).strip()
+            if line:
+                lines.append(line)
