@@ -21,6 +21,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 ### Pages and transfers
 
 - [A page path for large pages](the-page-path.md)
+- [Pages over RDMA](pages-over-rdma.md)
 - [Hand-offs that wake nobody](hand-offs-that-wake-nobody.md)
 - [Should decode keep a prefix cache too?](a-cache-on-decode.md)
 - [One cache for the fleet](one-cache-for-the-fleet.md)
