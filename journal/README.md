@@ -21,6 +21,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 ### Pages and transfers
 
 - [A page path for large pages](the-page-path.md)
+- [Pages over RDMA](pages-over-rdma.md)
 - [Hand-offs that wake nobody](hand-offs-that-wake-nobody.md)
 - [Should decode keep a prefix cache too?](a-cache-on-decode.md)
 - [One cache for the fleet](one-cache-for-the-fleet.md)
@@ -77,6 +78,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 
 - [Testing the connector, and setting it beside NIXL](testing-the-connector.md)
 - [A real model behind the gateway](a-real-model-behind-the-gateway.md)
+- [Parsing calls and reasoning in the gateway](parsing-in-the-gateway.md)
 
 ### Operating
 

@@ -3,6 +3,7 @@
 mod circles;
 mod known_issues;
 mod layers;
+mod rdma;
 mod tally;
 mod upgrade;
 mod vllm;
@@ -17,7 +18,8 @@ use anyhow::{Context, Result, bail, ensure};
 
 const USAGE: &str = "\
 usage: cargo xtask TASK
-  test              `layers` and `install`, then every test that needs no vLLM
+  test              `layers` and `install`, then every test that needs no vLLM and no guest
+  test-rdma         test --transport rdma on Soft-RoCE, in guests under QEMU; an argument picks tests
   test-upgrade      roll a loaded fleet to a build with new fields and messages, and back
   known-issues      the tests of open bugs, which are expected to fail
   layers            check what each crate knows, where `unsafe` is, and that no modules form a circle
@@ -25,8 +27,11 @@ usage: cargo xtask TASK
   install           put the Python packages that tests use in target/venv
 
   up-vllm           serve a small real model on CPU; arguments go to `baton up`
+  lint-python       `ruff check` on all Python, and `mypy` on the connector, with vLLM's types
   test-vllm         test the connector and the gateway on real vLLM processes; arguments go to pytest
   compare-vllm      show what clients get from NIXL and from Baton, under three faults
+  compare-vllm-versions
+                    show what differs between them in the code that Baton relies on, and record it
   measure-vllm      time NIXL and Baton on the same cores
   measure-gateway   time vllm-router with NIXL, and Baton's gateway
   install-vllm      put vLLM and a small model in ~/.cache/baton, or in $BATON_VLLM_HOME";
@@ -47,13 +52,16 @@ fn perform(task: &[&str]) -> Result<()> {
     match task {
         ["test"] => test(),
         ["known-issues"] => known_issues::test(),
+        ["test-rdma", arguments @ ..] => rdma::test(arguments),
         ["layers"] => layers::check(),
         ["test-upgrade"] => install().and_then(|()| upgrade::test()),
         ["wire"] => wire::update(),
         ["install"] => install(),
+        ["lint-python"] => vllm::lint(),
         ["up-vllm", arguments @ ..] => vllm::up(arguments),
         ["test-vllm", arguments @ ..] => vllm::test(arguments),
         ["compare-vllm", arguments @ ..] => vllm::script("compare.py", arguments),
+        ["compare-vllm-versions"] => vllm::compare_versions(),
         ["measure-vllm", arguments @ ..] => vllm::script("measure.py", arguments),
         ["measure-gateway", arguments @ ..] => vllm::script("measure_gateway.py", arguments),
         ["install-vllm"] => vllm::install().map(|home| println!("{}", home.display())),

@@ -8,6 +8,7 @@ use super::shape::Shape::*;
 use super::shape::{ANY, Field, NEVER, Shape};
 
 pub(super) const CHAT: &str = "/v1/chat/completions";
+pub(super) const COMPLETIONS: &str = "/v1/completions";
 
 pub(super) struct Route {
     pub(super) path: &'static str,
@@ -36,7 +37,7 @@ pub(super) const ROUTES: [Route; 3] = [
         objects_max: 4096,
     },
     Route {
-        path: "/v1/completions",
+        path: COMPLETIONS,
         prompt: &[("prompt", Must(Either(&[Text, TOKENS, BATCH_OF_ONE])))],
         limits: MAX_TOKENS,
         limit: "max_tokens",
@@ -130,14 +131,14 @@ const REFUSED: &[Field] = &[
     ("tool_choice", May(Word(&["none", "auto"]))), ("function_call", Only("\"none\"")),
     ("modalities", Only("[\"text\"]")), ("audio", NEVER), ("web_search_options", NEVER),
     ("previous_response_id", NEVER), ("previous_input_messages", NEVER), ("conversation", NEVER),
-    ("background", Only("false")),
+    ("background", Only("false")), ("return_weight_versions", Only("false")),
     ("stream_options", May(Object(&[&[CONTINUOUS_USAGE]]))),
 ];
 
 pub(super) const CONTINUOUS_USAGE: Field = ("continuous_usage_stats", May(Bool));
 
 /// These are checked, and then vLLM has no use for them.
-pub(super) const UNTOLD: [&str; 2] = ["stream_options", "include"];
+pub(super) const UNTOLD: [&str; 3] = ["stream_options", "include", "include_reasoning"];
 
 const EFFORT: Shape = Word(&["none", "minimal", "low", "medium", "high", "xhigh", "max"]);
 
