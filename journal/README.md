@@ -74,6 +74,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 
 - [Testing the connector, and setting it beside NIXL](testing-the-connector.md)
 - [A real model behind the gateway](a-real-model-behind-the-gateway.md)
+- [Five versions of vLLM](five-versions-of-vllm.md)
 
 ### Operating
 

@@ -42,6 +42,10 @@ def install(version: str) -> None:
         pip("install", "--target", str(folder), *LATER[version])
     if not (folder / "vllm/v1/worker/cpu_model_runner.py").exists():
         interpret_triton(folder / "vllm")
+    # 0.36 has a new kernel for top-k and top-p, and the same in torch.
+    file = folder / "vllm/v1/sample/ops/topk_topp_sampler.py"
+    in_torch = "logits = apply_top_k_top_p_pytorch(logits, k, p)"
+    file.write_text(file.read_text().replace("_cpu_topk_topp_exact_op(logits, k, p)", in_torch))
     stamp.write_text(recipe)
 
 
