@@ -44,7 +44,19 @@ The guess had been that these could only be read. Running them found what readin
 Reading found one that running would not have. From 0.35 on, a layer's spec no longer says that it is not causal, so HRM-Text would have been accepted. The connector now looks at the layers.
 From 0.34 on, the size of the cache also sets `enable_extensible_kv_cache`, which would have made two stages' layouts differ.
 
-@RUNS@
+## Runs
+
+On four cores, with up to three files at once. Files that are not named were not run on that version.
+
+| vLLM | Passed | Failed, and why |
+|---|---|---|
+| 0.33 | `answers` 8, `gateway_answers` 23, `gateway_full_pool` 4, `gateway_reasoning` 14, `gateway_fields` 46 | One of `gateway_fields`, for the new field. One of `gateway_reasoning` while vLLM's own parser was still used |
+| 0.34, 0.35 | `answers` 7 of 8, with the longest left out | |
+| 0.36 | `answers` 8, `failures` 7, `new_weights` 6, `gateway_full_pool` 4, `gateway_fields` 47 in two runs, and 9 of `gateway_answers` in two | Requests with tools, while vLLM's own parser was still used. Top-p ended the engine, since 0.32 lacks that kernel, and it now runs in torch |
+
+With no key dropped, `test_the_parameters_cannot_replace_a_prompt` gives Alice "Your name is Boris" with status 200.
+The four later versions' share of `test-vllm` took 108 s on four cores, and 228 s while six other vLLMs shared them. Comparing the code takes 15 s, and installing 8 s and 270 MB.
+
 ## Tests that changed
 
 - In `test_layout.py`, the tests of pauses and grammars now attach the connector first, and assert what they did.
