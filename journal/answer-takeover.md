@@ -37,11 +37,12 @@ What went with it:
    a dead gateway's call had waited at a frozen decode, and the only open connection got a 409. Now only a lost swap supersedes. A sampled stream that is detached
    waits 200 ms and swaps, to learn whether the other has.
 2. **A deterministic answer need not be superseded at all.** The contract allows it, and I took that for simplicity. But `1d4374e` served both connections, three tests on real processes said so, and
-   a run that lost a zone failed on one `superseded` in 400 resumes. The loser of a swap now goes on with its readers, and swaps again.
+   a run that lost a zone failed on one `superseded` in 400 resumes. The loser of a swap now goes on with its readers, and swaps again. That made a new hole: the table names only one of the two streams.
+   In seed 10000001202 that one's client left at token 16, the other's gateway died at token 332, and the resume could not make 316 tokens again in time. So each of the two now swaps every second, and holds no token meanwhile.
 3. **Swap only when a client has something to get.** A resume that swapped as soon as it was admitted made the former gateway's log useless, though nothing had been delivered.
    If it and the decode then restarted, the answer was lost.
 4. **A swap has a third outcome.** A new table cannot say who wins until every gateway has restored its records. I first failed the stream, so a hiccup of 40 ms in the table's first minute ended it.
-   Now the swap is sent again every 200 ms, for up to 65 s. But a sampled stream that knows that it was detached still fails. In seed 12000100477 its rival had won
+   Now the swap is sent again every 200 ms, for up to 65 s. But a sampled stream that knows that it was detached ends as `superseded`. In seed 12000100477 its rival had won
    in the lost table and died with it, and the stream went on 61 s later with other tokens. The promise excuses that, since the rival's IDs are forgotten, but here there was evidence.
 5. **"Generated again" can be too slow.** If a decode is paused just as a resume comes, 400 tokens take 8 s to make again, and a client waits 5 s. So the silent decode is asked again as soon as it is back.
 6. **A reader can be ahead of a running stream.** That shows that another version has delivered tokens, though this gateway was never detached. It swaps, and so learns of the owner. Seed 23457126930 failed at `1d4374e` for want of this.
@@ -57,7 +58,7 @@ Beyond the four steps it has swaps that are chained or postponed, a first stream
 |---|---|---|---|
 | 2 | 2 | 634,522 | in every run of the tests |
 | 2 | 3 | 3,393,416 | ignored by default |
-| 3 | 2 | 9,035,616, before swaps could be postponed | ignored by default |
+| 3 | 2 | 28,737,090 | likewise: the two took 17 minutes on a busy core |
 
 Each of five planted mistakes gives a second answer: no swap, a reconnection with no swap, an old log kept, a decode that goes on sending, and a gateway that goes on taking tokens.
 The search does not run `recovery.rs`. The simulator does, and `Gateway::with_no_swap` plants the first mistake there.

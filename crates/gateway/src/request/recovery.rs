@@ -28,6 +28,9 @@ const READ_AGAIN_AFTER: Duration = Duration::from_millis(50);
 const SWAP_WAIT_MAX: Duration = baton_ids::MEMORY.saturating_add(Duration::from_secs(4));
 const SWAP_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
+/// A resume may have to generate this much of an answer again, which must fit in its wait for a token.
+const RIVAL_SWAP_INTERVAL: Duration = Duration::from_secs(1);
+
 /// One try in this many goes elsewhere, in case no link to the stream's own worker ever lasts.
 const RECONNECT_TURNS: u32 = 4;
 
@@ -67,12 +70,14 @@ impl Request {
         match self.takeover {
             // The rival may have won in the lost table, and died before it could tell the new one.
             Takeover::Postponed { .. } if self.details.has_a_rival && self.is_sampled() => {
-                self.fail(context, &Error::UNSWAPPED);
+                self.answer.fail(context, |newcomer| {
+                    Some(newcomer.map_or(Error::SUPERSEDED, |_| Error::UNSWAPPED))
+                });
             }
             Takeover::Postponed { .. } => {
                 self.details.retries.not_before = context.awake + SWAP_AGAIN_AFTER;
             }
-            Takeover::Delivering(_) => self.details.has_a_rival = false,
+            Takeover::Delivering(_) if self.is_sampled() => self.details.has_a_rival = false,
             _ => {}
         }
     }
@@ -82,7 +87,7 @@ impl Request {
         if !self.is_sampled() && self.answer.has_any_reader_started() {
             // Every stream gives the same answer, so its readers need not give way to the winner's.
             self.takeover = Takeover::Detached { from: owner.as_ref().map(|it| it.version) };
-            self.details.unheard = owner.map(stream_of);
+            (self.details.unheard, self.details.has_a_rival) = (owner.map(stream_of), true);
             return self.swap(context);
         }
         self.answer.fail(context, |newcomer| newcomer.is_none().then_some(Error::SUPERSEDED));
@@ -201,7 +206,7 @@ impl Request {
             // Until then, the log at the owner's gateway must stay good for a resume.
             Takeover::Detached { .. } => self.is_admitted() && self.answer.can_start_a_newcomer(),
             Takeover::Postponed { .. } => context.awake >= self.details.retries.not_before,
-            _ => false,
+            _ => self.must_swap_again(context),
         };
         if is_swap_due {
             self.swap(context);
@@ -210,6 +215,7 @@ impl Request {
             Takeover::Reading { log_of } => log_of.is_none() && self.may_begin_unread(),
             Takeover::Detaching { .. } => false,
             Takeover::Detached { .. } | Takeover::Delivering(_) => !self.reconnect(context),
+            _ if self.runs_beside_a_rival() => !self.reconnect(context),
             Takeover::Swapping { .. } | Takeover::Postponed { .. } => {
                 if context.awake - self.details.swapped_at > SWAP_WAIT_MAX {
                     self.fail(context, &Error::UNSWAPPED);
@@ -217,6 +223,18 @@ impl Request {
                 false
             }
         }
+    }
+
+    /// A deterministic answer can have a stream at each of several gateways. Those wait for no swap.
+    pub(super) fn runs_beside_a_rival(&self) -> bool {
+        self.details.has_a_rival && !self.is_sampled() && self.answer.has_any_reader_started()
+    }
+
+    /// Each of those streams keeps swapping, so that a resume does not find one that ended long ago.
+    pub(crate) fn must_swap_again(&self, context: &Context) -> bool {
+        matches!((&self.state, &self.takeover), (State::Streaming(_), Takeover::Delivering(_)))
+            && self.runs_beside_a_rival()
+            && context.awake - self.details.swapped_at > RIVAL_SWAP_INTERVAL
     }
 
     /// Asks the table to make this gateway the owner, with the stream that the log now comes from.
@@ -257,7 +275,9 @@ impl Request {
         let has_its_ending =
             self.answer.log.finish.is_some() && owner.as_ref().map(|it| it.stream) == own_stream;
         if self.takeover.read(owner.clone(), has_its_ending) == OwnLog::Drop {
-            self.details.has_a_rival = false;
+            let is_elsewhere =
+                owner.as_ref().is_some_and(|it| it.version.lease != context.ids.lease());
+            self.details.has_a_rival = is_elsewhere && !self.is_sampled();
             self.details.retries.has_given_up_room = self.transfer().is_some();
             self.end_standby(context);
             self.end_attempt(context);
