@@ -40,6 +40,7 @@ Replicas are nodes, and a gateway's `peers` are now only workers.
 | `retries::a_request_with_no_id_is_served_while_every_other_gateway_is_frozen` | A client's own ID got `unavailable` | It is served. The name is `requests_with_or_without_an_id_are_served_while_…` |
 | `membership::nodes_may_start_before_etcd_and_a_gateway_is_not_ready_without_the_list` | A cancel got 503 with no list | It gets 200, and the ID is then refused. The 503 of a gateway that cannot know is in `id_table::a_gateway_serves_nothing_until_it_has_reached_the_table` |
 | `membership::a_node_with_other_pages_or_another_secret_is_never_ready_and_says_why` | A gateway with the wrong secret had "not signed with the cluster secret" in its health check | That is in its log. Its health check has the latest warning, which is that or the table's "another cluster secret" |
+| `tools/audit`: `new-gateway` | Some of its requests had to come before the new gateway was known | None of 960 did, since a lease comes in milliseconds. Its twelve rounds stay, and in four more the table is frozen as the gateway starts |
 | `tools/audit/judge.py`, `unnamed.py` | Two lost gateways, or one of two, excused a refusal, a 503 and a forgotten cancel | Stricter: only the gateway that was asked, one that had the ID, or a fault of the table or the links excuses a refusal. Nothing excuses a forgotten cancel |
 
 ## `lost_gateways.rs`

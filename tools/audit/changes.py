@@ -35,12 +35,16 @@ async def new_gateway(record, fleet, v, seed):
         if status == 200 and call.ending != "broken":
             v.timed("P2", start, call.ended, 0.2, f"{call.id} at a new gateway, after its cancel ({call.ending})")
 
-    for other in [None, "kill", "freeze"] * 4:
+    # A gateway has its lease within milliseconds, so only a frozen table lets requests come before that.
+    for other in [None, "kill", "freeze"] * 4 + ["table"] * 4:
         calls = [Call(p.a, prompt(20, 200)) for _ in range(40)]
         gone = [call for call in calls if await record.cancel(p.b, call.id) == 200]
         async with asyncio.TaskGroup() as group:
             group.create_task(fleet.hurt("kill", "gateway", 0))
-            if other:
+            if other == "table":
+                for ordinal in range(3):
+                    group.create_task(fleet.hurt("freeze", "ids", ordinal, 0.3))
+            elif other:
                 group.create_task(fleet.hurt(other, "gateway", 1, 2))
             await asyncio.sleep(0.02)
             await listening(p.a)
@@ -50,7 +54,7 @@ async def new_gateway(record, fleet, v, seed):
                 await asyncio.sleep(0.004)
         await asyncio.sleep(3)
     v.figures["at a new gateway"] = dict(early)
-    v.check("checker", early["cancelled"] and early["unavailable"], "no request came before the gateway was known, or none after")
+    v.check("checker", early["cancelled"] and early["unavailable"], "no request came before the gateway had its lease, or none after")
 
 
 async def listening(url):
