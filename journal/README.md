@@ -90,6 +90,8 @@ Each entry is one decision: the problem, the options with their numbers, and the
 ### Tests and tools
 
 - [The ID table: what changed in the tests on real processes](id-table-tests-on-processes.md)
+- [The simulator and the ID table](id-table-in-the-simulator.md)
+- [The ID table: what changed in the simulator's tests](id-table-tests-in-the-simulator.md)
 - [Changes to the tests](changes-to-the-tests.md)
 - [The exhaustive check, and fuzzing](the-exhaustive-check.md)
 - [What the load generator costs](the-load-generator.md)

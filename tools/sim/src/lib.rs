@@ -31,7 +31,7 @@ mod load;
 mod membership_tests;
 mod memory;
 #[cfg(test)]
-mod mistakes;
+mod mistake_tests;
 mod network;
 mod nodes;
 mod reach;

@@ -796,19 +796,21 @@ fn an_id_is_free_after_its_minute_at_a_gateway_that_missed_its_end_and_its_gatew
     assert_eq!(scenario.fates(1..2), [Fate::Complete]);
 }
 
-/// The answer ends during the cut, so to the table it is running until that gateway's lease is over.
+/// Another body comes 80 s after the answer's end.
+fn ending_while_cut_off() -> Scenario {
+    let scenario = Scenario::roomy(5, 3);
+    let harm = scenario.cut_off(FIRST);
+    scenario
+        .with(2500..90_000, harm)
+        .streaming(FIRST, 2000..2001, 1, None)
+        .clashing(THIRD, 83_000..83_001)
+}
+
 #[test]
 fn an_id_whose_gateway_could_not_report_its_end_is_free_a_minute_after_that_ones_lease() {
-    for (lease_s, fate) in [(600, CONFLICT), (10, Fate::Complete)] {
-        let mut scenario = Scenario::roomy(5, 3);
-        scenario.setup.table.lease = Duration::from_secs(lease_s);
-        let harm = scenario.cut_off(FIRST);
-        let scenario = scenario
-            .with(2500..90_000, harm)
-            .streaming(FIRST, 2000..2001, 1, None)
-            .clashing(THIRD, 83_000..83_001);
-        assert_eq!(scenario.fates(1..2), [fate]);
-    }
+    let mut scenario = ending_while_cut_off();
+    scenario.setup.table.lease = Duration::from_secs(10);
+    assert_eq!(scenario.fates(1..2), [Fate::Complete]);
 }
 
 #[test]
@@ -818,4 +820,47 @@ fn a_lone_gateway_confirms_cancels_from_its_start() {
     let speed = Speed { bytes_per_s: 2_000_000, delay: Duration::from_millis(50) };
     let slow = scenario.with(0..1000, Harm::SlowLink { machines, speed });
     slow.asking(10..11, Some(1)).must_confirm_every_cancel();
+}
+
+mod known_issues {
+    use super::*;
+
+    /// The table gets the second's request for an ID, and its answer is lost. Then another body comes.
+    fn beside_an_open_that_was_never_answered(cut_until_ms: u64) -> Scenario {
+        let scenario = Scenario::roomy(3, 2);
+        let (from, to) = (scenario.setup.replicas().collect(), [SECOND].into());
+        let harm = scenario.cut_off(SECOND);
+        scenario
+            .with(2000..cut_until_ms, Harm::Partition { from, to, both_ways: false })
+            .with(2010..cut_until_ms, harm)
+            .asking(2000..2001, None)
+            .at(SECOND, ..)
+            .clashing(FIRST, 6000..6001)
+    }
+
+    #[test]
+    #[should_panic(expected = "a refused request kept another body out")]
+    fn a_request_that_is_refused_as_its_gateway_is_cut_off_leaves_its_id_unknown() {
+        let fates = beside_an_open_that_was_never_answered(9000).fates(0..2);
+        assert_eq!(fates[0], UNAVAILABLE);
+        assert_eq!(fates[1], Fate::Complete, "a refused request kept another body out");
+    }
+
+    /// The table cannot tell a request that was refused from one that was served.
+    #[test]
+    #[should_panic(expected = "a refused request outlived its gateway")]
+    fn nor_is_its_id_known_once_that_gateway_has_restarted() {
+        let scenario = beside_an_open_that_was_never_answered(3000);
+        let fates = scenario.with(2500..3000, Harm::Kill(SECOND)).fates(0..2);
+        assert_eq!(fates[0], UNAVAILABLE);
+        assert_eq!(fates[1], Fate::Complete, "a refused request outlived its gateway");
+    }
+
+    /// The answer ends during the cut, so to the table it is still running.
+    #[test]
+    #[should_panic(expected = "an ID was refused after its minute")]
+    fn an_id_is_free_after_its_minute_though_its_gateway_could_not_report_its_end() {
+        let fates = ending_while_cut_off().fates(1..2);
+        assert_eq!(fates, [Fate::Complete], "an ID was refused after its minute");
+    }
 }

@@ -44,7 +44,7 @@ pub(crate) struct TableSetup {
     /// Whether the operator confirms each new table, as soon as that is the truth.
     pub(crate) is_attended: bool,
     #[cfg(test)]
-    pub(crate) mistake: Option<crate::mistakes::Mistake>,
+    pub(crate) mistake: Option<Mistake>,
 }
 
 impl Default for TableSetup {
@@ -57,6 +57,20 @@ impl Default for TableSetup {
             mistake: None,
         }
     }
+}
+
+/// One that is planted in the nodes, to prove that the seeds and the judge can find it.
+#[cfg(test)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Mistake {
+    /// A gateway goes on after its lease has run out.
+    NoLeaseCheck,
+    /// A replica that has restarted votes before it has caught up.
+    EarlyVote,
+    /// A new table serves every ID and confirms every cancel at once.
+    NoRestrictions,
+    /// A gateway delivers the tokens of an answer that it has not become the owner of.
+    NoSwap,
 }
 
 /// Gateways come first, so a gateway's number is also its number in the lab's records. Then come

@@ -3,6 +3,8 @@
 
 mod callers;
 mod gateway;
+#[cfg(test)]
+mod mistakes;
 mod nic;
 mod replica;
 mod replica_links;

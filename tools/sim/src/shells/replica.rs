@@ -38,7 +38,7 @@ impl ReplicaShell {
         let settings = Settings { lease: setup.table.lease, ..Settings::new(ordinal, replicas) };
         let replica = Replica::new(settings, network.random.random());
         #[cfg(test)]
-        let replica = crate::mistakes::in_replica(replica, setup.table.mistake);
+        let replica = super::mistakes::in_replica(replica, setup.table.mistake);
         Self {
             replica,
             peers: ReplicaLinks::new(me, replicas, Some(ordinal), REDIAL_PAUSE),

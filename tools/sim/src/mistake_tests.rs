@@ -1,52 +1,10 @@
-//! Mistakes that are planted in the nodes, to prove that the seeds and the judge can find them.
+//! The seeds and the judge must find each mistake that is planted in the nodes.
 
 use std::panic;
 
-use baton_gateway::Gateway;
-use baton_ids::replica::Replica;
-use baton_ids::testing;
-use baton_protocol::table::{Call, Proposal, Reply};
-
 use crate::faults::Fault;
+use crate::setup::Mistake;
 use crate::{SAMPLING_SEEDS_FROM, Scenario, TABLE_SEEDS_FROM};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Mistake {
-    /// A gateway goes on after its lease has run out.
-    NoLeaseCheck,
-    /// A replica that has restarted votes before it has caught up.
-    EarlyVote,
-    /// A new table serves every ID and confirms every cancel at once.
-    NoRestrictions,
-    /// A gateway delivers the tokens of an answer that it has not become the owner of.
-    NoSwap,
-}
-
-pub(crate) fn in_replica(mut replica: Replica, mistake: Option<Mistake>) -> Replica {
-    if mistake == Some(Mistake::EarlyVote) {
-        replica.vote_before_catching_up();
-    }
-    replica
-}
-
-pub(crate) fn in_gateway(gateway: Gateway, mistake: Option<Mistake>) -> Gateway {
-    match mistake {
-        Some(Mistake::NoSwap) => gateway.with_no_swap(),
-        _ => gateway,
-    }
-}
-
-pub(crate) fn in_reply(mut reply: Reply, mistake: Option<Mistake>) -> Reply {
-    if mistake == Some(Mistake::NoLeaseCheck) {
-        testing::ignore_lease(&mut reply);
-    }
-    reply
-}
-
-pub(crate) fn before_call(call: &Call, mistake: Option<Mistake>) -> Option<Call> {
-    let &Call::Propose(table, Proposal::Acquire { .. }) = call else { return None };
-    (mistake == Some(Mistake::NoRestrictions)).then(|| testing::lift_restrictions(table))
-}
 
 /// Some seed must have a problem with those words, and none without the mistake. To save time, only
 /// seeds with a fault that `may_show` it are run.
