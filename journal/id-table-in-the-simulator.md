@@ -18,8 +18,8 @@ The table, the replicas and the four steps of a takeover had each been checked a
 
 **A sampled token is half hash and half chance.** Comparing readers finds a splice only if another reader has had the start of the second sample. With the hash, one reader is enough.
 
-**A leader's log is checked when it is elected.** The first plan was to let a vote before catching up show as a false 200 or a panic. 3,000 seeds found neither, and nor did 200 with a fault made for it. Probably the false leader, which has no quorum, steps down before it overwrites anything.
-With the check, and that fault, the first seeds find it.
+**A leader's log is checked when it is elected.** The first plan was to let a vote before catching up show as the library's own panic about a committed entry. 3,000 seeds found none, and nor did 200 once there was a fault made for it. Probably the false leader, which has no quorum, steps down before it overwrites anything.
+The check finds it within those 200.
 
 ## What the seeds and the old tests found
 

@@ -257,20 +257,7 @@ impl Scenario {
                         || excuses.may_resume_a_forgotten_sample(record, connection))
             }
             ErrorCode::Superseded => {
-                let is_elsewhere = |it: &Connection| it.gateway != connection.gateway;
-                let is_beside = |it: &&Connection| {
-                    it.sent <= connection.ended
-                        && connection.sent <= it.ended.max(self.read_at(it)) + CANCEL_LIMIT
-                };
-                // A sampled answer can go on at only one gateway, and so can one that is restored.
-                let is_restored = excuses
-                    .reach
-                    .new_tables()
-                    .any(|it| (connection.sent..connection.ended).contains(&it.at));
-                let is_taken = (self.setup.engine == Engine::Sampling || is_restored)
-                    && record.fate() != Fate::Busy
-                    && record.connections.iter().filter(is_beside).any(is_elsewhere);
-                record.connections.len() > READERS_MAX || is_taken
+                record.connections.len() > READERS_MAX || excuses.may_be_taken(record, connection)
             }
             ErrorCode::TooLarge => {
                 let tokens = record.prompt_tokens + self.script(record).plan.max_tokens - 1;
