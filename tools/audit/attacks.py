@@ -356,7 +356,7 @@ async def intruder(record, fleet, v, seed):
     await p.idle("the intruder's death")
     for role in f"gateway --ids {ids}", "prefill", "decode", f"ids --ids {ids} --ordinal 0":
         command = ["timeout", "3", fleet.binary, *role.split(), "--listen", "0.0.0.0:0", "--advertise", "localhost"]
-        said = subprocess.run(command, env={}, capture_output=True, text=True).stderr
+        said = subprocess.run(command, env={}, capture_output=True, text=True, check=False).stderr
         v.check("attacks", "no cluster secret" in said, f"a {role} with no secret, beyond loopback: {said}")
 
 

@@ -176,10 +176,9 @@ impl Scenario {
         if let Some(rival) = rivals.iter().find(|it| was_let_in_beside(record, it, excuses)) {
             problems.push(format!("one ID had two bodies: {record:?} after {rival:?}"));
         }
-        let connections = rivals.iter().chain([&record]).flat_map(|it| &it.connections);
         if let Some(cancel) = record.cancel
             && cancel.status != Some(200)
-            && !excuses.may_fail(cancel, connections)
+            && !excuses.may_fail(cancel, &[rivals, &[record]].concat())
         {
             problems.push(format!("{cancel:?} failed without cause: {record:?}"));
         }

@@ -699,10 +699,7 @@ fn no_fault_of_the_list_excuses_a_failed_cancel() {
         let ((mut world, records), sent) = (scenario.play(), Duration::from_secs(10));
         world.run_until(2 * sent);
         let cancel = Cancel { gateway: FIRST.0, sent, answered: sent, status: Some(503) };
-        assert!(
-            !Excuses::new(&scenario, &world.history)
-                .may_fail(cancel, records[0].connections.iter())
-        );
+        assert!(!Excuses::new(&scenario, &world.history).may_fail(cancel, &[&records[0]]));
     }
 }
 
