@@ -25,7 +25,7 @@ The registry's tests were ported when the ID table replaced it. This lists every
 | `superseded` needed over eight readers | Or, for a sampled answer or after a lost table, a connection at another gateway that is not then refused | the contract always allowed it |
 | A gateway's first moments excused nothing, at time zero | Its first 0.2 s with the table do: none starts without it. `a_gateway_that_restarts_in_a_calm_fleet_serves_from_its_first_moment` is unchanged | looser |
 
-Two excuses go beyond what the contract says in so many words, and follow the design. A running stream cannot move during a new table's 61 s. A made-up ID whose request had no token is refused elsewhere while its maker is silent, and its cancel gets 503.
+Two excuses go beyond what the contract says in so many words, and follow the design. A running stream cannot move during a new table's 61 s. A made-up ID whose request had no token is refused elsewhere while its maker is silent, and its cancel gets 503. Each is a known issue, with an expected failure in `table_tests.rs`.
 
 The judge's own tests: `one_death_does_not_excuse_a_forgotten_cancel`, `nor_do_two_while_a_gateway_that_was_told_of_it_lives`, `nor_does_a_drain` and `only_the_deaths_of_all_who_were_told_excuse_a_drained_gateways_id` went with the excuses that they tested.
 `only_a_fault_that_keeps_a_gateway_from_hearing_excuses_a_failed_cancel` is `only_a_silent_holder_or_a_silent_table_excuses_a_failed_cancel`, and

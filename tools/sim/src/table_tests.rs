@@ -259,3 +259,51 @@ fn gateways_that_are_lost_for_good_and_replaced_need_no_operator() {
     scenario.scripts.iter_mut().for_each(|it| it.gateway = Some(newcomer));
     assert!(!scenario.records().iter().any(is_hindered));
 }
+
+mod known_issues {
+    use super::*;
+
+    /// No other gateway can tell such an ID from one whose stream is running.
+    #[test]
+    #[should_panic(expected = "a resume was refused")]
+    fn a_made_up_id_that_the_table_never_heard_of_can_be_resumed_when_its_gateway_dies() {
+        let scenario = Scenario::roomy(3, 2).streaming(SECOND, 2000..2001, 5, None);
+        let harm = scenario.cut_off(SECOND);
+        let scenario = scenario.with(1000..4000, harm).with(3000..4000, Harm::Kill(SECOND));
+        let record = &scenario.with_no_ids_at(SECOND).records()[0];
+        assert!(record.connections[0].tokens > 0);
+        assert_eq!(record.fate(), Fate::Complete, "a resume was refused");
+    }
+
+    #[test]
+    #[should_panic(expected = "a retry was refused")]
+    fn a_made_up_id_that_had_no_token_can_be_retried_while_its_gateway_is_silent() {
+        let mut scenario = Scenario::roomy(3, 2)
+            .streaming(SECOND, 2000..2001, 1, None)
+            .with_no_ids_at(SECOND)
+            .duplicated_after(2000)
+            .with(3000..9000, Harm::Freeze(SECOND));
+        // It is turned away, and its error has the ID.
+        for worker in scenario.setup.workers() {
+            scenario = scenario.with(100..2400, Harm::Kill(worker));
+        }
+        scenario.scripts[0].plan.conduct.timeout = Some(Duration::from_millis(300));
+        let [first, retry] = &scenario.records()[0].connections[..] else { unreachable!() };
+        assert_eq!(first.tokens, 0);
+        assert!(retry.tokens > 0, "a retry was refused");
+    }
+
+    /// The gateway cannot know that no other took the answer over before the table was lost.
+    #[test]
+    #[should_panic(expected = "a stream waited for the table")]
+    fn a_stream_outlives_its_decode_under_a_new_table_that_nobody_confirms() {
+        let mut scenario = Scenario::roomy(3, 2).unattended().streaming(FIRST, 500..501, 10, None);
+        scenario.setup.decode = 2;
+        let scenario = scenario.losing_every_replica(2000..2100);
+        let pauses = scenario.setup.workers().skip(1).map(|decode| {
+            let records = scenario.clone().with(5000..6000, Harm::Kill(decode)).records();
+            records[0].connections[0].longest_gap.length
+        });
+        assert!(pauses.max() < Some(Duration::from_secs(5)), "a stream waited for the table");
+    }
+}
