@@ -41,8 +41,21 @@ markup, even in reasoning. To find those losses would have needed a second parse
   That crate took 0.7 s over a valid list of 20,000 numbers, whose schema of 152 KB had 9,000 branches.
   On 200,000 random pairs of a schema and a value, of which 128,827 were valid, ours and that crate never disagreed. Running out of a million steps takes 20 ms.
 
+## The first delta
+
+Medians of requests sent in turn to `baton up` on four cores of a busy machine, with the small model. Its template leaves tools out, so the prompts are equally long.
+
+| Parser | Requests of each | No tools | Tools | Strict tools |
+|---|---|---|---|---|
+| `hermes` | 40 | 181 ms | 175 ms | |
+| `glm47`, which has a grammar for any tools | 20 | 162 ms | 216 ms | 211 ms |
+| The same, once a renderer remembers a grammar that has passed its trial | 20 | 179 ms | 197 ms | 194 ms |
+
+The first request with a new set of tools still pays for its trial.
+
 ## Wrong guesses
 
+- That the round trip could excuse any answer whose text is also another's. With the check for a left-over closing tag removed it still passed, since the rest of a cut value can be read as content. A twin must now have a call or an argument more.
 - That `jsonschema` would take exponential time over a chain of `anyOf`s that each name the next twice. It remembers verdicts, and did 28 levels in 0.3 ms, where ours gives up.
 - That Seed-OSS wraps values in newlines, as vLLM's parser assumes. Its template writes none, so a value that began with a newline lost it in the test's second seed. It is now read exactly.
 

@@ -21,7 +21,7 @@ BAD_WORDS_LETTERS_MAX = 16 << 10
 
 
 async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -> Response:
-    tenant = _query(scope, "tenant")
+    tenant, salt = _query(scope, "tenant"), _query(scope, "salt")
     body, field = await Request(scope, receive).body(), None
     tried: list[Grammar] = []
     renderer = scope["app"].state.online_renderer
@@ -44,7 +44,7 @@ async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -
             if request.get("tool_choice", "auto") not in ("auto", "none") and not is_for_content:
                 raise Unfit("`tool_choice` makes a grammar too, and vLLM would obey only one")
             tried.append(grammar := _grammar(outputs))
-            await trials.run(tenant, grammar)
+            await trials.run_once(tenant, salt, grammar)
             is_tag = grammar[0] == "structural_tag"
             if is_tag and names_a_special_token(grammar[1], renderer.renderer.get_tokenizer()):
                 raise Unfit("it names a special token, which an answer's text leaves out")
@@ -61,7 +61,7 @@ async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -
                 if outputs and (grammar := _grammar(outputs)) not in tried:
                     if grammar[0] == "json_schema" and request.get("tool_choice") == "required":
                         _check_nestable(grammar[1])
-                    await trials.run(tenant, grammar)
+                    await trials.run_once(tenant, salt, grammar)
     except (Unfit, RecursionError) as error:
         why = f"`{field}` cannot be used: {error}." if field else "The body is nested too deeply."
         return JSONResponse({"error": {"message": why, "param": field}}, 400)

@@ -6,6 +6,7 @@ import time
 from collections.abc import Iterator
 from contextlib import closing
 from typing import Any, Literal
+from unittest import mock
 
 import psutil
 import pytest
@@ -171,6 +172,19 @@ def test_trials_go_on_after_their_process_is_killed(trier: Trier) -> None:
     (process := trier.process()).kill()
     process.wait()
     trier.run(schema({}))
+
+
+def test_a_grammar_that_passed_is_tried_again_only_for_another_tenant_or_salt(trier: Trier) -> None:
+    def run_once(tenant: str, salt: str, rules: Json) -> None:
+        trier.loop.run_until_complete(trier.trials.run_once(tenant, salt, schema(rules)))
+
+    with mock.patch.object(trier.trials, "run", wraps=trier.trials.run) as run:
+        for tenant, salt, trials in [("a", "", 1), ("a", "", 1), ("a", "s", 2), ("b", "", 3)]:
+            run_once(tenant, salt, {"type": "integer"})
+            assert run.call_count == trials
+    for _ in range(2):
+        with pytest.raises(Unfit):
+            run_once("a", "", {"type": "integer", "multipleOf": 7})
 
 
 def test_one_tenants_trials_do_not_make_anothers_wait(trier: Trier) -> None:

@@ -90,8 +90,8 @@ impl Case {
         self.text.floor_char_boundary(self.random.random_range(0..=self.text.len()))
     }
 
-    /// Whether the model would have written that other answer in the same way, but for whitespace
-    /// and the tags around a run of calls. No parser can tell two such answers apart.
+    /// Whether that other answer has a whole call or argument that this one only quotes, and is written
+    /// the same but for whitespace and the tags around calls. No parser can tell the two apart.
     fn is_twin(&self, other: &Answer) -> bool {
         let [start, end] = self.template.call;
         let wrappers = start.split_inclusive('>').chain(end.split_inclusive('>'));
@@ -102,7 +102,12 @@ impl Case {
             let text = optional.clone().fold(text, |text, tag| text.replace(tag.trim(), ""));
             text.split_whitespace().collect::<String>()
         };
-        outline(&self.answer) == outline(other)
+        let size = |answer: &Answer| -> usize {
+            let of =
+                |it: &Part| if let Part::Call(call) = it { 1 + call.arguments.len() } else { 0 };
+            answer.parts.iter().map(of).sum()
+        };
+        size(other) > size(&self.answer) && outline(&self.answer) == outline(other)
     }
 }
 

@@ -31,7 +31,7 @@ pub(crate) struct Options<'a> {
     stream: Option<bool>,
     stream_options: Option<StreamOptions>,
     ignore_eos: Option<bool>,
-    cache_salt: Option<String>,
+    pub(crate) cache_salt: Option<String>,
     #[serde(borrow)]
     stop: Option<&'a RawValue>,
 
