@@ -48,11 +48,14 @@ Each entry is one decision: the problem, the options with their numbers, and the
 
 ### Requests, retries and cancels
 
+- [The ID table, and a gateway's client for it](id-table.md)
+- [The ID table's replicas](id-table-replicas.md)
 - [A gateway of parts, and a protocol with no model in it](a-gateway-of-parts.md)
 - [Retries and cancels across gateways](retries-and-cancels-across-gateways.md)
 - [An ID that names its gateway](an-id-that-names-its-gateway.md)
 - [A gateway that nobody knows](a-gateway-that-nobody-knows.md)
 - [A smaller registry](a-smaller-registry.md)
+- [One answer for each ID, by compare-and-swap](answer-takeover.md)
 - [A request forgets its machines](a-request-forgets-its-machines.md)
 - [One door for retries, and a cause for busy](one-door-and-a-cause-for-busy.md)
 - [Where an answer stops, and how a response repeats it](where-an-answer-stops.md)
@@ -75,6 +78,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 
 - [Testing the connector, and setting it beside NIXL](testing-the-connector.md)
 - [A real model behind the gateway](a-real-model-behind-the-gateway.md)
+- [Five versions of vLLM](five-versions-of-vllm.md)
 - [Parsing calls and reasoning in the gateway](parsing-in-the-gateway.md)
 
 ### Operating
@@ -89,6 +93,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 
 ### Tests and tools
 
+- [The ID table: what changed in the tests on real processes](id-table-tests-on-processes.md)
 - [Changes to the tests](changes-to-the-tests.md)
 - [The exhaustive check, and fuzzing](the-exhaustive-check.md)
 - [What the load generator costs](the-load-generator.md)

@@ -90,6 +90,14 @@ impl Network {
         self.ends.iter_mut().for_each(|end| end.is_astray |= end.process == process);
     }
 
+    /// Calls this moment zero. No fault may have begun, and no page been sent.
+    pub(crate) fn rewind(&mut self) {
+        let by = self.now();
+        self.agenda.rewind();
+        let frames = self.ends.iter_mut().flat_map(|end| &mut end.incoming);
+        frames.for_each(|(due, _)| *due = due.saturating_sub(by));
+    }
+
     /// A connection within one machine, with both its ends.
     pub(crate) fn pair(&mut self, one: ProcessId, other: ProcessId) -> (Socket, Socket) {
         let socket = self.connection(one, other);
@@ -225,7 +233,14 @@ impl Network {
     fn flip_a_bit(&mut self, socket: Socket, frame: Frame) -> Frame {
         match frame {
             // These are authenticated, so the receiver ends the link and reads no further.
-            Frame::Call(_) | Frame::Reply(_) | Frame::Acknowledged(_) => {
+            Frame::Call(_)
+            | Frame::Reply(_)
+            | Frame::ToPeer(_)
+            | Frame::FromPeer(_)
+            | Frame::ToTable(_)
+            | Frame::FromTable(_)
+            | Frame::ToReplica(_)
+            | Frame::Acknowledged(_) => {
                 self.hits.frames_damaged += 1;
                 self.close(socket);
                 Frame::Ended { refused: false }

@@ -1,0 +1,182 @@
+//! A [`Replica`] on real sockets, and the links by which others reach it.
+
+mod admin;
+mod links;
+pub mod operator;
+
+use std::collections::HashMap;
+use std::future::pending;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+use std::{io, thread};
+
+use baton_protocol::CallerId;
+use baton_protocol::table::{Call, Standing};
+use baton_runtime::{Connection, Driver, Link, Secret, Shell, net, single_threaded_runtime};
+use tokio::net::{TcpListener, TcpStream};
+
+use self::links::Dialler;
+pub use self::links::{LinkEvent, ReplicaLink, keep_link};
+use crate::replica::{Action, PeerMessage, Replica, Settings};
+
+/// A link to another replica is dialled again once its hellos have gone unanswered for so long.
+/// After a cut or a change of address, TCP would take seconds to notice.
+const SILENCE_MAX: Duration = Duration::from_secs(1);
+
+pub struct ReplicaShell {
+    pub replica: Replica,
+    settings: Settings,
+    zone: Option<String>,
+    /// The links that it has dialled, by ordinal, each with the time of its last answer.
+    peers: Vec<Option<(ReplicaLink, Duration)>>,
+    /// The links of gateways and operators.
+    callers: HashMap<CallerId, Link>,
+    logged: Option<Standing>,
+    tables_given_up: u64,
+}
+
+/// Starts the replica whose address is `addresses[settings.ordinal]`. It must also be [served](serve).
+pub fn start(
+    settings: Settings,
+    zone: Option<String>,
+    addresses: Arc<[String]>,
+    secret: &Secret,
+) -> io::Result<Driver<ReplicaShell>> {
+    let driver = Driver::start(ReplicaShell {
+        replica: Replica::new(settings, rand::random()),
+        settings,
+        zone,
+        peers: addresses.iter().map(|_| None).collect(),
+        callers: HashMap::new(),
+        logged: None,
+        tables_given_up: 0,
+    })?;
+    for ordinal in (0..addresses.len()).filter(|&it| it != settings.ordinal) {
+        let (addresses, secret, driver) = (addresses.clone(), secret.clone(), driver.clone());
+        let on_event = move |event| {
+            let now = driver.now();
+            driver.inspect(|shell| shell.handle_peer_link(now, ordinal, event));
+        };
+        tokio::spawn(async move {
+            links::keep(Dialler::Replica, &addresses, ordinal, &secret, on_event).await;
+        });
+    }
+    Ok(driver)
+}
+
+/// Answers gateways, operators and the other replicas, for ever.
+///
+/// Clients' links have a thread of their own, which takes a third of a leader's work. Those of
+/// replicas stay with Raft's clock, so that a thread that is kept waiting is not taken for silence.
+pub async fn serve(listener: TcpListener, secret: Secret, driver: Driver<ReplicaShell>) {
+    let Settings { ordinal, replicas, .. } = driver.inspect(|shell| shell.settings);
+    let runtime = single_threaded_runtime().expect("a starting process has files to spare");
+    let clients = runtime.handle().clone();
+    thread::spawn(move || runtime.block_on(pending::<()>()));
+    let answer = move |mut connection| async move {
+        match Dialler::of(&mut connection).await {
+            Ok(Dialler::Replica) => answer_replica(connection, driver).await,
+            Ok(Dialler::Client) => match clients.spawn(answer_client(connection, driver)).await {
+                Ok(Ok(error) | Err(error)) => error,
+                Err(error) => error.into(),
+            },
+            Err(error) => error,
+        }
+    };
+    net::serve(listener, secret, links::purpose(ordinal, replicas), answer).await;
+}
+
+async fn answer_replica(connection: Connection, driver: Driver<ReplicaShell>) -> io::Error {
+    let (link, pump) = Link::new();
+    let deliver = |messages: Vec<PeerMessage>| {
+        if messages.iter().any(PeerMessage::is_hello) {
+            link.send(&());
+        }
+        // What all links have read is settled together, and links get to write in between.
+        driver.post(|shell, _| messages.into_iter().for_each(|it| shell.replica.handle_peer(it)));
+    };
+    pump.run(connection, deliver).await
+}
+
+async fn answer_client(
+    Connection { stream, session }: Connection,
+    driver: Driver<ReplicaShell>,
+) -> io::Result<io::Error> {
+    static CALLERS: AtomicU64 = AtomicU64::new(0);
+    // From now on it wakes this thread.
+    let stream = TcpStream::from_std(stream.into_std()?)?;
+    let (caller, (link, pump)) = (CallerId(CALLERS.fetch_add(1, Ordering::Relaxed)), Link::new());
+    driver.post(move |shell, _| _ = shell.callers.insert(caller, link));
+    let deliver = |calls| driver.post(move |shell, _| shell.handle_calls(caller, calls));
+    let error = pump.run(Connection { stream, session }, deliver).await;
+    driver.post(move |shell, _| {
+        shell.callers.remove(&caller);
+        shell.replica.handle_hang_up(caller);
+    });
+    Ok(error)
+}
+
+impl ReplicaShell {
+    fn handle_peer_link(&mut self, now: Duration, ordinal: usize, event: LinkEvent<()>) {
+        match (event, &mut self.peers[ordinal]) {
+            (LinkEvent::Up(link), peer) => *peer = Some((link, now)),
+            (LinkEvent::Messages(_), Some((_, heard_at))) => *heard_at = now,
+            (LinkEvent::Messages(_) | LinkEvent::Down, peer) => *peer = None,
+        }
+    }
+
+    fn handle_calls(&mut self, caller: CallerId, calls: Vec<Call>) {
+        if self.callers.contains_key(&caller) {
+            calls.into_iter().for_each(|call| self.replica.handle_call(caller, call));
+        }
+    }
+
+    /// Does what an exit and a restart would, and so needs no supervisor.
+    fn start_over(&mut self) {
+        tracing::warn!("the ID table has lost its majority: this replica drops its copy");
+        self.replica = Replica::new(self.settings, rand::random());
+        self.callers.clear();
+        self.tables_given_up += 1;
+    }
+
+    fn log_changes(&mut self) {
+        let standing = self.replica.standing();
+        if standing != self.logged
+            && let Some(Standing { table, term, leader }) = standing
+        {
+            tracing::info!(%table, term, ?leader, "its table or its leader has changed");
+        }
+        self.logged = standing;
+    }
+}
+
+impl Shell for ReplicaShell {
+    fn tick(&mut self, now: Duration) {
+        for peer in &mut self.peers {
+            peer.take_if(|(_, heard_at)| now > *heard_at + SILENCE_MAX);
+        }
+    }
+
+    fn settle(&mut self, now: Duration, _: &Driver<Self>) -> Option<Duration> {
+        for action in self.replica.poll_actions(now) {
+            match action {
+                Action::Send(ordinal, message) => {
+                    if let Some((ReplicaLink(link), _)) = &self.peers[ordinal] {
+                        link.send(&message);
+                    }
+                }
+                Action::Reply(caller, reply) => {
+                    if let Some(link) = self.callers.get(&caller) {
+                        link.send(&reply);
+                    }
+                }
+            }
+        }
+        if self.replica.is_stuck() {
+            self.start_over();
+        }
+        self.log_changes();
+        Some(self.replica.wake_at())
+    }
+}

@@ -1,0 +1,154 @@
+//! A stand-in for vLLM. As with a real one, a seed does not make two streams draw alike, unless a test says so.
+//!
+//! Half of each token follows from all that came before it, and half is chance. So a client can tell by
+//! itself that its answer has been spliced.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use baton_protocol::{Finish, TokenId, mix};
+use baton_vllm::worker::{Cost, Engine, Event, Job, Request, Worker};
+use serde_json::Value;
+
+/// The time of a step, as its worker is told.
+pub const STEP: Duration = Duration::from_millis(10);
+
+/// The bits of a token that are drawn by chance.
+pub const DRAWN_BITS: u32 = 0xffff;
+
+/// It dies or hangs on a prompt that begins with one of these: at prefill, at decode, or after some tokens.
+pub const KILLS_PREFILL: TokenId = TokenId(1);
+pub const KILLS_DECODE: TokenId = TokenId(2);
+pub const KILLS_LATER: TokenId = TokenId(3);
+pub const HANGS_PREFILL: TokenId = TokenId(4);
+pub const HANGS_DECODE: TokenId = TokenId(5);
+const LATER_TOKENS: usize = 20;
+
+#[derive(Default)]
+pub struct Vllm {
+    pub weights: u64,
+    pub is_repeatable: bool,
+    pub is_dead: bool,
+    pub is_hung: bool,
+    /// For each prompt in turn. With none, all are done in a step.
+    pub pass_time: Duration,
+    pass_ends_at: Duration,
+    jobs: BTreeMap<Job, Work>,
+}
+
+struct Work {
+    tokens: Vec<TokenId>,
+    context: Context,
+    /// None for a prefill.
+    tokens_left: Option<u32>,
+    random: u64,
+}
+
+/// A hash of a sequence of tokens.
+#[derive(Clone, Copy)]
+pub(crate) struct Context(u64);
+
+impl Context {
+    pub(crate) fn of(tokens: &[TokenId]) -> Self {
+        tokens.iter().fold(Self(0), |context, &token| context.followed_by(token))
+    }
+
+    pub(crate) fn followed_by(self, token: TokenId) -> Self {
+        Self(mix(self.0.wrapping_add(u64::from(token.0) + 1)))
+    }
+
+    pub(crate) fn allows(self, token: TokenId) -> bool {
+        self.draw(token.0) == token
+    }
+
+    pub(crate) fn draw(self, chance: u32) -> TokenId {
+        TokenId(self.0 as u32 & !DRAWN_BITS | chance & DRAWN_BITS)
+    }
+}
+
+impl Vllm {
+    pub fn with_weights(weights: u64) -> Self {
+        Self { weights, ..Self::default() }
+    }
+
+    pub fn with_pass_time(pass_time: Duration) -> Self {
+        Self { pass_time, ..Self::default() }
+    }
+
+    pub fn engine(&self) -> Engine {
+        let one = self.pass_time.max(STEP);
+        Engine {
+            identity: baton_model::NAME.into(),
+            layout: self.weights.to_string().into(),
+            pool_tokens: 100_000,
+            block_tokens: 16,
+            streams_max: 256,
+            cost: Cost::through(one, 101, 2 * one),
+        }
+    }
+
+    /// `chance` decides the sample, unless the request's seed does.
+    pub fn start(&mut self, job: Job, request: &Request, chance: u64) {
+        let body: Value = serde_json::from_slice(&request.to_json(None).unwrap()).unwrap();
+        let params = &body["sampling_params"];
+        let seed = params["seed"].as_u64().filter(|_| self.is_repeatable);
+        let tokens: Vec<_> = serde_json::from_value(body["token_ids"].clone()).unwrap();
+        let work = Work {
+            context: Context::of(&tokens),
+            tokens,
+            tokens_left: params["max_tokens"]
+                .as_u64()
+                .filter(|_| body["stream"] == true)
+                .map(|it| it as u32),
+            random: seed.unwrap_or(chance),
+        };
+        self.jobs.insert(job, work);
+    }
+
+    pub fn requests(&self) -> usize {
+        self.jobs.len()
+    }
+
+    pub fn stop(&mut self, job: Job) {
+        self.jobs.remove(&job);
+    }
+
+    pub fn step(&mut self, now: Duration, worker: &mut Worker) {
+        for Work { tokens, tokens_left, .. } in self.jobs.values() {
+            match (tokens[0], tokens_left) {
+                (KILLS_PREFILL, None) | (KILLS_DECODE, Some(_)) => self.is_dead = true,
+                (KILLS_LATER, Some(_)) => self.is_dead |= tokens.len() > LATER_TOKENS,
+                (HANGS_PREFILL, None) | (HANGS_DECODE, Some(_)) => self.is_hung = true,
+                _ => {}
+            }
+        }
+        if self.is_dead {
+            return worker.engine_died(now);
+        } else if self.is_hung {
+            return;
+        }
+        if self.jobs.is_empty() {
+            self.pass_ends_at = now + self.pass_time;
+        }
+        self.jobs.retain(|&job, Work { tokens, context, tokens_left, random }| {
+            let Some(left) = tokens_left else {
+                if now < self.pass_ends_at {
+                    return true;
+                }
+                self.pass_ends_at = now + self.pass_time;
+                worker.handle(now, job, Event::Staged { cached_tokens: 0, handle: "{}".into() });
+                return false;
+            };
+            (*left, *random) = (*left - 1, mix(random.wrapping_add(1)));
+            let token = context.draw(*random as u32);
+            *context = context.followed_by(token);
+            tokens.push(token);
+            worker.handle(
+                now,
+                job,
+                Event::Tokens(vec![token], (*left == 0).then_some(Finish::Length)),
+            );
+            *left > 0
+        });
+    }
+}
