@@ -56,6 +56,7 @@ The first request with a new set of tools still pays for its trial.
 ## Wrong guesses
 
 - That the round trip could excuse any answer whose text is also another's. With the check for a left-over closing tag removed it still passed, since the rest of a cut value can be read as content. A twin must now have a call or an argument more.
+  That at once found a real loss: after a call, the start of a section with no call in it was dropped. It is now an error, so the table above may count a few errors as twins.
 - That `jsonschema` would take exponential time over a chain of `anyOf`s that each name the next twice. It remembers verdicts, and did 28 levels in 0.3 ms, where ours gives up.
 - That Seed-OSS wraps values in newlines, as vLLM's parser assumes. Its template writes none, so a value that began with a newline lost it in the test's second seed. It is now read exactly.
 

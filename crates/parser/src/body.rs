@@ -30,6 +30,8 @@ pub(crate) struct Body {
     /// The latest.
     call: Call,
     calls: usize,
+    /// How many of those came before the latest opener.
+    calls_before_opener: usize,
     /// The latest call has passed its check, and has yet to be ended.
     is_call_due: bool,
     /// Content that has not gone out. It is blank, or it follows a call that is due.
@@ -90,6 +92,7 @@ impl Body {
             state: State::Content,
             call: Call::default(),
             calls: 0,
+            calls_before_opener: 0,
             is_call_due: false,
             held: String::new(),
             has_content: false,
@@ -153,7 +156,11 @@ impl Body {
     }
 
     fn has_all_its_calls(&self) -> bool {
-        self.calls > 0 || (self.tools.choice == Choice::Auto && !self.is_in_call())
+        self.section_has_a_call() || (self.tools.choice == Choice::Auto && !self.is_in_call())
+    }
+
+    fn section_has_a_call(&self) -> bool {
+        self.calls > self.calls_before_opener
     }
 
     fn read_content(&mut self, text: Text, boundary: Option<&str>, pieces: &mut Pieces) -> Step {
@@ -195,6 +202,7 @@ impl Body {
             _ => (false, 0),
         };
         self.state = State::Section { has_start };
+        self.calls_before_opener = self.calls;
         Some(length)
     }
 
@@ -207,7 +215,7 @@ impl Body {
         } else if text.padding() > 0 || (is_listed && text.rest.starts_with(',')) {
             return Ok(Some(text.padding().max(1)));
         }
-        let end = format.section.as_ref().map(|it| it.end).filter(|_| self.calls > 0);
+        let end = format.section.as_ref().map(|it| it.end).filter(|_| self.section_has_a_call());
         let enter = |part| State::InCall { has_start, part };
         match text.begins_with_any([format.call_start].into_iter().chain(end)) {
             (_, Match::Maybe) => Ok(None),

@@ -156,6 +156,7 @@ fn what_is_not_quite_a_call_is_content_or_an_error() {
         ("hermes", r#"<tool_call>{"id": "7", "name": "w"}</tool_call>"#.into(), "[7 {}]"),
         ("kimi_k2", kimi("functions.w:3"), "[functions.w:3 {}]"),
         ("kimi_k2", kimi("call_5f0c"), "!"),
+        ("kimi_k2", kimi("w:0") + "<|tool_calls_section_begin|>", "[w:0 {}]!"),
         (QWEN, qwen("a").replace("<tool_call>", ""), r#"[w {"x": "a"}]"#),
         (
             QWEN,

@@ -99,7 +99,7 @@ impl Author<'_> {
         arguments.shuffle(&mut self.random);
         arguments.truncate(self.random.random_range(0..5));
         if !self.quotes.is_empty() && !arguments.is_empty() && self.random.random_bool(0.05) {
-            arguments.push((arguments[0].0.clone(), Value::Json("1".into())));
+            arguments.push((arguments[0].0.clone(), Value::Json("null".into())));
         }
         let id = self.template.has_ids().then(|| format!("functions.{name}:{index}"));
         Call { id, name: name.into(), arguments }
