@@ -75,7 +75,7 @@ impl Error {
         "This ID may have an answer, which cannot be found now. Try again, or ask with a new ID.",
     );
     pub(crate) const UNSWAPPED: Self = Code::Unavailable.because(
-        "This answer has moved, and the ID table has not confirmed it. Retry through another gateway.",
+        "The ID table is new or does not answer, so this answer cannot go on. Try again later.",
     );
     pub(crate) const LEASE_LOST: Self =
         Code::Unavailable.because("This gateway has lost its lease. Retry through another.");
