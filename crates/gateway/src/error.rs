@@ -103,7 +103,6 @@ impl From<baton_ids::Error> for Error {
         match error {
             Cancelled => Self::CANCELLED,
             Conflict => Self::OTHER_BODY,
-            Superseded => Self::SUPERSEDED,
             Stopping => Self::STOPPING,
             TooManyIds | TooManyCancels => Code::Busy.saying(error.to_string()),
             TableSilent | TableRefusesIds | TableConfirmsNoCancel | GatewaySilent => {

@@ -136,15 +136,14 @@ impl<'a> Excuses<'a> {
     }
 
     /// Whether a connection at another gateway may have taken the answer over. A sampled answer can go
-    /// on at only one, and so can any that is restored to a new table. But there it must go on.
+    /// on at only one. But there it must go on.
     pub(crate) fn may_be_taken(&self, record: &Record, connection: &Connection) -> bool {
         let time = connection.sent..connection.ended;
         let is_a_rival = |it: &Connection| {
             let left_at = it.ended.max(self.scenario.read_at(it)) + CANCEL_LIMIT;
             it.gateway != connection.gateway && it.sent <= time.end && time.start <= left_at
         };
-        let is_restored = self.reach.new_tables().any(|it| time.contains(&it.at));
-        (self.scenario.setup.engine == Engine::Sampling || is_restored)
+        self.scenario.setup.engine == Engine::Sampling
             && record.fate() != Fate::Busy
             && record.connections.iter().any(is_a_rival)
     }
@@ -162,12 +161,7 @@ impl<'a> Excuses<'a> {
             connection.last_token <= since.max(self.scenario.read_at(connection)) + CANCEL_LIMIT
                 && self.calm_parts(record, connection, since..ended).is_empty()
         };
-        // A new table cannot say who has won it.
-        let is_in_doubt = self.scenario.setup.engine == Engine::Sampling
-            && self.reach.refusing_ids().meet(&(ended..ended))
-            && self.may_be_taken(record, connection);
-        is_in_doubt
-            || (is_draining && self.history.faults.iter().any(stops_it))
+        (is_draining && self.history.faults.iter().any(stops_it))
             || self.history.tenure(gateway, ended).is_some_and(|it| it.lapsed_at <= ended)
             || ended.checked_sub(PATIENCE).is_some_and(has_starved)
     }

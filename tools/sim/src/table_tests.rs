@@ -260,6 +260,26 @@ fn gateways_that_are_lost_for_good_and_replaced_need_no_operator() {
     assert!(!scenario.records().iter().any(is_hindered));
 }
 
+/// Each gateway has a stream of the answer, and believes that it is the owner.
+#[test]
+fn a_stream_of_the_fake_model_goes_on_though_a_new_table_is_told_of_a_later_owner() {
+    for lost_at_ms in (1300..2300).step_by(200) {
+        let mut scenario = Scenario::roomy(3, 2)
+            .streaming(SECOND, 500..501, 6, None)
+            .duplicated_after(500)
+            .losing_every_replica(lost_at_ms..lost_at_ms + 100);
+        scenario.scripts[0].plan.conduct.retry_after_tokens = Some(40);
+        let connections = &scenario.records()[0].connections;
+        assert!(
+            connections[1..]
+                .iter()
+                .all(|it| !matches!(it.outcome, Outcome::Error(ErrorCode::Superseded))),
+            "{connections:?}"
+        );
+        assert!(matches!(connections[1].outcome, Outcome::Finished(_)), "{connections:?}");
+    }
+}
+
 mod known_issues {
     use super::*;
 

@@ -45,6 +45,9 @@ impl Gateway {
                     request.handle_swapped(context, version, result)
                 });
             }
+            Event::Replaced { key, owner } => {
+                self.update_key(now, key, |it, context| it.handle_replaced(context, owner));
+            }
             Event::Refused { key, error } => {
                 self.update_key(now, key, |it, context| it.fail(context, &error.into()));
             }

@@ -82,6 +82,12 @@ impl Request {
         }
     }
 
+    /// Another gateway had taken the answer over, in a table that has since been lost.
+    pub(crate) fn handle_replaced(&mut self, context: &mut Context, owner: Option<Owner>) {
+        self.takeover = Takeover::Reading { log_of: None };
+        self.handle_swap_lost(context, owner);
+    }
+
     fn handle_swap_lost(&mut self, context: &mut Context, owner: Option<Owner>) {
         context.telemetry.counters.swaps_lost += 1;
         if !self.is_sampled() && self.answer.has_any_reader_started() {

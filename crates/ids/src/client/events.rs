@@ -33,6 +33,7 @@ impl Events {
             match &event {
                 Event::Opened { key, .. }
                 | Event::Refused { key, .. }
+                | Event::Replaced { key, .. }
                 | Event::Swapped { key, .. }
                     if self.forgotten.get(key).is_some_and(|&end| self.popped <= end) => {}
                 _ => return Some(event),

@@ -55,6 +55,11 @@ pub enum Event {
         version: Version,
         result: Result<(), Swap>,
     },
+    /// A new table knows of a later owner than this gateway. The hold stays, as after a lost swap.
+    Replaced {
+        key: RequestKey,
+        owner: Option<Owner>,
+    },
     CancelDone {
         id: CancelId,
         result: Result<(), Error>,
@@ -84,8 +89,6 @@ pub enum Error {
     Cancelled,
     #[error("This request ID was used with another body.")]
     Conflict,
-    #[error("Another connection has taken over this request.")]
-    Superseded,
     #[error("Too many of this tenant's request IDs are remembered. Try again later.")]
     TooManyIds,
     #[error("Too many of this tenant's cancels are remembered. Try again later.")]

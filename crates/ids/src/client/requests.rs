@@ -190,8 +190,8 @@ impl Client {
             }
             (Command::SetOwner { owner, .. }, _) => (owner.version, Err(Swap::Restricted)),
             (_, Outcome::Owner(current)) => {
-                hold.owner = current;
-                return self.revoke(now, key, Error::Superseded);
+                hold.owner.clone_from(&current);
+                return self.events.push(Event::Replaced { key, owner: current });
             }
             _ => {
                 let wait = hold.first_swap.take().and_then(|it| self.waits.remove(it));

@@ -419,7 +419,7 @@ fn a_cancel_that_expired_during_a_pause_is_not_restored() {
 }
 
 #[test]
-fn a_stream_that_is_restored_after_its_id_was_used_again_ends() {
+fn a_stream_that_is_restored_after_its_id_was_used_again_hears_of_its_new_owner() {
     let (mut fleet, a) = (Fleet::new(1), id("a"));
     fleet.serve(0, a);
     fleet.gateways[0].state = State::CutOff;
@@ -427,7 +427,9 @@ fn a_stream_that_is_restored_after_its_id_was_used_again_ends() {
     fleet.pass(seconds(62));
     fleet.serve(1, a);
     fleet.gateways[0].state = State::Linked;
-    assert_eq!(fleet.events_after(0, seconds(3)), revoked(a, Error::Superseded));
+    let events = fleet.events_after(0, seconds(3));
+    let is_anothers = |it: &Owner| it.version.lease == fleet.gateways[1].client.lease();
+    assert!(matches!(&events[..], [Event::Replaced { owner: Some(it), .. }] if is_anothers(it)));
 }
 
 #[test]
