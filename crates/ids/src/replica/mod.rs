@@ -44,7 +44,8 @@ pub const REPLICAS_MAX: usize = 7;
 
 const HELLO_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Replicas that start together hear of each other within this, and so agree on the founder.
+/// Replicas that start together hear of each other within this, and so agree on the founder. The
+/// next ordinal waits as long again, in case the first reaches no majority.
 const FOUNDING_DELAY: Duration = Duration::from_millis(150);
 
 /// Proposals that come sooner after an entry share the next one.
@@ -112,9 +113,10 @@ pub struct Replica {
 }
 
 enum State {
-    /// It has had the right to found a table for so long.
+    /// With its place among those that may found a table, and for how long it has had that.
     Empty {
-        founder_for: Duration,
+        rank: Option<u32>,
+        ranked_for: Duration,
     },
     Member(Box<Member>, Watchdog),
     /// It has given up its table, and does nothing more.
@@ -131,7 +133,7 @@ impl Replica {
             settings,
             id,
             random,
-            state: State::Empty { founder_for: Duration::ZERO },
+            state: State::Empty { rank: None, ranked_for: Duration::ZERO },
             peers: Peers::new(id, settings.replicas),
             taking: Taking::default(),
             service: Service::new(crate::Settings::with_lease(settings.lease)),
@@ -286,10 +288,10 @@ impl Replica {
         self.peers.pass(TICK);
         self.taking.pass(TICK);
         match &mut self.state {
-            State::Empty { founder_for } => {
-                *founder_for =
-                    if self.peers.may_found() { *founder_for + TICK } else { Duration::ZERO };
-                if *founder_for >= FOUNDING_DELAY {
+            State::Empty { rank, ranked_for } => {
+                let earlier = mem::replace(rank, self.peers.rank_as_founder());
+                *ranked_for = if *rank == earlier { *ranked_for + TICK } else { Duration::ZERO };
+                if rank.is_some_and(|rank| *ranked_for >= FOUNDING_DELAY * (1 + rank)) {
                     self.found();
                 }
             }

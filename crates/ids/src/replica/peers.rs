@@ -70,15 +70,13 @@ impl Peers {
         self.is_majority(1 + self.in_touch().count())
     }
 
-    /// Whether this replica, which has no table, is the lowest ordinal of a majority that has none.
+    /// If this replica is one of a majority that has no table, how many of them have lower ordinals.
     ///
     /// Their earlier processes are then gone, so no earlier table can commit anything new.
-    pub fn may_found(&self) -> bool {
+    pub fn rank_as_founder(&self) -> Option<u32> {
         let is_invited = self.members().any(|(_, it)| it.members.voters.contains(&self.me.0));
-        let ordinals = self.empty().map(RaftId::ordinal);
-        !is_invited
-            && self.is_majority(1 + ordinals.clone().count())
-            && ordinals.min().is_none_or(|lowest| self.me.ordinal() < lowest)
+        let lower = self.empty().filter(|id| id.ordinal() < self.me.ordinal()).count();
+        (!is_invited && self.is_majority(1 + self.empty().count())).then_some(lower as u32)
     }
 
     /// The voters of a new table. An ordinal with no empty process gets a voter that will never

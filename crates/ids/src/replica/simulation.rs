@@ -412,3 +412,11 @@ fn a_table_that_three_of_five_founded_needs_all_three() {
     world.processes[2].runs_at = u64::MAX;
     assert!(!run(&mut world));
 }
+
+#[test]
+fn a_majority_founds_a_table_though_its_lowest_defers_to_one_that_cannot() {
+    let mut world = World::new(1, Kills::Any, false);
+    world.cuts = (2..5).flat_map(|other| [(0, other), (other, 0)]).collect();
+    (0..2_000).for_each(|_| world.step());
+    assert!(world.processes[1..].iter().all(|it| it.replica.readiness().is_ok()));
+}
