@@ -12,7 +12,7 @@ A prototype had shown that much. This entry is about where the product differs f
 |---|---|---|
 | A new process copies the table, and then asks to join | It can copy a table that is already dead, and is then no longer empty, so a new table waits 10 s | The leader first commits it as a learner, which proves that the table lives. **A process enters only a table whose members name it** |
 | Founders get an invitation | One more message, which can be lost | The same rule covers them: the founder's hello names them, and they copy its empty table |
-| A majority of empty processes founds at once | Processes that start together hear of each other in any order, so two of them found | The lowest ordinal founds, once it has been that for 150 ms |
+| A majority of empty processes founds at once | Processes that start together hear of each other in any order, so two of them found | The lowest ordinal founds after 150 ms, the next after 300, and so on |
 | A stuck replica exits | A fleet with no supervisor never recovers, and Kubernetes backs off | It starts over in its process, with a new Raft ID, and hangs up on its gateways |
 | Stuck means 10 s with no commit | The survivor of two kills in three left the new table with no spare for that long | 1 s, if other processes are seen in the places of too many voters. Otherwise 10 s |
 | In touch means heard | A replica that hears all, and is heard by none, drops its state | In touch means that each hears the other. Another replica's commits count as progress too |
@@ -30,7 +30,10 @@ Election timeouts are not drawn at random, which the library would do with a gen
 `crates/ids/src/replica/simulation.rs` runs three or five replicas for 12 s of faults: kills, most of them during joint consensus, drains, pauses, partitions of one way or both, and lost, late and repeated messages.
 It checks that no committed entry changes, that tables are equal at equal indexes, that table time is never fast, that no two tables commit at once, and that all recover. In a second mode it kills only while a majority stays ready, and the first table must then last.
 
-SEEDS
+The first 1,000 seeds passed. **Of the next 10,000, 14 lost a table with only a minority down.** In the four that were traced, a dead voter's late hello made it a learner again, and its late acknowledgement
+then put it in its successor's place. That had been thought of, and thought harmless, since it loses no commit. A learner is now promoted only once it has the entry that admitted it.
+One more seed was the judge's mistake: it dated a table from the entry with the lowest index and term, which a deposed leader had written late. It now takes the earliest.
+Those 10,000 then passed in both modes, with 66,000 tables and 299,000 restarts during joint consensus.
 
 | Planted | Caught by |
 |---|---|
@@ -41,7 +44,8 @@ SEEDS
 | To be heard is not needed for being in touch | a scripted test |
 | A message for the predecessor is taken | **nothing, in 400 seeds.** The prototype panicked on that. A copy is now made after the learner is committed, and so has all that the predecessor had. The check stays |
 
-The simulator of whole fleets found one fault. A replica's 10 s began again whenever it lost touch with a majority, which it does for a moment when another survivor starts over. So two survivors took 20 s. The count now only pauses.
+The simulator of whole fleets found two faults. If the lowest empty ordinal reached only the next, that one deferred to it, the rest to that one, and nobody founded a table. Now each waits its turn, and then founds.
+And a replica's 10 s began again whenever it lost touch with a majority, which it does for a moment when another survivor starts over. So two survivors took 20 s. The count now only pauses.
 
 ## Speed
 
@@ -55,14 +59,27 @@ These are of `examples/replicas.rs`: three replicas and 50 gateways on four core
 | Shards in a hash map, and records changed in place | 700,000 |
 | All incoming links on a second thread | 893,000; 965,000 |
 | Only clients' links there | 679,000 to 788,000, and once 562,000 |
-| A leader keeps its entries, and does not decode them again | RATE |
+| A leader keeps its entries, and does not decode them again | 613,000; 860,000; 879,000, in turn with 562,000; 724,000; 788,000 without. Later 584,000 to 994,000 |
 
 The first row was a collapse: a replica that always had more to read never wrote its heartbeats. The fourth was not kept. If the second thread is kept from its core while the first ticks on, the leader takes that for its followers' silence.
-What is left is mostly cache misses and page faults in a growing table.
+**No run reached a million.** The leader's main thread takes about 0.9 µs a command, so a core of its own should, but none was to be had. What is left is mostly cache misses and page faults in a growing table.
+
+## Failover
+
+With `--rate 30000 --fault kill` or `freeze`, 20 faults each, on the same busy cores. Each figure is the longest wait of any batch after a fault, in ms.
+
+| Median / worst | Killed | Frozen |
+|---|---|---|
+| Of five | 64 / 85 | 64 / 81 |
+| Of three | 62 / 79 | 62 / 67 |
+
+An earlier run of five at `--rate 120000` had 79 / 119. In three runs of `tools/audit/run lost-leaders lost-tables`, 30 kills and 30 freezes refused no request, the slowest cancel took 74 ms, and the longest pause of a stream was 68 ms.
+The loss of every replica of `baton up` was mended in 0.38 to 0.71 s, 15 times.
 
 ## What is still weak
 
+- An idle replica takes about 4% of a core, where the prototype took 2%.
 - **A copy races the log.** At 480,000 commands a second on those busy cores, 4.6 million records took 7.7 s to copy, and the log grew by 201 MB. With 8.9 million a new replica was ready after 38 s.
-  If the log passes 512 MiB first, the copy begins again, and so may not end until the load falls. Fetching the next piece while the last is stored would help, and was not tried.
+  If the log passes 512 MiB first, the copy begins again, and so may not end until the load falls. Fetching the next piece while the last is stored gained nothing there, and was not kept: the log grew by 144 and 154 MB, against 147 and 156.
 - A replica took 3 GB with 8.9 million records. One that has fallen behind holds its old table until its copy is whole, and so may need twice that. If it is killed for that, it restarts empty.
 - Two processes with one ordinal are assumed away. The handshake refuses a replica that has another ordinal or list than its address should, but not a twin behind a name that leads to both.

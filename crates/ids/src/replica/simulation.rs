@@ -351,11 +351,25 @@ fn a_table_outlasts_any_losses_of_a_minority() {
     assert!(in_joint > 0 && pieces > 0 && copies > 0);
 }
 
-/// In these, a dead voter's late hello and late acknowledgement once made it a voter again.
 #[test]
 fn late_messages_of_a_dead_process_do_not_displace_its_successor() {
-    for seed in [1103, 1464, 3212, 4696] {
-        simulate(seed, Kills::OfMinority, false);
+    let mut world = World::new(0, Kills::OfMinority, false);
+    world.now = FAULTS_END_AT;
+    world.recover();
+    let (dead, mut late) = (world.processes[2].replica.id, Vec::new());
+    for _ in 0..100 {
+        world.step();
+        let sent = world.network.values().flatten();
+        let is_its =
+            |it: &&(_, Vec<u8>)| minicbor::decode::<PeerMessage>(&it.1).unwrap().from == dead;
+        late.extend(sent.filter(is_its).cloned());
+    }
+    world.restart(2, 0);
+    (0..200).for_each(|_| world.step());
+    for _ in 0..200 {
+        assert_eq!(world.processes[2].replica.readiness(), Ok(()));
+        world.network.entry(world.now + 1).or_default().extend(late.clone());
+        world.step();
     }
 }
 
