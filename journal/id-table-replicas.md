@@ -12,7 +12,7 @@ A prototype had shown that much. This entry is about where the product differs f
 |---|---|---|
 | A new process copies the table, and then asks to join | It can copy a table that is already dead, and is then no longer empty, so a new table waits 10 s | The leader first commits it as a learner, which proves that the table lives. **A process enters only a table whose members name it** |
 | Founders get an invitation | One more message, which can be lost | The same rule covers them: the founder's hello names them, and they copy its empty table |
-| A majority of empty processes founds at once | Processes that start together hear of each other in any order, so two of them found | The lowest ordinal founds, once it has been that for 150 ms |
+| A majority of empty processes founds at once | Processes that start together hear of each other in any order, so two of them found | The lowest ordinal founds, once it has been that for 150 ms. It may reach no majority itself, so the others take turns after it, a second apart |
 | A stuck replica exits | A fleet with no supervisor never recovers, and Kubernetes backs off | It starts over in its process, with a new Raft ID, and hangs up on its gateways |
 | Stuck means 10 s with no commit | The survivor of two kills in three left the new table with no spare for that long | 1 s, if other processes are seen in the places of too many voters. Otherwise 10 s |
 | In touch means heard | A replica that hears all, and is heard by none, drops its state | In touch means that each hears the other. Another replica's commits count as progress too |

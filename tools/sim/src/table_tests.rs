@@ -280,6 +280,16 @@ fn a_stream_of_the_fake_model_goes_on_though_a_new_table_is_told_of_a_later_owne
     }
 }
 
+/// The second hears the first, which hears no other.
+#[test]
+fn a_table_is_founded_though_the_lowest_ordinal_reaches_no_majority() {
+    let scenario = Scenario::roomy(5, 2);
+    let (one, other) = ([scenario.replica(0)].into(), scenario.setup.replicas().skip(2).collect());
+    let scenario =
+        scenario.with(900..30_000, Harm::Reject { one, other }).losing_every_replica(1000..1100);
+    assert_eq!(scenario.asking(5000..5001, None).fates(0..1), [Fate::Complete]);
+}
+
 mod known_issues {
     use super::*;
 

@@ -70,15 +70,17 @@ impl Peers {
         self.is_majority(1 + self.in_touch().count())
     }
 
-    /// Whether this replica, which has no table, is the lowest ordinal of a majority that has none.
+    /// Whether this replica, which has no table, is one of a majority that has none.
     ///
     /// Their earlier processes are then gone, so no earlier table can commit anything new.
     pub fn may_found(&self) -> bool {
         let is_invited = self.members().any(|(_, it)| it.members.voters.contains(&self.me.0));
-        let ordinals = self.empty().map(RaftId::ordinal);
-        !is_invited
-            && self.is_majority(1 + ordinals.clone().count())
-            && ordinals.min().is_none_or(|lowest| self.me.ordinal() < lowest)
+        !is_invited && self.is_majority(1 + self.empty().count())
+    }
+
+    /// Whether no replica that is in touch and has no table has a lower ordinal.
+    pub fn is_lowest_empty(&self) -> bool {
+        self.empty().all(|id| self.me.ordinal() < id.ordinal())
     }
 
     /// The voters of a new table. An ordinal with no empty process gets a voter that will never
