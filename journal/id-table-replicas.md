@@ -73,7 +73,7 @@ With `--rate 30000 --fault kill` or `freeze`, 20 faults each, on the same busy c
 | Of five | 64 / 85 | 64 / 81 |
 | Of three | 62 / 79 | 62 / 67 |
 
-An earlier run of five at `--rate 120000` had 79 / 119. In three runs of `tools/audit/run lost-leaders lost-tables`, 30 kills and 30 freezes refused no request, the slowest cancel took 74 ms, and the longest pause of a stream was 68 ms.
+An earlier run of five at `--rate 120000` had 79 / 119. In three runs of `tools/audit/run lost-leaders lost-tables`, of which the last had a gateway's wait at 125 ms, 30 kills and 30 freezes refused no request, the slowest cancel took 74 ms, and the longest pause of a stream was 68 ms.
 The loss of every replica of `baton up` was mended in 0.38 to 0.71 s, 15 times.
 
 ## What is still weak

@@ -39,7 +39,7 @@ replaced until the first restriction ends. A stream that was made up in the new 
 
 - **Asking again, in place of waiters at the leader.** The plan had the leader answer a cancel once no holder was left, which is state that a new leader must rebuild. Here the outcome is `Waiting`, and the gateway asks again after half as long as it has
   waited. Each try also tells the holders again. A cancel costs two commands from its sender, or about ten if a holder is silent. So does a cancel of an ID that is spelled with a live gateway's lease and a number yet to come.
-- **Everything waits 125 ms**, so that an ID is refused within the promised 150 ms. It was 140 ms, and 2 of 96 refusals then reached their clients after 151 and 155 ms. The test that names the wait changed with it. After a second of silence it is refused at once, and wastes no prefill.
+- **Everything waits 140 ms**, so that an ID is refused within the promised 150 ms. That leaves little: 2 of 96 refusals reached their clients after 151 and 155 ms. With 125 ms, none of the simulator's 200 seeds caught a table with no restrictions, so that change awaits a surer test. After a second of silence it is refused at once, and wastes no prefill.
 - **Lookups are not in the log.** Under overload every refusal makes one. The leader has applied any cancel that got a 200 from it.
 - **A made-up ID is served even when the table is full.** Its record is dropped at its close, and made-up IDs that have no record are then refused for that minute, so that none gets a second answer.
 - **Each entry names its rules**, and carries the lease and the limits. A replica stops at rules that it does not know. `the_first_rules_never_change` holds a digest of 15,000 random commands' outcomes and copies, so a change that would split

@@ -81,7 +81,7 @@ impl Client {
     /// Makes this gateway the answer's owner, if that is still `expected`. Returns the new version, or
     /// None if the ID is not [open](Event::Opened). [`Event::Swapped`] follows once the table answers.
     ///
-    /// A new made-up ID has no rival. Its first swap waits 125 ms at most, and only so that the stream
+    /// A new made-up ID has no rival. Its first swap waits 140 ms at most, and only so that the stream
     /// can be resumed elsewhere.
     pub fn swap(
         &mut self,

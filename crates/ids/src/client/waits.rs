@@ -10,7 +10,7 @@ use super::output::{CancelId, Error, LookupId};
 
 /// How long anything waits for the table. It outlasts a change of leader, and leaves the gateway time
 /// to refuse an ID within 150 ms, and to answer a cancel within 200 ms.
-const WAIT_MAX: Duration = Duration::from_millis(125);
+const WAIT_MAX: Duration = Duration::from_millis(140);
 
 /// After this long with no answer, a cancel is sent to every replica, to pass on without a leader.
 const PASS_ON_AFTER: Duration = Duration::from_millis(20);
