@@ -2,8 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-/// A gateway renews its lease every second.
-const SILENT_AFTER_MS: u64 = 3_000;
+/// A gateway renews its lease every second. `baton retire` demands 3 s of silence, of whichever
+/// replica it asks, and must not refuse what is advised here.
+const SILENT_AFTER_MS: u64 = 4_000;
 
 /// One replica's view of its table.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
