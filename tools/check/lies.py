@@ -1,0 +1,139 @@
+"""Proof that the judge can fail: each lie is put into a true history, and must break its promise once more than the truth does."""
+import copy
+
+KINDS = {"at": ["sample", "table"], "sent": ["cancel"]}  # The kinds of record that a time may pick out.
+
+
+def lies(judge):
+    """Yields `(lie, promise, record, change)`, for a record that suits the lie, or None."""
+    def conn(wanted):
+        return next((("conn", c.conn) for c in judge.conns if not judge.near(c.sent, c.end) and not judge.is_stalled(c.sent - 1, c.end + 3) and wanted(c)), None)
+
+    def texts(record):
+        return [event for event in record["events"] if event[1] == "text"]
+
+    def fail(code, status):
+        def change(record):
+            error = [record["end"], "error", code, "", ["code", "message", "param", "type"]]
+            record.update(status=status, events=texts(record)[:2] * (status == 200) + [error])
+        return change
+
+    def serve(record):
+        answer = judge.answers[record["body"]].reach(7)
+        record.update(status=200, how="closed", events=[[record["end"], "text", answer.text[:7], "id"]])
+
+    def delay(seconds, first=0):
+        def change(record):
+            for event in record["events"][first:]:
+                event[0] += seconds
+            record.update(end=record["end"] + seconds, head=record["head"] + seconds * (first == 0))
+        return change
+
+    def set_text(index, text):
+        return lambda record: texts(record)[index].__setitem__(2, text)
+
+    cancelled = {cancel.id for cancel in judge.cancels}
+    whole = conn(lambda c: c.is_done and c.is_stream and len(c.texts) > 9 and len(judge.by_id[c.key]) == 1 and not c.timeout and not c.answer.stops and not c.paused
+                 and c.key[1] not in cancelled and judge.owed_by(c) == "F3")
+    yield "a stranger's token", "P1", whole, set_text(4, "xuxuxu ")
+    yield "a gap", "P4", whole, lambda record: record["events"].remove(texts(record)[4])
+    yield "a duplicate", "P4", whole, lambda record: record["events"].insert(5, texts(record)[3])
+    yield "a success that is cut short", "P4", whole, lambda record: record["events"].remove(texts(record)[-1])
+    yield "a success with no [DONE]", "A1", whole, lambda record: record["events"].pop()
+    yield "a slow first token", "P5", whole, delay(6)
+    yield "a pause", "F4", whole, delay(0.7, 4)
+    yield "a needless busy", "F3", whole, fail("busy", 429)
+    yield "a stream that fails", "F2" if getattr(judge.fleet, "full", False) else "F1", whole, fail("unavailable", 200)
+    yield "a cancel that nobody sent", "C7", whole, fail("cancelled", 200)
+    yield "a conflict with nothing", "R5", whole, fail("conflict", 409)
+    yield "a resume that repeats a token", "R1", conn(lambda c: c.after and c.texts and c.start > 7 and not c.answer.stops), lambda record: texts(record)[0].__setitem__(2, "bababa " + texts(record)[0][2])
+    yield "a late deadline", "P2", conn(lambda c: c.code == "timeout"), delay(0.25)
+    yield "a stream that outlives its cancel", "C2", conn(lambda c: c.code == "cancelled" and c.texts and judge.cancels_by_id[c.key][0].status == 200), delay(0.25, -1)
+    yield "a cancel that is forgotten", "C3", conn(lambda c: c.status == 499 and not c.after and not c.answer.stops
+                                                   and any(k.status == 200 and c.sent - 50 < k.end < c.sent for k in judge.cancels_by_id[c.key])), serve
+    yield "another body that is served", "R3", conn(lambda c: c.code == "conflict" and not c.after and not judge.near(judge.by_id[c.key][0].sent, c.end) and c.sent - 50 < (judge.by_id[c.key][0].head or 0) < c.sent
+                                                    and judge.by_id[c.key][0].status == 200), serve
+    last = max((s for s in judge.of["sample"] if s.node in judge.workers), key=lambda s: s.at)
+    yield "a page that never comes back", "P3", ("at", last.at), lambda record: record.get("pages") and record["pages"].update(quarantined=1, free=record["pages"]["free"] - 1)
+    yield "a page that vanishes", "M1", ("at", last.at), lambda record: record.get("pages") and record["pages"].update(free=record["pages"]["free"] - 1)
+    yield "a panic", "F5", ("type", "log"), lambda record: record.update(panics=["thread 'main' panicked"])
+    yield from lies_of_the_table(judge, fail, serve, delay)
+
+
+def lies_of_the_table(judge, fail, serve, delay):
+    """Each is told beside the fault that might seem to excuse it."""
+    table = judge.table
+
+    def conn(wanted):
+        return next((("conn", c.conn) for c in judge.conns if wanted(c) and not judge.is_stalled(c.sent - 1, c.end + 3)), None)
+
+    def cancel(wanted):
+        return next((("sent", k.sent) for k in judge.cancels if wanted(k) and not judge.is_stalled(k.sent - 1, k.end + 1)), None)
+
+    def is_beside(it, nodes):
+        faults = judge.near(it.sent, it.end)
+        return judge.near(it.sent, it.sent, 0) and all(f.kind != "drain" and set(f.nodes) <= nodes - {it.gateway} and judge.spares_workers_of(f, it.gateway) for f in faults)
+
+    def is_plain(c):
+        return c.is_done and c.is_stream and not c.after and not judge.is_away(c.gateway, c.sent, c.end) and not table.may_have_lost_its_lease(c.gateway, c.end)
+
+    def is_sure(k):
+        return k.status == 200 and not table.may_not_confirm(k) and not judge.is_away(k.gateway, k.sent, k.end + 1)
+
+    def was_lost(c, since, nodes):
+        return since < c.sent < since + 50 and not c.after and not c.answer.stops and judge.deaths(since, c.sent, nodes)
+
+    def stream_on(record):
+        """Half a second more of the true answer."""
+        c = next(c for c in judge.conns if c.conn == record["conn"])
+        at = c.start + sum(len(event[2]) for event in c.texts)
+        text = c.answer.reach(at + 14).text
+        record["events"] = c.texts + [[c.over + late, "text", text[start:start + 7], "id"] for late, start in ((0.3, at), (0.5, at + 7))]
+        record.update(end=c.over + 0.5, how="closed")
+
+    refuse, doubt = fail("unavailable", 503), lambda record: record.update(status=503)
+    for what, nodes, promise in (("gateway", judge.gateways, "R8"), ("replica", judge.replicas, "I1")):
+        yield f"an ID that is refused beside a lost {what}", promise, conn(lambda c, nodes=nodes, promise=promise: c.id and is_plain(c) and is_beside(c, nodes) and judge.owed_by(c) == promise and not table.may_refuse(c)), refuse
+        yield f"a needless 503 beside a lost {what}", "C4", cancel(lambda k, nodes=nodes: is_beside(k, nodes) and is_sure(k)), doubt
+    for what, nodes in (("a gateway", judge.gateways), ("a replica", judge.replicas)):
+        yield f"a cancel that is lost with {what}", "C3", conn(lambda c, nodes=nodes: c.status in (499, 503) and any(
+            k.status == 200 and was_lost(c, k.end, nodes) for k in judge.cancels_by_id[c.key])), serve
+        yield f"an ID that is lost with {what}", "R3", conn(lambda c, nodes=nodes: c.code == "conflict" and not c.is_made_up and any(
+            o.is_done and not o.paused and o.body != c.body and was_lost(c, o.over, nodes) for o in judge.by_id[c.key][:1])), serve
+    is_cut_off = lambda c: any(a < c.sent and c.over < b for a, b in table.blackouts[c.gateway])
+    yield "no ID, and no answer without the table", "R7", conn(lambda c: not c.id and is_plain(c) and is_cut_off(c) and judge.owed_by(c) == "R7"), refuse
+    is_refused = lambda c: (c.status == 503 and table.may_refuse(c) and judge.owed_by(c) and not judge.is_away(c.gateway, c.sent, c.end + 1)
+                            and not judge.is_leaving(c.gateway, c.sent, c.end + 1) and not table.may_have_lost_its_lease(c.gateway, c.end + 1) and c.is_stream)
+    yield "a slow refusal", "I2", conn(is_refused), delay(0.2)
+    yield "a 503 after the lease has ended", "C4", cancel(lambda k: is_sure(k) and any(
+        c.life and c.life.how != "drained" and c.life.end <= min(c.end + 0.05, k.sent) for c in judge.by_id[k.tenant, k.id])), doubt
+    yield "a 200 while a gateway that is cut off streams on", "C2", cancel(lambda k: k.status == 503 and not judge.is_away(k.gateway, k.sent, k.end) and any(
+        c.gateway != k.gateway and c.texts and not c.paused and c.head < k.sent < c.texts[-1][0] - 1.5 and not judge.is_away(c.gateway, k.sent, c.over - 0.1)
+        for c in judge.by_id[k.tenant, k.id])), lambda record: record.update(status=200)
+    lapses = [(name, *lapse) for name in judge.gateways for lapse in table.lapses(name) if lapse[1] - lapse[0] > judge.fleet.lease]
+    is_held = lambda c, name, start: c.gateway == name and c.is_stream and c.texts and c.texts[0][0] < start and not c.paused and not c.answer.stops and c.answer.limit > 5000
+    yield "a write after a pause past the lease", "I3", conn(lambda c: any(
+        is_frozen and is_held(c, name, start) and c.over > end - 0.01 for name, start, end, is_frozen in lapses)), stream_on
+    yield "a stream that outlives its gateway's lease", "I3", conn(lambda c: c.code == "unavailable" and any(
+        not is_frozen and is_held(c, name, start) and start < c.over < end for name, start, end, is_frozen in lapses)), delay(2, -1)
+    later = list(table.founded.values())[1:]
+    is_restricted = lambda it: any(at < it.sent and it.end < min([at + 3] + [order.start for order in table.confirms if order.end > at - 1]) for at in later)
+    yield "a new table that confirms a cancel", "I5", cancel(lambda k: k.status == 503 and is_restricted(k)), lambda record: record.update(status=200)
+    yield "a new table that serves an ID", "I5", conn(lambda c: c.id and not c.is_made_up and c.status == 503 and is_restricted(c)), serve
+    seen = judge.of["table"][-1]
+    is_needless = table.lost_a_majority(max(table.founded.values()), seen.at) is None
+    yield "a table that is given up without cause", "I4", ("at", seen.at) if is_needless else None, lambda record: record.update(table="another")
+    yield "a gateway that exits with a good lease", "F5", ("type", "life"), lambda record: record.update(how="died", code=1) if record["node"] in judge.gateways and record["end"] is None else None
+
+
+def try_all(records, truth, judge):
+    caught = {}
+    for lie, promise, target, change in lies(truth):
+        if target:
+            field, value = target
+            doctored = [copy.deepcopy(record) if record.get(field) == value and record["type"] in KINDS.get(field, [record["type"]]) else record for record in records]
+            for record, original in zip(doctored, records):
+                if record is not original:
+                    change(record)
+            caught[lie] = len(judge(doctored, truth.answers).broken[promise]) > len(truth.broken.get(promise, ()))
+    return caught

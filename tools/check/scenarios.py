@@ -1,0 +1,700 @@
+"""What is done to a fleet. `python3 scenarios.py NAME SEED BATON DIRECTORY STRETCH [WORKER FLAG…]` records one, in a new network namespace."""
+import asyncio
+import gc
+import json
+import os
+import random
+import resource
+import subprocess
+import sys
+from pathlib import Path
+
+import wire
+from clients import ENDLESS, MARK, PATHS, Request, World
+from fleet import HTTP, Fleet, History, key_of
+from judge import HELD
+
+SCENARIOS = {}
+CORES = sorted(os.sched_getaffinity(0))
+WRITES = ["hold-writes", "delay-writes", "reorder-writes", "duplicate-writes", "tear-writes", "stall-copies", "delay-fences", "break-on-refusal"]
+
+
+def scenario(rate=40, traffic={}, alone=False, **fleet):
+    """A list stands for a choice that the seed makes. A scenario that is `alone` gets all the cores."""
+    def register(function):
+        function.rate, function.traffic, function.alone, function.fleet = rate, traffic, alone, fleet
+        SCENARIOS[function.__name__.replace("_", "-")] = function
+    return register
+
+
+class Nemesis:
+    """Each method does one fault, to nodes of its choice, and heals it."""
+
+    def __init__(self, world, stretch):
+        self.world, self.fleet, self.random, self.stretch = world, world.fleet, random.Random(world.random.random()), stretch
+
+    async def run(self, seconds, *lanes):
+        """A lane is `(longest rest, fault, …)`. Its faults come one at a time, and those of different lanes overlap."""
+        end = self.world.history.now() + seconds * self.stretch
+
+        async def lane(rest, *faults):
+            await asyncio.sleep(self.random.uniform(1, 4))
+            while self.world.history.now() < end:
+                await self.random.choice(faults)()
+                await asyncio.sleep(min(self.random.uniform(0, rest), end - self.world.history.now()))
+
+        await asyncio.gather(*(lane(*it) for it in lanes))
+
+    def length(self, most=12):
+        return self.random.choice([self.random.uniform(0.05, 1), self.random.uniform(1, 4), self.random.uniform(most / 3, most)])
+
+    def some(self, nodes, most=None):
+        return self.random.sample(nodes, self.random.randint(1, min(most or len(nodes), len(nodes))))
+
+    async def process(self, nodes):
+        free = [node for node in nodes if not node.is_taken]
+        if not free:
+            return await asyncio.sleep(0.1)
+        node, f, down = self.random.choice(free), self.fleet, self.random.choice([0, 0.05, self.length()])
+        faults = [lambda: f.kill(node, down)] * 2 + [lambda: f.freeze(node, self.length(), self.random.random() < 0.5)] * 2
+        faults += [lambda: f.drain(node, down), lambda: f.lose_power(node, down), lambda: f.freeze(node, self.length(), then_kill=down / 4)]
+        if node in f.workers:
+            faults += [lambda: f.break_nic(node, self.random.choice(["kill", "freeze"]))]
+        node.is_taken = True
+        await self.random.choice(faults)()
+        node.is_taken = False
+
+    async def worker(self):
+        await self.process(self.fleet.workers)
+
+    async def gateway(self):
+        await self.process(self.fleet.gateways)
+
+    async def replica(self):
+        await self.process(self.random.choice([[await self.fleet.leader()], self.fleet.replicas]))
+
+    async def part_the_table(self, one_way=0.5):
+        """A cut that leaves a majority whole. It is of the leader, as often as not."""
+        f, leader = self.fleet, await self.fleet.leader()
+        these = self.random.choice([[leader], self.some(f.replicas, len(f.replicas) // 2)])
+        others = [node for node in f.replicas if node not in these]
+        those = self.random.choice([others, self.some(others), self.some(f.gateways), f.all_but(*these)])
+        await f.cut(*self.random.sample([these, those], 2), self.length(6), self.random.choice(["drop", "drop", "reset"]), self.random.random() < one_way)
+
+    async def writes(self):
+        how = self.random.choice(WRITES)
+        await self.fleet.spoil_writes(self.some(self.fleet.workers), how, self.length(), self.random.choice([0.02, 0.2, 1]))
+
+    async def isolate(self, nodes=None):
+        node = self.random.choice(nodes or self.fleet.members)
+        await self.fleet.cut([node], self.fleet.all_but(node), self.length())
+
+    async def isolate_gateway(self):
+        await self.isolate(self.fleet.gateways)
+
+    async def part_gateways(self):
+        these = self.some(self.fleet.gateways, len(self.fleet.gateways) - 1)
+        those = self.some([node for node in self.fleet.gateways if node not in these])
+        await self.fleet.cut(these, those, self.length(), self.random.choice(["drop", "drop", "unreachable"]), self.random.random() < 0.4)
+
+    async def partition(self):
+        these = self.some(self.fleet.members, len(self.fleet.members) // 2)
+        those = self.random.choice([self.fleet.all_but(*these), self.some(self.fleet.all_but(*these))])
+        these, those = self.random.sample([these, those], 2)
+        how = self.random.choice(["drop", "drop", "drop", "new", "pages", "unreachable", "lossy"])
+        await self.fleet.cut(these, those, self.length(), how, self.random.random() < 0.4)
+
+    async def membership(self):
+        f = self.fleet
+        if not f.etcd:
+            return await f.unlist(self.some(f.members), self.random.choice([f.gateways, self.some(f.gateways)]), self.length(20))
+        if f.etcd.is_taken:
+            return await asyncio.sleep(0.1)
+        f.etcd.is_taken = True
+        await self.random.choice([
+            lambda: f.restart_etcd(self.length(), "kept"), lambda: f.restart_etcd(self.length(), "empty"),
+            lambda: f.restart_etcd(self.length(), "old"), lambda: f.freeze(f.etcd, self.length(25)),
+            lambda: f.cut([f.etcd], self.some(f.members), self.random.choice([5, 25]))])()
+        f.etcd.is_taken = False
+
+
+@scenario(rate=100, gateways=[1, 2, 3, 5], etcd=[False, True])
+async def calm(w, f, nemesis):
+    """No fault: nothing may fail. Also the API's refusals, and readers that stop for 30 s."""
+    def chat(**fields):
+        return json.dumps({"messages": [{"role": "user", "content": "a"}], "max_tokens": 1, **fields}).encode()
+
+    key = {"authorization": "Bearer " + key_of("ada")}
+    for rule, wanted, body, headers in [
+            ("A6", 400, chat(n=2), key), ("A6", 400, chat(max_tokens=0), key), ("A6", 400, chat(max_tokens=262144), key),
+            ("A6", 400, chat(tools=[{"type": "function", "function": {"name": "f"}}]), key), ("A6", 400, b"{", key),
+            ("A6", 400, chat(messages=[{"role": "king", "content": "a"}]), key), ("A6", 400, chat(), {**key, "x-request-id": "a b"}),
+            ("A6", 400, chat(), {**key, "x-request-id": "a" * 129}), ("A6", 400, chat(), {**key, "x-request-timeout-ms": "soon"}),
+            ("A6", 413, chat(padding="a" * 2**23), key), ("A6", 404, chat(model="other"), key), ("A6", 200, chat(new={"n": [5]}), key),
+            ("T6", 401, chat(), {}), ("T6", 401, chat(), {"authorization": "Bearer wrong"})]:
+        for http2 in (False, True):
+            reply = await wire.fetch((f.gateways[0].ip, HTTP), "POST", PATHS["chat"], headers, body, 5, http2)
+            w.history.add("rule", rule=rule, wanted=wanted, status=reply.status, request=f"{body[:99]} {list(headers)}", at=w.history.now())
+    for http2 in (False, True):
+        w.send(w.request(stream=True, tokens=1500), pause=29.8, http2=http2)
+    keys = (f.directory / "keys").read_text()
+    for wanted, text in ((200, keys + "new new-key\n"), (200, "nonsense\n"), (401, keys)):
+        f.replace("keys", text)
+        await asyncio.sleep(1.3)
+        reply = await wire.fetch((f.gateways[0].ip, HTTP), "POST", PATHS["chat"], {"authorization": "Bearer new-key"}, chat(), 5)
+        w.history.add("rule", rule="D5", wanted=wanted, status=reply.status, request=f"a new key, with a file of {len(text)} bytes", at=w.history.now())
+    await asyncio.sleep(26)
+
+
+@scenario(gateways=[1, 3], etcd=[False, True], page_bytes=[256, 256, 8192])
+async def workers(w, f, nemesis):
+    """Workers and NICs are killed, frozen, drained and lose power: first singly, then together."""
+    await nemesis.run(25, (3, nemesis.worker))
+    await nemesis.run(30, (2, nemesis.worker), (2, nemesis.worker), (5, nemesis.worker, nemesis.writes))
+
+
+@scenario(rate=45, traffic=dict(prompt=900, answer=60, longest=3000, endless=300), pages=[500, 900], gateways=[1, 3], full=True)
+async def full_pools(w, f, nemesis):
+    """The brief's four failures: cancels that race late writes in full pools, a pause of 10 s, and a prefill that dies in mid-transfer."""
+    async def racer():
+        request = w.request(id=w.new_id(), tokens=20)
+        c = w.send(request, timeout=w.random.choice([None, w.between(0.005, 0.2)]))
+        await asyncio.sleep(w.between(0.005, 0.2))
+        await w.cancel(request) if c.record["timeout"] is None else None
+
+    async def crash_in_transfer():
+        stall = asyncio.create_task(f.spoil_writes(f.workers, w.random.choice(["tear-writes", "stall-copies", "delay-writes"]), 2, 0.3))
+        await asyncio.sleep(1)
+        node = w.random.choice(f.prefill)
+        await w.random.choice([f.kill, f.lose_power])(node, 1)
+        await stall
+
+    racers = w.spawn(w.load(60, mix={racer: 1}))
+    await f.spoil_writes(f.workers, "delay-writes", 8, 0.1)
+    await f.spoil_writes(f.workers, "hold-writes", 10, None)
+    await nemesis.run(30, (1, nemesis.writes), (2, crash_in_transfer, nemesis.writes))
+    racers.cancel()
+
+
+@scenario(gateways=[3, 4, 5])
+async def gateways(w, f, nemesis):
+    """Gateways are killed, frozen, drained and cut off: first singly, then together."""
+    await nemesis.run(25, (3, nemesis.gateway, nemesis.gateway, nemesis.isolate_gateway))
+    await nemesis.run(35, (2, nemesis.gateway), (3, nemesis.gateway), (4, nemesis.part_gateways, nemesis.isolate_gateway))
+
+
+@scenario(gateways=2, etcd=[False, True])
+async def pair(w, f, nemesis):
+    """The same with two gateways."""
+    await nemesis.run(55, (4, nemesis.gateway), (8, nemesis.part_gateways, nemesis.membership, nemesis.worker))
+
+
+@scenario(gateways=[3, 4], etcd=[False, True])
+async def partitions(w, f, nemesis):
+    """Cuts of every shape, two-way and one-way, and nothing dies."""
+    await nemesis.run(25, (3, nemesis.partition, nemesis.isolate))
+    await nemesis.run(35, (2, nemesis.partition), (2, nemesis.partition, nemesis.isolate), (4, nemesis.part_gateways))
+
+
+@scenario(gateways=[2, 3, 4], etcd=True)
+async def etcd(w, f, nemesis):
+    """etcd freezes, is cut off, and comes back with its own, an old or an empty disk: first alone, then while nodes restart."""
+    await f.restart_etcd(5, "empty")
+    await nemesis.run(15, (3, nemesis.membership))
+    await nemesis.run(35, (2, nemesis.membership), (4, nemesis.gateway), (4, nemesis.worker))
+
+
+@scenario(gateways=[2, 3, 4], etcd=[False, True])
+async def addresses(w, f, nemesis):
+    """Nodes come back under their own names at each other's addresses, and the lists are slow to follow."""
+    async def relocate(nodes):
+        await f.relocate(w.random.choice(nodes), w.random.choice([0, 0.5, 3]), w.random.choice([0, 1, 6]))
+
+    async def pause_etcd():
+        await (f.freeze(f.etcd, nemesis.length()) if f.etcd else asyncio.sleep(1))
+
+    await nemesis.run(50, (3, lambda: relocate(f.gateways)), (3, lambda: relocate(f.workers)), (8, pause_etcd))
+
+
+@scenario(gateways=[1, 2, 3, 5], etcd=[False, True])
+async def blackout(w, f, nemesis):
+    """For 10 s the whole network stops, or every process does. Then every gateway and worker is killed at once."""
+    everyone = f.all_but()
+    for fault in w.random.sample([lambda: [f.cut(everyone, everyone, 10 * nemesis.stretch)], lambda: [f.freeze(node, 10 * nemesis.stretch) for node in everyone]], 2):
+        await asyncio.sleep(12)
+        await asyncio.gather(*fault())
+    await asyncio.sleep(12)
+    await asyncio.gather(*(f.kill(node, w.random.uniform(0.1, 1)) for node in f.members))
+
+
+@scenario(gateways=[2, 3, 4])
+async def lists(w, f, nemesis):
+    """Files of members shrink or go stale, while nodes restart and are cut off."""
+    await nemesis.run(55, (1, nemesis.membership), (3, nemesis.gateway), (3, nemesis.worker), (8, nemesis.partition))
+
+
+@scenario(gateways=[3, 5], etcd=[False, True], pages=[1500, 20000], page_bytes=[256, 256, 8192], full=True)
+async def everything(w, f, nemesis):
+    """All of those at once."""
+    await nemesis.run(60, (3, nemesis.gateway), (6, nemesis.gateway), (2, nemesis.worker), (4, nemesis.worker, nemesis.writes),
+                      (4, nemesis.partition, nemesis.part_gateways), (6, nemesis.membership))
+
+
+@scenario(gateways=[2, 3, 4], etcd=[False, True], pages=[1000, 20000], page_bytes=[256, 8192], full=True)
+async def flapping(w, f, nemesis):
+    """The same, but several a second, each about as long as a timeout of Baton's."""
+    nemesis.length = lambda most=None: w.between(0.03, 2.5)
+    await nemesis.run(45, (0.5, nemesis.gateway), (0.3, nemesis.worker), (0.5, nemesis.worker), (0.5, nemesis.writes),
+                      (0.5, nemesis.partition, nemesis.part_gateways, nemesis.isolate))
+
+
+@scenario(rate=40, traffic=dict(prompt=30, answer=40, longest=400, endless=200, mix=dict(hopper=5, duplicator=4, closer=3, hurried=2, copier=3, canceller=2, talker=2)),
+          gateways=[2, 3], prefill=[1, 2], decode=[2, 3], pages=[150, 400], page_bytes=[128, 16384], full=True)
+async def retries(w, f, nemesis):
+    """Clients hop, duplicate and share prefixes in tiny pools, so that streams are preempted, moved and adopted while nodes flap."""
+    nemesis.length = lambda most=None: w.between(0.03, 2.5)
+    await nemesis.run(45, (3, nemesis.gateway), (1, nemesis.worker), (0.5, nemesis.writes), (2, nemesis.partition))
+
+
+@scenario(rate=60, gateways=5, prefill=10, decode=100, pages=4000, etcd=[False, True], alone=True)
+async def grid(w, f, nemesis):
+    """The same in a fleet so large that no gateway calls every worker."""
+    await nemesis.run(15, (2, nemesis.gateway))
+    await nemesis.run(30, (3, nemesis.gateway), *[(1, nemesis.worker)] * 6, (4, nemesis.partition, nemesis.part_gateways), (6, nemesis.membership))
+
+
+@scenario(rate=25, traffic=dict(answer=400, endless=6000), profile="instant", gateways=[1, 3], pages=[2000, 20000], full=True)
+async def instant(w, f, nemesis):
+    """The same with no model time, so that answers outrun their readers."""
+    nemesis.length = lambda most=None: w.between(0.03, 5)
+    await nemesis.run(35, (2, nemesis.gateway), (0.5, nemesis.worker), (1, nemesis.writes), (2, nemesis.partition))
+
+
+@scenario(rate=20, traffic=dict(longest=3000, endless=1000), page_bytes=65536, pages=2000, gateways=[1, 3], full=True)
+async def large_pages(w, f, nemesis):
+    """Pages of 64 KiB on slow links, so that faults come in mid-page."""
+    async def throttle():
+        free = [node for node in f.workers if not node.is_taken]
+        node = w.random.choice(free)
+        node.is_taken = True
+        await f.throttle(node, w.random.choice(["2mbit", "20mbit", "100mbit"]), nemesis.length())
+        node.is_taken = False
+
+    await nemesis.run(45, (1, throttle), (2, throttle), (2, nemesis.worker), (3, nemesis.writes, nemesis.partition))
+
+
+@scenario(rate=20, gateways=[1, 3], etcd=[False, True])
+async def lost_stage(w, f, nemesis):
+    """Every worker of one stage is lost at once. With elastic roles the others must take it over."""
+    for stage in w.random.sample([f.prefill, f.decode] * 2, 4):
+        await asyncio.sleep(4)
+        fault = w.random.choice([f.kill, f.freeze, f.lose_power])
+        await asyncio.gather(*(fault(node, 11) for node in stage))
+
+
+@scenario(rate=10, gateways=[2, 3, 5], etcd=[False, True])
+async def adoption(w, f, nemesis):
+    """Long streams lose their gateway, and are resumed up to 28 s later. Some had been moved before, and some lose the next gateway too."""
+    async def resume(c, wait, gateway):
+        await asyncio.sleep(wait)
+        c.close()
+        return w.send(c.request, gateway, after=c.last_id)
+
+    gateway, *others = w.random.sample(f.gateways, len(f.gateways))
+    held = await hold(w, gateway, 60)
+    await asyncio.sleep(2)
+    await w.random.choice([f.kill, f.drain])(w.random.choice(f.decode), 0)
+    for down in (29, 9):
+        await asyncio.sleep(5)
+        fault = w.random.choice([f.kill, f.freeze, f.lose_power, lambda node, seconds: f.cut([node], f.all_but(node), seconds)])
+        _, *held = await asyncio.gather(fault(gateway, down), *(resume(c, w.random.choice([0.05, w.random.uniform(0, down - 1)]), others[0]) for c in held))
+        gateway, others = others[0], [gateway]
+    for c in held:
+        c.close()
+
+
+@scenario(traffic=dict(answer=40), gateways=[2, 3, 5], etcd=[False, True])
+async def rolling(w, f, nemesis):
+    """Every node is drained and restarted in turn, and then the secret is changed. Neither may cost a request."""
+    await asyncio.sleep(10)
+    for node in w.random.sample(f.members, len(f.members)):
+        await f.drain(node)
+        await node.until_ready(10)
+        await asyncio.sleep(1)
+    await asyncio.sleep(10)
+    old, new = f.secret, f"{w.random.getrandbits(192):x}"
+    for secrets in (f"{old}\n{new}", f"{new}\n{old}", new):
+        with f.fault("secret", []):
+            f.replace("secret", f"salt {old}\n{secrets}\n")
+            await asyncio.sleep(2)
+
+
+@scenario(rate=30, pages=3000, gateways=[1, 3])
+async def bits(w, f, nemesis):
+    """Bits change in pools and on links."""
+    async def pool():
+        await f.flip_bits(w.random.choice(f.workers), 4, 600)
+
+    async def link():
+        node = w.random.choice(f.members)
+        await f.cut([node], f.all_but(node), 4, "garble")
+
+    await nemesis.run(30, (1, pool), (1, link))
+
+
+@scenario(rate=6, traffic=dict(longest=1500, endless=300), prefill=1, decode=2, gateways=[1, 3], pages=[8000, 50000], full=True, hogs=True)
+async def overload(w, f, nemesis):
+    """A tenant asks for many times what the workers can do, in steps and then in passes, and then two do. The others ask for little."""
+    async def steps():
+        await w.send(w.request("hog", stream=w.random.random() < 0.2, tokens=150, prompt=50))
+
+    async def passes():
+        await w.send(w.request("hog", stream=True, tokens=2, prompt=8000))
+
+    async def long_answers():
+        await w.close_after(w.send(w.request(w.random.choice(["hog", "hog2"]), stream=False, tokens=1000, prompt=20)), end - w.history.now())
+
+    await asyncio.sleep(3)
+    for kind, rate, tail in ((steps, 250, 8), (passes, 80, 1), (long_answers, 200, 0)):
+        with f.fault("overload", [], how=kind.__name__):
+            end = w.history.now() + 12
+            await w.load(rate, 12, {kind: 1})
+            await asyncio.sleep(tail + 0.5)
+
+
+@scenario(rate=80, traffic=dict(endless=300), prefill=2, decode=3, itl="24ms", gateways=[1, 3], pages=[2500, 20000], full=True)
+async def crowded(w, f, nemesis):
+    """Workers fail in a fleet that has no room to spare, so their streams have nowhere to go. None may fail."""
+    await asyncio.sleep(5)
+    await nemesis.run(45, (2, nemesis.worker), (6, nemesis.worker, nemesis.writes, nemesis.gateway))
+
+
+@scenario(rate=2, traffic=dict(mix={"plain": 1}), gateways=1, prefill=1, decode=4)
+async def afterwards(w, f, nemesis):
+    """A burst of small requests that a fresh fleet serves. It must do so again, 11 s after held writes and after an overload."""
+    async def burst():
+        await asyncio.sleep(11)
+        requests = [w.request(stream=False, tokens=5, prompt=20) for _ in range(300)]
+        await asyncio.gather(*[w.send(request, http2=True) for request in requests])
+
+    async def passes():
+        await w.send(w.request("hog", stream=True, tokens=2, prompt=8000))
+
+    await burst()
+    with f.fault("overload", []):
+        await w.load(150, 4, {passes: 1})
+        await asyncio.sleep(2)
+    await burst()
+    await asyncio.gather(f.spoil_writes(f.workers, "hold-writes", 3, None), w.load(20, 3))
+    await burst()
+
+
+@scenario(rate=40, traffic=dict(answer=20, endless=100), gateways=6, etcd=[False, True])
+async def scale_in(w, f, nemesis):
+    """Half of the gateways drain at once, and later come back at once."""
+    for _ in range(2):
+        await asyncio.sleep(8)
+        await asyncio.gather(*(f.drain(node, 10) for node in w.random.sample(f.gateways, 3)))
+
+
+@scenario(rate=20, gateways=[1, 3], etcd=[False, True])
+async def gray(w, f, nemesis):
+    """One link or one worker is bad for 9 s, while others could do its work."""
+    p, d, g = w.random.choice(f.prefill), w.random.choice(f.decode), w.random.choice(f.gateways)
+    others = [node for node in f.workers if node is not d]
+    for cut in w.random.sample([(others, [d], 9, "pages"), ([p], f.decode, 9), ([g], f.prefill, 9), ([g], [p, *f.decode[:3]], 9),
+                                ([d], f.all_but(d), 9, "lossy"), ([d], f.gateways, 9, "drop", True), ([p], f.all_but(p), 9, "new")], 6):
+        await asyncio.sleep(2)
+        await f.cut(*cut)
+
+
+async def long_absence(w, f, fault):
+    async def holder(wait):
+        request = w.request(id=w.random.choice([None, w.new_id()]), stream=True, tokens=ENDLESS)
+        c = w.send(request, node)
+        await asyncio.sleep(wait)
+        await w.cancel(request, w.random.choice(others)) if request.id else None
+        await w.close_after(c, 100 - wait)
+
+    node, *others = f.gateways
+    await asyncio.sleep(1)
+    held = [w.spawn(holder(56 + i)) for i in range(40)]
+    await asyncio.sleep(1)
+    await asyncio.gather(fault(node, others), *[f.unlist([node], f.gateways, 95)] * (not f.etcd), *held)
+
+
+@scenario(rate=20, gateways=[2, 3, 4], etcd=[False, True])
+async def long_cut(w, f, nemesis):
+    """A gateway is cut off from the other gateways, the table and the list for 95 s, but keeps its workers and its clients."""
+    await long_absence(w, f, lambda node, others: f.cut([node], others + f.replicas + [f.etcd] * bool(f.etcd), 95))
+
+
+@scenario(rate=20, gateways=[3, 5], prefill=2, decode=4, etcd=True)
+async def long_split(w, f, nemesis):
+    """The fleet is split for 95 s, with etcd on the smaller side. That side's nodes restart after a while, or do not."""
+    async def restart(nodes):
+        await asyncio.sleep(w.random.uniform(25, 50))
+        await asyncio.gather(*(f.kill(node) for node in nodes if will_restart))
+
+    near, will_restart = [*f.gateways[len(f.gateways) // 2 + 1:], f.prefill[0], *f.decode[:2]], w.random.random() < 0.5
+    await long_absence(w, f, lambda node, others: asyncio.gather(f.cut([*near, f.etcd], f.all_but(*near, f.etcd), 95), restart(near)))
+
+
+@scenario(rate=20, gateways=[2, 3, 4], etcd=True)
+async def long_freeze(w, f, nemesis):
+    """A gateway and a worker are frozen for 95 s, so that their leases run out."""
+    await long_absence(w, f, lambda node, others: asyncio.gather(f.freeze(node, 95), f.freeze(w.random.choice(f.workers), 95)))
+
+
+async def hold(w, gateway, count=20):
+    """Streams that run until they are cancelled."""
+    held = [w.send(w.request(id=w.new_id(), stream=True, tokens=ENDLESS, prompt=20), gateway) for _ in range(count)]
+    await asyncio.gather(*(c.started.wait() for c in held))
+    return held
+
+
+async def cancel_in_turn(w, held, gateway, every=0.025, patience=2):
+    async def one(c, wait):
+        await asyncio.sleep(wait)
+        await w.cancel(c.request, gateway, http2=False)
+        await w.close_after(c, patience)
+
+    await asyncio.gather(*(one(c, i * every) for i, c in enumerate(held)))
+
+
+@scenario(rate=10, gateways=[3, 4])
+async def rejecting_firewall(w, f, nemesis):
+    """A gateway is cut off by a firewall that rejects packets, where others drop them. Its streams are cancelled elsewhere."""
+    for how in ("unreachable", "reject", "reset"):
+        node, *others = w.random.sample(f.gateways, len(f.gateways))
+        held = await hold(w, node)
+        await f.cut([node], others + f.replicas, cancel_in_turn(w, held, others[0], 0.25), how)
+        await asyncio.sleep(3)
+
+
+@scenario(rate=5, gateways=2, prefill=1, decode=2)
+async def newcomer(w, f, nemesis):
+    """Cancels at a gateway that has just restarted, while the holder is unlisted, frozen or cut off."""
+    holder, other = f.gateways
+    prefill = f.prefill[0]
+
+    async def trial(frozen_for, trouble):
+        await asyncio.sleep(0.5)
+        restarts = [asyncio.create_task(f.freeze(node, frozen_for, then_kill=0.05) if frozen_for else f.kill(node, 0.05)) for node in (other, prefill)]
+        await asyncio.sleep(frozen_for)
+        cancels = cancel_in_turn(w, held, other)
+        await asyncio.gather(*restarts, cancels, *trouble)
+
+    for frozen_for, trouble in [(0, None), (0, "frozen"), (0, "cut"), (25, None), (25, None), (25, None)]:
+        held = await hold(w, holder, 30)
+        troubles = {None: lambda: [], "frozen": lambda: [f.freeze(holder, 1.5)], "cut": lambda: [f.cut([holder], [other, prefill, *f.replicas], 2.5)]}[trouble]()
+        await f.unlist([holder, *f.decode], f.gateways, trial(frozen_for, troubles))
+        await asyncio.sleep(2)
+
+
+@scenario(rate=10, gateways=[3, 4])
+async def amnesia(w, f, nemesis):
+    """IDs are cancelled, or served, while one gateway is away. Then one that knew restarts, another freezes, and the IDs come again."""
+    for _ in range(3):
+        asked, restarted, absent, *_ = w.random.sample(f.gateways, len(f.gateways))
+        cancelled, served = ([w.request(id=w.new_id(), stream=True, tokens=5) for _ in range(30)] for _ in range(2))
+        gate = asyncio.Event()
+        away = asyncio.create_task(f.cut([absent], [node for node in f.gateways if node is not absent] + f.replicas, gate.wait()))
+        await asyncio.sleep(3)
+        await asyncio.gather(*(w.cancel(request, asked) for request in cancelled), *(w.send(request, asked) for request in served))
+        frozen = asyncio.create_task(f.freeze(asked, 8))
+        await f.kill(restarted)
+        gate.set()
+        await asyncio.sleep(4)
+        again = cancelled + [w.request(request.tenant, request.id, tokens=5) for request in served]
+        await asyncio.gather(*(w.send(request, w.random.choice([restarted, absent])) for request in again), frozen, away)
+        await asyncio.sleep(3)
+
+
+@scenario(rate=5, traffic=dict(mix={"plain": 1}), gateways=2, prefill=2, decode=10, pages=250000, profile="instant", threads=1, full=True, alone=True)
+async def stampede(w, f, nemesis):
+    """A gateway restarts, and 1,500 clients come back to it at once. Meanwhile it is sent a cancel every 25 ms."""
+    async def cancel(wait):
+        await asyncio.sleep(wait)
+        await w.cancel(w.request(id=w.new_id()), node, http2=False)
+
+    node = f.gateways[0]
+    with f.fault("overload", []):
+        command = [sys.executable, Path(__file__).with_name("crowd.py"), node.ip, key_of("hog"), "500", "36"]
+        crowd = [subprocess.Popen(["taskset", "-c", ",".join(map(str, CORES[4:] or CORES)), *command]) for _ in range(3)]
+        for _ in range(8):
+            await asyncio.sleep(2.5)
+            await asyncio.gather(f.kill(node, 0.3), *(cancel(0.3 + i * 0.025) for i in range(60)))
+        for process in crowd:
+            process.kill()
+
+
+async def rest_until_ready(nodes, seconds=1):
+    await asyncio.gather(*(node.until_ready(15) for node in nodes))
+    await asyncio.sleep(seconds)
+
+
+@scenario(rate=50, gateways=3)
+async def leaders(w, f, nemesis):
+    """The table's leader is killed, frozen, cut off or loses power, 20 times."""
+    faults = [f.kill, f.freeze] * 7 + [f.lose_power, lambda node, seconds: f.cut([node], f.all_but(node), seconds)] * 3
+    await asyncio.sleep(3)
+    for fault in w.random.sample(faults, len(faults)):
+        await fault(await f.leader(), w.random.choice([0.1, 1, 3]))
+        await rest_until_ready(f.replicas, 1.5)
+
+
+@scenario(rate=50, gateways=[2, 3])
+async def one_way(w, f, nemesis):
+    """A minority of the replicas cannot hear, or cannot be heard by, other replicas or gateways."""
+    async def cut():
+        await nemesis.part_the_table(one_way=0.9)
+        await asyncio.sleep(1)
+
+    await nemesis.run(60, (2, cut))
+
+
+@scenario(rate=50, gateways=[1, 3], etcd=[False, True])
+async def rolling_replicas(w, f, nemesis):
+    """Each replica is drained, or killed, as soon as the one before it passes `/health`."""
+    for fault in (f.drain, f.kill, f.drain, f.kill):
+        await asyncio.sleep(6)
+        for node in w.random.sample(f.replicas, len(f.replicas)):
+            await fault(node)
+            await rest_until_ready([node], 0)
+
+
+@scenario(gateways=[2, 3], etcd=[False, True])
+async def replicas(w, f, nemesis):
+    """Replicas fail in every way, several at once, so that majorities are lost. Then gateways and workers do too."""
+    async def isolate():
+        await nemesis.isolate(f.replicas + f.gateways)
+
+    await nemesis.run(25, (2, nemesis.replica), (3, nemesis.replica, nemesis.part_the_table), (3, nemesis.part_the_table))
+    await f.confirm(none_lost=True)
+    await nemesis.run(30, (1, nemesis.replica), (2, nemesis.replica, nemesis.part_the_table), (3, nemesis.gateway, isolate), (4, nemesis.worker))
+    await f.confirm(none_lost=False)
+
+
+async def remember(w, gateway):
+    """Returns requests that must not be served for a minute: some were cancelled, and some have the ID of another body."""
+    cancelled, served = ([w.request(id=w.new_id(), stream=True, tokens=5) for _ in range(20)] for _ in range(2))
+    await asyncio.gather(*(w.cancel(request, gateway) for request in cancelled), *(w.send(request, gateway) for request in served))
+    return cancelled + [w.request(request.tenant, request.id, tokens=5) for request in served]
+
+
+async def lose_majority(w, f):
+    lost = w.random.sample(f.replicas, w.random.randint(len(f.replicas) // 2 + 1, len(f.replicas)))
+    fault = w.random.choice([f.kill, f.kill, f.lose_power])
+    await asyncio.gather(*(fault(node, w.random.choice([0.2, 1, 4])) for node in lost))
+    await rest_until_ready(f.replicas, 0)
+
+
+@scenario(rate=25, gateways=[2, 3], lease=[20, 40])
+async def long_lost_majority(w, f, nemesis):
+    """A majority is lost, with a gateway that confirmed cancels. Another is cut off and streams on. Nobody runs a command."""
+    holder, asked = w.random.sample(f.gateways, 2)
+    await asyncio.sleep(5)
+    held, barred = await hold(w, holder, 40), await remember(w, asked)
+    cut = asyncio.create_task(f.cut([holder], f.replicas, 14))
+    await asyncio.sleep(1)
+    await asyncio.gather(lose_majority(w, f), f.kill(asked, 1))
+    await asyncio.gather(cut, cancel_in_turn(w, held, asked, 0.5), *(w.reuse(request) for request in barred), asyncio.sleep(62))
+
+
+@scenario(rate=40, gateways=[1, 3], etcd=[False, True])
+async def lost_majority(w, f, nemesis):
+    """A majority is lost four times, and each new table is confirmed. What the gateways knew must be in it."""
+    for _ in range(4):
+        await asyncio.sleep(7)
+        held, barred = await hold(w, w.random.choice(f.gateways)), await remember(w, w.random.choice(f.gateways))
+        await lose_majority(w, f)
+        await asyncio.sleep(w.random.choice([0, 2]))
+        await f.confirm(none_lost=True)
+        await asyncio.gather(cancel_in_turn(w, held, w.random.choice(f.gateways)), *(w.send(request) for request in barred))
+
+
+@scenario(rate=20, gateways=[2, 3], lease=[5, 8])
+async def short_leases(w, f, nemesis):
+    """A gateway is paused or cut off for about its lease, or well past it. Its streams are cancelled elsewhere all the while."""
+    def cut(node, seconds):
+        return f.cut([node], f.replicas, seconds)
+
+    def mute(node, seconds):
+        return f.cut(*w.random.sample([[node], f.replicas], 2), seconds, one_way=True)
+
+    for fault, leases in w.random.sample([(f.freeze, 1.6), (cut, 1.8), (mute, 1.6), (f.freeze, None), (cut, None), (f.freeze, None)], 6):
+        node, other = w.random.sample(f.gateways, 2)
+        await rest_until_ready(f.gateways, 4)
+        held, seconds = await hold(w, node, 40), f.lease * (leases or w.random.uniform(0.6, 1.15))
+        await asyncio.gather(fault(node, seconds), cancel_in_turn(w, held[:30], other, seconds / 29, patience=seconds + 1))
+        for c in held[30:]:
+            c.close()
+
+
+@scenario(rate=30, gateways=3, reserves=5, etcd=[False, True], lease=[10, 600])
+async def replaced(w, f, nemesis):
+    """Gateways are lost for good, at last all at once, and others start under new names. One is retired, and the rest are not."""
+    code = await f.retire(f.gateways[0])
+    w.history.add("rule", rule="I6", wanted=True, status=code != 0, request="a refusal to retire a gateway that runs", at=w.history.now())
+    for count, will_retire in ((1, True), (1, False), (3, False)):
+        await asyncio.sleep(8)
+        lost = w.random.sample(f.gateways, count)
+        held, barred = await hold(w, lost[0], 30), await remember(w, lost[0])
+        await asyncio.sleep(3)
+        await asyncio.gather(*(f.lose_for_good(node, w.random.choice(["kill", "power"])) for node in lost), *(f.add_gateway() for _ in lost))
+        resumed = [w.send(c.request, f.gateways[-1], after=c.last_id, quit_at=20) for c in held[:10]]
+        await asyncio.gather(*resumed, *(w.send(request) for request in barred), asyncio.sleep(4))
+        if will_retire:
+            code = await f.retire(lost[0])
+            w.history.add("rule", rule="I6", wanted=0, status=code, request="retiring a gateway that is gone", at=w.history.now())
+        await cancel_in_turn(w, held[10:], f.gateways[-1], 0.45)
+
+
+@scenario(rate=30, gateways=3, replicas=5, prefill=3, decode=6, etcd=[False, True])
+async def lost_zone(w, f, nemesis):
+    """A third of the fleet, with two replicas and the leader among them, loses power or is cut off."""
+    for index, is_cut in enumerate(w.random.sample([True, False], 2)):
+        await asyncio.sleep(12)
+        leader = await f.leader()
+        zone = [leader, w.random.choice([node for node in f.replicas if node is not leader]), f.gateways[index], *f.workers[index::3]]
+        await (f.cut(zone, f.all_but(*zone), 15) if is_cut else asyncio.gather(*(f.lose_power(node, 15) for node in zone)))
+
+
+async def record(name, seed, baton, directory, stretch, *worker_flags):
+    play, dice, directory = SCENARIOS[name], random.Random(f"{name} {seed}"), Path(directory)
+    options = {key: dice.choice(value) if isinstance(value, list) else value for key, value in play.fleet.items()}
+    flags = ["--roles", dice.choice(["elastic", "fixed"]), "--fence", dice.choice(["revoke", "revoke", "drain"]), *worker_flags]
+    options.setdefault("replicas", dice.choice([3, 5]))
+    history = History(directory / "history.jsonl")
+    if name == "stampede":  # The crowd has the other cores.
+        options["cores"] = CORES[:4]
+    fleet = Fleet(history, directory, baton, dice, worker_flags=flags, scenario=name, seed=seed, **options)
+    await fleet.up()
+    world = World(history, fleet, dice, **play.traffic)
+    load = world.spawn(world.load(play.rate))
+    await play(world, fleet, Nemesis(world, float(stretch)))
+    history.add("healed", at=history.now())
+    if options.get("full"):
+        load.cancel()
+        world.prompt, world.answer, world.longest, world.endless = 50, 30, 200, 300
+        world.spawn(world.load(10))
+    watchers = [asyncio.create_task(node.until_ready(20)) for node in fleet.running]
+    await asyncio.sleep(20)
+    await world.stop()
+    history.add("idle", at=history.now())
+    for _ in range(31):
+        await asyncio.sleep(2)
+        samples = await asyncio.gather(*(node.sample() for node in fleet.running))
+        if all(s and not any(s.get(name) or s["pages"].get(name) for name in (*HELD, "live", "receiving", "quarantined")) for s in samples):
+            break
+    await asyncio.gather(*watchers)
+    await fleet.down([MARK])
+    history.add("end", at=history.now())
+    history.file.close()
+
+
+if __name__ == "__main__":
+    gc.disable()
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    asyncio.run(record(*sys.argv[1:]))
