@@ -263,6 +263,11 @@ impl Replica {
         matches!(self.state, State::Stuck)
     }
 
+    /// The last entry of its log, and the last that it knows to be committed.
+    pub fn log_ends(&self) -> Option<(u64, u64)> {
+        self.state.member().map(|it| (it.consensus.last_index(), it.consensus.committed()))
+    }
+
     pub fn overview(&self) -> Option<Overview> {
         let member = self.state.member()?;
         let running = self.peers.of(member.table.id()).map(|(id, _)| id).chain([self.id]);
@@ -401,7 +406,7 @@ impl Replica {
         while member.consensus.can_propose()
             && let Some(entry) = self.service.propose(now)
         {
-            member.consensus.propose(minicbor::to_vec(entry).expect("entries are plain data"));
+            member.propose(entry);
             self.propose_at = Some(now + ENTRY_INTERVAL_MIN);
         }
         self.propose_at.is_some()

@@ -517,6 +517,7 @@ impl Client {
     fn hear(&mut self, update: Update) {
         match (update, &mut self.cursor) {
             (Update::Start(start), cursor) => *cursor = Some(start),
+            (Update::Skipped(_), _) => unreachable!("it wants no transcript"),
             (Update::Tokens(tokens), Some(cursor)) => {
                 cursor.advance(&tokens);
                 self.tokens.extend(tokens);
