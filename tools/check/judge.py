@@ -271,12 +271,17 @@ class Judge:
         if not is_running or c.is_done or c.texts:
             promise = None if is_away or is_leaving or self.table.may_have_lost_its_lease(c.gateway, c.over) else self.owed_by(c)
             if promise and c.status == 503 and self.table.may_refuse(c):
-                self.figures["slowest refusal of an ID, ms"] = max(self.figures["slowest refusal of an ID, ms"], round(1000 * (c.over - c.sent)))
-                self.in_time("I2", c.sent, c.sent + REFUSAL, c.over, lambda: f"{describe()} took {c.over - c.sent:.3f} s")
+                self.refused_in_time(c)
             elif promise and c.code in REFUSALS and c.status != 200 and self.is_stalled(c.sent, c.over):
                 self.void[promise] += 1
             elif promise and (c.status == 200 or c.code in REFUSALS):
                 self.check(promise, c.status == 200, c.over, lambda: f"{describe()} was refused without need")
+
+    def refused_in_time(self, c):
+        """I2. A request that was on its way as the table was lost may have been admitted, and then has P5's limit."""
+        if not any(f.start < c.over and c.sent < getattr(f, "began", f.start) + 0.01 for f in self.table.faults):
+            self.figures["slowest refusal of an ID, ms"] = max(self.figures["slowest refusal of an ID, ms"], round(1000 * (c.over - c.sent)))
+            self.in_time("I2", c.sent, c.sent + REFUSAL, c.over, lambda: f"{self.name(c)} took {c.over - c.sent:.3f} s")
 
     def has_lost_its_lease(self, c):
         return self.table.may_have_lost_its_lease(c.gateway, min(c.over, c.life.end))
@@ -333,7 +338,7 @@ class Judge:
         if not c.is_stream or not c.texts or c.paused or c.answer.stops:
             return
         times = [event[0] for event in c.texts] + [c.over]
-        gaps = [(a, b) for a, b in zip(times, times[1:]) if b - a > 0.5]
+        gaps = [(a, b) for a, b in itertools.pairwise(times) if b - a > 0.5]
         is_full = getattr(self.fleet, "full", False)
         self.checked["F4"] += not gaps and not self.near(c.sent, c.over)
         self.checked["D2"] += not gaps and any(f.kind == "drain" and f.all <= self.workers for f in self.near(times[0], c.over, 0))
@@ -443,7 +448,7 @@ class Judge:
     def duplicates(self):
         for conns in self.by_id.values():
             twins = [c for c in conns if c.body == conns[0].body]
-            if len(twins) > 1 and any(a.sent <= b.sent < a.over for a, b in zip(twins, twins[1:])):
+            if len(twins) > 1 and any(a.sent <= b.sent < a.over for a, b in itertools.pairwise(twins)):
                 self.check("R2", not all(c.code == "superseded" for c in twins), twins[0].sent, lambda: f"{self.name(twins[0])}: no duplicate completed")
 
     def busy_in_time(self):
@@ -479,14 +484,14 @@ class Judge:
                 sockets = {"shared" if c.http2 else c.conn for c in streams if late[c.conn]}
                 for c in streams:
                     is_right = not late[c.conn] or late[c.conn][-1] - late[c.conn][0] < 0.01 and len(sockets) <= self.fleet.threads
-                    self.check("I3", is_right, end, lambda c=c, late=late: f"{self.name(c)} got {len(late[c.conn])} events from a gateway that had been paused past its lease")
+                    self.check("I3", is_right, end, lambda: f"{self.name(c)} got {len(late[c.conn])} events from a gateway that had been paused past its lease")
             elif not self.is_away(gateway, start, min(start + lease, life.end - 0.01)):
                 for c in streams:
-                    self.in_time("I3", start + 0.9 * lease, start + 0.9 * lease + PROMPT, c.over, lambda c=c, start=start: f"{self.name(c)} outlived a lease last renewed before {start:.3f}")
+                    self.in_time("I3", start + 0.9 * lease, start + 0.9 * lease + PROMPT, c.over, lambda: f"{self.name(c)} outlived a lease last renewed before {start:.3f}")
             else:
                 continue
             limit = (end if is_frozen else start + lease) + SETTLE
-            self.check("I3", life.end <= limit, limit, lambda gateway=gateway: f"{gateway} runs on without a lease")
+            self.check("I3", life.end <= limit, limit, lambda: f"{gateway} runs on without a lease")
 
     def new_tables(self):
         """I4 and I5. The first table is the new fleet's."""
@@ -498,17 +503,17 @@ class Judge:
             cancels_from, ids_from = (order.start if (order := self.table.lifted(founded, wanted)) else math.inf for wanted in (False, True))
             for k in self.cancels:
                 if founded < k.sent and k.end < min(lost + self.fleet.lease, cancels_from):
-                    self.check("I5", k.status != 200, k.sent, lambda k=k: f"a new table confirmed the cancel of {k.id}")
+                    self.check("I5", k.status != 200, k.sent, lambda: f"a new table confirmed the cancel of {k.id}")
             for c in self.conns:
                 if c.id and not c.is_made_up and founded < c.sent and c.head and c.head < min(lost + NEW_TABLE, ids_from):
-                    self.check("I5", c.status != 200, c.sent, lambda c=c: f"a new table served {self.name(c)}")
+                    self.check("I5", c.status != 200, c.sent, lambda: f"a new table served {self.name(c)}")
 
     def restarts(self):
         """A replica or a gateway that starts is ready within 10 s of the last fault, with no operator."""
         for life in (life for name in self.replicas | self.gateways for life in self.lives[name]):
             until = min(life.ready_at, life.end, self.of["end"][0].at)
             calm = max([life.start] + [f.healed for f in self.faults if f.start <= until and f.healed >= life.start])
-            self.check("I4" if life.node in self.replicas else "F14", until < calm + RECOVERY, calm, lambda life=life, until=until: f"{life.node} was not ready until {until:.3f}")
+            self.check("I4" if life.node in self.replicas else "F14", until < calm + RECOVERY, calm, lambda: f"{life.node} was not ready until {until:.3f}")
 
     def nodes(self):
         healed = self.of["healed"][0].at
@@ -540,7 +545,7 @@ class Judge:
                     self.check("M3", s.workers_wanted >= 0, s.at, lambda: f"{s.node} wants {s.workers_wanted} workers while it refuses over a tenth")
         if self.fleet.scenario == "calm":
             fresh = [c for c in self.conns if c.is_stream and len(self.by_id[c.key]) == 1 and not c.paused and not c.answer.stops]
-            gaps = [b[0] - a[0] if len(b[2]) == WIDTH else 0 for c in fresh for a, b in zip(c.texts, c.texts[1:])]
+            gaps = [b[0] - a[0] if len(b[2]) == WIDTH else 0 for c in fresh for a, b in itertools.pairwise(c.texts)]
             self.check("A8", sum(gap < 0.005 for gap in gaps) <= len(gaps) / 10, 0, lambda: "over a tenth of the gaps between tokens are under 5 ms")
 
     def pools(self):

@@ -10,7 +10,7 @@ import sys
 from pathlib import Path
 
 import wire
-from clients import ENDLESS, MARK, PATHS, Request, World
+from clients import ENDLESS, MARK, PATHS, World
 from fleet import HTTP, Fleet, History, key_of
 from judge import HELD
 
@@ -19,10 +19,10 @@ CORES = sorted(os.sched_getaffinity(0))
 WRITES = ["hold-writes", "delay-writes", "reorder-writes", "duplicate-writes", "tear-writes", "stall-copies", "delay-fences", "break-on-refusal"]
 
 
-def scenario(rate=40, traffic={}, alone=False, **fleet):
+def scenario(rate=40, traffic=None, alone=False, **fleet):
     """A list stands for a choice that the seed makes. A scenario that is `alone` gets all the cores."""
     def register(function):
-        function.rate, function.traffic, function.alone, function.fleet = rate, traffic, alone, fleet
+        function.rate, function.traffic, function.alone, function.fleet = rate, traffic or {}, alone, fleet
         SCENARIOS[function.__name__.replace("_", "-")] = function
     return register
 
@@ -487,7 +487,7 @@ async def newcomer(w, f, nemesis):
 
     for frozen_for, trouble in [(0, None), (0, "frozen"), (0, "cut"), (25, None), (25, None), (25, None)]:
         held = await hold(w, holder, 30)
-        troubles = {None: lambda: [], "frozen": lambda: [f.freeze(holder, 1.5)], "cut": lambda: [f.cut([holder], [other, prefill, *f.replicas], 2.5)]}[trouble]()
+        troubles = {None: list, "frozen": lambda: [f.freeze(holder, 1.5)], "cut": lambda: [f.cut([holder], [other, prefill, *f.replicas], 2.5)]}[trouble]()
         await f.unlist([holder, *f.decode], f.gateways, trial(frozen_for, troubles))
         await asyncio.sleep(2)
 
