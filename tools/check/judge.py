@@ -12,6 +12,7 @@ from table import NEW_TABLE, SETTLE, Table, touches
 
 PROMPT = 0.2  # P2
 REFUSAL = 0.15  # I2
+SILENCE = 10  # A9
 RECOVERY = 10  # F3: how long a fault may be felt after it has healed
 MEMORY = 59.5  # C3 and R3, less the time on the wire
 STATUSES = {"invalid_request": 400, "invalid_api_key": 401, "conflict": 409, "superseded": 409, "too_large": 413, "busy": 429,
@@ -69,7 +70,7 @@ class Judge:
         for c in self.conns:
             self.text(c)
         for c in self.conns:
-            for check in (self.shape, self.ending, self.timing, self.pauses, self.after_a_cancel, self.under_a_known_id, self.resumed):
+            for check in (self.shape, self.ending, self.timing, self.pauses, self.silence, self.after_a_cancel, self.under_a_known_id, self.resumed):
                 check(c)
         for cancel in self.cancels:
             self.cancel(cancel)
@@ -146,7 +147,8 @@ class Judge:
         return not life or life.end <= end or is_frozen or has_lost_power
 
     def is_leaving(self, gateway, start, end):
-        return any(f.kind in ("kill", "power", "drain", "start") and gateway in f.nodes for f in self.near(start, end, 0.1))
+        is_exiting = any(life.how == "died" and start <= life.end <= end + 1 for life in self.lives[gateway])  # F5 asks why.
+        return is_exiting or any(f.kind in ("kill", "power", "drain", "start") and gateway in f.nodes for f in self.near(start, end, 0.1))
 
     def is_reading(self, c, start, end):
         return not c.paused or c.paused[0] > end or c.paused[1] + 0.5 < start
@@ -275,13 +277,18 @@ class Judge:
             elif promise and c.code in REFUSALS and c.status != 200 and self.is_stalled(c.sent, c.over):
                 self.void[promise] += 1
             elif promise and (c.status == 200 or c.code in REFUSALS):
-                self.check(promise, c.status == 200, c.over, lambda: f"{describe()} was refused without need")
+                self.check("I7" if self.began_without_the_table(c) else promise, c.status == 200, c.over, lambda: f"{describe()} was refused without need")
 
     def refused_in_time(self, c):
         """I2. A request that was on its way as the table was lost may have been admitted, and then has P5's limit."""
         if not any(f.start < c.over and c.sent < getattr(f, "began", f.start) + 0.01 for f in self.table.faults):
             self.figures["slowest refusal of an ID, ms"] = max(self.figures["slowest refusal of an ID, ms"], round(1000 * (c.over - c.sent)))
             self.in_time("I2", c.sent, c.sent + REFUSAL, c.over, lambda: f"{self.name(c)} took {c.over - c.sent:.3f} s")
+
+    def began_without_the_table(self, c):
+        """Such a retry is owed like any other, and is counted apart."""
+        first = self.by_id[c.key][0]
+        return first is not c and not first.id and self.table.is_out_of_reach(first.gateway, first.sent, first.head)
 
     def has_lost_its_lease(self, c):
         return self.table.may_have_lost_its_lease(c.gateway, min(c.over, c.life.end))
@@ -355,6 +362,12 @@ class Judge:
             elif not self.near(b - 0.5, b):
                 self.in_time("F4", b - 0.5, b - 0.001, b, describe)
 
+    def silence(self, c):
+        if c.is_stream and c.status == 200 and not c.paused:
+            for a, b in itertools.pairwise(sorted([c.head, c.over, *c.pings, *(event[0] for event in c.texts)])):
+                if b - a > 1 and not self.is_away(c.gateway, a, b):
+                    self.in_time("A9", a + SILENCE - 1, a + SILENCE, b, lambda: f"{self.name(c)} was silent from {a:.3f} for {b - a:.3f} s")
+
     def after_a_cancel(self, c):
         """C3, whichever nodes are lost."""
         confirmed = [k for k in self.cancels_by_id[c.key] if k.status == 200 and k.end < c.sent and (c.head or c.over) < k.sent + MEMORY]
@@ -406,7 +419,7 @@ class Judge:
         faults = self.near(heard, end, 3)
         if all(self.spares_workers_of(f, None) or is_cut_off(f) for f in faults) and not getattr(self.fleet, "full", False) and not self.is_leaving(c.gateway, c.sent - 1, end):
             if c.code in REFUSALS and c.status != 200 and not self.table.may_refuse(c) and not self.is_stalled(c.sent, end):
-                self.check("R6", False, c.sent, lambda: f"{self.name(c)} could not resume at token {c.start // WIDTH}")
+                self.check("I7" if self.began_without_the_table(c) else "R6", False, c.sent, lambda: f"{self.name(c)} could not resume at token {c.start // WIDTH}")
             elif c.status == 200 or end - c.sent > 2:
                 self.in_time("R6", c.sent, c.sent + 2, end, lambda: f"{self.name(c)} took {end - c.sent:.3f} s to resume at token {c.start // WIDTH}")
 

@@ -42,6 +42,7 @@ def lies(judge):
     yield "a success with no [DONE]", "A1", whole, lambda record: record["events"].pop()
     yield "a slow first token", "P5", whole, delay(6)
     yield "a pause", "F4", whole, delay(0.7, 4)
+    yield "a silence", "A9", whole, delay(14, 4)
     yield "a needless busy", "F3", whole, fail("busy", 429)
     yield "a stream that fails", "F2" if getattr(judge.fleet, "full", False) else "F1", whole, fail("unavailable", 200)
     yield "a cancel that nobody sent", "C7", whole, fail("cancelled", 200)
