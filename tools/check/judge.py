@@ -64,6 +64,7 @@ class Judge:
         self.by_id, self.cancels_by_id = defaultdict(list), defaultdict(list)
         for c in self.conns:
             self.digest(c)
+        self.firsts = {c.key[1]: c for c in self.conns if c.head and not c.id}
         for cancel in self.cancels:
             self.cancels_by_id[cancel.tenant, cancel.id].append(cancel)
         self.places, self.long_conns = {}, [c for c in self.conns if len(c.texts) > 50]
@@ -277,7 +278,7 @@ class Judge:
             elif promise and c.code in REFUSALS and c.status != 200 and self.is_stalled(c.sent, c.over):
                 self.void[promise] += 1
             elif promise and (c.status == 200 or c.code in REFUSALS):
-                self.check("I7" if self.began_without_the_table(c) else promise, c.status == 200, c.over, lambda: f"{describe()} was refused without need")
+                self.check("I7" if self.is_unheard_of(c) else promise, c.status == 200, c.over, lambda: f"{describe()} was refused without need")
 
     def refused_in_time(self, c):
         """I2. A request that was on its way as the table was lost may have been admitted, and then has P5's limit."""
@@ -285,10 +286,10 @@ class Judge:
             self.figures["slowest refusal of an ID, ms"] = max(self.figures["slowest refusal of an ID, ms"], round(1000 * (c.over - c.sent)))
             self.in_time("I2", c.sent, c.sent + REFUSAL, c.over, lambda: f"{self.name(c)} took {c.over - c.sent:.3f} s")
 
-    def began_without_the_table(self, c):
-        """Such a retry is owed like any other, and is counted apart."""
-        first = self.by_id[c.key][0]
-        return first is not c and not first.id and self.table.is_out_of_reach(first.gateway, first.sent, first.head)
+    def is_unheard_of(self, it):
+        """Was its ID made up by a gateway that could not reach the table? It is owed what any other is, and is counted apart as I7."""
+        first = self.firsts.get(it.id)
+        return bool(first) and self.table.is_out_of_reach(first.gateway, first.sent, first.head)
 
     def has_lost_its_lease(self, c):
         return self.table.may_have_lost_its_lease(c.gateway, min(c.over, c.life.end))
@@ -419,7 +420,7 @@ class Judge:
         faults = self.near(heard, end, 3)
         if all(self.spares_workers_of(f, None) or is_cut_off(f) for f in faults) and not getattr(self.fleet, "full", False) and not self.is_leaving(c.gateway, c.sent - 1, end):
             if c.code in REFUSALS and c.status != 200 and not self.table.may_refuse(c) and not self.is_stalled(c.sent, end):
-                self.check("I7" if self.began_without_the_table(c) else "R6", False, c.sent, lambda: f"{self.name(c)} could not resume at token {c.start // WIDTH}")
+                self.check("I7" if self.is_unheard_of(c) else "R6", False, c.sent, lambda: f"{self.name(c)} could not resume at token {c.start // WIDTH}")
             elif c.status == 200 or end - c.sent > 2:
                 self.in_time("R6", c.sent, c.sent + 2, end, lambda: f"{self.name(c)} took {end - c.sent:.3f} s to resume at token {c.start // WIDTH}")
 
@@ -437,7 +438,7 @@ class Judge:
             if k.status != 200 and self.is_stalled(k.sent, k.end):
                 self.void["C4"] += 1
             else:
-                self.check("C4", k.status == 200 or (k.status == 503 and self.table.may_not_confirm(k)), k.sent, lambda: f"{name} failed without cause: {k.text}")
+                self.check("I7" if self.is_unheard_of(k) else "C4", k.status == 200 or (k.status == 503 and self.table.may_not_confirm(k)), k.sent, lambda: f"{name} failed without cause: {k.text}")
         for c in self.by_id[k.tenant, k.id]:
             is_in_reach = c.gateway == k.gateway or not is_away and self.table.can_pass_on(k.gateway, c.gateway, k.sent, k.end)
             is_told = k.status == 200 or (k.status == 503 and is_in_reach and c.head and c.head < k.sent)

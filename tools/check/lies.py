@@ -76,10 +76,10 @@ def lies_of_the_table(judge, fail, serve, delay):
         return judge.near(it.sent, it.sent, 0) and all(f.kind != "drain" and set(f.nodes) <= nodes - {it.gateway} and judge.spares_workers_of(f, it.gateway) for f in faults)
 
     def is_plain(c):
-        return c.is_done and c.is_stream and not c.after and not judge.is_away(c.gateway, c.sent, c.end) and not table.may_have_lost_its_lease(c.gateway, c.end)
+        return c.is_done and c.is_stream and not c.after and not judge.is_unheard_of(c) and not judge.is_away(c.gateway, c.sent, c.end) and not table.may_have_lost_its_lease(c.gateway, c.end)
 
     def is_sure(k):
-        return k.status == 200 and not table.may_not_confirm(k) and not judge.is_away(k.gateway, k.sent, k.end + 1)
+        return k.status == 200 and not judge.is_unheard_of(k) and not table.may_not_confirm(k) and not judge.is_away(k.gateway, k.sent, k.end + 1)
 
     def was_lost(c, since, nodes):
         return since < c.sent < since + 50 and not c.after and not c.answer.stops and judge.deaths(since, c.sent, nodes)
