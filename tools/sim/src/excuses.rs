@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use baton_lab::check::{CANCEL_LIMIT, FIRST_TOKEN_LIMIT};
-use baton_lab::record::{Cancel, Connection, Record};
+use baton_lab::record::{Cancel, Connection, ErrorCode, Fate, Outcome, Record};
 
 use crate::Scenario;
 use crate::faults::{Fault, Harm};
@@ -64,6 +64,9 @@ impl<'a> Excuses<'a> {
         let first = &record.connections[0];
         let is_made_up = self.scenario.script(record).brings_no_id;
         let brings_an_id = !is_made_up || !std::ptr::eq(connection, first);
+        // Duplicates at one gateway share a request, and so its wait for the table.
+        let mut joined =
+            record.connections.iter().filter(|it| (it.gateway, it.ended) == (gateway.0, time.end));
         let is_felt = |it: &&Fault| {
             let is_a_gateways = it.victim().is_some_and(|it| self.scenario.setup.is_gateway(it));
             it.is_felt(&time, if is_a_gateways { it.recovery() } else { RECOVERY })
@@ -76,7 +79,8 @@ impl<'a> Excuses<'a> {
             || (brings_an_id
                 && (self.reach.hindrances(gateway).meet(&time)
                     || self.reach.refusing_ids().meet(&time)
-                    || (is_made_up && self.may_be_unannounced(first, &time))))
+                    || (is_made_up
+                        && joined.any(|it| self.may_be_unannounced(first, &(it.sent..time.end))))))
     }
 
     /// If nothing of an answer survives, a retry may be an error. A sampled answer's must be. For the
@@ -105,11 +109,15 @@ impl<'a> Excuses<'a> {
                         let is_away =
                             |it: &Fault| it.victim() == Some(owner) || it.parts(owner, gateway);
                         let life = self.history.tenure(owner, since);
+                        let has_given_up = earlier.tokens > 0
+                            && earlier.ended <= retry.ended
+                            && earlier.outcome == Outcome::Error(ErrorCode::Unavailable);
                         !std::ptr::eq(earlier, retry)
                             && since <= retry.ended
                             && is_lost_since(earlier.last_token.max(since).min(retry.sent))
                             && life.is_some_and(|it| {
                                 it.during.end.min(it.lapsed_at) <= retry.ended
+                                    || has_given_up
                                     || self.faults_in(retry.sent..retry.ended).any(is_away)
                             })
                     })
@@ -127,6 +135,20 @@ impl<'a> Excuses<'a> {
             && resumed_from(record, resume).is_some_and(|it| !self.is_known(it, resume.ended))
     }
 
+    /// Whether a connection at another gateway may have taken the answer over. A sampled answer can go
+    /// on at only one, and so can any that is restored to a new table. But there it must go on.
+    pub(crate) fn may_be_taken(&self, record: &Record, connection: &Connection) -> bool {
+        let time = connection.sent..connection.ended;
+        let is_a_rival = |it: &Connection| {
+            let left_at = it.ended.max(self.scenario.read_at(it)) + CANCEL_LIMIT;
+            it.gateway != connection.gateway && it.sent <= time.end && time.start <= left_at
+        };
+        let is_restored = self.reach.new_tables().any(|it| time.contains(&it.at));
+        (self.scenario.setup.engine == Engine::Sampling || is_restored)
+            && record.fate() != Fate::Busy
+            && record.connections.iter().any(is_a_rival)
+    }
+
     /// Whether a stream that has begun may end with `unavailable`.
     pub(crate) fn may_give_up(&self, record: &Record, connection: &Connection) -> bool {
         let (gateway, ended) = (ProcessId(connection.gateway), connection.ended);
@@ -140,17 +162,18 @@ impl<'a> Excuses<'a> {
             connection.last_token <= since.max(self.scenario.read_at(connection)) + CANCEL_LIMIT
                 && self.calm_parts(record, connection, since..ended).is_empty()
         };
-        (is_draining && self.history.faults.iter().any(stops_it))
+        // A new table cannot say who has won it.
+        let is_in_doubt = self.scenario.setup.engine == Engine::Sampling
+            && self.reach.refusing_ids().meet(&(ended..ended))
+            && self.may_be_taken(record, connection);
+        is_in_doubt
+            || (is_draining && self.history.faults.iter().any(stops_it))
             || self.history.tenure(gateway, ended).is_some_and(|it| it.lapsed_at <= ended)
             || ended.checked_sub(PATIENCE).is_some_and(has_starved)
     }
 
-    /// Whether a cancel may end with no 200. `connections` are all that have brought its ID.
-    pub(crate) fn may_fail<'b>(
-        &self,
-        cancel: Cancel,
-        mut connections: impl Iterator<Item = &'b Connection>,
-    ) -> bool {
+    /// Whether a cancel may end with no 200. `records` are all that have its ID.
+    pub(crate) fn may_fail(&self, cancel: Cancel, records: &[&Record]) -> bool {
         let (gateway, time) = (ProcessId(cancel.gateway), cancel.sent..cancel.answered);
         let life = self.history.tenure(gateway, time.start);
         // The promise binds only a running gateway.
@@ -158,12 +181,23 @@ impl<'a> Excuses<'a> {
         else {
             return matches!(cancel.status, None | Some(503));
         };
+        let is_held = |record: &&Record| {
+            let first = &record.connections[0];
+            let is_made_up = self.scenario.script(record).brings_no_id;
+            let maker =
+                self.history.tenure(ProcessId(first.gateway), first.sent).filter(|_| is_made_up);
+            // Of an ID that had no token, its maker tells the table only when it is asked.
+            (first.first_token.is_none()
+                && maker
+                    .is_some_and(|it| self.may_be_silent(it, &time, self.reach.lease_ends_by(it))))
+                || record.connections.iter().any(|it| self.may_hold_in_silence(it, &time))
+        };
         cancel.status == Some(503)
             && (life.stopped_at.min(life.lapsed_at) <= time.end
                 || self.reach.may_lack_a_lease(life, time.start)
                 || self.reach.hindrances(gateway).meet(&time)
                 || self.reach.confirming_nothing().meet(&time)
-                || connections.any(|it| self.may_hold_in_silence(it, &time)))
+                || records.iter().any(is_held))
     }
 
     /// Whether a token that the connection had before then must still make its ID known.
