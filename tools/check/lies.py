@@ -35,14 +35,17 @@ def lies(judge):
     cancelled = {cancel.id for cancel in judge.cancels}
     whole = conn(lambda c: c.is_done and c.is_stream and len(c.texts) > 9 and len(judge.by_id[c.key]) == 1 and not c.timeout and not c.answer.stops and not c.paused
                  and c.key[1] not in cancelled and judge.owed_by(c) == "F3")
+    # A lie that moves events later must not move them beside a fault or a late control.
+    early = conn(lambda c: c.is_done and c.is_stream and len(c.texts) > 9 and not c.paused and not judge.is_away(c.gateway, c.sent, c.end + 15)
+                 and not judge.is_stalled(c.sent - 1, c.end + 15))
     yield "a stranger's token", "P1", whole, set_text(4, "xuxuxu ")
     yield "a gap", "P4", whole, lambda record: record["events"].remove(texts(record)[4])
     yield "a duplicate", "P4", whole, lambda record: record["events"].insert(5, texts(record)[3])
     yield "a success that is cut short", "P4", whole, lambda record: record["events"].remove(texts(record)[-1])
     yield "a success with no [DONE]", "A1", whole, lambda record: record["events"].pop()
-    yield "a slow first token", "P5", whole, delay(6)
+    yield "a slow first token", "P5", early, delay(6)
     yield "a pause", "F4", whole, delay(0.7, 4)
-    yield "a silence", "A9", whole, delay(14, 4)
+    yield "a silence", "A9", early, delay(14, 4)
     yield "a needless busy", "F3", whole, fail("busy", 429)
     yield "a stream that fails", "F2" if getattr(judge.fleet, "full", False) else "F1", whole, fail("unavailable", 200)
     yield "a cancel that nobody sent", "C7", whole, fail("cancelled", 200)
@@ -104,7 +107,8 @@ def lies_of_the_table(judge, fail, serve, delay):
     is_cut_off = lambda c: any(a < c.sent and c.over < b for a, b in table.blackouts[c.gateway])
     yield "no ID, and no answer without the table", "R7", conn(lambda c: not c.id and is_plain(c) and is_cut_off(c) and judge.owed_by(c) == "R7"), refuse
     is_refused = lambda c: (c.status == 503 and table.may_refuse(c) and judge.owed_by(c) and not judge.is_away(c.gateway, c.sent, c.end + 1)
-                            and not judge.is_leaving(c.gateway, c.sent, c.end + 1) and not table.may_have_lost_its_lease(c.gateway, c.end + 1) and c.is_stream)
+                            and not judge.is_leaving(c.gateway, c.sent, c.end + 1) and not table.may_have_lost_its_lease(c.gateway, c.end + 1) and c.is_stream
+                            and c.over - c.sent < 0.15 and not any(c.sent - 1 < f.start < c.end + 1 for f in table.faults))
     yield "a slow refusal", "I2", conn(is_refused), delay(0.2)
     yield "a 503 after the lease has ended", "C4", cancel(lambda k: is_sure(k) and any(
         c.life and c.life.how != "drained" and c.life.end <= min(c.end + 0.05, k.sent) for c in judge.by_id[k.tenant, k.id])), doubt
