@@ -124,6 +124,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [The second audit](the-second-audit.md)
 - [The third audit](the-third-audit.md)
 - [The fourth audit](the-fourth-audit.md)
+- [Checking the ID table from outside](checking-the-id-table.md)
 
 ## Bugs of round 4
 

@@ -1,4 +1,4 @@
-"""When the contract lets the ID table cost a client something. It is worked out from the faults, and never from Baton's own reasons."""
+"""When the promises let the ID table cost a client something. It is worked out from the faults, and never from Baton's own reasons."""
 import itertools
 import math
 from collections import defaultdict

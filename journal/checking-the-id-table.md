@@ -1,0 +1,51 @@
+# Checking the ID table from outside
+
+The gateways' registry was replaced by [the ID table](id-table.md), and with it came stronger promises. The outside check that had judged the registry would have passed a table that kept only the old ones:
+beside a killed gateway it excused any 503 in a pair, and a cancel that was lost with two gateways. This entry is by a model that wrote none of Baton, and judged it without reading its code.
+The check is now [`tools/check`](../tools/check/README.md), and its verdicts are in [docs/promises.md](../docs/promises.md).
+
+## What changed in the check
+
+The 32 old scenarios keep their rates, lengths, limits and faults. A fleet now starts with three or five replicas, by its seed, and is confirmed. `--min-gateways` is gone.
+Four scenarios cut a gateway off from the other gateways, through which its cancels used to travel: `long-cut`, `rejecting-firewall`, `newcomer` and `amnesia`. They now cut it off from the replicas too, or they would have had no fault left.
+Cuts of one node from all others, and the blackout's cut and freeze, include the replicas.
+
+| The judge excused | Now |
+|---|---|
+| A 503 or a refusal beside any lost gateway in a pair, beside two, or for an ID that the lost one had ever seen | No refusal. A 503 only for a request that was open at that gateway when it fell silent, until its lease ends |
+| A 503 beside a shrunken list, an overload, a slow link, a drain of the gateway that was asked, or in a gateway's first minute | None of those. A gateway's first second is excused, until it is ready |
+| A cancel that was lost with the gateway that confirmed it and one more | Nothing |
+| Another body under an ID whose gateway had died or drained | Nothing, for 60 s from then |
+| Another body under a made-up ID, beside any fault | Only if it was served without the table |
+| A quick refusal of a resume within its 30 s | Only if the table is out of reach or new |
+| A stream at another gateway that went on after a 503 | Not if one replica could reach both gateways |
+
+It excuses three things that it did not, since the promises now state them: a refusal or a 503 while the table is out of reach or new, a gateway's exit when its lease runs out, and a stream that loses its decode while it cannot move.
+`table.py` works those out from the faults alone. The one thing that it takes from Baton is the table's ID, and a new ID needs a lost majority as its cause.
+
+Nine scenarios are new: `leaders`, `one-way`, `rolling-replicas`, `replicas`, `lost-majority`, `long-lost-majority`, `short-leases`, `replaced` and `lost-zone`. So are 19 of the 38 lies.
+
+## Findings
+
+1. **A refusal of an ID can miss its 150 ms.** The gateway waited 140 ms for the table, even with every link reset, which left 10 ms for the rest. Two of 96 took 151 and 155 ms beside a control that was on time.
+2. **An ID that was made up without the table is of no use elsewhere** if its gateway then dies or stays cut off. Its resume gets `unavailable`, though its decode has the log, and did so 15 s after that gateway had restarted in place. The promise of a resume has no such exception.
+   Another tenant's cancel or request under that ID gets 503 too. Both are counted apart, as I7, so that they hide no other refusal.
+3. A request that is opened just before the majority is lost waits 4.9 s, and is then told "No token came in time". That is within P5, but names the wrong cause.
+4. `docs/api.md` admits a 503 from a gateway that is about to exit. The judge does not, and has met none.
+
+## Wrong guesses
+
+- Eight fleets on five cores, on a machine that others were building on, left a third of all seconds void. In that state `calm` had late cancels and refusals, which prove nothing either way. Four fleets at once, with `echo -5 > /proc/self/autogroup`, left 1% void.
+- The judge first timed the 150 ms of a request that was on its way as the table was lost. Such a request may have been admitted, so it has P5's limit. That is finding 3.
+- It first blamed a gateway for refusing connections in the 0.3 s between losing its lease and exiting.
+- Three lies about time were missed at first, since they moved events next to a fault or a late control. They are now told where there is none.
+
+## Runs
+
+All are `cargo build --profile test`, on five cores of a shared machine. None was repeated with its seed.
+
+| Commit | SHA-256 of the binary | Seed | Scenarios | Connections | Faults | Void seconds | Broken |
+|---|---|---|---|---|---|---|---|
+| ec4a49e | `c696e65e3ade` | 20542 | 17 old | 101,883 | 578 | 559 of 1,697 | I2, in a valid run. In void runs: P2, C1, C2, F3 and A8 in `calm`, and C1 in `addresses` |
+| ec4a49e | `c696e65e3ade` | 16138 | 9 new | 63,600 | 131 | 385 of 916 | I2, in a valid run. In void runs: C1, I2, what is now I7, and the judge's two mistakes above |
+| effa851 | `b33cdb39e226` | 543134 | 7 new, 5 old | 76,718 | 131 | 16 of 1,280 | I7 |
