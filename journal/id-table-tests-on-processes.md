@@ -100,6 +100,13 @@ The audit's `lost-leaders` kills or freezes the leader 20 times under load, and 
 - **A link to a replica that a flipped bit had broken was dialled again only after a second.** `baton chaos bit-flips` refused 177 and 222 of 1,102 requests, where 11 are allowed. It now waits 5 ms
   after a link that worked, and two runs refused 0 and 4.
 - **A gateway's repeated warning that it refuses IDs displaced the real cause** from its health check, while it served nothing anyway.
+- **`baton status` advised a `retire` that was then refused.** Both counted 3 s of silence, but at different replicas, and a follower's time is a little behind. `status` now waits for 4 s.
+
+## What is left
+
+`bit-flips` fails on a starved machine, and more often than before. An open must cross the leader and a follower within 140 ms, and is refused otherwise. With a load average of about 50 on 32 cores,
+one of its tests refused 19 requests, where 11 are allowed. Alone on its four cores it refused none in six runs. With five runs at once on those cores, and a load average of 79, it was over
+the limit in 9 runs of 15, with up to 151. `1d4374e`, run in turn with it, was over in 4 of 15, with up to 59. The limit is unchanged.
 
 ## Seen to fail
 
