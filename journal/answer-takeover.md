@@ -42,8 +42,9 @@ What went with it:
 3. **Swap only when a client has something to get.** A resume that swapped as soon as it was admitted made the former gateway's log useless, though nothing had been delivered.
    If it and the decode then restarted, the answer was lost.
 4. **A swap has a third outcome.** A new table cannot say who wins until every gateway has restored its records. I first failed the stream, so a hiccup of 40 ms in the table's first minute ended it.
-   Now the swap is sent again every 200 ms, for up to 65 s. But a sampled stream that knows that it was detached ends as `superseded`. In seed 12000100477 its rival had won
+   Now the swap is sent again every 200 ms, for up to 65 s. For a while, a sampled stream that knew that it was detached ended as `superseded` instead. In seed 12000100477 its rival had won
    in the lost table and died with it, and the stream went on 61 s later with other tokens. The promise excuses that, since the rival's IDs are forgotten, but here there was evidence.
+   That was undone: in seed 12000100077 the rival had not won, and no duplicate completed, which no promise excuses. Such a stream now waits too.
 5. **"Generated again" can be too slow.** If a decode is paused just as a resume comes, 400 tokens take 8 s to make again, and a client waits 5 s. So the silent decode is asked again as soon as it is back.
 6. **A reader can be ahead of a running stream.** That shows that another version has delivered tokens, though this gateway was never detached. It swaps, and so learns of the owner. Seed 23457126930 failed at `1d4374e` for want of this.
 7. **The owner must carry `cached_tokens`**, or a replay from a decode's log reports another usage than the answer did.

@@ -34,6 +34,7 @@ The check finds it within those 200.
 | A seed | Of two streams of one deterministic answer, the table went on naming one that had ended. A resume then generated 316 tokens again. Such streams now keep swapping |
 | A seed | A new table was told of a later owner whose client had gone, and every remaining reader got `superseded`. That now counts as a lost swap. The table's test of it, `a_stream_that_is_restored_after_its_id_was_used_again_ends`, now expects `Replaced` |
 | A seed | No table was founded for 68 s, though four replicas of five were connected. Each left it to a lower ordinal, and the lowest was cut off from all but one. Now they take turns |
+| A seed, once the judge asked that a rival be served | A sampled stream that was detached as the table was lost ended as `superseded`, and its rival was refused, so no duplicate completed. It now waits |
 | A seed | Not the table's: for a minute after a worker was back, a request that fitted no decode got `unavailable` and not `too_large` |
 
 ## Wrong guesses in the judge

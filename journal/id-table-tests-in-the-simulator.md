@@ -21,8 +21,9 @@ The registry's tests were ported when the ID table replaced it. This lists every
 | An ID could be forgotten with its gateway | Only if that gateway stayed away from a new table for 61 s | stricter |
 | Any fault of another gateway or of the list could excuse refusing an ID | None does. A table that is out of reach or new does. So does a silent maker of an ID that the table has not heard of | the contract's new words, but see below |
 | A cancel's 503 was excused by a fault between any two gateways, by the list, and by a start in the dark | By the table, or by a silent gateway that has had that very ID | the contract's new words |
-| A stream could end with `unavailable` at a drain's end, or after a minute with no token | Also as its gateway's lease runs out. The minute may be spent waiting for the table | the contract's new words |
+| A stream could end with `unavailable` at a drain's end, or after a minute with no token | Also as its gateway's lease runs out. The minute may be spent waiting for the table, and counts from when the last token was made | the contract's new words |
 | `superseded` needed over eight readers | Or, for a sampled answer, a connection at another gateway that is not then refused | the contract always allowed it |
+| `busy` was excused wherever `unavailable` was near a fault | Not for the table's faults. But also where nothing of an answer need be left: a retry may be refused as `busy` | both ways |
 | A gateway's first moments excused nothing, at time zero | Its first 0.2 s with the table do: none starts without it. `a_gateway_that_restarts_in_a_calm_fleet_serves_from_its_first_moment` is unchanged | looser |
 
 Two excuses go beyond what the contract says in so many words, and follow the design. A running stream cannot move during a new table's 61 s. A made-up ID whose request had no token is refused elsewhere while its maker is silent, and its cancel gets 503. Each is a known issue, with an expected failure in `table_tests.rs`.

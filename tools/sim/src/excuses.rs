@@ -51,7 +51,14 @@ impl<'a> Excuses<'a> {
         let gateway = ProcessId(connection.gateway);
         let faults = self.history.faults.iter().filter(|it| self.concerns_streams(it, gateway));
         let faults = Spans::from_iter(faults.map(|it| it.during.start..it.healed_at() + RECOVERY));
-        let must_move = |it: &Range<Duration>| faults.meet(it) || record.connections.len() > 1;
+        let must_move = |span: &Range<Duration>| {
+            let is_open_then = |it: &Connection| {
+                it.sent <= span.end
+                    && span.start <= it.ended.max(self.scenario.read_at(it)) + RECOVERY
+            };
+            faults.meet(span)
+                || record.connections.iter().any(|it| it.gateway != gateway.0 && is_open_then(it))
+        };
         let refusing = self.reach.refusing_ids();
         let stills = Spans::from_iter(self.reach.hindrances(gateway).iter().chain(refusing.iter()));
         let waits = stills.iter().filter(must_move);
@@ -71,12 +78,14 @@ impl<'a> Excuses<'a> {
             let is_a_gateways = it.victim().is_some_and(|it| self.scenario.setup.is_gateway(it));
             it.is_felt(&time, if is_a_gateways { it.recovery() } else { RECOVERY })
         };
+        let is_unavailable = connection.outcome == Outcome::Error(ErrorCode::Unavailable);
         let has_no_lease = self.history.tenure(gateway, time.end).is_some_and(|it| {
             self.reach.may_lack_a_lease(it, time.start) || it.lapsed_at <= time.end
         });
         self.history.faults.iter().filter(is_felt).any(|it| self.concerns_streams(it, gateway))
-            || has_no_lease
-            || (brings_an_id
+            || (is_unavailable && has_no_lease)
+            || (is_unavailable
+                && brings_an_id
                 && (self.reach.hindrances(gateway).meet(&time)
                     || self.reach.refusing_ids().meet(&time)
                     || (is_made_up
@@ -141,7 +150,12 @@ impl<'a> Excuses<'a> {
         let time = connection.sent..connection.ended;
         let is_a_rival = |it: &Connection| {
             let left_at = it.ended.max(self.scenario.read_at(it)) + CANCEL_LIMIT;
-            it.gateway != connection.gateway && it.sent <= time.end && time.start <= left_at
+            let is_refused = it.tokens == 0
+                && matches!(it.outcome, Outcome::Error(ErrorCode::Busy | ErrorCode::Unavailable));
+            it.gateway != connection.gateway
+                && it.sent <= time.end
+                && time.start <= left_at
+                && !is_refused
         };
         self.scenario.setup.engine == Engine::Sampling
             && record.fate() != Fate::Busy
@@ -158,7 +172,15 @@ impl<'a> Excuses<'a> {
         let is_draining = self.faults_in(ended..ended).any(|it| it.drains(gateway));
         // One that has joined the stream meanwhile is sent its log as soon as it is read.
         let has_starved = |since: Duration| {
-            connection.last_token <= since.max(self.scenario.read_at(connection)) + CANCEL_LIMIT
+            // Tokens that were made before then may have waited for the table.
+            let sent_late = self
+                .reach
+                .hindrances(gateway)
+                .gaps(&(since..connection.last_token.max(since)))
+                .is_empty();
+            (sent_late
+                || connection.last_token
+                    <= since.max(self.scenario.read_at(connection)) + CANCEL_LIMIT)
                 && self.calm_parts(record, connection, since..ended).is_empty()
         };
         (is_draining && self.history.faults.iter().any(stops_it))

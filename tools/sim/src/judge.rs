@@ -19,7 +19,7 @@ use crate::faults::Fault;
 use crate::history::History;
 use crate::ids::ProcessId;
 use crate::reach::{IDS_REFUSED_FOR, RECOVERY, RENEWAL};
-use crate::samples::Reading;
+use crate::samples::{Fork, Reading};
 use crate::setup::Engine;
 use crate::world::{WAIT_STEP, World};
 use crate::{Hits, Scenario};
@@ -193,13 +193,14 @@ impl Scenario {
         excuses: &Excuses,
     ) -> Option<String> {
         let plan = &self.script(record).plan;
-        let is_known = |(position, time): &(usize, Range<Duration>)| {
+        let is_known = |Fork { position, earlier, later }: &Fork| {
             let had_it = |it: &&Connection| {
-                (it.resumed_at..it.position()).contains(&(*position as u32))
-                    && (it.sent..=it.last_token).contains(&time.start)
+                it.gateway == earlier.gateway
+                    && (it.resumed_at..it.position()).contains(&(*position as u32))
+                    && (it.sent..=it.last_token).contains(&earlier.at)
             };
-            time.is_empty()
-                || record.connections.iter().filter(had_it).any(|it| excuses.is_known(it, time.end))
+            earlier.at == later.at
+                || record.connections.iter().filter(had_it).any(|it| excuses.is_known(it, later.at))
         };
         for (index, reading) in readings.iter().enumerate() {
             if let Some(position) = reading.splice(&plan.tokens()) {
@@ -208,7 +209,7 @@ impl Scenario {
             if let Some(fork) =
                 readings[..index].iter().filter_map(|it| it.fork(reading)).find(is_known)
             {
-                return Some(format!("one ID had two answers from token {fork:?}: {record:?}"));
+                return Some(format!("one ID had two answers from {fork:?}: {record:?}"));
             }
             if reading.is_finished && reading.tokens.len() != plan.max_tokens as usize {
                 return Some(format!("an answer ended too soon or too late: {record:?}"));

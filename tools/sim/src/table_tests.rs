@@ -290,6 +290,20 @@ fn a_table_is_founded_though_the_lowest_ordinal_reaches_no_majority() {
     assert_eq!(scenario.asking(5000..5001, None).fates(0..1), [Fate::Complete]);
 }
 
+/// The duplicate detaches the stream, and the table is lost before either gateway can swap.
+#[test]
+fn one_of_two_duplicates_of_a_sampled_answer_completes_whenever_the_table_is_lost() {
+    for lost_at_ms in 1000..1010 {
+        let mut scenario = Scenario::roomy(3, 2)
+            .unattended()
+            .streaming(SECOND, 500..501, 2, None)
+            .duplicated_after(500)
+            .losing_every_replica(lost_at_ms..1100);
+        scenario.setup.engine = Engine::Sampling;
+        assert_eq!(scenario.fates(0..1), [Fate::Complete], "at {lost_at_ms} ms");
+    }
+}
+
 mod known_issues {
     use super::*;
 

@@ -67,18 +67,8 @@ impl Request {
         if self.takeover.finish_swap(version, verdict).is_err() {
             return self.handle_swap_lost(context, owner);
         }
-        match self.takeover {
-            // The rival may have won in the lost table, and died before it could tell the new one.
-            Takeover::Postponed { .. } if self.details.has_a_rival && self.is_sampled() => {
-                self.answer.fail(context, |newcomer| {
-                    Some(newcomer.map_or(Error::SUPERSEDED, |_| Error::UNSWAPPED))
-                });
-            }
-            Takeover::Postponed { .. } => {
-                self.details.retries.not_before = context.awake + SWAP_AGAIN_AFTER;
-            }
-            Takeover::Delivering(_) if self.is_sampled() => self.details.has_a_rival = false,
-            _ => {}
+        if matches!(self.takeover, Takeover::Postponed { .. }) {
+            self.details.retries.not_before = context.awake + SWAP_AGAIN_AFTER;
         }
     }
 
