@@ -9,7 +9,7 @@ The rule was to change only how a fleet is started, and what the promises now sa
 
 | Where | Change |
 |---|---|
-| `end_to_end/support` | A gateway that a test starts by itself, and a `baton up --etcd`, get `--ids` of three replicas that are started and confirmed for that test. `Stage` and the relay moved here from `lost_gateways.rs` |
+| `end_to_end/support` | A gateway that a test starts by itself, and a `baton up --etcd`, get `--ids` of three replicas that are started and confirmed for that test. `Stage` and the relay moved here from `lost_gateways.rs`. Its gateways each have a loopback address, since `retire` once took another test's process on a dead one's port for a paused gateway |
 | `fleet_under_load.rs` | The table reads the fleet's file of secrets, so the change of secret reaches the replicas too |
 | `door.rs` | Its gateway with few files is given that table |
 | `proxies::no_cancel_goes_to_a_gateway_that_has_never_read_its_list` | The stray gateway reaches no table either. With one, it could confirm cancels with no list. The name ends `…never_reached_its_list_or_the_table` |
@@ -64,7 +64,7 @@ Tests of `baton retire` moved to `retire.rs`.
 | `a_gateway_waits_for_the_namesake_in_its_file_but_not_for_itself_at_another_address` | Likewise | `gateways_of_one_name_serve_side_by_side_and_hear_each_others_cancels` |
 | `a_gateway_whose_file_says_nothing_learns_from_the_others_that_it_was_replaced` | It need not exit, since no 200 can overlook it | `a_gateway_that_was_replaced_and_is_on_no_list_still_hears_cancels` |
 | `a_worker_takes_a_gateways_name_only_once_that_gateway_has_gone` | They have a key each | `a_worker_may_have_a_gateways_name_and_neither_displaces_the_other` |
-| `an_old_record_that_is_put_back_hides_no_stream_and_is_overwritten` | The gateway restarts in place, since its key has its address | the same name |
+| `an_old_record_that_is_put_back_hides_no_stream_and_is_overwritten` | The gateway restarts in place, since its key has its address | the same name. `nor_does_one_with_an_address_that_is_dead` has the restart elsewhere |
 | `a_gateway_starts_under_a_name_whose_last_life_is_ahead_of_its_clock`, `and_exits_if_it_hears_of_that_life_only_once_it_has_started` | Only a record in etcd still has a number from the clock | `a_gateway_whose_clock_has_gone_back_can_start_even_while_etcd_is_paused`, in which it hears of that record before its start, and after |
 | `beyond_loopback_the_fleets_size_is_demanded` | The flag is gone | `a_gateway_demands_the_table`, and `id_table::one_host_of_many_demands_a_table_and_neither_starts_nor_confirms_one` |
 | `a_gateway_that_knows_too_few_others_says_so_and_serves_only_requests_with_no_id` | It is a new table that cannot know who exists | `id_table::a_new_table_says_what_it_refuses_until_an_operator_confirms_it` |

@@ -268,6 +268,29 @@ fn an_old_record_that_is_put_back_hides_no_stream_and_is_overwritten() {
     chat.assert_cut_short(&stream.answer(), "cancelled");
 }
 
+#[test]
+fn nor_does_one_with_an_address_that_is_dead() {
+    let stage = Stage::on_etcd();
+    let (etcd, [a, b]) = (stage.etcd(), stage.pair());
+    etcd.wait_for_members(2 + 2);
+    let (key, old) = record(etcd, "b");
+    drop(b);
+    etcd.control(&format!("del {key}")).unwrap();
+    let (b, chat) = (stage.start("b"), Chat::new(1, ENDLESS));
+    let stream = b.ready_api().open(&chat);
+    etcd.wait_for_members(2 + 2);
+    let (new_key, new) = record(etcd, "b");
+
+    // Under its own key, and in place of the successor's record.
+    for key in [&key, &new_key] {
+        etcd.control(&format!("put {key} {old}")).unwrap();
+    }
+    let stored = || etcd.control(&format!("get --print-value-only {new_key}")).unwrap();
+    wait_until("the record to be mended", || stored().trim() == new);
+    wait_until("the cancel to be confirmed", || a.api().cancel(&chat) == 200);
+    chat.assert_cut_short(&stream.answer(), "cancelled");
+}
+
 /// Kills `b`, and leaves its record as a process whose clock was far ahead would have.
 fn end_in_the_future(etcd: &Etcd, b: Lone) {
     etcd.wait_for_members(2 + 1);

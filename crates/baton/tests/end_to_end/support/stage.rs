@@ -7,7 +7,7 @@ use baton_lab::fleet::Fleet;
 use serde_json::json;
 use tempfile::NamedTempFile;
 
-use super::{Chat, Etcd, Lone, Relay, Table, baton, start, wait_until};
+use super::{Chat, Etcd, Lone, Relay, Table, baton, own_loopback, start, wait_until};
 
 /// Two workers, a table, and a list that gateways can join.
 pub struct Stage {
@@ -58,8 +58,11 @@ impl Stage {
     }
 
     pub fn start_with(&self, name: &str, ids: &str) -> Lone {
-        let list = self.list_flags();
-        Lone::start(&format!("gateway --name {name} --drain-timeout 1h {list} {ids}"))
+        let flags = format!("--name {name} --drain-timeout 1h {} {ids}", self.list_flags());
+        // An address of its own, or another test could have its port once it is dead, and look paused.
+        let listen = format!("{}:0", own_loopback());
+        let addresses = [("BATON_LISTEN", &*listen), ("BATON_HTTP", "127.0.0.1:0")];
+        Lone::run(baton(&format!("gateway {flags}")).envs(addresses))
     }
 
     /// A path to each replica, and the `--ids` that takes them.
