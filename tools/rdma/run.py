@@ -81,7 +81,7 @@ def agents(guest: Guest, baton: Path) -> str:
 
 
 def transfers(guest: Guest) -> str:
-    """More pages than a lane can have under way, and more bytes than a batch has."""
+    """More pages than a lane has under way or registers at once, and more bytes than a batch has."""
     line = "BATON_LOG=error /baton probe-rdma --trials 0 --transfers 3"
     sizes = ["--pages 150 --page-bytes 272", "--pages 6 --page-bytes 1048592"]
     return "\n".join(["", *(guest.run(f"{line} {size}") for size in sizes)])

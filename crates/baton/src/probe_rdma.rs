@@ -3,7 +3,7 @@
 use std::num::NonZero;
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use baton_transport::probe::{Finding, Probe};
 
 use crate::node::{RdmaPort, log, nic_command};
@@ -39,6 +39,10 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
+    ensure!(
+        args.trials > 0 || args.transfers > 0,
+        "--trials 0 --transfers 0: nothing would be tested"
+    );
     log::start("probe", log::Format::default());
     let nic_command = || nic_command("probe/nic", log::Format::default());
     let probe = Probe { settings: args.port.settings(Default::default()), nic_command };

@@ -69,8 +69,7 @@ async fn take_greeting(
         Ok(lane) => lane,
         Err(error) => return tracing::warn!(%error, "cannot open a lane"),
     };
-    let (endpoint, regions) = lane.directions();
-    link.send(&Answer::Accepted { lane: number, endpoint, regions });
+    link.send(&Answer::Accepted { lane: number, endpoint: lane.endpoint() });
     let complete = matches!(timeout(GREETING_PATIENCE, lane.news()).await, Ok(Ok(News::Count(_))));
     if complete {
         table.with(|shell, _| shell.note_reached());
@@ -107,16 +106,27 @@ impl Task {
         }
     }
 
+    fn accept(&self, lane: &mut IncomingLane) {
+        let (id, link, table) = (self.id, self.link.clone(), self.table.clone());
+        link.send(&Answer::Accepted { lane: id.number, endpoint: lane.endpoint() });
+        lane.expose(move |regions| match regions {
+            Ok(regions) => link.send(&Answer::Regions { lane: id.number, regions }),
+            Err(error) => {
+                tracing::warn!(%error, "cannot register a ticket's pages");
+                table.with(|shell, now| shell.lanes.fence(now, id));
+            }
+        });
+    }
+
     /// After an error the lane cannot be fenced, and keeps its permit.
-    async fn attend(&mut self, lane: IncomingLane) -> io::Result<()> {
+    async fn attend(&mut self, mut lane: IncomingLane) -> io::Result<()> {
         let (id, number) = (self.id, self.id.number);
         loop {
             let news = tokio::select! {
                 biased;
                 action = self.actions.recv() => match action.expect("`Destroy` is the last") {
                     Action::Accept => {
-                        let (endpoint, regions) = lane.directions();
-                        self.link.send(&Answer::Accepted { lane: number, endpoint, regions });
+                        self.accept(&mut lane);
                         None
                     }
                     Action::Fence => lane.fence().await?,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use baton_pool::{Page, Ticket};
 use tokio::time::sleep;
 
-use super::rig::{Proof, Rig, bytes_of, in_time, page};
+use super::rig::{Proof, Rig, bytes_of, in_time, page, place_of};
 use crate::Memory;
 use crate::rdma::outgoing::{OutgoingLane, WRITES_MAX};
 
@@ -37,9 +37,9 @@ pub(super) async fn race(rig: &Rig, cut: Cut) -> io::Result<bool> {
     let (mut source, mut pool, contested) = (rig.source.clone(), rig.pool.clone(), page(1));
     source.write(contested, 0, &SENT);
     pool.write(contested, 0, &SENT);
-    let ticket = rig.bind([contested.id.0]);
+    let ticket = rig.bind([contested.id.0]).await?;
     let mut lane = rig.lane(&ticket).await?;
-    let place = lane.place_of(contested.id)?;
+    let place = place_of(&mut lane, contested).await?;
     lane.write(contested.id, place, None)?;
     in_time("a write's completion", lane.written()).await??;
     // A timer, and not a completion, so that the device is caught at any point of its work.
@@ -82,7 +82,7 @@ pub(super) struct Bystander(Ticket, OutgoingLane);
 
 impl Bystander {
     pub(super) async fn open(rig: &Rig) -> io::Result<Self> {
-        let ticket = rig.bind([0]);
+        let ticket = rig.bind([0]).await?;
         let lane = rig.lane(&ticket).await?;
         Ok(Self(ticket, lane))
     }
@@ -92,7 +92,8 @@ impl Bystander {
         let (Self(ticket, mut lane), own) = (self, page(0));
         rig.source.clone().write(own, 0, &SENT);
         rig.pool.clone().write(own, 0, &NEXT_OWNERS);
-        lane.write(own.id, lane.place_of(own.id)?, Some(1))?;
+        let place = place_of(&mut lane, own).await?;
+        lane.write(own.id, place, Some(1))?;
         let proof = rig.proof(&ticket).await?;
         lane.close().await;
         Ok(proof == Proof::Closed { complete: true } && bytes_of(&rig.pool, own) == SENT)
@@ -106,11 +107,11 @@ pub(super) async fn trespass(rig: &Rig) -> io::Result<usize> {
     rig.source.clone().write(own, 0, &SENT);
     for has_stolen_key in [false, true] {
         rig.pool.clone().write(others, 0, &NEXT_OWNERS);
-        let tickets = [rig.bind([1, 3]), rig.bind([2])];
-        let (mut lane, victim) = (rig.lane(&tickets[0]).await?, rig.lane(&tickets[1]).await?);
-        let (address, key) = lane.place_of(own.id)?;
+        let tickets = [rig.bind([1, 3]).await?, rig.bind([2]).await?];
+        let (mut lane, mut victim) = (rig.lane(&tickets[0]).await?, rig.lane(&tickets[1]).await?);
+        let (address, key) = place_of(&mut lane, own).await?;
         let place = if has_stolen_key {
-            victim.place_of(others.id)?
+            place_of(&mut victim, others).await?
         } else {
             (address + PAGE_BYTES as u64, key)
         };
@@ -132,9 +133,10 @@ pub(super) async fn give_back(rig: &Rig, ticket: &Ticket) -> io::Result<()> {
 
 /// Writes the page again and again, until a write fails.
 async fn keep_writing(lane: &mut OutgoingLane, page: Page) -> io::Result<()> {
+    let place = place_of(lane, page).await?;
     loop {
         while lane.writes_under_way() < WRITES_MAX / 4 {
-            lane.write(page.id, lane.place_of(page.id)?, None)?;
+            lane.write(page.id, place, None)?;
         }
         lane.written().await?;
         // A quick card would otherwise always have a completion ready.

@@ -1,5 +1,6 @@
 //! Two pools on one port, and a real NIC process beside the one that receives.
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, TcpListener};
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
@@ -47,7 +48,7 @@ struct Nic {
     link: NicLink,
     pid: Option<Pid>,
     has_exited: bool,
-    events: Vec<Event>,
+    events: BTreeMap<Key, Event>,
 }
 
 /// How a ticket's pages were given back.
@@ -82,7 +83,7 @@ impl Rig {
             rdma: Some(settings),
         };
         let (link, keeper) = NicKeeper::new(setup, &pool, listener)?;
-        let nic = Nic { link, pid: None, has_exited: false, events: Vec::new() };
+        let nic = Nic { link, pid: None, has_exited: false, events: BTreeMap::new() };
         let nic = Arc::new((Mutex::new(nic), Notify::new()));
         let (mut task, shared) = (JoinSet::new(), nic.clone());
         task.spawn(async move {
@@ -90,7 +91,8 @@ impl Rig {
             let started = |pid: u32| nic.lock().pid = Pid::from_raw(pid.cast_signed());
             let report = |report| {
                 if let NicReport::Replaced(link) = report {
-                    *nic.lock() = Nic { link, pid: None, has_exited: true, events: Vec::new() };
+                    *nic.lock() =
+                        Nic { link, pid: None, has_exited: true, events: BTreeMap::new() };
                 }
                 has_news.notify_one();
             };
@@ -99,11 +101,15 @@ impl Rig {
         Ok(Self { source, pool, address, secret, outbound, nic, _keeper: task })
     }
 
-    pub(super) fn bind(&self, ids: impl IntoIterator<Item = u32>) -> Ticket {
+    pub(super) async fn bind(&self, ids: impl IntoIterator<Item = u32>) -> io::Result<Ticket> {
         let pages = ids.into_iter().map(page).collect();
         let ticket = Ticket { incarnation: INCARNATION, key: Key(rand::random()), pages };
-        self.nic.0.lock().link.command(Command::Bind { ticket: ticket.clone(), sender: Sender(0) });
-        ticket
+        let bind = Command::Bind { ticket: ticket.clone(), sender: Sender(0) };
+        // A long ticket does not fit in the NIC's queue at once.
+        if self.nic.0.lock().link.command(bind).is_none() {
+            self.until("a bind's completion", |nic| nic.take_event(ticket.key)).await?;
+        }
+        Ok(ticket)
     }
 
     /// A lane whose sender does as the caller pleases.
@@ -136,27 +142,37 @@ impl Rig {
 
     /// Waits for what lets a worker reuse the ticket's pages.
     pub(super) async fn proof(&self, ticket: &Ticket) -> io::Result<Proof> {
+        self.until("a ticket's proof", |nic| nic.take_proof(ticket.key)).await
+    }
+
+    async fn until<T>(&self, what: &str, look: impl Fn(&mut Nic) -> Option<T>) -> io::Result<T> {
         let (nic, has_news) = &*self.nic;
         loop {
-            if let Some(proof) = nic.lock().take_proof(ticket.key) {
-                return Ok(proof);
+            if let Some(found) = look(&mut nic.lock()) {
+                return Ok(found);
             }
-            in_time("a ticket's proof", has_news.notified()).await?;
+            in_time(what, has_news.notified()).await?;
         }
     }
 }
 
 impl Nic {
-    fn take_proof(&mut self, wanted: Key) -> Option<Proof> {
+    fn take_proof(&mut self, key: Key) -> Option<Proof> {
         if std::mem::take(&mut self.has_exited) {
             return Some(Proof::NicExited);
         }
-        let events = self.link.poll(Duration::ZERO, false).into_iter().map(|(_, event)| event);
-        self.events.extend(events.filter(|event| matches!(event, Event::Closed { .. })));
-        let is_wanted =
-            |event: &mut Event| matches!(event, Event::Closed { key, .. } if *key == wanted);
-        let closed = self.events.extract_if(.., is_wanted).next()?;
+        let closed = self.take_event(key)?;
         Some(Proof::Closed { complete: matches!(closed, Event::Closed { complete: true, .. }) })
+    }
+
+    /// The ticket's next `Bound` or `Closed`.
+    fn take_event(&mut self, wanted: Key) -> Option<Event> {
+        for (_, event) in self.link.poll(Duration::ZERO, false) {
+            if let Event::Bound { key, .. } | Event::Closed { key, .. } = event {
+                self.events.insert(key, event);
+            }
+        }
+        self.events.remove(&wanted)
     }
 }
 
@@ -170,6 +186,11 @@ fn borrow_device_file(pid: Pid) -> Option<(OwnedFd, OwnedFd)> {
         (pidfd_open(pid, PidfdFlags::empty()).ok()?, entry.file_name().to_str()?.parse().ok()?);
     let file = pidfd_getfd(&process, number, PidfdGetfdFlags::empty()).ok()?;
     Some((process, file))
+}
+
+pub(super) async fn place_of(lane: &mut OutgoingLane, page: Page) -> io::Result<(u64, u32)> {
+    let place = in_time("a page's address", lane.place_of(page.id)).await?;
+    place.ok_or_else(|| io::Error::other("the NIC closed a lane: see its errors above"))
 }
 
 pub(super) async fn in_time<T>(what: &str, wait: impl Future<Output = T>) -> io::Result<T> {

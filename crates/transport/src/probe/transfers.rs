@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use rand::Rng;
 
 use super::races::give_back;
-use super::rig::{Proof, Rig, bytes_of, in_time, page};
+use super::rig::{Proof, Rig, bytes_of, in_time, page, place_of};
 use crate::send::{Command, Event, Outcome, TransferId};
 use crate::verbs::Epoch;
 use crate::{Memory, PageSender, rdma};
@@ -36,13 +36,15 @@ impl Transfers {
         let (rig, blank) = (&self.rig, vec![0; self.rig.pool.page_bytes()]);
         rig.pool.all_pages().for_each(|id| rig.pool.clone().write(page(id), 0, &blank));
         let ids = || rig.pool.all_pages().step_by(2).rev();
-        let (began, ticket) = (Instant::now(), rig.bind(ids()));
-        let lane = rig.lane(&ticket).await?;
+        let (began, ticket) = (Instant::now(), rig.bind(ids()).await?);
+        let mut lane = rig.lane(&ticket).await?;
+        // The last position's, which is registered last.
+        place_of(&mut lane, page(0)).await?;
         self.openings.push(began.elapsed());
         lane.close().await;
         give_back(rig, &ticket).await?;
 
-        let (began, ticket) = (Instant::now(), rig.bind(ids()));
+        let (began, ticket) = (Instant::now(), rig.bind(ids()).await?);
         let pages = Vec::from_iter((0..ticket.pages.len() as u32).map(page));
         let (nic, epoch) = (rig.address.clone(), Epoch::NONE);
         self.sender.command(Command::Open { id, nic, ticket: ticket.clone(), epoch });

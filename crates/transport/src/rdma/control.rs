@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! sender → NIC   Connect    a ticket, and the sender's queue pair
-//! NIC → sender   Accepted   the NIC's queue pair, and where the ticket's pages are
+//! NIC → sender   Accepted   the NIC's queue pair
+//! NIC → sender   Regions    where the ticket's pages are, a slice at a time
 //!                           (the writes, on the lane; each batch ends with a count of pages)
 //! NIC → sender   Closed     a queue pair in the error state is silent, so it is said here
 //! sender → NIC   Gone       its queue pair will send nothing more
@@ -53,9 +54,6 @@ pub(crate) enum Answer {
         lane: u64,
         #[n(1)]
         endpoint: Endpoint,
-        /// In the order of their pages.
-        #[n(2)]
-        regions: Vec<Region>,
     },
     /// It is also the answer to a `Connect` that is refused.
     #[n(1)]
@@ -64,6 +62,13 @@ pub(crate) enum Answer {
         lane: u64,
         #[n(1)]
         complete: bool,
+    },
+    #[n(2)]
+    Regions {
+        #[n(0)]
+        lane: u64,
+        #[n(1)]
+        regions: Vec<Region>,
     },
 }
 

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::{io, ptr, slice, thread};
 
 use baton_pool::PageId;
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::control::{Endpoint, Region};
@@ -28,6 +29,10 @@ const PORTS_MAX: u8 = 8;
 /// huge pages. The 32 bits above them are random.
 const ADDRESS_BITS_KEPT: u32 = 30;
 
+/// Without relaxed ordering, so that a completion cannot overtake the writes before it.
+const PEERS_MAY_WRITE: u32 = IBV_ACCESS_LOCAL_WRITE | IBV_ACCESS_REMOTE_WRITE;
+const DEVICE_MAY_READ: u32 = 0;
+
 /// One port of one device. It stays open until the process ends.
 pub(crate) struct Device {
     api: Api,
@@ -41,8 +46,8 @@ pub(crate) struct Device {
 pub(crate) struct Domain {
     device: &'static Device,
     raw: Opaque,
-    registrations: Vec<*mut ibv_mr>,
-    regions: Vec<Region>,
+    registrations: Mutex<Vec<*mut ibv_mr>>,
+    whole_pool: Option<Region>,
     memory: SharedMemory,
 }
 
@@ -206,39 +211,46 @@ impl Domain {
         device: &'static Device,
         memory: &SharedMemory,
     ) -> io::Result<Arc<Self>> {
-        Self::new(device, memory, 0, [memory.all_pages()])
+        Self::empty(device, memory)?.with_whole_pool(DEVICE_MAY_READ)
     }
 
-    /// Peers may write those runs of pages, each at a random address.
+    /// Peers may write the whole pool.
     pub(crate) fn for_receiving(
         device: &'static Device,
         memory: &SharedMemory,
-        runs: impl IntoIterator<Item = Range<u32>>,
     ) -> io::Result<Arc<Self>> {
-        // Without relaxed ordering, so that a completion cannot overtake the writes before it.
-        Self::new(device, memory, IBV_ACCESS_LOCAL_WRITE | IBV_ACCESS_REMOTE_WRITE, runs)
+        Self::empty(device, memory)?.with_whole_pool(PEERS_MAY_WRITE)
     }
 
-    pub(crate) fn regions(&self) -> &[Region] {
-        &self.regions
-    }
-
-    fn new(
-        device: &'static Device,
-        memory: &SharedMemory,
-        access: u32,
-        runs: impl IntoIterator<Item = Range<u32>>,
-    ) -> io::Result<Arc<Self>> {
+    /// Peers may write only what is given to [`Domain::expose`].
+    pub(crate) fn empty(device: &'static Device, memory: &SharedMemory) -> io::Result<Self> {
         // SAFETY: the context is never closed.
         let raw =
             made("a protection domain", unsafe { (device.api.ibv_alloc_pd)(device.context) })?;
-        let (registrations, regions, memory) = (Vec::new(), Vec::new(), memory.clone());
-        let mut domain = Self { device, raw, registrations, regions, memory };
-        runs.into_iter().try_for_each(|run| domain.register(run, access))?;
-        Ok(Arc::new(domain))
+        Ok(Self {
+            device,
+            raw,
+            registrations: Mutex::default(),
+            whole_pool: None,
+            memory: memory.clone(),
+        })
     }
 
-    fn register(&mut self, run: Range<u32>, access: u32) -> io::Result<()> {
+    /// Lets peers write a run of pages, at a random address.
+    pub(crate) fn expose(&self, run: Range<u32>) -> io::Result<Region> {
+        self.register(run, PEERS_MAY_WRITE)
+    }
+
+    pub(crate) fn whole_pool(&self) -> Option<Region> {
+        self.whole_pool
+    }
+
+    fn with_whole_pool(mut self, access: u32) -> io::Result<Arc<Self>> {
+        self.whole_pool = Some(self.register(self.memory.all_pages(), access)?);
+        Ok(Arc::new(self))
+    }
+
+    fn register(&self, run: Range<u32>, access: u32) -> io::Result<Region> {
         let (start, bytes) = self.memory.span(run.clone());
         let address = u64::from(rand::random::<u32>()) << ADDRESS_BITS_KEPT
             | start.addr() as u64 & ((1 << ADDRESS_BITS_KEPT) - 1);
@@ -252,11 +264,10 @@ impl Domain {
                 "{error}: RDMA locks these {kibibytes} KiB in memory, so raise `ulimit -l`, or lower --pages"
             ))
         })?;
-        self.registrations.push(raw);
+        self.registrations.lock().push(raw);
         // SAFETY: it has just been made.
-        let key = unsafe { if access == 0 { (*raw).lkey } else { (*raw).rkey } };
-        self.regions.push(Region { first_page: run.start, pages: run.len() as u32, address, key });
-        Ok(())
+        let key = unsafe { if access == DEVICE_MAY_READ { (*raw).lkey } else { (*raw).rkey } };
+        Ok(Region { first_page: run.start, pages: run.len() as u32, address, key })
     }
 }
 
@@ -265,7 +276,7 @@ impl Drop for Domain {
         let api = &self.device.api;
         // SAFETY: each is freed once, and every queue pair that could use them has been destroyed.
         unsafe {
-            self.registrations.iter().for_each(|&it| destroyed((api.ibv_dereg_mr)(it)));
+            self.registrations.get_mut().iter().for_each(|&it| destroyed((api.ibv_dereg_mr)(it)));
             destroyed((api.ibv_dealloc_pd)(self.raw));
         }
     }
@@ -383,9 +394,9 @@ impl QueuePair {
         key: u32,
         count: Option<u32>,
     ) -> io::Result<()> {
-        let (source, page_bytes) = (&self.domain.regions[0], self.domain.memory.page_bytes());
-        let addr =
-            source.address_of(page, page_bytes).expect("a sender's region is the whole pool");
+        let source = self.domain.whole_pool.expect("a sender's domain has the whole pool");
+        let page_bytes = self.domain.memory.page_bytes();
+        let addr = source.address_of(page, page_bytes).expect("it is one of our pages");
         let mut segment = ibv_sge { addr, length: page_bytes as u32, lkey: source.key };
         self.post(ibv_send_wr {
             sg_list: &mut segment,

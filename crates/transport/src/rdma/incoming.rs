@@ -1,21 +1,27 @@
 //! The receiving end of a lane: the pages that it can reach, and its fence.
 
-use std::io;
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
 use std::sync::Arc;
+use std::{io, mem};
 
 use baton_pool::Page;
 use parking_lot::Mutex;
+use tokio::task::spawn_blocking;
 
 use super::control::{Endpoint, Region};
 use super::device::{Completion, Device, Domain, Failure, QueuePair};
 use super::off_thread;
 use super::settings::{Reach, Settings};
-use crate::SharedMemory;
+use crate::{Memory, SharedMemory};
 
 /// A sender has one count on its way at a time. With this many, it need not wait for the NIC.
 const COUNT_RECEIVES: usize = 8;
+
+/// A ticket is registered in slices of at most this much, or one page. All of a long prompt's pages
+/// could take seconds, and its sender would give up before it had written the first.
+const SLICE_BYTES_MAX: usize = 16 << 20;
+const SLICE_PAGES_MAX: usize = 128;
 
 /// The numbers of receives.
 const COUNT: u64 = 0;
@@ -33,6 +39,7 @@ pub(crate) struct Inbound {
 pub(crate) struct IncomingLane {
     inbound: Arc<Inbound>,
     queue_pair: Arc<QueuePair>,
+    pages: Vec<Page>,
 }
 
 pub(crate) enum News {
@@ -58,7 +65,7 @@ impl Inbound {
         self.device.channel()
     }
 
-    /// The sender's writes may land from now on. After an error, nothing is left that could take one.
+    /// After an error, no queue pair is left that could take a write.
     pub(crate) async fn connect(
         self: Arc<Self>,
         pages: Vec<Page>,
@@ -68,7 +75,7 @@ impl Inbound {
             let queue_pair = self.queue_pair(&pages)?;
             (0..COUNT_RECEIVES).try_for_each(|_| queue_pair.receive(COUNT))?;
             queue_pair.connect(&sender)?;
-            Ok(IncomingLane { inbound: self, queue_pair: Arc::new(queue_pair) })
+            Ok(IncomingLane { inbound: self, queue_pair: Arc::new(queue_pair), pages })
         })
         .await
     }
@@ -76,7 +83,7 @@ impl Inbound {
     fn queue_pair(&self, pages: &[Page]) -> io::Result<QueuePair> {
         let create = |domain| QueuePair::new(domain, 0, COUNT_RECEIVES + 1);
         if self.settings.reach == Reach::Ticket || pages.is_empty() {
-            return create(Domain::for_receiving(self.device, &self.memory, runs(pages))?);
+            return create(Domain::empty(self.device, &self.memory)?.into());
         }
         // Locked until it has its number, so that it cannot join a domain that `retire` has given up.
         let mut shared = self.shared.lock();
@@ -94,14 +101,34 @@ impl Inbound {
     }
 
     fn whole_pool(&self) -> io::Result<Arc<Domain>> {
-        Domain::for_receiving(self.device, &self.memory, [self.memory.all_pages()])
+        Domain::for_receiving(self.device, &self.memory)
     }
 }
 
 impl IncomingLane {
-    /// What the sender must be told.
-    pub(crate) fn directions(&self) -> (Endpoint, Vec<Region>) {
-        (self.queue_pair.endpoint(), self.queue_pair.domain().regions().to_vec())
+    pub(crate) fn endpoint(&self) -> Endpoint {
+        self.queue_pair.endpoint()
+    }
+
+    /// Lets the sender write the ticket's pages, first positions first. `exposed` hears of each slice,
+    /// on another thread, until one fails or the lane is destroyed.
+    pub(crate) fn expose(&mut self, exposed: impl Fn(io::Result<Vec<Region>>) + Send + 'static) {
+        let domain = self.queue_pair.domain();
+        if let Some(pool) = domain.whole_pool() {
+            return exposed(Ok(vec![pool]));
+        }
+        let (domain, pages) = (Arc::downgrade(domain), mem::take(&mut self.pages));
+        let slice_pages =
+            (SLICE_BYTES_MAX / self.inbound.memory.page_bytes()).clamp(1, SLICE_PAGES_MAX);
+        spawn_blocking(move || {
+            for slice in pages.chunks(slice_pages) {
+                let Some(domain) = domain.upgrade() else { return };
+                match runs(slice).into_iter().map(|run| domain.expose(run)).collect() {
+                    Ok(regions) => exposed(Ok(regions)),
+                    Err(error) => return exposed(Err(error)),
+                }
+            }
+        });
     }
 
     /// Starts the fence, which ends in [`News::Flushed`]. This is Linux's `ib_drain_rq`.

@@ -1,5 +1,6 @@
 //! The sending end of a lane, and the connections over which lanes are agreed.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -9,13 +10,13 @@ use baton_pool::{Incarnation, Key, PageId};
 use baton_runtime::{Link, Pump, Secret};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use super::control::{Answer, Endpoint, GREETING_PATIENCE, Region, Request};
 use super::device::{Device, Domain, Failure, QueuePair};
 use super::off_thread;
 use super::settings::Settings;
+use crate::threads::Mailbox;
 use crate::wire::Terms;
 use crate::{Memory, SharedMemory};
 
@@ -39,10 +40,10 @@ pub(crate) struct Outbound {
 /// A NIC's address and its pool's incarnation. A machine that reboots does not close its connections.
 type Target = (Arc<str>, Option<Incarnation>);
 
-/// The connection to one NIC. Dropping it breaks all of its lanes.
+/// The connection to one NIC.
 struct Control {
     link: Arc<Link>,
-    lanes: FxHashMap<u64, mpsc::Sender<Answer>>,
+    lanes: FxHashMap<u64, Arc<Mailbox<Answer>>>,
 }
 
 /// It must end in [`OutgoingLane::close`].
@@ -51,10 +52,20 @@ pub(crate) struct OutgoingLane {
     target: Target,
     number: u64,
     link: Arc<Link>,
-    answers: mpsc::Receiver<Answer>,
+    heard: Heard,
     queue_pair: Arc<QueuePair>,
-    regions: Vec<Region>,
     writes_under_way: usize,
+}
+
+/// What the NIC has said of a lane.
+#[derive(Default)]
+struct Heard {
+    unread: Arc<Mailbox<Answer>>,
+    endpoint: Option<Endpoint>,
+    /// By their first page.
+    regions: BTreeMap<u32, Region>,
+    /// Once it is closed, whether every page had arrived.
+    complete: Option<bool>,
 }
 
 impl Outbound {
@@ -110,9 +121,7 @@ impl Outbound {
     ) -> io::Result<OutgoingLane> {
         let domain = self.domain.clone();
         let queue_pair = Arc::new(off_thread(|| QueuePair::new(domain, WRITES_MAX, 0)).await?);
-        // A lane has two answers at most.
-        let (number, (answer, answers)) =
-            (self.lanes_opened.fetch_add(1, Relaxed), mpsc::channel(2));
+        let (number, heard) = (self.lanes_opened.fetch_add(1, Relaxed), Heard::default());
         let link = {
             let mut controls = self.controls.lock();
             let control = controls.entry(target.clone()).or_insert_with(|| {
@@ -120,20 +129,18 @@ impl Outbound {
                 tokio::spawn(self.clone().keep_control(target.clone(), pump));
                 Control { link: Arc::new(link), lanes: FxHashMap::default() }
             });
-            control.lanes.insert(number, answer);
+            control.lanes.insert(number, heard.unread.clone());
             control.link.clone()
         };
         link.send(&request(number, queue_pair.endpoint()));
-        let (regions, writes_under_way) = (Vec::new(), 0);
         Ok(OutgoingLane {
             outbound: self,
             target,
             number,
             link,
-            answers,
+            heard,
             queue_pair,
-            regions,
-            writes_under_way,
+            writes_under_way: 0,
         })
     }
 
@@ -141,34 +148,41 @@ impl Outbound {
         let deliver = |answers: Vec<Answer>| {
             let controls = self.controls.lock();
             for answer in answers {
-                let (Answer::Accepted { lane, .. } | Answer::Closed { lane, .. }) = answer;
-                _ = controls[&target].lanes.get(&lane).map(|lane| lane.try_send(answer));
+                let (Answer::Accepted { lane, .. }
+                | Answer::Regions { lane, .. }
+                | Answer::Closed { lane, .. }) = answer;
+                _ = controls[&target].lanes.get(&lane).map(|lane| lane.post([answer]));
             }
         };
         if let Ok(connection) = self.terms.dial(&target.0, &self.secret).await {
             baton_runtime::net::report(&target.0, &pump.run(connection, deliver).await);
         }
-        self.controls.lock().remove(&target);
+        let control = self.controls.lock().remove(&target).expect("only this removes it");
+        for (lane, answers) in control.lanes {
+            answers.post([Answer::Closed { lane, complete: false }]);
+        }
     }
 }
 
 impl OutgoingLane {
     /// Waits for the NIC's answer. False if it has refused, or cannot be reached.
     pub(crate) async fn connect(&mut self) -> io::Result<bool> {
-        let Some(Answer::Accepted { endpoint, regions, .. }) = self.answers.recv().await else {
+        let Some(endpoint) = self.heard.until(|heard| heard.endpoint).await else {
             return Ok(false);
         };
-        self.regions = regions;
         let queue_pair = self.queue_pair.clone();
         off_thread(move || queue_pair.connect(&endpoint)).await.map(|()| true)
     }
 
-    /// The address and the key with which the NIC lets this lane write one of its pages.
-    pub(crate) fn place_of(&self, page: PageId) -> io::Result<(u64, u32)> {
-        let earlier = &self.regions[..self.regions.partition_point(|it| it.first_page <= page.0)];
+    /// Waits for the address and the key with which this lane may write one of the NIC's pages.
+    /// None if the lane is closed first.
+    pub(crate) async fn place_of(&mut self, page: PageId) -> Option<(u64, u32)> {
         let page_bytes = self.outbound.terms.page_bytes;
-        let place = earlier.last().and_then(|it| Some((it.address_of(page, page_bytes)?, it.key)));
-        place.ok_or_else(|| io::Error::other("the ticket names a page that its NIC has not bound"))
+        let place = |heard: &Heard| {
+            let (_, region) = heard.regions.range(..=page.0).next_back()?;
+            Some((region.address_of(page, page_bytes)?, region.key))
+        };
+        self.heard.until(place).await
     }
 
     /// The device may read our `page` until this write has ended, or the lane has been closed.
@@ -198,7 +212,7 @@ impl OutgoingLane {
         tokio::select! {
             biased;
             written = Self::take_completion(&self.queue_pair, &mut self.writes_under_way) => written.map(|()| None),
-            answer = self.answers.recv() => Ok(Some(matches!(answer, Some(Answer::Closed { complete: true, .. })))),
+            complete = self.heard.until(|heard| heard.complete) => Ok(complete),
         }
     }
 
@@ -237,5 +251,23 @@ impl OutgoingLane {
             Failure::Flushed => io::Error::other("a write was flushed"),
             Failure::Other(reason) => io::Error::other(format!("a write failed: {reason}")),
         })
+    }
+}
+
+impl Heard {
+    /// Waits until `look` finds something, or the lane is closed.
+    async fn until<T>(&mut self, look: impl Fn(&Self) -> Option<T>) -> Option<T> {
+        while look(self).is_none() && self.complete.is_none() {
+            for answer in self.unread.take().await {
+                match answer {
+                    Answer::Accepted { endpoint, .. } => self.endpoint = Some(endpoint),
+                    Answer::Regions { regions, .. } => {
+                        self.regions.extend(regions.into_iter().map(|it| (it.first_page, it)));
+                    }
+                    Answer::Closed { complete, .. } => _ = self.complete.get_or_insert(complete),
+                }
+            }
+        }
+        look(self)
     }
 }

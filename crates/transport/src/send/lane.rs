@@ -49,8 +49,9 @@ impl<S: Shell + AsMut<SendQueue>> Carrier<'_, S> {
             if lane.writes_under_way() == 0
                 && let Some(batch) =
                     self.driver.with(|shell, now| shell.as_mut().take_batch(now, self.id))
+                && !post(&batch, lane).await?
             {
-                post(&batch, lane)?;
+                return Ok(false);
             }
             tokio::select! {
                 () = self.has_work.notified() => {}
@@ -72,11 +73,13 @@ impl<S: Shell + AsMut<SendQueue>> Carrier<'_, S> {
     }
 }
 
-fn post(batch: &Batch, lane: &mut OutgoingLane) -> io::Result<()> {
+/// False if the lane was closed before the NIC had said where those pages go.
+async fn post(batch: &Batch, lane: &mut OutgoingLane) -> io::Result<bool> {
     for (index, (header, source)) in batch.writes.iter().enumerate() {
         let write = header.write(batch.page_bytes)?.expect("it was made from a write");
         let count = (index + 1 == batch.writes.len()).then_some(write.position as u32 + 1);
-        lane.write(source.id, lane.place_of(write.page.id)?, count)?;
+        let Some(place) = lane.place_of(write.page.id).await else { return Ok(false) };
+        lane.write(source.id, place, count)?;
     }
-    Ok(())
+    Ok(true)
 }
