@@ -48,11 +48,14 @@ Each entry is one decision: the problem, the options with their numbers, and the
 
 ### Requests, retries and cancels
 
+- [The ID table, and a gateway's client for it](id-table.md)
+- [The ID table's replicas](id-table-replicas.md)
 - [A gateway of parts, and a protocol with no model in it](a-gateway-of-parts.md)
 - [Retries and cancels across gateways](retries-and-cancels-across-gateways.md)
 - [An ID that names its gateway](an-id-that-names-its-gateway.md)
 - [A gateway that nobody knows](a-gateway-that-nobody-knows.md)
 - [A smaller registry](a-smaller-registry.md)
+- [One answer for each ID, by compare-and-swap](answer-takeover.md)
 - [A request forgets its machines](a-request-forgets-its-machines.md)
 - [One door for retries, and a cause for busy](one-door-and-a-cause-for-busy.md)
 - [Where an answer stops, and how a response repeats it](where-an-answer-stops.md)
@@ -89,6 +92,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 
 ### Tests and tools
 
+- [The ID table: what changed in the tests on real processes](id-table-tests-on-processes.md)
 - [Changes to the tests](changes-to-the-tests.md)
 - [The exhaustive check, and fuzzing](the-exhaustive-check.md)
 - [What the load generator costs](the-load-generator.md)

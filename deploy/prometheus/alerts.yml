@@ -83,28 +83,52 @@ groups:
           summary: Gateways are avoiding a worker that is {{ $labels.reason }}.
           description: Its traffic has gone to the others. `baton status` says which it is.
 
-      - alert: BatonGatewayAwaited
-        expr: max by (gateway) (baton_gateway_awaited > 0)
-        for: 1m
-        labels: {severity: critical}
-        annotations:
-          summary: Other gateways are waiting for {{ $labels.gateway }}.
-          description: Some cancels and clients' IDs are refused. Restart no other gateway. Bring it back, or switch it off and run `baton retire {{ $labels.gateway }}`.
-
-      - alert: BatonGatewayJoining
-        expr: baton_gateway_joining > 0
-        for: 1m
+      - alert: BatonIdsRefused
+        expr: baton_ids_refusing > 0
+        for: 30s
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} serves only requests that bring no ID."
-          description: It may know fewer gateways than --min-gateways. `baton status` says why.
+          description: It cannot reach the ID table, or the table is new. `baton status` says which, and what to do.
+
+      - alert: BatonLeaseRunningOut
+        expr: baton_lease_left_seconds < 0.7 * max_over_time(baton_lease_left_seconds[1h])
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot renew its lease in the ID table."
+          description: It will end its streams and exit before the lease runs out. Restore its path to a majority of the replicas.
+
+      - alert: BatonTableHasNoLeader
+        expr: sum(baton_table_is_leader) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The ID table has no leader, so clients' own IDs are refused and cancels get 503.
+          description: Start a majority of its replicas, and check that they can reach each other.
+
+      - alert: BatonTableLacksReplica
+        expr: max(baton_table_replicas_missing * baton_table_is_leader) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The ID table is short of a replica.
+          description: Bring it back, and restart no other meanwhile. `baton status` says which it is.
+
+      - alert: BatonTableUnconfirmed
+        expr: max(baton_table_confirms_no_cancel_seconds) > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: The ID table is new, so cancels get 503 until a whole lease has passed.
+          description: If `baton status` shows a lease for every gateway that runs, `baton ids confirm` ends that now.
 
       - alert: BatonCancelsUnconfirmed
         expr: increase(baton_cancels_unconfirmed_total[2m]) > 0
         for: 3m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} answers cancels with 503, because another gateway is silent."
+          summary: "{{ $labels.instance }} answers cancels with 503, because the ID table or a gateway that has those requests is silent."
 
       - alert: BatonShedding
         expr: sum(rate(baton_requests_total{outcome="busy"}[5m])) / sum(rate(baton_requests_total[5m])) > 0.01

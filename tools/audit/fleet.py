@@ -1,6 +1,7 @@
 """A fleet seen from outside: its addresses, its metrics, and, if we started it, its processes."""
 
 import asyncio
+import contextlib
 import json
 import mmap
 import os
@@ -43,6 +44,7 @@ class Remote:
 class Fleet:
     def __init__(self, binary, directory, record, flags):
         self.binary, self.directory, self.record, self.flags, self.process = binary, directory, record, flags, None
+        self.others = contextlib.AsyncExitStack()  # Processes that must last as long as `baton up`.
 
     async def up(self, flags, drain=PROMPT_DRAIN):
         flags = f"{self.flags} {flags}".split()
@@ -61,11 +63,10 @@ class Fleet:
                 assert self.process.returncode is None, (self.directory / "fleet.log").read_text()
                 await asyncio.sleep(0.05)
         self.urls = [node["url"] for node in self.nodes("gateway")]
-        self.record.gateways += self.urls
         self.admins = [node["admin"] for node in self.nodes("worker")]
 
     def nodes(self, role=None):
-        roles = {None: ("gateway", "prefill", "decode"), "worker": ("prefill", "decode")}.get(role, [role])
+        roles = {None: ("gateway", "prefill", "decode", "ids"), "worker": ("prefill", "decode")}.get(role, [role])
         return [n for n in json.loads((self.directory / "fleet.json").read_text())["nodes"] if n["role"] in roles]
 
     def pool(self, node):
@@ -82,6 +83,7 @@ class Fleet:
         pids = self.pids()
         self.process.terminate()
         await self.process.wait()
+        await self.others.aclose()
         await asyncio.sleep(1)
         return [pid for pid in pids if alive(pid)]
 
@@ -109,7 +111,9 @@ class Fleet:
         node = self.nodes(role)[index]
         if not node.get(key) or not alive(pid := node[key]):
             return
-        fault = {"kind": kind, "node": node["name"], "what": key, "url": node.get("url"), "start": now(), "end": now() + 60}
+        # To a gateway, a lost replica is like a lost link.
+        url = "links" if role == "ids" else node.get("url")
+        fault = {"kind": kind, "node": node["name"], "what": key, "url": url, "start": now(), "end": now() + 60}
         self.record.faults.append(fault)
         os.kill(pid, {"kill": signal.SIGKILL, "drain": signal.SIGTERM, "freeze": signal.SIGSTOP}[kind])
         if kind == "freeze":

@@ -24,6 +24,7 @@ import load
 import proof
 import rules
 import survival
+import table
 import unnamed
 from client import Record
 from fleet import PROMPT_DRAIN, Fleet, Remote
@@ -103,6 +104,8 @@ PARTS = {
     "sabotage-no-seals": partial(storm, flags=f"{SMALL} --sabotage no-fence,no-seals", **RACE),
     "sabotage-no-fence": partial(storm, flags=f"{SMALL} --sabotage no-fence", **RACE),
     "bad-links": survival.bad_links,
+    "lost-leaders": table.lost_leaders,
+    "lost-tables": table.lost_tables,
     "adoption": survival.adoption,
     "limping": survival.limping,
     "brief-freezes": survival.brief_freezes,
@@ -144,6 +147,7 @@ PARTS = {
 }
 # These fleets have capacity to spare, so `busy` needs a fault to explain it.
 ROOMY = {"gateways", "etcd", "default-drains", "intruder", "bad-links", "limping", "brief-freezes", "flipped-pools", "new-gateway"}
+ROOMY |= {"lost-leaders", "lost-tables"}
 # These take several cores, and so wait for the rest to end.
 GREEDY = {"grid", "reconnects", "pesterers", "long-heads", "saturated", "saturated-threads", "saturated-own"}
 
@@ -161,7 +165,6 @@ async def play(name, record, v, options):
         return None
     if name == "remote":
         fleet = Remote(options.urls, options.admins)
-        record.gateways += fleet.urls
         watchers.append(asyncio.create_task(load.watch_pools(record, fleet)))
         await load.traffic(record, fleet, options.seed, options.seconds, options.rate, tenants=options.keys)
         record.faults = logged_faults(options)

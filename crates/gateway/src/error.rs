@@ -74,6 +74,11 @@ impl Error {
     pub(crate) const LOG_MISSING: Self = Code::Unavailable.because(
         "This ID may have an answer, which cannot be found now. Try again, or ask with a new ID.",
     );
+    pub(crate) const UNSWAPPED: Self = Code::Unavailable.because(
+        "This answer has moved, and the ID table has not confirmed it. Retry through another gateway.",
+    );
+    pub(crate) const LEASE_LOST: Self =
+        Code::Unavailable.because("This gateway has lost its lease. Retry through another.");
     pub(crate) const MODEL_GONE: Self = Code::Unavailable
         .because("The model has changed since this answer began. Ask again with a new ID.");
     pub const HARMFUL: Self = Code::Unavailable.because(
@@ -92,25 +97,17 @@ impl Error {
     }
 }
 
-impl From<baton_registry::Error> for Error {
-    fn from(error: baton_registry::Error) -> Self {
-        use baton_registry::Error::*;
+impl From<baton_ids::Error> for Error {
+    fn from(error: baton_ids::Error) -> Self {
+        use baton_ids::Error::*;
         match error {
             Cancelled => Self::CANCELLED,
             Conflict => Self::OTHER_BODY,
-            NoQuorum => Code::Unavailable.because(
-                "This gateway is starting, or is cut off from the others. Retry through another.",
-            ),
-            SlowHomes => Code::Busy
-                .because("The gateways that keep this request's ID are slow. Try again shortly."),
-            Unconfirmed => Code::Unavailable.because(
-                "A gateway that may be running the request did not answer. Cancel it again.",
-            ),
-            TooManyIds => {
-                Code::Busy.because("Too many request IDs are being remembered. Try again shortly.")
-            }
-            TooManyCancels => {
-                Code::Busy.because("Too many cancels of unknown request IDs. Try again shortly.")
+            Superseded => Self::SUPERSEDED,
+            Stopping => Self::STOPPING,
+            TooManyIds | TooManyCancels => Code::Busy.saying(error.to_string()),
+            TableSilent | TableRefusesIds | TableConfirmsNoCancel | GatewaySilent => {
+                Code::Unavailable.saying(error.to_string())
             }
         }
     }

@@ -5,7 +5,9 @@ mod known_issues;
 mod layers;
 mod rdma;
 mod tally;
+mod upgrade;
 mod vllm;
+mod wire;
 
 use std::ffi::OsStr;
 use std::path::Path;
@@ -18,8 +20,10 @@ const USAGE: &str = "\
 usage: cargo xtask TASK
   test              `layers` and `install`, then every test that needs no vLLM and no guest
   test-rdma         test --transport rdma on Soft-RoCE, in guests under QEMU; an argument picks tests
+  test-upgrade      roll a loaded fleet to a build with new fields and messages, and back
   known-issues      the tests of open bugs, which are expected to fail
   layers            check what each crate knows, where `unsafe` is, and that no modules form a circle
+  wire              check that other releases can read every message, and add new ones to wire.lock
   install           put the Python packages that tests use in target/venv
 
   up-vllm           serve a small real model on CPU; arguments go to `baton up`
@@ -50,6 +54,8 @@ fn perform(task: &[&str]) -> Result<()> {
         ["known-issues"] => known_issues::test(),
         ["test-rdma", arguments @ ..] => rdma::test(arguments),
         ["layers"] => layers::check(),
+        ["test-upgrade"] => install().and_then(|()| upgrade::test()),
+        ["wire"] => wire::update(),
         ["install"] => install(),
         ["lint-python"] => vllm::lint(),
         ["up-vllm", arguments @ ..] => vllm::up(arguments),
@@ -71,6 +77,7 @@ fn perform(task: &[&str]) -> Result<()> {
 /// replaces `target/release/baton`.
 fn test() -> Result<()> {
     layers::check()?;
+    wire::check()?;
     known_issues::check()?;
     install()?;
     let mut tally = tally::Tally::default();

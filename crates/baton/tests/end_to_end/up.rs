@@ -42,15 +42,16 @@ fn fleet_json_lists_a_process_for_every_node_and_nic() {
     let nodes = fleet.nodes().unwrap();
     let names: Vec<_> = nodes.iter().map(|node| &*node.name).collect();
     assert_eq!(
-        names,
+        names[..7],
         ["gateway-0", "gateway-1", "prefill-0", "prefill-1", "decode-0", "decode-1", "decode-2"]
     );
+    assert_eq!(names[7..], ["ids-0", "ids-1", "ids-2"]);
     for node in &nodes {
         assert_eq!(node.url.is_some(), node.role == Role::Gateway);
-        assert_eq!(node.nic_pid.is_some(), node.role != Role::Gateway);
+        assert_eq!(node.nic_pid.is_some(), node.role.is_worker());
         node.metrics().unwrap();
     }
-    assert_eq!(pids(&fleet).into_iter().filter(|&pid| is_running(pid)).count(), 1 + 7 + 5);
+    assert_eq!(pids(&fleet).into_iter().filter(|&pid| is_running(pid)).count(), 1 + 10 + 5);
     assert_eq!(metric(&fleet, r#"baton_pages{state="free"}"#), 3 * 250_000);
     gateway(&fleet, 1).assert_answers(&Chat::new(1, 2));
 }
@@ -64,6 +65,8 @@ fn a_node_that_dies_comes_back_at_the_same_addresses() {
         assert_eq!((&after.admin, &after.url), (&before.admin, &before.url));
         assert!(before.nic_pid.is_none_or(|nic| !is_running(nic)), "a NIC outlived its decode");
         wait_until("health", || gateway(&fleet, 0).get("/health").status == 200);
+        // Or the next replica's death would lose the table.
+        wait_until("its own health", || after.status().is_ok_and(|it| it["ready"] == true));
         gateway(&fleet, 0).assert_answers(&Chat::new(2, 8));
     }
 }

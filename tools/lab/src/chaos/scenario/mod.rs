@@ -165,7 +165,7 @@ impl ScriptBuilder {
     fn bit_flips(&mut self) -> Vec<Expect> {
         self.needs_two(Role::Gateway);
         // A moved stream is prefilled again, several times a second, so prompts are short.
-        // Retries make gateways send each other logs.
+        // Retries make gateways take streams over.
         let traffic = Traffic::Fixed { input_tokens: 100, output_tokens: 40 };
         self.send_altered(traffic, 2.0, self.whole(), |plan, random| {
             meddle(plan, random, 0.3, ms(200));
@@ -173,7 +173,7 @@ impl ScriptBuilder {
         self.send_doomed(0.2, ms(5)..ms(500));
         // Apart, because a flip in a page may fail its request, and no other flip may.
         let half = self.duration() / 2;
-        for link in [LinkKind::Gateway, LinkKind::Prefill, LinkKind::Decode] {
+        for link in [LinkKind::Gateway, LinkKind::Table, LinkKind::Prefill, LinkKind::Decode] {
             self.flip_bits(link, ms(0)..half);
         }
         self.flip_bits(LinkKind::Nic, half..self.duration());

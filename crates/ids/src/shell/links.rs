@@ -1,0 +1,121 @@
+//! Links to a replica. Its one port serves gateways, operators and the other replicas.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use baton_protocol::table::{Call, Reply};
+use baton_runtime::{Connection, Frame, Link, Purpose, Secret, TAG_BYTES, net};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::{Instant, sleep};
+
+/// The wait after a link that worked. It doubles with each failure, up to one of those below.
+const REDIAL_AFTER_MIN: Duration = Duration::from_millis(5);
+
+/// Each dial looks the name up again, and a fleet may have hundreds of gateways.
+const CLIENT_REDIAL_AFTER: Duration = Duration::from_millis(200);
+
+/// Replicas that start together must hear of each other before one of them founds a table.
+const REPLICA_REDIAL_AFTER: Duration = Duration::from_millis(50);
+
+/// A wrong secret or a wrong list is logged each time, and is not mended soon.
+const REDIAL_AFTER_REFUSAL: Duration = Duration::from_secs(1);
+
+/// Who has dialled, which is the first thing that it says. It decides what messages follow.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Dialler {
+    /// A gateway or an operator.
+    Client = 0,
+    Replica = 1,
+}
+
+impl Dialler {
+    pub async fn dial(
+        self,
+        addresses: &[String],
+        ordinal: usize,
+        secret: &Secret,
+    ) -> io::Result<Connection> {
+        let purpose = purpose(ordinal, addresses.len());
+        let mut connection = net::dial_urgently(&addresses[ordinal], secret, purpose).await?;
+        let mut kind = [self as u8];
+        let tag = connection.session.sending.encrypt(&mut kind);
+        connection.stream.write_all(&[&kind[..], &tag].concat()).await?;
+        Ok(connection)
+    }
+
+    pub async fn of(connection: &mut Connection) -> io::Result<Self> {
+        let mut bytes = [0; 1 + TAG_BYTES];
+        connection.stream.read_exact(&mut bytes).await?;
+        let [kind, tag @ ..] = bytes;
+        let mut kind = [kind];
+        connection.session.receiving.decrypt(&mut kind, tag)?;
+        let known = [Self::Client, Self::Replica].into_iter().find(|&it| [it as u8] == kind);
+        known.ok_or_else(|| io::ErrorKind::Unsupported.into())
+    }
+}
+
+/// The sending end of a link to a replica. Dropping it hangs up.
+pub struct ReplicaLink(pub(super) Link);
+
+impl ReplicaLink {
+    pub fn send(&self, call: Call) {
+        self.0.send(&call);
+    }
+}
+
+pub enum LinkEvent<M = Reply> {
+    Up(ReplicaLink),
+    Messages(Vec<M>),
+    Down,
+}
+
+/// The handshake proves the ordinal, and the length of the list. Replicas that disagreed on
+/// either would disagree on what a majority is.
+pub(super) fn purpose(ordinal: usize, replicas: usize) -> Purpose {
+    Purpose::Replica((replicas << 8 | ordinal) as u64)
+}
+
+/// Keeps a link to the replica with that ordinal, and never returns. Its address may change.
+pub async fn keep_link(
+    addresses: Arc<[String]>,
+    ordinal: usize,
+    secret: Secret,
+    on_event: impl FnMut(LinkEvent),
+) {
+    keep(Dialler::Client, &addresses, ordinal, &secret, on_event).await;
+}
+
+pub(super) async fn keep<M: Frame>(
+    dialler: Dialler,
+    addresses: &[String],
+    ordinal: usize,
+    secret: &Secret,
+    mut on_event: impl FnMut(LinkEvent<M>),
+) {
+    let mut back_off = REDIAL_AFTER_MIN;
+    loop {
+        let error = match dialler.dial(addresses, ordinal, secret).await {
+            Ok(connection) => {
+                let (link, pump) = Link::new();
+                on_event(LinkEvent::Up(ReplicaLink(link)));
+                let began = Instant::now();
+                let error = pump.run(connection, |it| on_event(LinkEvent::Messages(it))).await;
+                if began.elapsed() > back_off {
+                    back_off = REDIAL_AFTER_MIN;
+                }
+                net::report(&addresses[ordinal], &error);
+                on_event(LinkEvent::Down);
+                error
+            }
+            Err(error) => error,
+        };
+        let longest = match dialler {
+            _ if error.kind() == io::ErrorKind::InvalidData => REDIAL_AFTER_REFUSAL,
+            Dialler::Client => CLIENT_REDIAL_AFTER,
+            Dialler::Replica => REPLICA_REDIAL_AFTER,
+        };
+        sleep(back_off.min(longest)).await;
+        back_off = (2 * back_off).min(longest);
+    }
+}
