@@ -102,23 +102,32 @@ class Worker:
 
 
 class Gateway:
+    """With the three replicas of its ID table. All of them write to one log."""
+
     def __init__(self, baton: Path, workers: list[Worker], scratch: Path) -> None:
         members, self.log = scratch / "members.json", scratch / "gateway.log"
         entries = [{"name": it.role, "role": it.role, "address": it.guest.calls} for it in workers]
         members.write_text(json.dumps(entries))
-        http, listen, admin = (spare_address() for _ in range(3))
+        http, ids = spare_address(), "--ids=" + ",".join(spare_address() for _ in range(3))
         self.url = f"http://{http}"
-        flags = f"--http {http} --listen {listen} --admin {admin} --threads 1".split()
+        nodes = [
+            *(["ids", f"--ordinal={ordinal}", "--election-timeout=1s"] for ordinal in range(3)),
+            ["gateway", "--http", http, "--listen", spare_address(), "--members", str(members)],
+        ]
         with self.log.open("w") as log:
-            line = [baton, "gateway", "--members", members, *flags]
-            self.process = spawn(line, env={"BATON_SECRET": SECRET}, stderr=log)
+            options = {"env": {"BATON_SECRET": SECRET}, "stdout": log, "stderr": log}
+            lines = ([baton, *node, ids, "--admin", spare_address()] for node in nodes)
+            self._processes = [spawn(line, **options) for line in lines]
+            confirm = [baton, "ids", "confirm", ids, "--none-lost"]
+            until("the ID table is confirmed", lambda: spawn(confirm, **options).wait() == 0)
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
-        self.process.kill()
-        self.process.wait()
+        for process in self._processes:
+            process.kill()
+            process.wait()
 
 
 class Load:
