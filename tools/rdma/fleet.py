@@ -1,4 +1,4 @@
-"""A prefill and a decode in a guest each. Their gateway and its clients run on this machine."""
+"""Workers in guests. Their gateway and its clients run on this machine."""
 
 from __future__ import annotations
 
@@ -14,13 +14,16 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Self, TypeVar
 
-from guests import PATIENCE_SECONDS, PORT, Failure, Guest, spare_address, spawn
+from guests import PATIENCE_SECONDS, PORTS, Failure, Guest, spare_address, spawn
 
 SECRET = "only these guests can be reached with it"
 RDMA = "--transport rdma --insecure-plaintext-pages"
 
 # Room for about three prompts, so that a page is reused as soon as it is freed.
-MODEL = "--pages 96 --page-bytes 65536 --profile instant --roles fixed"
+MODEL = "--pages 96 --page-bytes 65536 --roles fixed"
+
+# Pages leave at once, and then stay in use for as long as a real answer would keep them.
+PROFILES = {"prefill": "--profile instant", "decode": "--profile quillmark"}
 
 # Requests that are all cancelled as their pages are sent, beside some that are read to the end.
 TRAFFIC = (
@@ -58,20 +61,21 @@ def get(url: str) -> str:
 
 
 class Worker:
-    def __init__(self, role: str, guest: Guest) -> None:
-        self.role, self.guest, self.pid, self.flags = role, guest, "", ""
-        self.admin = f"http://{guest.admin}"
+    def __init__(self, name: str, role: str, guest: Guest, port: int = PORTS[0]) -> None:
+        self.name, self.role, self.guest, self.port = name, role, guest, port
+        self.calls, self.admin = guest.forwards[port], f"http://{guest.forwards[port + 1]}"
+        self.pid = self.flags = ""
 
     def start(self, flags: str = RDMA) -> None:
         self.flags = flags
-        addresses = f"--listen 0.0.0.0:{PORT} --advertise {self.guest.address}"
-        line = f"/baton {self.role} --name {self.role} {addresses} {MODEL} {flags}"
+        addresses = f"--listen 0.0.0.0:{self.port} --advertise {self.guest.address}"
+        line = f"/baton {self.role} --name {self.name} {addresses} {MODEL} {PROFILES[self.role]} {flags}"
         self.pid = self.guest.run(f"BATON_SECRET='{SECRET}' {line} >>/tmp/log 2>&1 & echo $!")
         self.metrics()
 
     def kill(self) -> None:
         self.guest.run(f"kill -KILL {self.pid}")
-        until(f"{self.role} has gone", lambda: self.guest.attempt("pidof baton")[0])
+        until(f"{self.name} has gone", lambda: self.guest.attempt(f"kill -0 {self.pid}")[0])
 
     @property
     def list_nic(self) -> str:
@@ -84,9 +88,13 @@ class Worker:
         self.guest.run(f"until {HAS_LANE} && {stop} && {HAS_LANE}; do {go_on} || exit; done")
 
     def metrics(self) -> dict[str, float]:
-        lines = until(f"{self.role} answers", lambda: get(f"{self.admin}/metrics")).splitlines()
+        lines = until(f"{self.name} answers", lambda: get(f"{self.admin}/metrics")).splitlines()
         pairs = (line.rpartition(" ") for line in lines if not line.startswith("#"))
         return {name.removeprefix("baton_"): float(value) for name, _, value in pairs}
+
+    def until_it_has_sent(self, pages: int) -> None:
+        goal = self.metrics()["pages_sent_total"] + pages
+        until(f"{self.name} sends pages", lambda: self.metrics()["pages_sent_total"] >= goal)
 
     def held(self) -> dict[str, float]:
         """What it has not given back. Lanes and regions are counted by the guest's kernel."""
@@ -106,7 +114,7 @@ class Gateway:
 
     def __init__(self, baton: Path, workers: list[Worker], scratch: Path) -> None:
         members, self.log = scratch / "members.json", scratch / "gateway.log"
-        entries = [{"name": it.role, "role": it.role, "address": it.guest.calls} for it in workers]
+        entries = [{"name": it.name, "role": it.role, "address": it.calls} for it in workers]
         members.write_text(json.dumps(entries))
         http, ids = spare_address(), "--ids=" + ",".join(spare_address() for _ in range(3))
         self.url = f"http://{http}"

@@ -14,14 +14,18 @@ from typing import IO, Any, Self
 # How long anything may take. Only what is broken waits for it, so it suits a very busy machine.
 PATIENCE_SECONDS = 300
 
-# Where a worker takes calls. Its admin port is the next.
-PORT = 7200
+# Where two workers can take calls. The admin port of each is the next.
+PORTS = (7200, 7300)
 
 # With full preemption, a process of higher priority can stop Soft-RoCE in the middle of a copy.
 KERNEL_FLAGS = "console=ttyS0 loglevel=1 mitigations=off preempt=full"
 
 # An emulator on a busy machine keeps no time.
 CLOCK_FLAGS = "no_timer_check tsc=reliable nowatchdog"
+
+
+# `init` has routed table 17 through this address, which nobody has. RoCE is UDP, or protocol 17.
+ROUTER, ROCE = "192.0.2.99", "ipproto 17 table 17"
 
 
 class Failure(Exception):
@@ -69,12 +73,13 @@ class Guest:
 
     def __init__(self, image: Image, number: int) -> None:
         self.address = f"192.0.2.{number}"
-        # Where this machine reaches a worker's two ports.
-        self.calls, self.admin = spare_address(), spare_address()
+        self.mac = f"52:54:00:00:00:0{number}"
+        # Where this machine reaches each of those ports.
+        self.forwards = {port + next_: spare_address() for port in PORTS for next_ in (0, 1)}
         tools = image.home / "tools"
         libraries = [tools / "usr/lib/x86_64-linux-gnu", tools / "lib/x86_64-linux-gnu"]
         link = f"addr.type=unix,addr.path=link,server={'on' if number == 1 else 'off'}"
-        forwards = f"hostfwd=tcp:{self.calls}-:{PORT},hostfwd=tcp:{self.admin}-:{PORT + 1}"
+        forwards = ",".join(f"hostfwd=tcp:{at}-:{port}" for port, at in self.forwards.items())
         options = [
             ("-L", tools / "usr/share/qemu"),
             ("-L", tools / "usr/share/seabios"),
@@ -84,7 +89,7 @@ class Guest:
             ("-display", "none"),
             ("-serial", "stdio"),
             ("-netdev", f"stream,id=pages,{link}"),
-            ("-device", f"virtio-net-pci,netdev=pages,mac=52:54:00:00:00:0{number},romfile="),
+            ("-device", f"virtio-net-pci,netdev=pages,mac={self.mac},romfile="),
             ("-netdev", f"user,id=calls,restrict=on,{forwards}"),
             ("-device", "virtio-net-pci,netdev=calls,romfile="),
             ("-kernel", image.home / "vmlinuz"),
@@ -124,6 +129,18 @@ class Guest:
         if status != 0:
             raise Failure(f"`{line}` failed in {self.address}:\n{output}")
         return output
+
+    def hold_writes(self) -> None:
+        """RoCE's packets wait for a router that does not answer. TCP goes on."""
+        self.run(f"/bin/ip neighbour flush to {ROUTER} nud all; /bin/ip rule add {ROCE}")
+
+    def until_a_write_is_held(self) -> None:
+        self.run(f"until /bin/ip neighbour show to {ROUTER} | grep -q INCOMPLETE; do :; done")
+
+    def release_writes(self, peer: Guest) -> None:
+        """All that were held reach the peer now."""
+        router = f"{ROUTER} lladdr {peer.mac} dev eth0 nud stale"
+        self.run(f"/bin/ip rule delete {ROCE} && /bin/ip neighbour replace {router}")
 
     def lose_packets_to(self, address: str) -> None:
         """They go to a hardware address that nobody has. Soft-RoCE would ignore a blackhole route."""

@@ -14,7 +14,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from fleet import HAS_LANE, RDMA, Gateway, Load, Worker, get, until
-from guests import Failure, Guest, Image
+from guests import PORTS, Failure, Guest, Image
 
 # For each of the two reaches. Without the flush, 2 to 4 trials in 100 let bytes through.
 TRIALS = 200
@@ -31,6 +31,8 @@ class Fleet:
     gateway: Gateway
     prefill: Worker
     decode: Worker
+    # Another prefill, in decode's guest. It runs only where a test starts it.
+    neighbour: Worker
 
     def under_load(self, fault: Callable[[Fleet], None]) -> str:
         """Every token must be right, the fleet must serve again, and everything must come back."""
@@ -97,13 +99,11 @@ def transports_are_not_mixed(fleet: Fleet) -> str:
 def health_waits_for_a_write(fleet: Fleet) -> str:
     """TCP gets through from the start, and RoCE's packets only later."""
     prefill, health = fleet.prefill, f"{fleet.decode.admin}/health"
-    nobody, udp = "192.0.2.99", "ipproto 17 table 17"
-    prefill.guest.lose_packets_to(nobody)
-    prefill.guest.run(f"/bin/ip route add default via {nobody} table 17 && /bin/ip rule add {udp}")
+    prefill.guest.hold_writes()
     fleet.restart(fleet.decode, RDMA)
     until("a greeting fails", lambda: "no write reaches" in prefill.guest.run("tail /tmp/log"))
     said = until("decode says so", lambda: re.search(".*has reached its NIC.*", get(health)))
-    prefill.guest.run(f"/bin/ip rule delete {udp}")
+    prefill.guest.release_writes(fleet.decode.guest)
     until("decode is ready", lambda: get(health).startswith("ready"))
     return said[0]
 
@@ -116,8 +116,26 @@ def cancels_race_writes(fleet: Fleet) -> None:
     until("40 tickets have been cancelled", lambda: cancelled() >= goal)
 
 
+def late_writes_meet_reused_pages(fleet: Fleet) -> None:
+    """Prefill freezes with writes in the network, which arrive once others have their pages.
+
+    A sender that runs obeys a cancel, and its writes keep their order. So only this needs the fence.
+    """
+    prefill, neighbour = fleet.prefill, fleet.neighbour
+    neighbour.start()
+    for _ in range(3):
+        prefill.until_it_has_sent(pages=50)
+        prefill.guest.hold_writes()
+        prefill.guest.until_a_write_is_held()
+        prefill.freeze_in_mid_transfer()
+        neighbour.until_it_has_sent(pages=150)
+        prefill.guest.release_writes(fleet.decode.guest)
+        prefill.guest.run(f"kill -CONT {prefill.pid}")
+    neighbour.kill()
+
+
 def prefill_is_paused(fleet: Fleet) -> None:
-    """Its device stops too, and then goes on with writes whose pages have long been given up."""
+    """Its whole machine stops, with its device."""
     prefill = fleet.prefill
     prefill.freeze_in_mid_transfer()
     prefill.guest.qemu.send_signal(signal.SIGSTOP)
@@ -167,6 +185,7 @@ def with_one_key_for_the_pool(fleet: Fleet) -> None:
 
 FAULTS = [
     cancels_race_writes,
+    late_writes_meet_reused_pages,
     prefill_is_paused,
     decode_is_paused,
     the_link_is_cut,
@@ -185,7 +204,11 @@ def check(name: str, test: Callable[..., str], *arguments: object) -> None:
 
 
 def test_fleet(baton: Path, guests: list[Guest], scratch: Path, wanted: str) -> None:
-    workers = [Worker("prefill", guests[0]), Worker("decode", guests[1])]
+    workers = [
+        Worker("prefill", "prefill", guests[0]),
+        Worker("decode", "decode", guests[1]),
+        Worker("neighbour", "prefill", guests[1], PORTS[1]),
+    ]
     with Gateway(baton, workers, scratch) as gateway:
         fleet = Fleet(baton, gateway, *workers)
         try:
@@ -196,7 +219,7 @@ def test_fleet(baton: Path, guests: list[Guest], scratch: Path, wanted: str) -> 
                     check(fault.__name__, fleet.under_load, fault)
         except Failure as failure:
             print(f"FAILED: {failure}\n--- gateway\n{gateway.log.read_text()[-4000:]}")
-            for it in workers:
+            for it in workers[:2]:
                 print(f"--- {it.role}\n{it.guest.run('tail -n 30 /tmp/log; dmesg | tail')}")
             raise
 
