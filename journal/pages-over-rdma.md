@@ -57,6 +57,10 @@ Those are the throwaway's figures. Through the real sender and NIC, with medians
 Confining adds 4 to 7 ms to opening a lane: about 1.5% of a transfer at real page sizes, and 4% at 64 KiB. Whole transfers differ by less than they do from run to run. A lane opens while prefill computes.
 **So `ticket` is the default.** On a card the writes are hundreds of times quicker and registering is not, so the proportion will be worse, by an amount that we cannot measure. That is why `pool` stays, and why the probe times both.
 
+At first a lane opened only when all of its ticket was registered. A sender gives up after 600 ms without progress, and 10,000 scattered pages took 2 s, so a long prompt could have failed every time.
+The NIC now registers 16 MiB at a time, first positions first, and a cancel waits for none of it. With that, whole transfers were slower with `ticket` than with `pool` by 13, 6 and 8% at 64 KiB, by 11, 1 and 4% at 1 MiB, and by 2, 1 and 14% at 5 MiB.
+The machine was twice as slow in the third run of each.
+
 With `pool`, a dead lane's number could go to a new lane while its sender still writes to it, with a key that is still good. So the NIC keeps a queue pair until its sender says `Gone`. The first design let those pile up
 if that never came. Now the NIC waits 5 s, moves new lanes to a new domain, and destroys it.
 
@@ -87,9 +91,15 @@ at a random point of its work. The probe and its NIC then run to the "proof" bef
 |---|---|---|
 | ordinary | 14 | |
 | real-time | 31 | With the flush it had not ended after three minutes. We believe that Soft-RoCE's destroy spins on a thread that it has starved |
-| **`nice` -20** | 26 | Later runs had 8, 17 and 14 in 400 |
+| **`nice` -20** | 26 | Later runs had 8 to 17 in 400, and 13 on a quarter of a core |
 
 The sabotage is a flag of the probe and not a build, so that users can see whether the race shows on their card. No worker can set it.
+
+**The fleet's tests passed with no fence at all.** A sender that runs obeys a cancel, its queue pair is destroyed a moment later, and one link keeps its old writes ahead of its new ones. So one more test
+holds RoCE's packets in the sender's kernel, freezes the sender, lets another prefill reuse the pages, and then lets the packets go. Without the fence, that broke two seals in its one run.
+
+With each guest on a quarter of a core, a new NIC took longer to start than the 450 ms that the watchdog allows, it seems, and 98 were replaced in one part of the test. The test passed, but two of its parts took 238 and 252 s.
+Each replacement now gets twice as long for its first answer, over TCP too, and they took 54 and 39 s.
 
 Our first cut of the link was a blackhole route. It passed, and had cut only TCP: Soft-RoCE names its interface, and the kernel then ignores a failed lookup. Packets now go to a hardware address that nobody has.
 
