@@ -106,7 +106,8 @@ The audit's `lost-leaders` kills or freezes the leader 20 times under load, and 
 
 `bit-flips` fails on a starved machine, and more often than before. An open must cross the leader and a follower within 140 ms, and is refused otherwise. With a load average of about 50 on 32 cores,
 one of its tests refused 19 requests, where 11 are allowed. Alone on its four cores it refused none in six runs. With five runs at once on those cores, and a load average of 79, it was over
-the limit in 9 runs of 15, with up to 151. `1d4374e`, run in turn with it, was over in 4 of 15, with up to 59. The limit is unchanged.
+the limit in 9 runs of 15, with up to 151. `1d4374e`, run in turn with it, was over in 4 of 15, with up to 59.
+A later run of all the scenarios, at a load average of 80, failed both tests of `bit-flips` with 168 and 24 refusals, and `overload-10x` with 42. Those errors were all `unavailable`, and no token was wrong. The limits are unchanged.
 
 ## Seen to fail
 
