@@ -35,8 +35,8 @@ The judge's own tests: `one_death_does_not_excuse_a_forgotten_cancel`, `nor_do_t
 
 | Test | Change | Why |
 |---|---|---|
-| `a_request_at_a_gateway_that_is_cut_off_ends_in_time_for_its_cancel`, `a_body_that_waits_to_be_parsed_at_a_gateway_that_is_cut_off_is_refused_in_time`, `a_refusal_does_not_wait_long_for_silent_homes` (now `…_for_a_silent_table`) | 130 ms is 150 ms | The contract's figure |
-| `a_cancel_that_goes_unheard_is_answered_with_time_to_spare` | 110 ms is 150 ms, and the table is what is silent | The same wait. The promise is 200 ms |
+| `a_request_at_a_gateway_that_is_cut_off_ends_in_time_for_its_cancel`, `a_body_that_waits_to_be_parsed_at_a_gateway_that_is_cut_off_is_refused_in_time`, `a_refusal_does_not_wait_long_for_silent_homes` (now `…_for_a_silent_table`) | 130 ms became 150 ms, and is 130 again | [Not upheld](id-table.md) |
+| `a_cancel_that_goes_unheard_is_answered_with_time_to_spare` | The table is what is silent. 110 ms became 150 ms, and is 110 again | Likewise |
 | `a_gateway_that_has_read_only_a_wiped_list_confirms_no_cancel` (now `…_and_has_no_table_…`) | The same 150 ms | The same |
 | `a_cancel_costs_at_most_four_calls_however_many_gateways_there_are` | It counts commands and messages to the table. Its floor is one a cancel, and was two | One command is enough |
 | `nor_is_one_that_is_frozen` | Its streams end as cancelled at the thaw, and do not complete. Their cancels still get 503 | The table keeps a cancel that it cannot confirm |

@@ -39,7 +39,11 @@ replaced until the first restriction ends. A stream that was made up in the new 
 
 - **Asking again, in place of waiters at the leader.** The plan had the leader answer a cancel once no holder was left, which is state that a new leader must rebuild. Here the outcome is `Waiting`, and the gateway asks again after half as long as it has
   waited. Each try also tells the holders again. A cancel costs two commands from its sender, or about ten if a holder is silent. So does a cancel of an ID that is spelled with a live gateway's lease and a number yet to come.
-- **Everything waits 140 ms**, so that an ID is refused within the promised 150 ms. That leaves little: 2 of 96 refusals reached their clients after 151 and 155 ms. With 125 ms, none of the simulator's 200 seeds caught a table with no restrictions, so that change awaits a surer test. After a second of silence it is refused at once, and wastes no prefill.
+- **A request waits 120 ms, and a cancel 100.** At first everything waited 140 ms, and five tests' limits were raised to fit. An independent check did not uphold that, and the promise check saw 2 of 96 refusals reach
+  their clients after 151 and 155 ms. Those limits are back. A flat 100 ms for cancels then failed an old test with links of 10 ms, since a stream at another gateway takes two commits more. So a cancel that the table has
+  *answered*, and that waits only for its holder, has 140 ms. That is 30 ms later than 1d4374e's 503 beside a silent gateway. A lease is also asked for every 50 ms, not 100, or no cancel could outlast a new table's start.
+  The seeds had caught a table with no restrictions only by luck, once in 200, and any change of timing lost that. They are now chosen to have a cut or a pause across a lost majority, and a scripted test plants the same mistake.
+  After a second of silence a request is refused at once, and wastes no prefill.
 - **Lookups are not in the log.** Under overload every refusal makes one. The leader has applied any cancel that got a 200 from it.
 - **A made-up ID is served even when the table is full.** Its record is dropped at its close, and made-up IDs that have no record are then refused for that minute, so that none gets a second answer.
 - **Each entry names its rules**, and carries the lease and the limits. A replica stops at rules that it does not know. `the_first_rules_never_change` holds a digest of 15,000 random commands' outcomes and copies, so a change that would split

@@ -177,7 +177,7 @@ fn a_request_at_a_gateway_that_is_cut_off_ends_in_time_for_its_cancel() {
     let harm = scenario.cut_off(SECOND);
     let (_, records) = scenario.with(500..4000, harm).asking(490..600, Some(1)).play();
     // Its client's machine may stall for 50 ms.
-    let limit = CANCEL_LIMIT - Duration::from_millis(50);
+    let limit = CANCEL_LIMIT - Duration::from_millis(70);
     let refused = records.iter().filter(|it| it.first_token().is_none());
     assert!(refused.map(|it| it.ended() - it.due).max().unwrap() < limit);
 }

@@ -2,7 +2,7 @@
 
 use std::panic;
 
-use crate::faults::Fault;
+use crate::faults::{Fault, Harm};
 use crate::setup::Mistake;
 use crate::{SAMPLING_SEEDS_FROM, Scenario, TABLE_SEEDS_FROM};
 
@@ -52,10 +52,19 @@ fn with_votes_before_catching_up_a_committed_entry_is_lost() {
 
 #[test]
 fn with_no_restrictions_a_new_table_confirms_a_cancel_falsely() {
+    let hides_a_gateway_from_a_new_table = |scenario: &Scenario, fault: &Fault| {
+        let replicas = Vec::from_iter(scenario.setup.replicas());
+        let is_loss = |it: &&Fault| {
+            matches!(&it.harm, Harm::Kill(id) | Harm::Lose(id) if replicas.contains(id))
+                && fault.during.contains(&it.during.end)
+        };
+        matches!(fault.harm, Harm::Partition { .. } | Harm::Reject { .. } | Harm::Freeze(_))
+            && 2 * scenario.faults.iter().filter(is_loss).count() > replicas.len()
+    };
     assert_is_caught(
         Mistake::NoRestrictions,
         TABLE_SEEDS_FROM,
-        |_, _| true,
+        hides_a_gateway_from_a_new_table,
         "outlasted its cancel",
     );
 }

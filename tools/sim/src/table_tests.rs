@@ -10,7 +10,7 @@ use crate::cancel_tests::{FIRST, SECOND, THIRD};
 use crate::faults::Harm;
 use crate::ids::ProcessId;
 use crate::membership_tests::{CANCELLED, CONFLICT, REPLICAS, UNAVAILABLE};
-use crate::setup::Engine;
+use crate::setup::{Engine, Mistake};
 
 impl Scenario {
     fn with_lease(mut self, seconds: u64) -> Self {
@@ -200,14 +200,23 @@ fn a_cancel_outlives_the_table_and_its_gateway_together() {
     assert_eq!(scenario.fates(10..20), [UNAVAILABLE; 10]);
 }
 
-#[test]
-fn a_new_table_confirms_no_cancel_while_a_holder_is_cut_off() {
+fn cancels_at_a_new_table_while_their_holder_is_cut_off() -> Scenario {
     let scenario = Scenario::roomy(3, 2).streaming(SECOND, 500..510, 10, Some(6000));
     let harm = scenario.cut_off(SECOND);
-    assert_eq!(
-        scenario.with(1000..20_000, harm).losing_every_replica(2000..2100).statuses(),
-        [503; 10]
-    );
+    scenario.with(1000..20_000, harm).losing_every_replica(2000..2100)
+}
+
+#[test]
+fn a_new_table_confirms_no_cancel_while_a_holder_is_cut_off() {
+    assert_eq!(cancels_at_a_new_table_while_their_holder_is_cut_off().statuses(), [503; 10]);
+}
+
+#[test]
+fn with_no_restrictions_it_confirms_them_and_the_judge_finds_that_false() {
+    let mut scenario = cancels_at_a_new_table_while_their_holder_is_cut_off();
+    scenario.setup.table.mistake = Some(Mistake::NoRestrictions);
+    let problems = scenario.run(false).problems;
+    assert!(problems.iter().any(|it| it.contains("outlasted its cancel")), "{problems:?}");
 }
 
 #[test]

@@ -68,7 +68,7 @@ fn a_cancel_that_goes_unheard_is_answered_with_time_to_spare() {
         now = gateway.wake_at();
         gateway.tick(now);
     }
-    assert!(now <= Duration::from_millis(150), "it took {now:?}");
+    assert!(now <= Duration::from_millis(110), "it took {now:?}");
 }
 
 #[test]

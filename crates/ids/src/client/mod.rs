@@ -50,7 +50,8 @@ const TICK: Duration = Duration::from_millis(50);
 /// A longer gap between two calls means that this process was paused.
 const PAUSE_MIN: Duration = Duration::from_millis(200);
 
-const ACQUIRE_INTERVAL: Duration = Duration::from_millis(100);
+/// Short enough for a cancel that is waiting to be asked of a new table.
+const ACQUIRE_INTERVAL: Duration = Duration::from_millis(50);
 
 /// After a long pause everything expires at once, and a cancel must not wait behind it.
 const EXPIRIES_PER_TICK_MAX: usize = 8192;

@@ -8,9 +8,16 @@ use baton_protocol::table::{Id, Version};
 
 use super::output::{CancelId, Error, LookupId};
 
-/// How long anything waits for the table. It outlasts a change of leader, and leaves the gateway time
-/// to refuse an ID within 150 ms, and to answer a cancel within 200 ms.
-const WAIT_MAX: Duration = Duration::from_millis(140);
+/// How long a request waits for the table. It outlasts a change of leader, and leaves time for a refusal
+/// to reach its client within 150 ms.
+const REQUEST_WAIT_MAX: Duration = Duration::from_millis(120);
+
+/// How long a cancel does. It leaves half of the promised 200 ms to queues and the network.
+const CANCEL_WAIT_MAX: Duration = Duration::from_millis(100);
+
+/// The same once the table has answered that another gateway has the request. Telling that one, and
+/// hearing that its stream has ended, takes two more commits.
+const HOLDER_WAIT_MAX: Duration = Duration::from_millis(140);
 
 /// After this long with no answer, a cancel is sent to every replica, to pass on without a leader.
 const PASS_ON_AFTER: Duration = Duration::from_millis(20);
@@ -47,7 +54,11 @@ impl Wait {
     }
 
     pub(super) fn deadline(&self) -> Duration {
-        self.since + WAIT_MAX
+        match (self.question, self.error) {
+            (Question::Cancel(..), Error::GatewaySilent) => self.since + HOLDER_WAIT_MAX,
+            (Question::Cancel(..), _) => self.since + CANCEL_WAIT_MAX,
+            _ => self.since + REQUEST_WAIT_MAX,
+        }
     }
 
     /// Asks again after half as long as it has waited, so about ten times in all.

@@ -77,7 +77,7 @@ fn with_no_leader_a_cancel_still_ends_the_stream_and_is_recorded_later() {
         fleet.client(1).cancel(now, CancelId(1), a);
         assert_eq!(fleet.events_after(0, ms(20)), revoked(a, Error::Cancelled));
         let failed =
-            Event::CancelDone { id: CancelId(1), result: Err(Error::TableSilent), took: ms(140) };
+            Event::CancelDone { id: CancelId(1), result: Err(Error::TableSilent), took: ms(100) };
         assert_eq!(fleet.events_after(1, ms(130)), [failed]);
         fleet.elect(Some(1));
         fleet.pass(ms(10));

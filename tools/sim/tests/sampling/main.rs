@@ -1131,7 +1131,7 @@ fn a_body_that_waits_to_be_parsed_at_a_gateway_that_is_cut_off_is_refused_in_tim
         if is_parsed {
             client = fleet.ask("g0", &chat());
         }
-        fleet.run(5 * STEP);
+        fleet.run(3 * STEP);
         fleet.clients[&client].assert_failed_with("table does not answer");
     }
 }
@@ -1222,7 +1222,7 @@ fn a_refusal_does_not_wait_long_for_a_silent_table() {
     fleet.unplugged = Some("g0");
     for waited in [0, 10, 20].map(|steps| steps * STEP) {
         let client = fleet.refuse("g0", &chat(), waited);
-        fleet.run((15 * STEP).saturating_sub(waited).max(STEP));
+        fleet.run((13 * STEP).saturating_sub(waited).max(STEP));
         assert_eq!(fleet.clients[&client].ending, Some(Err(Error::BUSY)));
     }
 }
