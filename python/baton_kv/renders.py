@@ -13,7 +13,7 @@ from .grammars import names_a_special_token, special_ids
 from .trials import Grammar, Trials, Unfit, Untried
 
 # Only a body with one of these is parsed here.
-FIELDS = [b'"structured_outputs":', b'"response_format":', b'"text":{', b'"bad_words":']
+FIELDS = [b'"structured_outputs":', b'"response_format":', b'"bad_words":']
 FIELDS += [b'"tools":', b'"allowed_token_ids":']
 # A grammar may end before the first, run on under the second, or need a token that the rest forbid.
 RIVALS = ["min_tokens", "ignore_eos", "allowed_token_ids", "bad_words"]
@@ -98,9 +98,6 @@ def _asked_for(request: dict[str, Any]) -> Iterator[tuple[str, dict[str, Any]]]:
             yield "response_format", {"structural_tag": json.dumps(tag)}
         case {"json_schema": {"schema": schema}}:
             yield "response_format", {"json": schema}
-    match request.get("text"):
-        case {"format": {"schema": schema}}:
-            yield "text", {"json": schema}
 
 
 def _grammar(outputs: dict[str, Any]) -> Grammar:

@@ -14,6 +14,7 @@ from gateway import CITY, Fleet, behind_gateways, engine, plainly
 from transformers import AutoTokenizer
 
 CHAT, COMPLETIONS, RESPONSES = "/v1/chat/completions", "/v1/completions", "/v1/responses"
+MESSAGES = "/v1/messages"
 HI = [{"role": "user", "content": "Hi"}]
 PROMPTS: dict[str, Json] = {
     CHAT: {"messages": HI, "max_tokens": 8},
@@ -95,7 +96,7 @@ def models() -> Iterator[tuple[str, Any, Any, set[str]]]:
     message = messages.CustomChatCompletionMessageParam
     own = {"model", "stream", "stop", "cache_salt", "user"}
     idle = {"metadata", "store", "service_tier", "prompt_cache_key"}
-    idle |= {"max_tool_calls", "parallel_tool_calls"}
+    idle |= {"max_tool_calls"}
     idle |= {"prompt_cache_options", "prompt_cache_retention", "safety_identifier"}
     yield CHAT, chats.ChatCompletionRequest, lambda it: it, own
     yield COMPLETIONS, CompletionRequest, lambda it: it, own
@@ -153,6 +154,15 @@ def test_each_variable_that_a_parser_reads_is_passed_on() -> None:
     folders = [Path(vllm.__file__).parent / it for it in ("parser", "reasoning", "tool_parsers")]
     code = "".join(file.read_text() for it in folders for file in it.rglob("*.py"))
     assert set(re.findall(r'chat\w*kwargs\.get\(\s*"(\w+)"', code)) == PARSERS_VARIABLES
+
+
+def test_the_gateway_reads_each_field_that_vllms_anthropic_route_knows(fleet: Fleet) -> None:
+    from vllm.entrypoints.anthropic.protocol import AnthropicMessagesRequest
+
+    for name in names_in(AnthropicMessagesRequest) - {"metadata"}:
+        response = HTTP.post(fleet.gateways[0].api + MESSAGES, json=PROMPTS[CHAT] | {name: [[None]]})
+        said = response.json()["error"]["message"]
+        assert said.startswith((f"`{name}", "The body is not")), (name, said)
 
 
 def test_a_schemas_fields_keep_their_order(fleet: Fleet, plain: Vllm) -> None:
@@ -317,6 +327,16 @@ def test_a_special_token_is_spelled_out_for_a_grammar_or_refused(fleet: Fleet) -
     assert "special token" in refusal(fleet, CHAT, {"response_format": tag})
 
 
+def test_a_limit_past_the_context_is_refused_but_gives_way_in_a_message(fleet: Fleet) -> None:
+    api = fleet.gateways[0].api
+    context = HTTP.get(f"{api}/v1/models").json()["data"][0]["max_model_len"]
+    assert f"maximum context length is {context}" in refusal(fleet, CHAT, {"max_completion_tokens": 32_000})
+    body = {"messages": HI, "max_tokens": 32_000, "stop_sequences": [" "], "temperature": 0}
+    assert HTTP.post(api + MESSAGES, json=body).json()["stop_sequence"] == " "
+    body["messages"] = [{"role": "user", "content": "a " * context}]
+    assert "prompt is too long" in HTTP.post(api + MESSAGES, json=body).json()["error"]["message"]
+
+
 def test_continuous_usage_is_in_every_event(fleet: Fleet) -> None:
     options = {"include_usage": True, "continuous_usage_stats": True}
     for route, fields in [(CHAT, {}), (CHAT, tool(CITY)), (COMPLETIONS, {})]:
@@ -331,7 +351,7 @@ def test_continuous_usage_is_in_every_event(fleet: Fleet) -> None:
     ("route", "fields", "why"),
     [
         (RESPONSES, {"input": [{}] * 100}, "`input[0].role` must be"),
-        (RESPONSES, {"input": HI * 4000}, "`input[512]` is past"),
+        (RESPONSES, {"input": HI * 9000}, "`input[8192]` is past"),
         (CHAT, {"tools": [{}] * 1000}, "`tools[0].function` is missing"),
         (CHAT, {"allowed_token_ids": ["a"] * 1000}, "`allowed_token_ids[0]` must be"),
         (CHAT, {"bad_words": ["a b " * 300]}, "`bad_words` cannot be used"),

@@ -114,6 +114,8 @@ pub struct Ending {
     pub prompt_tokens: u32,
     pub completion_tokens: u32,
     pub cached_tokens: u32,
+    /// The one that ended the answer, if one did.
+    pub stop_string: Option<Box<str>>,
     /// Empty unless it was asked for.
     pub transcript: Box<[TokenId]>,
 }

@@ -64,6 +64,20 @@ impl StopMatcher {
         tokens[start.unwrap_or(0)..].iter().for_each(|&token| _ = self.push(token));
     }
 
+    /// The string whose match the last of `tokens` completes. Those before it hold no match.
+    pub(crate) fn string_ending(&self, tokens: &[TokenId]) -> Option<Box<str>> {
+        let (&last, before) = tokens.split_last()?;
+        let mut matcher = self.clone();
+        matcher.restart_after(before);
+        let (lengths, _) = (matcher.matched.clone(), matcher.push(last));
+        let matches = self.patterns.iter().zip(lengths).filter_map(|(pattern, length)| {
+            let text = [&pattern.bytes[..usize::from(length)], &matcher.text].concat();
+            let start = memmem::find(&text, &pattern.bytes)?;
+            Some((start as isize - length as isize, &pattern.bytes))
+        });
+        matches.min().map(|(_, bytes)| String::from_utf8_lossy(bytes).into())
+    }
+
     /// Pushes `tokens`, and returns which of them completes the first match.
     pub(crate) fn find(&mut self, tokens: &[TokenId]) -> Option<usize> {
         // Until then, a match may have begun in earlier tokens.

@@ -1,4 +1,4 @@
-//! An error as a client sees it: a status, headers of advice, and OpenAI's JSON.
+//! An error as a client sees it: a status, headers of advice, and OpenAI's or Anthropic's JSON.
 
 use baton_gateway::{Code, Error};
 use http::header::RETRY_AFTER;
@@ -37,6 +37,22 @@ pub(crate) fn advise(code: Code, headers: &mut HeaderMap) {
         }
         _ => {}
     }
+}
+
+/// It has `code` and `param` too, since several codes share a type.
+pub(crate) fn to_anthropic_json(error: &Error) -> Value {
+    let mut json = to_json(error);
+    json["type"] = "error".into();
+    json["error"]["type"] = match error.code {
+        Code::ModelNotFound | Code::NoSuchRoute => "not_found_error",
+        Code::Conflict | Code::Superseded => "conflict_error",
+        Code::TooLarge => "request_too_large",
+        Code::Integrity => "api_error",
+        Code::Unavailable => "overloaded_error",
+        code => row(code).1,
+    }
+    .into();
+    json
 }
 
 pub(crate) fn to_json(Error { code, message, param }: &Error) -> Value {

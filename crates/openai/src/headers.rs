@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use baton_gateway::Error;
 use baton_gateway::shell::traces::Parent;
-use http::{HeaderMap, HeaderName, header::ACCEPT};
+use http::header::{ACCEPT, CONTENT_ENCODING};
+use http::{HeaderMap, HeaderName};
 
 use crate::dialect::Place;
 
@@ -45,6 +46,16 @@ pub(crate) fn last_event_id(headers: &HeaderMap) -> Result<Option<Place>, Error>
         return Ok(None);
     };
     value.to_str().ok().and_then(|text| text.parse().ok()).map(Some).ok_or(Error::FOREIGN_EVENT)
+}
+
+/// A compressed body would otherwise be refused as bad JSON.
+pub(crate) fn check_encoding(headers: &HeaderMap) -> Result<(), Error> {
+    let is_plain = |name: &[u8]| {
+        [&b""[..], b"identity", b"utf-8"].iter().any(|it| it.eq_ignore_ascii_case(name))
+    };
+    let why = "`Content-Encoding` is not supported. Send the body uncompressed.";
+    let is_plain = headers.get(CONTENT_ENCODING).is_none_or(|it| is_plain(it.as_bytes()));
+    is_plain.then_some(()).ok_or(Error::invalid(None, why))
 }
 
 /// Whether `Accept` names `text/event-stream`. A wildcard does not.

@@ -1,4 +1,4 @@
-//! OpenAI's API in front of a gateway, over HTTP/1.1 and HTTP/2 on one port.
+//! OpenAI's and Anthropic's APIs in front of a gateway, over HTTP/1.1 and HTTP/2 on one port.
 //!
 //! The `server` gives each connection to a thread, within its `limits`. `http` reads its requests,
 //! `routes` answers them, and a `dialect` turns a body into tokens and an answer's text into JSON.
@@ -61,6 +61,14 @@ impl Model {
     pub fn served_by(name: &str, vllm: Vllm) -> Self {
         let vllm = Arc::new(vllm);
         Self::of(name, vllm.clone(), Encoder::Vllm(vllm))
+    }
+
+    /// How many tokens a prompt and its answer may have, if that is known.
+    fn context_tokens(&self) -> Option<usize> {
+        match &self.encoder {
+            Encoder::Local(tokenizer) => Some(tokenizer.context_tokens_max()),
+            Encoder::Vllm(vllm) => vllm.context_tokens,
+        }
     }
 
     fn of(name: &str, vocabulary: Arc<dyn Vocabulary>, encoder: Encoder) -> Self {

@@ -112,6 +112,47 @@ fn a_field_within_a_message_or_a_list_is_ignored_or_refused_like_any_other() {
 }
 
 #[test]
+fn what_ordinary_clients_write_is_served() {
+    let chat = Chat::new(1, 2).without("x-request-id");
+    let user = r#"{"role": "user", "content": "Hi"}"#;
+    let bodies = [
+        format!("\u{feff}{{\"messages\": [{user}], \"max_tokens\": 2}}"),
+        format!(r#"{{"messages": [{user}], "max_tokens": 2.0, "n": 1.0, "model": ""}}"#),
+        r#"{"messages": [{"role": "user", "content": "cut \ud83e"}], "max_tokens": 2}"#.into(),
+        format!(
+            r#"{{"messages": [{{"role": "assistant", "content": [{{"type": "refusal", "refusal": "No."}}]}}, {user}], "max_tokens": 2}}"#
+        ),
+    ];
+    survives(|fleet| {
+        for body in bodies {
+            let pending =
+                gateway(fleet, 0).request("POST", "/v1/chat/completions", &chat.headers, body);
+            let mut reply = pending.reply();
+            assert!(reply.status == 200, "{}", reply.json());
+        }
+    });
+}
+
+#[test]
+fn a_refusal_names_its_cause_in_words_that_clients_know() {
+    let chat = Chat::new(1, 2).without("x-request-id");
+    let long = json!([{"role": "user", "content": "a ".repeat(270_000)}]);
+    survives(|fleet| {
+        for (chat, words) in [
+            (
+                chat.with("messages", long),
+                "prompt is too long. This model's maximum context length",
+            ),
+            (chat.with("max_tokens", 262_144), "maximum context length is 262144"),
+            (chat.header("content-encoding", "gzip"), "`Content-Encoding`"),
+        ] {
+            let error = gateway(fleet, 0).send(&chat).reply().json()["error"].take();
+            assert!(error["message"].as_str().unwrap().contains(words), "{error}");
+        }
+    });
+}
+
+#[test]
 fn a_body_may_be_eight_mebibytes_and_no_more() {
     let of_size = |bytes: usize| {
         let chat = Chat::new(1, 2).with("padding", "");

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::iter::repeat_n;
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 use std::path::PathBuf;
 use std::process::Command;
 
@@ -12,7 +12,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::support::{
-    BATON, Background, Chat, DEPLOY, Gateway, SECRET, baton, installed, output, own_loopback,
+    BATON, Background, Chat, DEPLOY, Gateway, Lone, SECRET, baton, installed, output, own_loopback,
     wait_until,
 };
 
@@ -173,4 +173,16 @@ fn a_gateway_stays_in_the_service_for_cancels_while_it_has_no_worker() {
     let admin = format!("http://{}:7001", gateway.ip);
     wait_until("its health to fail", || call_admin(&admin, "GET /health", "").is_err());
     assert!(gateway.passes("readinessProbe"));
+}
+
+#[test]
+fn a_pod_with_an_ipv6_address_can_be_dialled_at_it() {
+    if TcpListener::bind("[::1]:0").is_err() {
+        return eprintln!("skipped: this machine has no IPv6");
+    }
+    let node = Lone::run(&mut baton("decode --listen=0.0.0.0:0 --advertise=::1"));
+    for name in ["listen", "admin", "nic"] {
+        let port = node.address(name).parse::<SocketAddr>().unwrap().port();
+        TcpStream::connect(("::1", port)).unwrap();
+    }
 }

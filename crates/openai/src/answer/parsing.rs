@@ -23,6 +23,8 @@ pub(super) struct Parsing {
     hides_reasoning: bool,
     writer: Box<dyn MessageWriter>,
     calls: usize,
+    tokens_read: u32,
+    reasoning_tokens: u32,
     /// The tokens that the client has had, but for those that have been read again.
     skipped: std::vec::IntoIter<TokenId>,
     /// How many events the latest token has made, and how many of those the client has had.
@@ -49,6 +51,8 @@ impl Parsing {
             hides_reasoning: plan.hides_reasoning,
             writer,
             calls: 0,
+            tokens_read: 0,
+            reasoning_tokens: 0,
             skipped: Vec::new().into_iter(),
             events: 0,
             events_had: 0,
@@ -84,6 +88,7 @@ impl Parsing {
                 break;
             };
             self.events = 0;
+            self.tokens_read += 1;
             self.parse(&[token], None, output)?;
         }
         Ok(taken)
@@ -114,6 +119,9 @@ impl Parsing {
         });
         if let (Ok(()), Some(end)) = (&parsed, end) {
             parsed = self.parser.finish(end, &mut pieces);
+        }
+        if pieces.iter().any(|it| matches!(it, Piece::Reasoning(_))) {
+            self.reasoning_tokens = self.tokens_read;
         }
         let mut events = self.events(output);
         for mut piece in pieces {
@@ -163,6 +171,7 @@ impl Parsing {
     fn events<'a>(&self, output: &'a mut Output) -> Events<'a> {
         let place = Place { id: output.cursor.id(), event: self.events };
         let Output { model, envelope, bytes, .. } = output;
-        Events { model, envelope, bytes, place, had: self.events_had }
+        let (had, reasoning_tokens) = (self.events_had, self.reasoning_tokens);
+        Events { model, envelope, bytes, place, had, reasoning_tokens }
     }
 }

@@ -14,20 +14,21 @@ use crate::vllm::Marks;
 /// Each of these is one token. All but the first are special, and have no text.
 const MARKED: [&str; 3] = ["</think>", "<tool_call>", "<|end|>"];
 
-const CALL: &str = "<tool_call>\n<function=w>\n<parameter=x>\n  é\"🦀<|end|>\n</parameter>\n</function>\n</tool_call>";
-const ARGUMENTS: &str = r#"{"x": "  é\"🦀<|end|>"}"#;
+pub(super) const CALL: &str = "<tool_call>\n<function=w>\n<parameter=x>\n  é\"🦀<|end|>\n</parameter>\n</function>\n</tool_call>";
+pub(super) const ARGUMENTS: &str = r#"{"x": "  é\"🦀<|end|>"}"#;
 
 #[derive(Clone, Debug)]
-struct Case {
+pub(super) struct Case {
+    pub(super) dialect: usize,
     vocabulary: Vec<Vec<u8>>,
     log: Vec<TokenId>,
     stop: Vec<String>,
-    finish: Finish,
+    pub(super) finish: Finish,
     hides_reasoning: bool,
 }
 
 impl Case {
-    fn new(text: &str, lengths: &[usize]) -> Self {
+    pub(super) fn new(text: &str, lengths: &[usize]) -> Self {
         let mut vocabulary = vec![MARKED[0].into(), Vec::new(), Vec::new()];
         let (mut log, mut rest, mut lengths) =
             (Vec::new(), text.as_bytes(), lengths.iter().cycle());
@@ -44,7 +45,14 @@ impl Case {
             log.push(TokenId(token as u32));
             rest = &rest[length..];
         }
-        Self { vocabulary, log, stop: Vec::new(), finish: Finish::Stop, hides_reasoning: false }
+        Self {
+            dialect: 0,
+            vocabulary,
+            log,
+            stop: Vec::new(),
+            finish: Finish::Stop,
+            hides_reasoning: false,
+        }
     }
 
     fn plan(&self) -> Plan {
@@ -67,14 +75,17 @@ impl Case {
     }
 
     /// The body of a response, when tokens come `batch` at a time.
-    fn respond(&self, framing: Framing, after: Option<Place>, batch: usize) -> String {
+    pub(super) fn respond(&self, framing: Framing, after: Option<Place>, batch: usize) -> String {
         let model = Arc::new(Model::new("m", Arc::new(Pieces(self.vocabulary.clone()))));
         let stop =
             (!self.stop.is_empty()).then(|| StopMatcher::new(model.vocabulary.clone(), &self.stop));
         let (skipped, rest) = self.log.split_at(after.map_or(0, |it| it.id.tokens as usize));
-        let envelope =
-            Envelope::new(RequestName::of("id"), skipped.len() as u32, framing, Usage::Omitted);
-        let mut renderer = Renderer::new(model, DIALECTS[0], envelope, stop);
+        let usage = match self.dialect {
+            0 => Usage::Omitted,
+            _ => Usage::Continuous { prompt_tokens: 1 },
+        };
+        let envelope = Envelope::new(RequestName::of("id"), skipped.len() as u32, framing, usage);
+        let mut renderer = Renderer::new(model, DIALECTS[self.dialect], envelope, stop);
         renderer.parse(self.plan(), after).unwrap();
         let mut cursor = Cursor::start(RequestKey([0; 16]), BodyDigest::of("", b""));
         cursor.advance(skipped);
@@ -95,13 +106,16 @@ impl Case {
     }
 
     /// Each event's JSON, without what differs between connections.
-    fn events(&self, after: Option<Place>, batch: usize) -> Vec<Value> {
+    pub(super) fn events(&self, after: Option<Place>, batch: usize) -> Vec<Value> {
         let body = self.respond(Framing::IdFields, after, batch);
         let data =
             body.lines().filter_map(|it| it.strip_prefix("data: ")).filter(|&it| it != "[DONE]");
         let mut events = Vec::from_iter(data.map(|it| serde_json::from_str::<Value>(it).unwrap()));
         for (index, event) in events.iter_mut().enumerate() {
             event.as_object_mut().unwrap().remove("created");
+            if let Some(time) = event.pointer_mut("/response/created_at") {
+                time.take();
+            }
             if let Some(Value::Object(delta)) = event.pointer_mut("/choices/0/delta") {
                 assert_eq!(delta.remove("role").is_some(), index == 0);
             }

@@ -67,7 +67,7 @@ struct Case {
 }
 
 fn cases() -> impl Strategy<Value = Case> {
-    (pieces(), prop::collection::vec("[aé]{1,5}|a€", 0..3), 0..DIALECTS.len())
+    (pieces(), prop::collection::vec("[aé]{1,5}|a€", 0..3), 0..4_usize)
         .prop_map(|(pieces, stop, dialect)| Case { pieces, stop, dialect })
 }
 
@@ -107,7 +107,11 @@ impl Case {
         }
         let mut cursor = Cursor::start(RequestKey([0; 16]), BodyDigest::of("", b""));
         cursor.advance(&log[..skipped]);
-        let envelope = Envelope::new(RequestName::of("id"), skipped as u32, framing, Usage::Last);
+        let usage = match self.dialect {
+            3 => Usage::Continuous { prompt_tokens: 1 },
+            _ => Usage::Last,
+        };
+        let envelope = Envelope::new(RequestName::of("id"), skipped as u32, framing, usage);
         let renderer = Renderer::new(model, DIALECTS[self.dialect], envelope, stop);
         (renderer, Unread { start: Some(Box::new(cursor)), ..Unread::default() }, log)
     }
@@ -147,22 +151,33 @@ impl Case {
                 assert_eq!(data.pointer(places[recaps]).unwrap(), &self.expected());
                 recaps += 1;
             }
-            let place = ["/choices/0/delta/content", "/choices/0/text", "/delta"][self.dialect];
+            let place = ["/choices/0/delta/content", "/choices/0/text", "/delta", "/delta/text"]
+                [self.dialect];
             let text = data.pointer(place)?.as_str().filter(|text| !text.is_empty())?.to_owned();
             assert_eq!(field("id: ").is_some(), framing == Framing::IdLines);
             assert_eq!(data["event_id"].is_string(), framing == Framing::IdFields);
             Some((field("id: ").or(data["event_id"].as_str()).unwrap().parse().unwrap(), text))
         };
         let events = body.strip_suffix("\n\n").unwrap().split("\n\n").filter_map(parse).collect();
-        let has_recaps = DIALECTS[self.dialect].has_recaps();
-        assert!(if has_recaps { recaps == 4 } else { body.ends_with("\n\ndata: [DONE]\n\n") });
+        assert!(match self.dialect {
+            2 => recaps == 4,
+            3 => body.ends_with("\n\nevent: message_stop\ndata: {\"type\":\"message_stop\"}\n\n"),
+            _ => body.ends_with("\n\ndata: [DONE]\n\n"),
+        });
         events
     }
 }
 
 pub(super) fn ending(log: &[TokenId]) -> Ending {
     let (prompt_tokens, completion_tokens, cached_tokens, transcript) = (1, 1, 0, log.into());
-    Ending { finish: Finish::Stop, prompt_tokens, completion_tokens, cached_tokens, transcript }
+    Ending {
+        finish: Finish::Stop,
+        prompt_tokens,
+        completion_tokens,
+        cached_tokens,
+        stop_string: None,
+        transcript,
+    }
 }
 
 proptest! {
@@ -186,7 +201,7 @@ proptest! {
     #[test]
     fn a_whole_answer_has_the_same_text(case in cases(), room in 1..20_usize) {
         let body: Value = serde_json::from_str(&case.respond(Framing::Whole, 0, 100, room)).unwrap();
-        let places = ["/choices/0/message/content", "/choices/0/text", "/output/0/content/0/text"];
+        let places = ["/choices/0/message/content", "/choices/0/text", "/output/0/content/0/text", "/content/0/text"];
         prop_assert_eq!(&body["model"], MODEL);
         prop_assert_eq!(body.pointer(places[case.dialect]).unwrap(), &case.expected());
     }

@@ -11,8 +11,8 @@ use serde_json::value::RawValue;
 
 use super::chat_message::{ChatMessage, WHOLE, begin_delta, end_stream};
 use super::choices::usage;
-use super::messages::Messages;
-use super::options::{self, forces_a_call, has_items, parsed, refuse};
+use super::conversation::Messages;
+use super::options::{self, Count, forces_a_call, has_items, parsed, refuse};
 use super::{Ask, Dialect, Envelope, Framing, MessageWriter, Recap, escape};
 use crate::Model;
 
@@ -22,8 +22,8 @@ pub(super) struct ChatCompletions;
 #[serde(expecting = "a JSON object")]
 struct Body<'a> {
     messages: Messages,
-    max_completion_tokens: Option<u64>,
-    max_tokens: Option<u64>,
+    max_completion_tokens: Option<Count>,
+    max_tokens: Option<Count>,
 
     logprobs: Option<bool>,
     functions: Option<Vec<IgnoredAny>>,

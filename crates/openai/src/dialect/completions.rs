@@ -9,7 +9,7 @@ use serde::de::IgnoredAny;
 use serde_json::value::RawValue;
 
 use super::choices::{Object, usage};
-use super::options::{self, parsed, refuse};
+use super::options::{self, Count, parsed, refuse};
 use super::{Ask, Dialect, Envelope, Framing, Recap, escape};
 use crate::Model;
 
@@ -24,8 +24,8 @@ pub(super) struct Completions;
 struct Body<'a> {
     #[serde(borrow)]
     prompt: &'a RawValue,
-    max_completion_tokens: Option<u64>,
-    max_tokens: Option<u64>,
+    max_completion_tokens: Option<Count>,
+    max_tokens: Option<Count>,
 
     best_of: Option<u64>,
     echo: Option<bool>,

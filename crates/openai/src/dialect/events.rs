@@ -39,6 +39,8 @@ pub struct Events<'a> {
     pub(crate) place: Place,
     /// The client has had so many of this token's events.
     pub(crate) had: u32,
+    /// How many of the answer's tokens it took to write its reasoning so far.
+    pub(crate) reasoning_tokens: u32,
 }
 
 impl Events<'_> {

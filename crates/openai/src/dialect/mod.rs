@@ -1,12 +1,17 @@
 //! What differs between the routes that generate text: the JSON that comes in, and the JSON that goes out.
 
+mod blocks;
 mod chat;
 mod chat_message;
 mod choices;
 mod completions;
+mod conversation;
+mod encoding;
 mod events;
+mod message_blocks;
 mod messages;
 pub(crate) mod options;
+mod response_items;
 mod responses;
 
 use std::io::Write;
@@ -18,15 +23,30 @@ use baton_protocol::{RequestName, Sampling, TokenId, Tokenizer};
 
 use self::chat::ChatCompletions;
 use self::completions::Completions;
+pub(crate) use self::encoding::mended;
 pub(crate) use self::events::{Events, MessageWriter, Place};
+use self::messages::Anthropic;
+pub(crate) use self::messages::{COUNT_TOKENS, MESSAGES};
+use self::options::Options;
 use self::responses::Responses;
 use crate::detokenizer::Spelling;
 use crate::{Model, error};
 
-pub const DIALECTS: [&dyn Dialect; 3] = [&ChatCompletions, &Completions, &Responses];
+pub const DIALECTS: [&dyn Dialect; 5] =
+    [&ChatCompletions, &Completions, &Responses, &Anthropic::Messages, &Anthropic::CountTokens];
 
 pub trait Dialect: Sync {
     fn route(&self) -> &'static str;
+
+    /// Whether it answers with the number of the prompt's tokens, and generates none.
+    fn only_counts(&self) -> bool {
+        false
+    }
+
+    /// Reads the fields that every route has by this route's names for them.
+    fn adapt<'a>(&self, options: Options<'a>) -> Options<'a> {
+        options
+    }
 
     fn parse(&self, model: &Model, tokenizer: &dyn Tokenizer, body: &[u8]) -> Result<Ask, Error>;
 
@@ -103,9 +123,9 @@ pub struct Envelope {
     /// In hex.
     name: [u8; 2 * size_of::<RequestName>()],
     created: u32,
-    /// How many tokens the client had before this connection.
-    skipped: u32,
-    /// How many events this connection has had, where the dialect numbers them.
+    /// How many tokens come before the first that is read. A parsed answer is read from its start.
+    pub(crate) skipped: u32,
+    /// How many events have been made since then, where the dialect numbers them.
     events: u32,
     usage: Usage,
     pub(crate) framing: Framing,
@@ -139,9 +159,15 @@ impl Envelope {
         }
     }
 
-    /// For a call that the model gave none. A retry gets the same.
+    /// For a call that the model gave none. A retry gets the same. OpenAI takes 40 characters at
+    /// most in a later turn, and the end of a name is always as good as random.
     pub(crate) fn call_id(&self, index: usize) -> String {
-        format!("call_{}{index}", self.name.escape_ascii())
+        format!("call_{}{index}", self.name[16..].escape_ascii())
+    }
+
+    /// Whether the client has had what comes before the text.
+    fn has_opened(&self) -> bool {
+        self.has_begun || (self.skipped > 0 && self.framing != Framing::Whole)
     }
 
     /// Comes before an event with text.
@@ -178,6 +204,14 @@ impl Envelope {
     }
 }
 
+/// Begins an event whose JSON has its `type`, up to the end of that field.
+#[inline]
+fn begin_typed_event(kind: &str, bytes: &mut Vec<u8>) {
+    for text in ["event: ", kind, "\ndata: {\"type\":\"", kind, "\""] {
+        bytes.extend_from_slice(text.as_bytes());
+    }
+}
+
 /// Writes `text` as it goes between a JSON string's quotes.
 pub(crate) fn escape(text: &str, bytes: &mut Vec<u8>) {
     if text.bytes().all(|byte| byte >= b' ' && byte != b'"' && byte != b'\\') {
@@ -187,9 +221,9 @@ pub(crate) fn escape(text: &str, bytes: &mut Vec<u8>) {
     bytes.extend_from_slice(&quoted[1..quoted.len() - 1]);
 }
 
-/// A body may leave the model out.
+/// A body may leave the model out, or empty.
 pub(crate) fn check_model(model: &Model, asked_for: Option<&str>) -> Result<(), Error> {
-    if asked_for.is_some_and(|name| name != model.name) {
+    if asked_for.is_some_and(|name| !name.is_empty() && name != model.name) {
         return Err(Code::ModelNotFound.saying(format!("The only model is `{}`.", model.name)));
     }
     Ok(())

@@ -8,7 +8,7 @@ use std::io::{Cursor, Write};
 use baton_gateway::{Error, StopMatcher};
 use baton_protocol::{Sampling, TokenId};
 use serde::Deserialize;
-use serde::de::IgnoredAny;
+use serde::de::{self, Deserializer, IgnoredAny};
 use serde_json::value::RawValue;
 
 use super::{Ask, Usage, check_model};
@@ -16,6 +16,10 @@ use crate::Model;
 
 /// For a request that names no limit. The legacy completions route has a default of its own.
 pub(crate) const DEFAULT_MAX_TOKENS: u64 = 4096;
+
+/// Clients look for words in such an error, and then shorten their history. Anthropic's look for
+/// these, and OpenAI's for "maximum context length".
+pub(crate) const TOO_LONG: &str = "The prompt is too long.";
 
 /// OpenAI allows four. The gateway looks for each of them in every token.
 const STOP_STRINGS_MAX: usize = 16;
@@ -26,7 +30,7 @@ const STOP_JSON_BYTES_MAX: usize = 8 * STOP_BYTES_MAX;
 
 #[derive(Deserialize)]
 #[serde(expecting = "a JSON object")]
-pub(crate) struct Options<'a> {
+pub struct Options<'a> {
     model: Option<String>,
     stream: Option<bool>,
     stream_options: Option<StreamOptions>,
@@ -34,10 +38,14 @@ pub(crate) struct Options<'a> {
     cache_salt: Option<String>,
     #[serde(borrow)]
     stop: Option<&'a RawValue>,
+    #[serde(borrow)]
+    stop_sequences: Option<&'a RawValue>,
+    #[serde(skip)]
+    is_anthropics: bool,
 
     // These would change the answer. Without an engine, they are accepted only when they ask for nothing.
     // A `Vec<IgnoredAny>` only counts.
-    n: Option<u64>,
+    n: Option<Count>,
     tools: Option<Vec<IgnoredAny>>,
     #[serde(borrow)]
     tool_choice: Option<&'a RawValue>,
@@ -52,6 +60,24 @@ struct StreamOptions {
 #[derive(Deserialize)]
 pub(super) struct Format {
     r#type: String,
+}
+
+/// A whole number. A client whose numbers are all floats writes 100 as `100.0`.
+#[derive(Clone, Copy)]
+pub(crate) struct Count(pub(crate) u64);
+
+impl<'de> Deserialize<'de> for Count {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let number = f64::deserialize(deserializer)?;
+        let wrong = || de::Error::invalid_value(de::Unexpected::Float(number), &"a whole number");
+        (number >= 0.0 && number.fract() == 0.0).then_some(Self(number as u64)).ok_or_else(wrong)
+    }
+}
+
+/// Anthropic's `tool_choice`.
+#[derive(Deserialize)]
+struct Choice<'a> {
+    r#type: &'a str,
 }
 
 /// A value, and the field that an error about it should name.
@@ -76,25 +102,31 @@ pub(super) fn read_plain<'a, Body: Deserialize<'a>>(
     bytes: &'a [u8],
 ) -> Result<(Options<'a>, Body), Error> {
     let (options, body) = read(model, kind, bytes)?;
+    let choice = |json| parsed(json).or(parsed::<Choice>(json).map(|it| it.r#type)).unwrap_or("");
     refuse([
-        ("n", options.n.is_some_and(|n| n != 1)),
+        ("n", options.n.is_some_and(|n| n.0 != 1)),
         ("tools", has_items(&options.tools)),
-        (
-            "tool_choice",
-            options.tool_choice.is_some_and(|it| forces_a_call(parsed(it).or(Some("")))),
-        ),
+        ("tool_choice", forces_a_call(options.tool_choice.map(choice))),
         ("response_format", options.response_format.as_ref().is_some_and(Format::is_structured)),
     ])?;
     Ok((options, body))
 }
 
 impl Options<'_> {
+    pub(super) fn as_anthropic_names_them(self) -> Self {
+        Self { stop: self.stop_sequences, is_anthropics: true, ..self }
+    }
+
+    pub(crate) fn stop_field(&self) -> &'static str {
+        if self.is_anthropics { "stop_sequences" } else { "stop" }
+    }
+
     pub(crate) fn ask(
         self,
         model: &Model,
         context: usize,
         (field, prompt): Field<Vec<TokenId>>,
-        max_tokens: Field<Option<u64>>,
+        max_tokens: Field<Option<Count>>,
         default_max_tokens: u64,
     ) -> Result<Ask, Error> {
         if prompt.is_empty() {
@@ -104,10 +136,14 @@ impl Options<'_> {
             ));
         }
         if prompt.len() >= context {
-            let why = "The prompt is longer than the model's context. Send fewer tokens.";
+            let why = format!(
+                "{TOO_LONG} This model's maximum context length is {context} tokens, with the answer. Send fewer."
+            );
             return Err(Error::invalid(Some(field), why));
         }
-        let stop = self.stop.map(stop_strings).transpose()?.filter(|strings| !strings.is_empty());
+        let stop = self.stop.map(|json| stop_strings(self.stop_field(), json)).transpose()?;
+        let stop = stop.filter(|strings| !strings.is_empty());
+        let prompt_tokens = prompt.len() as u32;
         Ok(Ask {
             max_tokens: check_length(context, prompt.len(), max_tokens, default_max_tokens)?,
             prompt,
@@ -118,6 +154,7 @@ impl Options<'_> {
             stop: stop.map(|strings| StopMatcher::new(model.vocabulary.clone(), &strings)),
             stream: self.stream == Some(true),
             usage: match self.stream_options {
+                _ if self.is_anthropics => Usage::Continuous { prompt_tokens },
                 Some(StreamOptions { include_usage: Some(true) }) => Usage::Last,
                 _ => Usage::Omitted,
             },
@@ -152,7 +189,7 @@ pub(crate) fn parsed<'a, T: Deserialize<'a>>(json: &'a RawValue) -> Option<T> {
     serde_json::from_str(json.get()).ok()
 }
 
-fn stop_strings(json: &RawValue) -> Result<Vec<String>, Error> {
+fn stop_strings(field: &'static str, json: &RawValue) -> Result<Vec<String>, Error> {
     let fits = |strings: &Vec<String>| {
         strings.len() <= STOP_STRINGS_MAX
             && !strings.iter().any(String::is_empty)
@@ -163,9 +200,9 @@ fn stop_strings(json: &RawValue) -> Result<Vec<String>, Error> {
         .and_then(|json| parsed(json).or_else(|| parsed(json).map(|one| vec![one])));
     strings.filter(fits).ok_or_else(|| {
         let why = format!(
-            "`stop` must be a string or up to {STOP_STRINGS_MAX} of them, none empty, with at most {STOP_BYTES_MAX} bytes in all."
+            "`{field}` must be a string or up to {STOP_STRINGS_MAX} of them, none empty, with at most {STOP_BYTES_MAX} bytes in all."
         );
-        Error::invalid(Some("stop"), why)
+        Error::invalid(Some(field), why)
     })
 }
 
@@ -173,16 +210,19 @@ fn stop_strings(json: &RawValue) -> Result<Vec<String>, Error> {
 fn check_length(
     context: usize,
     prompt_tokens: usize,
-    (field, max_tokens): Field<Option<u64>>,
+    (field, max_tokens): Field<Option<Count>>,
     default: u64,
 ) -> Result<u32, Error> {
     let room = context.saturating_sub(prompt_tokens) as u64;
-    let max_tokens = max_tokens.unwrap_or(default.min(room));
-    if !(1..=room).contains(&max_tokens) {
-        let message = format!(
-            "`{field}` is {max_tokens}. It must be at least 1, and with the prompt's {prompt_tokens} tokens at most {context}."
+    let max_tokens = max_tokens.map_or(default.min(room), |it| it.0);
+    if max_tokens == 0 {
+        return Err(Error::invalid(Some(field), format!("`{field}` must be at least 1.")));
+    }
+    if max_tokens > room {
+        let why = format!(
+            "This model's maximum context length is {context} tokens. The prompt has {prompt_tokens}, and `{field}` asks for {max_tokens} more. Lower one of them."
         );
-        return Err(Error::invalid(Some(field), message));
+        return Err(Error::invalid(Some(field), why));
     }
     Ok(max_tokens as u32)
 }
@@ -197,9 +237,9 @@ pub(super) fn malformed(expected: &str, error: serde_json::Error) -> Error {
 
 /// The limit on the answer, and the field that set it. The newer field wins.
 pub(super) fn max_tokens(
-    max_completion_tokens: Option<u64>,
-    max_tokens: Option<u64>,
-) -> Field<Option<u64>> {
+    max_completion_tokens: Option<Count>,
+    max_tokens: Option<Count>,
+) -> Field<Option<Count>> {
     match max_completion_tokens {
         Some(_) => ("max_completion_tokens", max_completion_tokens),
         None => ("max_tokens", max_tokens),

@@ -3,28 +3,56 @@
 //! A field that vLLM knows is listed, unless it does nothing to an answer, like `user`.
 //! `python/tests/test_gateway_fields.py` holds these lists against vLLM's own.
 
-use super::shape::Rule::{May, Must, Only};
+use baton_gateway::Error;
+
+use super::as_chat::{self, Body};
+use super::shape::Rule::{Instead, May, Must, Only};
 use super::shape::Shape::*;
 use super::shape::{ANY, Field, NEVER, Shape};
+use crate::dialect::{COUNT_TOKENS, MESSAGES};
 
 pub(super) const CHAT: &str = "/v1/chat/completions";
 pub(super) const COMPLETIONS: &str = "/v1/completions";
+pub(super) const RESPONSES: &str = "/v1/responses";
 
 pub(super) struct Route {
     pub(super) path: &'static str,
     pub(super) prompt: &'static [Field],
     /// Names for the limit on the answer. The first that a body has counts.
     pub(super) limits: &'static [Field],
-    /// vLLM's name for it.
+    /// The name that vLLM is told, and that errors give.
     pub(super) limit: &'static str,
     /// If a name is here twice, the first counts.
     pub(super) options: &'static [&'static [Field]],
-    /// Messages, parts, tools and so on. vLLM checks each on its event loop, in about 0.1 s for all.
+    /// Messages, parts, tools and so on. vLLM checks each on its event loop.
     pub(super) objects_max: usize,
+    /// Rewrites its body as a chat's, unless vLLM renders it as it is.
+    pub(super) as_chat: Option<fn(&mut Body)>,
+    /// Options that are checked, and then ask nothing of that chat.
+    pub(super) idle: &'static [&'static str],
+    /// That chat's fields, with this route's names for them.
+    pub(super) names: &'static [(&'static str, &'static str)],
 }
 
+impl Route {
+    pub(super) fn at(path: &str) -> &'static Self {
+        ROUTES.iter().find(|it| it.path == path).expect("it is listed")
+    }
+
+    /// Has an error about a chat name the field that the client sent.
+    pub(super) fn renamed(&self, error: Error) -> Error {
+        let Some(&(chats, own)) = self.names.iter().find(|it| Some(it.0) == error.param) else {
+            return error;
+        };
+        let message = error.message.replacen(&format!("`{chats}`"), &format!("`{own}`"), 1);
+        Error::invalid(Some(own), message)
+    }
+}
+
+const OBJECTS_MAX: usize = 16_384;
+
 #[rustfmt::skip]
-pub(super) const ROUTES: [Route; 3] = [
+pub(super) const ROUTES: [Route; 5] = [
     Route {
         path: CHAT,
         prompt: &[
@@ -34,7 +62,8 @@ pub(super) const ROUTES: [Route; 3] = [
         limits: MAX_TOKENS,
         limit: "max_completion_tokens",
         options: &[CHAT_OPTIONS, COMPLETION_OPTIONS, TEMPLATE, SAMPLING, REFUSED],
-        objects_max: 4096,
+        objects_max: OBJECTS_MAX,
+        as_chat: None, idle: &[], names: &[],
     },
     Route {
         path: COMPLETIONS,
@@ -42,17 +71,42 @@ pub(super) const ROUTES: [Route; 3] = [
         limits: MAX_TOKENS,
         limit: "max_tokens",
         options: &[COMPLETION_OPTIONS, SAMPLING, REFUSED],
-        objects_max: 4096,
+        objects_max: OBJECTS_MAX,
+        as_chat: None, idle: &[], names: &[],
     },
     Route {
-        path: "/v1/responses",
+        path: RESPONSES,
         prompt: &[("input", Must(Either(&[Text, List(ANY, &ITEM)]))), ("instructions", May(Text))],
         limits: &[("max_output_tokens", May(Integer))],
         limit: "max_output_tokens",
         options: &[RESPONSE_OPTIONS, TEMPLATE, SAMPLING, REFUSED],
-        objects_max: 512,
+        objects_max: OBJECTS_MAX / 2,
+        as_chat: Some(as_chat::responses::rewrite),
+        idle: &["include", "truncation"],
+        names: &[
+            ("messages", "input"), ("response_format", "text"), ("reasoning_effort", "reasoning"),
+            ("max_completion_tokens", "max_output_tokens"),
+        ],
     },
+    MESSAGES_ROUTE,
+    Route { path: COUNT_TOKENS, limits: &[], ..MESSAGES_ROUTE },
 ];
+
+#[rustfmt::skip]
+const MESSAGES_ROUTE: Route = Route {
+    path: MESSAGES,
+    prompt: &[("messages", Must(List(ANY, &TURN))), ("system", May(TEXT_BLOCKS))],
+    limits: &[("max_tokens", Must(Integer))],
+    limit: "max_tokens",
+    options: &[MESSAGE_OPTIONS, TEMPLATE, SAMPLING, REFUSED],
+    objects_max: OBJECTS_MAX / 2,
+    as_chat: Some(as_chat::messages::rewrite),
+    idle: &["context_management"],
+    names: &[
+        ("response_format", "output_config"), ("reasoning_effort", "output_config"),
+        ("thinking_token_budget", "thinking"), ("max_completion_tokens", "max_tokens"),
+    ],
+};
 
 /// With more in one list, vLLM's runner for GPUs raises an error that ends its engine.
 const TOKEN_IDS_MAX: usize = 1024;
@@ -81,30 +135,70 @@ const COMPLETION_OPTIONS: &[Field] = &[
 
 const CHAT_OPTIONS: &[Field] = &[
     ("tools", May(List(ANY, &TOOL))),
-    ("tool_choice", May(Either(&[Word(&["none", "auto", "required"]), NAMED_TOOL]))),
+    ("tool_choice", May(Either(&[CHOICE, NAMED_TOOL]))),
     ("parallel_tool_calls", May(Bool)),
     ("reasoning_effort", May(EFFORT)),
+    ("thinking_token_budget", May(Integer)),
     ("add_generation_prompt", May(Bool)),
     ("continue_final_message", May(Bool)),
 ];
 
 #[rustfmt::skip]
 const RESPONSE_OPTIONS: &[Field] = &[
+    ("tools", May(List(ANY, &Tagged("type", &[(&["function"], Object(&[FUNCTION_FIELDS]))])))),
+    ("tool_choice", May(Either(&[CHOICE, Tagged("type", &[(&["function"], Object(&[NAME]))])]))),
+    ("parallel_tool_calls", May(Bool)),
     ("text", May(Object(&[&[("format", May(TEXT_FORMAT)), ("verbosity", Only("\"medium\""))]]))),
     ("reasoning", May(Object(&[&[
-        ("effort", May(EFFORT)), ("summary", Only("\"auto\"")), ("generate_summary", Only("\"auto\"")),
+        ("effort", May(EFFORT)), ("summary", May(SUMMARY)), ("generate_summary", May(SUMMARY)),
         ("context", Only("\"auto\"")), ("mode", Only("\"standard\"")), ("experimental", NEVER),
     ]]))),
     // All but log-probabilities. An answer has none of these parts.
     ("include", May(List(16, &Word(&[
         "code_interpreter_call.outputs", "computer_call_output.output.image_url",
         "file_search_call.results", "message.input_image.image_url", "reasoning.encrypted_content",
+        "web_search_call.action.sources", "web_search_call.results",
     ])))),
-    ("prompt", NEVER),
-    // vLLM would ignore these, though its other routes honour them.
+    // Nothing is ever dropped: a prompt that does not fit is refused.
+    ("truncation", May(Word(&["auto", "disabled"]))),
+    ("prompt", NEVER), ("context_management", Only("[]")),
+    // vLLM's route would ignore these, though its others honour them.
     ("min_tokens", Only("0")), ("allowed_token_ids", NEVER), ("bad_words", Only("[]")),
     ("response_format", Only(r#"{"type": "text"}"#)),
 ];
+
+#[rustfmt::skip]
+const MESSAGE_OPTIONS: &[Field] = &[
+    ("tools", May(List(ANY, &Tagged("type", &[(&["", "custom"], Object(&[&[
+        ("name", Must(Text)), ("description", May(Text)), ("input_schema", Must(Schema)),
+        ("strict", May(Bool)), ("defer_loading", May(Bool)), ("input_examples", Only("[]")),
+        ("allowed_callers", Only(r#"["direct"]"#)),
+    ]]))])))),
+    ("tool_choice", May(Tagged("type", &[
+        (&["auto", "any", "none"], Object(&[TYPE, ONE_CALL])),
+        (&["tool"], Object(&[TYPE, ONE_CALL, NAME])),
+    ]))),
+    ("thinking", May(Tagged("type", &[
+        (&["enabled"], Object(&[TYPE, DISPLAY, &[("budget_tokens", Must(Integer))]])),
+        (&["adaptive", "disabled"], Object(&[TYPE, DISPLAY])),
+    ]))),
+    ("output_config", May(Object(&[&[
+        ("effort", May(EFFORT)), ("format", May(OUTPUT_FORMAT)), ("task_budget", NEVER),
+    ]]))),
+    ("output_format", May(OUTPUT_FORMAT)),
+    // The one edit that changes nothing. Claude Code asks for it.
+    ("context_management", May(Object(&[&[("edits", May(List(16, &Tagged("type", &[
+        (&["clear_thinking_20251015"], Object(&[&[("keep", Must(Either(&[
+            Word(&["all"]), Tagged("type", &[(&["all"], Object(&[]))]),
+        ])))]])),
+    ]))))]]))),
+    ("mcp_servers", Only("[]")), ("container", NEVER), ("compaction", NEVER), ("thread", NEVER),
+];
+
+const ONE_CALL: &[Field] = &[("disable_parallel_tool_use", May(Bool))];
+const DISPLAY: &[Field] = &[("display", May(Word(&["summarized", "omitted"])))];
+const OUTPUT_FORMAT: Shape =
+    Tagged("type", &[(&["json_schema"], Object(&[&[("schema", Must(Schema))]]))]);
 
 /// The template's variables are read by [`super::fields::Template`].
 const TEMPLATE: &[Field] =
@@ -138,9 +232,12 @@ const REFUSED: &[Field] = &[
 pub(super) const CONTINUOUS_USAGE: Field = ("continuous_usage_stats", May(Bool));
 
 /// These are checked, and then vLLM has no use for them.
-pub(super) const UNTOLD: [&str; 3] = ["stream_options", "include", "include_reasoning"];
+pub(super) const UNTOLD: [&str; 2] = ["stream_options", "include_reasoning"];
 
 const EFFORT: Shape = Word(&["none", "minimal", "low", "medium", "high", "xhigh", "max"]);
+
+/// Reasoning is given whole, so it needs none.
+const SUMMARY: Shape = Word(&["auto", "concise", "detailed"]);
 
 const TOKENS: Shape = List(1 << 20, &TokenId);
 const BATCH_OF_ONE: Shape = List(1, &Either(&[Text, TOKENS]));
@@ -162,39 +259,65 @@ const MESSAGE_FIELDS: &[Field] = &[
         ("type", Must(FUNCTION)),
         ("function", Must(Object(&[&[("name", Must(Text)), ("arguments", Must(Arguments))]]))),
     ]])))),
-    ("audio", NEVER), ("function_call", NEVER), ("refusal", NEVER), ("tools", NEVER), ("task", NEVER),
+    ("audio", NEVER), ("function_call", NEVER), ("tools", NEVER), ("task", NEVER),
+    ("refusal", Instead("content", Text)),
 ];
 
 const CONTENT: Shape = Either(&[Text, List(ANY, &PART)]);
-const PART: Shape =
-    Object(&[&[("type", Must(Synonyms(&["text", "input_text", "output_text"])))], PART_FIELDS]);
+#[rustfmt::skip]
+const PART: Shape = Tagged("type", &[
+    (TEXT_TYPES, Object(&[&[("type", Must(Synonyms(TEXT_TYPES)))], PART_FIELDS])),
+    (&["refusal"], Object(&[TYPE, &[("refusal", Must(Text)), ("uuid", NEVER)]])),
+]);
+const TEXT_TYPES: &[&str] = &["text", "input_text", "output_text"];
 
 /// With a `uuid`, vLLM looks for an image in a part of any type.
 const PART_FIELDS: &[Field] = &[("text", Must(Text)), ("uuid", NEVER)];
 
 #[rustfmt::skip]
 const ITEM: Shape = Tagged("type", &[
-    (&["", "message"], Tagged("role", &[
-        // vLLM would drop every part but the first.
-        (&["assistant"], Object(&[&[("content", Must(Either(&[Text, List(1, &INPUT_PART)])))], INPUT_FIELDS])),
-        (&["system", "developer", "user"], Object(&[&[("content", Must(INPUT_CONTENT))], INPUT_FIELDS])),
-    ])),
+    (&["", "message"], Object(&[&[
+        ("role", Must(Word(&["assistant", "system", "developer", "user"]))),
+        ("content", Must(CONTENT)),
+        // A last message that is not complete is continued.
+        ("status", May(Word(&["in_progress", "completed", "incomplete"]))),
+    ]])),
+    (&["reasoning"], Object(&[TYPE, &[
+        ("content", May(REASONING_PARTS)), ("summary", May(REASONING_PARTS)),
+    ]])),
     (&["function_call"], Object(&[&[
         ("type", Must(Text)), ("call_id", Must(Text)), ("name", Must(Text)),
         ("arguments", Must(Arguments)), ("namespace", May(Text)),
     ]])),
     (&["function_call_output"], Object(&[&[
-        ("type", Must(Text)), ("call_id", Must(Text)), ("output", Must(INPUT_CONTENT)),
+        ("type", Must(Text)), ("call_id", Must(Text)), ("output", Must(CONTENT)),
     ]])),
 ]);
 
-/// A last message that is not complete is continued.
-const INPUT_FIELDS: &[Field] =
-    &[("role", Must(Text)), ("status", May(Word(&["in_progress", "completed", "incomplete"])))];
+const REASONING_PARTS: Shape = List(ANY, &Object(&[TEXT]));
+const TEXT: &[Field] = &[("text", Must(Text))];
 
-const INPUT_CONTENT: Shape = Either(&[Text, List(ANY, &INPUT_PART)]);
-const INPUT_PART: Shape =
-    Object(&[&[("type", Must(Synonyms(&["input_text", "text", "output_text"])))], PART_FIELDS]);
+/// One of Anthropic's messages.
+#[rustfmt::skip]
+const TURN: Shape = Tagged("role", &[
+    (&["system"], Object(&[ROLE, &[("content", Must(TEXT_BLOCKS))]])),
+    (&["user"], Object(&[ROLE, &[("content", Must(Either(&[Text, List(ANY, &Tagged("type", &[
+        TEXT_BLOCK,
+        (&["tool_result"], Object(&[TYPE, &[
+            ("tool_use_id", Must(Text)), ("is_error", May(Bool)), ("content", May(TEXT_BLOCKS)),
+        ]])),
+    ]))])))]])),
+    (&["assistant"], Object(&[ROLE, &[("content", Must(Either(&[Text, List(ANY, &Tagged("type", &[
+        TEXT_BLOCK,
+        (&["thinking"], Object(&[TYPE, &[("thinking", Must(Text))]])),
+        (&["redacted_thinking"], Object(&[TYPE])),
+        (&["tool_use"], Object(&[TYPE, NAME, &[("id", Must(Text)), ("input", Must(Schema))]])),
+    ]))])))]])),
+]);
+
+const ROLE: &[Field] = &[("role", Must(Text))];
+const TEXT_BLOCK: (&[&str], Shape) = (&["text"], Object(&[TYPE, TEXT]));
+const TEXT_BLOCKS: Shape = Either(&[Text, List(ANY, &Tagged("type", &[TEXT_BLOCK]))]);
 
 // Tools and grammars.
 
@@ -203,15 +326,20 @@ const FUNCTION: Shape = Word(&["function"]);
 #[rustfmt::skip]
 const TOOL: Shape = Object(&[&[
     ("type", May(FUNCTION)),
-    ("function", Must(Object(&[&[
-        ("name", Must(Text)), ("description", May(Text)), ("parameters", May(Schema)),
-        ("strict", May(Bool)), ("defer_loading", May(Bool)),
-    ]]))),
+    ("function", Must(Object(&[FUNCTION_FIELDS]))),
     ("defer_loading", May(Bool)),
 ]]);
 
+#[rustfmt::skip]
+const FUNCTION_FIELDS: &[Field] = &[
+    ("name", Must(Text)), ("description", May(Text)), ("parameters", May(Schema)),
+    ("strict", May(Bool)), ("defer_loading", May(Bool)),
+];
+
+const NAME: &[Field] = &[("name", Must(Text))];
+const CHOICE: Shape = Word(&["none", "auto", "required"]);
 const NAMED_TOOL: Shape =
-    Object(&[&[("type", May(FUNCTION)), ("function", Must(Object(&[&[("name", Must(Text))]])))]]);
+    Object(&[&[("type", May(FUNCTION)), ("function", Must(Object(&[NAME])))]]);
 
 #[rustfmt::skip]
 const STRUCTURED_OUTPUTS: Shape = Object(&[&[

@@ -106,6 +106,10 @@ impl Parsers {
         Self { reasoning_end: self.reasoning_format().ok().and_then(find).map(TokenId), ..self }
     }
 
+    pub(super) fn has_reasoning(&self) -> bool {
+        self.reasoning.is_some()
+    }
+
     /// Refuses a request that would meet a parser that is not listed, before vLLM sees it.
     pub(super) fn admit(&self, demands: &Demands, has_template: bool) -> Result<(), Error> {
         if demands.calls.is_some() || (demands.has_tools && self.tools.is_some()) {
@@ -279,7 +283,9 @@ mod tests {
 
     fn demands(mut body: Value) -> Demands {
         body["messages"] = json!([{"role": "user", "content": "Hi"}]);
-        Draft::of(CHAT, body.to_string().as_bytes(), "m", &Template::default()).unwrap().demands
+        Draft::of(CHAT, body.to_string().as_bytes(), "m", &Template::default(), true)
+            .unwrap()
+            .demands
     }
 
     fn with_tools(mut body: Value) -> Value {

@@ -48,6 +48,8 @@ pub(super) type Field = (&'static str, Rule);
 pub(super) enum Rule {
     May(Shape),
     Must(Shape),
+    /// It stands in for that field, which must then be absent.
+    Instead(&'static str, Shape),
     /// It cannot be honoured. This JSON asks for nothing, and any other is refused.
     Only(&'static str),
 }
@@ -119,6 +121,13 @@ impl Writer {
                 Rule::May(shape) | Rule::Must(shape) => {
                     self.key(name);
                     self.value(shape, json).map_err(|fault| (name, fault))?;
+                }
+                Rule::Instead(other, shape) if find(found, other).is_none() => {
+                    self.key(other);
+                    self.value(shape, json).map_err(|fault| (name, fault))?;
+                }
+                Rule::Instead(other, _) => {
+                    return Err((name, Fault::new(format!("cannot be used with `{other}`"))));
                 }
                 Rule::Only(nothing) if is_same(json, nothing) => {}
                 Rule::Only(_) => return Err((name, Fault::new("is not supported. Leave it out"))),
@@ -340,10 +349,12 @@ fn case_of(tag: &str, cases: &[(&[&str], Shape)], object: &RawValue) -> Result<S
         }
         Ok(())
     })?;
-    let case = word.and_then(|word| cases.iter().find(|it| it.0.contains(&&*word)));
+    let case = word.as_ref().and_then(|word| cases.iter().find(|it| it.0.contains(&&**word)));
     case.map(|it| it.1).ok_or_else(|| {
         let words = one_of(cases.iter().flat_map(|it| it.0));
-        Fault::new(format!("must be {words}")).within(format!(".{tag}"))
+        let given = word.filter(|it| !it.is_empty()).map(|it| format!(", and not \"{it:.40}\""));
+        Fault::new(format!("must be {words}{}", given.unwrap_or_default()))
+            .within(format!(".{tag}"))
     })
 }
 

@@ -1,0 +1,133 @@
+//! Responses and Anthropic messages with reasoning and calls, from tokens that are cut anywhere.
+
+use baton_protocol::Finish;
+use proptest::prelude::*;
+use serde_json::{Value, json};
+
+use super::parsing_tests::{ARGUMENTS, CALL, Case};
+use crate::dialect::Framing;
+
+const RESPONSES: usize = 2;
+const MESSAGES: usize = 3;
+
+fn case(dialect: usize, text: &str, lengths: &[usize]) -> Case {
+    let mut case = Case::new(text, lengths);
+    case.dialect = dialect;
+    case
+}
+
+fn whole(case: &Case) -> Value {
+    serde_json::from_str(&case.respond(Framing::Whole, None, 100)).unwrap()
+}
+
+/// The events' types, with each run of deltas as one.
+fn outline(events: &[Value]) -> String {
+    let types = events.iter().map(|it| it["type"].as_str().unwrap());
+    let mut types = Vec::from_iter(types.map(|it| it.trim_start_matches("response.")));
+    types.dedup();
+    types.join(" ")
+}
+
+/// Each block's deltas, joined.
+fn texts(events: &[Value]) -> Vec<String> {
+    let mut texts = Vec::new();
+    for event in events {
+        let Some(index) = event["index"].as_u64().or(event["output_index"].as_u64()) else {
+            continue;
+        };
+        texts.resize(index as usize + 1, String::new());
+        let places = ["/delta", "/delta/text", "/delta/thinking", "/delta/partial_json"];
+        texts[index as usize].extend(places.iter().filter_map(|it| event.pointer(it)?.as_str()));
+    }
+    texts
+}
+
+proptest! {
+    #[test]
+    fn a_resume_after_any_event_gives_exactly_the_rest(
+        lengths in prop::collection::vec(3..40_usize, 1..9),
+        batch in 1..9_usize,
+        dialect in RESPONSES..=MESSAGES,
+    ) {
+        let case = case(dialect, &format!("Hm é</think>So:{CALL}\n{CALL}Done <"), &lengths);
+        let events = case.events(None, batch);
+        prop_assert_eq!(texts(&events), ["Hm é", "So:", ARGUMENTS, ARGUMENTS, "Done <"]);
+        let last_events = if dialect == MESSAGES { 2 } else { 1 };
+        for (index, event) in events[..events.len() - last_events].iter().enumerate() {
+            let place = event["event_id"].as_str().unwrap().parse().unwrap();
+            prop_assert_eq!(&case.events(Some(place), 3), &events[index + 1..]);
+        }
+    }
+}
+
+#[test]
+fn a_message_has_a_block_for_its_thinking_its_text_and_each_call() {
+    let case = case(MESSAGES, &format!("Hm</think>So:{CALL}"), &[3]);
+    let events = case.events(None, 1);
+    let block = "content_block_start content_block_delta content_block_stop ";
+    assert_eq!(
+        outline(&events),
+        format!("message_start {}message_delta message_stop", block.repeat(3))
+    );
+    assert_eq!(events[events.len() - 2]["delta"]["stop_reason"], "tool_use");
+
+    let start = events.iter().find(|it| it["content_block"]["type"] == "tool_use").unwrap();
+    let (id, input) = (&start["content_block"]["id"], ARGUMENTS.parse::<Value>().unwrap());
+    assert!(id.as_str().unwrap().len() <= 40);
+    let content = json!([
+        {"type": "thinking", "thinking": "Hm", "signature": "unsigned"},
+        {"type": "text", "text": "So:"},
+        {"type": "tool_use", "id": id, "name": "w", "input": input},
+    ]);
+    let message = whole(&case);
+    assert_eq!((&message["content"], &message["stop_reason"]), (&content, &json!("tool_use")));
+}
+
+#[test]
+fn a_response_has_an_item_for_its_reasoning_its_text_and_each_call() {
+    let case = case(RESPONSES, &format!("Hmm, so</think>So:{CALL}"), &[3]);
+    let events = case.events(None, 1);
+    let text = |kind| {
+        format!(
+            "output_item.added content_part.added {kind}.delta {kind}.done content_part.done output_item.done"
+        )
+    };
+    let call = "output_item.added function_call_arguments.delta function_call_arguments.done output_item.done";
+    let (reasoning, text) = (text("reasoning_text"), text("output_text"));
+    assert_eq!(
+        outline(&events),
+        format!("created in_progress {reasoning} {text} {call} completed")
+    );
+    assert!(events.iter().zip(0..).all(|(event, number)| event["sequence_number"] == number));
+
+    let response = whole(&case);
+    let closed = events.iter().filter(|it| it["type"] == "response.output_item.done");
+    assert_eq!(response["output"], Value::from_iter(closed.map(|it| it["item"].clone())));
+    assert_eq!(response["output"], events[events.len() - 1]["response"]["output"]);
+    let places = ["/0/content/0/text", "/1/content/0/text", "/2/arguments"];
+    let texts = places.map(|it| response["output"].pointer(it).unwrap());
+    assert_eq!(texts, ["Hmm, so", "So:", ARGUMENTS]);
+    assert_eq!(response["usage"]["output_tokens_details"]["reasoning_tokens"], 3);
+}
+
+#[test]
+fn no_event_closes_a_call_that_fails_or_is_cut_off() {
+    let response = "created in_progress output_item.added function_call_arguments.delta";
+    let message = "message_start content_block_start content_block_delta";
+    for (dialect, start, end) in
+        [(RESPONSES, response, "incomplete"), (MESSAGES, message, "message_delta message_stop")]
+    {
+        let events = case(dialect, &format!("</think>{CALL}b</parameter>"), &[3]).events(None, 1);
+        assert_eq!(outline(&events), format!("{start} error"));
+        assert_eq!(events[events.len() - 1]["error"]["code"], "invalid_request");
+
+        let mut cut = case(dialect, &format!("</think>{}", &CALL[..CALL.find('é').unwrap()]), &[3]);
+        cut.finish = Finish::Length;
+        assert_eq!(outline(&cut.events(None, 1)), format!("{start} {end}"));
+        let answer = whole(&cut);
+        match dialect {
+            RESPONSES => assert_eq!(answer["output"][0]["status"], "incomplete"),
+            _ => assert!(answer["content"] == json!([]) && answer["stop_reason"] == "max_tokens"),
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! An answer as a list of blocks, which is how Anthropic's messages and OpenAI's responses give it.
+//!
+//! A block is a run of reasoning, a run of text, or one call. [`Blocks`] decides where each opens and
+//! closes, and a [`BlockFormat`] writes the events. A call is closed only once it has passed its checks.
+
+use baton_gateway::Ending;
+use baton_parser::Piece;
+use baton_protocol::Finish;
+
+use super::{Events, MessageWriter};
+
+pub(super) struct Block {
+    /// Its place among the answer's blocks.
+    pub(super) index: usize,
+    pub(super) kind: Kind,
+    /// A call's is its arguments. It is empty in a stream whose format does not repeat it.
+    pub(super) text: String,
+    /// False for a call that the answer's limit cut off.
+    pub(super) is_closed: bool,
+}
+
+#[derive(PartialEq)]
+pub(super) enum Kind {
+    Reasoning,
+    Text,
+    Call { id: String, name: String },
+}
+
+/// Only [`BlockFormat::end`] is called for a whole answer.
+pub(super) trait BlockFormat: Send + Sync {
+    /// Whether a stream's closing events have their blocks' whole text.
+    const REPEATS_TEXT: bool;
+
+    fn begin(&self, events: &mut Events);
+    fn open(&self, block: &Block, events: &mut Events);
+    fn extend(&self, block: &Block, text: &str, events: &mut Events);
+    /// `is_cut`: the answer's limit has ended this reasoning or text.
+    fn close(&self, block: &Block, is_cut: bool, events: &mut Events);
+    fn end(&self, blocks: &[Block], ending: &Ending, events: &mut Events);
+}
+
+pub(super) struct Blocks<F> {
+    format: F,
+    blocks: Vec<Block>,
+}
+
+impl Kind {
+    pub(super) fn is_call(&self) -> bool {
+        matches!(self, Self::Call { .. })
+    }
+}
+
+impl<F: BlockFormat + 'static> Blocks<F> {
+    pub(super) fn writer(format: F) -> Box<dyn MessageWriter> {
+        Box::new(Self { format, blocks: Vec::new() })
+    }
+
+    /// Opens a block of this kind, unless one is open.
+    fn enter(&mut self, kind: Kind, events: &mut Events) {
+        if self.blocks.last().is_some_and(|it| it.kind == kind && !it.is_closed) {
+            return;
+        }
+        self.leave(false, events);
+        let index = self.blocks.len();
+        self.blocks.push(Block { index, kind, text: String::new(), is_closed: false });
+        if !events.is_whole() {
+            self.format.open(&self.blocks[index], events);
+        }
+    }
+
+    /// Begins the answer, or closes its last block unless that is a call.
+    fn leave(&mut self, is_cut: bool, events: &mut Events) {
+        match self.blocks.last() {
+            None if !events.is_whole() => self.format.begin(events),
+            Some(block) if !block.kind.is_call() => self.close(is_cut, events),
+            _ => {}
+        }
+    }
+
+    fn close(&mut self, is_cut: bool, events: &mut Events) {
+        let block = self.blocks.last_mut().expect("a block is open");
+        block.is_closed = true;
+        if !events.is_whole() {
+            self.format.close(block, is_cut, events);
+        }
+    }
+
+    fn extend(&mut self, text: &str, events: &mut Events) {
+        let block = self.blocks.last_mut().expect("a block is open");
+        if F::REPEATS_TEXT || events.is_whole() {
+            block.text += text;
+        }
+        if !events.is_whole() {
+            self.format.extend(block, text, events);
+        }
+    }
+}
+
+impl<F: BlockFormat + 'static> MessageWriter for Blocks<F> {
+    fn piece(&mut self, piece: Piece, events: &mut Events) {
+        match piece {
+            Piece::Reasoning(text) => {
+                self.enter(Kind::Reasoning, events);
+                self.extend(&text, events);
+            }
+            Piece::Content(text) => {
+                self.enter(Kind::Text, events);
+                self.extend(&text, events);
+            }
+            Piece::CallStart { id, name } => {
+                self.enter(Kind::Call { id: id.expect("each call has an id"), name }, events);
+            }
+            Piece::Arguments(text) => self.extend(&text, events),
+            Piece::CallEnd => self.close(false, events),
+        }
+    }
+
+    fn ending(&mut self, ending: &Ending, events: &mut Events) {
+        self.leave(ending.finish == Finish::Length, events);
+        self.format.end(&self.blocks, ending, events);
+    }
+}

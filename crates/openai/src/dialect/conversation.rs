@@ -1,0 +1,175 @@
+//! A conversation, as `messages` or a response's `input` gives it, for a model with no engine.
+//!
+//! A tree of JSON values can be over a hundred times the size of its text, and a list of small items
+//! many times. So neither is built: the messages' text is copied to one string, and the rest is skipped.
+
+use std::borrow::Cow;
+use std::fmt;
+
+use serde::Deserialize;
+use serde::de::{self, Deserializer, IgnoredAny, SeqAccess, Visitor};
+
+use super::options::has_items;
+
+const NOTHING_STORED: &str = "Nothing is stored, so an `item_reference` cannot be looked up. Send the \
+    message itself, with its `role`. In Vercel's AI SDK, set `providerOptions: {openai: {store: false}}`.";
+
+/// The conversation, or what is wrong with it.
+pub(super) struct Messages(pub(super) Result<Conversation, &'static str>);
+
+#[derive(Default)]
+pub(super) struct Conversation {
+    text: String,
+    /// Each message's role, and the length of its part of `text`.
+    messages: Vec<(Role, u32)>,
+}
+
+#[derive(Deserialize)]
+#[serde(expecting = "a message with a role and content")]
+struct Message<'a> {
+    role: Option<Role>,
+    /// An `item_reference` has this and no role.
+    id: Option<IgnoredAny>,
+    #[serde(borrow)]
+    content: Option<Content<'a>>,
+    #[serde(borrow)]
+    refusal: Option<Content<'a>>,
+    tool_calls: Option<Vec<IgnoredAny>>,
+    function_call: Option<IgnoredAny>,
+    audio: Option<IgnoredAny>,
+}
+
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Role {
+    System,
+    Developer,
+    User,
+    Assistant,
+}
+
+/// A string, or a list of parts joined by spaces.
+pub(super) struct Content<'a>(pub(super) Cow<'a, str>);
+
+#[derive(Deserialize)]
+#[serde(expecting = "a part with a type and text")]
+struct Part<'a> {
+    #[serde(borrow)]
+    r#type: Cow<'a, str>,
+    #[serde(borrow)]
+    text: Option<Cow<'a, str>>,
+    #[serde(borrow)]
+    refusal: Option<Cow<'a, str>>,
+}
+
+impl Conversation {
+    fn push(&mut self, message: Message) -> Result<(), &'static str> {
+        if has_items(&message.tool_calls) || message.function_call.is_some() {
+            return Err("Tool calls are not supported.");
+        }
+        if message.audio.is_some() {
+            return Err("A message's `audio` is not supported.");
+        }
+        let role = message.role.ok_or(match message.id {
+            Some(_) => NOTHING_STORED,
+            None => "A message needs a `role`.",
+        })?;
+        let content = match message.content.or(message.refusal) {
+            Some(Content(content)) => content,
+            None if role == Role::Assistant => Cow::default(),
+            None => return Err("A message needs `content`."),
+        };
+        self.text += &content;
+        self.messages.push((role, content.len() as u32));
+        Ok(())
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = baton_protocol::Message<'_>> {
+        let mut rest = self.text.as_str();
+        self.messages.iter().map(move |&(role, length)| {
+            let content;
+            (content, rest) = rest.split_at(length as usize);
+            baton_protocol::Message { role: role.as_str(), content }
+        })
+    }
+}
+
+impl Role {
+    const fn as_str(self) -> &'static str {
+        match self {
+            Self::System => "system",
+            Self::Developer => "developer",
+            Self::User => "user",
+            Self::Assistant => "assistant",
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Messages {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_seq(MessagesVisitor)
+    }
+}
+
+struct MessagesVisitor;
+
+impl<'de> Visitor<'de> for MessagesVisitor {
+    type Value = Messages;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a list of messages")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut messages: A) -> Result<Messages, A::Error> {
+        let mut conversation = Conversation::default();
+        let mut verdict = Err("There must be at least one message.");
+        while let Some(message) = messages.next_element::<Message>()? {
+            verdict = conversation.push(message);
+            if verdict.is_err() {
+                IgnoredAny.visit_seq(messages)?;
+                break;
+            }
+        }
+        Ok(Messages(verdict.map(|()| conversation)))
+    }
+}
+
+impl<'de: 'a, 'a> Deserialize<'de> for Content<'a> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(ContentVisitor)
+    }
+}
+
+/// By hand, because an untagged enum would build a tree and explain no error.
+struct ContentVisitor;
+
+impl<'de> Visitor<'de> for ContentVisitor {
+    type Value = Content<'de>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a string or a list of text parts")
+    }
+
+    fn visit_borrowed_str<E>(self, text: &'de str) -> Result<Self::Value, E> {
+        Ok(Content(text.into()))
+    }
+
+    fn visit_str<E>(self, text: &str) -> Result<Self::Value, E> {
+        Ok(Content(text.to_owned().into()))
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Self::Value, A::Error> {
+        let mut joined = String::new();
+        while let Some(Part { r#type, text, refusal }) = parts.next_element()? {
+            let text = match &*r#type {
+                "text" | "input_text" | "output_text" => text,
+                "refusal" => refusal,
+                _ => None,
+            };
+            joined += &text.ok_or_else(|| de::Error::custom("only text parts are supported"))?;
+            joined.push(' ');
+        }
+        joined.pop();
+        Ok(Content(joined.into()))
+    }
+}

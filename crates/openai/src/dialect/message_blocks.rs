@@ -1,0 +1,158 @@
+//! Writes an Anthropic message that may have thinking and calls, and the JSON around any message.
+//!
+//! A function that is named after an event writes it up to its closing brace.
+
+use std::io::Write;
+
+use baton_gateway::Ending;
+use baton_protocol::{Finish, RequestName};
+use serde_json::json;
+
+use super::blocks::{Block, BlockFormat, Kind};
+use super::{Envelope, Events, Usage, begin_typed_event, escape};
+use crate::Model;
+
+/// A block of text, up to that text.
+pub(super) const TEXT_START: &str = r#"{"type":"text","text":""#;
+
+/// A delta's type, and its one other field.
+type Delta = (&'static str, &'static str);
+pub(super) const TEXT_DELTA: Delta = ("text_delta", "text");
+
+/// Nothing checks it. Some clients drop thinking that has none from the next turn.
+const SIGNATURE: &str = "unsigned";
+
+pub(super) struct MessageBlocks;
+
+impl BlockFormat for MessageBlocks {
+    const REPEATS_TEXT: bool = false;
+
+    fn begin(&self, events: &mut Events) {
+        events.send(message_start);
+    }
+
+    fn open(&self, block: &Block, events: &mut Events) {
+        events.send(|_, _, bytes| block_start(block.index, &json_of(block), bytes));
+    }
+
+    fn extend(&self, block: &Block, text: &str, events: &mut Events) {
+        let kind = match block.kind {
+            Kind::Reasoning => ("thinking_delta", "thinking"),
+            Kind::Text => TEXT_DELTA,
+            Kind::Call { .. } => ("input_json_delta", "partial_json"),
+        };
+        events.send(|_, _, bytes| delta(block.index, kind, text, bytes));
+    }
+
+    fn close(&self, block: &Block, _: bool, events: &mut Events) {
+        if block.kind == Kind::Reasoning {
+            let kind = ("signature_delta", "signature");
+            events.send(|_, _, bytes| delta(block.index, kind, SIGNATURE, bytes));
+        }
+        events.send(|_, _, bytes| block_stop(block.index, bytes));
+    }
+
+    fn end(&self, blocks: &[Block], ending: &Ending, events: &mut Events) {
+        let has_calls = blocks.iter().any(|it| it.kind.is_call());
+        if !events.is_whole() {
+            return end_stream(ending, has_calls, events.bytes);
+        }
+        // A call that was cut off has no `input`, and a client might run it with an empty one.
+        let blocks = Vec::from_iter(blocks.iter().filter(|it| it.is_closed).map(json_of));
+        begin_message(events.model, events.envelope, events.bytes);
+        events.bytes.extend_from_slice(blocks.join(",").as_bytes());
+        end_message(ending, has_calls, events.bytes);
+    }
+}
+
+/// As it opens, or whole once it is closed.
+fn json_of(Block { kind, text, is_closed, .. }: &Block) -> String {
+    match kind {
+        Kind::Reasoning => {
+            let signature = if *is_closed { SIGNATURE } else { "" };
+            json!({"type": "thinking", "thinking": text, "signature": signature}).to_string()
+        }
+        Kind::Text => json!({"type": "text", "text": text}).to_string(),
+        Kind::Call { id, name } => {
+            // The arguments keep their order and their digits.
+            let (id, name, input) = (json!(id), json!(name), if *is_closed { text } else { "{}" });
+            format!(r#"{{"type":"tool_use","id":{id},"name":{name},"input":{input}}}"#)
+        }
+    }
+}
+
+/// Up to its first block.
+pub(super) fn begin_message(model: &Model, envelope: &Envelope, bytes: &mut Vec<u8>) {
+    let (prefix, name) = (RequestName::MESSAGE_PREFIX, envelope.name.escape_ascii());
+    _ = write!(
+        bytes,
+        r#"{{"id":"{prefix}{name}","type":"message","role":"assistant","model":{},"content":["#,
+        model.name_as_json
+    );
+}
+
+/// From after its last block.
+pub(super) fn end_message(ending: &Ending, has_calls: bool, bytes: &mut Vec<u8>) {
+    _ = write!(bytes, "],{},{}}}", stop_reason(ending, has_calls), usage(ending));
+}
+
+/// How much of the prompt was cached is told only at the end.
+pub(super) fn message_start(model: &Model, envelope: &Envelope, bytes: &mut Vec<u8>) {
+    let Usage::Continuous { prompt_tokens } = envelope.usage else {
+        unreachable!("this dialect's options always ask for that");
+    };
+    begin_typed_event("message_start", bytes);
+    bytes.extend_from_slice(br#","message":"#);
+    begin_message(model, envelope, bytes);
+    _ = write!(
+        bytes,
+        r#"],"stop_reason":null,"stop_sequence":null,"usage":{{"input_tokens":{prompt_tokens},"output_tokens":0}}}}"#
+    );
+}
+
+pub(super) fn block_start(index: usize, block: &str, bytes: &mut Vec<u8>) {
+    begin_block_event("content_block_start", index, bytes);
+    _ = write!(bytes, r#","content_block":{block}"#);
+}
+
+pub(super) fn delta(index: usize, (kind, field): Delta, text: &str, bytes: &mut Vec<u8>) {
+    begin_block_event("content_block_delta", index, bytes);
+    _ = write!(bytes, r#","delta":{{"type":"{kind}","{field}":""#);
+    escape(text, bytes);
+    bytes.extend_from_slice(br#""}"#);
+}
+
+pub(super) fn block_stop(index: usize, bytes: &mut Vec<u8>) {
+    begin_block_event("content_block_stop", index, bytes);
+}
+
+/// The two events that follow the last block.
+pub(super) fn end_stream(ending: &Ending, has_calls: bool, bytes: &mut Vec<u8>) {
+    begin_typed_event("message_delta", bytes);
+    _ = write!(bytes, ",\"delta\":{{{}}},{}}}\n\n", stop_reason(ending, has_calls), usage(ending));
+    begin_typed_event("message_stop", bytes);
+    bytes.extend_from_slice(b"}\n\n");
+}
+
+fn begin_block_event(kind: &str, index: usize, bytes: &mut Vec<u8>) {
+    begin_typed_event(kind, bytes);
+    _ = write!(bytes, r#","index":{index}"#);
+}
+
+fn stop_reason(ending: &Ending, has_calls: bool) -> String {
+    let (reason, sequence) = match (ending.finish, ending.stop_string.as_deref()) {
+        (Finish::Length, _) => ("max_tokens", None),
+        (Finish::Stop, _) if has_calls => ("tool_use", None),
+        (Finish::Stop, Some(string)) => ("stop_sequence", Some(string)),
+        (Finish::Stop, None) => ("end_turn", None),
+    };
+    format!(r#""stop_reason":"{reason}","stop_sequence":{}"#, json!(sequence))
+}
+
+/// Anthropic's `input_tokens` leaves out those that were cached.
+fn usage(&Ending { prompt_tokens, completion_tokens, cached_tokens, .. }: &Ending) -> String {
+    let input_tokens = prompt_tokens.saturating_sub(cached_tokens);
+    format!(
+        r#""usage":{{"input_tokens":{input_tokens},"cache_creation_input_tokens":0,"cache_read_input_tokens":{cached_tokens},"output_tokens":{completion_tokens}}}"#
+    )
+}

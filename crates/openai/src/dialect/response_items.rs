@@ -1,0 +1,211 @@
+//! Writes a response that may have reasoning and calls, and the JSON around any response.
+
+use std::io::Write;
+
+use baton_gateway::Ending;
+use baton_parser::{Choice, Setup};
+use baton_protocol::{Finish, RequestName};
+use serde_json::{Value, json};
+
+use super::blocks::{Block, BlockFormat, Kind};
+use super::{Envelope, Events, begin_typed_event};
+use crate::Model;
+
+/// What a response that may call nothing says of its request's tools.
+pub(super) const NO_TOOLS: &str = r#""tools":[],"tool_choice":"auto","parallel_tool_calls":false"#;
+
+/// A `status`, and its `incomplete_details`.
+pub(super) type Status = (&'static str, &'static str);
+pub(super) const IN_PROGRESS: Status = ("in_progress", "null");
+
+pub(super) struct ResponseItems {
+    /// As [`NO_TOOLS`]. A tool has only its name, because three events repeat this.
+    tools: String,
+}
+
+impl ResponseItems {
+    pub(super) fn new(setup: &Setup) -> Self {
+        let Some(tools) = &setup.tools else { return Self { tools: NO_TOOLS.into() } };
+        let function = |name| json!({"type": "function", "name": name});
+        let choice = match &tools.choice {
+            Choice::Auto => json!("auto"),
+            Choice::Required => json!("required"),
+            Choice::Named(name) => function(name),
+        };
+        let (list, parallel) =
+            (Value::from_iter(tools.offered.keys().map(function)), tools.allows_parallel_calls);
+        Self {
+            tools: format!(
+                r#""tools":{list},"tool_choice":{choice},"parallel_tool_calls":{parallel}"#
+            ),
+        }
+    }
+}
+
+impl BlockFormat for ResponseItems {
+    const REPEATS_TEXT: bool = true;
+
+    fn begin(&self, events: &mut Events) {
+        for kind in ["response.created", "response.in_progress"] {
+            send(kind, events, |model, envelope| {
+                let start = begin_response(model, envelope, &self.tools);
+                format!(r#""response":{start}{}"#, end_response(IN_PROGRESS, "null"))
+            });
+        }
+    }
+
+    fn open(&self, block: &Block, events: &mut Events) {
+        send_item("response.output_item.added", block, "in_progress", events);
+        if !block.kind.is_call() {
+            send_within("response.content_part.added", block, events, || part_field(block));
+        }
+    }
+
+    fn extend(&self, block: &Block, text: &str, events: &mut Events) {
+        let kind = match block.kind {
+            Kind::Reasoning => "response.reasoning_text.delta",
+            Kind::Text => "response.output_text.delta",
+            Kind::Call { .. } => "response.function_call_arguments.delta",
+        };
+        send_within(kind, block, events, || text_fields(block, "delta", text));
+    }
+
+    fn close(&self, block: &Block, is_cut: bool, events: &mut Events) {
+        let (kind, field) = match block.kind {
+            Kind::Reasoning => ("response.reasoning_text.done", "text"),
+            Kind::Text => ("response.output_text.done", "text"),
+            Kind::Call { .. } => ("response.function_call_arguments.done", "arguments"),
+        };
+        send_within(kind, block, events, || text_fields(block, field, &block.text));
+        if !block.kind.is_call() {
+            send_within("response.content_part.done", block, events, || part_field(block));
+        }
+        send_item("response.output_item.done", block, item_status(is_cut), events);
+    }
+
+    fn end(&self, blocks: &[Block], ending: &Ending, events: &mut Events) {
+        let Events { model, envelope, reasoning_tokens, .. } = events;
+        let items = blocks.iter().map(|block| {
+            let is_last_text = block.index + 1 == blocks.len() && !block.kind.is_call();
+            let is_cut = !block.is_closed || (is_last_text && ending.finish == Finish::Length);
+            item(block, item_status(is_cut), envelope).to_string()
+        });
+        let response = begin_response(model, envelope, &self.tools)
+            + &Vec::from_iter(items).join(",")
+            + &end_response(status(ending), &usage(ending, *reasoning_tokens));
+        if events.is_whole() {
+            return events.bytes.extend_from_slice(response.as_bytes());
+        }
+        begin_event(
+            &format!("response.{}", status(ending).0),
+            events.envelope.events,
+            events.bytes,
+        );
+        _ = write!(events.bytes, "\"response\":{response}}}\n\n");
+    }
+}
+
+/// Numbers an event, also if the client has had it. `fields` follow those that every event has.
+fn send(kind: &str, events: &mut Events, fields: impl FnOnce(&Model, &Envelope) -> String) {
+    events.send(|model, envelope, bytes| {
+        begin_event(kind, envelope.events, bytes);
+        bytes.extend_from_slice(fields(model, envelope).as_bytes());
+    });
+    events.envelope.events += 1;
+}
+
+fn send_item(kind: &str, block: &Block, status: &str, events: &mut Events) {
+    send(kind, events, |_, envelope| {
+        format!(r#""output_index":{},"item":{}"#, block.index, item(block, status, envelope))
+    });
+}
+
+/// Sends an event about an item's text or arguments.
+fn send_within(kind: &str, block: &Block, events: &mut Events, fields: impl FnOnce() -> String) {
+    send(kind, events, |_, envelope| {
+        let part = if block.kind.is_call() { "" } else { r#""content_index":0,"# };
+        let id = item_id(block, envelope);
+        format!(r#""item_id":"{id}","output_index":{},{part}{}"#, block.index, fields())
+    });
+}
+
+fn text_fields(block: &Block, field: &str, text: &str) -> String {
+    let logprobs = if block.kind == Kind::Text { r#""logprobs":[],"# } else { "" };
+    format!(r#"{logprobs}"{field}":{}"#, json!(text))
+}
+
+fn part_field(block: &Block) -> String {
+    format!(r#""part":{}"#, part(block))
+}
+
+fn part(Block { kind, text, .. }: &Block) -> Value {
+    match kind {
+        Kind::Reasoning => json!({"type": "reasoning_text", "text": text}),
+        _ => json!({"type": "output_text", "annotations": [], "logprobs": [], "text": text}),
+    }
+}
+
+/// Its part comes after it has opened.
+fn item(block: &Block, status: &str, envelope: &Envelope) -> Value {
+    let content = || Value::from_iter(block.is_closed.then(|| part(block)));
+    let mut item = match &block.kind {
+        Kind::Reasoning => json!({"type": "reasoning", "summary": [], "content": content()}),
+        Kind::Text => json!({"type": "message", "role": "assistant", "content": content()}),
+        Kind::Call { id, name } => {
+            json!({"type": "function_call", "call_id": id, "name": name, "arguments": block.text})
+        }
+    };
+    (item["id"], item["status"]) = (item_id(block, envelope).into(), status.into());
+    item
+}
+
+fn item_id(block: &Block, envelope: &Envelope) -> String {
+    let prefix = match block.kind {
+        Kind::Reasoning => "rs",
+        Kind::Text => "msg",
+        Kind::Call { .. } => "fc",
+    };
+    format!("{prefix}_{}{}", envelope.name.escape_ascii(), block.index)
+}
+
+fn item_status(is_cut: bool) -> &'static str {
+    if is_cut { "incomplete" } else { "completed" }
+}
+
+/// Up to the comma after the fields that every event has.
+#[inline]
+pub(super) fn begin_event(kind: &str, number: u32, bytes: &mut Vec<u8>) {
+    begin_typed_event(kind, bytes);
+    bytes.extend_from_slice(br#","sequence_number":"#);
+    bytes.extend_from_slice(itoa::Buffer::new().format(number).as_bytes());
+    bytes.push(b',');
+}
+
+/// Up to its first item.
+pub(super) fn begin_response(model: &Model, envelope: &Envelope, tools: &str) -> String {
+    let (prefix, name) = (RequestName::RESPONSE_PREFIX, envelope.name.escape_ascii());
+    let (created, model) = (envelope.created, &model.name_as_json);
+    format!(
+        r#"{{"id":"{prefix}{name}","object":"response","created_at":{created},"model":{model},"error":null,"store":false,{tools},"output":["#
+    )
+}
+
+/// From after its last item.
+pub(super) fn end_response((status, details): Status, usage: &str) -> String {
+    format!(r#"],"status":"{status}","incomplete_details":{details},"usage":{usage}}}"#)
+}
+
+pub(super) fn status(ending: &Ending) -> Status {
+    match ending.finish {
+        Finish::Stop => ("completed", "null"),
+        Finish::Length => ("incomplete", r#"{"reason":"max_output_tokens"}"#),
+    }
+}
+
+pub(super) fn usage(ending: &Ending, reasoning_tokens: u32) -> String {
+    let &Ending { prompt_tokens, completion_tokens, cached_tokens, .. } = ending;
+    let total_tokens = prompt_tokens + completion_tokens;
+    format!(
+        r#"{{"input_tokens":{prompt_tokens},"input_tokens_details":{{"cached_tokens":{cached_tokens},"cache_write_tokens":0}},"output_tokens":{completion_tokens},"output_tokens_details":{{"reasoning_tokens":{reasoning_tokens}}},"total_tokens":{total_tokens}}}"#
+    )
+}

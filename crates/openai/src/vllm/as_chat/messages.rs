@@ -1,0 +1,145 @@
+//! A request for an Anthropic message, as a chat.
+
+use std::collections::BTreeMap;
+
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+use super::{Body, Conversation, Message, NamedSchema, is_string, read, texts};
+
+/// Claude Code begins its system prompt with such a block. It is meant for Anthropic's servers, and
+/// differs in every request, so no prefix would ever be found in a cache.
+const BILLING_BLOCK: &str = "x-anthropic-billing-header";
+
+/// Templates have one name or the other for whether the model reasons.
+const THINKING_VARIABLES: [&str; 2] = ["enable_thinking", "thinking"];
+
+#[derive(Deserialize)]
+struct Turn {
+    role: String,
+    content: Box<RawValue>,
+}
+
+/// The fields of every type of block.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Block {
+    r#type: String,
+    #[serde(alias = "thinking")]
+    text: String,
+    #[serde(alias = "tool_use_id")]
+    id: String,
+    name: String,
+    #[serde(alias = "input")]
+    content: Option<Box<RawValue>>,
+    is_error: bool,
+}
+
+#[derive(Deserialize)]
+struct ToolChoice {
+    r#type: String,
+    name: Option<String>,
+    disable_parallel_tool_use: Option<bool>,
+}
+
+#[derive(Deserialize)]
+struct Thinking {
+    r#type: String,
+    display: Option<String>,
+    budget_tokens: Option<f64>,
+}
+
+#[derive(Default, Deserialize)]
+struct OutputConfig {
+    effort: Option<String>,
+    format: Option<Format>,
+}
+
+#[derive(Deserialize)]
+struct Format {
+    schema: Box<RawValue>,
+}
+
+pub(in crate::vllm) fn rewrite(body: &mut Body) {
+    let mut conversation = Conversation::default();
+    let system = body.take("system").map(|content| Turn { role: "system".into(), content });
+    for turn in system.into_iter().chain(body.take::<Vec<_>>("messages").unwrap_or_default()) {
+        add(&mut conversation, turn);
+    }
+    let is_continued =
+        conversation.0.last().is_some_and(|it| it.role == "assistant" && it.tool_calls.is_empty());
+    body.put_messages(conversation, is_continued);
+
+    body.nest_tools();
+    if let Some(choice) = body.take::<ToolChoice>("tool_choice") {
+        match (choice.name, &*choice.r#type) {
+            (Some(name), _) => body.put_named_choice(&name),
+            (None, "any") => body.put("tool_choice", &"required"),
+            (None, word) => body.put("tool_choice", &word),
+        }
+        body.put("parallel_tool_calls", &(choice.disable_parallel_tool_use != Some(true)));
+    }
+    let OutputConfig { effort, format } = body.take("output_config").unwrap_or_default();
+    if let Some(Format { schema }) = format.or(body.take("output_format")) {
+        let name = "json_schema".into();
+        body.put_schema(NamedSchema { name, description: None, schema, strict: None });
+    }
+    if let Some(effort) = effort {
+        body.put("reasoning_effort", &effort);
+    }
+    if let Some(thinking) = body.take("thinking") {
+        think(body, thinking);
+    }
+}
+
+fn add(conversation: &mut Conversation, Turn { role, content }: Turn) {
+    if role == "system" {
+        let is_for_model = |it: &String| !it.starts_with(BILLING_BLOCK);
+        let text: String = texts(&content).into_iter().filter(is_for_model).collect();
+        if !text.is_empty() {
+            conversation.push(&role, vec![text]);
+        }
+        return;
+    }
+    let blocks = if is_string(&content) {
+        vec![Block { r#type: "text".into(), text: read(&content), ..Block::default() }]
+    } else {
+        read(&content)
+    };
+    let (mut message, mut has_results) = (Message { role, ..Message::default() }, false);
+    for Block { r#type, text, id, name, content, is_error } in blocks {
+        match &*r#type {
+            "text" => message.content.0.extend((!text.is_empty()).then_some(text)),
+            "thinking" => message.add_reasoning(&text),
+            "tool_use" => message.add_call(&id, &name, content.expect("it is required").get()),
+            "tool_result" => {
+                // A chat's result has no field that says so.
+                let verdict = if is_error { "Error: " } else { "" };
+                let text = content.as_deref().map(texts).unwrap_or_default().join("\n");
+                conversation.push_result(id, vec![format!("{verdict}{text}")]);
+                has_results = true;
+            }
+            // Redacted thinking, which no model here could read.
+            _ => {}
+        }
+    }
+    if !(has_results && message.content.0.is_empty()) {
+        conversation.0.push(message);
+    }
+}
+
+fn think(body: &mut Body, Thinking { r#type, display, budget_tokens }: Thinking) {
+    let mut variables: BTreeMap<String, Box<RawValue>> =
+        body.take("chat_template_kwargs").unwrap_or_default();
+    let is_on = serde_json::value::to_raw_value(&(r#type != "disabled")).expect("it is JSON");
+    for name in THINKING_VARIABLES {
+        variables.entry(name.into()).or_insert_with(|| is_on.clone());
+    }
+    body.put("chat_template_kwargs", &variables);
+    if display.is_some_and(|it| it == "omitted") {
+        body.put("include_reasoning", &false);
+    }
+    if let Some(budget) = budget_tokens {
+        body.put("thinking_token_budget", &(budget as u64));
+    }
+}

@@ -1,0 +1,101 @@
+//! A request for a response, as a chat.
+
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+use super::{Body, Conversation, Function, Message, is_string, read, texts};
+
+/// The fields of every type of item.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Item {
+    r#type: String,
+    role: String,
+    status: String,
+    #[serde(alias = "output")]
+    content: Option<Box<RawValue>>,
+    summary: Option<Box<RawValue>>,
+    call_id: String,
+    namespace: Option<String>,
+    name: String,
+    arguments: String,
+}
+
+#[derive(Deserialize)]
+struct Text {
+    format: Option<Box<RawValue>>,
+}
+
+#[derive(Deserialize)]
+struct Reasoning {
+    effort: Option<String>,
+}
+
+pub(in crate::vllm) fn rewrite(body: &mut Body) {
+    let (mut conversation, mut is_continued) = (Conversation::default(), false);
+    if let Some(text) = body.take::<String>("instructions").filter(|it| !it.is_empty()) {
+        conversation.push("system", vec![text]);
+    }
+    let input: Box<RawValue> = body.take("input").expect("it is required");
+    if is_string(&input) {
+        conversation.push("user", texts(&input));
+    } else {
+        for item in read::<Vec<Item>>(&input) {
+            is_continued =
+                item.role == "assistant" && matches!(&*item.status, "in_progress" | "incomplete");
+            add(&mut conversation, item);
+        }
+    }
+    body.put_messages(conversation, is_continued);
+
+    body.nest_tools();
+    match body.take::<Box<RawValue>>("tool_choice") {
+        Some(word) if is_string(&word) => body.put("tool_choice", &word),
+        Some(function) => body.put_named_choice(&read::<Function>(&function).name),
+        None => {}
+    }
+    match body.take::<Text>("text").and_then(|it| it.format) {
+        Some(format) if read::<Item>(&format).r#type == "json_schema" => {
+            body.put_schema(read(&format));
+        }
+        Some(format) => body.put("response_format", &format),
+        None => {}
+    }
+    if let Some(effort) = body.take::<Reasoning>("reasoning").and_then(|it| it.effort) {
+        body.put("reasoning_effort", &effort);
+    }
+}
+
+fn add(conversation: &mut Conversation, item: Item) {
+    let content = item.content.as_deref().map(texts).unwrap_or_default();
+    match &*item.r#type {
+        "function_call" => {
+            let name = item.namespace.map_or(String::new(), |it| it + "__") + &item.name;
+            turn(conversation, |_| true).add_call(&item.call_id, &name, &item.arguments);
+        }
+        "function_call_output" => conversation.push_result(item.call_id, content),
+        "reasoning" => {
+            let summary = || item.summary.as_deref().map(texts).unwrap_or_default();
+            let text = if content.is_empty() { summary() } else { content }.join("\n");
+            // Another provider's may be all encrypted, and no model here could read that.
+            if !text.is_empty() {
+                turn(conversation, |it| it.reasoning.is_none()).add_reasoning(&text);
+            }
+        }
+        _ if item.role == "assistant" => {
+            turn(conversation, |it| it.content.0.is_empty()).content.0.extend(content);
+        }
+        _ => _ = conversation.push(&item.role, content),
+    }
+}
+
+/// The assistant's message that its next item belongs in. Nothing may come between a message's
+/// calls and their results, so one with calls takes any item.
+fn turn(conversation: &mut Conversation, has_room: fn(&Message) -> bool) -> &mut Message {
+    let takes_it =
+        |it: &Message| it.role == "assistant" && (has_room(it) || !it.tool_calls.is_empty());
+    if !conversation.0.last().is_some_and(takes_it) {
+        conversation.push("assistant", Vec::new());
+    }
+    conversation.0.last_mut().expect("it has one by now")
+}
