@@ -76,6 +76,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 
 ### vLLM
 
+- [Three dialects, one chat](three-dialects-one-chat.md)
 - [Testing the connector, and setting it beside NIXL](testing-the-connector.md)
 - [A real model behind the gateway](a-real-model-behind-the-gateway.md)
 - [Five versions of vLLM](five-versions-of-vllm.md)
@@ -94,6 +95,8 @@ Each entry is one decision: the problem, the options with their numbers, and the
 ### Tests and tools
 
 - [The ID table: what changed in the tests on real processes](id-table-tests-on-processes.md)
+- [The simulator and the ID table](id-table-in-the-simulator.md)
+- [The ID table: what changed in the simulator's tests](id-table-tests-in-the-simulator.md)
 - [Changes to the tests](changes-to-the-tests.md)
 - [The exhaustive check, and fuzzing](the-exhaustive-check.md)
 - [What the load generator costs](the-load-generator.md)

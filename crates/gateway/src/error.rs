@@ -75,7 +75,7 @@ impl Error {
         "This ID may have an answer, which cannot be found now. Try again, or ask with a new ID.",
     );
     pub(crate) const UNSWAPPED: Self = Code::Unavailable.because(
-        "This answer has moved, and the ID table has not confirmed it. Retry through another gateway.",
+        "The ID table is new or does not answer, so this answer cannot go on. Try again later.",
     );
     pub(crate) const LEASE_LOST: Self =
         Code::Unavailable.because("This gateway has lost its lease. Retry through another.");
@@ -103,7 +103,6 @@ impl From<baton_ids::Error> for Error {
         match error {
             Cancelled => Self::CANCELLED,
             Conflict => Self::OTHER_BODY,
-            Superseded => Self::SUPERSEDED,
             Stopping => Self::STOPPING,
             TooManyIds | TooManyCancels => Code::Busy.saying(error.to_string()),
             TableSilent | TableRefusesIds | TableConfirmsNoCancel | GatewaySilent => {
