@@ -97,7 +97,9 @@ class Blocks:
             if (index := event.get("index", event.get("output_index"))) is not None:
                 delta = event.get("delta", "")
                 if isinstance(delta, dict):
-                    delta = "".join(delta.get(it, "") for it in ("thinking", "text", "partial_json"))
+                    delta = "".join(
+                        delta.get(it, "") for it in ("thinking", "text", "partial_json")
+                    )
                 texts[index] = texts.get(index, "") + delta
         return list(texts.values())
 
@@ -164,7 +166,10 @@ def test_anthropics_sdk_reads_thinking_and_calls_and_can_send_them_back(fleet: F
     assert ([it.input for it in calls], message.stop_reason) == (EDITS, "tool_use")
 
     results = [{"type": "tool_result", "tool_use_id": it.id, "content": "Ok."} for it in calls]
-    turns = [{"role": "assistant", "content": message.content}, {"role": "user", "content": results}]
+    turns = [
+        {"role": "assistant", "content": message.content},
+        {"role": "user", "content": results},
+    ]
     question = {"model": "model", "messages": body["messages"] + turns}
     usage = client.messages.create(**question, max_tokens=1).usage
     count = client.messages.count_tokens(**question).input_tokens
@@ -181,14 +186,19 @@ def test_openais_sdk_reads_reasoning_and_calls_and_can_send_them_back(fleet: Fle
     assert (thought.content[0].text, response.output_text) == (THOUGHT, "Here.Done.")
     assert [json.loads(it.arguments) for it in calls] == EDITS
 
-    results = [{"type": "function_call_output", "call_id": it.call_id, "output": ""} for it in calls]
+    results = [
+        {"type": "function_call_output", "call_id": it.call_id, "output": ""} for it in calls
+    ]
     items = [{"role": "user", "content": "edits"}, *response.output, *results]
     later = client.responses.create(model="model", input=items, max_output_tokens=1)
     assert later.usage.input_tokens > response.usage.input_tokens
 
 
 def test_thinking_ends_at_its_budget(fleet: Fleet) -> None:
-    start = [{"role": "user", "content": "Tell a story."}, {"role": "assistant", "content": "<think>"}]
+    start = [
+        {"role": "user", "content": "Tell a story."},
+        {"role": "assistant", "content": "<think>"},
+    ]
     body = {"messages": start, "max_tokens": 24, "ignore_eos": True, "temperature": 0}
     for budget, kinds in [(4, ["thinking", "text"]), (23, ["thinking"])]:
         thinking = {"thinking": {"type": "enabled", "budget_tokens": budget}}
@@ -256,7 +266,9 @@ def test_a_call_goes_on_after_its_decode_is_killed(fleet: Fleet) -> None:
     with ThreadPoolExecutor() as pool:
         pool.submit(stream.read, fleet.gateways[0].api)
         wait_until(lambda: is_within_a_call(stream), "a call was under way")
-        busiest = max(fleet.engines[1:], key=lambda it: it.metrics().sum("vllm:num_requests_running"))
+        busiest = max(
+            fleet.engines[1:], key=lambda it: it.metrics().sum("vllm:num_requests_running")
+        )
         busiest.kill()
         assert len(stream.tool_calls) == 1
     assert_edits(stream)

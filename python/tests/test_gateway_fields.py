@@ -160,7 +160,9 @@ def test_the_gateway_reads_each_field_that_vllms_anthropic_route_knows(fleet: Fl
     from vllm.entrypoints.anthropic.protocol import AnthropicMessagesRequest
 
     for name in names_in(AnthropicMessagesRequest) - {"metadata"}:
-        response = HTTP.post(fleet.gateways[0].api + MESSAGES, json=PROMPTS[CHAT] | {name: [[None]]})
+        response = HTTP.post(
+            fleet.gateways[0].api + MESSAGES, json=PROMPTS[CHAT] | {name: [[None]]}
+        )
         said = response.json()["error"]["message"]
         assert said.startswith((f"`{name}", "The body is not")), (name, said)
 
@@ -330,7 +332,9 @@ def test_a_special_token_is_spelled_out_for_a_grammar_or_refused(fleet: Fleet) -
 def test_a_limit_past_the_context_is_refused_but_gives_way_in_a_message(fleet: Fleet) -> None:
     api = fleet.gateways[0].api
     context = HTTP.get(f"{api}/v1/models").json()["data"][0]["max_model_len"]
-    assert f"maximum context length is {context}" in refusal(fleet, CHAT, {"max_completion_tokens": 32_000})
+    assert f"maximum context length is {context}" in refusal(
+        fleet, CHAT, {"max_completion_tokens": 32_000}
+    )
     body = {"messages": HI, "max_tokens": 32_000, "stop_sequences": [" "], "temperature": 0}
     assert HTTP.post(api + MESSAGES, json=body).json()["stop_sequence"] == " "
     body["messages"] = [{"role": "user", "content": "a " * context}]

@@ -36,6 +36,7 @@ from baton_kv.routes import (
     _byte_tokens,
     _check_texts,
     _model,
+    _needs_system_first,
     _spelling,
     serve_gateway,
 )
@@ -70,6 +71,15 @@ def refusal(trier: Trier, parameters: Json, choice: Any = "auto", **fields: Any)
     scope = {"type": "http", "query_string": b"", "app": SimpleNamespace(state=state)}
     answer = trier.loop.run_until_complete(render(app, trier.trials, scope, receive))
     return "" if answer.status_code == 200 else json.loads(bytes(answer.body))["error"]["message"]
+
+
+def test_a_template_that_refuses_a_later_system_message_is_known_to() -> None:
+    tokenizer = AutoTokenizer.from_pretrained(MODEL)
+    strict = (
+        "{% for it in messages[1:] if it.role == 'system' %}{{ raise_exception('No') }}{% endfor %}"
+    )
+    assert _needs_system_first(tokenizer, [tokenizer.chat_template, strict])
+    assert not _needs_system_first(tokenizer, [tokenizer.chat_template, None])
 
 
 def test_no_listed_parser_converts_a_schema_before_its_trial() -> None:
@@ -109,6 +119,7 @@ def test_a_renderer_that_reads_or_parses_otherwise_has_other_routes(setting: Jso
         app.state.args = SimpleNamespace(tool_call_parser="hermes", reasoning_parser="")
         app.state.args.structured_outputs_config = SimpleNamespace(reasoning_parser="")
         app.state.openai_serving_models.model_name.return_value = "model"
+        app.state.online_renderer.model_config.max_model_len = 1024
         app.state.online_renderer.configure_mock(chat_template=None, **settings)
         del app.state.online_renderer.chat_template_config
         del app.state.online_renderer.reasoning_effort_map

@@ -113,7 +113,7 @@ pub(super) fn read_plain<'a, Body: Deserialize<'a>>(
 }
 
 impl Options<'_> {
-    pub(super) fn as_anthropic_names_them(self) -> Self {
+    pub(super) fn with_anthropics_names(self) -> Self {
         Self { stop: self.stop_sequences, is_anthropics: true, ..self }
     }
 

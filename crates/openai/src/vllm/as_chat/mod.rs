@@ -1,13 +1,11 @@
 //! Rewrites a request for a response, or for an Anthropic message, as a chat. So vLLM renders only
 //! chats and completions, and one piece of code decides what tools, grammars and reasoning mean.
 //!
-//! A body comes here once it has been checked against [its route's lists](super::allowed) and
+//! A body comes here once it has been checked against its route's lists and
 //! written anew. It has only listed fields, each once and of the right shape, and not too many objects.
 
 pub(super) mod messages;
 pub(super) mod responses;
-#[cfg(test)]
-mod tests;
 
 use std::collections::BTreeMap;
 

@@ -3,8 +3,8 @@
 use baton_gateway::Error;
 use serde_json::{Value, json};
 
-use super::super::allowed::{CHAT, RESPONSES};
-use super::super::fields::{Draft, Template};
+use super::allowed::{CHAT, RESPONSES};
+use super::fields::{Draft, Template};
 use crate::dialect::{COUNT_TOKENS, MESSAGES};
 
 fn text_told(route: &str, body: &str, needs_system_first: bool) -> Result<String, Error> {
