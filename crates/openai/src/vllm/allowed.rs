@@ -276,12 +276,11 @@ const PART_FIELDS: &[Field] = &[("text", Must(Text)), ("uuid", NEVER)];
 
 #[rustfmt::skip]
 const ITEM: Shape = Tagged("type", &[
-    (&["", "message"], Object(&[&[
-        ("role", Must(Word(&["assistant", "system", "developer", "user"]))),
+    (&["", "message"], Tagged("role", &[(&["assistant", "system", "developer", "user"], Object(&[ROLE, &[
         ("content", Must(CONTENT)),
         // A last message that is not complete is continued.
         ("status", May(Word(&["in_progress", "completed", "incomplete"]))),
-    ]])),
+    ]]))])),
     (&["reasoning"], Object(&[TYPE, &[
         ("content", May(REASONING_PARTS)), ("summary", May(REASONING_PARTS)),
     ]])),

@@ -11,7 +11,7 @@ fn text_told(route: &str, body: &str, needs_system_first: bool) -> Result<String
     let template = json!({"variables": ["enable_thinking", "thinking"], "arguments": [],
         "needs_system_first": needs_system_first});
     let template: Template = serde_json::from_value(template).unwrap();
-    let draft = Draft::of(route, body.as_bytes(), "m", &template, true)?;
+    let draft = Draft::of(route, body.as_bytes(), template.renderer())?;
     assert_eq!(draft.rendered_as, CHAT);
     Ok(String::from_utf8(draft.request).unwrap())
 }

@@ -283,7 +283,7 @@ mod tests {
 
     fn demands(mut body: Value) -> Demands {
         body["messages"] = json!([{"role": "user", "content": "Hi"}]);
-        Draft::of(CHAT, body.to_string().as_bytes(), "m", &Template::default(), true)
+        Draft::of(CHAT, body.to_string().as_bytes(), Template::default().renderer())
             .unwrap()
             .demands
     }
