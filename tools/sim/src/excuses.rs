@@ -286,5 +286,7 @@ impl<'a> Excuses<'a> {
 
 /// The connection that had the last token before that one.
 fn resumed_from<'a>(record: &'a Record, resume: &Connection) -> Option<&'a Connection> {
-    record.connections.iter().find(|it| it.tokens > 0 && it.position() == resume.resumed_at)
+    let mut earlier =
+        record.connections.iter().filter(|it| it.tokens > 0 && it.ended <= resume.sent);
+    earlier.find(|it| it.position() == resume.resumed_at)
 }
