@@ -337,6 +337,7 @@ def test_a_limit_past_the_context_is_refused_but_gives_way_in_a_message(fleet: F
     )
     body = {"messages": HI, "max_tokens": 32_000, "stop_sequences": [" "], "temperature": 0}
     assert HTTP.post(api + MESSAGES, json=body).json()["stop_sequence"] == " "
+    assert "maximum context length" in post(fleet, COMPLETIONS, {"prompt": [5] * context}).text
     body["messages"] = [{"role": "user", "content": "a " * context}]
     assert "prompt is too long" in HTTP.post(api + MESSAGES, json=body).json()["error"]["message"]
 
