@@ -28,6 +28,20 @@ A whole message could give a call that was cut off an empty `input`. A client mi
 vLLM lowers a limit to its context and to its operator's cap, and does not say which. The gateway took both for the context, and so refused with a figure that was false. It now knows the context.
 A chat that would pass it is still refused, as in OpenAI's API. A wrong guess: that vLLM lowers any limit. It refuses one above its context, in words that no client knows, so it is told no more than that.
 
+## The cost of long histories
+
+Each of these was sent three times to an idle `baton up` on four cores of a busy machine. The times run until vLLM's refusal of the prompt as too long, which follows its template.
+
+| Body | Seconds |
+|---|---|
+| a chat of 4,096 empty messages, the old limit | 0.09 to 0.13 |
+| a chat of 16,384 | 0.43 to 0.54 |
+| a response of 8,192 calls and results | 0.48 to 0.50 |
+| 256 KiB of tools | 0.21 to 0.25 |
+| 1 MiB of tools, refused before it was tokenized | 0.21 to 0.26 |
+
+A tenant has four renders at a time, so the new limits alone would let it hold a renderer for 2 s, and others would get `busy`. A body now takes one of the four for each 4,096 objects or 256 KiB of tools.
+
 ## Changed tests
 
 - The limits on objects went from 4,096 and 512 to 16,384 and 8,192, and the tests that pass each by one moved with them.

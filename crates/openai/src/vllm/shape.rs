@@ -106,6 +106,10 @@ impl Writer {
         self.write(value);
     }
 
+    pub(super) fn objects(&self) -> usize {
+        self.objects
+    }
+
     pub(super) fn into_object(mut self) -> Vec<u8> {
         self.bytes.push(b'}');
         self.bytes
