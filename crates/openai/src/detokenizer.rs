@@ -31,7 +31,7 @@ pub(crate) struct Detokenizer {
     pub(crate) spelling: Spelling,
 }
 
-/// Where a tokenizer like Llama 2's writes other than its tokens' bytes.
+/// How tokens' bytes become text. A tokenizer like Llama 2's writes other than those bytes.
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
 pub struct Spelling {
     /// Of a whole text. So an answer loses it only if its prompt has no text.
@@ -39,6 +39,9 @@ pub struct Spelling {
     /// A character that is cut short has a U+FFFD for each of its bytes, and so have the byte tokens
     /// that come straight after it.
     pub(crate) replaces_each_byte: bool,
+    /// A U+FFFD that the model wrote does not wait. An answer that is parsed may lose no text.
+    #[serde(skip)]
+    pub(crate) passes_replacements: bool,
 }
 
 impl Spelling {
@@ -55,6 +58,16 @@ impl Spelling {
         {
             text[text.len() - 1] = 0xff;
         }
+    }
+
+    /// Whether it does not end in a U+FFFD that waits, or in bytes that would become one.
+    fn ends_whole(&self, text: &[u8]) -> bool {
+        let is_whole = |end: Utf8Chunk| {
+            end.invalid().is_empty()
+                && (self.passes_replacements || !end.valid().ends_with(char::REPLACEMENT_CHARACTER))
+        };
+        text.last().is_none_or(u8::is_ascii)
+            || text[text.len().saturating_sub(4)..].utf8_chunks().last().is_some_and(is_whole)
     }
 
     /// The next piece of text, unless it is empty.
@@ -91,6 +104,10 @@ impl Detokenizer {
         Self { held: Vec::new(), held_whole: 0, holdback, spelling: Spelling::default() }
     }
 
+    pub(crate) fn has_matched(&self) -> bool {
+        self.holdback.as_ref().is_some_and(|it| matches!(it.tail, Tail::Match(_)))
+    }
+
     /// The first token's text goes on from these bytes.
     pub(crate) fn begin_with(&mut self, lead: Vec<u8>) {
         *self.holdback.as_mut().map_or(&mut self.held, |it| &mut it.text) = lead;
@@ -119,7 +136,7 @@ impl Detokenizer {
                 vocabulary.decode(token, text);
                 self.spelling.spoil(vocabulary, token, text);
                 taken += 1;
-                if ends_whole(text) {
+                if self.spelling.ends_whole(text) {
                     whole = text.len();
                     if whole >= bytes {
                         break;
@@ -161,12 +178,16 @@ impl Holdback {
 
         let has_ended = is_last && taken == tokens.len();
         let clear = match self.tail {
-            Tail::Partial(_) if has_ended => {
-                self.ends.iter().copied().rfind(|&end| ends_whole(&self.text[..end])).unwrap_or(0)
-            }
+            Tail::Partial(_) if has_ended => self
+                .ends
+                .iter()
+                .copied()
+                .rfind(|&end| spelling.ends_whole(&self.text[..end]))
+                .unwrap_or(0),
             Tail::Partial(bytes) | Tail::Match(bytes) => self.text.len() - bytes,
         };
-        let may_leave = |&end: &usize| has_ended || (end <= clear && ends_whole(&self.text[..end]));
+        let may_leave =
+            |&end: &usize| has_ended || (end <= clear && spelling.ends_whole(&self.text[..end]));
         if let Some(last) = self.ends.iter().rposition(may_leave) {
             let end = self.ends[last];
             emit(&self.tokens[..=last], spelling.text(&self.text[..end.min(clear)]).as_deref());
@@ -196,13 +217,4 @@ pub(crate) fn unfinished_character(vocabulary: &dyn Vocabulary, tokens: &[TokenI
     let end = text.utf8_chunks().last().map_or(&[][..], |it| it.invalid());
     let may_go_on = str::from_utf8(end).is_err_and(|error| error.error_len().is_none());
     if may_go_on { end.to_vec() } else { Vec::new() }
-}
-
-/// Whether it does not end in U+FFFD, or in bytes that would become that.
-fn ends_whole(text: &[u8]) -> bool {
-    let is_whole = |end: Utf8Chunk| {
-        end.invalid().is_empty() && !end.valid().ends_with(char::REPLACEMENT_CHARACTER)
-    };
-    text.last().is_none_or(u8::is_ascii)
-        || text[text.len().saturating_sub(4)..].utf8_chunks().last().is_some_and(is_whole)
 }

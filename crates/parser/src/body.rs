@@ -131,7 +131,7 @@ impl Body {
     ) -> Result<(), Error> {
         // A stop string may be the end of a section.
         let is_whole = matches!(self.state, State::Content | State::Section { has_start: true });
-        if end == End::Stop && !(is_whole && unread.is_empty() && self.has_all_its_calls()) {
+        if end != End::Length && !(is_whole && unread.is_empty() && self.has_all_its_calls()) {
             return Err(Error::new(match (self.calls, is_whole, &self.tools.choice) {
                 (0, true, Choice::Required | Choice::Named(_)) => {
                     "it has no call, though `tool_choice` demands one"
@@ -140,7 +140,8 @@ impl Body {
             }));
         }
         // What was cut off may have been the rest of a value.
-        if end == End::Stop || is_blank(&self.held) {
+        let has_sequel = !is_blank(&self.held) || (!self.is_in_call() && !unread.is_empty());
+        if end != End::Length || !has_sequel {
             self.end_call(pieces);
         }
         self.held.push_str(match &self.state {
@@ -380,7 +381,8 @@ impl Body {
         let allowed = Allowed::of(self.tools.named(&self.call.name), name, &mut self.budget)?;
         let comma = if self.call.has_arguments() { ", " } else { "" };
         self.call.write(&format!("{comma}\"{}\": ", json::escaped(name)), pieces)?;
-        Ok((Some(Part::ValueStart(Value::new(name, allowed, marked))), Some(length)))
+        let value = Value::new(name, allowed, marked, tags.notation);
+        Ok((Some(Part::ValueStart(value)), Some(length)))
     }
 }
 

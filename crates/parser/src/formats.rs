@@ -45,6 +45,16 @@ pub(crate) struct Tags {
     pub(crate) end: &'static str,
     /// The template writes a newline before and after each value.
     pub(crate) wraps_in_newlines: bool,
+    pub(crate) notation: Notation,
+}
+
+/// How a template writes a value that is no string. A model may write JSON in any case.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Notation {
+    Json,
+    /// `True`, `False` and `None`, but objects and arrays as JSON.
+    PythonWords,
+    Python,
 }
 
 /// What an argument's tag says of its value.
@@ -96,7 +106,7 @@ macro_rules! hermes {
 
 /// These models often leave out the start of their section.
 macro_rules! qwen {
-    ($names:expr, $tag:literal, wraps_in_newlines: $wraps:literal) => {
+    ($names:expr, $tag:literal, wraps_in_newlines: $wraps:literal, $notation:expr) => {
         CallFormat {
             names: $names,
             openers: &[concat!("<", $tag, ">~<function="), "<function="],
@@ -110,6 +120,7 @@ macro_rules! qwen {
                 starts: &[("<parameter=@>", Marked::Nothing)],
                 end: "</parameter>",
                 wraps_in_newlines: $wraps,
+                notation: $notation,
             }),
             call_end: "</function>",
         }
@@ -135,6 +146,7 @@ macro_rules! dsml {
                 ],
                 end: concat!("</", $prefix, "parameter>"),
                 wraps_in_newlines: false,
+                notation: Notation::Json,
             }),
             call_end: concat!("</", $prefix, "invoke>"),
         }
@@ -156,9 +168,9 @@ const DEEPSEEK_V31: CallFormat = CallFormat {
 pub static CALL_FORMATS: &[CallFormat] = &[
     hermes!(&["hermes", "qwen3_json"], "tool_call"),
     hermes!(&["longcat"], "longcat_tool_call"),
-    qwen!(&["qwen3_coder", "qwen3_xml", "step3p5"], "tool_call", wraps_in_newlines: true),
-    qwen!(&["seed_oss"], "seed:tool_call", wraps_in_newlines: false),
-    qwen!(&["mimo"], "tool_call", wraps_in_newlines: false),
+    qwen!(&["qwen3_coder", "qwen3_xml", "step3p5"], "tool_call", wraps_in_newlines: true, Notation::PythonWords),
+    qwen!(&["seed_oss"], "seed:tool_call", wraps_in_newlines: false, Notation::Python),
+    qwen!(&["mimo"], "tool_call", wraps_in_newlines: false, Notation::PythonWords),
     CallFormat {
         names: &["glm45", "glm47", "ling3"],
         openers: &["<tool_call>"],
@@ -169,6 +181,7 @@ pub static CALL_FORMATS: &[CallFormat] = &[
             starts: &[("<arg_key>@</arg_key>~<arg_value>", Marked::Nothing)],
             end: "</arg_value>",
             wraps_in_newlines: false,
+            notation: Notation::Json,
         }),
         call_end: "</tool_call>",
     },
@@ -204,6 +217,7 @@ pub static CALL_FORMATS: &[CallFormat] = &[
             starts: &[(r#"<parameter name="@">"#, Marked::Nothing)],
             end: "</parameter>",
             wraps_in_newlines: false,
+            notation: Notation::Json,
         }),
         call_end: "</invoke>",
     },

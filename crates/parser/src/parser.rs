@@ -112,17 +112,30 @@ impl Parser {
         let pieces = &mut Pieces(pieces);
         // Where a call may be cut off, markup that has only begun is left to the body.
         let may_be_call = self.body.is_some() && matches!(self.phase, Phase::Body { .. });
-        self.read(end == End::Stop || !may_be_call, pieces)?;
+        self.read(end != End::Length || !may_be_call, pieces)?;
         if let Phase::Draft(draft) = &mut self.phase {
             if end == End::Length {
                 self.end_reasoning(pieces);
             } else {
                 self.unread = mem::take(draft);
-                self.phase = Phase::Body { is_in_doubt: false };
-                self.read(true, pieces)?;
+                return self.finish_draft(end, pieces);
             }
         }
         self.body.as_mut().map_or(Ok(()), |body| body.finish(end, &self.unread, pieces))
+    }
+
+    /// Reads a draft as the body, since the answer has ended before its reasoning did.
+    fn finish_draft(&mut self, end: End, pieces: &mut Pieces) -> Result<(), Error> {
+        self.phase = Phase::Body { is_in_doubt: false };
+        let mut found = Vec::new();
+        self.finish(end, &mut found)?;
+        // A model that wrote on after a call may still have been reasoning when it was stopped.
+        let mut after_call = found.iter().skip_while(|it| **it != Piece::CallEnd);
+        if end == End::StopString && after_call.any(|it| matches!(it, Piece::Content(_))) {
+            return Err(Error::new("`stop` has ended its reasoning, whose call may be a draft"));
+        }
+        found.into_iter().for_each(|it| pieces.push(it));
+        Ok(())
     }
 
     fn is_in_call(&self) -> bool {

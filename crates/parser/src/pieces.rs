@@ -21,8 +21,10 @@ pub enum Piece {
 /// Why an answer has no more text.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum End {
-    /// The model ended its turn, or wrote a stop string.
+    /// The model ended its turn.
     Stop,
+    /// It wrote one of its client's stop strings.
+    StopString,
     /// It was cut off at its limit. Text whose meaning is still open then comes as content.
     Length,
 }

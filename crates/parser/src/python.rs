@@ -4,7 +4,8 @@
 
 use crate::json;
 
-const WORDS: [(&str, &str); 3] = [("True", "true"), ("False", "false"), ("None", "null")];
+pub(crate) const WORDS: [(&str, &str); 3] =
+    [("True", "true"), ("False", "false"), ("None", "null")];
 
 #[derive(Default)]
 pub(crate) struct Python {
@@ -15,6 +16,11 @@ pub(crate) struct Python {
 }
 
 impl Python {
+    pub(crate) fn rewrite_whole(text: &str) -> String {
+        let mut python = Self::default();
+        python.rewrite(text) + python.held()
+    }
+
     pub(crate) fn held(&self) -> &str {
         &self.held
     }
@@ -55,6 +61,18 @@ impl Python {
             _ => held,
         };
         Some(rewritten.to_owned())
+    }
+}
+
+/// Whether Python would print that JSON number just so.
+pub(crate) fn prints(number: &str) -> bool {
+    if !number.contains(['.', 'e', 'E']) {
+        return number != "-0";
+    }
+    let Ok(shortest) = number.parse::<f64>().map(|it| format!("{it:?}")) else { return false };
+    match shortest.split_once('e').map(|it| (it.0, it.1.parse::<i32>())) {
+        Some((digits, Ok(exponent))) => number == format!("{digits}e{exponent:+03}"),
+        _ => number == shortest,
     }
 }
 

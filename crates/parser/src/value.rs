@@ -4,19 +4,20 @@
 //! is a string unless its text is just what a template would write for the other type.
 
 use crate::call::Call;
-use crate::formats::Marked;
+use crate::formats::{Marked, Notation};
 use crate::json;
 use crate::pattern::WHITESPACE;
 use crate::pieces::{Error, Pieces};
-use crate::python::Python;
+use crate::python::{self, Python, WORDS};
 use crate::schema::{Allowed, Types};
 
 pub(crate) struct Value {
     name: String,
     types: Types,
-    /// Strings that the schema lists, though they look like another type.
+    /// Strings that the schema lists. They stay strings, whatever they look like.
     listed: Vec<String>,
     marked: Marked,
+    notation: Notation,
     state: State,
 }
 
@@ -31,7 +32,12 @@ enum State {
 impl Value {
     /// With no type in its schema, a value is the text that the model wrote, unless its tag says
     /// that it is JSON.
-    pub(crate) fn new(name: &str, Allowed { types, listed }: Allowed, marked: Marked) -> Self {
+    pub(crate) fn new(
+        name: &str,
+        Allowed { types, listed }: Allowed,
+        marked: Marked,
+        notation: Notation,
+    ) -> Self {
         let types = match (types, marked) {
             (None, Marked::Json) => Types::ALL,
             (Some(types), Marked::Json) => types | Types::NULL,
@@ -43,6 +49,7 @@ impl Value {
             types,
             listed,
             marked,
+            notation,
             state: State::Undecided(String::new()),
         }
     }
@@ -93,15 +100,14 @@ impl Value {
             State::Container(python) if call.depth() == 1 && python.held().is_empty() => Ok(()),
             State::Container(_) => Err(self.mistyped()),
             State::Undecided(text) if self.types.has(Types::STRING) => {
-                if self.is_no_string(text) {
-                    return call.write(text, pieces);
+                if let Some(json) = self.as_json(text) {
+                    return call.write(&json, pieces);
                 }
                 self.begin_string(call, pieces)?;
                 call.write("\"", pieces)
             }
             State::Undecided(text) => {
-                let mut python = Python::default();
-                let json = python.rewrite(text.trim_end_matches(WHITESPACE)) + python.held();
+                let json = Python::rewrite_whole(text.trim_end_matches(WHITESPACE));
                 if json::is_valid(&json) { call.write(&json, pieces) } else { Err(self.mistyped()) }
             }
         }
@@ -113,36 +119,56 @@ impl Value {
         call.write(&start, pieces)
     }
 
+    /// Whether its tag or its schema speaks against a string, so that any spelling of another type will do.
+    fn is_unlikely_a_string(&self) -> bool {
+        self.marked == Marked::Json || !self.types.has(Types::UNLISTED_STRING)
+    }
+
     /// Whether the text so far could begin a value of one of its other types.
     fn may_be_no_string(&self) -> bool {
         let text = self.held();
-        let words = [(Types::NULL, "null"), (Types::BOOLEAN, "true"), (Types::BOOLEAN, "false")];
-        match text.bytes().next() {
-            None => true,
-            Some(b'{') => self.types.has(Types::OBJECT),
-            Some(b'[') => self.types.has(Types::ARRAY),
-            Some(b'-' | b'0'..=b'9') => self.types.has(Types::NUMBER),
-            Some(_) => words.iter().any(|&(it, word)| self.types.has(it) && word.starts_with(text)),
-        }
+        let is_word = || WORDS.iter().any(|it| it.0.starts_with(text) || it.1.starts_with(text));
+        text.is_empty()
+            || self.is_unlikely_a_string()
+            || (self.types.has(type_by_start(text))
+                && (!text.starts_with(char::is_alphabetic) || is_word()))
     }
 
-    /// Whether that whole text, which began as one of its other types does, is a value of that type.
-    fn is_no_string(&self, text: &str) -> bool {
-        if text.ends_with(WHITESPACE) || !json::is_valid(text) {
-            false
-        } else if self.marked == Marked::Json {
-            true
-        } else if self.listed.iter().any(|it| it == text) {
-            false
-        } else if text.starts_with(|it: char| it == '-' || it.is_ascii_digit()) {
-            let is_shortest = || text.parse::<f64>().is_ok_and(|it| format!("{it:?}") == text);
-            !text.contains(['.', 'e', 'E']) || (self.types.has(Types::FRACTION) && is_shortest())
-        } else {
-            true
+    /// That whole text as JSON, unless it is a string with no quotes.
+    fn as_json(&self, text: &str) -> Option<String> {
+        if self.marked != Marked::Json && self.listed.iter().any(|it| it == text) {
+            return None;
         }
+        let trimmed = text.trim_matches(WHITESPACE);
+        let (kind, json) = (type_by_start(trimmed), Python::rewrite_whole(trimmed));
+        let is_as_templates_write = || match (kind, self.notation) {
+            _ if trimmed != text => false,
+            (Types::NUMBER, _) => {
+                python::prints(text)
+                    && (self.types.has(Types::FRACTION) || !text.contains(['.', 'e']))
+            }
+            (_, Notation::Python) | (Types::NULL | Types::BOOLEAN, Notation::PythonWords) => true,
+            _ => json == text,
+        };
+        let is_allowed =
+            self.types.has(kind) || (self.marked == Marked::Json && trimmed.starts_with('"'));
+        let is_meant = self.is_unlikely_a_string() || is_as_templates_write();
+        (is_allowed && is_meant && json::is_valid(&json)).then_some(json)
     }
 
     fn mistyped(&self) -> Error {
         Error::new(format!("the argument `{:.64}` is not of the type in its schema", self.name))
+    }
+}
+
+/// The type, other than a string, of a value that begins so in JSON or in Python.
+fn type_by_start(text: &str) -> Types {
+    match text.bytes().next() {
+        Some(b'{') => Types::OBJECT,
+        Some(b'[') => Types::ARRAY,
+        Some(b'-' | b'0'..=b'9') => Types::NUMBER,
+        Some(b't' | b'T' | b'f' | b'F') => Types::BOOLEAN,
+        Some(b'n' | b'N') => Types::NULL,
+        _ => Types::NONE,
     }
 }

@@ -94,6 +94,88 @@ fn a_value_has_the_type_that_its_schema_gives_it() {
     }
 }
 
+/// The JSON that a client gets for a call's one value, or `!`.
+fn value(format: &str, schema: &Value, call: &str) -> String {
+    let definitions = json!({"Partial<Point>": {"type": "object"}});
+    let parameters = json!({"properties": {"x": schema}, "$defs": definitions});
+    let setup = Setup { tools: Some(tools(format, parameters, false)), ..Setup::default() };
+    let read = read(setup, call);
+    let json = read.strip_prefix(r#"[w {"x": "#).and_then(|it| it.strip_suffix("}]"));
+    json.unwrap_or("!").into()
+}
+
+#[test]
+fn a_value_that_could_be_a_string_is_read_as_its_own_template_spells_it() {
+    let schema = json!({"type": ["string", "null", "boolean", "number", "array"]});
+    for (text, [from_qwen, from_seed, from_glm]) in [
+        ("None", ["null", "null", r#""None""#]),
+        ("False", ["false", "false", r#""False""#]),
+        ("null", ["null"; 3]),
+        ("None.", [r#""None.""#; 3]),
+        ("['a']", [r#""['a']""#, r#"["a"]"#, r#""['a']""#]),
+        ("1e-05", ["1e-05"; 3]),
+        ("-1.5e+300", ["-1.5e+300"; 3]),
+        ("1e-5", [r#""1e-5""#; 3]),
+        ("-0", [r#""-0""#; 3]),
+    ] {
+        let seed =
+            format!("<seed:tool_call><function=w><parameter=x>{text}</parameter></function>");
+        let glm = format!("<tool_call>w<arg_key>x</arg_key><arg_value>{text}</arg_value>");
+        assert_eq!(value(QWEN, &schema, &qwen(text)), from_qwen);
+        assert_eq!(value("seed_oss", &schema, &seed), from_seed);
+        assert_eq!(value("glm47", &schema, &(glm + "</tool_call>")), from_glm);
+    }
+}
+
+#[test]
+fn a_value_is_no_string_if_its_schema_lists_other_strings_and_allows_its_type() {
+    let schema =
+        json!({"anyOf": [{"type": "string", "enum": ["1", "None"]}, {"type": ["number", "null"]}]});
+    for (text, json) in
+        [("0.50", "0.50"), (" 5", "5"), ("1", r#""1""#), ("None", r#""None""#), ("a", r#""a""#)]
+    {
+        assert_eq!(value(QWEN, &schema, &qwen(text)), json);
+    }
+}
+
+#[test]
+fn a_type_that_a_schema_gives_in_an_unusual_way_is_found_or_is_an_error() {
+    for (schema, text, json) in [
+        (json!({"$ref": "#/$defs/Partial%3CPoint%3E"}), "{}", "{}"),
+        (json!({"$ref": "#/$defs/missing"}), "{}", "!"),
+        (json!({"anyOf": [{"$ref": "#anchor"}, {"type": "null"}]}), "{}", "!"),
+        (json!({"$ref": "point.json", "type": "object"}), "{}", "{}"),
+        (json!({"type": "INTEGER"}), "12", "12"),
+        (json!({"type": "double"}), "1.50", "1.50"),
+        (json!({"prefixItems": [{}]}), "[1]", "[1]"),
+        (json!({"additionalProperties": {}}), "{}", "{}"),
+        (
+            json!({"type": ["array", "string"], "anyOf": [{"minItems": 1}, {"minLength": 1}]}),
+            "[1]",
+            "[1]",
+        ),
+    ] {
+        assert_eq!(value(QWEN, &schema, &qwen(text)), json, "{schema}");
+    }
+}
+
+#[test]
+fn a_value_that_its_tag_calls_json_is_read_as_json() {
+    for (schema, text, json) in [
+        (json!({}), r#""a\n""#, r#""a\n""#),
+        (json!({}), " [1]\n", "[1]"),
+        (json!({}), "1.10", "1.10"),
+        (json!({}), "'a'", r#""'a'""#),
+        (json!({"type": "string"}), r#""a""#, r#""a""#),
+        (json!({"type": "string"}), "12", r#""12""#),
+    ] {
+        let start = r#"<｜DSML｜invoke name="w"><｜DSML｜parameter name="x" string="false">"#;
+        let call =
+            format!("{start}{text}</｜DSML｜parameter></｜DSML｜invoke></｜DSML｜tool_calls>");
+        assert_eq!(value("deepseek_v4", &schema, &call), json, "{schema}");
+    }
+}
+
 #[test]
 fn a_value_may_be_xml_with_the_formats_closing_tags() {
     for value in ["a</parameter >b", "<function><parameter>a</parameter>\n</function>", "</think>"]
@@ -112,6 +194,8 @@ fn a_call_whose_value_quotes_its_whole_ending_is_never_ended() {
         read(calling("glm47"), &format!("{glm}b</arg_value></tool_call>")),
         r#"[w {"x": "a"!"#
     );
+    let (pieces, result) = parse(calling("glm47"), &format!("{glm}</arg_"), End::Length);
+    assert_eq!(show(&pieces, &result), r#"[w {"x": "a"</arg_"#);
 }
 
 #[test]

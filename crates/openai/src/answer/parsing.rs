@@ -92,6 +92,7 @@ impl Parsing {
     /// What the end makes certain counts among the last token's events.
     pub(super) fn finish(&mut self, ending: &Ending, output: &mut Output) -> Result<(), Error> {
         let end = match ending.finish {
+            Finish::Stop if output.detokenizer.has_matched() => End::StopString,
             Finish::Stop => End::Stop,
             Finish::Length => End::Length,
         };
@@ -146,10 +147,12 @@ impl Parsing {
             model.vocabulary.decode(token, &mut before);
             let Some(mark) = self.marks.of(token) else { continue };
             let own = mem::take(&mut before).split_off(start);
-            let (plain, rest) = text.split_at(text.floor_char_boundary(start));
+            // A broken character before it moves it further on, and a stop string may have cut it.
+            let start = text.floor_char_boundary(start);
+            let place = (start..=text.len()).find(|&at| text.as_bytes()[at..].starts_with(&own));
+            let (plain, rest) = text.split_at(place.unwrap_or(start));
             self.parser.push(plain, pieces)?;
-            // A stop string may have cut it.
-            let is_whole = rest.as_bytes().starts_with(&own);
+            let is_whole = place.is_some();
             text = if is_whole { &rest[own.len()..] } else { rest };
             match mark {
                 Mark::ReasoningEnd if is_whole => self.parser.push_reasoning_end(pieces)?,

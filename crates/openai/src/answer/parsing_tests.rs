@@ -179,6 +179,43 @@ fn a_call_that_is_cut_off_finishes_with_length() {
 }
 
 #[test]
+fn a_replacement_character_is_kept_and_moves_no_marked_token() {
+    let call = CALL.replace('🦀', "\u{fffd}");
+    for stop in [vec![], vec!["never".into()]] {
+        let case = Case::new(&format!("a\u{fffd}</think>{call}b\u{fffd}"), &[1]);
+        let events = Case { stop, ..case }.events(None, 1);
+        assert_eq!(joined(&events, "reasoning"), "a\u{fffd}");
+        let arguments = joined(&events, "tool_calls/0/function/arguments");
+        assert_eq!(arguments, ARGUMENTS.replace('🦀', "\u{fffd}"));
+        assert_eq!(joined(&events, "content"), "b\u{fffd}");
+    }
+}
+
+#[test]
+fn reasoning_ends_at_its_token_after_half_a_character() {
+    for stop in [vec![], vec!["never".into()]] {
+        let mut case = Case { stop, ..Case::new("a</think>b", &[1]) };
+        case.vocabulary[3].push(0xe6);
+        let events = case.events(None, 1);
+        assert_eq!(joined(&events, "reasoning"), "a\u{fffd}");
+        assert_eq!(joined(&events, "content"), "b");
+    }
+}
+
+#[test]
+fn a_stop_string_does_not_make_a_call_of_a_draft() {
+    let arguments = |text: String| {
+        let case = Case { stop: vec!["Stop".into()], ..Case::new(&text, &[2]) };
+        let events = case.events(None, 1);
+        let has_failed = events[events.len() - 1]["error"].is_object();
+        (joined(&events, "tool_calls/0/function/arguments"), has_failed)
+    };
+    assert_eq!(arguments(format!("Hm{CALL}No. Stop")), (String::new(), true));
+    assert_eq!(arguments(format!("Hm{CALL}\nStop")), (ARGUMENTS.into(), false));
+    assert_eq!(arguments(format!("Hm{CALL}Done.")), (ARGUMENTS.into(), false));
+}
+
+#[test]
 fn a_stop_string_ends_an_answer_after_its_call() {
     let case = Case::new(&format!("</think>{CALL}Observation:"), &[5]);
     let events = Case { stop: vec!["Observation:".into()], ..case }.events(None, 1);

@@ -6,6 +6,7 @@
 mod types;
 mod validator;
 
+use percent_encoding::percent_decode_str;
 use regex_lite::RegexBuilder;
 use serde_json::Value;
 
@@ -63,7 +64,7 @@ impl<'a> Walk<'a> {
     fn resolve(&mut self, reference: &Value) -> Result<Option<&'a Value>, TooCostly> {
         let pointer = reference.as_str().and_then(|it| it.strip_prefix('#'));
         self.spend(pointer.map_or(0, |it| it.len() / 4))?;
-        Ok(pointer.and_then(|it| self.root.pointer(it)))
+        Ok(pointer.and_then(|it| self.root.pointer(&percent_decode_str(it).decode_utf8().ok()?)))
     }
 
     /// Whether `text` has a match. With a pattern that cannot be read, that is not known.

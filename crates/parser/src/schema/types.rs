@@ -5,7 +5,6 @@ use std::ops::BitOr;
 use serde_json::Value;
 
 use super::{Budget, TooCostly, Walk, items};
-use crate::json;
 use crate::pieces::Error;
 use crate::tools::Tool;
 
@@ -17,20 +16,24 @@ pub(crate) struct Types(u8);
 pub(crate) struct Allowed {
     /// `None` if the schema does not say.
     pub(crate) types: Option<Types>,
-    /// Its listed strings that could be read as JSON.
+    /// The strings in its `enum`s and `const`s.
     pub(crate) listed: Vec<String>,
 }
 
 impl Types {
+    pub(crate) const NONE: Self = Self(0);
     pub(crate) const NULL: Self = Self(1);
     pub(crate) const BOOLEAN: Self = Self(2);
     pub(crate) const INTEGER: Self = Self(4);
     pub(crate) const FRACTION: Self = Self(8);
-    pub(crate) const STRING: Self = Self(16);
+    /// One that no `enum` or `const` has.
+    pub(crate) const UNLISTED_STRING: Self = Self(16);
+    const LISTED_STRING: Self = Self(128);
     pub(crate) const ARRAY: Self = Self(32);
     pub(crate) const OBJECT: Self = Self(64);
     pub(crate) const NUMBER: Self = Self(Self::INTEGER.0 | Self::FRACTION.0);
-    pub(crate) const ALL: Self = Self(127);
+    pub(crate) const STRING: Self = Self(Self::LISTED_STRING.0 | Self::UNLISTED_STRING.0);
+    pub(crate) const ALL: Self = Self(u8::MAX);
 
     /// Whether it has any of those.
     pub(crate) fn has(self, other: Self) -> bool {
@@ -49,15 +52,21 @@ impl Types {
         }
     }
 
-    /// Reads a schema's `type`. Tools that are not strict often have Python's names there.
+    /// Reads a schema's `type`. Tools that are not strict often have other languages' names there.
     pub(super) fn named(names: &Value) -> Option<Self> {
-        let one = |name: &Value| match name.as_str()? {
+        let one = |name: &Value| match name
+            .as_str()
+            .filter(|it| it.len() < 16)?
+            .to_lowercase()
+            .as_str()
+        {
             "null" => Some(Self::NULL),
             "boolean" | "bool" => Some(Self::BOOLEAN),
-            "integer" | "int" => Some(Self::INTEGER),
-            "number" | "float" => Some(Self::NUMBER),
-            "string" | "str" => Some(Self::STRING),
-            "array" | "list" => Some(Self::ARRAY),
+            "integer" | "int" | "int32" | "int64" | "uint" | "uint32" | "uint64" | "long"
+            | "short" | "unsigned" => Some(Self::INTEGER),
+            "number" | "float" | "float32" | "float64" | "double" => Some(Self::NUMBER),
+            "string" | "str" | "text" | "char" | "varchar" | "enum" => Some(Self::STRING),
+            "array" | "arr" | "list" | "sequence" => Some(Self::ARRAY),
             "object" | "dict" => Some(Self::OBJECT),
             _ => None,
         };
@@ -76,6 +85,12 @@ impl BitOr for Types {
     }
 }
 
+impl From<TooCostly> for Error {
+    fn from(_: TooCostly) -> Self {
+        Self::new("a tool's schema is too costly to read")
+    }
+}
+
 impl Allowed {
     /// For the argument with that name, in a call of any of those tools.
     pub(crate) fn of(tools: &[Tool], name: &str, budget: &mut Budget) -> Result<Self, Error> {
@@ -83,9 +98,8 @@ impl Allowed {
         for tool in tools {
             let root = tool.schema()?;
             let mut walk = Walk { root, budget, depth: 0 };
-            let too_costly = |_| Error::new("a tool's schema is too costly to read");
-            let types = walk.types(root, Some(name), &mut allowed.listed).map_err(too_costly)?;
-            if walk.has_longer_name(name).map_err(too_costly)? {
+            let types = walk.types(root, Some(name), &mut allowed.listed)?;
+            if walk.has_longer_name(name)? {
                 return Err(Error::new(format!("a `>` may have cut the name `{name:.64}` short")));
             }
             allowed.types = either(allowed.types, types);
@@ -109,18 +123,24 @@ impl<'a> Walk<'a> {
         schema: &'a Value,
         property: Option<&str>,
         listed: &mut Vec<String>,
-    ) -> Result<Option<Types>, TooCostly> {
+    ) -> Result<Option<Types>, Error> {
         self.descend(|walk| {
             let mut types = match property {
                 Some(name) => walk.types_of_property(schema, name, listed)?,
                 None => walk.own_types(schema, listed)?,
             };
-            for part in walk.resolve(&schema["$ref"])?.into_iter().chain(items(schema, "allOf")) {
+            let target = walk.resolve(&schema["$ref"])?;
+            if types.is_none() && target.is_none() && schema["$ref"].is_string() {
+                return Err(Error::new(
+                    "an argument's type is behind a `$ref` that cannot be followed",
+                ));
+            }
+            for part in target.into_iter().chain(items(schema, "allOf")) {
                 types = both(types, walk.types(part, property, listed)?);
             }
             let mut branches = None;
             for branch in items(schema, "anyOf").iter().chain(items(schema, "oneOf")) {
-                let untyped = property.is_none().then_some(Types::STRING);
+                let untyped = types.or(property.is_none().then_some(Types::STRING));
                 branches = either(branches, walk.types(branch, property, listed)?.or(untyped));
             }
             let is_nullable = property.is_none() && schema["nullable"] == true;
@@ -133,7 +153,7 @@ impl<'a> Walk<'a> {
         schema: &'a Value,
         name: &str,
         listed: &mut Vec<String>,
-    ) -> Result<Option<Types>, TooCostly> {
+    ) -> Result<Option<Types>, Error> {
         if let Some(property) = schema["properties"].get(name) {
             return self.types(property, None, listed);
         }
@@ -153,10 +173,16 @@ impl<'a> Walk<'a> {
         let mut of_values = None;
         for value in schema.get("const").into_iter().chain(items(schema, "enum")) {
             self.spend(1 + value.as_str().map_or(0, |it| it.len() / 16))?;
-            listed.extend(value.as_str().filter(|it| json::is_valid(it)).map(str::to_owned));
-            of_values = either(of_values, Some(Types::of(value)));
+            listed.extend(value.as_str().map(str::to_owned));
+            let kind = if value.is_string() { Types::LISTED_STRING } else { Types::of(value) };
+            of_values = either(of_values, Some(kind));
         }
-        let implied = [("properties", Types::OBJECT), ("items", Types::ARRAY)];
+        let implied = [
+            ("properties", Types::OBJECT),
+            ("additionalProperties", Types::OBJECT),
+            ("items", Types::ARRAY),
+            ("prefixItems", Types::ARRAY),
+        ];
         let implied = implied.iter().find(|it| schema.get(it.0).is_some()).map(|it| it.1);
         Ok(both(Types::named(&schema["type"]).or(implied), of_values))
     }
