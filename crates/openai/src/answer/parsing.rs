@@ -146,6 +146,10 @@ impl Parsing {
             let start = before.len();
             model.vocabulary.decode(token, &mut before);
             let Some(mark) = self.marks.of(token) else { continue };
+            if start > text.len() {
+                // A stop string began before it.
+                break;
+            }
             let own = mem::take(&mut before).split_off(start);
             // A broken character before it moves it further on, and a stop string may have cut it.
             let start = text.floor_char_boundary(start);

@@ -216,6 +216,12 @@ fn a_stop_string_does_not_make_a_call_of_a_draft() {
 }
 
 #[test]
+fn a_special_token_within_a_stop_string_is_cut_off_with_it() {
+    let case = Case { stop: vec!["bc".into()], ..Case::new("</think>ab<tool_call>c", &[1]) };
+    assert_eq!(joined(&case.events(None, 1), "content"), "a");
+}
+
+#[test]
 fn a_stop_string_ends_an_answer_after_its_call() {
     let case = Case::new(&format!("</think>{CALL}Observation:"), &[5]);
     let events = Case { stop: vec!["Observation:".into()], ..case }.events(None, 1);
