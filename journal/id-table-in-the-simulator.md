@@ -46,3 +46,10 @@ The check finds it within those 200.
 ## Cost
 
 Replicas tick every 5 ms, and most of a seed's time is idle. On four cores of a busy machine, 1,000 ordinary seeds took 2.5 s at 1d4374e and 10 s with replicas. 1,000 of the table's take about 50 s.
+
+## What is left
+
+About 100,000 seeds were run while this was being mended, on several builds, and far fewer on any one. None had a false 200 or a spliced answer. The aim of 300,000 on one build was not met: that takes about five hours of one core.
+
+One kind of seed still fails, as 37000000085 did, and is a known issue. A duplicate's swap wins, its gateway is cut off before it hears so, and the first connection is superseded by one that never gets a token.
+The loser could take the answer back once the winner is silent. That was not tried.

@@ -41,7 +41,7 @@ impl<'a> Excuses<'a> {
     }
 
     /// What is left of that time without what can hold up the connection's stream. Other gateways'
-    /// faults never can. The table's can only if the stream has to move: for a fault, or for a duplicate.
+    /// faults never can. The table's can only if the stream has to move: for a fault, or for a retry.
     pub(crate) fn calm_parts(
         &self,
         record: &Record,
@@ -57,7 +57,10 @@ impl<'a> Excuses<'a> {
                     && span.start <= it.ended.max(self.scenario.read_at(it)) + RECOVERY
             };
             faults.meet(span)
-                || record.connections.iter().any(|it| it.gateway != gateway.0 && is_open_then(it))
+                || record
+                    .connections
+                    .iter()
+                    .any(|it| !std::ptr::eq(it, connection) && is_open_then(it))
         };
         let refusing = self.reach.refusing_ids();
         let stills = Spans::from_iter(self.reach.hindrances(gateway).iter().chain(refusing.iter()));

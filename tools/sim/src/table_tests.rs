@@ -316,6 +316,21 @@ fn one_of_two_duplicates_of_a_sampled_answer_completes_whenever_the_table_is_los
 mod known_issues {
     use super::*;
 
+    /// The duplicate's swap reaches the table, and the answer to it is lost.
+    #[test]
+    #[should_panic(expected = "Error(Superseded) without cause")]
+    fn one_of_two_duplicates_of_a_sampled_answer_completes_though_the_winner_is_cut_off() {
+        for cut_at_ms in 1000..1010 {
+            let mut scenario =
+                Scenario::roomy(3, 2).streaming(SECOND, 500..501, 2, None).duplicated_after(500);
+            scenario.setup.engine = Engine::Sampling;
+            let (from, to) = (scenario.setup.replicas().collect(), [FIRST].into());
+            scenario
+                .with(cut_at_ms..9000, Harm::Partition { from, to, both_ways: false })
+                .must_pass();
+        }
+    }
+
     /// No other gateway can tell such an ID from one whose stream is running.
     #[test]
     #[should_panic(expected = "a resume was refused")]
