@@ -96,6 +96,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [The ID table: what changed in the tests on real processes](id-table-tests-on-processes.md)
 - [The simulator and the ID table](id-table-in-the-simulator.md)
 - [The ID table: what changed in the simulator's tests](id-table-tests-in-the-simulator.md)
+- [A verdict on the tests that the ID table and the parser changed](a-verdict-on-the-changed-tests.md)
 - [Changes to the tests](changes-to-the-tests.md)
 - [The exhaustive check, and fuzzing](the-exhaustive-check.md)
 - [What the load generator costs](the-load-generator.md)

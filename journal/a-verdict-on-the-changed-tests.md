@@ -1,0 +1,75 @@
+# A verdict on the tests that the ID table and the parser changed
+
+**The problem.** The ID table, the wire format and the gateway's parser changed or deleted about 350 of the 1,250 tests of `1d4374e`, and rewrote the simulator's judge. Their authors listed
+most of that: [on processes](id-table-tests-on-processes.md), [in the simulator](id-table-tests-in-the-simulator.md), [takeovers](answer-takeover.md), [the wire](wire-format.md),
+[parsing](parsing-in-the-gateway.md) and [vLLM's versions](five-versions-of-vllm.md). An author cannot judge their own change, so a model that wrote none of it did, at `bd05562`.
+
+**The method.** Every test's name and body was compared by a script, to find what the lists leave out, and the changes were read. Each was asked two things: does its successor have the same faults,
+and do the promises, and not only the docs, allow what it now accepts? Excuses were narrowed and seeds run again, to see what each hides. The deleted Python tests' cases were put through the new parser.
+The registry's 73 tests and the quorums' were matched to their successors only by name and subject, since their code is gone.
+
+## Not upheld
+
+| | Change | Why not | Since |
+|---|---|---|---|
+| 1 | `test_a_tenants_slow_parses_keep_nobody_else_out` was deleted | No successor had a second tenant, and the bug was back. [Below](#a-costly-check-replayed) | @1 |
+| 2 | The simulator excused `superseded` beside any rival that was not `busy` | It hid a broken promise. In seed 12000100077 the table is lost as one of three duplicates takes a sampled answer over. Two get 409, the third `unavailable`, and none completes. That was 1 of 300 sampling seeds | @2 |
+| 3 | Two limits on a cancel's answer rose from 110 to 150 ms | They were raised to fit a wait of 140 ms. The promise's 150 ms is for requests, and nothing changed for cancels. Three limits on a refusal rose from 130 to 150 ms, which is the promise's figure, but that is at the client | @3 |
+| 4 | Any request that had ever been retried could pause for a whole outage of the table, and the table's faults excused `busy` | The promises say that streams go on, and name `unavailable`. With both narrowed, 600 seeds still passed | @4 |
+| 5 | `an_old_record_that_is_put_back_…` restarted its gateway in place | The bug needed an old record with a dead address | Mended: `nor_does_one_with_an_address_that_is_dead` |
+| 6 | Three cases of the parser's old tests had no successor | A strict `^\s$` now refused U+00A0. Reasoning that begins with a draft of a call was now an error. `--tool-strict-level` had no test. None gave a wrong value | @6 |
+| 7 | A second `baton retire` needs `--force`, and its test was changed to fit | The promises allow it, but the changelog did not say so | @7 |
+
+### A costly check, replayed
+
+The strict check may take a million steps. They ran in one turn on a serving thread, were charged to nobody, and ran again for each replay, which needs no model. One tenant on 32 connections replayed four requests of
+under 2 KB, whose schema is a chain of `anyOf`s that each name the next twice. One run of 6 s for each length, with vLLM, on four cores of a busy machine:
+
+| Links in the chain | Gateway's CPU for a replay | Another tenant's slowest cancel | Over 200 ms | The control's slowest |
+|---|---|---|---|---|
+| 1 | 1.6 ms | 20 ms | 0 of 232 | 13 ms |
+| 15, which passes | 20.6 ms | 195 ms | 0 of 115 | 8 ms |
+| 20, which is an error | 45.7 ms | 399 ms | 5 of 65 | 12 ms |
+
+## Upheld
+
+| Change | Why |
+|---|---|
+| The simulator's judge on forgotten cancels and IDs, and on what excuses a 503 | It excuses less than it did. A table that is given up, or a lease that is lost, now needs a cause too |
+| `cut_off` and the partitions take the replicas along | Without that they would be no fault |
+| The other tests that "ask for less" in the simulator | Each follows a sentence of the promises: a silent gateway is waited for until it restarts in place, is retired or loses its lease, and a sampled stream may be superseded |
+| Two expected failures that went unmended: the minute after a late 200, and an ID's minute after its gateway is killed | The promises now state both costs |
+| The other expected failures that became tests | They keep their faults and assertions. The one about a made-up ID and the clock now restarts in place, which the promises demand for a 200 |
+| The tests of names, `--min-gateways`, the rolling script and writes to `--members` | The flag or the rule is gone. Their faults remain, with a demand for service where there was one for a wait |
+| The audit's judge, and `baton chaos bit-flips` | Other gateways' faults excuse nothing now. Any replica's fault excuses a refusal, but the part that hurts only one bounds its refusals by itself |
+| The judge in `python/tests/gateway.py` | Plain vLLM's side had already been through `json.loads`, so respacing both loses only whitespace and the spelling of numbers and escapes. Names, order and values still count |
+| The other cases of `test_parsing.py` | 179 of them were put through the new parser, for the listed formats, and all agree. Twelve formats that it covered now get a 400 |
+| `wire_version.rs` | `cargo xtask wire` and the rolling upgrade replace it |
+
+Two excuses of the simulator go beyond the promises: a stream cannot move under a new table, and a made-up ID waits for its silent maker. They stand only as [known issues](../docs/known-issues.md), each with an expected failure.
+
+The lists left out three changes, all upheld. `busy` is now excused for a retry of which nothing survives. `Harm::Replace` gives the successor a new name, so only tests on processes have namesakes. And `Idempotency-Key` comes first in `chat.rs` and the audit.
+
+**What no judge times.** In 8 of those 600 seeds, a request with an ID got `unavailable` after over 0.4 s, and mostly 4.8 s, with only the table at fault. In the one that was read it came just before the loss, so the 150 ms may not bind. The judge allows 5 s.
+
+## The old bugs, on real processes
+
+The scripts that first showed each mended bug are not in this repository. They were run again, with their faults and verdicts unchanged.
+
+| | Run | Kept |
+|---|---|---|
+| False confirmations and lost cancels | 37, and 32 more runs with other options or with the replicas placed otherwise | all |
+| Crashes, hangs and admitted requests that fail, with the fake model | 16 | all |
+| With vLLM | @V | @K |
+
+Only this had to change, in the code that starts a fleet:
+
+- Start three `baton ids`, run `baton ids confirm --none-lost`, and give `--ids` to each gateway and each `baton up --etcd`. Where a script runs its control beside its trial, each has its own table.
+- Drop `BATON_MIN_GATEWAYS`. The script that demanded that flag now demands `--ids`. A new one wipes the table with the list, beside a holder that is cut off, which is the fault that the flag was for.
+- Skip `: ping` in a stream.
+- **Put the replicas on the gateways' machines.** With machines of their own, a cut between gateways is no fault, and most scripts pass for nothing. They were run both ways.
+
+**A pass can be empty.** The script of a healing partition first judged 0 of 0 streams, since the side that it calls the minority had two of the three replicas. With them dealt from the last gateway backwards it judged 90.
+The script of a gateway that joins during a partition has nothing to cancel, since none starts without the table. The one that rejects dials to a gateway's own port no longer touches cancels, but two others reject the dials to the table.
+
+**They can still fail.** With a false `confirm --none-lost` added to the new script, 10 of 20 streams went on after a 200, and it said so.
