@@ -23,6 +23,8 @@ pub(super) struct Parsing {
     hides_reasoning: bool,
     writer: Box<dyn MessageWriter>,
     calls: usize,
+    tokens_read: u32,
+    reasoning_tokens: u32,
     /// The tokens that the client has had, but for those that have been read again.
     skipped: std::vec::IntoIter<TokenId>,
     /// How many events the latest token has made, and how many of those the client has had.
@@ -49,6 +51,8 @@ impl Parsing {
             hides_reasoning: plan.hides_reasoning,
             writer,
             calls: 0,
+            tokens_read: 0,
+            reasoning_tokens: 0,
             skipped: Vec::new().into_iter(),
             events: 0,
             events_had: 0,
@@ -84,6 +88,7 @@ impl Parsing {
                 break;
             };
             self.events = 0;
+            self.tokens_read += 1;
             self.parse(&[token], None, output)?;
         }
         Ok(taken)
@@ -92,6 +97,7 @@ impl Parsing {
     /// What the end makes certain counts among the last token's events.
     pub(super) fn finish(&mut self, ending: &Ending, output: &mut Output) -> Result<(), Error> {
         let end = match ending.finish {
+            Finish::Stop if output.detokenizer.has_matched() => End::StopString,
             Finish::Stop => End::Stop,
             Finish::Length => End::Length,
         };
@@ -114,6 +120,9 @@ impl Parsing {
         });
         if let (Ok(()), Some(end)) = (&parsed, end) {
             parsed = self.parser.finish(end, &mut pieces);
+        }
+        if pieces.iter().any(|it| matches!(it, Piece::Reasoning(_))) {
+            self.reasoning_tokens = self.tokens_read;
         }
         let mut events = self.events(output);
         for mut piece in pieces {
@@ -145,11 +154,17 @@ impl Parsing {
             let start = before.len();
             model.vocabulary.decode(token, &mut before);
             let Some(mark) = self.marks.of(token) else { continue };
+            if start > text.len() {
+                // A stop string began before it.
+                break;
+            }
             let own = mem::take(&mut before).split_off(start);
-            let (plain, rest) = text.split_at(text.floor_char_boundary(start));
+            // A broken character before it moves it further on, and a stop string may have cut it.
+            let start = text.floor_char_boundary(start);
+            let place = (start..=text.len()).find(|&at| text.as_bytes()[at..].starts_with(&own));
+            let (plain, rest) = text.split_at(place.unwrap_or(start));
             self.parser.push(plain, pieces)?;
-            // A stop string may have cut it.
-            let is_whole = rest.as_bytes().starts_with(&own);
+            let is_whole = place.is_some();
             text = if is_whole { &rest[own.len()..] } else { rest };
             match mark {
                 Mark::ReasoningEnd if is_whole => self.parser.push_reasoning_end(pieces)?,
@@ -163,6 +178,7 @@ impl Parsing {
     fn events<'a>(&self, output: &'a mut Output) -> Events<'a> {
         let place = Place { id: output.cursor.id(), event: self.events };
         let Output { model, envelope, bytes, .. } = output;
-        Events { model, envelope, bytes, place, had: self.events_had }
+        let (had, reasoning_tokens) = (self.events_had, self.reasoning_tokens);
+        Events { model, envelope, bytes, place, had, reasoning_tokens }
     }
 }
