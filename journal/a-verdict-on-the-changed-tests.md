@@ -12,13 +12,16 @@ The registry's 73 tests and the quorums' were matched to their successors only b
 
 | | Change | Why not | Since |
 |---|---|---|---|
-| 1 | `test_a_tenants_slow_parses_keep_nobody_else_out` was deleted | No successor had a second tenant, and the bug was back. [Below](#a-costly-check-replayed) | @1 |
-| 2 | The simulator excused `superseded` beside any rival that was not `busy` | It hid a broken promise. In seed 12000100077 the table is lost as one of three duplicates takes a sampled answer over. Two get 409, the third `unavailable`, and none completes. That was 1 of 300 sampling seeds | @2 |
-| 3 | Two limits on a cancel's answer rose from 110 to 150 ms | They were raised to fit a wait of 140 ms. The promise's 150 ms is for requests, and nothing changed for cancels. Three limits on a refusal rose from 130 to 150 ms, which is the promise's figure, but that is at the client | @3 |
-| 4 | Any request that had ever been retried could pause for a whole outage of the table, and the table's faults excused `busy` | The promises say that streams go on, and name `unavailable`. With both narrowed, 600 seeds still passed | @4 |
+| 1 | `test_a_tenants_slow_parses_keep_nobody_else_out` was deleted | No successor had a second tenant, and the bug was back. [Below](#a-costly-check-replayed) | Open when this was written |
+| 2 | The simulator excused `superseded` beside any rival that was not `busy` | It hid a broken promise. In seed 12000100077 the table is lost as one of three duplicates takes a sampled answer over. Two get 409, the third `unavailable`, and none completes. That was 1 of 300 sampling seeds | Mended: the stream waits, and the rival must not be refused |
+| 3 | Two limits on a cancel's answer rose from 110 to 150 ms | They were raised to fit a wait of 140 ms. The promise's 150 ms is for requests, and nothing changed for cancels. Three limits on a refusal rose from 130 to 150 ms, which is the promise's figure, but that is at the client | Mended: the waits are shorter, and all five limits are back |
+| 4 | Any request that had ever been retried could pause for a whole outage of the table, and the table's faults excused `busy` | The promises say that streams go on, and name `unavailable`. With both narrowed, 600 seeds still passed | Mended: both are narrowed |
 | 5 | `an_old_record_that_is_put_back_…` restarted its gateway in place | The bug needed an old record with a dead address | Mended: `nor_does_one_with_an_address_that_is_dead` |
-| 6 | Three cases of the parser's old tests had no successor | A strict `^\s$` now refused U+00A0. Reasoning that begins with a draft of a call was now an error. `--tool-strict-level` had no test. None gave a wrong value | @6 |
-| 7 | A second `baton retire` needs `--force`, and its test was changed to fit | The promises allow it, but the changelog did not say so | @7 |
+| 6 | Three cases of the parser's old tests had no successor | A strict `^\s$` now refused U+00A0. Reasoning that begins with a draft of a call was now an error. `--tool-strict-level` had no test. None gave a wrong value | Open when this was written |
+| 7 | A second `baton retire` needs `--force`, and its test was changed to fit | The promises allow it, but the changelog did not say so | It does now |
+
+The mends were read too, and are upheld. That of the second loosens the judge in two places. A stream may fail though it sent tokens that had waited for the table. And two samples are held against each other
+only if the gateway that sent the earlier one still had to be remembered. Both are costs that the promises state, and the check for a splice is unchanged.
 
 ### A costly check, replayed
 
@@ -60,14 +63,16 @@ The scripts that first showed each mended bug are not in this repository. They w
 |---|---|---|
 | False confirmations and lost cancels | 37, and 32 more runs with other options or with the replicas placed otherwise | all |
 | Crashes, hangs and admitted requests that fail, with the fake model | 16 | all |
-| With vLLM | @V | @K |
+| With vLLM | 19 | all |
+
+The first 37 were run again at `1d1e4dc`, after the waits had changed, and were all kept. The machine was busy throughout, but no script found its run void.
 
 Only this had to change, in the code that starts a fleet:
 
 - Start three `baton ids`, run `baton ids confirm --none-lost`, and give `--ids` to each gateway and each `baton up --etcd`. Where a script runs its control beside its trial, each has its own table.
 - Drop `BATON_MIN_GATEWAYS`. The script that demanded that flag now demands `--ids`. A new one wipes the table with the list, beside a holder that is cut off, which is the fault that the flag was for.
 - Skip `: ping` in a stream.
-- **Put the replicas on the gateways' machines.** With machines of their own, a cut between gateways is no fault, and most scripts pass for nothing. They were run both ways.
+- **Put the replicas on the gateways' machines.** With machines of their own, a cut between gateways is no fault, and most scripts pass for nothing. Most were run both ways.
 
 **A pass can be empty.** The script of a healing partition first judged 0 of 0 streams, since the side that it calls the minority had two of the three replicas. With them dealt from the last gateway backwards it judged 90.
 The script of a gateway that joins during a partition has nothing to cancel, since none starts without the table. The one that rejects dials to a gateway's own port no longer touches cancels, but two others reject the dials to the table.
