@@ -1,7 +1,7 @@
 # The journal
 
 Each entry is one decision: the problem, the options with their numbers, and the guesses that were wrong. An entry is true of the commits that it names.
-[docs/](../docs/README.md) says what is true now. Round 1 ended at `a686986`, round 2 at `e54d9a3`, and round 3 at `1073c16`.
+[docs/](../docs/README.md) says what is true now. Round 1 ended at `a686986`, round 2 at `e54d9a3`, round 3 at `1073c16`, and round 4 at `1d4374e`.
 
 ## Ten decisions that last
 
@@ -11,7 +11,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 4. **[One kind of worker](one-worker.md)**, with one pool, in which a page without a pin is a weak reference. The prefix cache, resumes and [elastic roles](elastic-roles.md) all rest on that.
 5. **[The simulator runs the real nodes](simulator.md)**, which have no I/O and no clock. A test is trusted once it has been [seen to fail](breaking-the-rules.md).
 6. **[The worker keeps the stream](streams-that-outlive-their-gateway.md)** when its gateway dies. A resume went from 115 s to 130 ms, with no second copy of anything.
-7. **[Each request ID has three homes](one-owner-for-each-id.md)**, and no consensus. A broadcast and a lease both lost.
+7. **[Request IDs live in one replicated table](id-table.md).** It replaced [three homes for each ID](one-owner-for-each-id.md), which needed an operator after every lost gateway.
 8. **[Admit only against measured room](links-are-a-resource.md)**, links included. Refuse first, slow second, and [never stop a stream to move it](a-stream-keeps-stepping.md).
 9. **[Only tokens wait](a-plainer-gateway.md).** That one rule on plain tokio replaced an executor of our own, with its case for each attack.
 10. **[Decode names pages from its own prompt](a-connector-for-vllm.md)**, and copies them into vLLM only after the proof. So stale or forged parameters can only make a fetch fail.
@@ -50,6 +50,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 
 - [The ID table, and a gateway's client for it](id-table.md)
 - [The ID table's replicas](id-table-replicas.md)
+- [A wire format that releases can share](wire-format.md)
 - [A gateway of parts, and a protocol with no model in it](a-gateway-of-parts.md)
 - [Retries and cancels across gateways](retries-and-cancels-across-gateways.md)
 - [An ID that names its gateway](an-id-that-names-its-gateway.md)

@@ -61,8 +61,8 @@ spec:
           livenessProbe:
             httpGet: {path: /metrics, port: admin}
           resources:
-            requests: {cpu: 1, memory: 4Gi}
-            limits: {memory: 4Gi}
+            requests: {cpu: 1, memory: 8Gi}
+            limits: {memory: 8Gi}
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

@@ -27,8 +27,8 @@ mount -t tmpfs rig /run/netns
 
 declare -A links=([all]=400mbit)
 declare -A set=([prefill]=2 [decode]=8 [page-bytes]=16384 [pages]=120000 [roles]=elastic
-    [load]=1.0 [seed]=$SRANDOM [duration]=100 [warmup]=40 [drain]=30 [worker-cpus]= [bench-cpus]=
-    [baton]= [racks]=0 [queue]= [logs]= [bench]=$(dirname "$0")/../../target/release/baton)
+    [load]=1.0 [seed]=$SRANDOM [duration]=100 [warmup]=40 [drain]=30 [worker-cpus]='' [bench-cpus]=''
+    [baton]='' [racks]=0 [queue]='' [logs]='' [bench]=$(dirname "$0")/../../target/release/baton)
 worker_args=()
 while (($#)) && [[ $1 != -- ]]; do
     if [[ $1 == --link && ${2:-} == *=* ]]; then

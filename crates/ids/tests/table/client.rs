@@ -458,3 +458,16 @@ fn a_leader_that_is_left_over_from_a_lost_table_draws_no_gateway_back() {
     late.into_iter().for_each(|reply| client.handle_reply(ms(100), 1, reply));
     assert_eq!(client.table(), Some(new));
 }
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "Stopping"]
+    fn a_gateway_confirms_cancels_until_it_exits() {
+        let mut fleet = Fleet::new(1);
+        let now = fleet.now;
+        fleet.client(0).release(now);
+        assert_eq!(fleet.cancel(0, id("a")), Ok(()));
+    }
+}
