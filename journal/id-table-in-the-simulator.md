@@ -49,7 +49,7 @@ Replicas tick every 5 ms, and most of a seed's time is idle. On four cores of a 
 
 ## What is left
 
-About 100,000 seeds were run while this was being mended, on several builds, and far fewer on any one. None had a false 200 or a spliced answer. The aim of 300,000 on one build was not met: that takes about five hours of one core.
+About 100,000 seeds were run while this was being mended, on several builds, and far fewer on any one. None had a false 200 or a spliced answer. The aim of 300,000 on one build was not met: that takes 4 to 14 hours of one core, by the kind of seed.
 
 One kind of seed still fails, as 37000000085 did, and is a known issue. A duplicate's swap wins, its gateway is cut off before it hears so, and the first connection is superseded by one that never gets a token.
 The loser could take the answer back once the winner is silent. That was not tried.
