@@ -104,10 +104,6 @@ impl Detokenizer {
         Self { held: Vec::new(), held_whole: 0, holdback, spelling: Spelling::default() }
     }
 
-    pub(crate) fn has_matched(&self) -> bool {
-        self.holdback.as_ref().is_some_and(|it| matches!(it.tail, Tail::Match(_)))
-    }
-
     /// The first token's text goes on from these bytes.
     pub(crate) fn begin_with(&mut self, lead: Vec<u8>) {
         *self.holdback.as_mut().map_or(&mut self.held, |it| &mut it.text) = lead;

@@ -97,7 +97,7 @@ impl Parsing {
     /// What the end makes certain counts among the last token's events.
     pub(super) fn finish(&mut self, ending: &Ending, output: &mut Output) -> Result<(), Error> {
         let end = match ending.finish {
-            Finish::Stop if output.detokenizer.has_matched() => End::StopString,
+            Finish::Stop if ending.stop_string.is_some() => End::StopString,
             Finish::Stop => End::Stop,
             Finish::Length => End::Length,
         };

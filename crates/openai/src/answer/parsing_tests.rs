@@ -74,6 +74,12 @@ impl Case {
         }
     }
 
+    fn stop_string(&self) -> Option<Box<str>> {
+        let text =
+            Vec::from_iter(self.log.iter().flat_map(|it| self.vocabulary[it.0 as usize].clone()));
+        self.stop.iter().find(|it| text.ends_with(it.as_bytes())).map(|it| it.as_str().into())
+    }
+
     /// The body of a response, when tokens come `batch` at a time.
     pub(super) fn respond(&self, framing: Framing, after: Option<Place>, batch: usize) -> String {
         let model = Arc::new(Model::new("m", Arc::new(Pieces(self.vocabulary.clone()))));
@@ -98,7 +104,9 @@ impl Case {
             } else if let Some(batch) = batches.next() {
                 unread.tokens.extend_from_slice(batch);
             } else {
-                let ending = Ending { finish: self.finish, ..super::tests::ending(&self.log) };
+                let stop_string = self.stop_string();
+                let ending =
+                    Ending { finish: self.finish, stop_string, ..super::tests::ending(&self.log) };
                 unread.end = Some(Box::new(Ok(ending)));
             }
         }
