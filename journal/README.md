@@ -82,6 +82,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 - [A real model behind the gateway](a-real-model-behind-the-gateway.md)
 - [Five versions of vLLM](five-versions-of-vllm.md)
 - [Parsing calls and reasoning in the gateway](parsing-in-the-gateway.md)
+- [Every format, tried again](every-format-tried-again.md)
 
 ### Operating
 
