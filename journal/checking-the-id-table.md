@@ -27,15 +27,18 @@ Nine scenarios are new: `leaders`, `one-way`, `rolling-replicas`, `replicas`, `l
 
 ## Findings
 
-1. **A refusal of an ID can miss its 150 ms.** The gateway waited 140 ms for the table, even with every link reset, which left 10 ms for the rest. Two of 96 took 151 and 155 ms beside a control that was on time.
+1. **A refusal of an ID can miss its 150 ms.** The gateway waited 140 ms for the table, even with every link reset, which left 10 ms for the rest. Two of 96 took 151 and 155 ms beside a control that was on time. c135b3b waits less, and the slowest then took 129 ms.
 2. **An ID that was made up without the table is of no use elsewhere** if its gateway then dies or stays cut off. Its resume gets `unavailable`, though its decode has the log, and did so 15 s after that gateway had restarted in place. The promise of a resume has no such exception.
    Another tenant's cancel or request under that ID gets 503 too. Both are counted apart, as I7, so that they hide no other refusal.
 3. A request that is opened just before the majority is lost waits 4.9 s, and is then told "No token came in time". That is within P5, but names the wrong cause.
-4. `docs/api.md` admits a 503 from a gateway that is about to exit. The judge does not, and has met none.
+4. **A gateway answers cancels with 503 in the last 0.4 s of its drain**, though the table is well. The docs admitted that, and the promise did not. It is now a known issue.
+5. **A gateway whose lease has run out keeps its HTTP/2 connections open and silent** for the 0.2 s until it exits. One deadline was 208 ms late. It has no test yet.
+6. **One of 480 cancels took 205 ms in `stampede`**, 0.2 s after its gateway had restarted. With the seed before, the slowest took 188 ms. Its cause was not traced.
+7. **Three requests got `busy` over 10 s after the last fault of `full-pools`.** 1d4374e did the same. Whether these three would have fitted was not traced.
 
 ## Wrong guesses
 
-- Eight fleets on five cores, on a machine that others were building on, left a third of all seconds void. In that state `calm` had late cancels and refusals, which prove nothing either way. Four fleets at once, with `echo -5 > /proc/self/autogroup`, left 1% void.
+- Eight fleets on five cores, on a machine that others were building on, left a third of all seconds void. In that state `calm` had late cancels and refusals, which prove nothing either way. Four fleets at once, with `echo -5 > /proc/self/autogroup`, left 1% void in most runs.
 - The judge first timed the 150 ms of a request that was on its way as the table was lost. Such a request may have been admitted, so it has P5's limit. That is finding 3.
 - It first blamed a gateway for refusing connections in the 0.3 s between losing its lease and exiting.
 - Three lies about time were missed at first, since they moved events next to a fault or a late control. They are now told where there is none.
@@ -49,3 +52,9 @@ All are `cargo build --profile test`, on five cores of a shared machine. None wa
 | ec4a49e | `c696e65e3ade` | 20542 | 17 old | 101,883 | 578 | 559 of 1,697 | I2, in a valid run. In void runs: P2, C1, C2, F3 and A8 in `calm`, and C1 in `addresses` |
 | ec4a49e | `c696e65e3ade` | 16138 | 9 new | 63,600 | 131 | 385 of 916 | I2, in a valid run. In void runs: C1, I2, what is now I7, and the judge's two mistakes above |
 | effa851 | `b33cdb39e226` | 543134 | 7 new, 5 old | 76,718 | 131 | 16 of 1,280 | I7 |
+| 48901ab | `bd1b1a1024ef` | 461924 | 1 new, 15 old | 85,992 | 423 | 218 of 1,419 | C4, in a valid run. In void runs: C1, I2 and I7 |
+| 5eaef8e | `ef8ae04dbb47` | 277377 | all 41 | 238,599 | 1,066 | 57 of 4,007 | I7 (40 times), I2 (9), C4, C1 and P2 (once each) |
+| df148d6 | `cfb805124174` | 256736 | 4 new, 4 old | 54,427 | 95 | 2 of 720 | I7 (2), C4 (1) and F3 (3) |
+
+The page's verdicts are those of the last two. In the run of all 41, `calm`, `full-pools`, `partitions` and `addresses` were void by themselves, and the last run has the first two again.
+All 38 kinds of lie were caught in seven histories of seed 543134. The sabotage build was not run, and nothing was run with vLLM.
