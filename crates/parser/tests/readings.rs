@@ -371,6 +371,19 @@ fn a_schema_that_would_take_for_ever_is_an_error() {
     }
 }
 
+/// A replay needs no model, so its check would hold up every other client of that thread.
+#[test]
+fn a_short_call_cannot_buy_a_long_check() {
+    let link = |index: usize| json!({"$ref": format!("#/$defs/{index}")});
+    let fork =
+        |index: usize| (index.to_string(), json!({"allOf": [link(index + 1), link(index + 1)]}));
+    let forks = Value::from_iter((0..14).map(fork).chain([("14".into(), json!({}))]));
+    assert!(objection(&link(0), &json!(1), forks).contains("too costly"));
+
+    let names = Vec::from_iter((0..250).map(|index| format!("country {index}")));
+    assert_eq!(objection(&json!({"items": {"enum": names}}), &json!(names), json!({})), "");
+}
+
 /// A parser that read its text again for each character would take hours over these.
 #[test]
 fn long_runs_of_near_markup_are_read_once() {
@@ -381,5 +394,15 @@ fn long_runs_of_near_markup_are_read_once() {
         let text = format!("{run}.</think>{run}.{}{run}", qwen(&format!("{run}.")));
         let (pieces, _) = parse(reasoning(BeginsIn::Reasoning, setup), &text, End::Stop);
         assert!(show(&pieces, &Ok(())).len() >= 3 * run.len());
+    }
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic = "breaks `pattern`"]
+    fn a_strict_pattern_takes_any_space_for_a_space() {
+        assert_eq!(objection(&json!({"pattern": "^\\s$"}), &json!("\u{a0}"), json!({})), "");
     }
 }

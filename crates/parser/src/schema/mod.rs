@@ -13,8 +13,9 @@ use serde_json::Value;
 pub(crate) use self::types::{Allowed, Types};
 pub(crate) use self::validator::check;
 
-/// A step takes some tens of nanoseconds.
-const STEPS_PER_ANSWER: usize = 1 << 20;
+/// A step takes some tens of nanoseconds. They run on a thread that serves other clients, and again for
+/// each replay, so a short answer may have only a few milliseconds of them.
+const STEPS_PER_ANSWER: usize = 1 << 16;
 const STEPS_PER_BYTE: usize = 16;
 
 const DEPTH_MAX: usize = 400;

@@ -89,7 +89,10 @@ impl<'a> Walk<'a> {
         Ok(match (keyword, value) {
             ("type", _) => Types::named(rule).is_none_or(|it| it.has(Types::of(value))),
             ("const", _) => self.are_equal(rule, value)?,
-            ("enum", _) => self.count(list, |walk, it| Ok(walk.are_equal(it, value)?))? > 0,
+            ("enum", _) => {
+                let mut verdicts = list.iter().map(|it| self.are_equal(it, value));
+                verdicts.find(|it| !matches!(it, Ok(false))).unwrap_or(Ok(false))?
+            }
             ("$ref" | "$dynamicRef", _) => match self.resolve(rule)? {
                 Some(target) => self.validate(target, value).map(|()| true)?,
                 None => false,
