@@ -12,12 +12,12 @@ The registry's 73 tests and the quorums' were matched to their successors only b
 
 | | Change | Why not | Since |
 |---|---|---|---|
-| 1 | `test_a_tenants_slow_parses_keep_nobody_else_out` was deleted | No successor had a second tenant, and the bug was back. [Below](#a-costly-check-replayed) | Open when this was written |
+| 1 | `test_a_tenants_slow_parses_keep_nobody_else_out` was deleted | No successor had a second tenant, and the bug was back. [Below](#a-costly-check-replayed) | Mended: a smaller budget |
 | 2 | The simulator excused `superseded` beside any rival that was not `busy` | It hid a broken promise. In seed 12000100077 the table is lost as one of three duplicates takes a sampled answer over. Two get 409, the third `unavailable`, and none completes. That was 1 of 300 sampling seeds | Mended: the stream waits, and the rival must not be refused |
 | 3 | Two limits on a cancel's answer rose from 110 to 150 ms | They were raised to fit a wait of 140 ms. The promise's 150 ms is for requests, and nothing changed for cancels. Three limits on a refusal rose from 130 to 150 ms, which is the promise's figure, but that is at the client | Mended: the waits are shorter, and all five limits are back |
 | 4 | Any request that had ever been retried could pause for a whole outage of the table, and the table's faults excused `busy` | The promises say that streams go on, and name `unavailable`. With both narrowed, 600 seeds still passed | Mended: both are narrowed |
 | 5 | `an_old_record_that_is_put_back_…` restarted its gateway in place | The bug needed an old record with a dead address | Mended: `nor_does_one_with_an_address_that_is_dead` |
-| 6 | Three cases of the parser's old tests had no successor | A strict `^\s$` now refused U+00A0. Reasoning that begins with a draft of a call was now an error. `--tool-strict-level` had no test. None gave a wrong value | Open when this was written |
+| 6 | Three cases of the parser's old tests had no successor | A strict `^\s$` now refused U+00A0. Reasoning that begins with a draft of a call was now an error. `--tool-strict-level` had no test. None gave a wrong value | The first is a known issue. The others are open |
 | 7 | A second `baton retire` needs `--force`, and its test was changed to fit | The promises allow it, but the changelog did not say so | It does now |
 
 The mends were read too, and are upheld. That of the second loosens the judge in two places. A stream may fail though it sent tokens that had waited for the table. And two samples are held against each other
@@ -33,6 +33,9 @@ under 2 KB, whose schema is a chain of `anyOf`s that each name the next twice. O
 | 1 | 1.6 ms | 20 ms | 0 of 232 | 13 ms |
 | 15, which passes | 20.6 ms | 195 ms | 0 of 115 | 8 ms |
 | 20, which is an error | 45.7 ms | 399 ms | 5 of 65 | 12 ms |
+
+The budget is now 65,536 steps, and `enum` stops at its first match. With the same script, on eight quieter cores, a replay of the chain of 20 costs 4.9 ms, and of the other tenant's cancels 0 of 258 were late, and the slowest took 8 ms.
+The chain of 15 is now an error too. Remembering verdicts at each `$ref` would serve it, and was not built: no schema that people write has that shape.
 
 ## Upheld
 
