@@ -7,6 +7,7 @@ use baton_protocol::{
 
 use super::*;
 
+mod cached;
 mod shares;
 
 const GATEWAY: CallerId = CallerId(1);
@@ -25,16 +26,20 @@ fn worker(role: Role) -> Worker {
 
 fn with_a_batch_of(streams_max: usize, role: Role) -> Worker {
     let mut worker = Worker::new(role, Some(ItlObjective(ms(125))));
+    worker.engine_found(engine(streams_max, role));
+    worker
+}
+
+fn engine(streams_max: usize, role: Role) -> Engine {
     let each = if role == Role::Decode { ms(10) } else { ms(1) };
-    worker.engine_found(Engine {
+    Engine {
         identity: "model".into(),
         layout: "layout".into(),
         pool_tokens: POOL_TOKENS.into(),
         block_tokens: 10,
         streams_max,
         cost: Cost::through(ms(40) + each, 11, ms(40) + each * 11),
-    });
-    worker
+    }
 }
 
 fn reserve(attempt: u8, tenant: u8) -> Call {

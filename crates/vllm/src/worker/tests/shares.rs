@@ -204,19 +204,19 @@ fn copies_of_a_suspect_keep_another_tenant_waiting_for_only_one() {
 }
 
 /// A prefill whose vLLM takes as long as it was measured to, for one job at a time.
-struct Bench {
-    worker: Worker,
-    now: Duration,
-    has_prefix_cache: bool,
+pub(super) struct Bench {
+    pub(super) worker: Worker,
+    pub(super) now: Duration,
+    pub(super) has_prefix_cache: bool,
     /// The length of each job, and its tenant.
-    jobs: VecDeque<(Job, usize, u8)>,
-    cached: [usize; 4],
+    pub(super) jobs: VecDeque<(Job, usize, u8)>,
+    pub(super) cached: [usize; 4],
     computed: usize,
-    replies: Vec<(Duration, Reply)>,
+    pub(super) replies: Vec<(Duration, Reply)>,
 }
 
 impl Bench {
-    fn new() -> Self {
+    pub(super) fn new() -> Self {
         let (now, jobs, cached, computed, replies) = Default::default();
         let worker = worker(Role::Prefill);
         Self { worker, now, has_prefix_cache: true, jobs, cached, computed, replies }
@@ -224,7 +224,10 @@ impl Bench {
 
     fn ask(&mut self, attempt: u8, tenant: u8, tokens: usize) -> bool {
         let Call::Prefill(usual) = prompt(attempt, tenant, 3000) else { unreachable!() };
-        let order = Prefill { tokens: vec![TokenId(0); tokens], ..usual };
+        self.order(Prefill { tokens: vec![TokenId(0); tokens], ..usual })
+    }
+
+    pub(super) fn order(&mut self, order: Prefill) -> bool {
         self.worker.call(self.now, GATEWAY, Call::Prefill(order));
         self.settle();
         !matches!(self.replies.last(), Some((_, Reply::Refused { .. })))
@@ -252,7 +255,7 @@ impl Bench {
         }
     }
 
-    fn compute(&mut self) -> bool {
+    pub(super) fn compute(&mut self) -> bool {
         let Some((job, tokens, tenant)) = self.jobs.pop_front() else { return false };
         let cached = &mut self.cached[usize::from(tenant)];
         let found = if self.has_prefix_cache && *cached < tokens { *cached } else { 0 };
@@ -265,7 +268,7 @@ impl Bench {
     }
 
     /// When it was staged, and how many of its tokens were said to be cached.
-    fn staged(&self, wanted: u8) -> Option<(Duration, u32)> {
+    pub(super) fn staged(&self, wanted: u8) -> Option<(Duration, u32)> {
         self.replies.iter().find_map(|(at, reply)| match reply {
             Reply::Staged { attempt, cached_tokens, .. } if attempt.0 == u64::from(wanted) => {
                 Some((*at, *cached_tokens))
@@ -274,7 +277,7 @@ impl Bench {
         })
     }
 
-    fn has_failed(&self) -> bool {
+    pub(super) fn has_failed(&self) -> bool {
         self.replies.iter().any(|(_, reply)| matches!(reply, Reply::Failed { .. }))
     }
 }

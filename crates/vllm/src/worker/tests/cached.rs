@@ -1,0 +1,106 @@
+//! A prompt is priced and sliced by what vLLM is likely to have cached.
+
+use super::shares::Bench;
+use super::*;
+
+const SALT: &str = "";
+
+/// Its first `shared` tokens are the same in every prompt, and ten more are its own.
+fn ask(bench: &mut Bench, attempt: u8, tenant: u8, salt: &str, shared: usize) -> bool {
+    let Call::Prefill(usual) = prompt(attempt, tenant, 3000) else { unreachable!() };
+    let tokens = [vec![TokenId(0); shared], vec![TokenId(attempt.into()); 10]].concat();
+    let mut blocks = Vec::from_iter(BlockHash::root(usual.tenant, salt).chain(&tokens));
+    // The bench finds a tenant's cache by this.
+    blocks[0].0[0] = tenant;
+    bench.order(Prefill { tokens, blocks, ..usual })
+}
+
+fn having_computed(shared: usize) -> Bench {
+    let mut bench = Bench::new();
+    assert!(ask(&mut bench, 1, 0, SALT, shared));
+    while bench.compute() {}
+    bench.cached[0] = shared;
+    bench
+}
+
+/// Whether vLLM is given all of that prompt at once.
+fn goes_whole(bench: &mut Bench, tenant: u8, salt: &str, shared: usize) -> bool {
+    assert!(ask(bench, 99, tenant, salt, shared));
+    let is_whole = bench.jobs.back().unwrap().1 == shared + 10;
+    bench.worker.call(bench.now, GATEWAY, Call::Abort(AttemptId(99)));
+    is_whole
+}
+
+#[test]
+fn a_cached_prompt_takes_one_short_pass() {
+    let mut bench = having_computed(4000);
+    let asked_at = bench.now;
+    assert!(ask(&mut bench, 2, 0, SALT, 4000) && bench.compute());
+    assert_eq!(bench.staged(2), Some((asked_at + ms(50), 4000)));
+}
+
+#[test]
+fn prompts_that_share_a_cached_prefix_are_all_admitted() {
+    let mut bench = having_computed(1600);
+    assert!((2..12).all(|it| ask(&mut bench, it, 0, SALT, 1600)));
+}
+
+#[test]
+fn what_follows_a_cached_prefix_is_still_sliced() {
+    let mut bench = having_computed(1600);
+    assert!(ask(&mut bench, 2, 0, SALT, 4000));
+    assert!((1601..=2000).contains(&bench.jobs[0].1));
+    while bench.compute() {}
+    assert_eq!(bench.staged(2).map(|(_, cached)| cached), Some(1600));
+}
+
+#[test]
+fn a_hint_is_private_to_its_tenant_and_salt() {
+    for (tenant, salt, is_whole) in [(0, SALT, true), (1, SALT, false), (0, "other", false)] {
+        assert_eq!(goes_whole(&mut having_computed(4000), tenant, salt, 4000), is_whole);
+    }
+}
+
+#[test]
+fn cancelled_prompts_leave_no_hint_and_push_others_out() {
+    let mut bench = having_computed(4000);
+    for salt in 0..POOL_TOKENS / 100 {
+        assert!(!goes_whole(&mut bench, 1, &salt.to_string(), 400));
+    }
+    assert!(!goes_whole(&mut bench, 0, SALT, 4000));
+    assert!((0..20).all(|_| !goes_whole(&mut bench, 2, SALT, 400)));
+}
+
+#[test]
+fn a_new_vllm_has_nothing_cached() {
+    let mut bench = having_computed(4000);
+    bench.worker.engine_lost(bench.now);
+    bench.worker.engine_found(engine(256, Role::Prefill));
+    assert!(!goes_whole(&mut bench, 0, SALT, 4000));
+}
+
+#[test]
+fn a_wrong_hint_fails_nothing_and_is_not_repeated() {
+    let mut bench = having_computed(8000);
+    bench.has_prefix_cache = false;
+    assert!((2..=3).all(|it| ask(&mut bench, it, 0, SALT, 8000)));
+    while bench.compute() {}
+    let (staged_at, cached) = bench.staged(3).unwrap();
+    let progress = bench.replies.iter().rfind(|(_, it)| matches!(it, Reply::Progress { .. }));
+    assert!(cached == 0 && !bench.has_failed() && progress.unwrap().0 + TICK >= staged_at);
+
+    assert!(ask(&mut bench, 4, 0, SALT, 8000));
+    while bench.compute() {}
+    assert!(!goes_whole(&mut bench, 0, SALT, 8000));
+}
+
+#[test]
+fn hints_are_used_again_once_vllm_has_a_hit() {
+    let mut bench = having_computed(4000);
+    for attempt in [2, 3] {
+        bench.cached[0] = 0;
+        assert!(ask(&mut bench, attempt, 0, SALT, 4000));
+        while bench.compute() {}
+    }
+    assert!(goes_whole(&mut bench, 0, SALT, 4000));
+}
