@@ -79,6 +79,7 @@ Each entry is one decision: the problem, the options with their numbers, and the
 
 - [Three dialects, one chat](three-dialects-one-chat.md)
 - [Testing the connector, and setting it beside NIXL](testing-the-connector.md)
+- [Reserving a likely answer](reserving-a-likely-answer.md)
 - [A real model behind the gateway](a-real-model-behind-the-gateway.md)
 - [Pricing a cached prompt](pricing-a-cached-prompt.md)
 - [Five versions of vLLM](five-versions-of-vllm.md)

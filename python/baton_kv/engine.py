@@ -32,8 +32,13 @@ def end_on_arrival(
     core.add_request = add_request
 
 
-def preempt_requests(scheduler: Any, is_paused: Callable[[Request], bool]) -> None:
-    """Looks for them before each step, and does as vLLM does when it runs out of blocks."""
+def preempt_requests(
+    scheduler: Any, is_paused: Callable[[Request], bool], sort: Callable[[list[Request]], None]
+) -> None:
+    """Looks for them before each step, and does as vLLM does when it runs out of blocks.
+
+    vLLM itself then preempts the last of its running requests, so `sort` chooses which.
+    """
     plan = find(scheduler, "schedule")
     preempt = find(scheduler, "_preempt_request", "request", "timestamp")
 
@@ -44,6 +49,7 @@ def preempt_requests(scheduler: Any, is_paused: Callable[[Request], bool]) -> No
             preempt(request, time.monotonic())
             # vLLM keeps this set until 0.33.
             getattr(scheduler, "prev_step_scheduled_req_ids", set()).discard(request.request_id)
+        sort(scheduler.running)
         return plan(*arguments, **named)
 
     scheduler.schedule = schedule

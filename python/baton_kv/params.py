@@ -14,7 +14,7 @@ ROUTERS_KEYS = {"do_remote_decode", "do_remote_prefill", "baton_agents", "baton_
 ROUTERS_KEYS |= {"remote_prefill_cached_tokens"}
 # Baton's own worker sends these too.
 WORKERS_KEYS = ROUTERS_KEYS | {"baton_layout", "baton_sample"}
-WORKERS_KEYS |= {"baton_stream", "baton_pauses", "baton_yields_to"}
+WORKERS_KEYS |= {"baton_stream", "baton_tenant", "baton_pauses", "baton_yields_to"}
 
 # The agent parses the address.
 ADDRESS = re.compile(r"[0-9a-f.:\[\]]{1,64}")

@@ -4,6 +4,7 @@ One of them yields, for as long as the other lasts. But it would fail with no fi
 goes first until it has one, from when its grammar is ready.
 """
 
+from collections import Counter
 from typing import Any
 
 from vllm.v1.request import Request
@@ -13,6 +14,7 @@ class Pauses:
     def __init__(self) -> None:
         # What the worker calls each request.
         self._streams: dict[Request, str] = {}
+        self._tenants: dict[Request, int] = {}
         # The requests that yield to each.
         self._yielding: dict[Request, set[Request]] = {}
 
@@ -26,9 +28,12 @@ class Pauses:
             self._yielding[request] = others
         if isinstance(stream := params.get("baton_stream"), str):
             self._streams[request] = stream
+        if isinstance(tenant := params.get("baton_tenant"), int):
+            self._tenants[request] = tenant
 
     def remove(self, request: Request) -> None:
         self._streams.pop(request, None)
+        self._tenants.pop(request, None)
         self._yielding.pop(request, None)
         for others in self._yielding.values():
             others.discard(request)
@@ -38,6 +43,16 @@ class Pauses:
             return True
         yields = any(request in others for others in self._yielding.values())
         return yields and request.num_output_tokens > 0
+
+    def sort_by_claim(self, running: list[Request]) -> None:
+        """Puts the tenant with the most tokens last, and keeps the order of each tenant's streams.
+
+        One that is being computed again stays behind them all, or it would take up whole steps.
+        """
+        held: Counter[int | None] = Counter()
+        for request in running:
+            held[self._tenants.get(request)] += request.num_tokens
+        running.sort(key=lambda it: (it.is_prefill_chunk, held[self._tenants.get(it)]))
 
     def _named(self, streams: object) -> set[Request]:
         if not isinstance(streams, list) or not streams:

@@ -45,7 +45,10 @@ def one_beside_another(fleet: Fleet, first: Stream, second: Stream) -> None:
 
 def test_a_stream_that_vllm_pauses_does_not_fail(fleet: Fleet) -> None:
     # The second stream fits beside the first, until both have grown.
-    one_beside_another(fleet, story("first", 470, 500), story("second", 370, 230))
+    first, second = story("first", 470, 500), story("second", 370, 230)
+    one_beside_another(fleet, first, second)
+    # The tenant that had more of the pool was paused, though its stream was the older.
+    assert second.ended_at < first.ended_at
 
 
 def test_a_tenant_that_has_filled_the_pool_is_paused_for_another(fleet: Fleet, logs: Path) -> None:

@@ -446,12 +446,27 @@ def test_streams_never_pause_each_other_for_good() -> None:
                 requests.remove(it)
 
 
+def test_the_tenant_with_the_most_tokens_is_the_one_that_vllm_would_preempt() -> None:
+    pauses, running = Pauses(), []
+    for id, tenant, tokens in ("older", 1, 40), ("newer", 1, 30), ("modest", 2, 50):
+        running.append(Request(id, [1] * tokens, SamplingParams(), None))
+        pauses.add(running[-1], {"baton_tenant": tenant})
+    scheduler = mock.MagicMock(running=running)
+    scheduler._preempt_request = functools.partial(Scheduler._preempt_request, scheduler)
+    engine.preempt_requests(scheduler, pauses.is_paused, pauses.sort_by_claim)
+    scheduler.schedule()
+    assert [it.request_id for it in running] == ["modest", "older", "newer"]
+    running[0].is_prefill_chunk = True
+    scheduler.schedule()
+    assert running[-1].request_id == "modest"
+
+
 def test_a_pause_keeps_the_token_that_is_on_its_way() -> None:
     request = Request("id", [1] * 64, SamplingParams(seed=1), None)
     request.status, request.num_in_flight_tokens = RequestStatus.RUNNING, 1
     scheduler = mock.MagicMock(running=[request])
     scheduler._preempt_request = functools.partial(Scheduler._preempt_request, scheduler)
-    engine.preempt_requests(scheduler, lambda it: True)
+    engine.preempt_requests(scheduler, lambda it: True, Pauses().sort_by_claim)
     scheduler.schedule()
     assert request.num_stale_output_tokens == 1 and not request.drop_stale_output
 

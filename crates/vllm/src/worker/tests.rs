@@ -13,7 +13,7 @@ mod shares;
 const GATEWAY: CallerId = CallerId(1);
 const OTHER_GATEWAY: CallerId = CallerId(2);
 const NOW: Duration = Duration::ZERO;
-const POOL_TOKENS: u32 = 100_000;
+const POOL_TOKENS: u32 = 10_000;
 
 const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)

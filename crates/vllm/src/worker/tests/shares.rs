@@ -27,10 +27,10 @@ fn is_said_alive(worker: &mut Worker, now: Duration, attempt: u64) -> bool {
 }
 
 /// Two streams, of which only the first has gone on for a minute.
-fn with_a_silent_stream(max_tokens: u32) -> Worker {
+fn with_a_silent_stream(start: u32) -> Worker {
     let mut worker = worker(Role::Decode);
-    assert!(is_admitted(&mut worker, stream(1, 0, 1, max_tokens)));
-    assert!(is_admitted(&mut worker, stream(2, 1, 1, 40)));
+    assert!(is_admitted(&mut worker, stream(1, 0, start, 40)));
+    assert!(is_admitted(&mut worker, stream(2, 1, 35, 10)));
     (1..=2).for_each(|it| begin(&mut worker, it));
     for step in 1..=1200 {
         worker.handle(ms(50 * step), Job(1), Event::Tokens(vec![TokenId(7)], None));
@@ -39,14 +39,55 @@ fn with_a_silent_stream(max_tokens: u32) -> Worker {
 }
 
 #[test]
-fn a_stream_reserves_all_of_its_answer() {
+fn a_large_max_tokens_keeps_no_other_stream_out() {
     let mut worker = worker(Role::Decode);
-    assert_eq!((1..9).filter(|&it| is_admitted(&mut worker, stream(it, it, 1, 46))).count(), 2);
+    assert!((1..=8).all(|it| is_admitted(&mut worker, stream(it, 0, 1, 90))));
+}
+
+/// `tokens` is in hundredths of the pool.
+fn grow(worker: &mut Worker, job: u64, tokens: u32, finish: Option<Finish>) {
+    let tokens = vec![TokenId(7); (tokens * POOL_TOKENS / 100) as usize];
+    worker.handle(NOW, Job(job), Event::Tokens(tokens, finish));
+}
+
+#[test]
+fn a_reservation_grows_with_its_answer() {
+    let mut worker = worker(Role::Decode);
+    assert!(is_admitted(&mut worker, stream(1, 0, 1, 90)));
+    begin(&mut worker, 1);
+    grow(&mut worker, 1, 80, None);
+    assert!(!is_admitted(&mut worker, stream(2, 0, 1, 90)));
+    assert!(is_admitted(&mut worker, stream(2, 1, 1, 90)));
+}
+
+#[test]
+fn a_tenant_whose_answers_have_been_long_reserves_as_much_and_no_other_does() {
+    for (tenant, admitted) in [(0, 2), (1, 8)] {
+        let mut worker = worker(Role::Decode);
+        assert!(is_admitted(&mut worker, stream(1, 0, 1, 90)));
+        begin(&mut worker, 1);
+        grow(&mut worker, 1, 40, Some(Finish::Stop));
+        let fits = |it: &u8| is_admitted(&mut worker, stream(*it, tenant, 1, 90));
+        assert_eq!((2..10).filter(fits).count(), admitted);
+    }
+}
+
+#[test]
+fn streams_that_have_outgrown_their_room_are_paused_for_one_that_was_admitted() {
+    let mut worker = worker(Role::Decode);
+    for (attempt, tenant, start) in [(1, 0, 1), (2, 0, 1), (3, 1, 1), (4, 0, 30)] {
+        assert!(is_admitted(&mut worker, stream(attempt, tenant, start, 60)));
+    }
+    for attempt in 1..=3 {
+        begin(&mut worker, attempt);
+        grow(&mut worker, attempt.into(), 25, None);
+    }
+    assert_eq!(paused_for(&mut worker, 4), [2]);
 }
 
 #[test]
 fn a_stream_that_vllm_has_paused_is_kept_for_as_long_as_others_go_on() {
-    let mut worker = with_a_silent_stream(90);
+    let mut worker = with_a_silent_stream(55);
     assert!(is_said_alive(&mut worker, ms(60_000), 2));
     assert!(!is_said_alive(&mut worker, ms(100_000), 2));
 }
