@@ -24,7 +24,7 @@ impl Gateway {
         metrics.gauge("retry_cache_bytes", "Memory that ended answers have, until clients need it", self.retry_cache.bytes());
         metrics.gauges("workers", "stage", "Workers of this gateway's, by what they are doing", [("prefill", Role::Prefill), ("decode", Role::Decode)].map(|(name, stage)| (name, self.router.count_doing(stage))));
         metrics.gauge("workers_wanted", "How many more workers the fleet needs, or could spare if negative", self.router.workers_wanted());
-        metrics.gauges("workers_short", "of", "Workers that have run short, by what they are short of", self.router.shortages());
+        metrics.gauges("workers_short", "of", "Workers that have run short, by what they are short of", self.router.shortages(now));
         metrics.gauges("workers_unhealthy", "reason", "Workers that this gateway is avoiding", unhealthy);
         metrics.gauge("ids_refusing", "Whether it refuses the requests that bring an ID, since the ID table is new or does not answer", u8::from(self.ids.refusal(now).is_some()));
         metrics.gauge("cancels_refusing", "Whether it can confirm no cancel, for the same reasons", u8::from(self.ids.cancel_refusal(now).is_some()));

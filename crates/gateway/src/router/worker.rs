@@ -15,6 +15,9 @@ const REFUSAL_LIFETIME: Duration = Duration::from_millis(15);
 const REFUSING_FOR: Duration = Duration::from_millis(300);
 const DEMAND_WHEN_REFUSING: f32 = 1.1;
 
+/// A worker that has refused work this lately is reported as short, so that a scrape sees a burst.
+const SHORT_AFTER_REFUSAL: Duration = Duration::from_secs(10);
+
 /// A report of more than this is nonsense, and must not overflow a sum.
 const REPORTED_TIME_MAX: Duration = Duration::from_secs(3600);
 
@@ -140,6 +143,20 @@ impl WorkerLoad {
         self.reported.decode_share * if is_refusing { DEMAND_WHEN_REFUSING } else { 1.0 }
     }
 
+    /// What it has lately refused work for want of: the fuller of the two things that the stage needs.
+    pub(super) fn refused_for(&self, now: Duration, pool_share: f32) -> Option<&'static str> {
+        let is_recent =
+            |it: &Refusals| it.latest_at.is_some_and(|at| now < at + SHORT_AFTER_REFUSAL);
+        let Load { decode_share, prefill_share, link_share, .. } = self.reported;
+        if is_recent(&self.streams) {
+            // `decode_share` is the larger of the pool's and the steps', and is rounded apart.
+            Some(if pool_share > decode_share - 0.001 { "pages" } else { "steps" })
+        } else {
+            let of = if link_share > prefill_share { "link" } else { "passes" };
+            is_recent(&self.prompts).then_some(of)
+        }
+    }
+
     /// How long until it would have computed and sent `tokens` more.
     pub(super) fn prefill_time(&self, now: Duration, tokens: usize) -> Duration {
         self.pass_time(now, tokens).max(self.link_time(now, tokens))
@@ -216,6 +233,18 @@ impl Refusals {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_worker_that_has_refused_work_is_short_for_a_while_though_it_is_far_from_full() {
+        let (mut load, now) = (WorkerLoad::default(), Duration::ZERO);
+        load.report(now, Load { decode_share: 0.6, ..Load::default() });
+        assert_eq!(load.refused_for(now, 0.6), None);
+        load.prompts.refused(now, Refusal::Busy, Priority::New, 600);
+        assert_eq!(load.refused_for(now, 0.6), Some("passes"));
+        load.streams.refused(now, Refusal::OverShare, Priority::New, 600);
+        assert_eq!([0.6, 0.1].map(|it| load.refused_for(now, it)), [Some("pages"), Some("steps")]);
+        assert_eq!(load.refused_for(now + SHORT_AFTER_REFUSAL, 0.6), None);
+    }
 
     #[test]
     fn a_worker_that_refuses_streams_is_wanted_for_more_than_it_has() {
