@@ -119,6 +119,8 @@ struct StatusBody {
     streams: Option<u64>,
     #[serde(default)]
     pages: BTreeMap<String, u64>,
+    /// With vLLM, those of its own pool. `pages` then only pass through on their way there.
+    blocks: Option<BTreeMap<String, u64>>,
     #[serde(default)]
     tickets: Vec<Ticket>,
     name: String,
@@ -292,6 +294,11 @@ impl Contact {
         let is_it = self.name.as_ref().is_none_or(|name| *name == status.name);
         ensure!(is_it, "{} answers at its admin port", status.name);
         let metrics = Metrics::parse(&call_admin(&self.admin, "GET /metrics", "")?);
+        let mut pages = status.pages;
+        if let Some(blocks) = status.blocks {
+            pages.retain(|state, _| state == "quarantined");
+            pages.extend(blocks);
+        }
         let node = NodeStatus {
             name: status.name,
             stage: Some(status.role),
@@ -308,7 +315,7 @@ impl Contact {
             requests: status.requests_open,
             prompts: status.prompts,
             streams: status.streams,
-            pages: status.pages,
+            pages,
             tokens: metrics.get("baton_generation_tokens_total"),
             ids: status.ids,
             requests_stuck: metrics.get("baton_requests_stuck"),

@@ -298,6 +298,9 @@ impl Admin for WorkerShell {
             "prompt_token_us": prefill.cost.of_one_more().as_micros() as u64,
             "itl_objective_ms": info.as_ref().map(|it| it.itl_objective.0.as_millis() as u64),
         });
+        if let Some(blocks) = self.worker.blocks() {
+            status["blocks"] = json!(blocks);
+        }
         for field in ["layout", "pages", "tickets", "nic_pid"] {
             if let Some(value) = self.agent_status.get(field) {
                 status[field] = value.clone();

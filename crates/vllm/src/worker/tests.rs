@@ -154,6 +154,18 @@ fn a_vllm_that_has_slowed_down_is_given_fewer_streams() {
 }
 
 #[test]
+fn the_blocks_that_vllm_has_in_use_are_reported() {
+    let (mut decode, mut prefill) = (streaming(), worker(Role::Prefill));
+    decode.handle(NOW, Job(1), Event::Tokens(vec![TokenId(7); 30], None));
+    assert!(
+        is_admitted(&mut decode, reserve(2, 0)) && is_admitted(&mut prefill, prompt(1, 0, 1000))
+    );
+    let all = u64::from(POOL_TOKENS) / 10;
+    assert_eq!(decode.blocks(), Some([("live", 4), ("receiving", 1), ("free", all - 5)].into()));
+    assert_eq!(prefill.blocks(), Some([("live", 10), ("receiving", 0), ("free", all - 10)].into()));
+}
+
+#[test]
 fn only_the_stream_that_is_named_is_detached_and_its_gateway_gets_no_more_tokens() {
     let mut worker = streaming();
     assert_eq!(detach(&mut worker, 2, Priority::New), (None, false));

@@ -5,6 +5,8 @@ import { sum } from './common.js';
 export const HISTORY_MS = 60_000;
 // Rates and percentiles are taken over this long, or a quiet fleet's would only jump about.
 const WINDOW_MS = 3_000;
+// A burst of errors is trouble for this long, or it would be over before anyone looked.
+const TROUBLE_MS = 10_000;
 
 // The endings that are Baton's fault. The rest are a client's own doing, or `busy`.
 const FAILURES = ['unavailable', 'integrity'];
@@ -48,6 +50,7 @@ export function sample(nodes, at) {
   return Object.assign(gains, {
     goodput: rate('complete'),
     errorRate: rate('errors'),
+    lateErrors: sum(samples, it => (it.at > at - TROUBLE_MS ? it.errors : 0)),
     refusedRate: rate('refused'),
     tokenRate: rate('tokens'),
     firstTokenMs: p99(recent) * 1000,

@@ -24,7 +24,7 @@ function drawQuarantine({ quarantine, tickets }) {
 
 function drawTroubles(troubles, now) {
   const lines = [...troubles];
-  if (now.errorRate) lines.push(`${now.errorRate.toFixed(1)} requests a second are refused or fail`);
+  if (now.lateErrors) lines.push(`requests are refused or fail: ${number(now.lateErrors)} in 10 s`);
   const more = lines.splice(TROUBLES_SHOWN_MAX).length;
   if (more) lines.push(`and ${more} more`);
   $('#verdict').className = lines.length ? 'bad' : 'good';
@@ -53,6 +53,7 @@ function draw(fleet) {
     `${number(now.tokenRate)} tokens/s`,
   ].join(' · ');
   $('form').dataset.fake = fleet.fake;
+  if (fleet.fake) $('#ending').textContent ||= 'The model is a fake, so its words are too.';
   $('#no-faults').hidden = fleet.faults;
   $('fieldset').disabled = !fleet.faults;
   $('#load').textContent = fleet.load
