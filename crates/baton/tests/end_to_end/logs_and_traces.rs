@@ -39,6 +39,8 @@ fn a_trace_follows_traceparent_through_every_stage_of_every_attempt() {
     assert!(root["attributes"].to_string().contains(chat.id()));
     let names = Value::from_iter(stages.iter().map(|span| span["name"].clone()));
     assert!(names.to_string().ends_with(r#""reserve","prefill","transfer","decode"]"#), "{names}");
+    assert_eq!(names[0], "render");
+    assert!(time(&stages[0], "startTimeUnixNano") < time(&stages[0], "endTimeUnixNano"));
     let mut now = time(root, "startTimeUnixNano");
     for stage in stages {
         assert_eq!(stage["parentSpanId"], root["spanId"]);

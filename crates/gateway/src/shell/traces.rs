@@ -25,7 +25,9 @@ pub struct Parent {
 
 pub struct Trace {
     pub parent: Option<Parent>,
+    /// When its body had been read, and how long it then took to become tokens.
     pub began: Duration,
+    pub render_time: Duration,
     pub began_on_the_calendar: SystemTime,
     pub events: Vec<SpanEvent>,
 }
@@ -65,11 +67,24 @@ impl Tracer {
         (Self { share, queue, dropped: Arc::clone(&dropped) }, TraceQueue { traces, dropped })
     }
 
-    pub(super) fn begin(&self, now: Duration, parent: Option<Parent>) -> Option<Box<Trace>> {
+    pub(super) fn begin(
+        &self,
+        now: Duration,
+        render_time: Duration,
+        parent: Option<Parent>,
+    ) -> Option<Box<Trace>> {
         let by_lot = || rand::random::<f64>() < self.share;
         parent.map_or_else(by_lot, |parent| parent.is_sampled).then(|| {
-            let began_on_the_calendar = SystemTime::now();
-            Box::new(Trace { parent, began: now, began_on_the_calendar, events: Vec::new() })
+            let render_time = render_time.min(now);
+            let (began, began_on_the_calendar) =
+                (now - render_time, SystemTime::now() - render_time);
+            Box::new(Trace {
+                parent,
+                began,
+                render_time,
+                began_on_the_calendar,
+                events: Vec::new(),
+            })
         })
     }
 

@@ -1,5 +1,6 @@
-//! A trace as OTLP's JSON: one span for the request, and under it one for each stage of each attempt.
+//! A trace as OTLP's JSON: one span for the request, and under it its rendering and each stage of each attempt.
 
+use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
 
 use baton_gateway::Code;
@@ -41,7 +42,9 @@ pub(super) fn encode(gateway: &str, model: &str, batch: &[FinishedTrace]) -> Str
 fn spans(finished: &FinishedTrace, model: &str) -> Vec<Span> {
     let (root, events) = (root(finished, model), &finished.trace.events);
     let to_span = |(place, event)| stage(finished, &root, event, events.get(place + 1));
-    let mut spans = Vec::from_iter(events.iter().enumerate().filter_map(to_span));
+    let Trace { began, render_time, .. } = *finished.trace;
+    let mut spans = vec![child(finished, &root, "render", began..began + render_time)];
+    spans.extend(events.iter().enumerate().filter_map(to_span));
     spans.push(root);
     spans
 }
@@ -101,17 +104,22 @@ fn stage(
         Some(Milestone::Moved(reason)) => Some(json!({"code": FAILED, "message": reason})),
         _ => None,
     };
-    Some(Span {
+    let span = child(finished, root, name, event.at..next.map_or(finished.ended, |next| next.at));
+    Some(Span { attributes: vec![text("baton.node", &event.node)], status, ..span })
+}
+
+fn child(finished: &FinishedTrace, root: &Span, name: &'static str, time: Range<Duration>) -> Span {
+    Span {
         trace_id: root.trace_id.clone(),
         span_id: span_id(rand::random()),
         parent_span_id: Some(root.span_id.clone()),
         name,
         kind: INTERNAL,
-        start_time_unix_nano: unix_nanoseconds(finished, event.at),
-        end_time_unix_nano: unix_nanoseconds(finished, next.map_or(finished.ended, |next| next.at)),
-        attributes: vec![text("baton.node", &event.node)],
-        status,
-    })
+        start_time_unix_nano: unix_nanoseconds(finished, time.start),
+        end_time_unix_nano: unix_nanoseconds(finished, time.end),
+        attributes: Vec::new(),
+        status: None,
+    }
 }
 
 fn unix_nanoseconds(finished: &FinishedTrace, time: Duration) -> String {
