@@ -27,10 +27,10 @@ fn is_said_alive(worker: &mut Worker, now: Duration, attempt: u64) -> bool {
 }
 
 /// Two streams, of which only the first has gone on for a minute.
-fn with_a_silent_stream(max_tokens: u32) -> Worker {
+fn with_a_silent_stream(start: u32) -> Worker {
     let mut worker = worker(Role::Decode);
-    assert!(is_admitted(&mut worker, stream(1, 0, 1, max_tokens)));
-    assert!(is_admitted(&mut worker, stream(2, 1, 1, 40)));
+    assert!(is_admitted(&mut worker, stream(1, 0, start, 40)));
+    assert!(is_admitted(&mut worker, stream(2, 1, 35, 10)));
     (1..=2).for_each(|it| begin(&mut worker, it));
     for step in 1..=1200 {
         worker.handle(ms(50 * step), Job(1), Event::Tokens(vec![TokenId(7)], None));
@@ -39,14 +39,55 @@ fn with_a_silent_stream(max_tokens: u32) -> Worker {
 }
 
 #[test]
-fn a_stream_reserves_all_of_its_answer() {
+fn a_large_max_tokens_keeps_no_other_stream_out() {
     let mut worker = worker(Role::Decode);
-    assert_eq!((1..9).filter(|&it| is_admitted(&mut worker, stream(it, it, 1, 46))).count(), 2);
+    assert!((1..=8).all(|it| is_admitted(&mut worker, stream(it, 0, 1, 90))));
+}
+
+/// `tokens` is in hundredths of the pool.
+fn grow(worker: &mut Worker, job: u64, tokens: u32, finish: Option<Finish>) {
+    let tokens = vec![TokenId(7); (tokens * POOL_TOKENS / 100) as usize];
+    worker.handle(NOW, Job(job), Event::Tokens(tokens, finish));
+}
+
+#[test]
+fn a_reservation_grows_with_its_answer() {
+    let mut worker = worker(Role::Decode);
+    assert!(is_admitted(&mut worker, stream(1, 0, 1, 90)));
+    begin(&mut worker, 1);
+    grow(&mut worker, 1, 80, None);
+    assert!(!is_admitted(&mut worker, stream(2, 0, 1, 90)));
+    assert!(is_admitted(&mut worker, stream(2, 1, 1, 90)));
+}
+
+#[test]
+fn a_tenant_whose_answers_have_been_long_reserves_as_much_and_no_other_does() {
+    for (tenant, admitted) in [(0, 2), (1, 8)] {
+        let mut worker = worker(Role::Decode);
+        assert!(is_admitted(&mut worker, stream(1, 0, 1, 90)));
+        begin(&mut worker, 1);
+        grow(&mut worker, 1, 40, Some(Finish::Stop));
+        let fits = |it: &u8| is_admitted(&mut worker, stream(*it, tenant, 1, 90));
+        assert_eq!((2..10).filter(fits).count(), admitted);
+    }
+}
+
+#[test]
+fn streams_that_have_outgrown_their_room_are_paused_for_one_that_was_admitted() {
+    let mut worker = worker(Role::Decode);
+    for (attempt, tenant, start) in [(1, 0, 1), (2, 0, 1), (3, 1, 1), (4, 0, 30)] {
+        assert!(is_admitted(&mut worker, stream(attempt, tenant, start, 60)));
+    }
+    for attempt in 1..=3 {
+        begin(&mut worker, attempt);
+        grow(&mut worker, attempt.into(), 25, None);
+    }
+    assert_eq!(paused_for(&mut worker, 4), [2]);
 }
 
 #[test]
 fn a_stream_that_vllm_has_paused_is_kept_for_as_long_as_others_go_on() {
-    let mut worker = with_a_silent_stream(90);
+    let mut worker = with_a_silent_stream(55);
     assert!(is_said_alive(&mut worker, ms(60_000), 2));
     assert!(!is_said_alive(&mut worker, ms(100_000), 2));
 }
@@ -204,19 +245,19 @@ fn copies_of_a_suspect_keep_another_tenant_waiting_for_only_one() {
 }
 
 /// A prefill whose vLLM takes as long as it was measured to, for one job at a time.
-struct Bench {
-    worker: Worker,
-    now: Duration,
-    has_prefix_cache: bool,
+pub(super) struct Bench {
+    pub(super) worker: Worker,
+    pub(super) now: Duration,
+    pub(super) has_prefix_cache: bool,
     /// The length of each job, and its tenant.
-    jobs: VecDeque<(Job, usize, u8)>,
-    cached: [usize; 4],
+    pub(super) jobs: VecDeque<(Job, usize, u8)>,
+    pub(super) cached: [usize; 4],
     computed: usize,
-    replies: Vec<(Duration, Reply)>,
+    pub(super) replies: Vec<(Duration, Reply)>,
 }
 
 impl Bench {
-    fn new() -> Self {
+    pub(super) fn new() -> Self {
         let (now, jobs, cached, computed, replies) = Default::default();
         let worker = worker(Role::Prefill);
         Self { worker, now, has_prefix_cache: true, jobs, cached, computed, replies }
@@ -224,7 +265,10 @@ impl Bench {
 
     fn ask(&mut self, attempt: u8, tenant: u8, tokens: usize) -> bool {
         let Call::Prefill(usual) = prompt(attempt, tenant, 3000) else { unreachable!() };
-        let order = Prefill { tokens: vec![TokenId(0); tokens], ..usual };
+        self.order(Prefill { tokens: vec![TokenId(0); tokens], ..usual })
+    }
+
+    pub(super) fn order(&mut self, order: Prefill) -> bool {
         self.worker.call(self.now, GATEWAY, Call::Prefill(order));
         self.settle();
         !matches!(self.replies.last(), Some((_, Reply::Refused { .. })))
@@ -252,7 +296,7 @@ impl Bench {
         }
     }
 
-    fn compute(&mut self) -> bool {
+    pub(super) fn compute(&mut self) -> bool {
         let Some((job, tokens, tenant)) = self.jobs.pop_front() else { return false };
         let cached = &mut self.cached[usize::from(tenant)];
         let found = if self.has_prefix_cache && *cached < tokens { *cached } else { 0 };
@@ -265,7 +309,7 @@ impl Bench {
     }
 
     /// When it was staged, and how many of its tokens were said to be cached.
-    fn staged(&self, wanted: u8) -> Option<(Duration, u32)> {
+    pub(super) fn staged(&self, wanted: u8) -> Option<(Duration, u32)> {
         self.replies.iter().find_map(|(at, reply)| match reply {
             Reply::Staged { attempt, cached_tokens, .. } if attempt.0 == u64::from(wanted) => {
                 Some((*at, *cached_tokens))
@@ -274,7 +318,7 @@ impl Bench {
         })
     }
 
-    fn has_failed(&self) -> bool {
+    pub(super) fn has_failed(&self) -> bool {
         self.replies.iter().any(|(_, reply)| matches!(reply, Reply::Failed { .. }))
     }
 }
