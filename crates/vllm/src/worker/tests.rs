@@ -7,12 +7,13 @@ use baton_protocol::{
 
 use super::*;
 
+mod cached;
 mod shares;
 
 const GATEWAY: CallerId = CallerId(1);
 const OTHER_GATEWAY: CallerId = CallerId(2);
 const NOW: Duration = Duration::ZERO;
-const POOL_TOKENS: u32 = 100_000;
+const POOL_TOKENS: u32 = 10_000;
 
 const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -25,16 +26,20 @@ fn worker(role: Role) -> Worker {
 
 fn with_a_batch_of(streams_max: usize, role: Role) -> Worker {
     let mut worker = Worker::new(role, Some(ItlObjective(ms(125))));
+    worker.engine_found(engine(streams_max, role));
+    worker
+}
+
+fn engine(streams_max: usize, role: Role) -> Engine {
     let each = if role == Role::Decode { ms(10) } else { ms(1) };
-    worker.engine_found(Engine {
+    Engine {
         identity: "model".into(),
         layout: "layout".into(),
         pool_tokens: POOL_TOKENS.into(),
         block_tokens: 10,
         streams_max,
         cost: Cost::through(ms(40) + each, 11, ms(40) + each * 11),
-    });
-    worker
+    }
 }
 
 fn reserve(attempt: u8, tenant: u8) -> Call {
@@ -146,6 +151,18 @@ fn a_vllm_that_has_slowed_down_is_given_fewer_streams() {
         worker.handle(ms(80 * step), Job(1), Event::Tokens(vec![TokenId(7)], None));
     }
     assert_eq!((2..20).filter(|&it| is_admitted(&mut worker, reserve(it, 0))).count(), 3);
+}
+
+#[test]
+fn the_blocks_that_vllm_has_in_use_are_reported() {
+    let (mut decode, mut prefill) = (streaming(), worker(Role::Prefill));
+    decode.handle(NOW, Job(1), Event::Tokens(vec![TokenId(7); 30], None));
+    assert!(
+        is_admitted(&mut decode, reserve(2, 0)) && is_admitted(&mut prefill, prompt(1, 0, 1000))
+    );
+    let all = u64::from(POOL_TOKENS) / 10;
+    assert_eq!(decode.blocks(), Some([("live", 4), ("receiving", 1), ("free", all - 5)].into()));
+    assert_eq!(prefill.blocks(), Some([("live", 10), ("receiving", 0), ("free", all - 10)].into()));
 }
 
 #[test]
