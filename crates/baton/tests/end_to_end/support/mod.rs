@@ -16,6 +16,8 @@ use std::fs;
 use std::net::Ipv4Addr;
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -53,9 +55,12 @@ pub fn fleet_json(fleet: &Fleet) -> Value {
     serde_json::from_slice(&fs::read(fleet.state_dir().join("fleet.json")).unwrap()).unwrap()
 }
 
-/// A loopback address that no other test is likely to have, for a program with fixed ports.
+/// A loopback address that no other test of this run has, for a program with fixed ports.
 pub fn own_loopback() -> Ipv4Addr {
-    Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 1)
+    static NEXT: LazyLock<AtomicU32> =
+        LazyLock::new(|| AtomicU32::new(rand::random::<u16>().into()));
+    let number = NEXT.fetch_add(1, Ordering::Relaxed);
+    Ipv4Addr::new(127, 1 + (number / 256 % 254) as u8, number as u8, 1)
 }
 
 /// The gateway with that number, over HTTP/1.1.
