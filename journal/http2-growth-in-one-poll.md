@@ -11,3 +11,6 @@ they take no more to the level at which one is closed. With `--memory-mib 16` th
 Its cost was not measured apart.
 
 Those runs also showed two tests that drew the same random loopback address. Addresses are now counted from a random start.
+
+The next run of CI failed two other tests, both of which freeze a process. That was how it had been started: in the background of a shell that then exited, so the kernel sent SIGHUP and SIGCONT to an orphaned process group
+that had stopped members. Doing that on purpose failed both tests six times in six. A node that a test starts by itself now prints its log when the test fails, which showed the dead etcd.

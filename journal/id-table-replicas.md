@@ -83,3 +83,11 @@ The loss of every replica of `baton up` was mended in 0.38 to 0.71 s, 15 times.
   If the log passes 512 MiB first, the copy begins again, and so may not end until the load falls. Fetching the next piece while the last is stored gained nothing there, and was not kept: the log grew by 144 and 154 MB, against 147 and 156.
 - A replica took 3 GB with 8.9 million records. One that has fallen behind holds its old table until its copy is whole, and so may need twice that. If it is killed for that, it restarts empty.
 - Two processes with one ordinal are assumed away. The handshake refuses a replica that has another ordinal or list than its address should, but not a twin behind a name that leads to both.
+
+## On a quiet machine
+
+We had guessed that a core of its own would take the leader past a million. It did once in three: 787,000, 841,000 and 1,062,000 commands a second, with five replicas at 9aedf6d, the leader's thread at 0.95 to 0.97 of a core, and the followers' at 0.70 to 0.81.
+So the gate is missed, though the need of 480,000 is met. Under that overload a new replica took 9 to 19 s to join with 2.4 to 3.1 million records.
+
+At a low rate the replicas are dear. At 800 requests a second, three took 2.6 to 2.9 µs for each token, or about half a core, which is some 700 µs a request. That was found by subtraction, and not profiled. The likely cause is that
+each batch of one or two commands is an entry of its own, with its writes and wake-ups on three processes. Gathering batches for a millisecond or two at the leader is the first thing to try.

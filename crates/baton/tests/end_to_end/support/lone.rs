@@ -115,6 +115,11 @@ impl Deref for Lone {
 
 impl Drop for Lone {
     fn drop(&mut self) {
+        if std::thread::panicking() {
+            let state = fs::read_to_string(format!("/proc/{}/stat", self.pid)).unwrap_or_default();
+            let log = fs::read_to_string(&self.log).unwrap_or_default();
+            eprintln!("{} at {}, process {state:.30}\n{log}", self.name, self.admin);
+        }
         _ = self.process.kill();
         _ = self.process.wait();
     }
