@@ -32,6 +32,19 @@ fn a_draining_gateway_takes_nothing_new_and_finishes_what_it_has() {
 }
 
 #[test]
+fn a_draining_gateway_closes_the_idle_connections_in_a_clients_pool() {
+    let (_etcd, _workers, gateway) = fleet_with_gateway("quillmark", "1h");
+    let _endless = gateway.api().open(&Chat::new(1, ENDLESS));
+    let request = b"GET /v1/models HTTP/1.1\r\nHost: baton\r\n\r\n";
+    let mut kept = connect_and_send(gateway.address("http"), request);
+    kept.peek(&mut [0]).unwrap();
+    gateway.drain();
+    // Any idle connection is closed after 60 s.
+    kept.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+    kept.read_to_end(&mut Vec::new()).expect("it is still open");
+}
+
+#[test]
 fn a_drain_waits_for_a_client_that_reads_its_refusal_only_once_it_has_sent_its_body() {
     let (_etcd, _workers, mut gateway) = fleet_with_gateway("quillmark", "1h");
     let last = gateway.api().open(&Chat::new(1, ENDLESS));

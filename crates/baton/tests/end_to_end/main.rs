@@ -14,6 +14,7 @@ mod endings;
 mod fleet_under_load;
 mod host_memory;
 mod hostile_clients;
+mod http2_clients;
 mod id_table;
 mod known_issues;
 mod kubernetes;

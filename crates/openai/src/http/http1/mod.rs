@@ -64,7 +64,7 @@ pub(super) async fn serve(
                 }
             }
             if let Ok(response) = &mut response
-                && connection.is_gateway_leaving()
+                && connection.leaving.is_cancelled()
             {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }

@@ -65,6 +65,14 @@ impl Responses {
         state.by_key.remove(key)
     }
 
+    /// Gives what a stream has reserved of the connection's window back to the others. h2 then makes their
+    /// queued pieces ready to send, but does not wake the connection's task.
+    pub(super) fn release_window(&self, key: usize) {
+        let mut state = self.0.lock();
+        state.by_key[key].stream.reserve_capacity(0);
+        state.wake_connection();
+    }
+
     pub(super) fn with<T>(&self, key: usize, change: impl FnOnce(&mut Response) -> T) -> T {
         change(&mut self.0.lock().by_key[key])
     }
@@ -106,7 +114,13 @@ impl Writer for Responses {
     fn write(&self, permits: &[TokenPermit]) {
         let mut state = self.0.lock();
         state.permits.extend_from_slice(permits);
-        state.connection.take().into_iter().for_each(Waker::wake);
+        state.wake_connection();
+    }
+}
+
+impl State {
+    fn wake_connection(&mut self) {
+        self.connection.take().into_iter().for_each(Waker::wake);
     }
 }
 

@@ -1,0 +1,218 @@
+//! HTTP/2 clients that share no code with the gateway, with their default settings.
+
+use std::collections::HashMap;
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Child, Command, Stdio};
+use std::sync::mpsc::{Receiver, sync_channel};
+use std::{slice, thread};
+
+use serde_json::{Value, json};
+
+use crate::support::{
+    Chat, ENDLESS, Etcd, Gateway, Lone, PATIENCE, gateway, script, skip_for_want_of, start,
+    wait_until,
+};
+
+/// A program that keeps one connection, and opens another only when the gateway makes it.
+///
+/// It reads lines of `[where a balancer would send a new connection, [bodies to post]]`, and writes
+/// `[body, response]` as each ends.
+struct Client {
+    process: Child,
+    responses: Receiver<(String, String)>,
+    unchecked: HashMap<String, String>,
+}
+
+impl Client {
+    fn node() -> Option<Self> {
+        if Command::new("node").arg("--version").output().is_err() {
+            skip_for_want_of("node");
+            return None;
+        }
+        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/http2_client.mjs");
+        Some(Self::start(Command::new("node").arg(script)))
+    }
+
+    fn httpx() -> Self {
+        Self::start(&mut script("http2_client.py"))
+    }
+
+    fn both() -> impl Iterator<Item = Self> {
+        Self::node().into_iter().chain([Self::httpx()])
+    }
+
+    fn start(command: &mut Command) -> Self {
+        let mut process = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let lines = BufReader::new(process.stdout.take().unwrap()).lines();
+        let (sender, responses) = sync_channel(1000);
+        let mut parsed = lines.map_while(|line| serde_json::from_str(&line.ok()?).ok());
+        thread::spawn(move || parsed.try_for_each(|it| sender.send(it)));
+        Self { process, responses, unchecked: HashMap::new() }
+    }
+
+    fn send(&self, balanced_to: Gateway, chats: &[Chat]) {
+        let bodies = Vec::from_iter(chats.iter().map(|chat| chat.body.to_string()));
+        let line = json!([balanced_to.address, bodies]).to_string();
+        writeln!(self.process.stdin.as_ref().unwrap(), "{line}").unwrap();
+    }
+
+    /// The text of a whole answer, or else all that came.
+    fn answer(&mut self, chat: &Chat) -> Result<String, String> {
+        let response = loop {
+            if let Some(response) = self.unchecked.remove(&chat.body.to_string()) {
+                break response;
+            }
+            self.unchecked.extend([self.responses.recv_timeout(PATIENCE).expect("an answer hung")]);
+        };
+        let text = |json: &str, field| {
+            let json: Value = json.parse().ok()?;
+            Some(json.get("choices")?[0][field]["content"].as_str().unwrap_or("").to_owned())
+        };
+        let text = match response.strip_suffix("data: [DONE]\n\n") {
+            Some(events) => {
+                let events = events.lines().filter_map(|line| line.strip_prefix("data: "));
+                events.map(|event| text(event, "delta")).collect()
+            }
+            None => text(&response, "message"),
+        };
+        text.ok_or(response)
+    }
+
+    #[track_caller]
+    fn assert_served(&mut self, balanced_to: Gateway, chats: &[Chat]) {
+        self.send(balanced_to, chats);
+        for chat in chats {
+            assert_eq!(self.answer(chat), Ok(chat.expected()), "it was not served");
+        }
+    }
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        _ = self.process.kill();
+        _ = self.process.wait();
+    }
+}
+
+#[test]
+fn answers_that_together_pass_their_connections_window_all_arrive() {
+    let fleet = start("--decode 2 --profile instant");
+    for mut client in Client::both() {
+        for is_streamed in [false, true].repeat(5) {
+            let chats = [(); 50].map(|()| Chat::new(1, 2000).with("stream", is_streamed));
+            client.assert_served(gateway(&fleet, 0), &chats);
+        }
+    }
+}
+
+/// Runs `test` with a gateway that has these flags, and another to which its clients should move.
+fn beside_another_gateway(flags: &str, test: impl FnOnce(&mut Lone, Gateway)) {
+    let [etcd] = Etcd::cluster();
+    let _workers = start(&format!("--gateways 0 --decode 1 {}", etcd.flags()));
+    let [mut leaving, other] =
+        [flags, ""].map(|flags| Lone::start(&format!("gateway {flags} {}", etcd.flags())));
+    leaving.ready_api();
+    test(&mut leaving, other.ready_api());
+}
+
+/// Has each client begin an answer that takes four seconds.
+fn begin_answers(clients: &[Client], gateway: &Lone, is_streamed: bool) -> Vec<Chat> {
+    let open = || gateway.metrics().unwrap().get("baton_requests_open") as usize;
+    let begin = |client: &Client| {
+        let (chat, before) = (Chat::new(1, 200).with("stream", is_streamed), open());
+        client.send(gateway.api(), slice::from_ref(&chat));
+        wait_until("the answer to begin", || open() != before);
+        chat
+    };
+    clients.iter().map(begin).collect()
+}
+
+fn drain_until_it_refuses(gateway: &Lone) {
+    gateway.drain();
+    wait_until("a refusal", || gateway.api().ask(&Chat::new(1, 1)).ending == "unavailable");
+}
+
+/// Its first two tries may be refused, as with OpenAI's clients.
+fn assert_served_with_retries(client: &mut Client, balanced_to: Gateway) {
+    for chat in [Chat::new(1, 1), Chat::new(1, 1)] {
+        client.send(balanced_to, slice::from_ref(&chat));
+        _ = client.answer(&chat);
+    }
+    client.assert_served(balanced_to, &[Chat::new(1, 1)]);
+}
+
+#[test]
+fn clients_leave_a_gateway_during_its_drain_delay_and_lose_no_request() {
+    beside_another_gateway("--drain-delay 1h", |leaving, other| {
+        let mut clients = Vec::from_iter(Client::both());
+        clients.iter_mut().for_each(|it| it.assert_served(leaving.api(), &[Chat::new(1, 1)]));
+        leaving.drain();
+        let served = || leaving.metrics().unwrap().get("vllm:time_to_first_token_seconds_count");
+        for client in &mut clients {
+            wait_until("the client to leave", || {
+                let before = served();
+                client.assert_served(other, &[Chat::new(1, 1)]);
+                served() == before
+            });
+        }
+        // A balancer may not have noticed yet.
+        for mut client in Client::both() {
+            (0..5).for_each(|_| client.assert_served(leaving.api(), &[Chat::new(1, 1)]));
+        }
+    });
+}
+
+#[test]
+fn a_client_that_connects_to_a_draining_gateway_is_not_kept_there() {
+    beside_another_gateway("--drain-timeout 1h", |leaving, other| {
+        let _endless = leaving.api().open(&Chat::new(1, ENDLESS));
+        drain_until_it_refuses(leaving);
+        for mut client in Client::both() {
+            let chat = Chat::new(1, 1);
+            client.send(leaving.api(), slice::from_ref(&chat));
+            let refusal = client.answer(&chat).unwrap_err();
+            assert!(refusal.contains("unavailable"), "{refusal}");
+            assert_served_with_retries(&mut client, other);
+        }
+    });
+}
+
+#[test]
+fn answers_that_have_begun_outlast_a_drain() {
+    beside_another_gateway("--drain-timeout 1h", |leaving, other| {
+        let mut clients = Vec::from_iter(Client::both());
+        let begun = [true, false].map(|is_streamed| begin_answers(&clients, leaving, is_streamed));
+        leaving.drain();
+        for chats in begun {
+            for (client, chat) in clients.iter_mut().zip(chats) {
+                assert_eq!(client.answer(&chat), Ok(chat.expected()));
+            }
+        }
+        clients.iter_mut().for_each(|it| assert_served_with_retries(it, other));
+        leaving.wait_for_exit();
+    });
+}
+
+fn assert_it_leaves_while_its_own_answer_runs(mut client: Client) {
+    beside_another_gateway("--drain-timeout 1h", |leaving, other| {
+        client.send(leaving.api(), &[Chat::new(1, ENDLESS)]);
+        wait_until("the answer", || leaving.metrics().unwrap().get("baton_requests_open") > 0.0);
+        drain_until_it_refuses(leaving);
+        assert_served_with_retries(&mut client, other);
+    });
+}
+
+#[test]
+fn node_leaves_a_draining_gateway_while_its_own_answer_runs_there() {
+    Client::node().into_iter().for_each(assert_it_leaves_while_its_own_answer_runs);
+}
+
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "it was not served")]
+    fn httpx_leaves_a_draining_gateway_while_its_own_answer_runs_there() {
+        assert_it_leaves_while_its_own_answer_runs(Client::httpx());
+    }
+}

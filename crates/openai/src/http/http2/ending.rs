@@ -1,0 +1,91 @@
+//! How a connection is ended, so that its client loses no request and opens another.
+//!
+//! A GOAWAY does that, and the streams that have begun go on. But Python's h2, and so httpx and the SDKs
+//! on it, fails every open stream when it reads one. It is told only when it has none.
+
+use std::sync::Arc;
+use std::task::Context;
+
+use baton_runtime::Mutex;
+use h2::{Reason, server};
+use tokio::io::AsyncRead;
+use tokio_util::io::InspectReader;
+
+use super::data::Data;
+use crate::http::Io;
+
+/// The last of the settings with which Python's h2 opens: 100 streams, and 64 KiB of headers. Unlike a
+/// `User-Agent`, they are those of the connection's own peer.
+const PYTHON_SETTINGS: &[u8] = b"\0\x03\0\0\0\x64\0\x06\0\x01\0\0";
+
+/// The preface, and a frame of seven settings.
+const OPENING_BYTES: usize = 24 + 9 + 7 * 6;
+
+#[derive(Default)]
+pub(super) struct Ending {
+    stage: Stage,
+    /// The client's first bytes.
+    opening: Arc<Mutex<Vec<u8>>>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
+pub(super) enum Stage {
+    #[default]
+    Open,
+    /// It will end as soon as it has no streams. The client has not been told.
+    Deferred,
+    /// The client has been told. Requests that are on their way are still taken.
+    Announced,
+    /// It takes no more requests.
+    Final,
+}
+
+impl Ending {
+    pub(super) fn watch<R: AsyncRead>(&self, reader: R) -> impl AsyncRead + use<R> {
+        let (opening, mut wanted) = (self.opening.clone(), OPENING_BYTES);
+        InspectReader::new(reader, move |bytes| {
+            if wanted > 0 {
+                opening.lock().extend(bytes.iter().take(wanted));
+                wanted = wanted.saturating_sub(bytes.len());
+            }
+        })
+    }
+
+    pub(super) fn stage(&self) -> Stage {
+        self.stage
+    }
+
+    /// Has the connection end once its streams have.
+    pub(super) fn wind_up(&mut self, h2: &mut server::Connection<impl Io, Data>) {
+        if self.opening.lock().windows(PYTHON_SETTINGS.len()).any(|it| it == PYTHON_SETTINGS) {
+            self.stage = Stage::Deferred;
+        } else {
+            self.stage = Stage::Announced;
+            h2.graceful_shutdown();
+        }
+    }
+
+    /// Tells any client at once. The caller has h2 ignore the requests that are on their way.
+    pub(super) fn turn_away(&mut self, h2: &mut server::Connection<impl Io, Data>) {
+        self.stage = Stage::Final;
+        h2.graceful_shutdown();
+    }
+
+    /// Ends a connection that has no streams. Its GOAWAY says that any later request was not read.
+    pub(super) fn close(&mut self, h2: &mut server::Connection<impl Io, Data>) {
+        self.stage = Stage::Final;
+        h2.abrupt_shutdown(Reason::NO_ERROR);
+    }
+
+    /// To be called after each poll of h2.
+    pub(super) fn close_if_due(
+        &mut self,
+        h2: &mut server::Connection<impl Io, Data>,
+        context: &Context<'_>,
+    ) {
+        if self.stage == Stage::Deferred && !h2.has_streams() {
+            self.close(h2);
+            context.waker().wake_by_ref();
+        }
+    }
+}
