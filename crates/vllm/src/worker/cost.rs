@@ -5,6 +5,9 @@ use std::time::Duration;
 /// How much of the engine's time the pace is averaged over.
 const MEMORY: Duration = Duration::from_secs(3);
 
+/// Costs are linear, and attention is not. At most, it doubles the time of a prompt of this length.
+pub(super) const ATTENTION_TOKENS: u32 = 1024;
+
 /// A linear cost model, fitted to two measurements at start-up and scaled by the pace seen since.
 #[derive(Clone, Copy, Debug)]
 pub struct Cost {
@@ -48,6 +51,12 @@ impl Cost {
 
     pub(super) fn of_one_more(&self) -> Duration {
         self.each.mul_f64(self.pace())
+    }
+
+    /// The longest that computing a sequence could take. A step's cost will do, since a token of a
+    /// pass costs no more than a stream of a step.
+    pub(super) fn of_sequence_at_most(&self, tokens: u32) -> Duration {
+        self.of_one_more() * tokens * (1 + tokens / ATTENTION_TOKENS)
     }
 
     /// `share`: how much of that time this observation is to count for. One stall counts for little.

@@ -9,6 +9,7 @@ use super::*;
 
 mod cached;
 mod classes;
+mod hangs;
 mod shares;
 mod tier;
 

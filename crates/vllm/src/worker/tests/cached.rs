@@ -72,11 +72,16 @@ fn the_choices_of_a_request_share_one_pass() {
 }
 
 #[test]
-fn choices_whose_shared_pass_is_aborted_are_told_to_ask_again() {
-    let Bench { mut worker, now, .. } = eight_choices();
-    worker.call(now, GATEWAY, Call::Abort(AttemptId(0)));
-    let has_failed = |it: &Action| matches!(it, Action::Reply(_, Reply::Failed { .. }));
-    assert_eq!(actions(&mut worker).into_iter().filter(has_failed).count(), 7);
+fn a_shared_pass_goes_on_for_those_that_are_not_cancelled() {
+    let mut bench = eight_choices();
+    for attempt in 0..2 {
+        bench.worker.call(bench.now, GATEWAY, Call::Abort(AttemptId(attempt)));
+        bench.compute();
+    }
+    while bench.compute() {}
+    assert!(bench.staged(2).is_some() && (3..8).all(|it| bench.staged(it) == bench.staged(2)));
+    assert_eq!([0, 1].map(|it| bench.staged(it)), [None; 2]);
+    assert!(bench.worker.is_idle());
 }
 
 #[test]
