@@ -70,6 +70,16 @@ tests:
           - {labels: '{alertname="BatonModelDown", model_name="small"}', value: 1}
           - {labels: '{alertname="BatonUnavailable", model_name="small"}', value: 1}
 
+  # A node rejects a file.
+  - interval: 1m
+    input_series:
+      - {series: baton_troubles, values: 0 1x3}
+    promql_expr_test:
+      - eval_time: 3m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="BatonNodeInTrouble"}', value: 1}
+
   # A gateway's disk fills up, and later the buffer of its usage log does.
   - interval: 1m
     input_series:

@@ -159,6 +159,14 @@ groups:
         annotations:
           summary: Over 1% of requests for {{ or $labels.model_name "any model" }} fail as unavailable.
 
+      - alert: BatonNodeInTrouble
+        expr: baton_troubles > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has rejected a file of keys, secrets or certificates, or cannot use etcd."
+          description: It goes on with what it had, so a revoked key may still be valid. `baton status` has the cause.
+
       - alert: BatonUsageLogStalled
         expr: baton_usage_log_stalled == 1
         for: 15s

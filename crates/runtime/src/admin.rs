@@ -24,7 +24,7 @@ use tokio::net::TcpListener;
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
-use crate::{Driver, Metrics, Mutex, Secret, Shell, WIRE_VERSION, frame, net};
+use crate::{Driver, Metrics, Mutex, Secret, Shell, Trouble, WIRE_VERSION, frame, net};
 
 const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
 const HEAD_BYTES_MAX: usize = 16 << 10;
@@ -130,6 +130,7 @@ async fn answer<S: Admin>(
             driver.with(|shell, now| shell.metrics(now, &mut metrics));
             frame::metrics(&mut metrics);
             metrics.gauge("ready", "Whether /health passes", u8::from(readiness(&driver).is_ok()));
+            metrics.gauge("troubles", "Rejected files, and a lost etcd", Trouble::all().len());
             metrics.build_info(build);
             respond(StatusCode::OK, PROMETHEUS_TEXT, metrics.into_text())
         }
@@ -146,6 +147,7 @@ async fn answer<S: Admin>(
                 ("secrets", json!(secret.fingerprints())),
                 ("ready", json!(reason.is_none())),
                 ("reason", json!(reason)),
+                ("troubles", json!(Trouble::all())),
             ] {
                 status[field] = value;
             }

@@ -5,7 +5,6 @@
 //! that disagreed on it would not find each other's requests. A lone secret is its own salt.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use blake3::{Hash, derive_key, keyed_hash};
 use serde::{Deserialize, Serialize};
@@ -26,7 +25,8 @@ struct Keys {
     salt: Key,
     /// The first is used, and any is accepted.
     secrets: Vec<Key>,
-    file: Option<Arc<Path>>,
+    /// Where they are from, and its text.
+    file: Option<(PathBuf, String)>,
 }
 
 impl Keys {
@@ -57,11 +57,12 @@ impl Secret {
     }
 
     pub fn of_file(path: &Path, text: &str) -> Result<Self, String> {
-        Ok(Keys { file: Some(path.into()), ..Keys::parse(text)? }.into())
+        Ok(Keys { file: Some((path.into(), text.into())), ..Keys::parse(text)? }.into())
     }
 
-    pub fn file(&self) -> Option<PathBuf> {
-        self.0.borrow().file.as_deref().map(PathBuf::from)
+    /// The file that it is from, and the text that was last taken from that.
+    pub fn file(&self) -> Option<(PathBuf, String)> {
+        self.0.borrow().file.clone()
     }
 
     /// Marked as changed whenever the secrets are.
@@ -102,8 +103,10 @@ impl Secret {
                         the fleet's salt or, if it has had none, its secret"
                 .into());
         }
-        self.0
-            .send_if_modified(|keys| std::mem::replace(&mut keys.secrets, secrets) != keys.secrets);
+        self.0.send_if_modified(|keys| {
+            keys.file.iter_mut().for_each(|(_, taken)| *taken = text.into());
+            std::mem::replace(&mut keys.secrets, secrets) != keys.secrets
+        });
         Ok(())
     }
 }

@@ -1,19 +1,16 @@
 //! Settings that live in a file, and may change while a node runs.
 //!
 //! The start of a key would be a valid key, so a file is used only when it is whole. The kernel says
-//! whether anybody is still writing it. A writer that has died leaves no such sign, so a file that was
-//! changed in place must also end with a line. So must one whose writers the kernel will not tell of,
-//! even at a start or on SIGHUP, unless a link was turned to it or it is a mounted secret.
+//! whether anybody is still writing it. A writer that has died or run out of disk leaves no such sign,
+//! however the file got there. So a running node takes a new line only if it has its end.
 
 use std::fs::{self, File};
-use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{io, thread};
 
-use baton_runtime::{Secret, single_threaded_runtime};
+use baton_runtime::{Secret, Trouble, single_threaded_runtime};
 use rustix::fs::{StatVfsMountFlags, fstatfs, fstatvfs};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
@@ -25,65 +22,80 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// For a node that is starting.
 const WRITER_WAIT_MAX: Duration = Duration::from_secs(5);
 
+/// A full disk ends a file with a block, and a dead writer with a buffer. Both are multiples of this.
+const BLOCK_BYTES: u64 = 1024;
+
 /// As in Linux's `fcntl.h`. The `libc` crate lacks it.
 pub(crate) const F_SETSIG: libc::c_int = 10;
 
 const BEING_WRITTEN: &str = "it is still open for writing: close it";
-const UNFINISHED: &str = "its last line has no end: finish it, or send SIGHUP";
-const MAY_BE_UNFINISHED: &str =
-    "its last line has no end, and its writer cannot be seen from here: end it with a newline";
+const UNFINISHED: &str = "its last line may have been cut short: end it with a newline";
 
-/// One read of a file. It keeps the file open, so that no other can get its inode.
+/// A file's path, and the text of it that the node is using.
+pub type InUse = (PathBuf, String);
+
+/// Whether any process has a file open for writing, if that can be known.
+type HasWriter = fn(&File) -> Option<bool>;
+
+/// One read of a file.
 struct Reading {
     file: File,
-    inode: u64,
-    /// Its path, without links.
-    target: PathBuf,
     text: String,
 }
 
 struct Follower {
     path: PathBuf,
+    has_writer: HasWriter,
     previous: Option<Reading>,
-    /// This inode has been seen with another text.
-    has_changed_in_place: bool,
-    /// This inode came by a change of a link, so it was not created where it is being read.
-    was_linked: bool,
-    has_writer: fn(&File) -> Option<bool>,
     /// The last text that was whole.
-    taken: Option<String>,
+    taken: String,
 }
 
 /// For a node that is starting. An error if the file may end in the middle of a line.
 pub fn read(path: &Path) -> Result<String, String> {
-    let (mut follower, began) = (Follower::new(path.into()), Instant::now());
+    let began = Instant::now();
     loop {
-        match follower.poll(true) {
+        match read_first(path, has_writer) {
             Err(error)
-                if [BEING_WRITTEN, MAY_BE_UNFINISHED].contains(&&*error)
+                if [BEING_WRITTEN, UNFINISHED].contains(&&*error)
                     && began.elapsed() < WRITER_WAIT_MAX =>
             {
                 thread::sleep(POLL_INTERVAL)
             }
-            text => return Ok(text?.expect("it was asked for")),
+            text => return text,
         }
     }
 }
 
-/// Gives `apply` the file's text at once, on SIGHUP, and whenever it has changed. If `apply` fails it
-/// must have changed nothing, and its reason must not quote the text.
+/// Most secrets are saved with no newline, so a start needs one only if something else is in doubt.
+fn read_first(path: &Path, has_writer: HasWriter) -> Result<String, String> {
+    let Reading { file, text } = Reading::of(path)?;
+    if ends_a_line(&text, "") {
+        return Ok(text);
+    }
+    let ends_a_block = file.metadata().is_ok_and(|it| it.len() % BLOCK_BYTES == 0);
+    match is_being_written(path, &text, has_writer(&file))? {
+        Some(true) => Err(BEING_WRITTEN.into()),
+        Some(false) if !ends_a_block => Ok(text),
+        _ if is_mounted_secret(&file, path) => Ok(text),
+        _ => Err(UNFINISHED.into()),
+    }
+}
+
+/// Gives `apply` the file's text on SIGHUP, and whenever it has changed. If `apply` fails it must have
+/// changed nothing, and its reason must not quote the text.
 ///
 /// That happens on a thread of its own: no cancel waits for a large file, and no revocation for other work.
 pub fn follow(
-    path: PathBuf,
+    file: InUse,
     mut apply: impl FnMut(&str) -> Result<(), String> + Send + 'static,
 ) -> io::Result<()> {
-    follow_together([path], move |[text]| apply(text))
+    follow_together([file], move |[text]| apply(text))
 }
 
 /// Likewise, for files that are of use only together. Each one's text is the last that was whole.
 pub fn follow_together<const FILES: usize>(
-    paths: [PathBuf; FILES],
+    files: [InUse; FILES],
     mut apply: impl FnMut([&str; FILES]) -> Result<(), String> + Send + 'static,
 ) -> io::Result<()> {
     let runtime = single_threaded_runtime()?;
@@ -92,33 +104,18 @@ pub fn follow_together<const FILES: usize>(
         signal(SignalKind::hangup())?
     };
     let follow = async move {
-        let (mut followers, mut is_asked) = (paths.map(Follower::new), true);
-        let mut complaints = [const { None }; FILES];
+        let (mut followers, mut applied) = (files.map(Follower::new), Ok(()));
+        let troubles = [(); FILES].map(|()| Trouble::default());
         loop {
-            let polled = followers.each_mut().map(|it| it.poll(is_asked).transpose());
-            let texts = followers.each_ref().map(|it| it.taken.as_deref());
-            let mut applied = None;
-            let mut apply = || match texts.contains(&None) {
-                true => Err("the file that goes with it has not been read".into()),
-                false => apply(texts.map(Option::unwrap_or_default)),
-            };
-            for ((follower, polled), complaint) in followers.iter().zip(polled).zip(&mut complaints)
-            {
-                let (path, said) = (follower.path.display(), complaint.take());
-                match polled
-                    .map(|text| text.and_then(|_| applied.get_or_insert_with(&mut apply).clone()))
-                {
-                    Some(Ok(())) => tracing::info!(%path, "read"),
-                    Some(Err(error)) => {
-                        if is_asked || said.as_ref() != Some(&error) {
-                            tracing::warn!(%path, error, "keeping the old settings");
-                        }
-                        *complaint = Some(error);
-                    }
-                    None => {}
-                }
+            let is_asked = timeout(POLL_INTERVAL, hang_up.recv()).await.is_ok();
+            let polled = followers.each_mut().map(|it| it.poll(is_asked));
+            if polled.contains(&Ok(true)) {
+                applied = apply(followers.each_ref().map(|it| &*it.taken));
             }
-            is_asked = timeout(POLL_INTERVAL, hang_up.recv()).await.is_ok();
+            for ((follower, polled), trouble) in followers.iter().zip(polled).zip(&troubles) {
+                let outcome = polled.and_then(|is_new| applied.clone().map(|()| is_new));
+                report(&follower.path, outcome, is_asked, trouble);
+            }
         }
     };
     thread::Builder::new().name("reload".into()).spawn(move || runtime.block_on(follow)).map(drop)
@@ -126,66 +123,72 @@ pub fn follow_together<const FILES: usize>(
 
 /// Keeps up with its file, if it came from one. Do this once in each process.
 pub fn follow_secret(secret: Secret) -> io::Result<()> {
-    secret.file().map_or(Ok(()), |path| follow(path, move |text| secret.replace(text)))
+    secret.file().map_or(Ok(()), |file| follow(file, move |text| secret.replace(text)))
+}
+
+fn report(path: &Path, is_new: Result<bool, String>, is_asked: bool, trouble: &Trouble) {
+    let path = path.display();
+    match is_new {
+        Ok(is_new) => {
+            trouble.clear();
+            if is_new {
+                tracing::info!(%path, "read");
+            }
+        }
+        Err(error) => {
+            let text = format!("{path} is rejected, and its old settings still hold: {error}");
+            if trouble.report(text) || is_asked {
+                tracing::warn!(%path, error, "keeping the old settings");
+            }
+        }
+    }
 }
 
 impl Follower {
-    fn new(path: PathBuf) -> Self {
-        Self {
-            path,
-            previous: None,
-            has_changed_in_place: false,
-            was_linked: false,
-            has_writer,
-            taken: None,
-        }
+    fn new((path, text): InUse) -> Self {
+        Self { path, has_writer, previous: None, taken: text }
     }
 
-    /// The text, if it is new or is asked for. Asking is the operator's word that the file is ready, but
-    /// may be meant for another file, and so never makes a line that is being written count.
-    fn poll(&mut self, is_asked: bool) -> Result<Option<String>, String> {
-        let read = || Reading::of(&self.path).map_err(|error| error.to_string());
-        let (reading, previous) = (read()?, self.previous.take());
-        if let Some(replaced) = previous.as_ref().filter(|it| it.inode != reading.inode) {
-            self.was_linked = replaced.target != reading.target;
+    /// Takes the text if it is new or is asked for, and returns whether it did. Asking is the operator's
+    /// word that the file is ready, but may be meant for another, and so never makes half a line count.
+    fn poll(&mut self, is_asked: bool) -> Result<bool, String> {
+        let reading = Reading::of(&self.path)?;
+        let has_settled = self.previous.as_ref().is_some_and(|it| it.text == reading.text);
+        let Reading { file, text } = self.previous.insert(reading);
+        if !is_asked && (!has_settled || self.taken == *text) {
+            return Ok(false);
         }
-        let previous = previous.filter(|it| it.inode == reading.inode);
-        let has_settled = previous.as_ref().is_some_and(|it| it.text == reading.text);
-        self.has_changed_in_place =
-            previous.is_some() && (self.has_changed_in_place || !has_settled);
-        let Reading { file, target, text, .. } = self.previous.insert(reading);
-        if !is_asked && (!has_settled || self.taken.as_ref() == Some(text)) {
-            return Ok(None);
-        }
-
-        let is_known = |last| self.taken.iter().flat_map(|it| it.lines()).any(|it| it == last);
-        let is_whole = |last| is_known(last) || ends_a_pem_block(last);
-        let ends_a_line = text.ends_with('\n') || text.lines().next_back().is_none_or(is_whole);
-        let has_writer = (self.has_writer)(file);
-        // A writer may have finished since the first read.
-        if (has_writer == Some(true) || read()?.text != *text) && !(is_asked && ends_a_line) {
+        if !is_asked && is_being_written(&self.path, text, (self.has_writer)(file))? == Some(true) {
             return Err(BEING_WRITTEN.into());
         }
-        let came_whole =
-            || !self.has_changed_in_place && (self.was_linked || is_mounted_secret(file, target));
-        if !ends_a_line && has_writer.is_none() && !came_whole() {
-            return Err(MAY_BE_UNFINISHED.into());
-        }
-        if !ends_a_line && self.has_changed_in_place && !is_asked {
+        if !ends_a_line(text, &self.taken) {
             return Err(UNFINISHED.into());
         }
-        Ok(Some(self.taken.insert(text.clone()).clone()))
+        self.taken.clone_from(text);
+        Ok(true)
     }
 }
 
 impl Reading {
-    fn of(path: &Path) -> io::Result<Self> {
-        let file = File::open(path)?;
-        let text = baton_text::read_from(&file)?;
-        // A pipe has no path.
-        let target = fs::canonicalize(path).unwrap_or_else(|_| path.into());
-        Ok(Self { inode: file.metadata()?.ino(), target, file, text })
+    fn of(path: &Path) -> Result<Self, String> {
+        let read = |file| baton_text::read_from(&file).map(|text| Self { file, text });
+        File::open(path).and_then(read).map_err(|error| error.to_string())
     }
+}
+
+/// A writer may have finished between the read of `text` and the look for one.
+fn is_being_written(
+    path: &Path,
+    text: &str,
+    has_writer: Option<bool>,
+) -> Result<Option<bool>, String> {
+    Ok(if Reading::of(path)?.text == text { has_writer } else { Some(true) })
+}
+
+/// A last line that is one of `known` adds nothing, and so needs no end.
+fn ends_a_line(text: &str, known: &str) -> bool {
+    let is_whole = |last| known.lines().any(|it| it == last) || ends_a_pem_block(last);
+    text.ends_with('\n') || text.lines().next_back().is_none_or(is_whole)
 }
 
 /// Many tools write a certificate with no newline after it.
@@ -220,10 +223,11 @@ fn is_local(file: &File) -> bool {
 
 /// Kubernetes finishes a directory named `..TIME` before it links to it. Docker Swarm and systemd fill
 /// a file system in memory before they mount it read-only, as Kubernetes does for a `subPath`.
-fn is_mounted_secret(file: &File, target: &Path) -> bool {
+fn is_mounted_secret(file: &File, path: &Path) -> bool {
     const IN_MEMORY: [u32; 2] = [0x0102_1994, 0x8584_58f6];
     let is_read_only = fstatvfs(file).is_ok_and(|it| it.f_flag.contains(StatVfsMountFlags::RDONLY));
     let is_in_memory = fstatfs(file).is_ok_and(|it| IN_MEMORY.contains(&(it.f_type as u32)));
+    let target = fs::canonicalize(path).unwrap_or_default();
     target.iter().any(|it| it.as_encoded_bytes().starts_with(b"..2"))
         || is_read_only && is_in_memory
 }
@@ -245,14 +249,15 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("keys");
         fs::write(&path, OLD).unwrap();
-        let mut follower = Follower::new(path.clone());
-        assert_eq!(follower.poll(true), Ok(Some(OLD.into())));
+        assert_eq!(read(&path), Ok(OLD.into()));
+        let follower = Follower::new((path.clone(), OLD.into()));
         (directory, path, follower)
     }
 
     /// What it takes, however long it is left to.
     fn taken(follower: &mut Follower) -> Vec<String> {
-        (0..4).filter_map(|_| follower.poll(false).ok()?).collect()
+        let poll = |_| follower.poll(false).ok()?.then(|| follower.taken.clone());
+        (0..4).filter_map(poll).collect()
     }
 
     #[test]
@@ -266,7 +271,7 @@ mod tests {
             for byte in NEW.bytes() {
                 file.write_all(&[byte]).unwrap();
                 assert_eq!(taken(&mut follower), [""; 0]);
-                assert_eq!(Follower::new(path.clone()).poll(true).is_ok(), byte == b'\n');
+                assert_eq!(read_first(&path, has_writer).is_ok(), byte == b'\n');
             }
             drop(file);
             assert_eq!(taken(&mut follower), [NEW]);
@@ -274,23 +279,41 @@ mod tests {
     }
 
     #[test]
-    fn what_a_writer_leaves_in_the_middle_of_a_line_is_taken_only_on_request() {
-        let (_directory, path, mut follower) = following();
-        fs::write(&path, "alice k").unwrap();
-        assert_eq!(taken(&mut follower), [""; 0]);
-        assert_eq!(follower.poll(true), Ok(Some("alice k".into())));
+    fn half_a_line_is_never_taken_however_its_file_was_put_in_place() {
+        for way in ["in place", "anew", "renamed", "linked", "mounted"] {
+            for cut in (1..NEW.len()).map(|bytes| &NEW[..bytes]).filter(|it| !it.ends_with('\n')) {
+                let (directory, path, mut follower) = following();
+                let next = if way == "mounted" { "..2027_01_05" } else { "next" };
+                let [next, link] = [next, "link"].map(|name| directory.path().join(name));
+                fs::write(&next, cut).unwrap();
+                let put = match way {
+                    "in place" => fs::write(&path, cut),
+                    "anew" => fs::remove_file(&path).and_then(|()| fs::write(&path, cut)),
+                    "renamed" => fs::rename(next, &path),
+                    _ => symlink(next, &link).and_then(|()| fs::rename(link, &path)),
+                };
+                put.unwrap();
+                for has_writer in [has_writer, |_: &File| None] {
+                    follower.has_writer = has_writer;
+                    assert_eq!(taken(&mut follower), [""; 0], "{way}");
+                    assert_eq!(follower.poll(true), Err(UNFINISHED.into()), "{way}");
+                }
+            }
+        }
     }
 
     #[test]
-    fn a_last_line_needs_no_end_if_it_is_unchanged_or_the_file_was_renamed_into_place() {
-        let (directory, path, mut follower) = following();
+    fn a_last_line_needs_no_end_if_it_is_unchanged() {
+        let (_directory, path, mut follower) = following();
         fs::write(&path, "bob key-b").unwrap();
         assert_eq!(taken(&mut follower), ["bob key-b"]);
-        for text in ["carol key-c", "dave key-d"] {
-            let next = directory.path().join("next");
-            fs::write(&next, text).and_then(|()| fs::rename(&next, &path)).unwrap();
-        }
-        assert_eq!(taken(&mut follower), ["dave key-d"]);
+    }
+
+    #[test]
+    fn a_node_does_not_start_with_what_a_full_disk_has_left() {
+        let (_directory, path, _) = following();
+        fs::write(&path, format!("{:>4096}", "bank sk-")).unwrap();
+        assert_eq!(read_first(&path, |_| Some(false)), Err(UNFINISHED.into()));
     }
 
     /// As on NFS, or when the file is another user's.
@@ -299,20 +322,8 @@ mod tests {
         (directory, path, Follower { has_writer: |_| None, ..follower })
     }
 
-    #[test]
-    fn where_no_writer_can_be_seen_a_new_file_needs_its_last_newline_unless_a_link_led_to_it() {
-        let (directory, path, mut follower) = following_blindly();
-        fs::remove_file(&path).and_then(|()| fs::write(&path, "alice k")).unwrap();
-        assert_eq!(taken(&mut follower), [""; 0]);
-
-        let [next, link] = ["next", "link"].map(|name| directory.path().join(name));
-        fs::write(&next, "carol key-c").unwrap();
-        symlink(next, &link).and_then(|()| fs::rename(link, &path)).unwrap();
-        assert_eq!(taken(&mut follower), ["carol key-c"]);
-    }
-
-    fn starting_blindly(path: &Path) -> Result<Option<String>, String> {
-        Follower { has_writer: |_| None, ..Follower::new(path.into()) }.poll(true)
+    fn starting_blindly(path: &Path) -> Result<String, String> {
+        read_first(path, |_| None)
     }
 
     #[test]
@@ -333,7 +344,7 @@ mod tests {
         fs::write(&path, &PEM[..PEM.len() - 1]).unwrap();
         assert!(follower.poll(true).is_err());
         fs::write(&path, PEM).unwrap();
-        assert_eq!(follower.poll(true), Ok(Some(PEM.into())));
+        assert_eq!(taken(&mut follower), [PEM]);
     }
 
     #[test]
@@ -343,7 +354,7 @@ mod tests {
             ["..2027_01_05_17_30_00.1", "..data", "keys"].map(|it| directory.path().join(it));
         fs::create_dir(&version).and_then(|()| fs::write(version.join("keys"), OLD)).unwrap();
         symlink(version, data).and_then(|()| symlink("..data/keys", &path)).unwrap();
-        assert_eq!(starting_blindly(&path), Ok(Some(OLD.into())));
+        assert_eq!(starting_blindly(&path), Ok(OLD.into()));
     }
 
     mod known_issues {
@@ -357,13 +368,24 @@ mod tests {
             file.write_all(b"alice key-1\n").unwrap();
             assert!(taken(&mut follower).is_empty(), "part of a file was taken");
         }
+
+        #[test]
+        #[should_panic(expected = "half a key was taken")]
+        fn a_node_does_not_start_with_a_file_that_was_cut_within_a_block() {
+            let (_directory, path, _) = following();
+            fs::write(&path, "bank sk-").unwrap();
+            assert!(read_first(&path, |_| Some(false)).is_err(), "half a key was taken");
+        }
     }
 
     #[tokio::test]
     async fn a_file_is_applied_while_the_thread_that_follows_it_does_other_work() {
         let ((_directory, path, _), (sender, applied)) = (following(), sync_channel(1));
-        follow(path, move |text| sender.send(text.to_owned()).map_err(|it| it.to_string()))
-            .unwrap();
-        assert_eq!(applied.recv_timeout(Duration::from_secs(60)).unwrap(), OLD);
+        fs::write(&path, NEW).unwrap();
+        follow((path, OLD.into()), move |text| {
+            sender.send(text.to_owned()).map_err(|it| it.to_string())
+        })
+        .unwrap();
+        assert_eq!(applied.recv_timeout(Duration::from_secs(60)).unwrap(), NEW);
     }
 }

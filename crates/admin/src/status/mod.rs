@@ -49,6 +49,8 @@ pub struct NodeStatus {
     pub health: Health,
     /// Why it is unready or down.
     pub reason: Option<String>,
+    /// What it serves on in spite of.
+    pub troubles: Vec<String>,
     /// What most gateways say that it has run short of.
     pub short_of: Option<String>,
     pub pid: Option<u32>,
@@ -129,6 +131,8 @@ pub struct Ticket {
 #[derive(Deserialize)]
 struct StatusBody {
     reason: Option<String>,
+    #[serde(default)]
+    troubles: Vec<String>,
     pid: u32,
     build: String,
     wire_version: u16,
@@ -287,7 +291,8 @@ fn troubles(
     troubles.extend(refusals(nodes, "requests that bring an ID are refused", |it| &it.refusing));
     troubles.extend(refusals(nodes, "cancels get 503", |it| &it.confirms_no_cancel));
     let disks = grouped(nodes, |node| node.usage_log.as_ref()?.trouble.as_deref());
-    troubles.extend(disks.map(|(trouble, gateways)| format!("at {gateways}, {trouble}")));
+    let others = grouped(nodes, |node| node.troubles.iter().map(String::as_str));
+    troubles.extend(disks.chain(others).map(|(trouble, nodes)| format!("at {nodes}, {trouble}")));
     troubles
 }
 
@@ -302,13 +307,13 @@ fn refusals(
 }
 
 /// Each text that some node has, with the first such node's name and how many more there are.
-fn grouped(
-    nodes: &[NodeStatus],
-    text: impl Fn(&NodeStatus) -> Option<&str>,
-) -> impl Iterator<Item = (&str, String)> {
+fn grouped<'a, Texts: IntoIterator<Item = &'a str>>(
+    nodes: &'a [NodeStatus],
+    texts: impl Fn(&'a NodeStatus) -> Texts,
+) -> impl Iterator<Item = (&'a str, String)> {
     let mut names = BTreeMap::<_, Vec<_>>::new();
     for node in nodes {
-        text(node).into_iter().for_each(|it| names.entry(it).or_default().push(&node.name));
+        texts(node).into_iter().for_each(|it| names.entry(it).or_default().push(&node.name));
     }
     names.into_iter().map(|(text, names)| match names.len() - 1 {
         0 => (text, names[0].clone()),
@@ -347,6 +352,7 @@ impl Contact {
             stage: Some(status.role),
             health: if status.reason.is_none() { Health::Ready } else { Health::Unready },
             reason: status.reason,
+            troubles: status.troubles,
             model: None,
             short_of: None,
             pid: Some(status.pid),

@@ -205,7 +205,7 @@ fn a_new_machine_takes_its_share() {
 fn the_secret_is_changed_and_no_request_fails_or_loses_its_name() {
     let (etcd, table, fleet) = start_on_etcd();
     let write = |text: &str| {
-        fs::write(etcd.file("next"), text).unwrap();
+        fs::write(etcd.file("next"), format!("{text}\n")).unwrap();
         fs::rename(etcd.file("next"), etcd.file("secret")).unwrap();
     };
     let secrets = |node: &Node| node.status().unwrap()["secrets"].clone();
@@ -271,8 +271,8 @@ fn a_nic_takes_the_secret_that_sighup_has_made_its_worker_take() {
         |secret| runtime.block_on(net::dial(nic, &secret, Purpose::writes_to(nic))).is_ok();
     assert!(admits(Secret::new(SECRET)));
 
-    // Its last line has no end, so it is taken only on request.
-    let text = format!("salt {SECRET}\nnew");
+    // It is still open for writing, so it is taken only on request.
+    let (text, _writer) = (format!("salt {SECRET}\nnew\n"), fs::File::create(&file).unwrap());
     fs::write(&file, &text).unwrap();
     wait_until("the new secret", || {
         signal(decode.pid, Signal::HUP).unwrap();
@@ -289,7 +289,7 @@ fn a_key_is_revoked_and_a_bad_file_of_keys_changes_nothing() {
     let tenants = Traffic::Mix(Mix::Peak).tenants();
     let write = |last_line: &str| {
         let lines = String::from_iter(tenants.iter().map(|it| format!("{it} {it}\n")));
-        fs::write(&next, lines + last_line).and_then(|()| fs::rename(&next, &path)).unwrap();
+        fs::write(&next, lines + last_line + "\n").and_then(|()| fs::rename(&next, &path)).unwrap();
     };
     write("acme old");
     let fleet = start(&format!("--decode 2 --api-keys {}", path.display()));

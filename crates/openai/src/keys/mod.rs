@@ -12,6 +12,14 @@ use http::{HeaderMap, header::AUTHORIZATION};
 
 use self::settings::{KeySettings, LINE, TenantSettings, is_setting};
 
+/// How other files begin a comment or a remark. Read as `TENANT KEY`, one would give a key that anyone
+/// could guess, or keep one that was meant to be revoked.
+const COMMENT_MARKS: [&str; 14] =
+    ["#", "//", "/*", "*", ";", "--", "::", "%", "!", "'", "\"", "<", "(", "["];
+
+const NOT_A_COMMENT: &str = "a tenant or a key looks like a comment: a comment needs a line of its \
+    own, which begins with `#`. If it is none, begin it with a letter or a digit";
+
 /// Clones share their keys.
 #[derive(Clone)]
 pub struct ApiKeys {
@@ -97,6 +105,9 @@ impl KeyFile {
     fn add(&mut self, secret: &Secret, line: &str) -> Result<(), String> {
         let words = Vec::from_iter(line.split_whitespace());
         let &[name, key, ref settings @ ..] = &words[..] else { return Err(LINE.into()) };
+        if ["REM", "rem"].contains(&name) || is_like_a_comment(name) || is_like_a_comment(key) {
+            return Err(NOT_A_COMMENT.into());
+        }
         if is_setting(name) || is_setting(key) {
             return Err(LINE.into());
         }
@@ -116,6 +127,10 @@ impl KeyFile {
             }
         }
     }
+}
+
+fn is_like_a_comment(word: &str) -> bool {
+    COMMENT_MARKS.iter().any(|mark| word.starts_with(mark)) || !word.contains(char::is_alphanumeric)
 }
 
 /// Keyed with the cluster secret. Page origins, popularity counters, routes, IDs' keys and event
@@ -197,6 +212,18 @@ mod tests {
         assert!(!serves(&keys_after(&["alice key-a\n", "# alice key-a\n"]), "key-a"));
         assert!(!serves(&keys_after(&["# alice key-a\n"]), "key-a"));
         assert!(serves(&keys_after(&["alice key-a\n", "", "\u{feff}\n"]), "key-a"));
+    }
+
+    #[test]
+    fn a_comment_in_another_style_is_an_error_and_no_key() {
+        let lines = "bob #revoked|bob //revoked|bob ;revoked|bob (revoked)|bob -|// keys|; keys|\
+            -- keys|- keys|/*my keys*/|* keys|REM keys|% keys|<!--my keys-->|//bob key|[my keys]";
+        for line in lines.split('|') {
+            let keys = keys_after(&["a old\n"]);
+            let error = keys.replace(&format!("a new\n{line}\n")).expect_err(line);
+            assert_eq!(error, format!("line 2: {NOT_A_COMMENT}"));
+            assert!(!serves(&keys, line.split_once(' ').unwrap().1));
+        }
     }
 
     #[test]
