@@ -211,6 +211,43 @@ fn a_fleet_runs_on_an_etcd_that_demands_tls_and_a_login_and_status_finds_it_ther
 }
 
 #[test]
+fn a_fleet_whose_logins_all_come_at_once_is_not_locked_out_of_etcd() {
+    const NODES: usize = 10;
+    // On one core, and at eight times the usual cost, they are as much work as 80 nodes.
+    let mut etcd = Etcd::guarded();
+    etcd.kill();
+    etcd.settings = &[("GOMAXPROCS", "1"), ("ETCD_BCRYPT_COST", "13")];
+    etcd.start();
+    etcd.wait_for_members(0);
+    for order in ["user add slow:sesame", "user grant-role slow baton"] {
+        etcd.control(order).expect(order);
+    }
+    fs::write(etcd.file("login"), "slow:sesame\n").unwrap();
+    let _nodes = [(); NODES].map(|()| Lone::start(&format!("decode --pages 200 {}", etcd.flags())));
+    etcd.wait_for_members(NODES);
+}
+
+#[test]
+fn nodes_with_a_login_register_with_an_etcd_that_comes_back_empty() {
+    for is_guarded_again in [false, true] {
+        let mut etcd = Etcd::guarded();
+        // The node's token is then of a place in the log that the new etcd has not reached.
+        (0..20).for_each(|_| _ = etcd.control("put other 1").unwrap());
+        let node = Lone::start(&format!("decode {}", etcd.flags()));
+        etcd.wait_for_members(1);
+        signal(node.pid, Signal::STOP).unwrap();
+        etcd.kill();
+        etcd.wipe();
+        etcd.start();
+        if is_guarded_again {
+            etcd.demand_a_login();
+        }
+        signal(node.pid, Signal::CONT).unwrap();
+        etcd.wait_for_members(1);
+    }
+}
+
+#[test]
 fn health_fails_if_only_some_workers_encrypt_pages() {
     let [etcd] = Etcd::cluster();
     let node = |flags: &str| Lone::start(&format!("{flags} {}", etcd.flags()));

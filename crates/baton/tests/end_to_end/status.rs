@@ -2,8 +2,8 @@
 
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use baton_lab::fleet::{NicFault, NicFaultKind, Role, Signal, signal};
 
@@ -192,4 +192,38 @@ fn a_dead_fleets_file_is_not_believed_though_another_fleet_has_its_ports() {
         let said = String::from_utf8(run.output().unwrap().stderr).unwrap();
         assert!(said.contains("no fleet is running there"), "{command}: {said}");
     }
+}
+
+#[test]
+fn a_file_of_keys_that_is_cut_short_changes_nothing_and_is_a_trouble_until_it_is_mended() {
+    let directory = tempfile::tempdir().unwrap();
+    let [path, next] = ["keys", "next"].map(|name| directory.path().join(name));
+    let write = |text| fs::write(&next, text).and_then(|()| fs::rename(&next, &path)).unwrap();
+    write("bank sk-1");
+    let fleet = start(&format!("--decode 1 --api-keys {}", path.display()));
+    let admin = fleet.node("gateway-0").unwrap().admin;
+    for (text, key, cause) in [
+        ("bank sk-", "sk-", "end it with a newline"),
+        ("bank #revoked\n", "#revoked", "line 1: a tenant or a key looks like a comment"),
+    ] {
+        write(text);
+        assert!(!wait_to_be_told(&[&admin], cause));
+        assert_eq!(gateway(&fleet, 0).ask(&Chat::new(1, 2).key(key)).ending, "invalid_api_key");
+        gateway(&fleet, 0).assert_answers(&Chat::new(1, 2).key("sk-1"));
+    }
+    let troubles = || fleet.metrics(Role::Gateway).unwrap().get("baton_troubles");
+    assert_eq!(troubles(), 1.0);
+    write("bank sk-2\n");
+    wait_until("the trouble to end", || troubles() == 0.0);
+}
+
+#[test]
+fn a_lost_etcd_is_a_trouble_until_it_is_back() {
+    let [mut etcd] = Etcd::cluster();
+    let gateway = Lone::start(&format!("gateway {}", etcd.flags()));
+    etcd.wait_for_members(1);
+    etcd.kill();
+    assert!(!wait_to_be_told(&[&gateway.admin], "etcd cannot be used"));
+    etcd.start();
+    wait_until("the trouble to end", || gateway.metrics().unwrap().get("baton_troubles") == 0.0);
 }

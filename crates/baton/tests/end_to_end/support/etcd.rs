@@ -15,6 +15,8 @@ pub struct Etcd {
     cluster: String,
     data: TempDir,
     is_guarded: bool,
+    /// Its environment, from its next start.
+    pub settings: &'static [(&'static str, &'static str)],
     process: Option<Child>,
 }
 
@@ -39,7 +41,12 @@ impl Etcd {
         fs::write(server.file("login"), "baton:sesame\n").unwrap();
         server.is_guarded = true;
         server.start();
-        server.wait_for_members(0);
+        server.demand_a_login();
+        server
+    }
+
+    pub fn demand_a_login(&self) {
+        wait_until("etcd to answer", || self.members().is_some());
         for order in [
             "user add root:root",
             "user add baton:sesame",
@@ -48,15 +55,14 @@ impl Etcd {
             "user grant-role baton baton",
             "auth enable",
         ] {
-            server.control(order).expect(order);
+            self.control(order).expect(order);
         }
-        server
     }
 
     fn stopped(ip: Ipv4Addr, cluster: String) -> Self {
         let data = tempfile::tempdir().unwrap();
         fs::write(data.path().join("secret"), format!("{SECRET}\n")).unwrap();
-        Self { ip, cluster, data, is_guarded: false, process: None }
+        Self { ip, cluster, data, is_guarded: false, settings: &[], process: None }
     }
 
     pub fn file(&self, name: &str) -> PathBuf {
@@ -103,6 +109,7 @@ impl Etcd {
             .arg("--data-dir")
             .arg(self.data.path())
             .env_clear()
+            .envs(self.settings.iter().copied())
             .stderr(Stdio::null())
             .spawn();
         self.process = Some(process.unwrap());

@@ -20,6 +20,7 @@ const WINDOW_BYTES: u32 = 1 << 20;
 /// Before each message: whether it is compressed, and its length.
 const PREFIX_BYTES: usize = 5;
 
+#[derive(Clone)]
 pub(super) struct Channel {
     endpoint: Endpoint,
     sender: SendRequest<Bytes>,
@@ -33,6 +34,27 @@ pub(super) struct Call {
     requests: SendStream<Bytes>,
     replies: RecvStream,
     unread: BytesMut,
+}
+
+/// How the server has failed a call.
+#[derive(Debug, thiserror::Error)]
+#[error("{method}: {reason}")]
+pub(super) struct Status {
+    method: &'static str,
+    code: u8,
+    reason: String,
+}
+
+impl Status {
+    const UNKNOWN: u8 = 2;
+    pub(super) const DEADLINE_EXCEEDED: u8 = 4;
+    pub(super) const FAILED_PRECONDITION: u8 = 9;
+    pub(super) const UNAVAILABLE: u8 = 14;
+
+    /// `None` if the error is not the server's answer.
+    pub(super) fn code_of(error: &io::Error) -> Option<u8> {
+        Some(error.get_ref()?.downcast_ref::<Self>()?.code)
+    }
 }
 
 impl Channel {
@@ -110,12 +132,11 @@ impl Call {
     }
 }
 
-fn check_status(method: &str, headers: &HeaderMap) -> io::Result<()> {
-    if headers.get("grpc-status").is_none_or(|status| status == "0") {
-        return Ok(());
-    }
-    let reason = headers.get("grpc-message").and_then(|it| it.to_str().ok());
-    Err(io::Error::other(format!("{method}: {}", reason.unwrap_or("it has failed"))))
+fn check_status(method: &'static str, headers: &HeaderMap) -> io::Result<()> {
+    let text = |name| headers.get(name).map(|it| String::from_utf8_lossy(it.as_bytes()));
+    let Some(code) = text("grpc-status").filter(|code| code != "0") else { return Ok(()) };
+    let reason = text("grpc-message").unwrap_or("it has failed".into()).into();
+    Err(io::Error::other(Status { method, code: code.parse().unwrap_or(Status::UNKNOWN), reason }))
 }
 
 fn framed(message: &impl Message) -> Bytes {

@@ -4,7 +4,7 @@
 
 use prost::Message;
 
-#[derive(Message)]
+#[derive(PartialEq, Message)]
 pub(super) struct Login {
     #[prost(string, tag = 1)]
     pub(super) name: String,

@@ -8,12 +8,15 @@ use std::{fmt, io};
 
 use http::Uri;
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::Mutex;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::crypto::ring;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
+use super::login::Session;
+use super::messages::Login;
 use crate::membership::disk;
 
 #[derive(Clone, Default, clap::Args)]
@@ -43,6 +46,9 @@ pub struct Servers {
     /// Holds `USER:PASSWORD`, for an etcd that asks for a login.
     #[arg(long, value_name = "FILE", env = "BATON_ETCD_LOGIN")]
     etcd_login: Option<PathBuf>,
+    /// Clones share it.
+    #[arg(skip)]
+    pub(super) session: Arc<Mutex<Session>>,
 }
 
 /// One etcd server.
@@ -76,7 +82,7 @@ impl Servers {
 
     /// The flags that give another process these settings.
     pub fn flags(&self) -> Vec<OsString> {
-        let Self { endpoints, etcd_ca, etcd_cert, etcd_key, etcd_login } = self;
+        let Self { endpoints, etcd_ca, etcd_cert, etcd_key, etcd_login, session: _ } = self;
         let mut flags = Vec::from_iter(endpoints.iter().map(|it| format!("--etcd={it}").into()));
         for (name, file) in
             [("ca", etcd_ca), ("cert", etcd_cert), ("key", etcd_key), ("login", etcd_login)]
@@ -100,7 +106,7 @@ impl Servers {
         Ok(Box::new(tls.connect(name.map_err(io::Error::other)?, stream).await?))
     }
 
-    pub(super) async fn login(&self) -> io::Result<Option<(String, String)>> {
+    pub(super) async fn login(&self) -> io::Result<Option<Login>> {
         if self.etcd_login.is_none() {
             return Ok(None);
         }
@@ -108,10 +114,11 @@ impl Servers {
         disk::run(move || servers.read_login()).await
     }
 
-    fn read_login(&self) -> io::Result<Option<(String, String)>> {
+    fn read_login(&self) -> io::Result<Option<Login>> {
         let Some(path) = &self.etcd_login else { return Ok(None) };
         let text = read("login", path)?;
-        let login = text.trim().split_once(':').map(|(user, word)| (user.into(), word.into()));
+        let login = text.trim().split_once(':');
+        let login = login.map(|(name, word)| Login { name: name.into(), password: word.into() });
         login.map(Some).ok_or_else(|| blame("login", path, "must be `USER:PASSWORD`"))
     }
 
@@ -169,16 +176,27 @@ impl FromStr for Endpoint {
         let (Some(scheme @ ("http" | "https")), Some(host)) = (uri.scheme_str(), uri.host()) else {
             return Err("must be like http://HOST:2379 or https://HOST:2379");
         };
-        Ok(Self {
-            is_tls: scheme == "https",
-            host: host.into(),
-            port: uri.port_u16().unwrap_or(2379),
-        })
+        let has_port = uri.authority().is_some_and(|it| !it.as_str().ends_with(host));
+        let port = if has_port { uri.port_u16() } else { Some(2379) };
+        let port = port.ok_or("its port must be a number up to 65535")?;
+        Ok(Self { is_tls: scheme == "https", host: host.into(), port })
     }
 }
 
 impl fmt::Display for Endpoint {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}://{}", if self.is_tls { "https" } else { "http" }, self.authority())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_missing_port_gets_the_default() {
+        let port = |host| format!("http://{host}").parse::<Endpoint>().ok().map(|it| it.port);
+        assert_eq!(["etcd", "[::1]/", "[::1]:7"].map(port), [Some(2379), Some(2379), Some(7)]);
+        assert_eq!(["etcd:99999", "etcd:23z9", "etcd:"].map(port), [None; 3]);
     }
 }

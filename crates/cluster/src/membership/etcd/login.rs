@@ -1,0 +1,108 @@
+//! A process's login to etcd.
+//!
+//! A login costs etcd about 70 ms of CPU, also if it fails or its caller has gone. If a fleet gave up on
+//! slow logins and tried again, none would ever end in time. So a process has one token, keeps it until
+//! etcd refuses it, waits long for a new one, and after a failure waits longer still.
+
+use std::io;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout};
+
+use super::client::Connection;
+use super::grpc::Status;
+use super::messages::Login;
+use super::{DIRECTORY, jittered};
+
+/// One core of etcd's takes about this long over 1,000 logins.
+const LOGIN_TIMEOUT_MIN: Duration = Duration::from_secs(90);
+
+/// The wait after a failed login doubles between these, and is at least as long as that login took.
+const BACK_OFF_MIN: Duration = Duration::from_millis(500);
+const BACK_OFF_MAX: Duration = Duration::from_secs(60);
+
+/// A call is stuck if one that began this much later has been answered for this long.
+const OVERTAKEN_BY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Session {
+    /// What the rest is about.
+    login: Login,
+    token: Option<String>,
+    failure: Option<Failure>,
+}
+
+struct Failure {
+    reason: String,
+    back_off: Duration,
+    retry_at: Instant,
+}
+
+impl Session {
+    /// A token that this server accepts, or `None` if it has no logins, as after losing its disk.
+    pub(super) async fn token(
+        &mut self,
+        anonymous: &Connection,
+        login: Login,
+    ) -> io::Result<Option<String>> {
+        if self.login != login {
+            *self = Self { login, ..Self::default() };
+        }
+        match &self.token {
+            Some(token) if accepts(anonymous, token).await? => return Ok(self.token.clone()),
+            Some(_) => self.token = None,
+            // A server that is frozen must not get a login's patience.
+            None => _ = may_read(anonymous).await?,
+        }
+        self.token = self.log_in(anonymous).await?;
+        Ok(self.token.clone())
+    }
+
+    async fn log_in(&mut self, etcd: &Connection) -> io::Result<Option<String>> {
+        let began = Instant::now();
+        if let Some(failure) = self.failure.as_ref().filter(|it| began < it.retry_at) {
+            return Err(io::Error::other(failure.reason.clone()));
+        }
+        let back_off = self.failure.take().map_or(Duration::ZERO, |it| it.back_off);
+        let outcome = timeout(LOGIN_TIMEOUT_MIN + back_off, etcd.log_in(&self.login)).await;
+        match outcome.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            Ok(token) => Ok(Some(token)),
+            Err(error) if Status::code_of(&error) == Some(Status::FAILED_PRECONDITION) => Ok(None),
+            Err(error) => {
+                let doubled = (2 * back_off).clamp(BACK_OFF_MIN, BACK_OFF_MAX);
+                let back_off = doubled.max(began.elapsed());
+                let retry_at = Instant::now() + jittered(back_off);
+                self.failure = Some(Failure { reason: error.to_string(), back_off, retry_at });
+                Err(error)
+            }
+        }
+    }
+}
+
+/// A token names a place in etcd's log. One that was restored or emptied may not have got that far, and
+/// then holds the call until it has.
+async fn accepts(anonymous: &Connection, token: &str) -> io::Result<bool> {
+    let bearer = anonymous.with_token(Some(token.into()));
+    let overtake = async {
+        sleep(OVERTAKEN_BY).await;
+        may_read(anonymous).await?;
+        sleep(OVERTAKEN_BY).await;
+        Ok(false)
+    };
+    tokio::select! {
+        is_accepted = may_read(&bearer) => is_accepted,
+        is_accepted = overtake => is_accepted,
+    }
+}
+
+/// Whether the server lets that caller read. An error if it cannot say.
+async fn may_read(caller: &Connection) -> io::Result<bool> {
+    match caller.get(DIRECTORY).await {
+        Ok(_) => Ok(true),
+        Err(error) => match Status::code_of(&error) {
+            None | Some(Status::DEADLINE_EXCEEDED | Status::UNAVAILABLE) => Err(error),
+            // Its versions have several codes for a token that has expired, or is older than a user.
+            Some(_) => Ok(false),
+        },
+    }
+}
