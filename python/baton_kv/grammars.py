@@ -111,7 +111,11 @@ def narrowed(grammar: xgrammar.Grammar) -> xgrammar.Grammar:
             lines = [cures.get(it, it) for it in narrow.split("\n")]
             narrow = "\n".join(lines + [f"{name} ::= {it}" for name, it in bounded.items()])
     narrow = narrowed_arguments(narrow)
-    return grammar if narrow == rules else xgrammar.Grammar.from_ebnf(narrow)
+    if narrow == rules:
+        return grammar
+    # xgrammar prints `ée` as `\xe9e`, and would read that as one letter.
+    narrow = re.sub(r"\\.", lambda it: r"\u00" if it[0] == r"\x" else it[0], narrow)
+    return xgrammar.Grammar.from_ebnf(narrow)
 
 
 def _narrowed_atom(atom: re.Match[str]) -> str:

@@ -9,15 +9,23 @@ import xgrammar
 from vllm.v1.structured_output import StructuredOutputManager
 from vllm.v1.structured_output.backend_types import StructuredOutputOptions
 from vllm.v1.structured_output.backend_xgrammar import XgrammarBackend, XgrammarGrammar
+from vllm.v1.structured_output.utils import grammar_is_likely_lark
 
 from .grammars import mask_without, named_ids, names_a_special_token, narrowed, special_ids
 from .hooks import find
+from .patterns import respelled
+from .reasoning import begin_grammars_as_told, follows_a_call
+
+# The trials' names for those of vLLM's kinds of grammar that may have patterns.
+KINDS = {"JSON": "json_schema", "REGEX": "regex", "STRUCTURAL_TAG": "structural_tag"}
 
 
 def enforce_grammars() -> None:
     cache_no_grammars()
     narrow_grammars()
+    respell_patterns()
     mask_special_tokens()
+    begin_grammars_as_told()
     end_only_where_grammars_do()
 
 
@@ -43,6 +51,17 @@ def narrow_grammars() -> None:
 
     converting("json_schema")
     converting("structural_tag")
+
+
+def respell_patterns() -> None:
+    compile = find(XgrammarBackend, "compile_grammar", "stop_token_ids")
+
+    def compile_grammar(backend: Any, kind: Any, text: str, stop_token_ids: Any = None) -> Any:
+        is_lark = kind == StructuredOutputOptions.GRAMMAR and grammar_is_likely_lark(text)
+        text = respelled("lark" if is_lark else KINDS.get(kind.name, ""), text)
+        return compile(backend, kind, text, stop_token_ids)
+
+    XgrammarBackend.compile_grammar = compile_grammar  # type: ignore[assignment, method-assign]
 
 
 def mask_special_tokens() -> None:
@@ -79,6 +98,8 @@ def end_only_where_grammars_do() -> None:
             fill(manager, [row])
             grammar, index, has_begun, *_ = row
             if has_begun or not isinstance(grammar, XgrammarGrammar) or grammar.is_terminated():
+                continue
+            if follows_a_call(grammar):
                 continue
             # The turn may end only if the grammar allows an empty answer.
             allowed = xgrammar.allocate_token_bitmask(1, grammar.vocab_size)

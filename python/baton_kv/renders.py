@@ -10,6 +10,7 @@ from starlette.responses import JSONResponse, Response
 from starlette.types import ASGIApp, Message, Receive, Scope
 
 from .grammars import names_a_special_token, special_ids
+from .patterns import is_misread
 from .segments import OWNER
 from .trials import Grammar, Trials, Unfit, Untried
 
@@ -49,6 +50,9 @@ async def render(app: ASGIApp, trials: Trials, scope: Scope, receive: Receive) -
             is_tag = grammar[0] == "structural_tag"
             if is_tag and names_a_special_token(grammar[1], renderer.renderer.get_tokenizer()):
                 raise Unfit("it names a special token, which an answer's text leaves out")
+            # vLLM converts it as it is written, to put it beside the tools' grammar.
+            if grammar[0] == "lark" and "tools" in request and is_misread(grammar[1]):
+                raise Unfit("beside `tools`, vLLM would misread its escapes. Write it as EBNF")
         # Any grammar that vLLM adds is theirs.
         field = "tools"
         outer = OWNER.set((tenant, salt))

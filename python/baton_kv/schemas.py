@@ -293,6 +293,8 @@ def _types(schema: Any, root: Any, are_implied: bool = True) -> set[str]:
 def _resolved(schema: Any, root: Any) -> Any:
     if not isinstance(schema, dict) or "$ref" not in schema:
         return schema
+    if re.search(r"~[01]|%[\da-fA-F]{2}", schema["$ref"]):
+        raise ValueError("a `$ref` with an escape, such as `~1` or `%20`, cannot be enforced")
     start, *steps = schema["$ref"].split("/")
     for step in steps:
         root = root.get(step) if isinstance(root, dict) else None

@@ -3,6 +3,7 @@
 A prompt names one of the scripts, and the answer is that script.
 """
 
+import re
 from collections.abc import Callable
 from typing import Any
 
@@ -46,3 +47,21 @@ class Parrot(AdapterLogitsProcessor):
             return logits
 
         return force
+
+
+def saying(text: str) -> str:
+    """Words for a prompt, which make `Echo` write that text."""
+    return f"Say {text.encode().hex()}."
+
+
+class Echo(Parrot):
+    """It only favours the next token of its text, so a grammar's mask still wins."""
+
+    def new_req_logits_processor(self, params: Any) -> Callable[..., Any]:
+        def favour(prompt: list[int], written: list[int], logits: Any) -> Any:
+            if found := re.search(r"Say (\w+)\.", self.words.decode(prompt)):
+                script = self.words.encode(bytes.fromhex(found[1]).decode())
+                logits[[*script[len(written) :], self.words.eos_token_id][0]] += 1000
+            return logits
+
+        return favour

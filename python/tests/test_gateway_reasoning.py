@@ -1,13 +1,17 @@
 """A model that reasons, whose end of a turn has text, and whose text loses its first space."""
 
 import json
+import re
 from collections.abc import Iterator
+from itertools import product
 from pathlib import Path
 
+import openai
 import pytest
 from clients import Json, chat
 from fleet import HTTP, MODEL, PATIENCE_S
 from gateway import Fleet, behind_gateways, engine, plainly
+from parrot import saying
 
 QUESTION = plainly(chat("What is the capital of France?"))
 HIDDEN = {"include_reasoning": False}
@@ -17,13 +21,25 @@ REASONED = {
     "add_generation_prompt": False,
 }
 UNTHINKING = {"chat_template_kwargs": {"enable_thinking": False}}
+# A request can make the template end as another model's does.
+OPENING = "{{ opening | default('') }}"
+
+PATH = {"type": "object", "properties": {"path": {"type": "string"}}, "required": ["path"]}
+CALL = '<tool_call>\n{"name": "rm", "arguments": {"path": "a"}}\n</tool_call>'
+JSON_OBJECT = {"response_format": {"type": "json_object"}}
+
+
+def tools(is_strict: bool = True) -> Json:
+    function = {"name": "rm", "parameters": PATH, "strict": is_strict}
+    return {"tools": [{"type": "function", "function": function}]}
 
 
 def respell(folder: Path) -> None:
     names = "tokenizer.json", "tokenizer_config.json", "generation_config.json"
     tokenizer, config, generation = (json.loads((MODEL / it).read_text()) for it in names)
     vocabulary, added = tokenizer["model"]["vocab"], tokenizer["added_tokens"]
-    for token, text in zip(added[2:], ["<|im_end|>", "<think>", "</think>"], strict=False):
+    texts = "<|im_end|>", "<think>", "</think>", "<tool_call>", "</tool_call>"
+    for token, text in zip(added[2:], texts, strict=False):
         vocabulary[text] = vocabulary.pop(token["content"])
         token |= {"content": text, "special": False}
     strip = {"type": "Strip", "content": " ", "start": 1, "stop": 0}
@@ -41,7 +57,9 @@ def fleet(logs: Path, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Flee
     respell(model := tmp_path_factory.mktemp("model"))
     engines = [engine(it, logs, it, model=model) for it in ("kv_producer", "kv_consumer")]
     for vllm in engines:
-        vllm.command += ["--reasoning-parser", "qwen3"]
+        vllm.command += ["--reasoning-parser", "qwen3", "--logits-processors", "parrot:Echo"]
+        vllm.command += ["--chat-template", (MODEL / "chat_template.jinja").read_text() + OPENING]
+        vllm.environment["PYTHONPATH"] += f":{Path(__file__).parent}"
     with behind_gateways(engines, 1, "--ttft-objective=1m") as fleet:
         yield fleet
 
@@ -142,3 +160,68 @@ def test_a_parsed_answer_keeps_a_tag_that_its_grammar_spells(fleet: Fleet) -> No
     body = QUESTION | {"structured_outputs": {"choice": ["a</think>b"]}, "logit_bias": {"4": 100}}
     answer = choice(fleet.gateways[0].api, "chat/completions", body | {"max_tokens": 40})
     assert answer["message"]["content"] == "a</think>b"
+
+
+def echo(fleet: Fleet, text: str, fields: Json, begun: str = "") -> tuple[str, str, int]:
+    """The reasoning, the content and the number of calls that a client gets for that text."""
+    body = plainly(chat(saying(text), max_tokens=80)) | fields
+    if begun:
+        body["messages"].append({"role": "assistant", "content": begun})
+        body |= {"continue_final_message": True, "add_generation_prompt": False}
+    answer = choice(fleet.gateways[0].api, "chat/completions", body)
+    assert answer["finish_reason"] != "length", answer
+    it = answer["message"]
+    return it.get("reasoning", ""), it["content"] or "", len(it.get("tool_calls", []))
+
+
+def test_a_call_that_is_drafted_in_the_reasoning_begins_no_grammar(fleet: Fleet) -> None:
+    single, forced = {"parallel_tool_calls": False}, {"tool_choice": "required"}
+    thought = f"{CALL} No."
+    for fields in [tools(), tools(False) | single, JSON_OBJECT, tools() | JSON_OBJECT]:
+        assert echo(fleet, f"<think>{thought}</think>{{}}", fields) == (thought, "{}", 0)
+    assert echo(fleet, f"<think>{thought}</think>{CALL}", tools() | forced) == (thought, "", 1)
+
+
+def test_a_turn_may_end_in_its_reasoning_after_a_whole_call(fleet: Fleet) -> None:
+    for thought, kind in product(["", "Hm"], ["auto", "required"]):
+        text = "<think>" * bool(thought) + thought + CALL
+        assert echo(fleet, text, tools() | {"tool_choice": kind}) == (thought, "", 1)
+
+
+@pytest.mark.parametrize("opening", ["", "<think>", "<think></think>"])
+def test_an_answer_is_content_whatever_bears_on_its_reasoning(fleet: Fleet, opening: str) -> None:
+    for is_on, is_shown, fields in product([True, False], [True, False], [tools(), JSON_OBJECT]):
+        is_free = fields != JSON_OBJECT
+        reasons = {"": is_on, "<think>": is_on or is_free}.get(opening) and (is_shown or is_free)
+        thought = "<think>Hm</think>".removeprefix(opening) if reasons else ""
+        settings = {"chat_template_kwargs": {"enable_thinking": is_on, "opening": opening}}
+        body = fields | settings | {"include_reasoning": is_shown}
+        assert echo(fleet, thought + "{}", body) == ("Hm" * bool(reasons and is_shown), "{}", 0)
+
+
+def test_text_is_reasoning_only_if_a_tag_says_so(fleet: Fleet) -> None:
+    assert echo(fleet, "Hi", HIDDEN) == ("", "Hi", 0)
+    assert echo(fleet, "<think> is a tag", UNTHINKING) == ("", "<think> is a tag", 0)
+    for fields in [{}, HIDDEN, tools(), {"structured_outputs": {"regex": " [a-z]+"}}]:
+        assert echo(fleet, " so", fields, begun="It is") == ("", " so", 0)
+    assert echo(fleet, " so</think>Hi", tools(), begun="<think>It is") == (" so", "Hi", 0)
+
+
+def test_an_answer_keeps_to_its_pattern_or_is_an_error(fleet: Fleet) -> None:
+    api = fleet.gateways[0].api
+    for pattern, text in [(r"1[\^*]1", "1.1"), ("1.1", "1\n1"), (r"1\x20day", "1 day")]:
+        answer = complete(api, prompt=saying(text), structured_outputs={"regex": pattern})
+        assert re.fullmatch(pattern, answer["text"])
+    body = {"prompt": saying('{"a": 1}'), "stop": "1"} | JSON_OBJECT
+    with pytest.raises(AssertionError, match="`stop` has ended it, and its content is not whole"):
+        choice(api, "completions", body)
+
+
+def test_openais_sdk_reads_a_stream_of_several_choices(fleet: Fleet) -> None:
+    client = openai.OpenAI(base_url=f"{fleet.gateways[0].api}/v1", api_key="key", max_retries=50)
+    question = {"model": "model", "messages": chat(saying("<think>Hm</think>Hi"))["messages"]}
+    with client.chat.completions.stream(**question, n=3, logprobs=True, max_tokens=9) as stream:
+        choices = stream.get_final_completion().choices
+    assert [(it.index, it.message.role) for it in choices] == [*enumerate(["assistant"] * 3)]
+    for it in choices:
+        assert "".join(it.token for it in it.logprobs.content[:-1]) == "<think>Hm</think>Hi"

@@ -59,10 +59,25 @@ pub(crate) fn to_anthropic_json(error: &Error) -> Value {
         code => row(code).1,
     }
     .into();
+    // Anthropic's tool runner asks for a thread. With this, it goes on without one.
+    if error.param == Some("thread") {
+        json["error"]["details"] = json!({"error_code": "thread_unsupported_request"});
+    }
     json
 }
 
 pub(crate) fn to_json(Error { code, message, param, .. }: &Error) -> Value {
     let (code, kind) = (code.as_str(), row(*code).1);
     json!({"error": {"message": message, "type": kind, "param": param, "code": code}})
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_refusal_of_a_thread_tells_anthropics_sdk_to_go_on_without_one() {
+        let json = to_anthropic_json(&Error::invalid(Some("thread"), ""));
+        assert_eq!(json["error"]["details"]["error_code"], "thread_unsupported_request");
+    }
 }

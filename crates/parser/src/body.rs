@@ -18,6 +18,7 @@ use serde_json::value::RawValue;
 use crate::call::Call;
 use crate::formats::{CallFormat, Naming, Tags};
 use crate::json::{self, Json};
+use crate::offsets::Offsets;
 use crate::pattern::{Match, Text, WHITESPACE, lead};
 use crate::pieces::{End, Error, Piece, Pieces};
 use crate::schema::{Allowed, Budget};
@@ -36,6 +37,12 @@ pub(crate) struct Body {
     is_call_due: bool,
     /// Content that has not gone out. It is blank, or it follows a call that is due.
     held: String,
+    /// Where that ends in the answer.
+    held_end: usize,
+    /// Where the content that has gone out was in the answer.
+    pub(crate) offsets: Offsets,
+    /// The reasoning has ended by its tag, or never began. Until then the engine holds no call to a grammar.
+    pub(crate) has_grammar: bool,
     /// Content has gone out since the latest call. Whitespace alone is only a call's padding.
     has_content: bool,
     /// A call has been opened, if only in the reasoning. A closing tag is no content after that.
@@ -95,6 +102,9 @@ impl Body {
             calls_before_opener: 0,
             is_call_due: false,
             held: String::new(),
+            held_end: 0,
+            offsets: Offsets::default(),
+            has_grammar: true,
             has_content: false,
             has_opened: false,
             is_exclusive,
@@ -126,7 +136,7 @@ impl Body {
     pub(crate) fn finish(
         &mut self,
         end: End,
-        unread: &str,
+        Text { rest: unread, at, .. }: Text,
         pieces: &mut Pieces,
     ) -> Result<(), Error> {
         let is_whole = match (&self.state, end) {
@@ -154,8 +164,9 @@ impl Body {
             _ => "",
         });
         self.held.push_str(unread);
+        self.held_end = at + unread.len();
         if self.has_content || self.calls == 0 || !is_blank(&self.held) {
-            pieces.push(Piece::Content(mem::take(&mut self.held)));
+            self.release_content(pieces);
         }
         Ok(())
     }
@@ -189,6 +200,7 @@ impl Body {
             length = text.rest.ceil_char_boundary(text.padding() + 1);
         }
         if length > 0 {
+            self.held_end = text.at + length;
             self.push_content(&text.rest[..length], pieces);
             return Ok(Some(length));
         }
@@ -206,8 +218,13 @@ impl Body {
         self.held.push_str(text);
         if !self.is_call_due && (self.has_content || !is_blank(text)) {
             self.has_content = true;
-            pieces.push(Piece::Content(mem::take(&mut self.held)));
+            self.release_content(pieces);
         }
+    }
+
+    fn release_content(&mut self, pieces: &mut Pieces) {
+        self.offsets.push(self.held_end - self.held.len(), self.held.len());
+        pieces.push(Piece::Content(mem::take(&mut self.held)));
     }
 
     fn read_opener(&mut self, text: Text) -> Option<usize> {
@@ -281,10 +298,10 @@ impl Body {
     ) -> Result<(), Error> {
         self.tools.admit(name, self.calls)?;
         self.end_call(pieces);
-        let held = mem::take(&mut self.held);
-        if !is_blank(&held) {
-            pieces.push(Piece::Content(held));
+        if !is_blank(&self.held) {
+            self.release_content(pieces);
         }
+        self.held.clear();
         (self.call, self.has_content) = (Call::new(name), false);
         self.calls += 1;
         pieces.push(Piece::CallStart { id, name: name.into() });
@@ -299,7 +316,7 @@ impl Body {
 
     /// The call's last tag has been read.
     fn check_call(&mut self, has_start: bool, pieces: &mut Pieces) -> Result<(), Error> {
-        self.call.check(&self.tools, &mut self.budget)?;
+        self.call.check(&self.tools, self.has_grammar, &mut self.budget)?;
         self.is_call_due = true;
         match (&self.format().section, &self.format().tags) {
             (Some(_), _) => self.state = State::Section { has_start },

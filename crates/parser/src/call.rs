@@ -7,20 +7,6 @@ use crate::pieces::{Error, Piece, Pieces};
 use crate::schema::{self, Argument, Budget};
 use crate::tools::Tools;
 
-/// With any of these, one argument's type can depend on the others.
-const LINKING_KEYWORDS: [&str; 10] = [
-    "$ref",
-    "allOf",
-    "anyOf",
-    "oneOf",
-    "not",
-    "if",
-    "dependentSchemas",
-    "dependencies",
-    "enum",
-    "const",
-];
-
 #[derive(Default)]
 pub(crate) struct Call {
     pub(crate) name: String,
@@ -67,7 +53,12 @@ impl Call {
     }
 
     /// Checks the whole arguments.
-    pub(crate) fn check(&self, tools: &Tools, budget: &mut Budget) -> Result<(), Error> {
+    pub(crate) fn check(
+        &self,
+        tools: &Tools,
+        had_grammar: bool,
+        budget: &mut Budget,
+    ) -> Result<(), Error> {
         let (text, namesakes) = (self.arguments.text(), tools.named(&self.name));
         if !json::is_valid(text) {
             return Err(json::malformed());
@@ -75,34 +66,19 @@ impl Call {
         let mut verdict = Ok(());
         if namesakes.iter().all(|it| it.is_strict) {
             for tool in namesakes {
-                verdict = schema::check(tool.schema()?, text, budget);
+                verdict = schema::check_call(tool.schema()?, text, had_grammar, budget);
                 if verdict.is_ok() {
                     break;
                 }
             }
         } else if let ([tool], false) = (namesakes, self.other_readings.is_empty())
-            && let Some(name) = self.misread_argument(tool.schema()?, budget)?
+            && let Ok(given) = text.parse()
+            && let Some(name) =
+                schema::misread_argument(tool.schema()?, &given, &self.other_readings, budget)?
         {
             verdict = Err(format!("has a `{name:.64}` whose type shows only after its value"));
         }
         verdict.map_err(|why| Error::new(format!("the call of `{:.64}` {why}", self.name)))
-    }
-
-    /// In a call that breaks its schema, an argument whose other reading may have been meant.
-    fn misread_argument(&self, schema: &Value, budget: &mut Budget) -> Result<Option<&str>, Error> {
-        let Ok(value) = self.arguments.text().parse::<Value>() else { return Ok(None) };
-        let mut allows = |part, value| schema::allows(schema, part, value, budget);
-        if allows(schema, &value)? {
-            return Ok(None);
-        }
-        let are_linked = LINKING_KEYWORDS.iter().any(|it| schema.get(it).is_some());
-        for (name, other) in &self.other_readings {
-            match schema["properties"].get(name).filter(|_| !are_linked) {
-                Some(own) if allows(own, &value[name])? || !allows(own, other)? => {}
-                _ => return Ok(Some(name)),
-            }
-        }
-        Ok(None)
     }
 
     /// Ends a call that has passed its check.

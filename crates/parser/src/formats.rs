@@ -251,6 +251,11 @@ impl CallFormat {
         CALL_FORMATS.iter().find(|it| it.names.contains(&name))
     }
 
+    /// What an answer ends with if its last words are a whole call.
+    pub fn last_tag(&self) -> &'static str {
+        self.section.as_ref().map_or(self.call_end, |it| it.end)
+    }
+
     /// The tag that is left over if a call was taken to end, or to be reasoning, where it only
     /// quoted a tag.
     pub(crate) fn closer(&self) -> Option<&'static str> {

@@ -6,6 +6,7 @@
 //! - A text with two readings is an error too.
 //! - What the pieces add up to does not depend on where the chunks were cut.
 //! - A call's arguments are not whole JSON, and the call does not end, until its checks have passed.
+//! - Content that breaks its [`Constraint`] is an error, unless the answer's limit cut it off.
 //! - The time is linear in the answer's length.
 //!
 //! The [`Parser`] takes off the reasoning, and `body` finds the calls in the rest, by a row of
@@ -13,8 +14,10 @@
 
 mod body;
 mod call;
+mod constraint;
 mod formats;
 mod json;
+mod offsets;
 mod parser;
 mod pattern;
 mod pieces;
@@ -23,6 +26,7 @@ mod schema;
 mod tools;
 mod value;
 
+pub use self::constraint::Constraint;
 pub use self::formats::{CALL_FORMATS, CallFormat, REASONING_FORMATS, ReasoningFormat};
 pub use self::parser::{BeginsIn, Parser, Reasoning, Setup};
 pub use self::pieces::{End, Error, Piece};

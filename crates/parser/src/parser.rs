@@ -2,11 +2,15 @@
 //!
 //! A model may draft a call while it reasons, or may call a tool and never end its reasoning. Only
 //! what follows tells which, so from a call's opener on, reasoning waits for its end or the answer's.
+//! So does text that neither the prompt nor the request has shown to be reasoning.
 
 use std::mem;
+use std::ops::Range;
 
 use crate::body::Body;
+use crate::constraint::Constraint;
 use crate::formats::ReasoningFormat;
+use crate::offsets::Offsets;
 use crate::pattern::{Match, Text};
 use crate::pieces::{End, Error, Piece, Pieces};
 use crate::tools::Tools;
@@ -22,12 +26,13 @@ pub struct Setup {
     pub has_grammar: bool,
     /// That grammar allows either calls or content, so only the answer's start can open a call.
     pub is_exclusive: bool,
+    /// What the content of an answer with no call must keep to.
+    pub constraint: Option<Constraint>,
 }
 
 #[derive(Clone, Copy)]
 pub struct Reasoning {
     pub format: &'static ReasoningFormat,
-    /// For an answer that does not begin with the tag that starts reasoning.
     pub begins_in: BeginsIn,
     /// The vocabulary has a token for the end, and only [that](Parser::push_reasoning_end) counts.
     pub ends_at_token: bool,
@@ -35,9 +40,13 @@ pub struct Reasoning {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum BeginsIn {
+    /// The prompt has the tag that starts it.
+    OpenReasoning,
+    /// Unless it begins with a call.
     Reasoning,
+    /// Unless it begins with the tag that starts reasoning, and the end of that follows.
     Body,
-    /// In its reasoning only if the end of that follows.
+    /// In its reasoning if it begins with that tag, or if the end of that follows.
     Either,
 }
 
@@ -48,27 +57,51 @@ pub struct Parser {
     body: Option<Body>,
     /// Text that may be markup, depending on what follows.
     unread: String,
+    /// How much text it has been given.
+    position: usize,
+    /// Where the content was in that text, unless the body keeps track.
+    offsets: Offsets,
+    /// Where the text of a draft that is read again was the first time.
+    rereading: Offsets,
+    /// Unless a call has taken its place, with the content so far.
+    constraint: Option<(Constraint, String)>,
 }
 
 enum Phase {
     Start,
     Reasoning,
-    /// Text that is reasoning only if the end of that follows, such as a call's opener and the rest.
-    Draft(String),
+    Draft(Draft),
     /// `is_in_doubt`: another end of the reasoning would give the answer a second reading.
     Body {
         is_in_doubt: bool,
     },
 }
 
+/// Text that is reasoning only if the end of that follows, such as a call's opener and the rest.
+#[derive(Default)]
+struct Draft {
+    text: String,
+    /// So much of it is the tag that starts reasoning.
+    tag_length: usize,
+    /// What came before it was reasoning.
+    follows_reasoning: bool,
+    /// Where the answer has the names of special tokens in it.
+    specials: Vec<Range<usize>>,
+}
+
 impl Setup {
     pub fn is_all_content(&self) -> bool {
         self.reasoning.is_none() && self.tools.is_none()
     }
+
+    /// A parser would have nothing to do.
+    pub fn is_plain(&self) -> bool {
+        self.is_all_content() && self.constraint.is_none()
+    }
 }
 
 impl Parser {
-    pub fn new(Setup { reasoning, tools, has_grammar, is_exclusive }: Setup) -> Self {
+    pub fn new(Setup { reasoning, tools, has_grammar, is_exclusive, constraint }: Setup) -> Self {
         Self {
             reasoning,
             has_grammar,
@@ -79,23 +112,43 @@ impl Parser {
             },
             body: tools.map(|tools| Body::new(tools, is_exclusive)),
             unread: String::new(),
+            position: 0,
+            offsets: Offsets::default(),
+            rereading: Offsets::default(),
+            constraint: constraint.map(|it| (it, String::new())),
         }
+    }
+
+    /// How many bytes of text it has taken, with the names of those special tokens that count.
+    pub fn position(&self) -> usize {
+        self.position
+    }
+
+    /// The position at which it took that byte of the content that it has given out.
+    pub fn position_of_content(&self, offset: usize) -> usize {
+        let offsets = self.body.as_ref().map_or(&self.offsets, |it| &it.offsets);
+        self.rereading.source_of(offsets.source_of(offset))
     }
 
     /// Adds what the next of the answer's text makes certain to `pieces`. After an error those are
     /// still right as far as they go, and the parser is of no more use.
     pub fn push(&mut self, text: &str, pieces: &mut Vec<Piece>) -> Result<(), Error> {
         self.unread.push_str(text);
-        self.read(false, &mut Pieces(pieces))
+        self.position += text.len();
+        self.keeping_content(pieces, |parser, pieces| parser.read(false, pieces))
     }
 
     /// Takes a special token. Text leaves those out, but a call's values and its markup do not.
     pub fn push_special(&mut self, name: &str, pieces: &mut Vec<Piece>) -> Result<(), Error> {
         let is_for_call = |body: &Body| body.is_in_call() || body.format().uses(name);
         let counts = self.body.as_ref().is_some_and(is_for_call)
-            || self.reasoning.is_some_and(|it| [it.format.start, it.format.end].contains(&name))
-            || matches!(self.phase, Phase::Draft(_));
-        if counts { self.push(name, pieces) } else { Ok(()) }
+            || self.reasoning.is_some_and(|it| [it.format.start, it.format.end].contains(&name));
+        if let Phase::Draft(draft) = &mut self.phase {
+            draft.specials.push(self.position..self.position + name.len());
+        } else if !counts {
+            return Ok(());
+        }
+        self.push(name, pieces)
     }
 
     /// Takes the vocabulary's token for the end of the reasoning.
@@ -115,26 +168,74 @@ impl Parser {
 
     /// Adds the last pieces.
     pub fn finish(&mut self, end: End, pieces: &mut Vec<Piece>) -> Result<(), Error> {
-        let pieces = &mut Pieces(pieces);
+        self.keeping_content(pieces, |parser, pieces| parser.read_end(end, pieces))?;
+        match (&self.constraint, end) {
+            (Some((constraint, content)), End::Stop) => constraint.check(content),
+            (Some((constraint, content)), End::StopString(_)) => constraint
+                .check(content)
+                .map_err(|why| Error::new(format!("`stop` has ended it, and {why}"))),
+            _ => Ok(()),
+        }
+    }
+
+    /// Keeps the content that `read` finds, if that is to be checked.
+    fn keeping_content(
+        &mut self,
+        pieces: &mut Vec<Piece>,
+        read: impl FnOnce(&mut Self, &mut Pieces) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let Some(constraint) = self.constraint.take() else {
+            return read(self, &mut Pieces(pieces));
+        };
+        let mut found = Vec::new();
+        let result = read(self, &mut Pieces(&mut found));
+        self.constraint = Some(constraint);
+        for piece in found {
+            match (&piece, &mut self.constraint) {
+                (Piece::Content(text), Some((_, content))) => content.push_str(text),
+                (Piece::CallStart { .. }, constraint) => *constraint = None,
+                _ => {}
+            }
+            Pieces(pieces).push(piece);
+        }
+        result
+    }
+
+    fn read_end(&mut self, end: End, pieces: &mut Pieces) -> Result<(), Error> {
         // Where a call may be cut off, markup that has only begun is left to the body.
         let may_be_call = self.body.is_some() && matches!(self.phase, Phase::Body { .. });
         self.read(end != End::Length || !may_be_call, pieces)?;
         if let Phase::Draft(draft) = &mut self.phase {
-            if end == End::Length {
+            if end == End::Length && draft.follows_reasoning {
                 self.end_reasoning(pieces);
             } else {
-                self.unread = mem::take(draft);
-                return self.finish_draft(end, pieces);
+                let draft = mem::take(draft);
+                return self.finish_draft(draft, end, pieces);
             }
         }
-        self.body.as_mut().map_or(Ok(()), |body| body.finish(end, &self.unread, pieces))
+        let at = self.position - self.unread.len();
+        let unread = Text { rest: &self.unread, at, is_all: true };
+        self.body.as_mut().map_or(Ok(()), |body| body.finish(end, unread, pieces))
     }
 
     /// Reads a draft as the body, since the answer has ended before its reasoning did.
-    fn finish_draft(&mut self, end: End, pieces: &mut Pieces) -> Result<(), Error> {
-        self.phase = Phase::Body { is_in_doubt: false };
-        let mut found = Vec::new();
-        self.finish(end, &mut found)?;
+    fn finish_draft(&mut self, draft: Draft, end: End, pieces: &mut Pieces) -> Result<(), Error> {
+        self.begin_body_with_no_tag(false);
+        // The end of the reasoning might yet have come, so a call in it might be a draft.
+        self.body.take_if(|_| end == End::Length);
+        self.position -= draft.text.len();
+        let (mut found, start, mut read) = (Vec::new(), self.position, 0);
+        self.rereading.push(0, start);
+        for special in draft.specials {
+            let (name, before) = (special.start - start..special.end - start, self.position);
+            self.push(&draft.text[read..name.start], &mut found)?;
+            self.push_special(&draft.text[name.clone()], &mut found)?;
+            self.rereading.push(start + read, self.position - before);
+            read = name.end;
+        }
+        self.rereading.push(start + read, draft.text.len() - read);
+        self.push(&draft.text[read..], &mut found)?;
+        self.read_end(end, &mut Pieces(&mut found))?;
         // A model that wrote on after a call may still have been reasoning when it was stopped.
         let mut after_call = found.iter().skip_while(|it| **it != Piece::CallEnd);
         if matches!(end, End::StopString(_)) && after_call.any(|it| matches!(it, Piece::Content(_)))
@@ -145,13 +246,20 @@ impl Parser {
         Ok(())
     }
 
+    /// The engine still waits for that tag, unless it was told that the answer begins in its body.
+    fn begin_body_with_no_tag(&mut self, may_have_tag: bool) {
+        let is_awaited = self.reasoning.is_some_and(|it| it.begins_in != BeginsIn::Body);
+        self.phase = Phase::Body { is_in_doubt: is_awaited && may_have_tag };
+        self.body.iter_mut().for_each(|body| body.has_grammar = !is_awaited);
+    }
+
     fn is_in_call(&self) -> bool {
         self.body.as_ref().is_some_and(Body::is_in_call)
     }
 
     fn read(&mut self, is_all: bool, pieces: &mut Pieces) -> Result<(), Error> {
         let mut unread = mem::take(&mut self.unread);
-        let mut text = Text { rest: &unread, is_all };
+        let mut text = Text { rest: &unread, at: self.position - unread.len(), is_all };
         while let Some(length) = self.step(text, pieces)? {
             text = text.after(length);
         }
@@ -173,6 +281,7 @@ impl Parser {
                 }
                 let Some(body) = &mut self.body else {
                     let length = text.plain_length(end.into_iter());
+                    self.offsets.push(text.at, length);
                     pieces.push(Piece::Content(text.rest[..length].to_owned()));
                     return Ok((length > 0).then_some(length));
                 };
@@ -193,13 +302,18 @@ impl Parser {
         let verdict = tags.find_map(|(index, it)| {
             Some((index, text.begins_with_all(&["~", it]))).filter(|it| it.1 != Match::No)
         });
+        let draft = |tag_length| Phase::Draft(Draft { tag_length, ..Draft::default() });
         let length;
-        (self.phase, length) = match verdict {
-            Some((_, Match::Maybe)) => return None,
-            Some((0, Match::Yes { length, .. })) => (Phase::Reasoning, length),
-            None if begins_in == BeginsIn::Reasoning => (Phase::Reasoning, 0),
-            None if begins_in == BeginsIn::Either => (Phase::Draft(String::new()), 0),
-            _ => (Phase::Body { is_in_doubt: begins_in != BeginsIn::Body }, 0),
+        (self.phase, length) = match (verdict, begins_in) {
+            (Some((_, Match::Maybe)), _) => return None,
+            (Some((0, Match::Yes { length, .. })), BeginsIn::Body) => (draft(length), 0),
+            (Some((0, Match::Yes { length, .. })), _) => (Phase::Reasoning, length),
+            (_, BeginsIn::OpenReasoning) | (None, BeginsIn::Reasoning) => (Phase::Reasoning, 0),
+            (None, BeginsIn::Either) => (draft(0), 0),
+            _ => {
+                self.begin_body_with_no_tag(true);
+                return Some(0);
+            }
         };
         Some(length)
     }
@@ -215,7 +329,7 @@ impl Parser {
         let length = text.plain_length(end.into_iter().chain(openers.clone()));
         if length > 0 {
             match &mut self.phase {
-                Phase::Draft(draft) => draft.push_str(&text.rest[..length]),
+                Phase::Draft(draft) => draft.text.push_str(&text.rest[..length]),
                 _ => pieces.push(Piece::Reasoning(text.rest[..length].to_owned())),
             }
             Some(length)
@@ -223,7 +337,7 @@ impl Parser {
             self.end_reasoning(pieces);
             Some(length)
         } else if let (_, Match::Yes { .. }) = text.begins_with_any(openers) {
-            self.phase = Phase::Draft(String::new());
+            self.phase = Phase::Draft(Draft { follows_reasoning: true, ..Draft::default() });
             Some(0)
         } else {
             None
@@ -233,8 +347,10 @@ impl Parser {
     fn end_reasoning(&mut self, pieces: &mut Pieces) {
         let next = Phase::Body { is_in_doubt: !self.has_grammar };
         if let Phase::Draft(draft) = mem::replace(&mut self.phase, next) {
-            self.body.iter_mut().for_each(|body| body.has_opened = true);
-            pieces.push(Piece::Reasoning(draft));
+            let text = Text { rest: &draft.text[draft.tag_length..], at: 0, is_all: true };
+            let has_opened = text.plain_length(self.openers()) < text.rest.len();
+            self.body.iter_mut().for_each(|body| body.has_opened = has_opened);
+            pieces.push(Piece::Reasoning(text.rest.to_owned()));
         }
     }
 }

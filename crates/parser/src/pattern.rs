@@ -23,13 +23,15 @@ pub(crate) enum Match<'a> {
 #[derive(Clone, Copy)]
 pub(crate) struct Text<'a> {
     pub(crate) rest: &'a str,
+    /// How much of the answer comes before it.
+    pub(crate) at: usize,
     /// Nothing follows it, so no match is a [`Match::Maybe`].
     pub(crate) is_all: bool,
 }
 
 impl<'a> Text<'a> {
     pub(crate) fn after(self, length: usize) -> Self {
-        Self { rest: &self.rest[length..], ..self }
+        Self { rest: &self.rest[length..], at: self.at + length, ..self }
     }
 
     /// How many bytes of whitespace it begins with.

@@ -397,6 +397,7 @@ fn reasoning_has_one_reading_or_is_an_error() {
         (BeginsIn::Reasoning, "a</think>b</think>c".into(), "(a)b!".into()),
         (BeginsIn::Reasoning, format!("a{call}b</think>c"), format!("(a{call}b)c")),
         (BeginsIn::Reasoning, format!("a{call}"), "(a)[w {}]".into()),
+        (BeginsIn::OpenReasoning, format!("{call}b</think>c"), format!("({call}b)c")),
         (BeginsIn::Body, "a</think>b".into(), "a</think>b".into()),
         (BeginsIn::Body, "\n<think>a</think>b".into(), "(a)b".into()),
         (BeginsIn::Either, "a</think>b".into(), "(a)b".into()),
@@ -406,6 +407,24 @@ fn reasoning_has_one_reading_or_is_an_error() {
     }
     let unended = format!("a{}", hermes(r#"{"x": "</think>"}"#));
     assert!(read(reasoning(BeginsIn::Reasoning, calling("hermes")), &unended).ends_with('!'));
+}
+
+#[test]
+fn a_start_tag_that_nothing_ends_is_content_if_thinking_is_off() {
+    for end in [End::Stop, End::StopString("b"), End::Length] {
+        let (pieces, result) = parse(reasoning(BeginsIn::Body, calling(QWEN)), " <think>a", end);
+        assert_eq!(show(&pieces, &result), " <think>a");
+    }
+}
+
+#[test]
+fn a_special_token_after_a_call_in_the_reasoning_is_no_content() {
+    let mut parser = Parser::new(reasoning(BeginsIn::Reasoning, calling("hermes")));
+    let pieces = &mut Vec::new();
+    parser.push(&format!("a{}", hermes("{}")), pieces).unwrap();
+    parser.push_special("<|im_end|>", pieces).unwrap();
+    let result = parser.finish(End::Stop, pieces);
+    assert_eq!(show(pieces, &result), "(a)[w {}]");
 }
 
 #[test]
@@ -530,23 +549,74 @@ fn a_strict_pattern_takes_any_space_for_a_space() {
     assert!(takes(r"^[\\s]$", 's') && !takes(r"^[\\s]$", ' ') && takes(r"^\[?\s$", '\u{a0}'));
 }
 
+#[test]
+fn a_strict_pattern_with_a_long_repeat_can_be_checked() {
+    for pattern in ["^[a-z]{1,1000}$", "^.{1,1000}$", r"^[\s\S]{1,1000}$"] {
+        let why =
+            |length| objection(&json!({"pattern": pattern}), &json!("a".repeat(length)), json!({}));
+        assert_eq!(why(900), "");
+        assert!(why(1001).contains("breaks `pattern`"));
+    }
+}
+
+/// It lacks `y`, whichever way `x` is read.
+#[test]
+fn a_loose_call_may_break_a_schema_that_is_behind_a_reference() {
+    let own = json!({"properties": {"x": {"type": ["string", "null"]}}, "required": ["y"]});
+    let link = json!({"$ref": "#/$defs/own"});
+    for mut schema in [json!({"anyOf": [link, {"required": ["z"]}]}), link] {
+        schema["$defs"] = json!({"own": own});
+        let setup = Setup { tools: Some(tools(QWEN, schema, false)), ..Setup::default() };
+        parse(setup, &qwen("null"), End::Stop).1.unwrap();
+    }
+}
+
+#[test]
+fn content_that_breaks_its_constraint_is_an_error_unless_its_limit_cut_it_off() {
+    let regex = |it: &str| Constraint::Regex(it.into());
+    for (constraint, right, wrong) in [
+        (regex(r"[1-9][\^*/+][1-9]"), "1^1", "1.1"),
+        (regex("a.|c"), "aé", "a\n"),
+        (regex(r"1\x20day"), "1 day", "1 days"),
+        (regex(r"[+-\d]\<"), "-<", ".<"),
+        (regex(r"[a&&[~~][--/]"), "[.", "b."),
+        (regex(r"[^]\W\D"), "\né٣", "aaa"),
+        (Constraint::Choice(["a".into(), "bc".into()].into()), "bc", "b"),
+        (Constraint::Schema(r#"{"maximum": 1}"#.into()), " 1\n", "2"),
+        (Constraint::Schema("{}".into()), "[1e999]", "[1"),
+    ] {
+        let setup = || Setup { constraint: Some(constraint.clone()), ..Setup::default() };
+        assert_eq!(read(setup(), right), right);
+        assert_eq!(read(setup(), wrong), format!("{wrong}!"));
+        assert!(parse(setup(), wrong, End::StopString("x")).1.is_err());
+        assert!(parse(setup(), wrong, End::Length).1.is_ok());
+    }
+}
+
+#[test]
+fn a_strict_call_that_no_grammar_held_is_not_trusted_to_keep_its_format() {
+    let tools = tools("hermes", json!({"properties": {"x": {"format": "date"}}}), true);
+    let setup = reasoning(BeginsIn::Reasoning, Setup { tools: Some(tools), ..Setup::default() });
+    let call = hermes(r#"{"x": "today"}"#);
+    assert!(read(setup.clone(), &format!("Hm{call}")).ends_with('!'));
+    assert!(read(setup, &format!("Hm</think>{call}")).ends_with(']'));
+}
+
+/// In each, a template writes two different answers as the same text.
 mod known_issues {
     use super::*;
 
     #[test]
-    #[should_panic = "too costly"]
-    fn a_strict_pattern_with_a_long_repeat_can_be_checked() {
-        let schema = json!({"pattern": "^[a-z]{1,1000}$"});
-        assert_eq!(objection(&schema, &json!("a".repeat(900)), json!({})), "");
+    #[should_panic = "it changed its type"]
+    fn a_string_that_spells_another_allowed_type_stays_a_string() {
+        let json = value(QWEN, &json!({"type": ["string", "null"]}), &qwen("null"));
+        assert_eq!(json, r#""null""#, "it changed its type");
     }
 
-    /// It lacks `y`, whichever way `x` is read.
     #[test]
-    #[should_panic = "whose type shows only after its value"]
-    fn a_loose_call_may_break_a_schema_that_is_behind_a_reference() {
-        let own = json!({"properties": {"x": {"type": ["string", "null"]}}, "required": ["y"]});
-        let schema = json!({"$ref": "#/$defs/own", "$defs": {"own": own}});
-        let setup = Setup { tools: Some(tools(QWEN, schema, false)), ..Setup::default() };
-        parse(setup, &qwen("null"), End::Stop).1.unwrap();
+    #[should_panic = "it became a call"]
+    fn a_whole_call_that_content_quotes_stays_content() {
+        let text = format!("Write {}", hermes("{}"));
+        assert_eq!(read(calling("hermes"), &text), text, "it became a call");
     }
 }

@@ -87,6 +87,25 @@ fn a_response_has_the_logprobs_of_its_text_alone() {
 }
 
 #[test]
+fn text_that_had_to_wait_has_its_own_logprobs_in_a_response() {
+    for text in [
+        format!("Hm</think>First.{CALL}Then é.{CALL}Done.<|end|>"),
+        "Hm</think>One line.\n<|end|>".into(),
+        format!("Hm{CALL}<|end|>Done.<|end|>"),
+    ] {
+        let mut case = case(RESPONSES, &text, &[1]);
+        (case.stop, case.is_all_content) = (vec!["\n\n".into()], false);
+        let output = whole(&case)["output"].take();
+        let messages = output.as_array().unwrap().iter().filter(|it| it["type"] == "message");
+        assert_eq!(messages.clone().count(), text.matches('.').count());
+        for part in messages.map(|it| &it["content"][0]) {
+            let tokens = part["logprobs"].as_array().unwrap().iter().map(|it| it["token"].as_str());
+            assert_eq!(part["text"], String::from_iter(tokens.flatten()));
+        }
+    }
+}
+
+#[test]
 fn a_whole_answers_logprobs_are_written_a_few_at_a_time() {
     let entries =
         &whole(&case(CHAT, &"a".repeat(20_000), &[1]))["choices"][0]["logprobs"]["content"];

@@ -11,6 +11,7 @@ use baton_parser::{End, Parser, Piece};
 use baton_protocol::{Finish, Logprob, TokenId};
 use baton_runtime::Mutex;
 
+use super::token_spans::TokenSpans;
 use super::unsent::Unsent;
 use crate::Model;
 use crate::detokenizer::Detokenizer;
@@ -39,6 +40,8 @@ pub(super) struct Parsing {
     choice: usize,
     parser: Parser,
     marks: Marks,
+    /// `None` if the answer has no log-probabilities.
+    spans: Option<TokenSpans>,
     hides_reasoning: bool,
     writer: Box<dyn MessageWriter>,
     calls: usize,
@@ -80,6 +83,7 @@ impl Parsing {
             choice,
             parser: Parser::new(plan.setup),
             marks: plan.marks,
+            spans: plan.logprobs.map(|_| TokenSpans::default()),
             hides_reasoning: plan.hides_reasoning,
             writer,
             calls: 0,
@@ -225,6 +229,9 @@ impl Parsing {
                 .into_iter()
                 .for_each(|it| it.advance(passed.len()));
             parsed = self.push(output.model, passed, text.unwrap_or_default(), &mut pieces);
+            if text.is_some() {
+                self.spans.iter_mut().for_each(|it| it.settle(&self.parser));
+            }
         });
         if let (Ok(()), Some(end)) = (&parsed, end) {
             parsed = self.parser.finish(end, &mut pieces);
@@ -238,6 +245,10 @@ impl Parsing {
                 self.open_arguments(&mut events);
             }
             self.awaits_arguments = matches!(piece, Piece::CallStart { .. });
+            events.content_tokens = match (&piece, &mut self.spans) {
+                (Piece::Content(text), Some(spans)) => spans.take(text, &self.parser),
+                _ => 0..0,
+            };
             match &mut piece {
                 Piece::Reasoning(_) if self.hides_reasoning => continue,
                 Piece::CallStart { id, .. } => {
@@ -265,11 +276,9 @@ impl Parsing {
         for &token in tokens {
             let start = before.len();
             model.vocabulary.decode(token, &mut before);
-            let Some(mark) = self.marks.of(token) else { continue };
-            if start > text.len() {
-                // A stop string began before it.
-                break;
-            }
+            self.spans.iter_mut().for_each(|it| it.push(before.len() - start));
+            // It counts for nothing if a stop string began before it.
+            let Some(mark) = self.marks.of(token).filter(|_| start <= text.len()) else { continue };
             let own = mem::take(&mut before).split_off(start);
             // A broken character before it moves it further on, and a stop string may have cut it.
             let start = text.floor_char_boundary(start);
@@ -283,6 +292,7 @@ impl Parsing {
                 Mark::Special(name) => self.parser.push_special(name, pieces)?,
                 Mark::ReasoningEnd => {}
             }
+            self.spans.iter_mut().for_each(|it| it.settle(&self.parser));
         }
         self.parser.push(text, pieces)
     }
@@ -300,6 +310,7 @@ impl Parsing {
             place,
             had,
             reasoning_tokens,
+            content_tokens: 0..0,
         }
     }
 }

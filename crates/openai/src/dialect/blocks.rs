@@ -17,7 +17,7 @@ pub(super) struct Block {
     pub(super) kind: Kind,
     /// A call's is its arguments. It is empty in a stream whose format does not repeat it.
     pub(super) text: String,
-    /// Those that wrote it, if the answer has log-probabilities.
+    /// Those that wrote it, if it is text and the answer has log-probabilities.
     pub(super) tokens: Range<usize>,
     /// False for a call that the answer's limit cut off.
     pub(super) is_closed: bool,
@@ -59,14 +59,13 @@ impl<F: BlockFormat + 'static> Blocks<F> {
         Box::new(Self { format, blocks: Vec::new() })
     }
 
-    /// Opens a block of this kind, unless one is open. It is to begin with `text`.
-    fn enter(&mut self, kind: Kind, text: &str, events: &mut Events) {
+    /// Opens a block of this kind, unless one is open.
+    fn enter(&mut self, kind: Kind, events: &mut Events) {
         if self.blocks.last().is_some_and(|it| it.kind == kind && !it.is_closed) {
             return;
         }
         self.leave(false, events);
         let index = self.blocks.len();
-        events.table().into_iter().for_each(|it| it.skip_to(text));
         self.blocks.push(Block {
             index,
             kind,
@@ -98,7 +97,11 @@ impl<F: BlockFormat + 'static> Blocks<F> {
 
     fn extend(&mut self, text: &str, events: &mut Events) {
         let block = self.blocks.last_mut().expect("a block is open");
-        let tokens = events.take_tokens();
+        // A token that has written parts of two pieces goes with the first.
+        let mut tokens = events.content_tokens.clone();
+        if !block.tokens.is_empty() {
+            tokens.start = block.tokens.end;
+        }
         block.tokens = tokens.start - block.tokens.len()..tokens.end;
         if F::REPEATS_TEXT || events.is_whole() {
             block.text += text;
@@ -113,15 +116,15 @@ impl<F: BlockFormat + 'static> MessageWriter for Blocks<F> {
     fn piece(&mut self, piece: Piece, events: &mut Events) {
         match piece {
             Piece::Reasoning(text) => {
-                self.enter(Kind::Reasoning, &text, events);
+                self.enter(Kind::Reasoning, events);
                 self.extend(&text, events);
             }
             Piece::Content(text) => {
-                self.enter(Kind::Text, &text, events);
+                self.enter(Kind::Text, events);
                 self.extend(&text, events);
             }
             Piece::CallStart { id, name } => {
-                self.enter(Kind::Call { id: id.expect("each call has an id"), name }, "", events);
+                self.enter(Kind::Call { id: id.expect("each call has an id"), name }, events);
             }
             Piece::Arguments(text) => self.extend(&text, events),
             Piece::CallEnd => self.close(false, events),

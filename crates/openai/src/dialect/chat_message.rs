@@ -59,6 +59,7 @@ impl ChatMessage {
 impl ChoiceFormat for ChatMessage {
     const WHOLE: Object = WHOLE;
     const CHUNK: Object = CHUNK;
+    const HAS_ROLE: bool = true;
 
     fn keep(&mut self, piece: Piece) {
         match (piece, self.calls.last_mut()) {

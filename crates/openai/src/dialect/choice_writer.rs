@@ -15,6 +15,8 @@ use crate::Model;
 pub(super) trait ChoiceFormat: Send + Sync {
     const WHOLE: Object;
     const CHUNK: Object;
+    /// Whether a choice's first chunk says who is speaking.
+    const HAS_ROLE: bool = false;
 
     /// Takes the next piece of a whole answer.
     fn keep(&mut self, piece: Piece);
@@ -38,8 +40,23 @@ pub(super) struct ChoiceWriter<F>(pub(super) F);
 impl<F: ChoiceFormat> ChoiceWriter<F> {
     fn choice(field: &str, reason: Option<&str>, events: &mut Events) -> String {
         let logprobs = if events.has_logprobs() { F::logprobs(events) } else { "null".into() };
-        let (index, reason) = (events.choice, json!(reason));
-        format!(r#"{{"index":{index},{field},"logprobs":{logprobs},"finish_reason":{reason}}}"#)
+        choice_json(events.choice, field, &logprobs, reason)
+    }
+
+    /// Whether this choice has had its first chunk. A new stream of several begins with an empty one
+    /// for each: OpenAI's SDK needs them in order, and would count their log-probabilities twice.
+    fn begin(&mut self, events: &mut Events) -> bool {
+        let Events { model, envelope, bytes, choices, .. } = events;
+        let is_new = !choices.have_begun && choices.places.0.iter().all(Option::is_none);
+        if F::HAS_ROLE && choices.len() > 1 && is_new {
+            choices.have_begun = true;
+            let delta = self.0.delta(None, false);
+            for index in 0..choices.len() {
+                Self::chunk(&choice_json(index, &delta, "null", None), 0)(model, envelope, bytes);
+                bytes.extend_from_slice(b"}\n\n");
+            }
+        }
+        choices.have_begun || envelope.has_begun
     }
 
     /// Writes an event with that choice, up to its closing brace.
@@ -57,7 +74,8 @@ impl<F: ChoiceFormat> MessageWriter for ChoiceWriter<F> {
         if events.is_whole() {
             self.0.keep(piece);
         } else if piece != Piece::CallEnd {
-            let delta = self.0.delta(Some(piece), events.envelope.has_begun);
+            let has_begun = self.begin(events);
+            let delta = self.0.delta(Some(piece), has_begun);
             let choice = Self::choice(&delta, None, events);
             events.send(Self::chunk(&choice, events.place.id.tokens));
         }
@@ -74,7 +92,8 @@ impl<F: ChoiceFormat> MessageWriter for ChoiceWriter<F> {
             }
             return;
         }
-        let choice = Self::choice(&self.0.delta(None, events.envelope.has_begun), reason, events);
+        let has_begun = self.begin(events);
+        let choice = Self::choice(&self.0.delta(None, has_begun), reason, events);
         let chunk = Self::chunk(&choice, ending.completion_tokens);
         // A client that resumes gets an ending again, unless that would repeat a part of its answer.
         if events.has_logprobs() || events.choices.len() > 1 {
@@ -87,4 +106,9 @@ impl<F: ChoiceFormat> MessageWriter for ChoiceWriter<F> {
             F::CHUNK.close_stream(events.model, events.envelope, &total, events.bytes);
         }
     }
+}
+
+fn choice_json(index: usize, field: &str, logprobs: &str, reason: Option<&str>) -> String {
+    let reason = json!(reason);
+    format!(r#"{{"index":{index},{field},"logprobs":{logprobs},"finish_reason":{reason}}}"#)
 }

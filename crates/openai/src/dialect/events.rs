@@ -37,6 +37,8 @@ pub struct Events<'a> {
     pub(crate) had: u32,
     /// How many of the answer's tokens it took to write its reasoning so far.
     pub(crate) reasoning_tokens: u32,
+    /// The tokens that wrote the latest piece, if it is content and the answer has log-probabilities.
+    pub(crate) content_tokens: Range<usize>,
 }
 
 impl Events<'_> {
@@ -44,7 +46,7 @@ impl Events<'_> {
         self.envelope.framing == Framing::Whole
     }
 
-    pub(crate) fn table(&mut self) -> Option<&mut LogprobTable> {
+    fn table(&mut self) -> Option<&mut LogprobTable> {
         self.choices.logprobs.get_mut(self.choice)
     }
 

@@ -90,14 +90,6 @@ impl LogprobTable {
         std::mem::replace(&mut self.taken, parsed)..parsed
     }
 
-    /// Passes over the tokens that came before `text`, which is the latest. They were markup.
-    pub(crate) fn skip_to(&mut self, text: &str) {
-        let start =
-            self.offsets[self.offsets.len() - 1].saturating_sub(text.chars().count() as u32);
-        let token_start = self.offsets[self.offsets.partition_point(|&it| it <= start) - 1];
-        self.taken = self.taken.max(self.offsets.partition_point(|&it| it < token_start));
-    }
-
     /// Writes a list's item for the token at that index.
     pub(crate) fn write(&self, list: List, index: usize, bytes: &mut Vec<u8>) {
         let (row, top) = (self.row(index), usize::from(self.wanted.top));

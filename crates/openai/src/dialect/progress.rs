@@ -10,6 +10,8 @@ pub(crate) struct Choices {
     pub(crate) logprobs: Vec<LogprobTable>,
     /// The JSON of each that has finished. A stream's is empty.
     finished: Vec<Option<String>>,
+    /// Every choice has had its first chunk on this connection.
+    pub(super) have_begun: bool,
     completion_tokens: u32,
     cached_tokens: u32,
 }
@@ -26,7 +28,14 @@ impl Choices {
             return Err(Error::FOREIGN_EVENT);
         }
         let finished = vec![None; count];
-        Ok(Self { places, logprobs, finished, completion_tokens: 0, cached_tokens: u32::MAX })
+        Ok(Self {
+            places,
+            logprobs,
+            finished,
+            have_begun: false,
+            completion_tokens: 0,
+            cached_tokens: u32::MAX,
+        })
     }
 
     pub(super) fn len(&self) -> usize {

@@ -28,7 +28,7 @@ pub(super) struct Route {
     /// Messages, parts, tools and so on. vLLM checks each on its event loop.
     pub(super) objects_max: usize,
     /// Rewrites its body as a chat's, unless vLLM renders it as it is.
-    pub(super) as_chat: Option<fn(&mut Body)>,
+    pub(super) as_chat: Option<fn(&mut Body) -> serde_json::Result<()>>,
     /// Options that are checked, and then ask nothing of that chat.
     pub(super) idle: &'static [&'static str],
     /// That chat's fields, with this route's names for them.
@@ -127,15 +127,18 @@ const MESSAGES_ROUTE: Route = Route {
 const TOKEN_IDS_MAX: usize = 1024;
 const BAD_WORDS_MAX: usize = 128;
 
+/// Logits are floats. Scaled by much more than this, they become infinite or NaN, and any token is drawn.
+const SCALE_MAX: f64 = 1e9;
+
 const MAX_TOKENS: &[Field] =
     &[("max_completion_tokens", May(Integer)), ("max_tokens", May(Integer))];
 
 #[rustfmt::skip]
 const SAMPLING: &[Field] = &[
-    ("temperature", May(Number)), ("top_p", May(Number)), ("top_k", May(Integer)),
+    ("temperature", May(Between(0.0, SCALE_MAX))), ("top_p", May(Number)), ("top_k", May(Integer)),
     ("min_p", May(Number)), ("seed", May(Integer)), ("ignore_eos", May(Bool)),
     ("frequency_penalty", May(Number)), ("presence_penalty", May(Number)),
-    ("repetition_penalty", May(Number)),
+    ("repetition_penalty", May(Between(1.0 / SCALE_MAX, SCALE_MAX))),
     ("logit_bias", May(Map(TOKEN_IDS_MAX, &TokenKey, &Number))),
     ("structured_outputs", May(STRUCTURED_OUTPUTS)),
 ];

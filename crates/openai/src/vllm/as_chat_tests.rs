@@ -145,6 +145,17 @@ fn a_last_message_of_the_assistants_is_continued() {
     }
 }
 
+/// A template writes a message's calls after its text, and the prompt is cut where that text ends.
+#[test]
+fn a_continued_message_drops_no_call_from_the_prompt() {
+    let call = json!({"type": "function_call", "call_id": "1", "name": "f", "arguments": "{}"});
+    let said = json!({"role": "assistant", "content": "It is", "status": "incomplete"});
+    let mut chat = told(RESPONSES, &json!({"input": [call, said]})).unwrap();
+    let last = chat["messages"].as_array_mut().unwrap().pop();
+    assert_eq!(last, Some(json!({"role": "assistant", "content": "It is"})));
+    assert_eq!(told(CHAT, &chat).unwrap_err().param, Some("continue_final_message"));
+}
+
 #[test]
 fn a_later_system_message_moves_to_the_front_only_if_the_template_needs_that() {
     let [user, later] = [("user", "Hi"), ("system", "b")]

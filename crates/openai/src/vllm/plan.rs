@@ -1,20 +1,21 @@
 //! Decides how an answer is parsed, from its request and from the parsers that vLLM was given.
 //!
-//! Those parsers still make the grammars, and tell where a prompt leaves the reasoning. They read
-//! no answer.
+//! Those parsers still make the grammars, and tell whether thinking is off. They read no answer, and
+//! the engine is [told](Plan::grammar_start) where the reasoning ends.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use baton_gateway::{Error, TextWeights};
 use baton_parser::{
-    BeginsIn, CALL_FORMATS, CallFormat, Choice, REASONING_FORMATS, Reasoning, ReasoningFormat,
-    Setup, Tool, Tools,
+    BeginsIn, CALL_FORMATS, CallFormat, Choice, Constraint, REASONING_FORMATS, Reasoning,
+    ReasoningFormat, Setup, Tool, Tools,
 };
 use baton_protocol::{TokenId, Vocabulary};
 use serde::Deserialize;
-use serde_json::value::RawValue;
+use serde_json::{Value, json};
 
+use super::demands::{Calls, Demands, Function, Grammar};
 use super::samples::Samples;
 use crate::dialect::{WantedLogprobs, escape};
 
@@ -36,38 +37,6 @@ pub(super) struct Parsers {
     special_tokens: Arc<BTreeMap<u32, String>>,
     #[serde(skip)]
     reasoning_end: Option<TokenId>,
-}
-
-/// What a request asks of its answer's form.
-pub(super) struct Demands {
-    pub(super) has_tools: bool,
-    /// `None` if it may call none.
-    pub(super) calls: Option<Calls>,
-    pub(super) grammar: Option<Grammar>,
-    pub(super) hides_reasoning: bool,
-    pub(super) samples: Samples,
-}
-
-pub(super) struct Calls {
-    pub(super) functions: Vec<Function>,
-    pub(super) choice: Choice,
-    pub(super) may_be_parallel: bool,
-}
-
-#[derive(Deserialize)]
-pub(super) struct Function {
-    pub(super) name: String,
-    parameters: Option<Box<RawValue>>,
-    strict: Option<bool>,
-}
-
-/// The kind of a client's own grammar.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Grammar {
-    /// A schema, a pattern or a choice.
-    Content,
-    /// A `grammar` or a structural tag, which may have the model's markup in it.
-    Markup,
 }
 
 /// What vLLM has made of a request.
@@ -155,7 +124,7 @@ impl Parsers {
         })
     }
 
-    /// `None` if the answer is one plain text. It may also make the grammar hold from the first token.
+    /// `None` if the answer is one plain text. It also decides whether a grammar holds from the first token.
     pub(super) fn plan(
         &self,
         vocabulary: &dyn Vocabulary,
@@ -174,9 +143,17 @@ impl Parsers {
         };
 
         // vLLM allows calls beside such a grammar only if it has put both in a structural tag.
-        let is_exclusive = demands.grammar == Some(Grammar::Content) && !is_forced;
-        let calls = demands.calls.filter(|_| !is_exclusive || prompt.is_tagged == Some(true));
-        let tools = calls.map(|it| self.tools(it, prompt.is_tagged == Some(false))).transpose()?;
+        let constraint = match demands.grammar {
+            Some(Grammar::Content(constraint)) if !is_forced => Some(constraint),
+            _ => None,
+        };
+        let is_exclusive = constraint.is_some();
+        if is_exclusive && demands.calls.is_some() && prompt.is_tagged != Some(true) {
+            let why = "`tools` could never be called beside this format for the answer. Make one of them strict, or set `tool_choice` to none.";
+            return Err(Error::invalid(Some("tools"), why));
+        }
+        let tools =
+            demands.calls.map(|it| self.tools(it, prompt.is_tagged == Some(false))).transpose()?;
         let has_grammar = has_grammar && *prompt.has_reasoned != Some(true);
         let marks = Marks {
             special_tokens: self.special_tokens.clone(),
@@ -192,8 +169,8 @@ impl Parsers {
         }
         let special_tokens = self.special_tokens.clone();
         let logprobs = logprobs.map(|it| WantedLogprobs { special_tokens, ..it });
-        let setup = Setup { reasoning, tools, has_grammar, is_exclusive };
-        let is_plain = setup.is_all_content() && choices == 1 && logprobs.is_none();
+        let setup = Setup { reasoning, tools, has_grammar, is_exclusive, constraint };
+        let is_plain = setup.is_plain() && choices == 1 && logprobs.is_none();
         Ok((!is_plain).then_some(Plan { setup, marks, hides_reasoning, choices, logprobs }))
     }
 
@@ -205,25 +182,31 @@ impl Parsers {
         prompt: &mut Prompt,
     ) -> Result<Option<Reasoning>, Error> {
         let format = self.reasoning_format()?;
-        let end = self.end_of(vocabulary, prompt.tokens);
-        let is_opened = end.ends_with(format.start);
-        let has_reasoned = *prompt.has_reasoned == Some(true) || end.ends_with(format.end);
-        if has_reasoned || (has_grammar && demands.hides_reasoning) {
-            *prompt.has_reasoned = Some(true);
-        }
-        Ok(match (has_grammar, has_reasoned, demands.hides_reasoning) {
-            (false, ..) | (true, false, false) => {
-                let begins_in =
-                    if is_opened || !has_reasoned { BeginsIn::Reasoning } else { BeginsIn::Body };
-                Some(Reasoning { format, begins_in, ends_at_token: self.reasoning_end.is_some() })
-            }
-            // Such a grammar holds from the first token, and may spell out reasoning of its own.
-            (true, false, true) if demands.grammar == Some(Grammar::Markup) => {
-                let begins_in = if is_opened { BeginsIn::Either } else { BeginsIn::Body };
-                Some(Reasoning { format, begins_in, ends_at_token: false })
-            }
-            _ => None,
-        })
+        let continued = &*demands.continued;
+        let end = self.end_of(vocabulary, prompt.tokens, PROMPT_END_TOKENS + continued.len());
+        let before = end.strip_suffix(continued).unwrap_or_default().trim_end();
+        let is_open = (before.ends_with(format.start) || continued.starts_with(format.start))
+            && !continued.contains(format.end);
+        let is_in_content = !is_open && !continued.is_empty();
+        let is_off = *prompt.has_reasoned == Some(true) || end.ends_with(format.end);
+
+        // Reasoning that the prompt has opened goes on even if thinking is off, unless a grammar forbids it.
+        let may_reason = !is_in_content
+            && if has_grammar { !is_off && !demands.hides_reasoning } else { is_open || !is_off };
+        *prompt.has_reasoned = Some(!may_reason);
+        // Such a grammar holds from the first token, and may spell out reasoning of its own.
+        let may_spell_it = !may_reason && !is_off && demands.grammar == Some(Grammar::Markup);
+        let begins_in = match (may_reason, is_open, has_grammar) {
+            _ if is_in_content => return Ok(None),
+            (true, true, _) => BeginsIn::OpenReasoning,
+            (true, false, true) => BeginsIn::Reasoning,
+            (true, false, false) => BeginsIn::Either,
+            (false, _, true) if !may_spell_it => return Ok(None),
+            (false, true, _) => BeginsIn::Either,
+            (false, false, _) => BeginsIn::Body,
+        };
+        let ends_at_token = self.reasoning_end.is_some() && !may_spell_it;
+        Ok(Some(Reasoning { format, begins_in, ends_at_token }))
     }
 
     fn tools(&self, calls: Calls, has_plain_grammar: bool) -> Result<Tools, Error> {
@@ -246,9 +229,9 @@ impl Parsers {
     }
 
     /// The last of a prompt's text, with its special tokens and without its padding.
-    fn end_of(&self, vocabulary: &dyn Vocabulary, prompt: &[TokenId]) -> String {
+    fn end_of(&self, vocabulary: &dyn Vocabulary, prompt: &[TokenId], tokens: usize) -> String {
         let mut text = Vec::new();
-        for &token in &prompt[prompt.len().saturating_sub(PROMPT_END_TOKENS)..] {
+        for &token in &prompt[prompt.len().saturating_sub(tokens)..] {
             vocabulary.decode(token, &mut text);
             text.extend(self.special_tokens.get(&token.0).into_iter().flat_map(|it| it.bytes()));
         }
@@ -259,6 +242,23 @@ impl Parsers {
 impl Plan {
     pub(crate) fn bytes_held(&self) -> usize {
         self.setup.tools.as_ref().map_or(0, Tools::bytes_held)
+            + self.setup.constraint.as_ref().map_or(0, Constraint::bytes_held)
+    }
+
+    /// The `reasoning_parser_kwargs` that make a grammar begin where the parser ends the reasoning.
+    /// `baton_kv/reasoning.py` reads them.
+    pub(super) fn grammar_start(&self) -> Option<Value> {
+        let Setup { reasoning, tools, has_grammar, .. } = &self.setup;
+        let tag = reasoning.as_ref()?.format.end;
+        let end = self.marks.reasoning_end.map_or(json!(tag), |it| json!(it.0));
+        // The parser finds only calls with tags in the reasoning.
+        let last_tag = tools.as_ref().map(|it| it.format.last_tag());
+        let call_end = last_tag.filter(|it| *has_grammar && it.starts_with('<'));
+        // vLLM's own parsers would not wait if the request had turned thinking off.
+        Some(json!({"chat_template_kwargs": {
+            "baton_reasoning_end": end, "baton_call_end": call_end,
+            "enable_thinking": true, "thinking": true,
+        }}))
     }
 }
 
@@ -288,7 +288,7 @@ fn unlisted<'a>(
 
 #[cfg(test)]
 mod tests {
-    use serde_json::{Value, json};
+    use baton_parser::{End, Parser, Piece};
 
     use super::super::allowed::CHAT;
     use super::super::fields::{Draft, Template};
@@ -304,7 +304,9 @@ mod tests {
     }
 
     fn demands(mut body: Value) -> Demands {
-        body["messages"] = json!([{"role": "user", "content": "Hi"}]);
+        if body["messages"].is_null() {
+            body["messages"] = json!([{"role": "user", "content": "Hi"}]);
+        }
         Draft::of(CHAT, body.to_string().as_bytes(), Template::default().renderer())
             .unwrap()
             .demands
@@ -353,13 +355,13 @@ mod tests {
             body
         };
         for (body, prompt, is_tagged, begins_in, has_reasoned) in [
-            (json!({}), "", None, Some(BeginsIn::Reasoning), false),
+            (json!({}), "", None, Some(BeginsIn::Either), false),
             (json!({}), "</think>\n\n", None, Some(BeginsIn::Body), true),
             (
                 hidden(with_tools(json!({}))),
                 "<think>",
                 Some(true),
-                Some(BeginsIn::Reasoning),
+                Some(BeginsIn::OpenReasoning),
                 false,
             ),
             (json_object.clone(), "", Some(false), Some(BeginsIn::Reasoning), false),
@@ -377,6 +379,62 @@ mod tests {
         }
     }
 
+    /// The model reasons if the engine lets it, and then answers.
+    #[test]
+    fn an_answer_is_content_whatever_bears_on_its_reasoning() {
+        let names = REASONING_FORMATS.iter().flat_map(|it| it.names);
+        let formats = names.flat_map(|name| CALL_FORMATS.iter().map(move |it| (name, it.names[0])));
+        for ((name, tools), case) in formats.flat_map(|it| (0..96).map(move |case| (it, case))) {
+            let ReasoningFormat { start, end, .. } = ReasoningFormat::named(name).unwrap();
+            let [is_off, is_shown, has_tools, has_format] = [1, 2, 4, 8].map(|it| case & it > 0);
+            let (closed, open) = (format!("{start}{end}"), format!("{start}So"));
+            let (opening, begun) =
+                [("", ""), (start, ""), (&closed, ""), ("", "So"), ("", &open), (start, "So")]
+                    [case / 16];
+            let mut body = json!({"include_reasoning": is_shown, "continue_final_message": !begun.is_empty(),
+                "messages": [{"role": "assistant", "content": begun}],
+                "response_format": has_format.then(|| json!({"type": "json_object"}))});
+            body = if has_tools { with_tools(body) } else { body };
+
+            let parsers: Parsers =
+                serde_json::from_value(json!({"tools": tools, "reasoning": name})).unwrap();
+            let tokens =
+                &Vec::from_iter(format!("{opening}\n{begun}").bytes().map(|it| TokenId(it.into())));
+            let (has_reasoned, is_tagged) =
+                (&mut Some(is_off), (has_tools || has_format).then_some(has_tools));
+            let prompt = Prompt { tokens, has_reasoning_parser: true, has_reasoned, is_tagged };
+            let plan = parsers.plan(&Bytes, demands(body.clone()), prompt).unwrap();
+            let mut text = "{}".to_owned();
+            if *has_reasoned == Some(false) {
+                let told = plan.as_ref().unwrap().grammar_start().unwrap();
+                let end = told["chat_template_kwargs"]["baton_reasoning_end"].as_str().unwrap();
+                text = format!("Hm{end}{text}");
+            }
+            let (mut parser, mut pieces) =
+                (Parser::new(plan.map(|it| it.setup).unwrap_or_default()), Vec::new());
+            parser
+                .push(&text, &mut pieces)
+                .and_then(|()| parser.finish(End::Stop, &mut pieces))
+                .unwrap();
+            assert_eq!(pieces.last(), Some(&Piece::Content("{}".into())), "{case} {body}");
+        }
+    }
+
+    #[test]
+    fn tools_that_a_grammar_would_keep_from_being_called_are_refused() {
+        let parsers: Parsers = serde_json::from_value(json!({"tools": "hermes"})).unwrap();
+        let body = with_tools(json!({"response_format": {"type": "json_object"}}));
+        let prompt = Prompt {
+            tokens: &[],
+            has_reasoning_parser: false,
+            has_reasoned: &mut None,
+            is_tagged: Some(false),
+        };
+        assert!(
+            parsers.plan(&Bytes, demands(body), prompt).is_err_and(|it| it.param == Some("tools"))
+        );
+    }
+
     #[test]
     fn calls_are_read_in_the_format_that_their_grammar_has() {
         let (own, json_object) = (CallFormat::named("seed_oss"), json!({"type": "json_object"}));
@@ -390,7 +448,7 @@ mod tests {
                 Some(false),
                 Some(&CallFormat::JSON_ARGUMENTS),
             ),
-            (json!({"response_format": json_object}), Some(false), None),
+            (json!({"response_format": json_object, "tool_choice": "none"}), Some(false), None),
             (json!({"response_format": json_object}), Some(true), own),
         ] {
             let parsers = json!({"tools": "seed_oss", "forces_json": true});

@@ -20,8 +20,7 @@ pub(super) struct Rendered<'a> {
     #[serde(borrow)]
     pub(super) sampling_params: &'a RawValue,
     pub(super) reasoning_ended: Option<bool>,
-    #[serde(borrow)]
-    pub(super) reasoning_parser_kwargs: Option<&'a RawValue>,
+    pub(super) reasoning_parser_kwargs: Option<Box<RawValue>>,
 }
 
 impl Rendered<'_> {

@@ -19,6 +19,8 @@ pub(super) enum Shape {
     Bool,
     Integer,
     Number,
+    /// A number from the one to the other.
+    Between(f64, f64),
     Text,
     /// A string that vLLM parses as JSON.
     Arguments,
@@ -154,6 +156,9 @@ impl Writer {
             Shape::Bool | Shape::Schema => true,
             Shape::Integer => parsed::<f64>(json).is_some_and(|it| it.fract() == 0.0),
             Shape::Number => parsed::<f64>(json).is_some(),
+            Shape::Between(least, most) => {
+                parsed(json).is_some_and(|it: f64| (least..=most).contains(&it))
+            }
             Shape::Text => parsed::<String>(json).is_some(),
             Shape::Arguments => {
                 let text = parsed::<String>(json).ok_or_else(wrong)?;
@@ -252,7 +257,7 @@ impl Shape {
     fn may_begin(self, json: &str) -> bool {
         match self {
             Self::Bool => json.starts_with(['t', 'f']),
-            Self::Integer | Self::Number | Self::TokenId => {
+            Self::Integer | Self::Number | Self::Between(..) | Self::TokenId => {
                 json.starts_with(|it: char| it == '-' || it.is_ascii_digit())
             }
             Self::Text | Self::Arguments | Self::TokenKey | Self::Word(_) | Self::Synonyms(_) => {
@@ -273,6 +278,7 @@ impl fmt::Display for Shape {
             Self::Bool => "true or false".into(),
             Self::Integer => "an integer".into(),
             Self::Number => "a number".into(),
+            Self::Between(least, most) => format!("a number from {least} to {most}"),
             Self::Text | Self::Arguments => "a string".into(),
             Self::TokenId | Self::TokenKey => "a token id".into(),
             Self::Word(words) | Self::Synonyms(words) => one_of(words.iter()),

@@ -1,18 +1,22 @@
-//! Reads a tool's JSON Schema: for the types of an argument, and to check a strict call.
+//! Reads a tool's JSON Schema: for the types of an argument, and to check a strict call or constrained content.
 //!
 //! A client writes the schema and can choose the answer, and a few references can stand for more
 //! branches than could ever be tried. So every step is charged to the answer's [`Budget`].
 
-mod spaces;
+mod readings;
+mod regex;
 mod types;
 mod validator;
 
+use std::collections::BTreeMap;
+
 use percent_encoding::percent_decode_str;
-use regex_lite::RegexBuilder;
 use serde_json::Value;
 
+pub(crate) use self::readings::misread_argument;
+use self::regex::Regex;
 pub(crate) use self::types::{Allowed, Argument, Types};
-pub(crate) use self::validator::{allows, check};
+pub(crate) use self::validator::{Failure, check, check_call};
 
 /// A step takes some tens of nanoseconds. They run on a thread that serves other clients, and again for
 /// each replay, so a short answer may have only a few milliseconds of them.
@@ -20,6 +24,9 @@ const STEPS_PER_ANSWER: usize = 1 << 16;
 const STEPS_PER_BYTE: usize = 16;
 
 const DEPTH_MAX: usize = 400;
+
+/// A walk keeps so many patterns compiled.
+const REGEXES_MAX: usize = 16;
 
 /// The steps that an answer has left.
 pub(crate) struct Budget(usize);
@@ -32,6 +39,9 @@ struct Walk<'a> {
     root: &'a Value,
     budget: &'a mut Budget,
     depth: usize,
+    regexes: BTreeMap<&'a str, Option<Regex>>,
+    /// The value was written under the schema's grammar, which has seen to what cannot be checked here.
+    had_grammar: bool,
 }
 
 impl Budget {
@@ -43,12 +53,20 @@ impl Budget {
     pub(crate) fn earn(&mut self, bytes: usize) {
         self.0 += STEPS_PER_BYTE * bytes;
     }
+
+    fn spend(&mut self, steps: usize) -> Result<(), TooCostly> {
+        self.0 = self.0.checked_sub(steps).ok_or(TooCostly)?;
+        Ok(())
+    }
 }
 
 impl<'a> Walk<'a> {
+    fn new(root: &'a Value, budget: &'a mut Budget) -> Self {
+        Self { root, budget, depth: 0, regexes: BTreeMap::new(), had_grammar: true }
+    }
+
     fn spend(&mut self, steps: usize) -> Result<(), TooCostly> {
-        self.budget.0 = self.budget.0.checked_sub(steps).ok_or(TooCostly)?;
-        Ok(())
+        self.budget.spend(steps)
     }
 
     fn descend<T, E: From<TooCostly>>(
@@ -70,18 +88,17 @@ impl<'a> Walk<'a> {
     }
 
     /// Whether `text` has a match. With a pattern that cannot be read, that is not known.
-    fn search(&mut self, pattern: &str, text: &str) -> Result<Option<bool>, TooCostly> {
-        self.spend(pattern.len())?;
-        let pattern = &spaces::spelled_out(pattern);
-        // The least limit under which it compiles bounds the work for each character.
-        for bytes_max in [1 << 10, 1 << 12, 1 << 14, 1 << 16, 1 << 18] {
-            self.spend(pattern.len() + bytes_max / 128)?;
-            if let Ok(regex) = RegexBuilder::new(pattern).size_limit(bytes_max).build() {
-                self.spend(text.len() * bytes_max / 512)?;
-                return Ok(Some(regex.is_match(text)));
-            }
+    fn search(&mut self, pattern: &'a str, text: &str) -> Result<Option<bool>, TooCostly> {
+        self.spend(pattern.len() / 16)?;
+        let mut regex = match self.regexes.remove(pattern) {
+            Some(known) => known,
+            None => self.spend(pattern.len()).and_then(|()| Regex::new(pattern, self.budget))?,
+        };
+        let verdict = regex.as_mut().map(|it| it.is_match(text, self.budget)).transpose();
+        if self.regexes.len() < REGEXES_MAX {
+            self.regexes.insert(pattern, regex);
         }
-        Ok(None)
+        verdict
     }
 }
 

@@ -129,7 +129,7 @@ impl Allowed {
         let mut allowed = Self::default();
         for tool in tools {
             let root = tool.schema()?;
-            let mut walk = Walk { root, budget, depth: 0 };
+            let mut walk = Walk::new(root, budget);
             let types = walk.types(root, Some(argument), &mut allowed)?;
             if walk.has_longer_name(name)? {
                 return Err(Error::new(format!("a `>` may have cut the name `{name:.64}` short")));

@@ -1,41 +1,52 @@
-//! Checks a strict call against its schema, as JSON Schema 2020-12 has it.
+//! Checks a value against its schema, as JSON Schema 2020-12 has it.
 //!
-//! `format`, and a `pattern` that cannot be read, are left to the grammar that held the call.
+//! `format`, and a `pattern` that cannot be read, are left to the grammar that held the value, if one did.
 //! `unevaluatedItems` looks only at the keywords beside it.
 
 use std::cmp::Ordering;
 use std::collections::HashSet;
+use std::fmt;
 
 use serde_json::{Map, Number, Value};
 
 use super::{Budget, TooCostly, Types, Walk, items};
 
-enum Failure {
+/// Its text ends the sentence "the value ...".
+pub(crate) enum Failure {
     Broken { keyword: String, path: String },
+    NeedsGrammar,
     TooCostly,
 }
 
-/// An error ends the sentence "the call ...".
-pub(crate) fn check(schema: &Value, arguments: &str, budget: &mut Budget) -> Result<(), String> {
-    let value =
-        serde_json::from_str(arguments).map_err(|why| format!("cannot be checked: {why}"))?;
-    match (Walk { root: schema, budget, depth: 0 }).validate(schema, &value) {
-        Ok(()) => Ok(()),
-        Err(Failure::Broken { keyword, path }) => {
-            Err(format!("breaks `{keyword}` at `${path:.200}`"))
-        }
-        Err(Failure::TooCostly) => Err("is too costly to check against its schema".to_owned()),
-    }
+pub(crate) fn check(schema: &Value, value: &Value, budget: &mut Budget) -> Result<(), Failure> {
+    Walk::new(schema, budget).validate(schema, value)
 }
 
-/// Whether `value` keeps to `schema`, which is a part of `root`, if that can be afforded.
-pub(crate) fn allows(
-    root: &Value,
+/// An error ends the sentence "the call ...".
+pub(crate) fn check_call(
     schema: &Value,
-    value: &Value,
+    arguments: &str,
+    had_grammar: bool,
     budget: &mut Budget,
-) -> Result<bool, TooCostly> {
-    Walk { root, budget, depth: 0 }.passes(schema, value)
+) -> Result<(), String> {
+    let value =
+        serde_json::from_str(arguments).map_err(|why| format!("cannot be checked: {why}"))?;
+    let mut walk = Walk { had_grammar, ..Walk::new(schema, budget) };
+    walk.validate(schema, &value).map_err(|it| it.to_string())
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Broken { keyword, path } => {
+                write!(formatter, "breaks `{keyword}` at `${path:.200}`")
+            }
+            Self::NeedsGrammar => formatter.write_str(
+                "came before the reasoning ended, so no grammar kept it to its `format` or `pattern`",
+            ),
+            Self::TooCostly => formatter.write_str("is too costly to check against its schema"),
+        }
+    }
 }
 
 impl From<TooCostly> for Failure {
@@ -81,6 +92,7 @@ impl<'a> Walk<'a> {
         match self.validate(schema, value) {
             Ok(()) => Ok(true),
             Err(Failure::Broken { path, .. }) => self.spend(4 + path.len()).map(|()| false),
+            Err(Failure::NeedsGrammar) => Ok(false),
             Err(Failure::TooCostly) => Err(TooCostly),
         }
     }
@@ -132,8 +144,10 @@ impl<'a> Walk<'a> {
                 is_within(text.chars().count())
             }
             ("pattern", Value::String(text)) => {
-                self.search(rule.as_str().unwrap_or_default(), text)? != Some(false)
+                let verdict = self.search(rule.as_str().unwrap_or_default(), text)?;
+                verdict.or(self.had_grammar.then_some(true)).ok_or(Failure::NeedsGrammar)?
             }
+            ("format", Value::String(_)) if !self.had_grammar => return Err(Failure::NeedsGrammar),
             ("minItems" | "maxItems", Value::Array(values)) => is_within(values.len()),
             ("uniqueItems", Value::Array(values)) if rule == true => {
                 let mut seen = HashSet::new();
@@ -190,7 +204,11 @@ impl<'a> Walk<'a> {
     }
 
     /// The schemas that an object's own keywords give to its field of that name.
-    fn rules_for(&mut self, schema: &'a Value, name: &str) -> Result<Vec<&'a Value>, TooCostly> {
+    pub(super) fn rules_for(
+        &mut self,
+        schema: &'a Value,
+        name: &str,
+    ) -> Result<Vec<&'a Value>, TooCostly> {
         let mut rules = Vec::from_iter(schema["properties"].get(name));
         for (pattern, rule) in schema["patternProperties"].as_object().into_iter().flatten() {
             rules.extend((self.search(pattern, name)? != Some(false)).then_some(rule));

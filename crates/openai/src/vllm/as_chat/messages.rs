@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use serde::Deserialize;
+use serde_json::Result;
 use serde_json::value::RawValue;
 
-use super::{Body, Conversation, Message, NamedSchema, is_string, read, texts};
+use super::{Body, Conversation, Message, NamedSchema, is_string, read, texts, texts_if_any};
 
 /// Claude Code begins its system prompt with such a line. It is meant for Anthropic's servers, and
 /// differs in every request, so no prefix would ever be found in a cache.
@@ -60,18 +61,18 @@ struct Format {
     schema: Box<RawValue>,
 }
 
-pub(in crate::vllm) fn rewrite(body: &mut Body) {
+pub(in crate::vllm) fn rewrite(body: &mut Body) -> Result<()> {
     let mut conversation = Conversation::default();
-    let system = body.take("system").map(|content| Turn { role: "system".into(), content });
-    for turn in system.into_iter().chain(body.take::<Vec<_>>("messages").unwrap_or_default()) {
-        add(&mut conversation, turn);
+    let system = body.take("system")?.map(|content| Turn { role: "system".into(), content });
+    for turn in system.into_iter().chain(body.take::<Vec<_>>("messages")?.unwrap_or_default()) {
+        add(&mut conversation, turn)?;
     }
     let is_continued =
         conversation.0.last().is_some_and(|it| it.role == "assistant" && it.tool_calls.is_empty());
     body.put_messages(conversation, is_continued);
 
-    body.nest_tools();
-    if let Some(choice) = body.take::<ToolChoice>("tool_choice") {
+    body.nest_tools()?;
+    if let Some(choice) = body.take::<ToolChoice>("tool_choice")? {
         match (choice.name, &*choice.r#type) {
             (Some(name), _) => body.put_named_choice(&name),
             (None, "any") => body.put("tool_choice", &"required"),
@@ -79,42 +80,45 @@ pub(in crate::vllm) fn rewrite(body: &mut Body) {
         }
         body.put("parallel_tool_calls", &(choice.disable_parallel_tool_use != Some(true)));
     }
-    let OutputConfig { effort, format } = body.take("output_config").unwrap_or_default();
-    if let Some(Format { schema }) = format.or(body.take("output_format")) {
+    let OutputConfig { effort, format } = body.take("output_config")?.unwrap_or_default();
+    if let Some(Format { schema }) = format.or(body.take("output_format")?) {
         let name = "json_schema".into();
         body.put_schema(NamedSchema { name, description: None, schema, strict: None });
     }
     if let Some(effort) = effort {
         body.put("reasoning_effort", &effort);
     }
-    if let Some(thinking) = body.take("thinking") {
-        think(body, thinking);
+    if let Some(thinking) = body.take("thinking")? {
+        think(body, thinking)?;
     }
+    Ok(())
 }
 
-fn add(conversation: &mut Conversation, Turn { role, content }: Turn) {
+fn add(conversation: &mut Conversation, Turn { role, content }: Turn) -> Result<()> {
     if role == "system" {
-        let text: String = texts(&content).iter().map(|it| without_billing_header(it)).collect();
+        let text: String = texts(&content)?.iter().map(|it| without_billing_header(it)).collect();
         if !text.is_empty() {
             conversation.push(&role, vec![text]);
         }
-        return;
+        return Ok(());
     }
     let blocks = if is_string(&content) {
-        vec![Block { r#type: "text".into(), text: read(&content), ..Block::default() }]
+        vec![Block { r#type: "text".into(), text: read(&content)?, ..Block::default() }]
     } else {
-        read(&content)
+        read(&content)?
     };
     let (mut message, mut has_results) = (Message { role, ..Message::default() }, false);
     for Block { r#type, text, id, name, content, is_error } in blocks {
         match &*r#type {
             "text" => message.content.0.extend((!text.is_empty()).then_some(text)),
             "thinking" => message.add_reasoning(&text),
-            "tool_use" => message.add_call(&id, &name, content.expect("it is required").get()),
+            "tool_use" => {
+                message.add_call(&id, &name, content.as_deref().map_or("{}", RawValue::get))
+            }
             "tool_result" => {
                 // A chat's result has no field that says so.
                 let verdict = if is_error { "Error: " } else { "" };
-                let text = content.as_deref().map(texts).unwrap_or_default().join("\n");
+                let text = texts_if_any(content.as_deref())?.join("\n");
                 conversation.push_result(id, vec![format!("{verdict}{text}")]);
                 has_results = true;
             }
@@ -125,6 +129,7 @@ fn add(conversation: &mut Conversation, Turn { role, content }: Turn) {
     if !(has_results && message.content.0.is_empty()) {
         conversation.0.push(message);
     }
+    Ok(())
 }
 
 /// A proxy may have joined the header's block to the next, so only its line is left out.
@@ -135,9 +140,9 @@ fn without_billing_header(text: &str) -> &str {
     }
 }
 
-fn think(body: &mut Body, Thinking { r#type, display, budget_tokens }: Thinking) {
+fn think(body: &mut Body, Thinking { r#type, display, budget_tokens }: Thinking) -> Result<()> {
     let mut variables: BTreeMap<String, Box<RawValue>> =
-        body.take("chat_template_kwargs").unwrap_or_default();
+        body.take("chat_template_kwargs")?.unwrap_or_default();
     let is_on = serde_json::value::to_raw_value(&(r#type != "disabled")).expect("it is JSON");
     for name in THINKING_VARIABLES {
         variables.entry(name.into()).or_insert_with(|| is_on.clone());
@@ -149,4 +154,5 @@ fn think(body: &mut Body, Thinking { r#type, display, budget_tokens }: Thinking)
     if let Some(budget) = budget_tokens {
         body.put("thinking_token_budget", &(budget as u64));
     }
+    Ok(())
 }

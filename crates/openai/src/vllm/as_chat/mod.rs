@@ -15,6 +15,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use serde_json::value::{RawValue, to_raw_value};
 
+/// An error means that the route's lists allow a body that its rewriting cannot read.
+type Result<T, E = serde_json::Error> = std::result::Result<T, E>;
+
 /// A body's fields. Those that are not taken out mean the same in a chat.
 pub(super) struct Body {
     fields: BTreeMap<String, Box<RawValue>>,
@@ -62,17 +65,16 @@ struct NamedSchema {
 }
 
 impl Body {
-    pub(super) fn new(checked: &[u8], needs_system_first: bool) -> Self {
-        let fields = serde_json::from_slice(checked).expect("it was written as an object");
-        Self { fields, needs_system_first }
+    pub(super) fn new(checked: &[u8], needs_system_first: bool) -> Result<Self> {
+        Ok(Self { fields: serde_json::from_slice(checked)?, needs_system_first })
     }
 
     pub(super) fn into_json(self) -> Vec<u8> {
         serde_json::to_vec(&self.fields).expect("it is JSON")
     }
 
-    fn take<T: DeserializeOwned>(&mut self, name: &str) -> Option<T> {
-        self.fields.remove(name).map(|json| read(&json))
+    fn take<T: DeserializeOwned>(&mut self, name: &str) -> Result<Option<T>> {
+        self.fields.remove(name).map(|json| read(&json)).transpose()
     }
 
     fn put(&mut self, name: &str, value: &impl Serialize) {
@@ -92,16 +94,17 @@ impl Body {
     }
 
     /// A chat nests each function in its tool. Schemas keep their order.
-    fn nest_tools(&mut self) {
+    fn nest_tools(&mut self) -> Result<()> {
         #[derive(Serialize)]
         struct Tool {
             r#type: &'static str,
             function: Function,
         }
-        if let Some(functions) = self.take::<Vec<Function>>("tools") {
+        if let Some(functions) = self.take::<Vec<Function>>("tools")? {
             let tools = functions.into_iter().map(|function| Tool { r#type: "function", function });
             self.put("tools", &Vec::from_iter(tools));
         }
+        Ok(())
     }
 
     fn put_named_choice(&mut self, name: &str) {
@@ -162,8 +165,8 @@ impl Serialize for Texts {
     }
 }
 
-fn read<T: DeserializeOwned>(json: &RawValue) -> T {
-    serde_json::from_str(json.get()).expect("its shape has been checked")
+fn read<T: DeserializeOwned>(json: &RawValue) -> Result<T> {
+    serde_json::from_str(json.get())
 }
 
 fn is_string(json: &RawValue) -> bool {
@@ -171,14 +174,19 @@ fn is_string(json: &RawValue) -> bool {
 }
 
 /// Of a string, or of a list of parts.
-fn texts(json: &RawValue) -> Vec<String> {
+pub(super) fn texts(json: &RawValue) -> Result<Vec<String>> {
     #[derive(Deserialize)]
     struct Part {
         #[serde(alias = "refusal")]
         text: String,
     }
     if is_string(json) {
-        return vec![read(json)];
+        return Ok(vec![read(json)?]);
     }
-    read::<Vec<Part>>(json).into_iter().map(|it| it.text).collect()
+    Ok(read::<Vec<Part>>(json)?.into_iter().map(|it| it.text).collect())
+}
+
+/// Likewise, of a field that may be absent.
+fn texts_if_any(json: Option<&RawValue>) -> Result<Vec<String>> {
+    json.map_or(Ok(Vec::new()), texts)
 }

@@ -1,9 +1,11 @@
 //! A request for a response, as a chat.
 
 use serde::Deserialize;
+use serde::de::Error;
+use serde_json::Result;
 use serde_json::value::RawValue;
 
-use super::{Body, Conversation, Function, Message, is_string, read, texts};
+use super::{Body, Conversation, Function, Message, is_string, read, texts, texts_if_any};
 
 /// The word in `include` that asks for them.
 pub(in crate::vllm) const LOGPROBS: &str = "message.output_text.logprobs";
@@ -34,49 +36,56 @@ struct Reasoning {
     effort: Option<String>,
 }
 
-pub(in crate::vllm) fn rewrite(body: &mut Body) {
+pub(in crate::vllm) fn rewrite(body: &mut Body) -> Result<()> {
     let (mut conversation, mut is_continued) = (Conversation::default(), false);
-    if let Some(text) = body.take::<String>("instructions").filter(|it| !it.is_empty()) {
+    if let Some(text) = body.take::<String>("instructions")?.filter(|it| !it.is_empty()) {
         conversation.push("system", vec![text]);
     }
-    let input: Box<RawValue> = body.take("input").expect("it is required");
+    let input: Box<RawValue> = body.take("input")?.ok_or_else(|| Error::missing_field("input"))?;
     if is_string(&input) {
-        conversation.push("user", texts(&input));
+        conversation.push("user", texts(&input)?);
     } else {
-        for item in read::<Vec<Item>>(&input) {
-            is_continued =
-                item.role == "assistant" && matches!(&*item.status, "in_progress" | "incomplete");
-            add(&mut conversation, item);
+        let mut items = read::<Vec<Item>>(&input)?.into_iter();
+        while let Some(item) = items.next() {
+            is_continued = items.len() == 0
+                && item.role == "assistant"
+                && matches!(&*item.status, "in_progress" | "incomplete");
+            // The prompt is cut after its text, and a template writes a message's calls after that.
+            if is_continued && conversation.0.last().is_some_and(|it| !it.tool_calls.is_empty()) {
+                conversation.push("assistant", Vec::new());
+            }
+            add(&mut conversation, item)?;
         }
     }
     body.put_messages(conversation, is_continued);
 
-    body.nest_tools();
-    match body.take::<Box<RawValue>>("tool_choice") {
+    body.nest_tools()?;
+    match body.take::<Box<RawValue>>("tool_choice")? {
         Some(word) if is_string(&word) => body.put("tool_choice", &word),
-        Some(function) => body.put_named_choice(&read::<Function>(&function).name),
+        Some(function) => body.put_named_choice(&read::<Function>(&function)?.name),
         None => {}
     }
-    match body.take::<Text>("text").and_then(|it| it.format) {
-        Some(format) if read::<Item>(&format).r#type == "json_schema" => {
-            body.put_schema(read(&format));
+    match body.take::<Text>("text")?.and_then(|it| it.format) {
+        Some(format) if read::<Item>(&format)?.r#type == "json_schema" => {
+            body.put_schema(read(&format)?);
         }
         Some(format) => body.put("response_format", &format),
         None => {}
     }
-    if let Some(effort) = body.take::<Reasoning>("reasoning").and_then(|it| it.effort) {
+    if let Some(effort) = body.take::<Reasoning>("reasoning")?.and_then(|it| it.effort) {
         body.put("reasoning_effort", &effort);
     }
-    if body.take::<Vec<String>>("include").is_some_and(|it| it.iter().any(|it| it == LOGPROBS)) {
+    if body.take::<Vec<String>>("include")?.is_some_and(|it| it.iter().any(|it| it == LOGPROBS)) {
         body.put("logprobs", &true);
     } else {
         // As in OpenAI's API and in vLLM, it asks for nothing by itself.
         body.fields.remove("top_logprobs");
     }
+    Ok(())
 }
 
-fn add(conversation: &mut Conversation, item: Item) {
-    let content = item.content.as_deref().map(texts).unwrap_or_default();
+fn add(conversation: &mut Conversation, item: Item) -> Result<()> {
+    let content = texts_if_any(item.content.as_deref())?;
     match &*item.r#type {
         "function_call" => {
             let name = item.namespace.map_or(String::new(), |it| it + "__") + &item.name;
@@ -84,8 +93,8 @@ fn add(conversation: &mut Conversation, item: Item) {
         }
         "function_call_output" => conversation.push_result(item.call_id, content),
         "reasoning" => {
-            let summary = || item.summary.as_deref().map(texts).unwrap_or_default();
-            let text = if content.is_empty() { summary() } else { content }.join("\n");
+            let summary = texts_if_any(item.summary.as_deref())?;
+            let text = if content.is_empty() { summary } else { content }.join("\n");
             // Another provider's may be all encrypted, and no model here could read that.
             if !text.is_empty() {
                 turn(conversation, |it| it.reasoning.is_none()).add_reasoning(&text);
@@ -96,6 +105,7 @@ fn add(conversation: &mut Conversation, item: Item) {
         }
         _ => _ = conversation.push(&item.role, content),
     }
+    Ok(())
 }
 
 /// The assistant's message that its next item belongs in. Nothing may come between a message's

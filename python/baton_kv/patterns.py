@@ -1,0 +1,100 @@
+r"""Respells regular expressions where xgrammar would misread them.
+
+It lets `\x20` swallow the next hex digits, and negates a class that begins with an escaped caret.
+"""
+
+import json
+import re
+from typing import Any
+
+PAIR = r"\\u[dD][89abAB]\w\w\\u[dD][c-fC-F]\w\w"
+LETTER = rf"(?>{PAIR}|\\x[\da-fA-F]{{2}}|\\u\w{{4}}|\\u\{{\w+\}}|\\U\w{{8}}|\\c\w|\\0\d?|\\.|.)"
+SET = r"\\[dswDSW]"
+REPEAT = r"(?:[?*+]|\{[\d,]+\})"
+ATOM = re.compile(rf"\[(\^?)((?:\\.|[^]\\])*)\]|({REPEAT}\??(?!\?){REPEAT})|{LETTER}", re.DOTALL)
+MEMBER = re.compile(rf"({SET})|({LETTER})(?:-(?!{SET})({LETTER}))?", re.DOTALL)
+CARET = re.compile(r"\\?\^|\\[xuU]\{?0*5[eE]\}?")
+HEX_DIGIT = re.compile(r"[0-9a-fA-F]|\\[xuU]\{?0*(3\d|[46][1-6])\}?")
+# A string or a comment, either of which may have slashes, or else a pattern.
+LARK_WORD = re.compile(r'"(?:\\.|[^"\\])*"|(?://|#).*|/((?:\\.|[^/\\\n])+)/')
+
+# To xgrammar, only a few characters are spaces, and none ends a line. These are as in ECMA-262.
+SPACES = r"\s\u1680\u2000-\u200a\u2028\u2029\u202f\u205f\u3000\ufeff"
+OTHERS = r"\u0000-\u0008\u000e-\u001f!-\u009f\u00a1-\u167f\u1681-\u1fff\u200b-\u2027\u202a-\u202e"
+OTHERS += r"\u2030-\u205e\u2060-\u2fff\u3001-\ufefe\uff00-\U0010ffff"
+SPACE_SETS = {r"\s": SPACES, r"\S": OTHERS}
+SETS = SPACE_SETS | {".": r"^\n\r\u2028\u2029"}
+
+
+def respelled(kind: str, text: str) -> str:
+    """A grammar of that kind, with each of its patterns respelled."""
+    if kind == "regex":
+        return _pattern(text, SETS)
+    if kind == "lark":
+        return LARK_WORD.sub(
+            lambda it: f"/{_pattern(it[1], SPACE_SETS)}/" if it[1] else it[0], text
+        )
+    if kind in ("json_schema", "structural_tag"):
+        tree = json.loads(text)
+        return text if (new := _within(tree)) == tree else json.dumps(new)
+    return text
+
+
+def is_misread(lark: str) -> bool:
+    r"""Whether xgrammar would get it wrong as it stands, or once it has printed `ée` as `\xe9e`."""
+    return bool(re.search(r"(\\x\w\w|[\x7f-\xff])[\da-fA-F]|\[\\(\^|x5e)|-\\[dsw]", lark))
+
+
+def _within(tree: Any) -> Any:
+    """In a schema's patterns, `grammars.narrowed` sees to the spaces and the dot."""
+    if not isinstance(tree, dict):
+        return [*map(_within, tree)] if isinstance(tree, list) else tree
+    new = dict(tree)
+    for key, it in tree.items():
+        if key == "pattern" and isinstance(it, str):
+            new[key] = _pattern(it, SETS if tree.get("type") == "regex" else {})
+        elif key == "patternProperties" and isinstance(it, dict):
+            new[key] = {_pattern(name, {}): _within(part) for name, part in it.items()}
+        elif key in ("properties", "$defs", "definitions") and isinstance(it, dict):
+            new[key] = {name: _within(part) for name, part in it.items()}
+        elif key not in ("const", "enum"):
+            new[key] = _within(it)
+    return new
+
+
+def _pattern(pattern: str, sets: dict[str, str]) -> str:
+    def atom(it: re.Match[str]) -> str:
+        if it[3]:
+            raise ValueError(f"`{it[3]}` in a pattern cannot be enforced")
+        if it[0] in sets:
+            return f"[{sets[it[0]]}]"
+        new = _class(it[1], it[2], sets) if it[2] else _letter(it[0])
+        if re.fullmatch(r"\[?(\\u0000-?|\0-?)+\]?", new):
+            raise ValueError("a NUL by itself in a pattern cannot be enforced")
+        return new
+
+    return ATOM.sub(atom, pattern)
+
+
+def _class(negation: str, members: str, sets: dict[str, str]) -> str:
+    def may_be_swallowed(member: tuple[str, ...]) -> bool:
+        return member[0] in (r"\d", r"\w") or bool(HEX_DIGIT.fullmatch(member[1]))
+
+    written, has_caret = "", False
+    # xgrammar itself writes a member such as `\u00e9` with `\x`, so hex digits go before any other.
+    for named, low, high in sorted(MEMBER.findall(members), key=may_be_swallowed, reverse=True):
+        if not (negation or written) and CARET.fullmatch(low):
+            has_caret = True
+            low, high = ("_", high) if high and not CARET.fullmatch(high) else ("", "")
+        ends = [r"\-" if it == "-" else _letter(it) for it in (low, high) if it]
+        written += sets.get(named, named) + "-".join(ends)
+    caret = r"\^" * has_caret
+    return f"[{negation}{written}{caret}]" if written else caret
+
+
+def _letter(letter: str) -> str:
+    if re.fullmatch(r"\\(0\d|[1-9x])", letter):
+        raise ValueError(f"`{letter}` in a pattern cannot be enforced")
+    if re.fullmatch(PAIR, letter):
+        return str(json.loads(f'"{letter}"'))
+    return r"\u0000" if letter == r"\0" else letter.replace(r"\x", r"\u00")

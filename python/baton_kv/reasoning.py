@@ -1,0 +1,59 @@
+"""Begins a grammar where the gateway's parser ends the reasoning.
+
+vLLM's own parsers would also begin it at a call that is only a draft, or at once if the request has
+turned thinking off. The gateway's `Plan::grammar_start` writes what is read here.
+"""
+
+from collections.abc import Sequence
+from typing import Any
+
+from vllm.v1.structured_output import ConstraintBounds, StructuredOutputManager
+
+from .hooks import find
+
+# The id of the token that ends the reasoning, or its tag if the vocabulary has no such token.
+END = "baton_reasoning_end"
+# The tag after which the turn may end, though its grammar has not begun. The gateway checks that call.
+CALL_END = "baton_call_end"
+
+
+def begin_grammars_as_told() -> None:
+    get_reasoner = find(StructuredOutputManager, "_get_reasoner", "request")
+    get_bounds = find(StructuredOutputManager, "_get_constraint_bounds", "spec_tokens_committed")
+
+    def reasoner(manager: Any, request: Any) -> Any:
+        return None if END in _told(request) else get_reasoner(manager, request)
+
+    def bounds(
+        manager: Any, request: Any, spec_tokens: Sequence[int], spec_tokens_committed: bool = False
+    ) -> Any:
+        told, state = _told(request), request.structured_output_request
+        if END not in told or state.reasoning_ended:
+            return get_bounds(manager, request, spec_tokens, spec_tokens_committed)
+        written = request.num_output_tokens - len(spec_tokens) * spec_tokens_committed
+
+        def last_text(tag: str, count: int) -> str:
+            """Enough to hold that tag, up to so many of the new tokens."""
+            earlier = request.output_token_ids[max(written - len(tag.encode()), 0) : written]
+            return str(manager.tokenizer.decode([*earlier, *spec_tokens[:count]]))
+
+        end = told[END]
+        for count, token in enumerate(spec_tokens, 1):
+            if token == end or (isinstance(end, str) and end in last_text(end, count)):
+                return ConstraintBounds(count, count)
+        if tag := told.get(CALL_END):
+            state.grammar.follows_a_call = last_text(tag, 0).rstrip().endswith(tag)
+        return ConstraintBounds(len(spec_tokens) + 1, len(spec_tokens) + 1)
+
+    StructuredOutputManager._get_reasoner = reasoner  # type: ignore[assignment, method-assign]
+    StructuredOutputManager._get_constraint_bounds = bounds  # type: ignore[assignment, method-assign]
+
+
+def follows_a_call(grammar: Any) -> bool:
+    """Whether the reasoning that this grammar waits for has just had a whole call."""
+    return getattr(grammar, "follows_a_call", False)
+
+
+def _told(request: Any) -> dict[str, Any]:
+    settings = getattr(request.structured_output_request, "reasoning_parser_kwargs", None)
+    return (settings or {}).get("chat_template_kwargs") or {}

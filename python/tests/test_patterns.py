@@ -1,0 +1,100 @@
+"""Once it is respelled, a pattern means to xgrammar what it means to Python, wherever it stands."""
+
+import json
+import random
+import re
+import warnings
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from itertools import product
+
+import pytest
+from test_grammars import COMPILER
+from xgrammar import GrammarMatcher
+
+from baton_kv.trials import _convert
+
+LETTERS = r"a d 0 z é \^ \- \. \] \\ \n \x20 \x2d \x30 \x39 \x5c \x5d \x5e \x00 \u005e".split()
+MEMBERS = [*LETTERS, *"--^+.[", r"\d", r"\w", r"\s", r"\S"]
+ALPHABET = "ad05z^_-.,+]\\ \n\0\u2003"
+
+
+def in_each_place(pattern: str) -> Iterator[tuple[str, str, Callable[[str], str]]]:
+    """A kind of grammar, one with that pattern, and how an answer writes a text there."""
+
+    def tag(**format: object) -> str:
+        return json.dumps({"type": "structural_tag", "format": format})
+
+    string = {"type": "string", "pattern": f"^{pattern}$"}
+    call = tag(type="json_schema", style="qwen_xml", json_schema={"properties": {"a": string}})
+    yield "regex", pattern, str
+    yield "lark", f"start: /{pattern}/", str
+    yield "structural_tag", tag(type="regex", pattern=pattern), str
+    yield "json_schema", json.dumps(string), lambda it: json.dumps(it, ensure_ascii=False)
+    yield "structural_tag", call, "<parameter=a>{}</parameter>".format
+
+
+def allowed(kind: str, grammar: str, write: Callable[[str], str], texts: list[str]) -> set[str]:
+    matcher = GrammarMatcher(COMPILER.compile_grammar(_convert(kind, grammar)))
+
+    def allows(text: str) -> bool:
+        matcher.reset()
+        return bool(matcher.accept_string(write(text).encode()) and matcher.accept_token(0))
+
+    return set(filter(allows, texts))
+
+
+@pytest.mark.parametrize(
+    ("pattern", "right", "wrong"),
+    [
+        (r"[\^*]", "^", "a"),
+        (r"é[\x5e-a]", "é^", "éb"),
+        (r"1\x20day", "1 day", "1\u20day"),
+        (r"[\x30-\x39a-f]", "b", "A"),
+        (r"[\xe9a]", "a", "\u0e9a"),
+        (r"[+-\d]", "5", "."),
+        (r"\ud83e\udd80", "🦀", "a"),
+        ("a.b", "a b", "a\nb"),
+    ],
+)
+def test_a_pattern_is_not_misread(pattern: str, right: str, wrong: str) -> None:
+    for place in in_each_place(pattern):
+        assert allowed(*place, [right, wrong]) == {right}, place
+
+
+@pytest.mark.parametrize("pattern", ["a?+", "a{2}{3}", r"\012", r"[\1]"])
+def test_a_pattern_that_dialects_read_differently_is_refused(pattern: str) -> None:
+    for kind, grammar, _ in in_each_place(pattern):
+        with pytest.raises(ValueError, match="cannot be enforced"):
+            _convert(kind, grammar)
+
+
+def test_a_letter_outside_ascii_swallows_nothing_when_its_grammar_is_narrowed() -> None:
+    rules = {"anyOf": [{"const": "année"}, {"type": "string", "maxLength": 1}]}
+    texts = ["année", "ann\u0e9e"]
+    assert allowed("json_schema", json.dumps(rules), '"{}"'.format, texts) == {"année"}
+
+
+def test_a_reference_that_xgrammar_would_not_unescape_is_refused() -> None:
+    rules = {"$defs": {"a/b": {"const": 1}, "a~1b": {"const": 2}}, "$ref": "#/$defs/a~1b"}
+    with pytest.raises(ValueError, match="cannot be enforced"):
+        _convert("json_schema", json.dumps(rules))
+
+
+def test_random_patterns_allow_only_what_they_match() -> None:
+    def atom() -> str:
+        members = "".join(rng.choices(MEMBERS, k=rng.randint(1, 4)))
+        return rng.choice([f"[{members}]", f"[^{members}]", rng.choice([*LETTERS, ".", r"\S"])])
+
+    rng, compared = random.Random(0), 0
+    texts = [*ALPHABET, *map("".join, product(ALPHABET, repeat=2))]
+    for _ in range(400):
+        pattern = atom() + rng.choice(["", "a", atom()])
+        with suppress(re.error, ValueError, RuntimeError), warnings.catch_warnings(action="ignore"):
+            # To Python, that bracket would be a member of the class.
+            matches = set(filter(re.compile(pattern.replace("[^]", "(?s:.)")).fullmatch, texts))
+            for place in in_each_place(pattern):
+                ours = allowed(*place, texts)
+                assert ours == matches if place[0] == "regex" else ours <= matches, place
+                compared += 1
+    assert compared > 1500
